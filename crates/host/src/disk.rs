@@ -1,0 +1,68 @@
+//! A node's directory.
+//!
+//! Nothing written is durable until it is synced: a file's bytes by [`File::sync`], and its name by
+//! [`Disk::sync_directory`]. A power cut keeps any subset of the rest, and may tear a write. Calls that
+//! normally touch only the page cache are synchronous; those that wait for the device are not.
+
+use std::io;
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+
+/// Paths are relative to the node's directory, and at most one directory deep, as in `log/000017`.
+#[async_trait]
+pub trait Disk: Send + Sync {
+    /// Creates an empty file, and its directory, replacing any file of that name.
+    fn create(&self, path: &str) -> io::Result<Arc<dyn File>>;
+
+    fn open(&self, path: &str) -> io::Result<Arc<dyn File>>;
+
+    /// The names in a directory, sorted. A directory that does not exist is empty.
+    fn list(&self, directory: &str) -> io::Result<Vec<String>>;
+
+    /// Removes the name. Whoever has the file open can still read it.
+    fn remove(&self, path: &str) -> io::Result<()>;
+
+    fn rename(&self, from: &str, to: &str) -> io::Result<()>;
+
+    async fn sync_directory(&self, directory: &str) -> io::Result<()>;
+
+    fn free_bytes(&self) -> io::Result<u64>;
+
+    /// A whole file, or `None` if there is none.
+    fn read(&self, path: &str) -> io::Result<Option<Bytes>> {
+        match self.open(path) {
+            Ok(file) => file.read_at(0, file.size()? as usize).map(Some),
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+            Err(error) => Err(error),
+        }
+    }
+
+    /// Durably replaces a whole file: after a crash it holds the old bytes or the new. A crash may also
+    /// leave a file named `path` + `.new`.
+    async fn replace(&self, path: &str, bytes: Bytes) -> io::Result<()> {
+        let temporary = format!("{path}.new");
+        self.create(&temporary)?.write_and_sync(0, bytes).await?;
+        self.rename(&temporary, path)?;
+        self.sync_directory(path.rsplit_once('/').map_or("", |(directory, _)| directory)).await
+    }
+}
+
+#[async_trait]
+pub trait File: Send + Sync {
+    fn size(&self) -> io::Result<u64>;
+
+    /// Exactly `length` bytes, or `UnexpectedEof`.
+    fn read_at(&self, offset: u64, length: usize) -> io::Result<Bytes>;
+
+    fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()>;
+
+    fn truncate(&self, size: u64) -> io::Result<()>;
+
+    /// After an error, what the file holds is unknown, and syncing again proves nothing.
+    async fn sync(&self) -> io::Result<()>;
+
+    /// A write and a sync in one trip to the thread that waits for the device.
+    async fn write_and_sync(&self, offset: u64, bytes: Bytes) -> io::Result<()>;
+}

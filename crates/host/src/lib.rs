@@ -1,0 +1,92 @@
+//! Everything that a node gets from its machine: a disk, a network, tasks and randomness.
+//!
+//! Code that takes these from a [`Host`], and time from `tokio::time`, runs unchanged on a real machine
+//! and in the seeded simulator. No protocol here depends on a clock for safety, so there is no wall clock.
+
+pub mod codec;
+mod disk;
+mod network;
+mod testing;
+
+use std::future::Future;
+use std::sync::Arc;
+
+use futures::future::BoxFuture;
+use parking_lot::Mutex;
+use rand::{RngCore, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use tokio::sync::oneshot;
+use tokio::task::AbortHandle;
+use understudy_placement::NodeId;
+
+pub use disk::{Disk, File};
+pub use network::{Handler, Network, NetworkError, Service};
+pub use testing::{Bug, note_probe};
+
+/// Runs a node's tasks. The simulator's kills and pauses them with their node.
+pub trait Tasks: Send + Sync {
+    fn spawn(&self, task: BoxFuture<'static, ()>) -> AbortHandle;
+
+    /// Runs `work` where it cannot delay the tasks.
+    fn compute(&self, work: Box<dyn FnOnce() + Send>);
+
+    /// Ends the node, as a crash would.
+    fn halt(&self);
+}
+
+/// One run of one node's process. Clones share everything.
+#[derive(Clone)]
+pub struct Host {
+    pub node: NodeId,
+    pub disk: Arc<dyn Disk>,
+    pub network: Arc<dyn Network>,
+    tasks: Arc<dyn Tasks>,
+    random: Arc<Mutex<ChaCha8Rng>>,
+    planted: Option<Bug>,
+}
+
+impl Host {
+    fn new(
+        node: NodeId,
+        disk: Arc<dyn Disk>,
+        network: Arc<dyn Network>,
+        tasks: Arc<dyn Tasks>,
+        seed: u64,
+    ) -> Host {
+        let random = Arc::new(Mutex::new(ChaCha8Rng::seed_from_u64(seed)));
+        Host { node, disk, network, tasks, random, planted: None }
+    }
+
+    /// Starts a task that lives until it ends, is aborted, or the node dies.
+    pub fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) -> AbortHandle {
+        self.tasks.spawn(Box::pin(task))
+    }
+
+    /// Runs work that takes more than a fraction of a millisecond, such as building a segment.
+    pub async fn compute<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> T {
+        let (sender, receiver) = oneshot::channel();
+        self.tasks.compute(Box::new(move || drop(sender.send(work()))));
+        match receiver.await {
+            Ok(result) => result,
+            Err(_) => self.halt("background work panicked").await,
+        }
+    }
+
+    /// Ends the node because it cannot safely go on, as after a failed fsync. Its peers take over, and its
+    /// next incarnation believes only what it finds on disk.
+    pub async fn halt<T>(&self, reason: impl std::fmt::Display) -> T {
+        tracing::error!(node = %self.node, %reason, "halting");
+        self.tasks.halt();
+        std::future::pending().await
+    }
+
+    pub fn random(&self) -> u64 {
+        self.random.lock().next_u64()
+    }
+
+    /// Whether the simulator planted this bug, to show that its checkers catch it. Only a simulated host can
+    /// have one, and in a build without the `simulated` feature the guarded code is compiled out.
+    pub fn planted(&self, bug: Bug) -> bool {
+        cfg!(feature = "simulated") && self.planted == Some(bug)
+    }
+}

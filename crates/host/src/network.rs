@@ -1,0 +1,102 @@
+//! Calls between nodes: a request of bytes, and a reply.
+//!
+//! The calls from one node to one service of another reach its handler in the order in which they were
+//! made, except that a broken connection loses some. A call has no deadline of its own, so one to a paused
+//! or cut-off node waits until its caller gives up. A call that failed or was dropped may still have run,
+//! or run later.
+
+use std::future::Future;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::future::BoxFuture;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use understudy_placement::NodeId;
+
+use crate::{Host, codec};
+
+/// Each service has connections of its own, so that a heartbeat never queues behind a segment.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub enum Service {
+    /// Liveness: heartbeats between peers, and the council's probes. An empty request gets an empty reply.
+    Ping,
+    /// Between council members.
+    Raft,
+    /// From everyone else to the council.
+    Council,
+    /// A slice's log, from its acting primary to its standby and witness.
+    Replication,
+    /// Segment files and catch-up.
+    Transfer,
+    /// Locks, keyed reads and commits, from coordinators to workers.
+    Transaction,
+    /// Batches of rows to be written.
+    Bulk,
+    /// Questions to a gateway about the transactions that it coordinates.
+    Coordinator,
+    /// Query plans and their results.
+    Query,
+    /// Status, checks and metrics.
+    Admin,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum NetworkError {
+    /// Nothing listens at the node's address: good evidence that its process is dead.
+    #[error("{0} refused the connection")]
+    Refused(NodeId),
+    #[error("the connection to {0} broke")]
+    Broken(NodeId),
+    /// The node is alive, but has not started this service yet.
+    #[error("{0} is still starting")]
+    Starting(NodeId),
+    #[error("too many calls to {0} are waiting")]
+    Congested(NodeId),
+    #[error("a message to or from {0} could not be understood")]
+    Garbled(NodeId),
+}
+
+/// Is called in order of arrival, on the connection's task, and so must not block. The future that it
+/// returns runs to its end even if the caller goes away. `None` means that the request was garbled.
+pub type Handler = Arc<dyn Fn(NodeId, Bytes) -> BoxFuture<'static, Option<Bytes>> + Send + Sync>;
+
+pub trait Network: Send + Sync {
+    /// Queues the request before returning: it is sent whether or not the reply is awaited.
+    fn call(
+        &self,
+        to: NodeId,
+        service: Service,
+        request: Bytes,
+    ) -> BoxFuture<'static, Result<Bytes, NetworkError>>;
+
+    fn serve(&self, service: Service, handler: Handler);
+}
+
+impl Host {
+    /// [`Network::call`] with typed messages.
+    pub fn call<Request: Serialize, Reply: DeserializeOwned>(
+        &self,
+        to: NodeId,
+        service: Service,
+        request: &Request,
+    ) -> impl Future<Output = Result<Reply, NetworkError>> + Send + use<Request, Reply> {
+        let reply = self.network.call(to, service, codec::encode(request));
+        async move { codec::decode(&reply.await?).map_err(|_| NetworkError::Garbled(to)) }
+    }
+
+    /// [`Network::serve`] with typed messages.
+    pub fn serve<Request: DeserializeOwned, Reply: Serialize, Replying>(
+        &self,
+        service: Service,
+        handler: impl Fn(NodeId, Request) -> Replying + Send + Sync + 'static,
+    ) where
+        Replying: Future<Output = Reply> + Send + 'static,
+    {
+        let handler: Handler = Arc::new(move |from, request| {
+            let replying = codec::decode(&request).ok().map(|request| handler(from, request));
+            Box::pin(async move { Some(codec::encode(&replying?.await)) })
+        });
+        self.network.serve(service, handler);
+    }
+}

@@ -1,0 +1,24 @@
+//! The two marks that production code carries for the simulator's sake.
+
+/// A deliberate violation of a promise. See [`Host::planted`](crate::Host::planted).
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Bug {
+    AcknowledgeBeforeFallbackSyncs,
+    ServeBeforeCatchUp,
+    SkipReadCheck,
+    SkipOneUndo,
+    AcceptOldEpoch,
+}
+
+/// Marks a rare path, so that the simulator can show that it ran.
+#[macro_export]
+macro_rules! probe {
+    ($name:literal) => {
+        $crate::note_probe($name)
+    };
+}
+
+#[doc(hidden)]
+pub fn note_probe(name: &'static str) {
+    tracing::debug!(probe = name);
+}

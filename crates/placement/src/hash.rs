@@ -1,0 +1,140 @@
+//! The storage hash: from the values of a row's distribution columns to its bucket.
+//!
+//! Stored rows stay where this hash put them, so it can never change without a new [`HASH_VERSION`].
+//! It has a form for single values and a form for arrays, and the two must agree.
+
+use arrow::array::{Array, ArrayRef, AsArray};
+use arrow::datatypes::{ArrowPrimitiveType, DataType, Date32Type, Int32Type, Int64Type};
+use serde::{Deserialize, Serialize};
+use understudy_rows::{TableShape, Value, ValueError, value_at};
+use xxhash_rust::xxh3::xxh3_64;
+
+pub const HASH_VERSION: u32 = 1;
+
+const BUCKET_BITS: u32 = 20;
+pub const BUCKETS: u32 = 1 << BUCKET_BITS;
+
+const NULL_WORD: u64 = u64::MAX / 3;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Bucket(pub u32);
+
+/// The bucket for these values of the distribution columns.
+pub fn bucket_of<'v>(values: impl IntoIterator<Item = &'v Value>) -> Bucket {
+    finish(values.into_iter().fold(0, |state, value| absorb(state, word_of(value))))
+}
+
+pub fn bucket_of_key(shape: &TableShape, key: &[Value]) -> Bucket {
+    bucket_of(
+        shape.distribution.iter().map(|&position| {
+            shape.key_value(key, position).expect("distribution columns are part of the key")
+        }),
+    )
+}
+
+/// The bucket of each row, given its distribution columns as arrays.
+pub fn buckets_of(columns: &[ArrayRef]) -> Result<Vec<Bucket>, ValueError> {
+    let mut states = vec![0; columns.first().map_or(0, |column| column.len())];
+    for column in columns {
+        match column.data_type() {
+            DataType::Int32 => absorb_integers::<Int32Type>(&mut states, column),
+            DataType::Int64 => absorb_integers::<Int64Type>(&mut states, column),
+            DataType::Date32 => absorb_integers::<Date32Type>(&mut states, column),
+            DataType::Utf8View => {
+                let texts = column.as_string_view().iter();
+                absorb_all(
+                    &mut states,
+                    texts.map(|text| text.map_or(NULL_WORD, |text| xxh3_64(text.as_bytes()))),
+                );
+            }
+            _ => {
+                for (index, state) in states.iter_mut().enumerate() {
+                    *state = absorb(*state, word_of(&value_at(column, index)?));
+                }
+            }
+        }
+    }
+    Ok(states.into_iter().map(finish).collect())
+}
+
+/// Whether equal values of the two types always hash alike, so that a join on them finds both in one slice.
+pub fn hash_alike(left: &DataType, right: &DataType) -> bool {
+    use DataType::{Decimal128, Int16, Int32, Int64, Utf8, Utf8View};
+    match (left, right) {
+        (Int16 | Int32 | Int64, Int16 | Int32 | Int64) | (Utf8 | Utf8View, Utf8 | Utf8View) => true,
+        (Decimal128(_, left_scale), Decimal128(_, right_scale)) => left_scale == right_scale,
+        _ => left == right,
+    }
+}
+
+fn word_of(value: &Value) -> u64 {
+    match value {
+        Value::Null => NULL_WORD,
+        Value::Boolean(boolean) => u64::from(*boolean),
+        Value::Integer(integer) => *integer as u64,
+        Value::Float(float) => float.canonical().to_bits(),
+        Value::Numeric(unscaled) => xxh3_64(&unscaled.to_le_bytes()),
+        Value::Text(text) => xxh3_64(text.as_bytes()),
+        Value::Bytes(bytes) => xxh3_64(bytes),
+        // Equal intervals can be spelled differently, and none is a key: any constant is right.
+        Value::Interval(_) => 0,
+    }
+}
+
+fn absorb_integers<T: ArrowPrimitiveType<Native: Into<i64>>>(states: &mut [u64], column: &ArrayRef) {
+    let column = column.as_primitive::<T>();
+    if column.null_count() == 0 {
+        absorb_all(states, column.values().iter().map(|&integer| integer.into() as u64));
+    } else {
+        absorb_all(
+            states,
+            column.iter().map(|integer| integer.map_or(NULL_WORD, |integer| integer.into() as u64)),
+        );
+    }
+}
+
+fn absorb_all(states: &mut [u64], words: impl Iterator<Item = u64>) {
+    states.iter_mut().zip(words).for_each(|(state, word)| *state = absorb(*state, word));
+}
+
+/// Two rounds of multiply and shift (the SplitMix64 constants), so that consecutive keys scatter.
+fn absorb(state: u64, word: u64) -> u64 {
+    let mut mixed = (state ^ word).wrapping_add(0x9e37_79b9_7f4a_7c15);
+    mixed = (mixed ^ (mixed >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
+    mixed = (mixed ^ (mixed >> 27)).wrapping_mul(0x94d0_49bb_1331_11eb);
+    mixed ^ (mixed >> 31)
+}
+
+fn finish(state: u64) -> Bucket {
+    Bucket((state >> (u64::BITS - BUCKET_BITS)) as u32)
+}
+
+#[cfg(test)]
+mod tests {
+    use understudy_rows::{ColumnType, Float, array_of};
+
+    use super::*;
+
+    #[test]
+    fn arrays_and_values_agree() {
+        let samples = [
+            (ColumnType::Int16, Value::Integer(-7)),
+            (ColumnType::Int32, Value::Integer(-7)),
+            (ColumnType::Int64, Value::Integer(1 << 40)),
+            (ColumnType::Date, Value::Integer(20_000)),
+            (ColumnType::Float32, Value::Float(Float(-0.0))),
+            (ColumnType::Text, Value::Text("a text too long to be inline".into())),
+            (ColumnType::Numeric { precision: 12, scale: 2 }, Value::Numeric(199)),
+        ];
+        for (column_type, value) in samples {
+            let array = array_of(column_type, [&value, &Value::Null]).unwrap();
+            let expected = [bucket_of([&value, &value]), bucket_of([&Value::Null, &Value::Null])];
+            assert_eq!(buckets_of(&[array.clone(), array]).unwrap(), expected, "{column_type:?}");
+        }
+    }
+
+    #[test]
+    fn the_hash_never_changes() {
+        assert_eq!(bucket_of([&Value::Integer(0)]), Bucket(0xe220a));
+    }
+}

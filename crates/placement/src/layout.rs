@@ -1,0 +1,202 @@
+//! Clusters, and the slices within them.
+//!
+//! A cluster of k workers has a slice for each ordered pair of them. A worker's primary rows are therefore
+//! split evenly among its k - 1 peers' fallback copies, and so is its load when it dies.
+
+use serde::{Deserialize, Serialize};
+use understudy_rows::{Filter, TableShape, Value};
+
+use crate::{BUCKETS, Bucket, ClusterId, SliceId, WorkerId, bucket_of, bucket_of_key};
+
+pub const MAX_CLUSTER_SIZE: usize = 16;
+
+/// Past this many combinations of distribution values, hashing each costs more than visiting every slice.
+const MAX_PRUNING_COMBINATIONS: usize = 10_000;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Slice {
+    pub id: SliceId,
+    pub cluster: ClusterId,
+    pub primary: WorkerId,
+    pub fallback: WorkerId,
+    /// The slice holds the buckets from this one up to the next slice's first.
+    pub first_bucket: Bucket,
+}
+
+impl Slice {
+    /// The worker that holds the other copy.
+    pub fn peer_of(&self, worker: WorkerId) -> WorkerId {
+        if worker == self.primary { self.fallback } else { self.primary }
+    }
+}
+
+#[derive(Debug, PartialEq, Eq, thiserror::Error)]
+pub enum LayoutError {
+    #[error("a cluster has 2 to {MAX_CLUSTER_SIZE} workers, not {0}")]
+    ClusterSize(usize),
+    #[error("a system needs at least 2 workers, so that every row has a fallback copy")]
+    TooFewWorkers,
+    #[error("the clusters must name each worker from worker-0 up exactly once")]
+    Numbering,
+}
+
+/// The part of the map that failures do not change. It is sent and stored as its list of clusters.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(try_from = "Vec<Vec<WorkerId>>", into = "Vec<Vec<WorkerId>>")]
+pub struct Layout {
+    clusters: Vec<Vec<WorkerId>>,
+    cluster_by_worker: Vec<ClusterId>,
+    slices: Vec<Slice>,
+}
+
+/// Consecutive workers in clusters as near to `size` as they can be: none larger, unless that would leave
+/// a worker alone.
+pub fn even_clusters(workers: usize, size: usize) -> Result<Vec<Vec<WorkerId>>, LayoutError> {
+    if !(2..=MAX_CLUSTER_SIZE).contains(&size) {
+        return Err(LayoutError::ClusterSize(size));
+    }
+    if workers < 2 {
+        return Err(LayoutError::TooFewWorkers);
+    }
+    let count = workers.div_ceil(size).min(workers / 2);
+    let first = |cluster: usize| (cluster * workers).div_ceil(count) as u32;
+    Ok((0..count).map(|cluster| (first(cluster)..first(cluster + 1)).map(WorkerId).collect()).collect())
+}
+
+impl Layout {
+    pub fn even(workers: usize, cluster_size: usize) -> Result<Layout, LayoutError> {
+        even_clusters(workers, cluster_size)?.try_into()
+    }
+
+    pub fn worker_count(&self) -> usize {
+        self.cluster_by_worker.len()
+    }
+
+    pub fn workers(&self) -> impl Iterator<Item = WorkerId> + use<> {
+        (0..self.worker_count() as u32).map(WorkerId)
+    }
+
+    pub fn clusters(&self) -> &[Vec<WorkerId>] {
+        &self.clusters
+    }
+
+    pub fn cluster_of(&self, worker: WorkerId) -> ClusterId {
+        self.cluster_by_worker[worker.0 as usize]
+    }
+
+    pub fn members(&self, cluster: ClusterId) -> &[WorkerId] {
+        &self.clusters[cluster.0 as usize]
+    }
+
+    pub fn slices(&self) -> &[Slice] {
+        &self.slices
+    }
+
+    pub fn slice(&self, id: SliceId) -> &Slice {
+        &self.slices[id.0 as usize]
+    }
+
+    pub fn slices_in(&self, cluster: ClusterId) -> &[Slice] {
+        let start = self.slices.partition_point(|slice| slice.cluster < cluster);
+        let end = self.slices.partition_point(|slice| slice.cluster <= cluster);
+        &self.slices[start..end]
+    }
+
+    /// The slices of which `worker` holds a copy, primary or fallback.
+    pub fn slices_on(&self, worker: WorkerId) -> impl Iterator<Item = &Slice> {
+        let slices = self.slices_in(self.cluster_of(worker)).iter();
+        slices.filter(move |slice| slice.primary == worker || slice.fallback == worker)
+    }
+
+    pub fn slice_for(&self, bucket: Bucket) -> SliceId {
+        SliceId(self.slices.partition_point(|slice| slice.first_bucket <= bucket) as u32 - 1)
+    }
+
+    pub fn slice_for_key(&self, shape: &TableShape, key: &[Value]) -> SliceId {
+        self.slice_for(bucket_of_key(shape, key))
+    }
+
+    /// The slices that can hold a row that passes `filter`, in order.
+    pub fn slices_for_filter(&self, shape: &TableShape, filter: &Filter) -> Vec<SliceId> {
+        let Some(combinations) = filter.combinations(shape, &shape.distribution, MAX_PRUNING_COMBINATIONS)
+        else {
+            return self.slices.iter().map(|slice| slice.id).collect();
+        };
+        let mut slices: Vec<_> =
+            combinations.iter().map(|values| self.slice_for(bucket_of(values))).collect();
+        slices.sort();
+        slices.dedup();
+        slices
+    }
+}
+
+impl TryFrom<Vec<Vec<WorkerId>>> for Layout {
+    type Error = LayoutError;
+
+    fn try_from(clusters: Vec<Vec<WorkerId>>) -> Result<Layout, LayoutError> {
+        let workers: usize = clusters.iter().map(Vec::len).sum();
+        if workers < 2 {
+            return Err(LayoutError::TooFewWorkers);
+        }
+        let mut cluster_by_worker = vec![None; workers];
+        let mut slices = Vec::new();
+        let mut placed = 0;
+        for (cluster, members) in (0..).map(ClusterId).zip(&clusters) {
+            if !(2..=MAX_CLUSTER_SIZE).contains(&members.len()) {
+                return Err(LayoutError::ClusterSize(members.len()));
+            }
+            let peers = members.len() as u64 - 1;
+            for &primary in members {
+                *cluster_by_worker.get_mut(primary.0 as usize).ok_or(LayoutError::Numbering)? = Some(cluster);
+                for (nth, &fallback) in (0..).zip(members.iter().filter(|&&member| member != primary)) {
+                    // Every worker gets an equal share of the buckets, whatever the size of its cluster.
+                    let first = u64::from(BUCKETS) * (placed * peers + nth) / (workers as u64 * peers);
+                    let id = SliceId(slices.len() as u32);
+                    slices.push(Slice { id, cluster, primary, fallback, first_bucket: Bucket(first as u32) });
+                }
+                placed += 1;
+            }
+        }
+        let cluster_by_worker =
+            cluster_by_worker.into_iter().collect::<Option<_>>().ok_or(LayoutError::Numbering)?;
+        Ok(Layout { clusters, cluster_by_worker, slices })
+    }
+}
+
+impl From<Layout> for Vec<Vec<WorkerId>> {
+    fn from(layout: Layout) -> Self {
+        layout.clusters
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn sizes(workers: usize, size: usize) -> Vec<usize> {
+        even_clusters(workers, size).unwrap().iter().map(Vec::len).collect()
+    }
+
+    #[test]
+    fn clusters_are_as_even_as_they_can_be() {
+        assert_eq!(sizes(8, 4), [4, 4]);
+        assert_eq!(sizes(9, 4), [3, 3, 3]);
+        assert_eq!(sizes(5, 2), [3, 2]);
+        assert_eq!(sizes(3, 16), [3]);
+        assert_eq!(even_clusters(1, 4), Err(LayoutError::TooFewWorkers));
+        assert_eq!(even_clusters(40, 17), Err(LayoutError::ClusterSize(17)));
+    }
+
+    #[test]
+    fn every_worker_gets_an_equal_share_of_consecutive_keys() {
+        let layout = Layout::even(10, 4).unwrap();
+        let mut rows = [0; 10];
+        for key in 0..100_000 {
+            let slice = layout.slice(layout.slice_for(bucket_of([&Value::Integer(key)])));
+            assert_ne!(slice.primary, slice.fallback);
+            assert_eq!(layout.cluster_of(slice.primary), layout.cluster_of(slice.fallback));
+            rows[slice.primary.0 as usize] += 1;
+        }
+        assert!(rows.iter().all(|count| (9_600..10_400).contains(count)), "{rows:?}");
+    }
+}
