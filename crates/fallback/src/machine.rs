@@ -1,0 +1,67 @@
+//! What is replicated: a deterministic state machine, and the immutable files that it names.
+//!
+//! Two machines that start from one snapshot and apply the same entries must name the same files and give
+//! the same digest. A machine may also keep state that is not replicated, such as queues of waiting requests.
+
+use bytes::Bytes;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use understudy_placement::SliceId;
+
+/// The path of an immutable file, in [`directory_of`] its slice. A path is never used for other contents.
+pub type FilePath = String;
+
+/// Where a slice's machine keeps its files. Whatever is in there and is not named or pinned gets deleted.
+pub fn directory_of(slice: SliceId) -> String {
+    slice.to_string()
+}
+
+/// What this process's copy of a slice may do.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Role {
+    /// Not known to be current: it serves nothing, and its machine may be replaced.
+    Stale,
+    /// Current, and following the acting primary. It serves snapshot reads.
+    Standby,
+    /// The acting primary.
+    Acting,
+}
+
+pub type MachineError = Box<dyn std::error::Error + Send + Sync>;
+
+pub trait Machine: Sized + Send + 'static {
+    /// What all the machines of one worker share, such as a cache.
+    type Context: Send + Sync + 'static;
+    type Entry: Serialize + DeserializeOwned + Send + 'static;
+    /// The replicated state at one moment.
+    type Snapshot: Send + 'static;
+
+    /// The state before the first entry.
+    fn new(context: &Self::Context, slice: SliceId) -> Self;
+
+    /// Runs under the slice's lock, so it reads no file. The entry's files are already on this disk.
+    fn apply(&mut self, entry: Self::Entry);
+
+    /// The files that `entry` adds to the state.
+    fn files_of_entry(entry: &Self::Entry) -> Vec<FilePath>;
+
+    /// The files that the state names, and any that it has dropped but that a reader may yet open.
+    fn files_in_use(&self) -> Vec<FilePath>;
+
+    /// Runs under the slice's lock, so it must be cheap.
+    fn snapshot(&self) -> Self::Snapshot;
+
+    fn files_of_snapshot(snapshot: &Self::Snapshot) -> Vec<FilePath>;
+
+    /// Runs off the lock, and may be slow.
+    fn encode(snapshot: Self::Snapshot) -> Bytes;
+
+    /// The inverse of [`encode`](Self::encode). The snapshot's files are already on this disk.
+    fn restore(context: &Self::Context, slice: SliceId, encoded: Bytes) -> Result<Self, MachineError>;
+
+    /// A hash of everything in the snapshot, the contents of its files included. Runs off the lock.
+    fn digest(context: &Self::Context, snapshot: Self::Snapshot) -> Result<u64, MachineError>;
+
+    /// Runs under the slice's lock, before anything is served in the new role. A machine starts as stale.
+    fn role_changed(&mut self, _role: Role) {}
+}
