@@ -1,1 +1,99 @@
+//! A grocery chain's warehouse, as a benchmark that checks every answer.
+//!
+//! The bench is an ordinary PostgreSQL client, so the same run works on Understudy and on its peer. A run
+//! has five steps, and a module for each:
+//!
+//! 1. `target` finds or starts a server.
+//! 2. `grocery` generates the chain's data from a seed, and loads it.
+//! 3. `drive` sends the analysts' `query` mix and the stores' `feed` on a schedule, runs the nightly batch,
+//!    kills or pauses nodes, and writes everything down in a `record`.
+//! 4. `check` explains every answer from that record, and compares the tables with it.
+//! 5. `report` gives the waits, for people, as JSON, or as a plot.
+//!
+//! [`run`] is the whole of `understudy bench`. [`demo`] has the pieces of a short, friendly run.
 
+mod args;
+mod check;
+mod connection;
+pub mod demo;
+mod drive;
+mod error;
+mod feed;
+mod grocery;
+mod parallel;
+mod profile;
+mod query;
+mod random;
+mod record;
+mod report;
+mod sql;
+mod target;
+mod totals;
+
+use std::sync::Arc;
+
+use tokio::signal::unix::{SignalKind, signal};
+
+pub use self::args::Args;
+use self::args::Workload;
+use self::connection::Server;
+pub use self::error::{BenchError, Failure};
+use self::grocery::Grocery;
+use self::grocery::sums::DataSet;
+pub use self::report::Report;
+use self::target::Target;
+
+/// Runs one workload and prints its report. Fails if any answer was wrong or any request failed.
+pub async fn run(args: Args) -> Result<(), BenchError> {
+    interruptible(run_workload(args.workload)).await
+}
+
+async fn run_workload(workload: Workload) -> Result<(), BenchError> {
+    let options = workload.options();
+    let plan = workload.plan()?;
+    let quiet = options.output.quiet;
+    let say = |text: &str| {
+        if !quiet {
+            eprintln!("{text}");
+        }
+    };
+    raise_open_file_limit()?;
+    let target = Target::open(options, &plan, &say).await?;
+    let server = Server::identify(&target.urls).await?;
+    let grocery = Grocery::new(options.size()?, options.seed());
+    say(&format!("Generating {} sale lines from seed {}", grocery.size.sale_lines, grocery.seed));
+    let data = Arc::new(parallel::aside(|| DataSet::new(grocery)).await);
+    let loaded = grocery::load::load(&server, &data, options.loading(plan.tables())).await?;
+    target.settle(&server).await?;
+
+    let mut report = drive::measure(&server, &data, &plan, target.system.as_ref(), quiet).await?;
+    report.load = Some(loaded);
+    if options.output.json {
+        println!("{}", serde_json::to_string_pretty(&report).map_err(BenchError::io("write the report"))?);
+    } else {
+        println!("{report}");
+    }
+    if let Some(path) = &options.output.plot {
+        report.plot(path)?;
+    }
+    report.verdict()
+}
+
+/// Turns a signal into an error, so that temporary servers are stopped and paused nodes resumed on the way out.
+async fn interruptible<T>(work: impl Future<Output = Result<T, BenchError>>) -> Result<T, BenchError> {
+    let listen = |kind| signal(kind).map_err(BenchError::io("listen for signals"));
+    let (mut interrupt, mut terminate) = (listen(SignalKind::interrupt())?, listen(SignalKind::terminate())?);
+    tokio::select! {
+        result = work => result,
+        _ = interrupt.recv() => Err(BenchError::Interrupted),
+        _ = terminate.recv() => Err(BenchError::Interrupted),
+    }
+}
+
+/// Each analyst needs a socket, and the usual soft limit is 1,024.
+fn raise_open_file_limit() -> Result<(), BenchError> {
+    use nix::sys::resource::{Resource::RLIMIT_NOFILE, getrlimit, setrlimit};
+    getrlimit(RLIMIT_NOFILE)
+        .and_then(|(soft, hard)| setrlimit(RLIMIT_NOFILE, soft.max(hard.min(65_536)), hard))
+        .map_err(BenchError::io("raise the limit on open files"))
+}

@@ -1,0 +1,191 @@
+//! Connections to the server under test, which reopen themselves after a break.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
+
+use foldhash::HashMap;
+use serde::Serialize;
+use tokio_postgres::types::ToSql;
+use tokio_postgres::{Client, Config, NoTls, Row, SimpleQueryMessage, SimpleQueryRow, Statement};
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::error::{BenchError, Failure};
+use crate::sql::{Parameter, Prepared};
+
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(30);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Engine {
+    Understudy,
+    Postgres,
+}
+
+pub struct Server {
+    pub engine: Engine,
+    pub version: String,
+    /// One for each gateway. Connections take them in turn, so a reconnection tries another.
+    addresses: Vec<Config>,
+    next_address: AtomicUsize,
+}
+
+impl Server {
+    pub async fn identify(urls: &[String]) -> Result<Arc<Self>, BenchError> {
+        let addresses: Result<Vec<Config>, _> = urls.iter().map(|url| url.parse()).collect();
+        let addresses = addresses.map_err(BenchError::sql("understand the server's URL"))?;
+        let first = addresses
+            .first()
+            .ok_or_else(|| BenchError::Options("there is no address to connect to".into()))?;
+        let link = Link::open(first).await.map_err(BenchError::sql("connect to the server"))?;
+        let reply =
+            link.client.simple_query("SELECT version()").await.map_err(BenchError::sql("ask the version"))?;
+        let version = rows_of(reply).first().and_then(|row| row.get(0)).unwrap_or_default().to_owned();
+        let engine = if version.contains("Understudy") { Engine::Understudy } else { Engine::Postgres };
+        Ok(Arc::new(Self { engine, version, addresses, next_address: AtomicUsize::new(0) }))
+    }
+
+    pub async fn connect(self: &Arc<Self>) -> Result<Connection, BenchError> {
+        let mut connection = Connection { server: self.clone(), reads_only: false, link: None };
+        connection.link().await.map_err(BenchError::sql("connect to the server"))?;
+        Ok(connection)
+    }
+}
+
+pub struct Connection {
+    server: Arc<Server>,
+    reads_only: bool,
+    link: Option<Link>,
+}
+
+struct Link {
+    client: Client,
+    statements: HashMap<String, Statement>,
+    is_in_transaction: bool,
+    /// Aborting this closes the socket, even while a request is outstanding.
+    _socket: AbortOnDropHandle<Result<(), tokio_postgres::Error>>,
+}
+
+impl Link {
+    async fn open(address: &Config) -> Result<Self, Failure> {
+        let connecting = tokio::time::timeout(CONNECT_TIMEOUT, address.connect(NoTls));
+        let (client, socket) = connecting.await.map_err(|_| Failure::Timeout(CONNECT_TIMEOUT))??;
+        Ok(Self {
+            client,
+            statements: HashMap::default(),
+            is_in_transaction: false,
+            _socket: AbortOnDropHandle::new(tokio::spawn(socket)),
+        })
+    }
+}
+
+impl Connection {
+    async fn link(&mut self) -> Result<&mut Link, Failure> {
+        let link = match self.link.take() {
+            Some(link) => link,
+            None => {
+                let Server { addresses, next_address, engine, .. } = &*self.server;
+                let link =
+                    Link::open(&addresses[next_address.fetch_add(1, Ordering::Relaxed) % addresses.len()])
+                        .await?;
+                if *engine == Engine::Postgres {
+                    link.client.batch_execute(&postgres_session(self.reads_only)).await?;
+                }
+                link
+            }
+        };
+        Ok(self.link.insert(link))
+    }
+
+    pub async fn client(&mut self) -> Result<&Client, Failure> {
+        Ok(&self.link().await?.client)
+    }
+
+    /// Closes the socket. The next request opens another.
+    pub fn hang_up(&mut self) {
+        self.link = None;
+    }
+
+    /// PostgreSQL spares serializable readers much work if it is told that they only read. Understudy
+    /// needs no telling.
+    pub async fn declare_reads_only(&mut self, reads_only: bool) -> Result<(), Failure> {
+        if self.server.engine == Engine::Postgres && self.reads_only != reads_only {
+            self.command(&postgres_session(reads_only)).await?;
+            self.reads_only = reads_only;
+        }
+        Ok(())
+    }
+
+    pub async fn prepare(&mut self, prepared: &Prepared) -> Result<Statement, Failure> {
+        let link = self.link().await?;
+        if let Some(statement) = link.statements.get(&*prepared.text) {
+            return Ok(statement.clone());
+        }
+        let types: Vec<_> = prepared.parameters.iter().map(Parameter::sql_type).collect();
+        let statement = link.client.prepare_typed(&prepared.text, &types).await?;
+        link.statements.insert(prepared.text.to_string(), statement.clone());
+        Ok(statement)
+    }
+
+    pub async fn query(&mut self, prepared: &Prepared) -> Result<Vec<Row>, Failure> {
+        let statement = self.prepare(prepared).await?;
+        Ok(self.client().await?.query(&statement, &values(prepared)).await?)
+    }
+
+    /// Returns the number of rows changed.
+    pub async fn execute(&mut self, prepared: &Prepared) -> Result<u64, Failure> {
+        let statement = self.prepare(prepared).await?;
+        Ok(self.client().await?.execute(&statement, &values(prepared)).await?)
+    }
+
+    pub async fn query_text(&mut self, text: &str) -> Result<Vec<SimpleQueryRow>, Failure> {
+        Ok(rows_of(self.client().await?.simple_query(text).await?))
+    }
+
+    /// Sends a statement as text, and returns the number of rows changed.
+    pub async fn command(&mut self, text: &str) -> Result<u64, Failure> {
+        match self.client().await?.simple_query(text).await?.last() {
+            Some(SimpleQueryMessage::CommandComplete(rows)) => Ok(*rows),
+            _ => Ok(0),
+        }
+    }
+
+    /// `begin` is `BEGIN`, perhaps with options.
+    pub async fn begin(&mut self, begin: &str) -> Result<(), Failure> {
+        self.link().await?.is_in_transaction = true;
+        self.command(begin).await.map(drop)
+    }
+
+    /// Call this only if every statement succeeded, since otherwise it rolls back without an error.
+    pub async fn commit(&mut self) -> Result<(), Failure> {
+        self.link().await?.is_in_transaction = false;
+        self.command("COMMIT").await.map(drop)
+    }
+
+    /// Ends the open transaction, if there is one.
+    pub async fn roll_back(&mut self) -> Result<(), Failure> {
+        if self.link.as_mut().is_some_and(|link| std::mem::take(&mut link.is_in_transaction)) {
+            self.command("ROLLBACK").await?;
+        }
+        Ok(())
+    }
+
+    /// A command without which the bench cannot go on.
+    pub async fn set_up(&mut self, text: &str) -> Result<u64, BenchError> {
+        self.command(text).await.map_err(BenchError::sql(format!("run `{text}`")))
+    }
+}
+
+fn postgres_session(reads_only: bool) -> String {
+    let access = if reads_only { "ONLY" } else { "WRITE" };
+    format!("SET SESSION CHARACTERISTICS AS TRANSACTION ISOLATION LEVEL SERIALIZABLE, READ {access}")
+}
+
+fn values(prepared: &Prepared) -> Vec<&(dyn ToSql + Sync)> {
+    prepared.parameters.iter().map(|parameter| parameter as _).collect()
+}
+
+fn rows_of(messages: Vec<SimpleQueryMessage>) -> Vec<SimpleQueryRow> {
+    let row = |message| if let SimpleQueryMessage::Row(row) = message { Some(row) } else { None };
+    messages.into_iter().filter_map(row).collect()
+}

@@ -1,0 +1,127 @@
+//! The analysts: a connection each, asking on a schedule or as fast as they are answered.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use futures::future::join_all;
+
+use super::attempts::Attempts;
+use super::plan::{Arrivals, Script};
+use super::pool::{Order, Pool};
+use super::run::{Launcher, Run};
+use crate::connection::{Connection, Server};
+use crate::error::{BenchError, Failure};
+use crate::parallel;
+use crate::query::Query;
+use crate::query::mix::Mix;
+use crate::query::text::{SCRATCH, Sql, dashboard_statements};
+use crate::random::{Purpose, Random};
+use crate::record::{Answer, Request};
+use crate::totals::Rows;
+
+pub async fn connect(server: &Arc<Server>, analysts: u32) -> Result<Arc<Pool>, BenchError> {
+    let statements = dashboard_statements();
+    Pool::connect(server, analysts, Order::InTurn, async |connection: &mut Connection| {
+        connection.declare_reads_only(true).await?;
+        for statement in &statements {
+            connection.prepare(statement).await?;
+        }
+        Ok(())
+    })
+    .await
+}
+
+/// Returns once the run has ended and every query has been answered or given up.
+pub async fn ask(run: &Arc<Run>, pool: Arc<Pool>) {
+    match run.plan.arrivals {
+        Arrivals::PerSecond(0) => {}
+        Arrivals::PerSecond(rate) => run.on_schedule(move |launcher| schedule(launcher, &pool, rate)).await,
+        Arrivals::BackToBack => {
+            let analyst = |index| tokio::spawn(ask_without_pause(run.clone(), pool.clone(), index));
+            join_all((0..run.plan.analysts.into()).map(analyst).map(parallel::joined)).await;
+        }
+    }
+}
+
+fn mix(run: &Run, stream: u64) -> Mix<'_> {
+    Mix::new(&run.data.grocery, stream, run.plan.script != Script::Day)
+}
+
+fn schedule(launcher: &Launcher, pool: &Arc<Pool>, rate: u32) {
+    let mut mix = mix(&launcher.run, 0);
+    let mut arrivals = Random::new(launcher.run.data.grocery.seed, Purpose::Arrivals, 0);
+    let mut due = Duration::ZERO;
+    loop {
+        due += Duration::from_secs_f64(arrivals.gap() / f64::from(rate));
+        let query = mix.draw(*launcher.run.recent_receipt.lock());
+        let (run, pool) = (launcher.run.clone(), pool.clone());
+        let request = async move {
+            request(&run, &mut *pool.borrow().await, query, due).await;
+        };
+        if !launcher.launch(due, request) {
+            return;
+        }
+    }
+}
+
+async fn ask_without_pause(run: Arc<Run>, pool: Arc<Pool>, analyst: u64) {
+    let mut mix = mix(&run, analyst);
+    let mut connection = pool.borrow().await;
+    while !run.is_over_by(run.now()) {
+        let query = mix.draw(*run.recent_receipt.lock());
+        request(&run, &mut connection, query, run.now()).await;
+    }
+}
+
+/// Asks until answered, records the answer, and returns the wait.
+pub async fn request(run: &Run, connection: &mut Connection, query: Query, due: Duration) -> Duration {
+    let mut attempts = Attempts::new(run, query.name());
+    let mut answer = None;
+    let mut again = !run.is_abandoned();
+    while again {
+        let asked = run.now();
+        again = match attempts.make(send(connection, query)).await {
+            Ok(rows) => {
+                answer = Some(Answer { query, asked, answered: run.now(), rows: rows.into_iter().collect() });
+                false
+            }
+            Err(failure) => attempts.recover(&failure, connection).await,
+        };
+    }
+    let request = Request {
+        class: query.class(),
+        name: query.name(),
+        query: Some(query),
+        due,
+        done: run.now(),
+        attempts: attempts.count,
+        succeeded: answer.is_some(),
+        rows_changed: 0,
+    };
+    let wait = request.wait();
+    let mut record = run.record.lock();
+    record.requests.push(request);
+    record.answers.extend(answer);
+    wait
+}
+
+async fn send(connection: &mut Connection, query: Query) -> Result<Rows, Failure> {
+    let sql = query.sql();
+    connection.declare_reads_only(!matches!(sql, Sql::Scratch { .. })).await?;
+    match sql {
+        Sql::Prepared(prepared) => query.shape().read(&connection.query(&prepared).await?),
+        Sql::Text(text) => query.shape().read(&connection.query_text(&text).await?),
+        Sql::Scratch { fill, read } => {
+            // Each attempt has a new name, since one that failed may have left its table behind.
+            static TABLES_MADE: AtomicU64 = AtomicU64::new(0);
+            let table =
+                format!("scratch_{}_{}", std::process::id(), TABLES_MADE.fetch_add(1, Ordering::Relaxed));
+            connection.command(&fill.replace(SCRATCH, &table)).await?;
+            let reply = connection.query_text(&read.replace(SCRATCH, &table)).await?;
+            connection.command(&format!("DROP TABLE {table}")).await?;
+            connection.declare_reads_only(true).await?;
+            query.shape().read(&reply)
+        }
+    }
+}

@@ -1,0 +1,58 @@
+//! Trying a request again, as an application would, and writing down what went wrong on the way.
+//!
+//! Conflicts are retried at once. Outages and broken connections are retried after a pause. Anything else
+//! fails the request. Every error is counted, so a retry hides nothing but its wait is still the request's.
+
+use std::time::Duration;
+
+use tokio::time::{Instant, sleep, timeout_at};
+
+use super::run::Run;
+use crate::connection::Connection;
+use crate::error::Failure;
+
+const PAUSE_AFTER_OUTAGE: Duration = Duration::from_millis(50);
+
+pub struct Attempts<'a> {
+    run: &'a Run,
+    name: &'static str,
+    deadline: Instant,
+    pub count: u32,
+}
+
+impl<'a> Attempts<'a> {
+    pub fn new(run: &'a Run, name: &'static str) -> Self {
+        Self { run, name, deadline: Instant::now() + run.plan.patience, count: 0 }
+    }
+
+    pub async fn make<T>(&mut self, attempt: impl Future<Output = Result<T, Failure>>) -> Result<T, Failure> {
+        self.count += 1;
+        timeout_at(self.deadline, attempt).await.unwrap_or(Err(Failure::Timeout(self.run.plan.patience)))
+    }
+
+    /// Records a failure, leaves the connection outside any transaction, and says whether to try again.
+    pub async fn recover(&mut self, failure: &Failure, connection: &mut Connection) -> bool {
+        let again = failure.is_worth_retrying() && Instant::now() < self.deadline;
+        {
+            let example = || format!("{}: {failure}", self.name);
+            let mut record = self.run.record.lock();
+            if let Failure::Wrong(_) = failure {
+                record.wrong.add(example);
+            } else {
+                record.errors.entry(failure.code().into()).or_default().add(example);
+                if !again {
+                    record.failed.add(example);
+                }
+            }
+        }
+        if failure.leaves_doubt()
+            || !matches!(timeout_at(self.deadline, connection.roll_back()).await, Ok(Ok(())))
+        {
+            connection.hang_up();
+        }
+        if again && !failure.is_conflict() {
+            sleep(PAUSE_AFTER_OUTAGE).await;
+        }
+        again
+    }
+}

@@ -1,0 +1,168 @@
+//! Killing or pausing nodes during a run, bringing them back, and marking the phases in between.
+//!
+//! Only the commands that an operator has are used: `status` for process ids and progress, and `start`.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
+use tokio::time::sleep;
+
+use super::plan::{FaultKind, FaultPlan, Plan};
+use super::run::Run;
+use crate::error::BenchError;
+use crate::record::Phase;
+use crate::target::{Node, System};
+
+/// How much of an outage counts as the failure itself: enough for detection, failover and their backlog.
+const FAILURE: Duration = Duration::from_secs(5);
+const STATUS_INTERVAL: Duration = Duration::from_millis(200);
+
+pub struct Fault<'a> {
+    plan: &'a FaultPlan,
+    system: &'a System,
+    victims: Vec<(String, Pid)>,
+}
+
+impl<'a> Fault<'a> {
+    /// Chooses the victims before the run, so that the signal is not delayed by asking who they are.
+    pub async fn aim(
+        plan: &'a Plan,
+        system: Option<&'a System>,
+        seed: u64,
+    ) -> Result<Option<Self>, BenchError> {
+        let Some(plan) = &plan.fault else { return Ok(None) };
+        let system =
+            system.ok_or_else(|| BenchError::Options("a fault needs an Understudy system".into()))?;
+        let nodes = system.status().await?.nodes;
+        let victim = |node: &Node| match node.pid {
+            Some(pid) if pid > 0 && node.is_serving() => Ok((node.name.clone(), Pid::from_raw(pid))),
+            _ => Err(BenchError::Fault(format!("{} was not serving to begin with", node.name))),
+        };
+        let victims =
+            choose(&nodes, &plan.victims, seed)?.into_iter().map(victim).collect::<Result<_, _>>()?;
+        Ok(Some(Self { plan, system, victims }))
+    }
+
+    fn signal(&self, signal: Signal) -> Result<(), BenchError> {
+        let send = |(name, pid): &(String, Pid)| {
+            kill(*pid, signal).map_err(BenchError::io(format!("signal {name}")))
+        };
+        self.victims.iter().try_for_each(send)
+    }
+
+    fn names(&self) -> Vec<&str> {
+        self.victims.iter().map(|(name, _)| name.as_str()).collect()
+    }
+
+    async fn wait_until_serving(&self, run: &Run) -> Result<(), BenchError> {
+        let deadline = run.now() + run.plan.patience;
+        loop {
+            sleep(STATUS_INTERVAL).await;
+            match self.system.status().await?.nodes.iter().find(|node| !node.is_serving()) {
+                None => return Ok(()),
+                Some(node) if run.now() > deadline => {
+                    return Err(BenchError::Fault(format!("{} is still {}", node.name, node.state)));
+                }
+                Some(_) => {}
+            }
+        }
+    }
+}
+
+/// An interrupted run must not leave a node frozen.
+impl Drop for Fault<'_> {
+    fn drop(&mut self) {
+        if self.plan.kind == FaultKind::Pause {
+            self.signal(Signal::SIGCONT).ok();
+        }
+    }
+}
+
+/// Carries out the fault, if there is one, during something expected to take `span`. Returns once every node
+/// is serving again.
+pub async fn strike(fault: Option<Fault<'_>>, run: &Run, span: Duration) -> Result<(), BenchError> {
+    let Some(fault) = fault else { return Ok(()) };
+    let (plan, names) = (fault.plan, fault.names().join(", "));
+    let (signal, struck, returned) = match plan.kind {
+        FaultKind::Kill => (Signal::SIGKILL, "Killed", "Started"),
+        FaultKind::Pause => (Signal::SIGSTOP, "Paused", "Resumed"),
+    };
+    sleep(plan.at.unwrap_or(span / 3)).await;
+    run.enter(Phase::Failure);
+    fault.signal(signal)?;
+    run.say(&format!(">>> {struck} {names}"));
+
+    let failure = FAILURE.min(plan.length / 2);
+    sleep(failure).await;
+    run.enter(Phase::Degraded);
+    sleep(plan.length - failure).await;
+
+    run.enter(Phase::CatchingUp);
+    match plan.kind {
+        FaultKind::Kill => fault.system.start(&fault.names()).await?,
+        FaultKind::Pause => fault.signal(Signal::SIGCONT)?,
+    }
+    run.say(&format!(">>> {returned} {names} again"));
+    fault.wait_until_serving(run).await?;
+    run.enter(Phase::Recovered);
+    run.say(">>> Caught up: every node is serving");
+    Ok(())
+}
+
+fn choose<'a>(nodes: &'a [Node], names: &[String], seed: u64) -> Result<Vec<&'a Node>, BenchError> {
+    let workers: Vec<&Node> = nodes.iter().filter(|node| node.role == "worker").collect();
+    let one_of = |workers: &[&'a Node]| workers.get(seed as usize % workers.len().max(1)).copied();
+    let mut victims: Vec<&Node> =
+        if names.is_empty() { one_of(&workers).into_iter().collect() } else { Vec::new() };
+    for name in names {
+        let named: Vec<&Node> = match name.as_str() {
+            "leader" => nodes.iter().filter(|node| node.leader == Some(true)).collect(),
+            "each-cluster" => {
+                let mut clusters: BTreeMap<_, Vec<&Node>> = BTreeMap::new();
+                for worker in &workers {
+                    clusters.entry(worker.cluster).or_default().push(worker);
+                }
+                clusters.values().filter_map(|cluster| one_of(cluster)).collect()
+            }
+            name => nodes.iter().filter(|node| node.name == name).collect(),
+        };
+        if named.is_empty() {
+            return Err(BenchError::Options(format!("--victim {name}: the system has no such node")));
+        }
+        victims.extend(named);
+    }
+    victims.sort_by_key(|node| &node.name);
+    victims.dedup_by_key(|node| &node.name);
+    Ok(victims)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn victims_are_chosen_by_name_by_role_or_by_seed() {
+        let node = |name: String, role: &str, cluster, leader| Node {
+            name,
+            role: role.into(),
+            pid: Some(1),
+            state: "serving".into(),
+            cluster,
+            leader,
+        };
+        let council = (0..3).map(|index| node(format!("council-{index}"), "council", None, Some(index == 2)));
+        let workers = (0..8).map(|index| node(format!("worker-{index}"), "worker", Some(index / 4), None));
+        let nodes: Vec<Node> = council.chain(workers).collect();
+        let chosen = |names: &[&str]| {
+            let names: Vec<String> = names.iter().map(|name| name.to_string()).collect();
+            choose(&nodes, &names, 5)
+                .map(|victims| victims.iter().map(|node| node.name.as_str()).collect::<Vec<_>>())
+        };
+        assert_eq!(chosen(&[]).unwrap(), ["worker-5"]);
+        assert_eq!(chosen(&["each-cluster", "worker-1"]).unwrap(), ["worker-1", "worker-5"]);
+        assert_eq!(chosen(&["leader"]).unwrap(), ["council-2"]);
+        assert!(chosen(&["worker-8"]).is_err());
+    }
+}

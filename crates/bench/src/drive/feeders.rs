@@ -1,0 +1,138 @@
+//! Sending the feed, and keeping the ledger of what was committed when.
+//!
+//! If the reply to `COMMIT` is lost, the transaction is simply sent again. Its first statement can succeed
+//! only once, so either that commits it or the refusal proves that the first try did. The ledger therefore
+//! ends with no outcome unknown, unless the server never came back.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use foldhash::HashMap;
+use tokio::sync::oneshot;
+
+use super::attempts::Attempts;
+use super::pool::Pool;
+use super::run::Run;
+use crate::connection::Connection;
+use crate::error::Failure;
+use crate::feed::statements::Write;
+use crate::feed::{Stream, Till, Transaction, Transactions};
+use crate::record::{Commit, NEVER, Request, Work};
+
+/// Returns once the run has ended and every transaction has finished or been given up.
+pub async fn feed(run: &Arc<Run>, pool: Arc<Pool>, stream: Stream, changes_per_second: f64) {
+    run.on_schedule(move |launcher| {
+        let run = &launcher.run;
+        // For each till, whether its latest transaction succeeded, once that is known.
+        let mut tills: HashMap<Till, oneshot::Receiver<bool>> = HashMap::default();
+        for transaction in Transactions::new(&run.data.grocery, stream, changes_per_second, run.plan.tills) {
+            let (finished, outcome) = oneshot::channel();
+            let previous = tills.insert(transaction.till, outcome);
+            let (run, pool, due) = (run.clone(), pool.clone(), transaction.due);
+            let request = async move {
+                let previous_succeeded = match previous {
+                    Some(previous) => previous.await.unwrap_or(false),
+                    None => true,
+                };
+                let can_be_sent = previous_succeeded || !transaction.change.amends();
+                finished.send(request(&run, &pool, stream, transaction, can_be_sent).await).ok();
+            };
+            if !launcher.launch(due, request) {
+                return;
+            }
+        }
+    })
+    .await;
+}
+
+async fn request(
+    run: &Run,
+    pool: &Pool,
+    stream: Stream,
+    transaction: Transaction,
+    can_be_sent: bool,
+) -> bool {
+    let Transaction { due, change, rolls_back, .. } = transaction;
+    let mut connection = pool.borrow().await;
+    *run.recent_receipt.lock() = Some((change.store, change.receipt()));
+    let mut sending =
+        Sending { run, lines: change.write_lines(), stock: change.write_stock(), rolls_back, sent: None };
+    let mut attempts = Attempts::new(run, change.name());
+    let mut succeeded = false;
+    let mut again = can_be_sent && !run.is_abandoned();
+    while again {
+        let outcome = attempts.make(sending.attempt(&mut connection)).await;
+        succeeded = outcome.is_ok();
+        again = match outcome {
+            Ok(()) => false,
+            Err(failure) => attempts.recover(&failure, &mut connection).await,
+        };
+    }
+
+    let done = run.now();
+    let mut record = run.record.lock();
+    record.requests.push(Request {
+        class: stream.class(),
+        name: if rolls_back { "rollback" } else { change.name() },
+        query: None,
+        due,
+        done,
+        attempts: attempts.count,
+        succeeded,
+        rows_changed: change.rows() as u32,
+    });
+    let acknowledged = if succeeded { done } else { NEVER };
+    record.ledger.extend(sending.sent.map(|sent| Commit { work: Work::Feed(change), sent, acknowledged }));
+    succeeded
+}
+
+struct Sending<'a> {
+    run: &'a Run,
+    lines: Write,
+    stock: Option<Write>,
+    rolls_back: bool,
+    /// When the first `COMMIT` was sent that is not known to have failed.
+    sent: Option<Duration>,
+}
+
+impl Sending<'_> {
+    async fn attempt(&mut self, connection: &mut Connection) -> Result<(), Failure> {
+        let is_in_doubt = self.sent.is_some();
+        connection.begin("BEGIN").await?;
+        match connection.execute(&self.lines.statement).await {
+            Ok(0) if is_in_doubt => return connection.roll_back().await,
+            Err(failure) if is_in_doubt && failure.is_duplicate_key() => return connection.roll_back().await,
+            changed => expect_rows("sale_line", changed?, self.lines.rows)?,
+        }
+        if let Some(stock) = &self.stock {
+            expect_rows("stock", connection.execute(&stock.statement).await?, stock.rows)?;
+        }
+        if self.rolls_back {
+            return connection.roll_back().await;
+        }
+        commit(self.run, connection, &mut self.sent).await
+    }
+}
+
+/// Commits, keeping `sent` as the time of the first `COMMIT` that may have succeeded.
+pub async fn commit(
+    run: &Run,
+    connection: &mut Connection,
+    sent: &mut Option<Duration>,
+) -> Result<(), Failure> {
+    let earlier = *sent;
+    *sent = earlier.or(Some(run.now()));
+    let outcome = connection.commit().await;
+    if outcome.as_ref().is_err_and(|failure| !failure.leaves_doubt()) {
+        *sent = earlier;
+    }
+    outcome
+}
+
+pub fn expect_rows(table: &str, changed: u64, expected: u64) -> Result<(), Failure> {
+    if changed == expected {
+        Ok(())
+    } else {
+        Err(Failure::Wrong(format!("a statement changed {changed} rows of {table} instead of {expected}")))
+    }
+}

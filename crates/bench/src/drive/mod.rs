@@ -1,0 +1,125 @@
+//! Putting load on the server.
+//!
+//! Requests are due at times fixed by the seed, whether or not the server keeps up, and are timed from then.
+//! So a stall counts against every request that it held up, and not only the few that were being served.
+//! The analysts and the feed run in the background while a script (a day, or a night) decides what else
+//! happens and when the run ends.
+
+mod analysts;
+mod attempts;
+mod fault;
+mod feeders;
+pub mod night;
+pub mod plan;
+mod pool;
+mod run;
+mod ticker;
+
+use std::sync::Arc;
+
+use futures::future::join_all;
+use tokio::time::sleep;
+
+use self::night::Night;
+use self::plan::{Plan, Script};
+use self::pool::{Order, Pool};
+use self::run::Run;
+use crate::connection::Server;
+use crate::error::BenchError;
+use crate::grocery::sums::DataSet;
+use crate::record::{NEVER, Phase, Record};
+use crate::report::{Findings, Report};
+use crate::target::System;
+use crate::{check, parallel};
+
+/// Runs the plan on loaded tables, and then checks what happened.
+pub async fn measure(
+    server: &Arc<Server>,
+    data: &Arc<DataSet>,
+    plan: &Plan,
+    system: Option<&System>,
+    quiet: bool,
+) -> Result<Report, BenchError> {
+    let analysts = analysts::connect(server, plan.analysts).await?;
+    let mut feeders = Vec::new();
+    for _ in &plan.feed {
+        feeders.push(Pool::connect(server, plan.feeders, Order::Warmest, async |_| Ok(())).await?);
+    }
+    let fault = fault::Fault::aim(plan, system, data.grocery.seed).await?;
+
+    let run = Arc::new(Run::new(server.clone(), data.clone(), plan.clone(), quiet));
+    // The schedulers are threads, which would outlive an interrupted run if nothing told them.
+    let _end_on_exit = run.end_on_drop();
+    let feeds =
+        plan.feed.iter().zip(feeders).map(|((stream, rate), pool)| feeders::feed(&run, pool, *stream, *rate));
+    let load = async { tokio::join!(analysts::ask(&run, analysts), join_all(feeds)) };
+    let script = async {
+        let outcome = script(&run, fault).await;
+        run.end();
+        outcome
+    };
+    let (_, outcome) = tokio::select! {
+        both = async { tokio::join!(load, script) } => both,
+        never = ticker::show_each_second(&run) => match never {},
+    };
+    let (night, trouble) = match outcome {
+        Ok(night) => (night, None),
+        Err(error) => (None, Some(error)),
+    };
+
+    run.say("Checking every answer, and the tables");
+    let mut record = std::mem::take(&mut *run.record.lock());
+    if let Some(error) = trouble {
+        record.failed.add(|| error.to_string());
+    }
+    let tables_compared = compare_tables(&run, &mut record).await;
+    let data = data.clone();
+    let (record, checked) = parallel::aside(move || {
+        let (answers, wrong) = (std::mem::take(&mut record.answers), std::mem::take(&mut record.wrong));
+        let checked = check::answers(&data, answers, &record.ledger, wrong);
+        (record, checked)
+    })
+    .await;
+    let findings = Findings { record, ended: run.ended_at(), night, checked, tables_compared };
+    Ok(Report::new(server, &run.data.grocery, plan, findings))
+}
+
+async fn script(run: &Run, fault: Option<fault::Fault<'_>>) -> Result<Option<Night>, BenchError> {
+    run.enter(Phase::WarmUp);
+    sleep(run.plan.warm_up).await;
+    run.enter(Phase::Healthy);
+    match run.plan.script {
+        Script::Day => {
+            // The load stays on until the victim has caught up, since catching up under load is the point.
+            let (_, fault) =
+                tokio::join!(sleep(run.plan.duration), fault::strike(fault, run, run.plan.duration));
+            fault.map(|()| None)
+        }
+        Script::Night(batches) => night::night(run, batches, fault).await.map(Some),
+    }
+}
+
+/// Says whether the comparison could be made. Differences are added to the record's wrong answers.
+async fn compare_tables(run: &Run, record: &mut Record) -> bool {
+    if record.ledger.iter().any(|commit| commit.acknowledged == NEVER) {
+        return false;
+    }
+    let compared = async {
+        let mut connection = run.server.connect().await?;
+        for table in run.plan.tables() {
+            for difference in
+                check::tables::differences(&mut connection, &run.data, &record.ledger, *table).await?
+            {
+                record.wrong.add(|| difference);
+            }
+        }
+        Ok::<_, BenchError>(())
+    };
+    let failure = match tokio::time::timeout(run.plan.patience, compared).await {
+        Ok(Ok(())) => return true,
+        Ok(Err(error)) => error.to_string(),
+        Err(_) => "the tables could not be read back in time".into(),
+    };
+    record.failed.add(|| failure);
+    false
+}

@@ -1,0 +1,136 @@
+//! The sale lines that are loaded before a run.
+//!
+//! Lines are numbered in order of day and then store, and each store gets its share of each day. A store's
+//! day is cut into blocks of twenty lines and each block into two receipts, which gives receipts of 1 to 19
+//! lines that can still be found by arithmetic. A receipt's id is its first line's number, plus one.
+
+use std::ops::Range;
+
+use super::Grocery;
+use super::calendar::{DAYS, Day};
+use crate::random::{Purpose, Random};
+use crate::totals::Totals;
+
+const BLOCK_LINES: u64 = 20;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Line {
+    pub receipt: i64,
+    pub line_no: i32,
+    pub sku: i32,
+    pub quantity: i32,
+    pub cents: i32,
+}
+
+impl Line {
+    pub fn totals(&self) -> Totals {
+        Totals([1, self.quantity.into(), self.cents.into()])
+    }
+}
+
+impl Grocery {
+    /// A line for this product, with a random quantity and sometimes a discount.
+    pub fn sell(&self, receipt: i64, line_no: i32, sku: i32, random: &mut Random) -> Line {
+        let quantity = [1, 1, 1, 1, 2, 2, 3, 6][random.below(8) as usize];
+        let percent = if random.chance(0.25) { random.within(60..=95) } else { 100 };
+        let cents = self.product(sku).price_cents * quantity * percent / 100;
+        Line { receipt, line_no, sku, quantity, cents }
+    }
+
+    /// What one store sold on one day.
+    pub fn lines(&self, day: Day, store: i32) -> impl Iterator<Item = Line> {
+        let numbers = self.line_numbers(day, store);
+        let blocks = numbers.clone().step_by(BLOCK_LINES as usize);
+        blocks
+            .flat_map(move |block| self.block_receipts(block, numbers.end))
+            .flat_map(|lines| self.receipt(lines))
+    }
+
+    /// The id of the receipt that holds the line with this number, and that receipt's store.
+    pub fn receipt_holding(&self, number: u64) -> (i32, i64) {
+        let (store, lines) = self.locate(number);
+        (store, lines.start as i64 + 1)
+    }
+
+    /// A receipt's lines; none if history has no such receipt.
+    pub fn receipt_lines(&self, store: i32, receipt: i64) -> Vec<Line> {
+        if !(1..=self.size.sale_lines as i64).contains(&receipt) {
+            return Vec::new();
+        }
+        let (holder, lines) = self.locate(receipt as u64 - 1);
+        self.receipt(lines).filter(|line| holder == store && line.receipt == receipt).collect()
+    }
+
+    /// How many lines come before this day's.
+    pub fn lines_before(&self, day: Day) -> u64 {
+        self.lines_through(day, 0)
+    }
+
+    fn lines_through(&self, day: Day, store: i32) -> u64 {
+        let days = f64::from(day) + self.store_popularity.share_through(store);
+        (days / f64::from(DAYS) * self.size.sale_lines as f64) as u64
+    }
+
+    fn line_numbers(&self, day: Day, store: i32) -> Range<u64> {
+        self.lines_through(day, store - 1)..self.lines_through(day, store)
+    }
+
+    fn locate(&self, number: u64) -> (i32, Range<u64>) {
+        let day = first_where(0..DAYS, |day| self.lines_before(day + 1) > number);
+        let store = first_where(1..self.size.stores + 1, |store| self.lines_through(day, store) > number);
+        let numbers = self.line_numbers(day, store);
+        let block = number - (number - numbers.start) % BLOCK_LINES;
+        let [first, second] = self.block_receipts(block, numbers.end);
+        (store, if first.contains(&number) { first } else { second })
+    }
+
+    fn block_receipts(&self, block: u64, limit: u64) -> [Range<u64>; 2] {
+        let end = limit.min(block + BLOCK_LINES);
+        let cut = end.min(block + 1 + Random::new(self.seed, Purpose::Receipt, block).below(BLOCK_LINES - 1));
+        [block..cut, cut..end]
+    }
+
+    fn receipt(&self, numbers: Range<u64>) -> impl Iterator<Item = Line> {
+        let receipt = numbers.start as i64 + 1;
+        numbers.zip(1..).map(move |(number, line_no)| {
+            let mut random = Random::new(self.seed, Purpose::Line, number);
+            let sku = self.product_popularity.draw(&mut random);
+            self.sell(receipt, line_no, sku, &mut random)
+        })
+    }
+}
+
+/// Binary search, for a condition that stays true once it is.
+fn first_where(mut range: Range<i32>, holds: impl Fn(i32) -> bool) -> i32 {
+    while !range.is_empty() {
+        let middle = range.start.midpoint(range.end);
+        if holds(middle) {
+            range.end = middle;
+        } else {
+            range.start = middle + 1;
+        }
+    }
+    range.start
+}
+
+#[cfg(test)]
+mod tests {
+    use super::super::Size;
+    use super::*;
+
+    #[test]
+    fn every_line_is_found_again_by_its_number_and_its_receipt() {
+        let grocery = Grocery::new(Size { stores: 13, products: 50, sale_lines: 70_001, skew: 1.0 }, 7);
+        let mut number = 0;
+        for day in 0..DAYS {
+            for store in grocery.stores() {
+                for line in grocery.lines(day, store) {
+                    assert_eq!(grocery.receipt_holding(number), (store, line.receipt));
+                    assert_eq!(grocery.receipt_lines(store, line.receipt)[line.line_no as usize - 1], line);
+                    number += 1;
+                }
+            }
+        }
+        assert_eq!(number, 70_001);
+    }
+}

@@ -1,0 +1,260 @@
+//! Creating the tables and filling them, by several streams of `COPY` at once.
+//!
+//! Rows are generated as they are sent. Each table is a sequence of small units (one store's day, one
+//! store's stock), and each `COPY` takes a long run of units, in the order in which they would have arrived.
+
+use std::io::Write;
+use std::ops::Range;
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Instant;
+
+use bytes::Bytes;
+use futures::SinkExt;
+use indicatif::{ProgressBar, ProgressStyle};
+use parking_lot::Mutex;
+use serde::Serialize;
+use tokio::task::JoinSet;
+
+use super::calendar::{DAYS, Day, PROVISIONAL, TODAY, date};
+use super::schema::{MARKER, Table};
+use super::sums::DataSet;
+use super::{CATEGORIES, REGIONS, region};
+use crate::check::tables;
+use crate::connection::{Connection, Server};
+use crate::error::{BenchError, Failure};
+use crate::feed::FIRST_RECEIPT;
+use crate::parallel;
+use crate::sql::Money;
+
+const ROWS_PER_COPY: Range<u64> = 100_000..2_000_000;
+const MESSAGE_BYTES: usize = 128 << 10;
+const BAR: &str = "{msg:<24} {wide_bar:.green/dim} {human_pos}/{human_len} rows  {elapsed}";
+
+#[derive(Clone, Copy)]
+pub struct Loading {
+    pub tables: &'static [Table],
+    pub streams: usize,
+    /// Keep `sale_line` if, less an earlier run's feed, it is exactly this data set's.
+    pub reuse: bool,
+    pub quiet: bool,
+}
+
+#[derive(Clone, Copy, Debug, Serialize)]
+pub struct Loaded {
+    pub rows: u64,
+    pub streams: usize,
+    pub copy_seconds: f64,
+    /// Indexes and statistics.
+    pub finish_seconds: f64,
+    pub reused_history: bool,
+}
+
+/// What one `COPY` sends.
+struct Piece {
+    table: Table,
+    units: Range<u64>,
+}
+
+pub async fn load(server: &Arc<Server>, data: &Arc<DataSet>, loading: Loading) -> Result<Loaded, BenchError> {
+    let mut connection = server.connect().await?;
+    let existing = claim_tables(&mut connection).await?;
+    let reused_history = loading.reuse
+        && existing.contains(&Table::SaleLine)
+        && restore_history(&mut connection, data).await?;
+    let is_replaced = |table: &Table| !(reused_history && *table == Table::SaleLine);
+    for table in existing.into_iter().filter(is_replaced) {
+        connection.set_up(&format!("DROP TABLE {}", table.name())).await?;
+    }
+    let tables: Vec<Table> = loading.tables.iter().copied().filter(is_replaced).collect();
+    for table in &tables {
+        connection.set_up(&table.create(server.engine)).await?;
+    }
+
+    let bar = if loading.quiet { ProgressBar::hidden() } else { ProgressBar::no_length() };
+    bar.set_style(ProgressStyle::with_template(BAR).expect("the template is fixed"));
+    bar.set_length(tables.iter().map(|table| extent(data, *table).1).sum());
+    let started = Instant::now();
+    let pieces: Vec<Piece> = tables.iter().flat_map(|table| pieces(data, *table, loading.streams)).collect();
+    copy_all(server, data, pieces, loading.streams, &bar).await?;
+    let copied = started.elapsed();
+
+    bar.set_message("indexing");
+    for statement in loading.tables.iter().flat_map(|table| table.finish(server.engine)) {
+        connection.set_up(&statement).await?;
+    }
+    bar.finish_and_clear();
+    Ok(Loaded {
+        rows: bar.position(),
+        streams: loading.streams,
+        copy_seconds: copied.as_secs_f64(),
+        finish_seconds: (started.elapsed() - copied).as_secs_f64(),
+        reused_history,
+    })
+}
+
+/// Finds the tables left by an earlier load, and refuses to go on if they might be someone's own.
+async fn claim_tables(connection: &mut Connection) -> Result<Vec<Table>, BenchError> {
+    let mut existing = Vec::new();
+    for table in Table::NIGHT {
+        if exists(connection, table.name()).await? {
+            existing.push(table);
+        }
+    }
+    if !exists(connection, MARKER).await? {
+        if let Some(table) = existing.first() {
+            return Err(BenchError::ForeignTable(table.name()));
+        }
+        connection.set_up(&format!("CREATE TABLE {MARKER} (id int PRIMARY KEY)")).await?;
+    }
+    Ok(existing)
+}
+
+async fn exists(connection: &mut Connection, table: &str) -> Result<bool, BenchError> {
+    match connection.command(&format!("SELECT 1 FROM {table} LIMIT 0")).await {
+        Ok(_) => Ok(true),
+        Err(failure) if failure.code() == "42P01" => Ok(false),
+        Err(failure) => Err(BenchError::sql(format!("look for table {table}"))(failure)),
+    }
+}
+
+/// Removes an earlier run's feed, and says whether what is left is this data set's history.
+async fn restore_history(connection: &mut Connection, data: &DataSet) -> Result<bool, BenchError> {
+    let today = date(TODAY);
+    connection
+        .set_up(&format!(
+            "DELETE FROM sale_line WHERE sold_on = DATE '{today}' AND receipt_id >= {FIRST_RECEIPT}"
+        ))
+        .await?;
+    Ok(tables::differences(connection, data, &[], Table::SaleLine).await?.is_empty())
+}
+
+/// How many units a table has, and how many rows.
+fn extent(data: &DataSet, table: Table) -> (u64, u64) {
+    let size = data.grocery.size;
+    let (stores, products) = (size.stores as u64, size.products as u64);
+    match table {
+        Table::Store => (stores, stores),
+        Table::Product => (products, products),
+        Table::SaleLine => (DAYS as u64 * stores, size.sale_lines),
+        Table::Stock | Table::Delivery => (stores, size.stock_rows()),
+        Table::DailySummary => {
+            let rows = |day| {
+                data.grocery.stores().filter(|store| data.loaded_summary(day, *store).lines() > 0).count()
+            };
+            (PROVISIONAL as u64 + 1, (0..=PROVISIONAL).map(rows).sum::<usize>() as u64)
+        }
+    }
+}
+
+fn pieces(data: &DataSet, table: Table, streams: usize) -> impl Iterator<Item = Piece> {
+    let (units, rows) = extent(data, table);
+    let rows_each = rows.div_ceil(streams as u64).clamp(ROWS_PER_COPY.start, ROWS_PER_COPY.end);
+    let count = rows.div_ceil(rows_each).min(units);
+    (0..count).map(move |index| Piece { table, units: units * index / count..units * (index + 1) / count })
+}
+
+async fn copy_all(
+    server: &Arc<Server>,
+    data: &Arc<DataSet>,
+    pieces: Vec<Piece>,
+    streams: usize,
+    bar: &ProgressBar,
+) -> Result<(), BenchError> {
+    let pieces = Arc::new(Mutex::new(pieces.into_iter()));
+    let mut tasks = JoinSet::new();
+    for _ in 0..streams {
+        let (server, data, pieces, bar) = (server.clone(), data.clone(), pieces.clone(), bar.clone());
+        tasks.spawn(async move {
+            let mut connection = server.connect().await?;
+            let next = || pieces.lock().next();
+            while let Some(piece) = next() {
+                let action = format!("load {}", piece.table.name());
+                bar.set_message(format!("loading {}", piece.table.name()));
+                copy(&mut connection, &data, piece, &bar).await.map_err(BenchError::sql(action))?;
+            }
+            Ok(())
+        });
+    }
+    while let Some(result) = tasks.join_next().await {
+        result.unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic()))?;
+    }
+    Ok(())
+}
+
+async fn copy(
+    connection: &mut Connection,
+    data: &Arc<DataSet>,
+    piece: Piece,
+    bar: &ProgressBar,
+) -> Result<(), Failure> {
+    let Piece { table, mut units } = piece;
+    let statement = format!("COPY {} FROM STDIN WITH (FORMAT csv)", table.name());
+    let mut sink = pin!(connection.client().await?.copy_in::<_, Bytes>(&statement).await?);
+    let mut sent = 0;
+    while !units.is_empty() {
+        let data = data.clone();
+        let (text, rest) = parallel::aside(move || {
+            let mut text = Vec::with_capacity(2 * MESSAGE_BYTES);
+            while text.len() < MESSAGE_BYTES
+                && let Some(unit) = units.next()
+            {
+                write_unit(&data, table, unit, &mut text).expect("writing to memory cannot fail");
+            }
+            (text, units)
+        })
+        .await;
+        units = rest;
+        let rows = text.iter().filter(|byte| **byte == b'\n').count() as u64;
+        sink.send(text.into()).await?;
+        sent += rows;
+        bar.inc(rows);
+    }
+    match sink.finish().await? {
+        stored if stored == sent => Ok(()),
+        stored => Err(Failure::Wrong(format!("COPY reported {stored} rows of the {sent} sent"))),
+    }
+}
+
+fn write_unit(data: &DataSet, table: Table, unit: u64, out: &mut Vec<u8>) -> std::io::Result<()> {
+    let grocery = &data.grocery;
+    let id = unit as i32 + 1;
+    match table {
+        Table::Store => writeln!(out, "{id},Store {id},{}", REGIONS[region(id) as usize]),
+        Table::Product => {
+            let product = grocery.product(id);
+            let (category, price) =
+                (CATEGORIES[product.category as usize], Money(product.price_cents.into()));
+            writeln!(out, "{id},{},{category},{price}", grocery.product_name(id))
+        }
+        Table::SaleLine => {
+            let stores = grocery.size.stores as u64;
+            let (day, store) = ((unit / stores) as Day, (unit % stores) as i32 + 1);
+            let sold_on = date(day).to_string();
+            grocery.lines(day, store).try_for_each(|line| {
+                let (receipt, line_no, amount) = (line.receipt, line.line_no, Money(line.cents.into()));
+                writeln!(out, "{store},{receipt},{line_no},{sold_on},{},{},{amount}", line.sku, line.quantity)
+            })
+        }
+        Table::Stock => grocery.skus().try_for_each(|sku| {
+            let stock = grocery.stock(id, sku);
+            writeln!(out, "{id},{sku},{},{}", stock.aisle, stock.on_hand)
+        }),
+        Table::Delivery => {
+            grocery.skus().try_for_each(|sku| writeln!(out, "{id},{sku},{}", grocery.stock(id, sku).delivery))
+        }
+        Table::DailySummary => {
+            let sold_on = date(unit as Day);
+            let summaries = grocery.stores().map(|store| (store, data.loaded_summary(unit as Day, store)));
+            summaries.filter(|(_, sold)| sold.lines() > 0).try_for_each(|(store, sold)| {
+                writeln!(
+                    out,
+                    "{sold_on},{store},{},{},{}",
+                    sold.lines(),
+                    sold.quantity(),
+                    Money(sold.cents())
+                )
+            })
+        }
+    }
+}

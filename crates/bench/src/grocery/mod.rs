@@ -1,0 +1,135 @@
+//! The grocery chain: its stores, products, stock and two years of sales.
+//!
+//! Nothing is stored. Every row is a function of the seed and the row's position, so the loader, the
+//! analysts and the checker agree without talking, and one receipt among a hundred million lines can be
+//! recomputed in a microsecond.
+
+pub mod calendar;
+pub mod history;
+pub mod load;
+pub mod schema;
+pub mod sums;
+
+use std::ops::RangeInclusive;
+
+use serde::Serialize;
+
+use crate::random::{Purpose, Random, Zipf};
+
+// Both lists are in alphabetical order under any collation, so that a position can stand for a name.
+pub const REGIONS: [&str; 10] =
+    ["Borders", "Capital", "Coast", "Downs", "Fens", "Highlands", "Islands", "Lakes", "Midlands", "Valleys"];
+pub const CATEGORIES: [&str; 16] = [
+    "Baby",
+    "Bakery",
+    "Cereal",
+    "Cleaning",
+    "Dairy",
+    "Drinks",
+    "Fish",
+    "Frozen",
+    "Fruit",
+    "Meat",
+    "Pantry",
+    "Pets",
+    "Snacks",
+    "Toiletries",
+    "Vegetables",
+    "Wine",
+];
+pub const AISLES: i32 = 24;
+
+#[derive(Clone, Copy, Debug, Serialize)]
+pub struct Size {
+    pub stores: i32,
+    pub products: i32,
+    pub sale_lines: u64,
+    /// The exponent of Zipf's law, for stores and for products.
+    pub skew: f64,
+}
+
+impl Size {
+    pub fn stock_rows(&self) -> u64 {
+        self.stores as u64 * self.products as u64
+    }
+}
+
+#[derive(Clone, Copy)]
+pub struct Product {
+    pub category: i32,
+    pub price_cents: i32,
+}
+
+/// One product in one store, as loaded.
+#[derive(Clone, Copy)]
+pub struct Stock {
+    pub aisle: i32,
+    pub on_hand: i32,
+    /// What the nightly batch adds. Never zero, so that the batch changes every row.
+    pub delivery: i32,
+}
+
+pub struct Grocery {
+    pub seed: u64,
+    pub size: Size,
+    pub store_popularity: Zipf,
+    pub product_popularity: Zipf,
+    products: Vec<Product>,
+}
+
+impl Grocery {
+    pub fn new(size: Size, seed: u64) -> Self {
+        let products = (1..=size.products)
+            .map(|sku| {
+                let mut random = Random::new(seed, Purpose::Product, sku as u64);
+                Product {
+                    category: random.below(CATEGORIES.len() as u64) as i32,
+                    price_cents: random.within(29..=1999),
+                }
+            })
+            .collect();
+        Self {
+            seed,
+            size,
+            store_popularity: Zipf::new(size.stores, size.skew, Random::new(seed, Purpose::StoreRanks, 0)),
+            product_popularity: Zipf::new(
+                size.products,
+                size.skew,
+                Random::new(seed, Purpose::ProductRanks, 0),
+            ),
+            products,
+        }
+    }
+
+    pub fn stores(&self) -> RangeInclusive<i32> {
+        1..=self.size.stores
+    }
+
+    pub fn skus(&self) -> RangeInclusive<i32> {
+        1..=self.size.products
+    }
+
+    pub fn product(&self, sku: i32) -> Product {
+        self.products[sku as usize - 1]
+    }
+
+    pub fn product_name(&self, sku: i32) -> String {
+        format!("{} item {sku}", CATEGORIES[self.product(sku).category as usize])
+    }
+
+    pub fn stock(&self, store: i32, sku: i32) -> Stock {
+        let mut random = Random::new(self.seed, Purpose::Stock, (store as u64) << 32 | sku as u64);
+        // Shelves are filled in proportion to demand, so that a long run does not sell them out.
+        let demand = self.store_popularity.share(store) * self.product_popularity.share(sku);
+        Stock {
+            aisle: random.within(1..=AISLES),
+            on_hand: random.within(50..=500) + (demand * 2e8) as i32,
+            delivery: random.within(1..=48),
+        }
+    }
+}
+
+/// A store's region, as a position in [`REGIONS`].
+pub fn region(store: i32) -> i32 {
+    store % REGIONS.len() as i32
+}

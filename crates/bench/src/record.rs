@@ -1,0 +1,154 @@
+//! Everything that a run writes down, to be checked and reported when it is over.
+//!
+//! Times count from the start of the run, on one clock. A time before an event is read before the message
+//! is sent, and a time after it once the reply has arrived, so every recorded interval contains the real
+//! one, and a slow client can make the checker more lenient but never wrong.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use serde::Serialize;
+
+use crate::feed::Change;
+use crate::query::Query;
+use crate::totals::Totals;
+
+#[derive(Default)]
+pub struct Record {
+    pub requests: Vec<Request>,
+    pub answers: Vec<Answer>,
+    pub ledger: Vec<Commit>,
+    /// When each phase began, in order.
+    pub phases: Vec<(Duration, Phase)>,
+    /// Every error that a client saw, even if a retry then succeeded, by SQLSTATE.
+    pub errors: BTreeMap<String, Tally>,
+    pub failed: Tally,
+    pub wrong: Tally,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Class {
+    Dashboard,
+    Report,
+    AdHoc,
+    Basket,
+    Upload,
+    LinesOnly,
+}
+
+impl Class {
+    pub const ALL: [Self; 6] =
+        [Self::Dashboard, Self::Report, Self::AdHoc, Self::Basket, Self::Upload, Self::LinesOnly];
+
+    pub fn is_query(self) -> bool {
+        self <= Self::AdHoc
+    }
+
+    pub fn label(self) -> &'static str {
+        match self {
+            Self::Dashboard => "dashboard",
+            Self::Report => "report",
+            Self::AdHoc => "ad hoc",
+            Self::Basket => "basket",
+            Self::Upload => "upload",
+            Self::LinesOnly => "lines only",
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Phase {
+    /// Checked like the rest, but not timed.
+    WarmUp,
+    Healthy,
+    /// The batch that is rolled back, from its start until its rows can be written again.
+    RolledBackBatch,
+    Batch,
+    /// The first seconds after a fault.
+    Failure,
+    Degraded,
+    CatchingUp,
+    Recovered,
+}
+
+impl Phase {
+    pub fn label(self) -> &'static str {
+        match self {
+            Self::WarmUp => "warm-up",
+            Self::Healthy => "healthy",
+            Self::RolledBackBatch => "rolled-back batch",
+            Self::Batch => "batch",
+            Self::Failure => "failure",
+            Self::Degraded => "degraded",
+            Self::CatchingUp => "catching up",
+            Self::Recovered => "recovered",
+        }
+    }
+}
+
+/// One query or transaction, from when it was due until its last attempt ended.
+pub struct Request {
+    pub class: Class,
+    pub name: &'static str,
+    pub query: Option<Query>,
+    pub due: Duration,
+    pub done: Duration,
+    /// Zero if the run ended before it could be sent.
+    pub attempts: u32,
+    pub succeeded: bool,
+    pub rows_changed: u32,
+}
+
+impl Request {
+    pub fn wait(&self) -> Duration {
+        self.done.saturating_sub(self.due)
+    }
+}
+
+/// The reply to one attempt at a query.
+#[derive(Clone)]
+pub struct Answer {
+    pub query: Query,
+    pub asked: Duration,
+    pub answered: Duration,
+    pub rows: Vec<(i64, Totals)>,
+}
+
+/// A transaction that committed, or may have. Those that were rolled back are not in the ledger, so
+/// nothing can explain an answer that shows one.
+#[derive(Clone)]
+pub struct Commit {
+    pub work: Work,
+    /// When `COMMIT` was sent. Before this nobody may see the work.
+    pub sent: Duration,
+    /// When it was known to have committed, or [`NEVER`]. After this everybody must see the work.
+    pub acknowledged: Duration,
+}
+
+pub const NEVER: Duration = Duration::MAX;
+
+#[derive(Clone)]
+pub enum Work {
+    Feed(Change),
+    Batch,
+}
+
+/// How often something happened, with the first few cases.
+#[derive(Clone, Debug, Default, Serialize)]
+pub struct Tally {
+    pub count: usize,
+    pub examples: Vec<String>,
+}
+
+impl Tally {
+    const EXAMPLES: usize = 10;
+
+    pub fn add(&mut self, example: impl FnOnce() -> String) {
+        self.count += 1;
+        if self.examples.len() < Self::EXAMPLES {
+            self.examples.push(example());
+        }
+    }
+}

@@ -1,0 +1,159 @@
+//! The report, for people.
+
+use std::fmt::{self, Formatter};
+use std::time::Duration;
+
+use indicatif::HumanCount;
+
+use super::{Report, Wait, Waits};
+use crate::connection::Engine;
+use crate::drive::night::{Batch, Night};
+use crate::drive::plan::Arrivals;
+
+impl fmt::Display for Report {
+    fn fmt(&self, out: &mut Formatter<'_>) -> fmt::Result {
+        self.write_heading(out)?;
+        self.write_waits(out)?;
+        if let Some(night) = &self.night {
+            self.write_night(night, out)?;
+        }
+        self.write_checks(out)
+    }
+}
+
+impl Report {
+    fn write_heading(&self, out: &mut Formatter<'_>) -> fmt::Result {
+        writeln!(out, "\n{}, seed {}, on {}", self.workload, self.seed, self.version)?;
+        let (lines, stock) = (HumanCount(self.size.sale_lines), HumanCount(self.size.stock_rows()));
+        writeln!(out, "{lines} sale lines, {stock} stock rows, {} analysts", self.plan.analysts)?;
+        if let Some(load) = &self.load {
+            writeln!(
+                out,
+                "Loaded {} rows in {} ({} a second, {} streams){}",
+                HumanCount(load.rows),
+                seconds(load.copy_seconds),
+                count(load.rows as f64 / load.copy_seconds),
+                load.streams,
+                match self.engine {
+                    Engine::Postgres => format!(", and indexed them in {}", seconds(load.finish_seconds)),
+                    Engine::Understudy => String::new(),
+                }
+            )?;
+        }
+        let offered = match self.plan.arrivals {
+            Arrivals::PerSecond(rate) => format!(" of {rate}"),
+            Arrivals::BackToBack => String::new(),
+        };
+        writeln!(
+            out,
+            "Each second for {:.0} s: {:.1} queries{offered} ({:.0}% never repeated), {} changes of {}",
+            self.measured_seconds,
+            self.queries_per_second,
+            self.never_repeated_share * 100.0,
+            count(self.changes_per_second),
+            count(self.plan.feed.iter().map(|(_, rate)| rate).sum()),
+        )?;
+        if self.unsent > 0 {
+            writeln!(
+                out,
+                "The load was NOT held: {} requests were never sent, so waits are understated",
+                self.unsent
+            )?;
+        }
+        Ok(())
+    }
+
+    fn write_waits(&self, out: &mut Formatter<'_>) -> fmt::Result {
+        writeln!(
+            out,
+            "\n{:<20}  requests  retried       p50       p99     worst  worst 10 s p99  longest stall",
+            ""
+        )?;
+        for (class, report) in &self.classes {
+            let (window, stall) = (report.worst_10s_p99_ms.to_string(), report.longest_stall_ms.to_string());
+            writeln!(out, "{:<20}{}{window:>16}{stall:>15}", class.label(), columns(&report.all))?;
+            let phases = report.phases.iter().filter(|_| report.phases.len() > 1);
+            let never_repeated = report.never_repeated.iter().map(|waits| ("never repeated", waits));
+            for (label, waits) in never_repeated.chain(phases.map(|(phase, waits)| (phase.label(), waits))) {
+                writeln!(out, "  {label:<18}{}", columns(waits))?;
+            }
+        }
+        if let Some(catch_up) = self.catch_up_seconds {
+            writeln!(out, "\nEvery node was serving {} after the return", seconds(catch_up))?;
+        }
+        Ok(())
+    }
+
+    fn write_night(&self, night: &Night, out: &mut Formatter<'_>) -> fmt::Result {
+        writeln!(out)?;
+        if let Some(rolled_back) = &night.rolled_back {
+            write_batch("Rolled back", "rollback", &rolled_back.batch, out)?;
+            writeln!(
+                out,
+                "  writable again after {}; a scan of stock took {} before and {} just after",
+                seconds(rolled_back.writable_after_seconds),
+                seconds(rolled_back.scan_before_seconds),
+                seconds(rolled_back.scan_after_seconds),
+            )?;
+        }
+        if let Some(committed) = &night.committed {
+            write_batch("Committed", "commit", committed, out)?;
+        }
+        if self.engine == Engine::Postgres {
+            writeln!(out, "PostgreSQL ran the batch at repeatable read, with stock locked first")?;
+        }
+        Ok(())
+    }
+
+    fn write_checks(&self, out: &mut Formatter<'_>) -> fmt::Result {
+        writeln!(out)?;
+        for (code, tally) in &self.errors {
+            writeln!(out, "Saw {} errors of kind {code}, such as {}", tally.count, tally.examples[0])?;
+        }
+        let checked = &self.checked;
+        write!(
+            out,
+            "Checked {} answers: {} live, {} racing a commit",
+            checked.answers, checked.live, checked.racing
+        )?;
+        if checked.within_bounds_only > 0 {
+            write!(out, ", {} of them only against bounds", checked.within_bounds_only)?;
+        }
+        writeln!(
+            out,
+            "; the tables were {}",
+            if self.tables_compared { "compared too" } else { "NOT compared" }
+        )?;
+        for (label, tally) in [("FAILED", &self.failed), ("WRONG", &checked.wrong)] {
+            for example in &tally.examples {
+                writeln!(out, "{label}: {example}")?;
+            }
+        }
+        write!(out, "{} wrong, {} failed", checked.wrong.count, self.failed.count)
+    }
+}
+
+fn write_batch(outcome: &str, ending: &str, batch: &Batch, out: &mut Formatter<'_>) -> fmt::Result {
+    let (rows, time, rate) = (HumanCount(batch.rows), seconds(batch.seconds), count(batch.rows_per_second));
+    writeln!(
+        out,
+        "{outcome} a batch of {rows} rows in {time} ({rate} a second), at attempt {}",
+        batch.attempts
+    )?;
+    let [update, merge, delete, end] =
+        [batch.update_seconds, batch.merge_seconds, batch.delete_seconds, batch.end_seconds].map(seconds);
+    writeln!(out, "  update {update}, merge {merge}, delete {delete}, {ending} {end}")
+}
+
+fn columns(waits: &Waits) -> String {
+    let [p50, p99, worst] = [waits.p50_ms, waits.p99_ms, waits.worst_ms].map(|wait| wait.to_string());
+    format!("{:>10}{:>9}{p50:>10}{p99:>10}{worst:>10}", waits.requests, waits.retried)
+}
+
+fn seconds(seconds: f64) -> Wait {
+    Wait(Duration::from_secs_f64(seconds))
+}
+
+fn count(count: f64) -> HumanCount {
+    HumanCount(count.round() as u64)
+}

@@ -1,0 +1,92 @@
+//! The server under test: found, or started for the run and removed after it.
+
+mod postgres;
+mod system;
+
+use std::net::TcpListener;
+use std::path::Path;
+use std::process::{Command, Stdio};
+use std::sync::Arc;
+
+use tempfile::TempDir;
+
+use self::postgres::Postgres;
+pub use self::system::{Node, System};
+use crate::args::Options;
+use crate::connection::Server;
+use crate::drive::plan::Plan;
+use crate::error::BenchError;
+
+pub struct Target {
+    pub urls: Vec<String>,
+    /// Present when the server is an Understudy system whose processes are within reach.
+    pub system: Option<System>,
+    postgres: Option<Postgres>,
+}
+
+impl Target {
+    pub async fn open(options: &Options, plan: &Plan, say: impl Fn(&str)) -> Result<Self, BenchError> {
+        let target = &options.target;
+        if !target.url.is_empty() {
+            return Ok(Self { urls: target.url.clone(), system: None, postgres: None });
+        }
+        if target.postgres {
+            say("Starting PostgreSQL and its standby");
+            let postgres = Postgres::start(target, options.size()?, plan.connections() + options.loaders())?;
+            return Ok(Self { urls: vec![postgres.url()], system: None, postgres: Some(postgres) });
+        }
+        let system = match &target.dir {
+            Some(dir) => System::running(dir, target.program.as_deref())?,
+            None => {
+                let workers = target.workers.unwrap_or(options.profile().workers);
+                say(&format!("Starting Understudy with {workers} workers"));
+                System::temporary(target, workers)?
+            }
+        };
+        Ok(Self { urls: system.status().await?.sql, system: Some(system), postgres: None })
+    }
+
+    /// Lets a temporary PostgreSQL finish the work that loading left it, so that the run does not pay for it.
+    pub async fn settle(&self, server: &Arc<Server>) -> Result<(), BenchError> {
+        match &self.postgres {
+            Some(_) => postgres::settle(server).await,
+            None => Ok(()),
+        }
+    }
+}
+
+fn temporary_dir(parent: Option<&Path>) -> Result<TempDir, BenchError> {
+    let parent = parent.map_or_else(std::env::temp_dir, Path::to_owned);
+    let action = format!("create a directory in {}", parent.display());
+    tempfile::Builder::new().prefix("understudy-bench-").tempdir_in(parent).map_err(BenchError::io(action))
+}
+
+/// The first of `count` consecutive ports that are free now.
+///
+/// They lie below the range that the kernel gives to outgoing connections, one of which could otherwise take a
+/// killed node's port before it returns.
+fn free_ports(count: u16) -> Result<u16, BenchError> {
+    let is_free = |port| TcpListener::bind(("127.0.0.1", port)).is_ok();
+    let mut candidates = (0..100).map(|step| 12_000 + ((std::process::id() + step) % 100) as u16 * 100);
+    let none_free = std::io::Error::from(std::io::ErrorKind::AddrInUse);
+    candidates
+        .find(|first| (*first..first + count).all(is_free))
+        .ok_or(none_free)
+        .map_err(BenchError::io("find a free port"))
+}
+
+/// Runs a program to its end, and returns what it printed.
+fn output(command: &mut Command) -> Result<String, BenchError> {
+    let words = [command.get_program()].into_iter().chain(command.get_args());
+    let line = words.map(|word| word.to_string_lossy()).collect::<Vec<_>>().join(" ");
+    let output = command.stdin(Stdio::null()).output().map_err(BenchError::io(format!("run `{line}`")))?;
+    let [printed, complaints] = [&output.stdout, &output.stderr].map(|bytes| String::from_utf8_lossy(bytes));
+    if output.status.success() {
+        Ok(printed.into_owned())
+    } else {
+        Err(BenchError::Command {
+            command: line,
+            output: format!("{}\n{printed}{complaints}", output.status),
+        })
+    }
+}

@@ -1,0 +1,102 @@
+//! An Understudy system, worked through its own command line as an operator would work it.
+
+use std::path::{Path, PathBuf};
+use std::process::Command;
+
+use serde::Deserialize;
+use tempfile::TempDir;
+
+use super::{free_ports, output, temporary_dir};
+use crate::args::TargetOptions;
+use crate::error::BenchError;
+use crate::parallel;
+
+pub struct System {
+    program: PathBuf,
+    dir: PathBuf,
+    /// Present if the system was started for this run, and goes with it.
+    temporary: Option<TempDir>,
+}
+
+/// What the bench needs of `understudy status --json`.
+#[derive(Deserialize)]
+pub struct Status {
+    pub sql: Vec<String>,
+    pub nodes: Vec<Node>,
+}
+
+#[derive(Deserialize)]
+pub struct Node {
+    pub name: String,
+    pub role: String,
+    pub pid: Option<i32>,
+    pub state: String,
+    pub cluster: Option<u32>,
+    pub leader: Option<bool>,
+}
+
+impl Node {
+    pub fn is_serving(&self) -> bool {
+        self.state == "serving"
+    }
+}
+
+impl System {
+    pub fn running(dir: &Path, program: Option<&Path>) -> Result<Self, BenchError> {
+        let program = match program {
+            Some(program) => program.to_owned(),
+            None => std::env::current_exe().map_err(BenchError::io("find this program"))?,
+        };
+        Ok(Self { program, dir: dir.to_owned(), temporary: None })
+    }
+
+    pub fn temporary(options: &TargetOptions, workers: u32) -> Result<Self, BenchError> {
+        let parent = temporary_dir(options.temp_dir.as_deref())?;
+        let mut system = Self::running(&parent.path().join("system"), options.program.as_deref())?;
+        system.temporary = Some(parent);
+        let port = free_ports(options.gateways.unwrap_or(1).min(100) as u16)?;
+        let mut up = system.command("up");
+        up.args(["--detach", "--no-restart"]);
+        let numbers = [
+            ("--port", Some(port.into())),
+            ("--workers", Some(workers)),
+            ("--cluster-size", options.cluster_size),
+            ("--gateways", options.gateways),
+        ];
+        for (option, number) in numbers {
+            up.args(number.iter().flat_map(|number| [option.to_owned(), number.to_string()]));
+        }
+        up.args(options.set.iter().flat_map(|setting| ["--set", setting]));
+        output(&mut up)?;
+        Ok(system)
+    }
+
+    pub async fn status(&self) -> Result<Status, BenchError> {
+        let mut status = self.command("status");
+        let json = parallel::aside(move || output(status.arg("--json"))).await?;
+        serde_json::from_str(&json).map_err(BenchError::io("understand the system's status"))
+    }
+
+    pub async fn start(&self, nodes: &[&str]) -> Result<(), BenchError> {
+        let mut start = self.command("start");
+        start.args(nodes);
+        parallel::aside(move || output(&mut start)).await.map(drop)
+    }
+
+    fn command(&self, verb: &str) -> Command {
+        let mut command = Command::new(&self.program);
+        command.arg(verb).arg("--dir").arg(&self.dir);
+        command
+    }
+}
+
+impl Drop for System {
+    fn drop(&mut self) {
+        if self.temporary.is_some()
+            && self.dir.exists()
+            && let Err(error) = output(&mut self.command("down"))
+        {
+            eprintln!("The temporary system may still be running: {error}");
+        }
+    }
+}
