@@ -6,6 +6,9 @@
 pub mod codec;
 mod disk;
 mod network;
+pub mod real;
+#[cfg(feature = "simulated")]
+pub mod simulated;
 mod testing;
 
 use std::future::Future;

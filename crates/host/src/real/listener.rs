@@ -1,0 +1,85 @@
+//! The answering end of a connection.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use tokio::io::AsyncRead;
+use tokio::net::{TcpListener, TcpStream};
+use tokio::sync::mpsc;
+use tokio::time::{sleep, timeout};
+use tokio_rustls::TlsAcceptor;
+
+use super::frame::{self, Frame, FrameReader, Greeting, MAX_BODY_BYTES, Status, Stream};
+use super::network::TcpNetwork;
+
+/// Past this many unanswered requests the connection is no longer read, and TCP holds the caller back.
+const MAX_UNANSWERED: usize = 32_768;
+const GREETING_LIMIT: Duration = Duration::from_secs(10);
+
+pub async fn accept_all(listener: TcpListener, network: Arc<TcpNetwork>) {
+    loop {
+        match listener.accept().await {
+            Ok((socket, address)) => {
+                let network = network.clone();
+                tokio::spawn(async move {
+                    if let Err(error) = answer(socket, &network).await
+                        && error.kind() == io::ErrorKind::InvalidData
+                    {
+                        tracing::warn!(%address, %error, "closed a connection");
+                    }
+                });
+            }
+            Err(error) => {
+                tracing::warn!(%error, "cannot accept a connection");
+                sleep(Duration::from_millis(100)).await;
+            }
+        }
+    }
+}
+
+async fn answer(socket: TcpStream, network: &TcpNetwork) -> io::Result<()> {
+    frame::tune(&socket)?;
+    let stream: Box<dyn Stream> = match &network.peers.tls {
+        Some(tls) => {
+            Box::new(timeout(GREETING_LIMIT, TlsAcceptor::from(tls.server.clone()).accept(socket)).await??)
+        }
+        None => Box::new(socket),
+    };
+    let (source, sink) = tokio::io::split(stream);
+    let mut requests = FrameReader::new(source);
+    let greeting = timeout(GREETING_LIMIT, requests.greeting()).await??;
+    if greeting.system != network.peers.system || greeting.to != network.node {
+        let complaint = format!("{} of system {:x} wanted {}", greeting.from, greeting.system, greeting.to);
+        return Err(io::Error::new(io::ErrorKind::InvalidData, complaint));
+    }
+    let (replies, mut queued) = mpsc::channel(MAX_UNANSWERED);
+    tokio::select! {
+        ended = frame::write_all(sink, &mut queued) => ended,
+        ended = dispatch(requests, &greeting, network, replies) => ended,
+    }
+}
+
+async fn dispatch(
+    mut requests: FrameReader<impl AsyncRead + Unpin>,
+    greeting: &Greeting,
+    network: &TcpNetwork,
+    replies: mpsc::Sender<Frame>,
+) -> io::Result<()> {
+    loop {
+        let slot = replies.clone().reserve_owned().await.map_err(io::Error::other)?;
+        let Frame { call, body, .. } = requests.frame().await?;
+        let Some(handler) = network.handler(greeting.service) else {
+            slot.send(Frame { call, status: Status::Starting, body: Bytes::new() });
+            continue;
+        };
+        let replying = handler(greeting.from, body);
+        tokio::spawn(async move {
+            slot.send(match replying.await {
+                Some(body) if body.len() <= MAX_BODY_BYTES => Frame { call, status: Status::Ok, body },
+                _ => Frame { call, status: Status::Garbled, body: Bytes::new() },
+            });
+        });
+    }
+}

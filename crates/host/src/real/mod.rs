@@ -1,0 +1,51 @@
+//! The host on a real machine: files, TCP and threads.
+
+mod connection;
+mod directory;
+mod frame;
+mod listener;
+mod network;
+mod threads;
+
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use tokio::net::TcpListener;
+use understudy_placement::NodeId;
+
+pub use network::{Peers, Tls};
+pub use threads::lower_priority;
+
+use crate::Host;
+use directory::Directory;
+use network::TcpNetwork;
+use threads::Threads;
+
+#[derive(Debug, thiserror::Error)]
+pub enum OpenError {
+    #[error("the directory {} is in use by another process", .0.display())]
+    DirectoryInUse(PathBuf),
+    #[error("cannot use the directory {}: {source}", path.display())]
+    Directory { path: PathBuf, source: io::Error },
+    #[error("{node} cannot listen on {address}: {source}")]
+    Listen { node: NodeId, address: String, source: io::Error },
+    #[error("cannot start threads: {0}")]
+    Threads(io::Error),
+}
+
+/// The host of a node that owns `directory` and listens on `address`. Its tasks run on the caller's runtime.
+pub async fn open(node: NodeId, directory: &Path, address: &str, peers: Peers) -> Result<Host, OpenError> {
+    let disk = Directory::claim(directory)?;
+    let socket = TcpListener::bind(address).await;
+    let socket = socket.map_err(|source| OpenError::Listen { node, address: address.to_owned(), source })?;
+    let network = TcpNetwork::new(node, peers);
+    tokio::spawn(listener::accept_all(socket, network.clone()));
+    Ok(Host::new(node, Arc::new(disk), network, Arc::new(Threads::start()?), rand::random()))
+}
+
+/// The host of a command that calls nodes from outside. It listens nowhere and claims no directory.
+pub fn operator(directory: &Path, peers: Peers) -> Result<Host, OpenError> {
+    let (node, disk) = (NodeId::Operator, Arc::new(Directory::unclaimed(directory)));
+    Ok(Host::new(node, disk, TcpNetwork::new(node, peers), Arc::new(Threads::start()?), rand::random()))
+}

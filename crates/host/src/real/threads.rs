@@ -1,0 +1,63 @@
+//! Tasks on the node's runtime, and heavy work on threads that yield to it.
+
+use futures::future::BoxFuture;
+use tokio::runtime::{Builder, Handle, Runtime};
+use tokio::task::AbortHandle;
+
+use super::OpenError;
+use crate::Tasks;
+
+/// Below commits and short queries, but not so low that flushes starve behind long ones.
+const COMPUTE_NICENESS: i32 = 8;
+
+pub struct Threads {
+    protocol: Handle,
+    /// Only its pool of blocking threads is used, which starts them on demand and lets them go when idle.
+    compute: Option<Runtime>,
+}
+
+impl Threads {
+    pub fn start() -> Result<Threads, OpenError> {
+        let compute = Builder::new_current_thread()
+            .max_blocking_threads(std::thread::available_parallelism().map_or(2, |cores| cores.get().max(2)))
+            .thread_name("compute")
+            .on_thread_start(|| lower_priority(COMPUTE_NICENESS))
+            .build()
+            .map_err(OpenError::Threads)?;
+        Ok(Threads { protocol: Handle::current(), compute: Some(compute) })
+    }
+}
+
+impl Tasks for Threads {
+    fn spawn(&self, task: BoxFuture<'static, ()>) -> AbortHandle {
+        self.protocol.spawn(task).abort_handle()
+    }
+
+    fn compute(&self, work: Box<dyn FnOnce() + Send>) {
+        let protocol = self.protocol.clone();
+        self.compute.as_ref().expect("taken only when dropped").spawn_blocking(move || {
+            let _timers_and_tasks = protocol.enter();
+            work();
+        });
+    }
+
+    fn halt(&self) {
+        std::process::exit(70);
+    }
+}
+
+impl Drop for Threads {
+    fn drop(&mut self) {
+        if let Some(compute) = self.compute.take() {
+            compute.shutdown_background();
+        }
+    }
+}
+
+/// Lets the operating system prefer other threads to this one. `niceness` runs from 0 to 19.
+#[allow(unsafe_code)]
+pub fn lower_priority(niceness: i32) {
+    // SAFETY: the call takes only integers. On Linux, process 0 means the calling thread alone. Failure
+    // leaves the priority as it was, which costs only time.
+    unsafe { libc::setpriority(libc::PRIO_PROCESS, 0, niceness) };
+}

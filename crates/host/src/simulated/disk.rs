@@ -1,0 +1,288 @@
+//! A disk in memory that keeps apart what was written and what was synced, and can misbehave.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use parking_lot::Mutex;
+
+use super::Dice;
+use super::process::Process;
+use crate::{Disk, File};
+
+/// A power cut keeps or loses each sector of an unsynced write separately.
+const SECTOR_BYTES: usize = 512;
+
+#[derive(Clone, Debug)]
+pub struct DiskFaults {
+    pub sync_ms: RangeInclusive<u64>,
+    /// A failed sync, as on Linux, leaves its writes readable but never makes them durable.
+    pub syncs_fail: bool,
+    pub capacity_bytes: u64,
+}
+
+impl Default for DiskFaults {
+    fn default() -> Self {
+        DiskFaults { sync_ms: 0..=2, syncs_fail: false, capacity_bytes: 1 << 40 }
+    }
+}
+
+/// Every file's bytes at one moment. The default is an empty disk.
+#[derive(Clone, Debug, Default)]
+pub struct DiskImage(pub BTreeMap<String, Vec<u8>>);
+
+/// The device, which outlives the processes that use it. Clones share everything.
+#[derive(Clone)]
+pub struct SimulatedDisk {
+    device: Arc<Mutex<Device>>,
+    dice: Dice,
+}
+
+#[derive(Default)]
+struct Device {
+    names: BTreeMap<String, Inode>,
+    durable_names: BTreeMap<String, Inode>,
+    faults: DiskFaults,
+}
+
+type Inode = Arc<Mutex<Contents>>;
+
+#[derive(Default)]
+struct Contents {
+    cached: Vec<u8>,
+    durable: Vec<u8>,
+    /// Numbered, so that a sync covers exactly the edits made before it began.
+    unsynced: BTreeMap<u64, Edit>,
+    edits: u64,
+}
+
+enum Edit {
+    Write(usize, Vec<u8>),
+    Resize(usize),
+}
+
+impl Edit {
+    fn apply(&self, file: &mut Vec<u8>) {
+        match self {
+            Edit::Resize(size) => file.resize(*size, 0),
+            Edit::Write(offset, bytes) => {
+                let end = offset + bytes.len();
+                file.resize(file.len().max(end), 0);
+                file[*offset..end].copy_from_slice(bytes);
+            }
+        }
+    }
+}
+
+impl Contents {
+    fn lose_unsynced(&mut self, dice: &Dice) {
+        for edit in std::mem::take(&mut self.unsynced).into_values() {
+            match (dice.roll(0..=2), edit) {
+                (0, edit) => edit.apply(&mut self.durable),
+                (1, Edit::Write(offset, bytes)) => {
+                    for (nth, sector) in bytes.chunks(SECTOR_BYTES).enumerate() {
+                        let kept = [0, sector.len(), dice.roll(0..=sector.len() as u64) as usize];
+                        let kept = &sector[..kept[dice.roll(0..=2) as usize]];
+                        Edit::Write(offset + nth * SECTOR_BYTES, kept.to_vec()).apply(&mut self.durable);
+                    }
+                }
+                _ => {}
+            }
+        }
+        self.cached = self.durable.clone();
+    }
+}
+
+impl Device {
+    fn free_bytes(&self) -> u64 {
+        let used: usize = self.names.values().map(|inode| inode.lock().cached.len()).sum();
+        self.faults.capacity_bytes.saturating_sub(used as u64)
+    }
+}
+
+impl SimulatedDisk {
+    pub(super) fn new(dice: Dice) -> SimulatedDisk {
+        SimulatedDisk { device: Arc::default(), dice }
+    }
+
+    pub(super) fn mount(&self, process: Arc<Process>) -> Arc<dyn Disk> {
+        Arc::new(Mount { disk: self.clone(), process })
+    }
+
+    pub(super) fn lose_unsynced(&self) {
+        let mut device = self.device.lock();
+        let paths: BTreeSet<String> =
+            device.names.keys().chain(device.durable_names.keys()).cloned().collect();
+        let survivor = |path: String| {
+            let names = if self.dice.roll(0..=1) == 0 { &device.names } else { &device.durable_names };
+            let inode = names.get(&path)?.clone();
+            inode.lock().lose_unsynced(&self.dice);
+            Some((path, inode))
+        };
+        let survivors: BTreeMap<_, _> = paths.into_iter().filter_map(survivor).collect();
+        (device.names, device.durable_names) = (survivors.clone(), survivors);
+    }
+
+    pub fn set_faults(&self, faults: DiskFaults) {
+        self.device.lock().faults = faults;
+    }
+
+    pub fn image(&self) -> DiskImage {
+        let device = self.device.lock();
+        DiskImage(
+            device.names.iter().map(|(path, inode)| (path.clone(), inode.lock().cached.clone())).collect(),
+        )
+    }
+
+    /// Swaps in an old or empty disk. The node should be dead.
+    pub fn restore(&self, image: DiskImage) {
+        let inode =
+            |bytes: Vec<u8>| Contents { cached: bytes.clone(), durable: bytes, ..Contents::default() };
+        let names = image.0.into_iter().map(|(path, bytes)| (path, Arc::new(Mutex::new(inode(bytes)))));
+        let mut device = self.device.lock();
+        device.names = names.collect();
+        device.durable_names = device.names.clone();
+    }
+
+    /// Flips one bit, if the file has it.
+    pub fn flip_bit(&self, path: &str, offset: usize) {
+        let Some(inode) = self.device.lock().names.get(path).cloned() else { return };
+        let Contents { cached, durable, .. } = &mut *inode.lock();
+        let mask = 1 << self.dice.roll(0..=7);
+        [cached, durable]
+            .into_iter()
+            .filter_map(|bytes| bytes.get_mut(offset))
+            .for_each(|byte| *byte ^= mask);
+    }
+}
+
+/// The disk as one process sees it. A dead process's destructors still run here, and must change nothing.
+#[derive(Clone)]
+struct Mount {
+    disk: SimulatedDisk,
+    process: Arc<Process>,
+}
+
+impl Mount {
+    fn device(&self) -> io::Result<parking_lot::MutexGuard<'_, Device>> {
+        if self.process.is_alive() {
+            Ok(self.disk.device.lock())
+        } else {
+            Err(io::Error::other("the process is dead"))
+        }
+    }
+
+    async fn wait_for_device(&self) -> io::Result<()> {
+        let sync_ms = self.disk.device.lock().faults.sync_ms.clone();
+        tokio::time::sleep(self.disk.dice.delay(sync_ms)).await;
+        if !self.process.is_alive() {
+            std::future::pending::<()>().await;
+        }
+        if self.device()?.faults.syncs_fail { Err(io::Error::other("the sync failed")) } else { Ok(()) }
+    }
+}
+
+fn split(path: &str) -> (&str, &str) {
+    path.rsplit_once('/').unwrap_or(("", path))
+}
+
+#[async_trait]
+impl Disk for Mount {
+    fn create(&self, path: &str) -> io::Result<Arc<dyn File>> {
+        self.device()?.names.insert(path.to_owned(), Inode::default());
+        self.open(path)
+    }
+
+    fn open(&self, path: &str) -> io::Result<Arc<dyn File>> {
+        let inode = self.device()?.names.get(path).ok_or(io::ErrorKind::NotFound)?.clone();
+        Ok(Arc::new(OpenFile { mount: self.clone(), inode }))
+    }
+
+    fn list(&self, directory: &str) -> io::Result<Vec<String>> {
+        let device = self.device()?;
+        let within = device.names.keys().map(|path| split(path)).filter(|(parent, _)| *parent == directory);
+        Ok(within.map(|(_, name)| name.to_owned()).collect())
+    }
+
+    fn remove(&self, path: &str) -> io::Result<()> {
+        self.device()?.names.remove(path).map(drop).ok_or(io::ErrorKind::NotFound.into())
+    }
+
+    fn rename(&self, from: &str, to: &str) -> io::Result<()> {
+        let mut device = self.device()?;
+        let inode = device.names.remove(from).ok_or(io::ErrorKind::NotFound)?;
+        device.names.insert(to.to_owned(), inode);
+        Ok(())
+    }
+
+    async fn sync_directory(&self, directory: &str) -> io::Result<()> {
+        self.wait_for_device().await?;
+        let Device { names, durable_names, .. } = &mut *self.device()?;
+        durable_names.retain(|path, _| split(path).0 != directory);
+        let within = names.iter().filter(|(path, _)| split(path).0 == directory);
+        durable_names.extend(within.map(|(path, inode)| (path.clone(), inode.clone())));
+        Ok(())
+    }
+
+    fn free_bytes(&self) -> io::Result<u64> {
+        Ok(self.device()?.free_bytes())
+    }
+}
+
+struct OpenFile {
+    mount: Mount,
+    inode: Inode,
+}
+
+impl OpenFile {
+    fn edit(&self, edit: Edit, end: u64) -> io::Result<()> {
+        let growth = end.saturating_sub(self.size()?);
+        let device = self.mount.device()?;
+        if growth > 0 && growth > device.free_bytes() {
+            return Err(io::ErrorKind::StorageFull.into());
+        }
+        let contents = &mut *self.inode.lock();
+        edit.apply(&mut contents.cached);
+        contents.unsynced.insert(contents.edits, edit);
+        contents.edits += 1;
+        Ok(())
+    }
+}
+
+#[async_trait]
+impl File for OpenFile {
+    fn size(&self) -> io::Result<u64> {
+        Ok(self.inode.lock().cached.len() as u64)
+    }
+
+    fn read_at(&self, offset: u64, length: usize) -> io::Result<Bytes> {
+        let contents = self.inode.lock();
+        let bytes = contents.cached.get(offset as usize..).and_then(|rest| rest.get(..length));
+        bytes.map(Bytes::copy_from_slice).ok_or(io::ErrorKind::UnexpectedEof.into())
+    }
+
+    fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        self.edit(Edit::Write(offset as usize, bytes.to_vec()), offset + bytes.len() as u64)
+    }
+
+    fn truncate(&self, size: u64) -> io::Result<()> {
+        self.edit(Edit::Resize(size as usize), size)
+    }
+
+    async fn sync(&self) -> io::Result<()> {
+        let covered = self.inode.lock().edits;
+        let outcome = self.mount.wait_for_device().await;
+        let contents = &mut *self.inode.lock();
+        let later = contents.unsynced.split_off(&covered);
+        let earlier = std::mem::replace(&mut contents.unsynced, later);
+        outcome.inspect(|()| earlier.values().for_each(|edit| edit.apply(&mut contents.durable)))
+    }
+
+    async fn write_and_sync(&self, offset: u64, bytes: Bytes) -> io::Result<()> {
+        self.write_at(offset, &bytes)?;
+        self.sync().await
+    }
+}

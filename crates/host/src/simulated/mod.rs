@@ -1,0 +1,178 @@
+//! Many hosts in one thread, with every delay and fault drawn from one seed.
+//!
+//! The tasks of all nodes share a tokio runtime whose clock is paused, so time passes only when every task
+//! is waiting, and a minute of a quiet system takes milliseconds. The same seed gives the same run.
+
+mod disk;
+mod network;
+mod process;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use tokio::sync::watch;
+use understudy_placement::NodeId;
+
+pub use disk::{DiskFaults, DiskImage, SimulatedDisk};
+
+use crate::{Bug, Host};
+use network::SimulatedNetwork;
+use process::Process;
+
+/// Runs `scenario` to its end in a new world. A panic in any task fails the run.
+pub fn run<Scenario: Future>(seed: u64, scenario: impl FnOnce(World) -> Scenario) -> Scenario::Output {
+    let mut builder = tokio::runtime::Builder::new_current_thread();
+    #[cfg(tokio_unstable)]
+    builder
+        .rng_seed(tokio::runtime::RngSeed::from_bytes(&seed.to_le_bytes()))
+        .unhandled_panic(tokio::runtime::UnhandledPanic::ShutdownRuntime);
+    let runtime =
+        builder.enable_time().start_paused(true).build().expect("a runtime without I/O always builds");
+    let world = World::new(seed);
+    let output = runtime.block_on(async { scenario(world.clone()).await });
+    // Handlers hold their hosts and hosts hold the world, so a world whose nodes live is never freed.
+    let _context = runtime.enter();
+    world.running().into_iter().for_each(|node| world.kill(node));
+    output
+}
+
+/// The machines and the wires between them. Clones share everything.
+#[derive(Clone)]
+pub struct World {
+    state: Arc<Mutex<State>>,
+    dice: Dice,
+    /// The pairs for which what the first sends does not reach the second.
+    cuts: watch::Sender<BTreeSet<(NodeId, NodeId)>>,
+}
+
+struct State {
+    disks: BTreeMap<NodeId, SimulatedDisk>,
+    processes: BTreeMap<NodeId, Arc<Process>>,
+    latency_ms: RangeInclusive<u64>,
+    planted: Option<Bug>,
+}
+
+#[derive(Clone)]
+struct Dice(Arc<Mutex<ChaCha8Rng>>);
+
+impl Dice {
+    fn roll(&self, range: RangeInclusive<u64>) -> u64 {
+        self.0.lock().random_range(range)
+    }
+
+    fn delay(&self, milliseconds: RangeInclusive<u64>) -> Duration {
+        Duration::from_millis(self.roll(milliseconds))
+    }
+}
+
+impl World {
+    fn new(seed: u64) -> World {
+        let state =
+            State { disks: BTreeMap::new(), processes: BTreeMap::new(), latency_ms: 0..=2, planted: None };
+        let dice = Dice(Arc::new(Mutex::new(ChaCha8Rng::seed_from_u64(seed))));
+        World { state: Arc::new(Mutex::new(state)), dice, cuts: watch::Sender::default() }
+    }
+
+    /// Starts a process for `node` on whatever its disk holds, killing any that was running. Start the
+    /// node's code inside [`Host::spawn`], so that it dies and pauses with the process.
+    pub fn boot(&self, node: impl Into<NodeId>) -> Host {
+        let node = node.into();
+        self.kill(node);
+        let process = Process::new();
+        let disk = self.disk(node).mount(process.clone());
+        let network = SimulatedNetwork::new(self.clone(), node, process.clone());
+        let mut host = Host::new(node, disk, network, Arc::new(process.clone()), self.roll(0..=u64::MAX));
+        let mut state = self.state.lock();
+        host.planted = state.planted;
+        state.processes.insert(node, process);
+        host
+    }
+
+    /// Ends the process. What it wrote without syncing is still in the page cache, and still not durable.
+    pub fn kill(&self, node: impl Into<NodeId>) {
+        self.process(node.into()).inspect(|process| process.kill());
+    }
+
+    /// Ends the process, and loses or tears some of what it had not synced.
+    pub fn cut_power(&self, node: impl Into<NodeId>) {
+        let node = node.into();
+        self.kill(node);
+        self.disk(node).lose_unsynced();
+    }
+
+    pub fn pause(&self, node: impl Into<NodeId>) {
+        self.process(node.into()).inspect(|process| process.pause());
+    }
+
+    pub fn resume(&self, node: impl Into<NodeId>) {
+        self.process(node.into()).inspect(|process| process.resume());
+    }
+
+    /// False once the node has been killed or has halted itself.
+    pub fn is_running(&self, node: impl Into<NodeId>) -> bool {
+        self.process(node.into()).is_some()
+    }
+
+    pub fn running(&self) -> Vec<NodeId> {
+        let state = self.state.lock();
+        state.processes.iter().filter(|(_, process)| process.is_alive()).map(|(node, _)| *node).collect()
+    }
+
+    /// Stops what `from` sends from reaching `to`.
+    pub fn cut_one_way(&self, from: impl Into<NodeId>, to: impl Into<NodeId>) {
+        self.cuts.send_modify(|cuts| _ = cuts.insert((from.into(), to.into())));
+    }
+
+    pub fn cut(&self, one: impl Into<NodeId>, other: impl Into<NodeId>) {
+        let (one, other) = (one.into(), other.into());
+        self.cut_one_way(one, other);
+        self.cut_one_way(other, one);
+    }
+
+    /// Cuts `node` off from every other that has ever been booted.
+    pub fn isolate(&self, node: impl Into<NodeId>) {
+        let node = node.into();
+        let others: Vec<_> =
+            self.state.lock().processes.keys().copied().filter(|other| *other != node).collect();
+        others.into_iter().for_each(|other| self.cut(node, other));
+    }
+
+    pub fn heal(&self) {
+        self.cuts.send_modify(BTreeSet::clear);
+    }
+
+    pub fn set_latency_ms(&self, one_way: RangeInclusive<u64>) {
+        self.state.lock().latency_ms = one_way;
+    }
+
+    pub fn disk(&self, node: impl Into<NodeId>) -> SimulatedDisk {
+        self.state
+            .lock()
+            .disks
+            .entry(node.into())
+            .or_insert_with(|| SimulatedDisk::new(self.dice.clone()))
+            .clone()
+    }
+
+    /// Plants `bug` in every node booted from now on.
+    pub fn plant(&self, bug: Bug) {
+        self.state.lock().planted = Some(bug);
+    }
+
+    pub fn roll(&self, range: RangeInclusive<u64>) -> u64 {
+        self.dice.roll(range)
+    }
+
+    fn process(&self, node: NodeId) -> Option<Arc<Process>> {
+        self.state.lock().processes.get(&node).filter(|process| process.is_alive()).cloned()
+    }
+
+    fn latency(&self) -> Duration {
+        self.dice.delay(self.state.lock().latency_ms.clone())
+    }
+}

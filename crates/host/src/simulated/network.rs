@@ -1,0 +1,104 @@
+//! A network that behaves as the real one does over TCP: each connection keeps its order, a cut holds
+//! messages back until it heals or the connection gives up, and a dead process refuses.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::BoxFuture;
+use parking_lot::Mutex;
+use tokio::sync::{mpsc, oneshot};
+use tokio::time::{Instant, sleep, sleep_until, timeout_at};
+use understudy_placement::NodeId;
+
+use super::World;
+use super::process::Process;
+use crate::{Handler, Network, NetworkError, Service, Tasks};
+
+const MAX_QUEUED_CALLS: usize = 32_768;
+const CUT_LIMIT: Duration = Duration::from_secs(5);
+
+type Reply = Result<Bytes, NetworkError>;
+
+pub struct SimulatedNetwork {
+    world: World,
+    node: NodeId,
+    process: Arc<Process>,
+    connections: Mutex<BTreeMap<(NodeId, Service), mpsc::Sender<Call>>>,
+}
+
+struct Call {
+    arrival: Instant,
+    /// The process that was listening when the call was made. Its successor never gets the call.
+    listener: Option<Arc<Process>>,
+    request: Bytes,
+    caller: oneshot::Sender<Reply>,
+}
+
+impl SimulatedNetwork {
+    pub fn new(world: World, node: NodeId, process: Arc<Process>) -> Arc<SimulatedNetwork> {
+        Arc::new(SimulatedNetwork { world, node, process, connections: Mutex::default() })
+    }
+}
+
+impl Network for SimulatedNetwork {
+    fn call(&self, to: NodeId, service: Service, request: Bytes) -> BoxFuture<'static, Reply> {
+        if !self.process.is_alive() {
+            return Box::pin(std::future::pending());
+        }
+        let (world, from) = (self.world.clone(), self.node);
+        let (caller, reply) = oneshot::channel();
+        let call =
+            Call { arrival: Instant::now() + world.latency(), listener: world.process(to), request, caller };
+        let connect = || {
+            let (connection, calls) = mpsc::channel(MAX_QUEUED_CALLS);
+            // The wire belongs to the world: what a process sent still arrives after it has died.
+            tokio::spawn(carry(world.clone(), from, to, service, calls));
+            connection
+        };
+        let queued =
+            self.connections.lock().entry((to, service)).or_insert_with(connect).try_send(call).is_ok();
+        Box::pin(async move {
+            if !queued {
+                return Err(NetworkError::Congested(to));
+            }
+            let reply = reply.await.unwrap_or(Err(NetworkError::Broken(to)));
+            sleep(world.latency()).await;
+            if passes(&world, to, from, Instant::now()).await { reply } else { Err(NetworkError::Broken(to)) }
+        })
+    }
+
+    fn serve(&self, service: Service, handler: Handler) {
+        self.process.serve(service, handler);
+    }
+}
+
+async fn passes(world: &World, from: NodeId, to: NodeId, since: Instant) -> bool {
+    let mut cuts = world.cuts.subscribe();
+    timeout_at(since + CUT_LIMIT, cuts.wait_for(|cuts| !cuts.contains(&(from, to)))).await.is_ok()
+}
+
+async fn carry(world: World, from: NodeId, to: NodeId, service: Service, mut calls: mpsc::Receiver<Call>) {
+    while let Some(Call { arrival, listener, request, caller }) = calls.recv().await {
+        sleep_until(arrival).await;
+        if !passes(&world, from, to, arrival).await {
+            continue;
+        }
+        let Some(listener) = listener else {
+            drop(caller.send(Err(NetworkError::Refused(to))));
+            continue;
+        };
+        listener.unpaused().await;
+        match listener.handler(service) {
+            Some(handler) => {
+                let replying = handler(from, request);
+                listener.spawn(Box::pin(async move {
+                    drop(caller.send(replying.await.ok_or(NetworkError::Garbled(to))));
+                }));
+            }
+            None if listener.is_alive() => drop(caller.send(Err(NetworkError::Starting(to)))),
+            None => drop(caller),
+        }
+    }
+}

@@ -1,0 +1,60 @@
+//! The real host's promises to the code above it.
+
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use understudy_host::real::{self, OpenError, Peers};
+use understudy_host::{NetworkError, Service};
+use understudy_placement::{NodeId, WorkerId};
+
+const WORKER: NodeId = NodeId::Worker(WorkerId(0));
+
+fn peers(system: u64, address: &str) -> Peers {
+    Peers { system, addresses: Arc::new([(WORKER, address.to_owned())].into()), tls: None }
+}
+
+fn free_address() -> String {
+    std::net::TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().to_string()
+}
+
+#[tokio::test]
+async fn calls_arrive_in_order_and_strangers_are_turned_away() {
+    let (directory, address) = (tempfile::tempdir().unwrap(), free_address());
+    let caller = real::operator(directory.path(), peers(1, &address)).unwrap();
+    let echo = |body: &String| caller.call::<_, String>(WORKER, Service::Admin, body);
+    assert_eq!(echo(&String::new()).await, Err(NetworkError::Refused(WORKER)));
+
+    let worker = real::open(WORKER, directory.path(), &address, peers(1, &address)).await.unwrap();
+    assert_eq!(echo(&String::new()).await, Err(NetworkError::Starting(WORKER)));
+    let seen = Arc::new(Mutex::new(Vec::new()));
+    let record = seen.clone();
+    worker.serve(Service::Admin, move |_, body: String| {
+        record.lock().push(body.clone());
+        async { body }
+    });
+
+    let mut garbage = tokio::net::TcpStream::connect(&address).await.unwrap();
+    garbage.write_all(b"GET / HTTP/1.1\r\nHost: a stranger\r\n\r\n").await.unwrap();
+    assert_eq!(garbage.read(&mut [0]).await.unwrap_or(0), 0);
+    let stranger = real::operator(directory.path(), peers(2, &address)).unwrap();
+    assert_eq!(
+        stranger.call::<_, String>(WORKER, Service::Admin, &"").await,
+        Err(NetworkError::Broken(WORKER))
+    );
+
+    let bodies: Vec<String> = (0..22).map(|power| "x".repeat(1 << (power * 7 % 22))).collect();
+    let replies = futures::future::try_join_all(bodies.iter().map(echo)).await.unwrap();
+    assert!(replies == bodies && *seen.lock() == bodies);
+}
+
+#[tokio::test]
+async fn a_directory_and_a_port_have_one_owner() {
+    let (directory, other, address) =
+        (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap(), free_address());
+    let _first = real::open(WORKER, directory.path(), &address, peers(1, &address)).await.unwrap();
+    let second = real::open(WORKER, directory.path(), &free_address(), peers(1, &address)).await;
+    assert!(matches!(second, Err(OpenError::DirectoryInUse(_))));
+    let third = real::open(WORKER, other.path(), &address, peers(1, &address)).await;
+    assert!(matches!(third, Err(OpenError::Listen { .. })));
+}
