@@ -1,0 +1,345 @@
+//! PostgreSQL's types, and the one Arrow type that holds each.
+//!
+//! The Arrow type does not determine the SQL type (`varchar(3)` and `text` are both `Utf8View`;
+//! unconstrained `numeric` and `bytea` are both `BinaryView`), so an [`SqlType`] travels beside every
+//! column. Two representations are not the obvious ones:
+//!
+//! - `character(n)` is held without its trailing spaces, which are added on output. Comparing, hashing
+//!   and casting to text are then those of plain strings.
+//! - Unconstrained `numeric` has a scale for each value and any number of digits, so it is held as the
+//!   bytes of [`Numeric`](crate::Numeric). `numeric(p, s)` is a `Decimal128`.
+
+use std::fmt;
+
+use arrow::datatypes::{DataType, Field};
+use datafusion::common::ScalarValue;
+use datafusion::sql::sqlparser::ast::{self, ArrayElemTypeDef};
+use serde::{Deserialize, Serialize};
+use understudy_rows::ColumnType;
+
+use crate::{Result, SqlError, SqlState};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum SqlType {
+    Bool,
+    Int2,
+    Int4,
+    Int8,
+    Float4,
+    Float8,
+    /// `numeric(precision, scale)`, with `0 <= scale <= precision <= 38`.
+    Decimal {
+        precision: u8,
+        scale: i8,
+    },
+    /// Unconstrained `numeric`.
+    Numeric,
+    Text,
+    Varchar(Option<u32>),
+    Char(Option<u32>),
+    Bytea,
+    Date,
+    Time,
+    Timestamp,
+    TimestampTz,
+    Interval,
+    /// For the system catalogs; held as `Int64`.
+    Oid,
+    /// For the system catalogs; held as text.
+    Name,
+    /// One-dimensional; made by [`SqlType::array`]. Not storable.
+    Array(Element),
+    /// A string literal, null or parameter that its context has not yet given a type. Never a result.
+    Unknown,
+}
+
+/// The type of an array's elements, which carries no length or precision.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Element(u8);
+
+pub(crate) const MAX_PRECISION: u8 = 38;
+
+/// Each type without modifiers: its oid, its array's oid, its name in `pg_type` and its name in messages.
+const CATALOG: [(SqlType, u32, u32, &str, &str); 19] = [
+    (SqlType::Bool, 16, 1000, "bool", "boolean"),
+    (SqlType::Int2, 21, 1005, "int2", "smallint"),
+    (SqlType::Int4, 23, 1007, "int4", "integer"),
+    (SqlType::Int8, 20, 1016, "int8", "bigint"),
+    (SqlType::Float4, 700, 1021, "float4", "real"),
+    (SqlType::Float8, 701, 1022, "float8", "double precision"),
+    (SqlType::Numeric, 1700, 1231, "numeric", "numeric"),
+    (SqlType::Text, 25, 1009, "text", "text"),
+    (SqlType::Varchar(None), 1043, 1015, "varchar", "character varying"),
+    (SqlType::Char(None), 1042, 1014, "bpchar", "character"),
+    (SqlType::Bytea, 17, 1001, "bytea", "bytea"),
+    (SqlType::Date, 1082, 1182, "date", "date"),
+    (SqlType::Time, 1083, 1183, "time", "time without time zone"),
+    (SqlType::Timestamp, 1114, 1115, "timestamp", "timestamp without time zone"),
+    (SqlType::TimestampTz, 1184, 1185, "timestamptz", "timestamp with time zone"),
+    (SqlType::Interval, 1186, 1187, "interval", "interval"),
+    (SqlType::Oid, 26, 1028, "oid", "oid"),
+    (SqlType::Name, 19, 1003, "name", "name"),
+    (SqlType::Unknown, 705, 1009, "unknown", "unknown"),
+];
+
+impl SqlType {
+    /// The type that a statement names. `serial` and its kin are not types, and are the caller's to handle.
+    pub fn from_ast(data_type: &ast::DataType) -> Result<SqlType> {
+        if let ast::DataType::Array(
+            ArrayElemTypeDef::SquareBracket(element, _) | ArrayElemTypeDef::AngleBracket(element),
+        ) = data_type
+        {
+            return match SqlType::from_ast(element)? {
+                SqlType::Array(_) => Err(SqlError::unsupported("an array of several dimensions")),
+                element => Ok(element.array()),
+            };
+        }
+        SqlType::from_name(&data_type.to_string())
+    }
+
+    /// A type from any of its spellings, such as `int`, `pg_catalog.int4` or `character varying(20)`.
+    pub fn from_name(spelling: &str) -> Result<SqlType> {
+        let lower = spelling.to_ascii_lowercase().replace('"', "");
+        let lower = lower.trim_start_matches("pg_catalog.");
+        if let Some(element) = lower.strip_suffix("[]") {
+            return Ok(SqlType::from_name(element)?.array());
+        }
+        let (head, rest) = lower.split_once('(').unwrap_or((lower, ")"));
+        let (modifiers, tail) = rest.split_once(')').unwrap_or((rest, ""));
+        let modifiers: Vec<i64> = (modifiers.split(',').filter(|number| !number.is_empty()))
+            .map(|number| number.trim().parse().map_err(|_| SqlError::syntax("invalid type modifier")))
+            .collect::<Result<_>>()?;
+        let length = |length: i64| match length {
+            1..=10_485_760 => Ok(Some(length as u32)),
+            _ => Err(SqlError::invalid_parameter(format!("length for type {head} is out of range"))),
+        };
+        let name = format!("{}{tail}", head.trim_end());
+        Ok(match (name.as_str(), modifiers.as_slice()) {
+            ("int", []) => SqlType::Int4,
+            ("float", [] | [25..=53]) => SqlType::Float8,
+            ("float", [1..=24]) => SqlType::Float4,
+            ("decimal" | "dec", []) => SqlType::Numeric,
+            ("numeric" | "decimal" | "dec", &[precision]) => SqlType::decimal(precision, 0)?,
+            ("numeric" | "decimal" | "dec", &[precision, scale]) => SqlType::decimal(precision, scale)?,
+            ("char varying", []) => SqlType::Varchar(None),
+            ("varchar" | "character varying" | "char varying", &[n]) => SqlType::Varchar(length(n)?),
+            ("char" | "character", []) => SqlType::Char(Some(1)),
+            ("char" | "character" | "bpchar", &[n]) => SqlType::Char(length(n)?),
+            (name, modifiers) => {
+                let known = CATALOG.iter().find(|entry| entry.3 == name || entry.4 == name);
+                match (known.map(|entry| entry.0), modifiers) {
+                    (Some(sql_type), []) => sql_type,
+                    (Some(sql_type), [6]) if sql_type.is_temporal() => sql_type,
+                    (None, _) if !is_unsupported_type(name) => {
+                        return Err(
+                            SqlState::UNDEFINED_OBJECT.error(format!("type \"{name}\" does not exist"))
+                        );
+                    }
+                    _ => return Err(SqlError::unsupported(format!("type {lower}"))),
+                }
+            }
+        })
+    }
+
+    fn decimal(precision: i64, scale: i64) -> Result<SqlType> {
+        if !(1..=1000).contains(&precision) {
+            let message = format!("NUMERIC precision {precision} must be between 1 and 1000");
+            return Err(SqlError::invalid_parameter(message));
+        }
+        if precision > MAX_PRECISION.into() || !(0..=precision).contains(&scale) {
+            return Err(SqlError::unsupported(format!("type numeric({precision},{scale})"))
+                .with_hint("Use a precision of at most 38 and a scale within it, or numeric with neither."));
+        }
+        Ok(SqlType::Decimal { precision: precision as u8, scale: scale as i8 })
+    }
+
+    /// `None` for a type that is not supported, and for 0 and `unknown`, by which a client says "infer it".
+    pub fn from_oid(oid: u32) -> Option<SqlType> {
+        CATALOG.iter().filter(|entry| entry.0 != SqlType::Unknown).find_map(|&(sql_type, own, array, ..)| {
+            (oid == own).then_some(sql_type).or((oid == array).then(|| sql_type.array()))
+        })
+    }
+
+    /// The nearest type for a column that did not come from [`Planner`](crate::Planner). See the module's
+    /// essay for what this cannot tell apart.
+    pub fn from_field(field: &Field) -> Result<SqlType> {
+        SqlType::from_arrow(field.data_type())
+    }
+
+    pub fn from_arrow(data_type: &DataType) -> Result<SqlType> {
+        use DataType as Arrow;
+        Ok(match data_type {
+            Arrow::Boolean => SqlType::Bool,
+            Arrow::Int8 | Arrow::UInt8 | Arrow::Int16 => SqlType::Int2,
+            Arrow::UInt16 | Arrow::Int32 => SqlType::Int4,
+            Arrow::UInt32 => SqlType::Oid,
+            Arrow::Int64 | Arrow::UInt64 => SqlType::Int8,
+            Arrow::Float32 => SqlType::Float4,
+            Arrow::Float64 => SqlType::Float8,
+            &Arrow::Decimal128(precision, scale) => SqlType::Decimal { precision, scale },
+            Arrow::Null | Arrow::Utf8 | Arrow::LargeUtf8 | Arrow::Utf8View => SqlType::Text,
+            Arrow::Binary | Arrow::LargeBinary | Arrow::BinaryView => SqlType::Bytea,
+            Arrow::Date32 | Arrow::Date64 => SqlType::Date,
+            Arrow::Time32(_) | Arrow::Time64(_) => SqlType::Time,
+            Arrow::Timestamp(_, None) => SqlType::Timestamp,
+            Arrow::Timestamp(_, Some(_)) => SqlType::TimestampTz,
+            Arrow::Interval(_) | Arrow::Duration(_) => SqlType::Interval,
+            Arrow::Dictionary(_, values) => SqlType::from_arrow(values)?,
+            Arrow::List(element) | Arrow::LargeList(element) => SqlType::from_field(element)?.array(),
+            other => return Err(SqlError::unsupported(format!("a value of type {other}"))),
+        })
+    }
+
+    /// The type of arrays of this type.
+    pub fn array(self) -> SqlType {
+        match self {
+            SqlType::Array(_) => self,
+            SqlType::Unknown => SqlType::Text.array(),
+            _ => SqlType::Array(Element(self.catalog_position() as u8)),
+        }
+    }
+
+    pub fn element(self) -> Option<SqlType> {
+        matches!(self, SqlType::Array(_)).then(|| CATALOG[self.catalog_position()].0)
+    }
+
+    /// Without its length or precision.
+    pub fn unconstrained(self) -> SqlType {
+        match self {
+            SqlType::Decimal { .. } => SqlType::Numeric,
+            SqlType::Varchar(_) => SqlType::Varchar(None),
+            SqlType::Char(_) => SqlType::Char(None),
+            other => other,
+        }
+    }
+
+    fn catalog_position(self) -> usize {
+        match self.unconstrained() {
+            SqlType::Array(Element(position)) => position.into(),
+            plain => CATALOG.iter().position(|entry| entry.0 == plain).expect("every type is listed"),
+        }
+    }
+
+    pub fn oid(self) -> u32 {
+        let (_, own, array, ..) = CATALOG[self.catalog_position()];
+        if matches!(self, SqlType::Array(_)) { array } else { own }
+    }
+
+    /// `atttypmod`: -1 where there is none.
+    pub fn typmod(self) -> i32 {
+        match self {
+            SqlType::Decimal { precision, scale } => (i32::from(precision) << 16 | i32::from(scale)) + 4,
+            SqlType::Varchar(Some(length)) | SqlType::Char(Some(length)) => length as i32 + 4,
+            _ => -1,
+        }
+    }
+
+    /// The inverse of [`SqlType::typmod`].
+    pub fn with_typmod(self, typmod: i32) -> SqlType {
+        match (self.unconstrained(), typmod - 4) {
+            (plain, ..0) => plain,
+            (SqlType::Numeric, bits) => SqlType::Decimal { precision: (bits >> 16) as u8, scale: bits as i8 },
+            (SqlType::Varchar(_), length) => SqlType::Varchar(Some(length as u32)),
+            (SqlType::Char(_), length) => SqlType::Char(Some(length as u32)),
+            (plain, _) => plain,
+        }
+    }
+
+    /// `typlen`: the size of the binary form, or -1 where it varies.
+    pub fn size(self) -> i16 {
+        match self {
+            SqlType::Bool => 1,
+            SqlType::Int2 => 2,
+            SqlType::Int4 | SqlType::Float4 | SqlType::Date | SqlType::Oid => 4,
+            SqlType::Int8 | SqlType::Float8 | SqlType::Time | SqlType::Timestamp | SqlType::TimestampTz => 8,
+            SqlType::Interval => 16,
+            SqlType::Name => 64,
+            _ => -1,
+        }
+    }
+
+    /// `typname`, such as `int4`; for an array, its element's. `Display` gives what `format_type` does.
+    pub fn name(self) -> &'static str {
+        CATALOG[self.catalog_position()].3
+    }
+
+    pub fn arrow(self) -> DataType {
+        match (self.element(), self.column_type()) {
+            (Some(element), _) => DataType::new_list(element.arrow(), true),
+            (None, Ok(column_type)) => column_type.arrow(),
+            (None, Err(_)) => DataType::Utf8View,
+        }
+    }
+
+    pub fn null(self) -> ScalarValue {
+        ScalarValue::try_from(self.arrow()).expect("every type has a null")
+    }
+
+    /// How a table stores the type; `0A000` for arrays.
+    pub fn column_type(self) -> Result<ColumnType> {
+        Ok(match self {
+            SqlType::Bool => ColumnType::Boolean,
+            SqlType::Int2 => ColumnType::Int16,
+            SqlType::Int4 => ColumnType::Int32,
+            SqlType::Int8 | SqlType::Oid => ColumnType::Int64,
+            SqlType::Float4 => ColumnType::Float32,
+            SqlType::Float8 => ColumnType::Float64,
+            SqlType::Decimal { precision, scale } => ColumnType::Numeric { precision, scale },
+            SqlType::Text | SqlType::Varchar(_) | SqlType::Char(_) | SqlType::Name => ColumnType::Text,
+            SqlType::Numeric | SqlType::Bytea => ColumnType::Bytes,
+            SqlType::Date => ColumnType::Date,
+            SqlType::Time => ColumnType::Time,
+            SqlType::Timestamp => ColumnType::Timestamp,
+            SqlType::TimestampTz => ColumnType::TimestampTz,
+            SqlType::Interval => ColumnType::Interval,
+            SqlType::Array(_) | SqlType::Unknown => {
+                return Err(SqlError::unsupported(format!("a column of type {self}")));
+            }
+        })
+    }
+
+    /// Whether values that are equal in SQL are equal as stored, as keys, distribution columns and storage's
+    /// filters require. Not so for `1.0` and `1.00`, or `1 day` and `24 hours`.
+    pub fn can_be_key(self) -> bool {
+        !matches!(self, SqlType::Numeric | SqlType::Interval | SqlType::Array(_) | SqlType::Unknown)
+    }
+
+    pub fn is_integer(self) -> bool {
+        matches!(self, SqlType::Int2 | SqlType::Int4 | SqlType::Int8)
+    }
+
+    pub fn is_float(self) -> bool {
+        matches!(self, SqlType::Float4 | SqlType::Float8)
+    }
+
+    pub fn is_number(self) -> bool {
+        self.is_integer() || self.is_float() || self.unconstrained() == SqlType::Numeric
+    }
+
+    pub fn is_text(self) -> bool {
+        matches!(self, SqlType::Text | SqlType::Varchar(_) | SqlType::Char(_) | SqlType::Name)
+    }
+
+    fn is_temporal(self) -> bool {
+        matches!(self, SqlType::Time | SqlType::Timestamp | SqlType::TimestampTz | SqlType::Interval)
+    }
+}
+
+fn is_unsupported_type(name: &str) -> bool {
+    const TYPES: &str = "json jsonb uuid xml money inet cidr macaddr bit varbit point line box circle polygon \
+        tsvector tsquery timetz time interval int4range int8range numrange daterange tsrange tstzrange regclass \
+        regtype regproc regnamespace regrole oidvector int2vector record";
+    TYPES.split(' ').any(|known| name.split(' ').next() == Some(known))
+}
+
+impl fmt::Display for SqlType {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(CATALOG[self.catalog_position()].4)?;
+        match self {
+            SqlType::Decimal { precision, scale } => write!(formatter, "({precision},{scale})"),
+            SqlType::Varchar(Some(length)) | SqlType::Char(Some(length)) => write!(formatter, "({length})"),
+            SqlType::Array(_) => formatter.write_str("[]"),
+            _ => Ok(()),
+        }
+    }
+}
