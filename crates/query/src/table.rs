@@ -1,0 +1,99 @@
+//! A stored table, as the planner sees it.
+
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use datafusion::arrow::datatypes::SchemaRef;
+use datafusion::catalog::{Session, TableProvider};
+use datafusion::common::Result;
+use datafusion::common::tree_node::TreeNodeRecursion;
+use datafusion::datasource::DefaultTableSource;
+use datafusion::logical_expr::{Expr, LogicalPlan, TableProviderFilterPushDown, TableScan, TableType};
+use datafusion::physical_plan::ExecutionPlan;
+use understudy_rows::{Column, Filter, TableShape};
+
+use crate::conditions::{filter_of, translate};
+
+/// A table whose rows are on the workers. It holds no snapshot, so plans over it can be kept and run again.
+#[derive(Debug)]
+pub struct StoredTable {
+    name: String,
+    shape: Arc<TableShape>,
+    schema: SchemaRef,
+}
+
+impl StoredTable {
+    /// `schema` has a field for each column of `shape`, in its order and of its Arrow type. `name` is only
+    /// shown in plans.
+    pub fn new(name: impl Into<String>, shape: Arc<TableShape>, schema: SchemaRef) -> StoredTable {
+        let stored = shape.columns.iter().map(|column| column.column_type.arrow());
+        assert!(stored.eq(schema.fields().iter().map(|field| field.data_type().clone())));
+        StoredTable { name: name.into(), shape, schema }
+    }
+
+    pub fn name(&self) -> &str {
+        &self.name
+    }
+
+    pub fn shape(&self) -> &Arc<TableShape> {
+        &self.shape
+    }
+
+    /// The stored table that a scan reads, unless it reads some other kind.
+    pub fn scanned_by(scan: &TableScan) -> Option<&StoredTable> {
+        scan.source.downcast_ref::<DefaultTableSource>()?.table_provider.downcast_ref()
+    }
+
+    pub(crate) fn column_named(&self, name: &str) -> Option<&Column> {
+        self.schema.column_with_name(name).map(|(position, _)| &self.shape.columns[position])
+    }
+}
+
+#[async_trait]
+impl TableProvider for StoredTable {
+    fn schema(&self) -> SchemaRef {
+        self.schema.clone()
+    }
+
+    fn table_type(&self) -> TableType {
+        TableType::Base
+    }
+
+    fn supports_filters_pushdown(&self, conditions: &[&Expr]) -> Result<Vec<TableProviderFilterPushDown>> {
+        let support = |condition: &&Expr| match translate(self, condition) {
+            translation if translation.exact => TableProviderFilterPushDown::Exact,
+            translation if translation.conditions.is_empty() => TableProviderFilterPushDown::Unsupported,
+            _ => TableProviderFilterPushDown::Inexact,
+        };
+        Ok(conditions.iter().map(support).collect())
+    }
+
+    async fn scan(
+        &self,
+        _session: &dyn Session,
+        _projection: Option<&Vec<usize>>,
+        _conditions: &[Expr],
+        _limit: Option<usize>,
+    ) -> Result<Arc<dyn ExecutionPlan>> {
+        todo!()
+    }
+}
+
+/// What an optimized plan reads, subqueries included: a filter for each scan of a stored table. Its result
+/// cannot change unless a row that passes one of them does.
+pub fn reads(plan: &LogicalPlan) -> Vec<(Arc<TableShape>, Filter)> {
+    let mut reads = Vec::new();
+    let visited = plan.apply_with_subqueries(|node| {
+        if let LogicalPlan::TableScan(scan) = node
+            && let Some(table) = StoredTable::scanned_by(scan)
+        {
+            let read = (table.shape.clone(), filter_of(table, &scan.filters));
+            if !reads.contains(&read) {
+                reads.push(read);
+            }
+        }
+        Ok(TreeNodeRecursion::Continue)
+    });
+    visited.expect("the visitor never fails");
+    reads
+}
