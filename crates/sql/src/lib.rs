@@ -45,7 +45,11 @@ pub struct CancelKey {
 impl Database {
     /// Registers with the council, through a client that has not registered yet, and starts the
     /// transaction coordinator and the query engine.
-    pub async fn start(host: &Host, council: understudy_council::Client, settings: Settings) -> Result<Database> {
+    pub async fn start(
+        host: &Host,
+        council: understudy_council::Client,
+        settings: Settings,
+    ) -> Result<Database> {
         todo!()
     }
 
@@ -98,7 +102,10 @@ pub enum Response {
     /// With its command tag, such as `UPDATE 3`.
     Done(String),
     /// Feed it with [`Session::copy_data`], and end it with [`Session::copy_done`] or [`Session::fail`].
-    CopyIn { format: Format, columns: usize },
+    CopyIn {
+        format: Format,
+        columns: usize,
+    },
     CopyOut(CopyOut),
     /// The statement was empty.
     Empty,
