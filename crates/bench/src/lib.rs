@@ -28,6 +28,8 @@ mod record;
 mod report;
 mod sql;
 mod target;
+#[cfg(test)]
+mod tests;
 mod totals;
 
 use std::sync::Arc;

@@ -3,6 +3,7 @@
 mod postgres;
 mod system;
 
+use std::hash::{BuildHasher, RandomState};
 use std::net::TcpListener;
 use std::path::Path;
 use std::process::{Command, Stdio};
@@ -67,7 +68,9 @@ fn temporary_dir(parent: Option<&Path>) -> Result<TempDir, BenchError> {
 /// killed node's port before it returns.
 fn free_ports(count: u16) -> Result<u16, BenchError> {
     let is_free = |port| TcpListener::bind(("127.0.0.1", port)).is_ok();
-    let mut candidates = (0..100).map(|step| 12_000 + ((std::process::id() + step) % 100) as u16 * 100);
+    // Chosen at random, since another run may be between finding its ports and binding them.
+    let random = RandomState::new();
+    let mut candidates = (0..100).map(|attempt| 12_000 + (random.hash_one(attempt) % 8_000) as u16);
     let none_free = std::io::Error::from(std::io::ErrorKind::AddrInUse);
     candidates
         .find(|first| (*first..first + count).all(is_free))

@@ -115,6 +115,7 @@ fn settings(size: Size, connections: u32) -> String {
     format!(
         "listen_addresses = '127.0.0.1'
          unix_socket_directories = ''
+         # More than are used: this also sizes the pool of conflict records, which a stampede would exhaust.
          max_connections = {}
 
          fsync = on
@@ -144,12 +145,13 @@ fn settings(size: Size, connections: u32) -> String {
          deadlock_timeout = 100ms
 
          # Coarse predicate locks would abort transactions that do not really conflict.
-         max_pred_locks_per_transaction = 1024
+         max_pred_locks_per_transaction = 512
+         max_pred_locks_per_relation = 512
          max_pred_locks_per_page = 32
          # Conflicts are expected, and logging each would slow it down.
          log_min_messages = fatal
          ",
-        connections + 32,
+        2 * connections + 1000,
         memory_mib / 2,
         (memory_mib / 16).min(2048),
         cores + 8,
