@@ -20,7 +20,7 @@ pub enum TransactionError {
     DuplicateKey { table: TableId, key: Key },
     /// A bulk statement gave two new values for one row.
     #[error("one statement cannot change the same row twice")]
-    ChangedTwice { table: TableId, key: Key },
+    ChangedTwice { table: TableId },
     #[error("the rows of {slice} have no current copy up: they are on {primary} and {fallback}")]
     Unavailable { slice: SliceId, primary: WorkerId, fallback: WorkerId },
     /// Only from a worker's own copy of a slice: ask the other copy, or ask again under a newer map.

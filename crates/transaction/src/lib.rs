@@ -18,6 +18,7 @@ use understudy_rows::{Filter, Key, Row, TableId, TableShape};
 pub use coordinator::catalog::Catalog;
 pub use error::{Result, TransactionError};
 pub use understudy_council::{CatalogEntry, CatalogVersion};
+pub use understudy_storage::TableSize;
 
 /// All that a worker needs, beside a slice and its epoch, to show a statement the right rows. Take the epochs
 /// from the gateway's map *after* getting the view.
@@ -46,6 +47,11 @@ impl Coordinator {
 
     /// Sends nothing: the snapshot is taken by the first statement.
     pub fn begin(&self) -> Transaction {
+        todo!()
+    }
+
+    /// A table's size over all slices, from a sample of them. Cached, and zero if none answers soon.
+    pub async fn estimate(&self, table: TableId) -> understudy_storage::TableSize {
         todo!()
     }
 
@@ -117,7 +123,7 @@ impl Transaction {
         todo!()
     }
 
-    /// Inserts or replaces a row whose key is locked. It is only buffered.
+    /// Inserts or replaces a row that is locked, by key or by an exclusive `lock_where`. It is only buffered.
     pub fn put(&mut self, table: &Arc<TableShape>, row: Row) {
         todo!()
     }
@@ -184,6 +190,8 @@ impl Transaction {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct BulkGrant {
     pub table: Arc<TableShape>,
+    /// Set this to make a second `Replace` of one key an error (21000), as `MERGE` and `ON CONFLICT` need.
+    pub once_only: bool,
 }
 
 /// What a batch asks of each of its keys.

@@ -1,0 +1,16 @@
+//! What an operator, or the simulator, can choose about a worker.
+
+#[derive(Clone, Debug)]
+pub struct Settings {
+    pub council: understudy_council::Config,
+    /// The bytes of undo journal and retained before-images that one worker may keep.
+    pub undo_budget: u64,
+    pub fallback: understudy_fallback::Settings,
+    pub storage: understudy_storage::Settings,
+}
+
+impl Settings {
+    pub fn new(council: understudy_council::Config) -> Settings {
+        Settings { council, undo_budget: 16 << 30, fallback: Default::default(), storage: Default::default() }
+    }
+}
