@@ -1,10 +1,12 @@
 //! The answering end of a connection.
 
 use std::io;
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::FutureExt;
 use tokio::io::AsyncRead;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::mpsc;
@@ -13,6 +15,8 @@ use tokio_rustls::TlsAcceptor;
 
 use super::frame::{self, Frame, FrameReader, Greeting, MAX_BODY_BYTES, Status, Stream};
 use super::network::TcpNetwork;
+use super::threads::halt;
+use crate::Service;
 
 /// Past this many unanswered requests the connection is no longer read, and TCP holds the caller back.
 const MAX_UNANSWERED: usize = 32_768;
@@ -74,9 +78,14 @@ async fn dispatch(
             slot.send(Frame { call, status: Status::Starting, body: Bytes::new() });
             continue;
         };
-        let replying = handler(greeting.from, body);
+        // A query changes nothing of the node's, so its panic need fail only itself.
+        let service = greeting.service;
+        let panicked = move || if service == Service::Query { None } else { halt() };
+        let replying = catch_unwind(AssertUnwindSafe(|| handler(greeting.from, body)));
+        let replying = replying.unwrap_or_else(|_| Box::pin(async move { panicked() }));
         tokio::spawn(async move {
-            slot.send(match replying.await {
+            let reply = AssertUnwindSafe(replying).catch_unwind().await.unwrap_or_else(|_| panicked());
+            slot.send(match reply {
                 Some(body) if body.len() <= MAX_BODY_BYTES => Frame { call, status: Status::Ok, body },
                 _ => Frame { call, status: Status::Garbled, body: Bytes::new() },
             });

@@ -1,5 +1,8 @@
 //! Tasks on the node's runtime, and heavy work on threads that yield to it.
 
+use std::panic::AssertUnwindSafe;
+
+use futures::FutureExt;
 use futures::future::BoxFuture;
 use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::task::AbortHandle;
@@ -30,7 +33,7 @@ impl Threads {
 
 impl Tasks for Threads {
     fn spawn(&self, task: BoxFuture<'static, ()>) -> AbortHandle {
-        self.protocol.spawn(task).abort_handle()
+        self.protocol.spawn(AssertUnwindSafe(task).catch_unwind().map(|ended| ended.unwrap_or_else(|_| halt()))).abort_handle()
     }
 
     fn compute(&self, work: Box<dyn FnOnce() + Send>) {
@@ -42,8 +45,14 @@ impl Tasks for Threads {
     }
 
     fn halt(&self) {
-        std::process::exit(70);
+        halt();
     }
+}
+
+/// A panic in protocol code may have left its state half changed, and a node that limps on with a dead task
+/// is worse than one that its peers can replace.
+pub fn halt() -> ! {
+    std::process::exit(70)
 }
 
 impl Drop for Threads {
