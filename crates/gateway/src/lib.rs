@@ -1,1 +1,63 @@
+//! The PostgreSQL protocol: from a client's bytes to calls on a SQL session, and back.
+//!
+//! `pgwire` encodes and decodes the messages. The conversation is held here and not by its handlers, so that
+//! a connection owns its session outright, and a client that hangs up stops its statement at once.
 
+mod connection;
+mod extended;
+mod inbox;
+mod outbox;
+mod results;
+mod simple;
+mod startup;
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::net::TcpListener;
+use tokio::sync::Semaphore;
+use understudy_dialect::SqlError;
+use understudy_sql::Database;
+
+const MAX_CONNECTIONS: usize = 10_000;
+
+trait Socket: AsyncRead + AsyncWrite + Send + Sync + Unpin {}
+impl<T: AsyncRead + AsyncWrite + Send + Sync + Unpin> Socket for T {}
+
+/// Why handling a message stopped early.
+#[derive(Debug, thiserror::Error)]
+enum Interruption {
+    /// The client is told, and the connection goes on.
+    #[error(transparent)]
+    Statement(#[from] SqlError),
+    /// The client is told, and the connection ends.
+    #[error(transparent)]
+    Fatal(SqlError),
+    #[error(transparent)]
+    Socket(#[from] io::Error),
+}
+
+type Result<T = ()> = std::result::Result<T, Interruption>;
+
+/// Serves clients for ever.
+pub async fn serve(listener: TcpListener, database: Database) {
+    let places = Arc::new(Semaphore::new(MAX_CONNECTIONS));
+    loop {
+        match listener.accept().await {
+            Ok((socket, client)) => {
+                let (database, place) = (database.clone(), places.clone().try_acquire_owned().ok());
+                tokio::spawn(async move {
+                    if let Err(reason) = connection::converse(socket, &database, place).await {
+                        tracing::debug!(%client, %reason, "a connection ended");
+                    }
+                });
+            }
+            Err(error) => {
+                tracing::warn!(%error, "cannot accept a client");
+                tokio::time::sleep(Duration::from_millis(100)).await;
+            }
+        }
+    }
+}

@@ -1,0 +1,162 @@
+//! One client's conversation: which messages are expected now, and what an error does.
+
+use std::collections::{HashMap, VecDeque};
+use std::panic::AssertUnwindSafe;
+use std::time::Duration;
+
+use futures::FutureExt;
+use pgwire::messages::PgWireFrontendMessage as Message;
+use pgwire::messages::response::{ReadyForQuery, TransactionStatus as WireStatus};
+use pgwire::messages::startup::ParameterStatus;
+use tokio::net::TcpStream;
+use tokio::sync::OwnedSemaphorePermit;
+use understudy_dialect::{SqlError, SqlState};
+use understudy_sql::{Database, Parsed, Session, TransactionStatus};
+
+use crate::extended::Portal;
+use crate::inbox::{Inbox, Stage, violation};
+use crate::outbox::Outbox;
+use crate::{Interruption, Result, Socket, startup};
+
+const STARTUP_LIMIT: Duration = Duration::from_secs(60);
+
+pub struct Connection<'o> {
+    pub session: Session,
+    pub outbox: &'o mut Outbox,
+    pub portals: HashMap<String, Portal>,
+    pub expecting: Expecting,
+    /// What is left of the simple query being run; `None` in the extended protocol.
+    pub script: Option<VecDeque<Parsed>>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Expecting {
+    Anything,
+    CopyData,
+    /// After an error in the extended protocol, everything up to the next `Sync` is discarded.
+    Sync,
+}
+
+pub async fn converse(socket: TcpStream, database: &Database, place: Option<OwnedSemaphorePermit>) -> Result {
+    socket.set_nodelay(true)?;
+    let (source, sink) = tokio::io::split(Box::new(socket) as Box<dyn Socket>);
+    let (mut inbox, mut outbox) = (Inbox::new(source), Outbox::new(sink));
+    let conversation = async {
+        let greeting = tokio::time::timeout(STARTUP_LIMIT, startup::greet(&mut inbox, &mut outbox, database, place.is_some()));
+        let Some(session) = greeting.await.map_err(std::io::Error::from)?? else { return Ok(()) };
+        let portals = HashMap::new();
+        Connection { session, outbox: &mut outbox, portals, expecting: Expecting::Anything, script: None }.run(&mut inbox).await
+    };
+    let ended = conversation.await;
+    if let Err(Interruption::Fatal(error) | Interruption::Statement(error)) = &ended {
+        outbox.put_error("FATAL", error.clone())?;
+        outbox.flush().await?;
+    }
+    ended
+}
+
+impl Connection<'_> {
+    async fn run(mut self, inbox: &mut Inbox) -> Result {
+        self.ready().await?;
+        loop {
+            let message = inbox.next(Stage::LoggedIn).await?;
+            if matches!(message, Message::Terminate(_)) {
+                return Ok(());
+            }
+            tokio::select! {
+                biased;
+                handled = AssertUnwindSafe(self.handle(message)).catch_unwind() => {
+                    // After a panic the session's state is unknown, so it ends, and with it its transaction.
+                    handled.map_err(|_| Interruption::Fatal(SqlError::internal("the statement panicked")))??;
+                }
+                () = inbox.hung_up() => return Ok(()),
+            }
+        }
+    }
+
+    async fn handle(&mut self, message: Message) -> Result {
+        let ends_with_ready = matches!(message, Message::Query(_) | Message::Sync(_));
+        match self.dispatch(message).await {
+            Err(Interruption::Statement(error)) => {
+                self.session.fail().await;
+                self.put_notices()?;
+                self.outbox.put_error("ERROR", error)?;
+                if self.script.take().is_some() || ends_with_ready {
+                    return self.ready().await;
+                }
+                self.expecting = Expecting::Sync;
+                self.outbox.flush().await
+            }
+            handled => handled.and(self.outbox.flush_if_full().await),
+        }
+    }
+
+    async fn dispatch(&mut self, message: Message) -> Result {
+        match (self.expecting, message) {
+            (Expecting::CopyData, Message::CopyData(chunk)) => Ok(self.session.copy_data(chunk.data).await?),
+            (Expecting::CopyData, Message::CopyDone(_)) => self.end_copy().await,
+            (Expecting::CopyData, Message::CopyFail(failure)) => {
+                Err(SqlState::QUERY_CANCELED.error(format!("COPY from stdin failed: {}", failure.message)).into())
+            }
+            // Drivers send these behind every `Execute`, before they know that it started a copy.
+            (Expecting::CopyData, Message::Flush(_) | Message::Sync(_)) => Ok(()),
+            (Expecting::CopyData, _) => Err(violation("unexpected message during COPY from stdin")),
+
+            (_, Message::Sync(_)) => {
+                self.session.sync().await?;
+                self.ready().await
+            }
+            (Expecting::Sync, _) => Ok(()),
+            (_, Message::Query(query)) => self.simple_query(&query.query).await,
+            (_, Message::Parse(parse)) => self.parse(parse).await,
+            (_, Message::Bind(bind)) => self.bind(bind),
+            (_, Message::Describe(describe)) => self.describe(describe),
+            (_, Message::Execute(execute)) => self.execute(execute).await,
+            (_, Message::Close(close)) => self.close(close),
+            (_, Message::Flush(_)) => self.outbox.flush().await,
+            // The rest of a copy that has already failed.
+            (_, Message::CopyData(_) | Message::CopyDone(_) | Message::CopyFail(_)) => Ok(()),
+            _ => Err(violation("unexpected message")),
+        }
+    }
+
+    async fn end_copy(&mut self) -> Result {
+        let tag = self.session.copy_done().await?;
+        self.expecting = Expecting::Anything;
+        self.complete(tag).await?;
+        if self.script.is_some() { self.continue_script().await } else { Ok(()) }
+    }
+
+    /// Ends a statement. A simple query commits before its last tag, so that no client sees both a tag and
+    /// a failure to commit.
+    pub async fn complete(&mut self, tag: String) -> Result {
+        if self.script.as_ref().is_some_and(VecDeque::is_empty) {
+            self.session.sync().await?;
+        }
+        self.put_notices()?;
+        self.outbox.put_tag(tag)
+    }
+
+    pub async fn ready(&mut self) -> Result {
+        self.expecting = Expecting::Anything;
+        self.put_notices()?;
+        for (name, value) in self.session.take_parameter_changes() {
+            self.outbox.put(ParameterStatus::new(name.to_owned(), value))?;
+        }
+        let status = match self.session.status() {
+            TransactionStatus::Idle => {
+                self.portals.clear();
+                WireStatus::Idle
+            }
+            TransactionStatus::InTransaction => WireStatus::Transaction,
+            TransactionStatus::Failed => WireStatus::Error,
+        };
+        self.outbox.put(ReadyForQuery::new(status))?;
+        self.outbox.flush().await
+    }
+
+    fn put_notices(&mut self) -> Result {
+        let notices = self.session.take_notices();
+        notices.into_iter().try_for_each(|notice| self.outbox.put_notice(notice.severity, notice.report))
+    }
+}

@@ -1,0 +1,167 @@
+//! The extended protocol: statements that are prepared once, and portals that bind them to values.
+
+use std::num::NonZeroU64;
+
+use datafusion::common::ScalarValue;
+use pgwire::messages::data::{NoData, ParameterDescription};
+use pgwire::messages::extendedquery::{
+    Bind, BindComplete, Close, CloseComplete, Describe, Execute, Parse, ParseComplete, TARGET_TYPE_BYTE_PORTAL,
+    TARGET_TYPE_BYTE_STATEMENT,
+};
+use understudy_dialect::{Format, ResultColumn, SqlError, SqlState, SqlType};
+use understudy_sql::{Prepared, Response, TransactionStatus};
+
+use crate::Result;
+use crate::connection::Connection;
+use crate::inbox::violation;
+use crate::outbox::Outbox;
+use crate::results::{Unsent, row_description};
+
+const MAX_PORTALS: usize = 1_000;
+const UNKNOWN_OID: u32 = 705;
+
+pub struct Portal {
+    statement: Prepared,
+    formats: Vec<Format>,
+    progress: Progress,
+}
+
+enum Progress {
+    Bound(Vec<ScalarValue>),
+    Suspended(Unsent),
+    Ended,
+}
+
+impl Connection<'_> {
+    pub async fn parse(&mut self, parse: Parse) -> Result {
+        let Ok([statement]) = <[_; 1]>::try_from(self.session.parse(&parse.query)?) else {
+            return Err(SqlError::syntax("cannot insert multiple commands into a prepared statement").into());
+        };
+        let declared = |&oid: &u32| match oid {
+            0 | UNKNOWN_OID => Ok(None),
+            _ => SqlType::from_oid(oid).map(Some).ok_or_else(|| SqlError::unsupported(format!("a parameter whose type has OID {oid}"))),
+        };
+        let declared = parse.type_oids.iter().map(declared).collect::<std::result::Result<Vec<_>, _>>()?;
+        let prepared = self.session.prepare(&statement, &declared).await?;
+        self.session.name_statement(&parse.name.unwrap_or_default(), prepared)?;
+        self.outbox.put(ParseComplete::new())
+    }
+
+    pub fn bind(&mut self, bind: Bind) -> Result {
+        let (name, statement_name) = (bind.portal_name.unwrap_or_default(), bind.statement_name.unwrap_or_default());
+        if !name.is_empty() && self.portals.contains_key(&name) {
+            return Err(SqlState::DUPLICATE_CURSOR.error(format!("portal \"{name}\" already exists")).into());
+        }
+        if self.portals.len() >= MAX_PORTALS {
+            return Err(SqlState::PROGRAM_LIMIT_EXCEEDED.error(format!("a session may have {MAX_PORTALS} portals open")).into());
+        }
+        let statement = self.session.named_statement(&statement_name)?;
+        let (types, supplied) = (statement.parameter_types(), bind.parameters.len());
+        if supplied != types.len() {
+            let complaint = format!(
+                "bind message supplies {supplied} parameters, but prepared statement \"{statement_name}\" requires {}",
+                types.len()
+            );
+            return Err(SqlState::PROTOCOL_VIOLATION.error(complaint).into());
+        }
+        let context = self.session.context();
+        let values = (bind.parameters.iter().zip(types).zip(formats(&bind.parameter_format_codes, supplied)?))
+            .map(|((bytes, &sql_type), format)| understudy_dialect::decode(bytes.as_deref(), sql_type, format, context))
+            .collect::<std::result::Result<_, _>>()?;
+        let formats = match statement.columns() {
+            Some(columns) => formats(&bind.result_column_format_codes, columns.len())?,
+            None => Vec::new(),
+        };
+        self.portals.insert(name, Portal { statement, formats, progress: Progress::Bound(values) });
+        self.outbox.put(BindComplete::new())
+    }
+
+    pub fn describe(&mut self, describe: Describe) -> Result {
+        let name = describe.name.unwrap_or_default();
+        match describe.target_type {
+            TARGET_TYPE_BYTE_STATEMENT => {
+                let statement = self.session.named_statement(&name)?;
+                let types = statement.parameter_types().iter().map(|sql_type| sql_type.oid());
+                self.outbox.put(ParameterDescription::new(types.collect()))?;
+                let formats = vec![Format::Text; statement.columns().map_or(0, <[_]>::len)];
+                describe_rows(self.outbox, statement.columns(), &formats)
+            }
+            TARGET_TYPE_BYTE_PORTAL => {
+                let portal = self.portals.get(&name).ok_or_else(|| no_portal(&name))?;
+                describe_rows(self.outbox, portal.statement.columns(), &portal.formats)
+            }
+            _ => Err(violation("invalid DESCRIBE message subtype")),
+        }
+    }
+
+    pub async fn execute(&mut self, execute: Execute) -> Result {
+        let name = execute.name.unwrap_or_default();
+        let limit = u64::try_from(execute.max_rows).ok().and_then(NonZeroU64::new);
+        let mut portal = self.portals.remove(&name).ok_or_else(|| no_portal(&name))?;
+        let unsent = match portal.progress {
+            Progress::Bound(values) => {
+                let response = self.session.execute(&portal.statement, &values).await?;
+                if let Response::Rows(rows) = &response
+                    && !same_types(rows.columns(), portal.statement.columns().unwrap_or_default())
+                {
+                    return Err(SqlState::FEATURE_NOT_SUPPORTED.error("cached plan must not change result type").into());
+                }
+                self.respond(response, portal.formats.clone(), limit).await?
+            }
+            _ if self.session.status() == TransactionStatus::Failed => {
+                let complaint = "current transaction is aborted, commands ignored until end of transaction block";
+                return Err(SqlState::IN_FAILED_SQL_TRANSACTION.error(complaint).into());
+            }
+            Progress::Suspended(unsent) => self.send_rows(unsent, limit).await?,
+            Progress::Ended if portal.statement.columns().is_some() => self.outbox.put_tag("SELECT 0".into()).map(|()| None)?,
+            Progress::Ended => {
+                return Err(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE.error(format!("portal \"{name}\" cannot be run")).into());
+            }
+        };
+        portal.progress = unsent.map_or(Progress::Ended, Progress::Suspended);
+        self.portals.insert(name, portal);
+        Ok(())
+    }
+
+    pub fn close(&mut self, close: Close) -> Result {
+        let name = close.name.unwrap_or_default();
+        match close.target_type {
+            TARGET_TYPE_BYTE_STATEMENT => self.session.close_statement(&name),
+            TARGET_TYPE_BYTE_PORTAL => drop(self.portals.remove(&name)),
+            _ => return Err(violation("invalid CLOSE message subtype")),
+        }
+        self.outbox.put(CloseComplete::new())
+    }
+}
+
+/// No codes mean text, and one code applies to every value.
+fn formats(codes: &[i16], count: usize) -> std::result::Result<Vec<Format>, SqlError> {
+    let format = |code: &i16| match code {
+        0 => Ok(Format::Text),
+        1 => Ok(Format::Binary),
+        _ => Err(SqlState::INVALID_PARAMETER_VALUE.error(format!("unsupported format code: {code}"))),
+    };
+    match codes {
+        [] => Ok(vec![Format::Text; count]),
+        [code] => Ok(vec![format(code)?; count]),
+        _ if codes.len() == count => codes.iter().map(format).collect(),
+        _ => Err(SqlState::PROTOCOL_VIOLATION.error(format!("bind message has {} formats for {count} values", codes.len()))),
+    }
+}
+
+/// A table can change between a statement's description and its execution, and the client would then
+/// misread the rows.
+fn same_types(actual: &[ResultColumn], described: &[ResultColumn]) -> bool {
+    actual.iter().map(|column| column.sql_type.oid()).eq(described.iter().map(|column| column.sql_type.oid()))
+}
+
+fn describe_rows(outbox: &mut Outbox, columns: Option<&[ResultColumn]>, formats: &[Format]) -> Result {
+    match columns {
+        Some(columns) => outbox.put(row_description(columns, formats)),
+        None => outbox.put(NoData::new()),
+    }
+}
+
+fn no_portal(name: &str) -> SqlError {
+    SqlState::INVALID_CURSOR_NAME.error(format!("portal \"{name}\" does not exist"))
+}

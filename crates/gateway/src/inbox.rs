@@ -1,0 +1,107 @@
+//! Messages from the client.
+
+use std::io;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::time::Duration;
+
+use bytes::BytesMut;
+use pgwire::messages::{DecodeContext, PgWireFrontendMessage as Message, ProtocolVersion};
+use tokio::io::{AsyncReadExt, ReadHalf};
+use understudy_dialect::SqlState;
+
+use crate::{Interruption, Result, Socket};
+
+/// Before it has logged in, a client may make us hold no more than this.
+const MAX_GREETING_BYTES: usize = 10_000;
+const MAX_MESSAGE_BYTES: usize = 256 << 20;
+const READ_BYTES: usize = 8 << 10;
+const READ_AHEAD_BYTES: usize = 256 << 10;
+
+/// A client may send its last statement and close without waiting, so a short one is allowed to finish.
+const HANG_UP_GRACE: Duration = Duration::from_millis(250);
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Stage {
+    /// Messages have no type byte yet, and may ask for encryption.
+    Greeting,
+    LoggedIn,
+}
+
+pub struct Inbox {
+    source: ReadHalf<Box<dyn Socket>>,
+    buffer: BytesMut,
+}
+
+impl Inbox {
+    pub fn new(source: ReadHalf<Box<dyn Socket>>) -> Inbox {
+        Inbox { source, buffer: BytesMut::new() }
+    }
+
+    pub async fn next(&mut self, stage: Stage) -> Result<Message> {
+        let (type_bytes, limit) = if stage == Stage::Greeting { (0, MAX_GREETING_BYTES) } else { (1, MAX_MESSAGE_BYTES) };
+        self.fill(type_bytes + 4).await?;
+        let length = u32::from_be_bytes(self.buffer[type_bytes..][..4].try_into().expect("four bytes")) as usize;
+        if !(4..=limit).contains(&length) {
+            return Err(violation(format!("invalid message length {length}")));
+        }
+        self.fill(type_bytes + length).await?;
+        decode(self.buffer.split_to(type_bytes + length), stage)
+    }
+
+    /// Returns only if the client goes away. Meanwhile it reads ahead, up to a bound.
+    pub async fn hung_up(&mut self) {
+        if self.fill(READ_AHEAD_BYTES).await.is_ok() {
+            std::future::pending::<()>().await;
+        }
+        tokio::time::sleep(HANG_UP_GRACE).await;
+    }
+
+    async fn fill(&mut self, wanted: usize) -> io::Result<()> {
+        while self.buffer.len() < wanted {
+            if self.buffer.capacity() - self.buffer.len() < READ_BYTES / 8 {
+                self.buffer.reserve(self.buffer.len().max(READ_BYTES));
+            }
+            if self.source.read_buf(&mut self.buffer).await? == 0 {
+                return Err(io::ErrorKind::UnexpectedEof.into());
+            }
+        }
+        Ok(())
+    }
+}
+
+pub fn violation(complaint: impl Into<String>) -> Interruption {
+    Interruption::Fatal(SqlState::PROTOCOL_VIOLATION.error(complaint))
+}
+
+/// Decodes exactly one message, so that a malformed one cannot borrow bytes from the next.
+fn decode(mut bytes: BytesMut, stage: Stage) -> Result<Message> {
+    let mut context = DecodeContext::new(ProtocolVersion::PROTOCOL3_0);
+    context.awaiting_frontend_startup = stage == Stage::Greeting;
+    context.awaiting_frontend_ssl = stage == Stage::Greeting && asks_for_encryption(&bytes);
+    if stage == Stage::LoggedIn {
+        require_utf8(&bytes)?;
+    }
+    // The library panics on a message that ends before its fields do.
+    match catch_unwind(AssertUnwindSafe(|| Message::decode(&mut bytes, &context))) {
+        Ok(Ok(Some(message))) => Ok(message),
+        Ok(Err(error)) => Err(violation(error.to_string())),
+        Ok(Ok(None)) | Err(_) => Err(violation("insufficient data left in message")),
+    }
+}
+
+fn asks_for_encryption(greeting: &[u8]) -> bool {
+    matches!(greeting, [_, _, _, _, 0x04, 0xd2, 0x16, 0x2f | 0x30])
+}
+
+/// The library would quietly replace bad bytes in a statement's text, and they would be stored that way.
+fn require_utf8(message: &[u8]) -> Result {
+    let texts = match message[0] {
+        b'Q' => 1,
+        b'P' => 2,
+        _ => 0,
+    };
+    if message[5..].split(|&byte| byte == 0).take(texts).all(|text| str::from_utf8(text).is_ok()) {
+        return Ok(());
+    }
+    Err(Interruption::Fatal(SqlState::CHARACTER_NOT_IN_REPERTOIRE.error("invalid byte sequence for encoding \"UTF8\"")))
+}

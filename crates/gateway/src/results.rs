@@ -1,0 +1,87 @@
+//! Sending what a statement answered, in either protocol.
+
+use std::num::NonZeroU64;
+
+use arrow::array::RecordBatch;
+use pgwire::messages::copy::{CopyData, CopyDone, CopyInResponse, CopyOutResponse};
+use pgwire::messages::data::{FieldDescription, RowDescription};
+use pgwire::messages::extendedquery::PortalSuspended;
+use pgwire::messages::response::EmptyQueryResponse;
+use understudy_dialect::{ColumnEncoder, Format, ResultColumn};
+use understudy_sql::{CopyOut, Response, Rows};
+
+use crate::Result;
+use crate::connection::{Connection, Expecting};
+
+/// Rows that the client has not had yet.
+pub struct Unsent {
+    rows: Rows,
+    formats: Vec<Format>,
+    /// The rest of the batch in which the client's last request ended.
+    remainder: Option<RecordBatch>,
+}
+
+fn code_of(format: Format) -> i16 {
+    i16::from(format == Format::Binary)
+}
+
+pub fn row_description(columns: &[ResultColumn], formats: &[Format]) -> RowDescription {
+    let field = |(ResultColumn { name, sql_type }, &format): (&ResultColumn, &Format)| {
+        FieldDescription::new(name.clone(), 0, 0, sql_type.oid(), sql_type.size(), sql_type.typmod(), code_of(format))
+    };
+    RowDescription::new(columns.iter().zip(formats).map(field).collect())
+}
+
+impl Connection<'_> {
+    /// Sends the response, or only its first `limit` rows, in which case the rest are returned.
+    pub async fn respond(&mut self, response: Response, formats: Vec<Format>, limit: Option<NonZeroU64>) -> Result<Option<Unsent>> {
+        match response {
+            Response::Rows(rows) => return self.send_rows(Unsent { rows, formats, remainder: None }, limit).await,
+            Response::Done(tag) => self.complete(tag).await?,
+            Response::Empty => self.outbox.put(EmptyQueryResponse::new())?,
+            Response::CopyOut(copy) => self.send_copy(copy).await?,
+            Response::CopyIn { format, columns } => {
+                let code = code_of(format);
+                self.outbox.put(CopyInResponse::new(code as i8, columns as i16, vec![code; columns]))?;
+                self.expecting = Expecting::CopyData;
+                self.outbox.flush().await?;
+            }
+        }
+        Ok(None)
+    }
+
+    pub async fn send_rows(&mut self, mut unsent: Unsent, limit: Option<NonZeroU64>) -> Result<Option<Unsent>> {
+        let (limit, time_zone) = (limit.map_or(u64::MAX, NonZeroU64::get), self.session.context().time_zone);
+        let mut sent = 0;
+        while sent < limit {
+            let next = if unsent.remainder.is_some() { unsent.remainder.take() } else { unsent.rows.next().await? };
+            let Some(batch) = next else {
+                self.complete(unsent.rows.tag(sent)).await?;
+                return Ok(None);
+            };
+            let count = (batch.num_rows() as u64).min(limit - sent) as usize;
+            let encoders = (batch.columns().iter().zip(unsent.rows.columns()).zip(&unsent.formats))
+                .map(|((array, column), &format)| ColumnEncoder::new(&array.slice(0, count), column.sql_type, format, time_zone))
+                .collect::<std::result::Result<Vec<_>, _>>()?;
+            for row in 0..count {
+                self.outbox.put_row(&encoders, row);
+                self.outbox.flush_if_full().await?;
+            }
+            sent += count as u64;
+            unsent.remainder = (count < batch.num_rows()).then(|| batch.slice(count, batch.num_rows() - count));
+        }
+        self.outbox.put(PortalSuspended::new())?;
+        Ok(Some(unsent))
+    }
+
+    async fn send_copy(&mut self, mut copy: CopyOut) -> Result {
+        let (code, columns) = (code_of(copy.format()), copy.columns());
+        self.outbox.put(CopyOutResponse::new(code as i8, columns as i16, vec![code; columns]))?;
+        while let Some(rows) = copy.next().await? {
+            rows.into_iter().try_for_each(|row| self.outbox.put(CopyData::new(row)))?;
+            self.outbox.flush_if_full().await?;
+        }
+        self.outbox.put(CopyDone::new())?;
+        self.complete(copy.tag()).await
+    }
+}

@@ -1,0 +1,37 @@
+//! The simple protocol: a string of statements, run in order as one transaction unless they say otherwise.
+
+use std::collections::VecDeque;
+
+use understudy_dialect::Format;
+use understudy_sql::Response;
+
+use crate::Result;
+use crate::connection::{Connection, Expecting};
+use crate::results::row_description;
+
+impl Connection<'_> {
+    pub async fn simple_query(&mut self, text: &str) -> Result {
+        self.portals.remove("");
+        self.script = Some(self.session.parse(text)?.into());
+        self.continue_script().await
+    }
+
+    /// Runs statements until there are no more, or one waits for the client's `COPY` data.
+    pub async fn continue_script(&mut self) -> Result {
+        while let Some(statement) = self.script.as_mut().and_then(VecDeque::pop_front) {
+            let response = self.session.run(&statement).await?;
+            let mut formats = Vec::new();
+            if let Response::Rows(rows) = &response {
+                formats = vec![Format::Text; rows.columns().len()];
+                self.outbox.put(row_description(rows.columns(), &formats))?;
+            }
+            self.respond(response, formats, None).await?;
+            if self.expecting == Expecting::CopyData {
+                return Ok(());
+            }
+        }
+        self.script = None;
+        self.session.sync().await?;
+        self.ready().await
+    }
+}
