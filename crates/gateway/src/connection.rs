@@ -42,10 +42,15 @@ pub async fn converse(socket: TcpStream, database: &Database, place: Option<Owne
     let (source, sink) = tokio::io::split(Box::new(socket) as Box<dyn Socket>);
     let (mut inbox, mut outbox) = (Inbox::new(source), Outbox::new(sink));
     let conversation = async {
-        let greeting = tokio::time::timeout(STARTUP_LIMIT, startup::greet(&mut inbox, &mut outbox, database, place.is_some()));
+        let greeting = tokio::time::timeout(
+            STARTUP_LIMIT,
+            startup::greet(&mut inbox, &mut outbox, database, place.is_some()),
+        );
         let Some(session) = greeting.await.map_err(std::io::Error::from)?? else { return Ok(()) };
         let portals = HashMap::new();
-        Connection { session, outbox: &mut outbox, portals, expecting: Expecting::Anything, script: None }.run(&mut inbox).await
+        Connection { session, outbox: &mut outbox, portals, expecting: Expecting::Anything, script: None }
+            .run(&mut inbox)
+            .await
     };
     let ended = conversation.await;
     if let Err(Interruption::Fatal(error) | Interruption::Statement(error)) = &ended {
@@ -95,9 +100,9 @@ impl Connection<'_> {
         match (self.expecting, message) {
             (Expecting::CopyData, Message::CopyData(chunk)) => Ok(self.session.copy_data(chunk.data).await?),
             (Expecting::CopyData, Message::CopyDone(_)) => self.end_copy().await,
-            (Expecting::CopyData, Message::CopyFail(failure)) => {
-                Err(SqlState::QUERY_CANCELED.error(format!("COPY from stdin failed: {}", failure.message)).into())
-            }
+            (Expecting::CopyData, Message::CopyFail(failure)) => Err(SqlState::QUERY_CANCELED
+                .error(format!("COPY from stdin failed: {}", failure.message))
+                .into()),
             // Drivers send these behind every `Execute`, before they know that it started a copy.
             (Expecting::CopyData, Message::Flush(_) | Message::Sync(_)) => Ok(()),
             (Expecting::CopyData, _) => Err(violation("unexpected message during COPY from stdin")),

@@ -5,8 +5,8 @@ use std::num::NonZeroU64;
 use datafusion::common::ScalarValue;
 use pgwire::messages::data::{NoData, ParameterDescription};
 use pgwire::messages::extendedquery::{
-    Bind, BindComplete, Close, CloseComplete, Describe, Execute, Parse, ParseComplete, TARGET_TYPE_BYTE_PORTAL,
-    TARGET_TYPE_BYTE_STATEMENT,
+    Bind, BindComplete, Close, CloseComplete, Describe, Execute, Parse, ParseComplete,
+    TARGET_TYPE_BYTE_PORTAL, TARGET_TYPE_BYTE_STATEMENT,
 };
 use understudy_dialect::{Format, ResultColumn, SqlError, SqlState, SqlType};
 use understudy_sql::{Prepared, Response, TransactionStatus};
@@ -39,7 +39,9 @@ impl Connection<'_> {
         };
         let declared = |&oid: &u32| match oid {
             0 | UNKNOWN_OID => Ok(None),
-            _ => SqlType::from_oid(oid).map(Some).ok_or_else(|| SqlError::unsupported(format!("a parameter whose type has OID {oid}"))),
+            _ => SqlType::from_oid(oid)
+                .map(Some)
+                .ok_or_else(|| SqlError::unsupported(format!("a parameter whose type has OID {oid}"))),
         };
         let declared = parse.type_oids.iter().map(declared).collect::<std::result::Result<Vec<_>, _>>()?;
         let prepared = self.session.prepare(&statement, &declared).await?;
@@ -48,12 +50,15 @@ impl Connection<'_> {
     }
 
     pub fn bind(&mut self, bind: Bind) -> Result {
-        let (name, statement_name) = (bind.portal_name.unwrap_or_default(), bind.statement_name.unwrap_or_default());
+        let (name, statement_name) =
+            (bind.portal_name.unwrap_or_default(), bind.statement_name.unwrap_or_default());
         if !name.is_empty() && self.portals.contains_key(&name) {
             return Err(SqlState::DUPLICATE_CURSOR.error(format!("portal \"{name}\" already exists")).into());
         }
         if self.portals.len() >= MAX_PORTALS {
-            return Err(SqlState::PROGRAM_LIMIT_EXCEEDED.error(format!("a session may have {MAX_PORTALS} portals open")).into());
+            return Err(SqlState::PROGRAM_LIMIT_EXCEEDED
+                .error(format!("a session may have {MAX_PORTALS} portals open"))
+                .into());
         }
         let statement = self.session.named_statement(&statement_name)?;
         let (types, supplied) = (statement.parameter_types(), bind.parameters.len());
@@ -65,9 +70,12 @@ impl Connection<'_> {
             return Err(SqlState::PROTOCOL_VIOLATION.error(complaint).into());
         }
         let context = self.session.context();
-        let values = (bind.parameters.iter().zip(types).zip(formats(&bind.parameter_format_codes, supplied)?))
-            .map(|((bytes, &sql_type), format)| understudy_dialect::decode(bytes.as_deref(), sql_type, format, context))
-            .collect::<std::result::Result<_, _>>()?;
+        let values =
+            (bind.parameters.iter().zip(types).zip(formats(&bind.parameter_format_codes, supplied)?))
+                .map(|((bytes, &sql_type), format)| {
+                    understudy_dialect::decode(bytes.as_deref(), sql_type, format, context)
+                })
+                .collect::<std::result::Result<_, _>>()?;
         let formats = match statement.columns() {
             Some(columns) => formats(&bind.result_column_format_codes, columns.len())?,
             None => Vec::new(),
@@ -104,18 +112,25 @@ impl Connection<'_> {
                 if let Response::Rows(rows) = &response
                     && !same_types(rows.columns(), portal.statement.columns().unwrap_or_default())
                 {
-                    return Err(SqlState::FEATURE_NOT_SUPPORTED.error("cached plan must not change result type").into());
+                    return Err(SqlState::FEATURE_NOT_SUPPORTED
+                        .error("cached plan must not change result type")
+                        .into());
                 }
                 self.respond(response, portal.formats.clone(), limit).await?
             }
             _ if self.session.status() == TransactionStatus::Failed => {
-                let complaint = "current transaction is aborted, commands ignored until end of transaction block";
+                let complaint =
+                    "current transaction is aborted, commands ignored until end of transaction block";
                 return Err(SqlState::IN_FAILED_SQL_TRANSACTION.error(complaint).into());
             }
             Progress::Suspended(unsent) => self.send_rows(unsent, limit).await?,
-            Progress::Ended if portal.statement.columns().is_some() => self.outbox.put_tag("SELECT 0".into()).map(|()| None)?,
+            Progress::Ended if portal.statement.columns().is_some() => {
+                self.outbox.put_tag("SELECT 0".into()).map(|()| None)?
+            }
             Progress::Ended => {
-                return Err(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE.error(format!("portal \"{name}\" cannot be run")).into());
+                return Err(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE
+                    .error(format!("portal \"{name}\" cannot be run"))
+                    .into());
             }
         };
         portal.progress = unsent.map_or(Progress::Ended, Progress::Suspended);
@@ -145,7 +160,8 @@ fn formats(codes: &[i16], count: usize) -> std::result::Result<Vec<Format>, SqlE
         [] => Ok(vec![Format::Text; count]),
         [code] => Ok(vec![format(code)?; count]),
         _ if codes.len() == count => codes.iter().map(format).collect(),
-        _ => Err(SqlState::PROTOCOL_VIOLATION.error(format!("bind message has {} formats for {count} values", codes.len()))),
+        _ => Err(SqlState::PROTOCOL_VIOLATION
+            .error(format!("bind message has {} formats for {count} values", codes.len()))),
     }
 }
 

@@ -38,9 +38,11 @@ impl Inbox {
     }
 
     pub async fn next(&mut self, stage: Stage) -> Result<Message> {
-        let (type_bytes, limit) = if stage == Stage::Greeting { (0, MAX_GREETING_BYTES) } else { (1, MAX_MESSAGE_BYTES) };
+        let (type_bytes, limit) =
+            if stage == Stage::Greeting { (0, MAX_GREETING_BYTES) } else { (1, MAX_MESSAGE_BYTES) };
         self.fill(type_bytes + 4).await?;
-        let length = u32::from_be_bytes(self.buffer[type_bytes..][..4].try_into().expect("four bytes")) as usize;
+        let length =
+            u32::from_be_bytes(self.buffer[type_bytes..][..4].try_into().expect("four bytes")) as usize;
         if !(4..=limit).contains(&length) {
             return Err(violation(format!("invalid message length {length}")));
         }
@@ -103,5 +105,7 @@ fn require_utf8(message: &[u8]) -> Result {
     if message[5..].split(|&byte| byte == 0).take(texts).all(|text| str::from_utf8(text).is_ok()) {
         return Ok(());
     }
-    Err(Interruption::Fatal(SqlState::CHARACTER_NOT_IN_REPERTOIRE.error("invalid byte sequence for encoding \"UTF8\"")))
+    Err(Interruption::Fatal(
+        SqlState::CHARACTER_NOT_IN_REPERTOIRE.error("invalid byte sequence for encoding \"UTF8\""),
+    ))
 }

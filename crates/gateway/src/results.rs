@@ -27,16 +27,31 @@ fn code_of(format: Format) -> i16 {
 
 pub fn row_description(columns: &[ResultColumn], formats: &[Format]) -> RowDescription {
     let field = |(ResultColumn { name, sql_type }, &format): (&ResultColumn, &Format)| {
-        FieldDescription::new(name.clone(), 0, 0, sql_type.oid(), sql_type.size(), sql_type.typmod(), code_of(format))
+        FieldDescription::new(
+            name.clone(),
+            0,
+            0,
+            sql_type.oid(),
+            sql_type.size(),
+            sql_type.typmod(),
+            code_of(format),
+        )
     };
     RowDescription::new(columns.iter().zip(formats).map(field).collect())
 }
 
 impl Connection<'_> {
     /// Sends the response, or only its first `limit` rows, in which case the rest are returned.
-    pub async fn respond(&mut self, response: Response, formats: Vec<Format>, limit: Option<NonZeroU64>) -> Result<Option<Unsent>> {
+    pub async fn respond(
+        &mut self,
+        response: Response,
+        formats: Vec<Format>,
+        limit: Option<NonZeroU64>,
+    ) -> Result<Option<Unsent>> {
         match response {
-            Response::Rows(rows) => return self.send_rows(Unsent { rows, formats, remainder: None }, limit).await,
+            Response::Rows(rows) => {
+                return self.send_rows(Unsent { rows, formats, remainder: None }, limit).await;
+            }
             Response::Done(tag) => self.complete(tag).await?,
             Response::Empty => self.outbox.put(EmptyQueryResponse::new())?,
             Response::CopyOut(copy) => self.send_copy(copy).await?,
@@ -50,25 +65,33 @@ impl Connection<'_> {
         Ok(None)
     }
 
-    pub async fn send_rows(&mut self, mut unsent: Unsent, limit: Option<NonZeroU64>) -> Result<Option<Unsent>> {
+    pub async fn send_rows(
+        &mut self,
+        mut unsent: Unsent,
+        limit: Option<NonZeroU64>,
+    ) -> Result<Option<Unsent>> {
         let (limit, time_zone) = (limit.map_or(u64::MAX, NonZeroU64::get), self.session.context().time_zone);
         let mut sent = 0;
         while sent < limit {
-            let next = if unsent.remainder.is_some() { unsent.remainder.take() } else { unsent.rows.next().await? };
+            let next =
+                if unsent.remainder.is_some() { unsent.remainder.take() } else { unsent.rows.next().await? };
             let Some(batch) = next else {
                 self.complete(unsent.rows.tag(sent)).await?;
                 return Ok(None);
             };
             let count = (batch.num_rows() as u64).min(limit - sent) as usize;
             let encoders = (batch.columns().iter().zip(unsent.rows.columns()).zip(&unsent.formats))
-                .map(|((array, column), &format)| ColumnEncoder::new(&array.slice(0, count), column.sql_type, format, time_zone))
+                .map(|((array, column), &format)| {
+                    ColumnEncoder::new(&array.slice(0, count), column.sql_type, format, time_zone)
+                })
                 .collect::<std::result::Result<Vec<_>, _>>()?;
             for row in 0..count {
                 self.outbox.put_row(&encoders, row);
                 self.outbox.flush_if_full().await?;
             }
             sent += count as u64;
-            unsent.remainder = (count < batch.num_rows()).then(|| batch.slice(count, batch.num_rows() - count));
+            unsent.remainder =
+                (count < batch.num_rows()).then(|| batch.slice(count, batch.num_rows() - count));
         }
         self.outbox.put(PortalSuspended::new())?;
         Ok(Some(unsent))

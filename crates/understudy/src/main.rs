@@ -1,1 +1,30 @@
-fn main() {}
+//! The one binary: the commands that an operator types, and the nodes that they start.
+
+mod admin;
+mod cli;
+mod commands;
+mod console;
+mod error;
+mod node;
+mod settings;
+mod supervisor;
+mod survey;
+mod system;
+mod topology;
+
+use std::process::ExitCode;
+
+use clap::Parser;
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+fn main() -> ExitCode {
+    match cli::Cli::parse().run() {
+        Ok(()) => ExitCode::SUCCESS,
+        Err(error) => {
+            eprintln!("error: {error}");
+            ExitCode::FAILURE
+        }
+    }
+}

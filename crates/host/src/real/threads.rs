@@ -33,7 +33,9 @@ impl Threads {
 
 impl Tasks for Threads {
     fn spawn(&self, task: BoxFuture<'static, ()>) -> AbortHandle {
-        self.protocol.spawn(AssertUnwindSafe(task).catch_unwind().map(|ended| ended.unwrap_or_else(|_| halt()))).abort_handle()
+        self.protocol
+            .spawn(AssertUnwindSafe(task).catch_unwind().map(|ended| ended.unwrap_or_else(|_| halt())))
+            .abort_handle()
     }
 
     fn compute(&self, work: Box<dyn FnOnce() + Send>) {

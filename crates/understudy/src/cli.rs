@@ -1,0 +1,107 @@
+//! The command line.
+
+use std::path::PathBuf;
+
+use clap::{Args, Parser, Subcommand};
+use nix::sys::resource::{Resource::RLIMIT_NOFILE, getrlimit, setrlimit};
+use understudy_placement::NodeId;
+
+use crate::commands::{check, demo, down, start, status, up};
+use crate::error::{Context, Result};
+use crate::system::System;
+use crate::{node, supervisor};
+
+/// A shared-nothing SQL warehouse that is serializable, never blocks readers, and outlives its workers.
+#[derive(Parser)]
+#[command(name = "understudy", version)]
+pub struct Cli {
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(Args, Default)]
+pub struct Directory {
+    /// The system's directory on this machine
+    #[arg(long, default_value = "understudy-data")]
+    pub dir: PathBuf,
+}
+
+impl Directory {
+    fn open(&self) -> Result<System> {
+        System::open(&self.dir)
+    }
+}
+
+#[derive(Subcommand)]
+enum Command {
+    /// Start a system, load groceries, trade through a worker's death, and leave it running
+    Demo(demo::Options),
+    /// Create a system or reopen one, and run its nodes
+    Up(up::Options),
+    /// Show the state of every node
+    Status {
+        #[command(flatten)]
+        directory: Directory,
+        /// Print JSON, for scripts
+        #[arg(long)]
+        json: bool,
+    },
+    /// Launch dead nodes, on whatever their directories now hold
+    Start {
+        #[command(flatten)]
+        directory: Directory,
+        /// Names such as worker-3
+        #[arg(required = true)]
+        nodes: Vec<NodeId>,
+    },
+    /// Stop every node on this machine
+    Down(Directory),
+    /// Compare the two copies of every slice
+    Check(Directory),
+    /// Measure a workload, on Understudy or on PostgreSQL, checking every answer
+    Bench(Box<understudy_bench::Args>),
+    /// Run one node; `up` and `start` do this for you
+    #[command(hide = true)]
+    Node {
+        #[command(flatten)]
+        directory: Directory,
+        node: NodeId,
+    },
+    /// Run this machine's nodes; `up --detach` does this for you
+    #[command(hide = true)]
+    Supervise {
+        #[command(flatten)]
+        directory: Directory,
+        #[arg(long)]
+        no_restart: bool,
+    },
+}
+
+impl Cli {
+    pub fn run(self) -> Result<()> {
+        raise_open_file_limit()?;
+        match self.command {
+            Command::Demo(options) => block_on(demo::run(options)),
+            Command::Up(options) => block_on(up::run(options)),
+            Command::Status { directory, json } => block_on(status::run(&directory.open()?, json)),
+            Command::Start { directory, nodes } => block_on(start::run(&directory.open()?, &nodes)),
+            Command::Down(directory) => block_on(down::run(&directory.open()?)),
+            Command::Check(directory) => block_on(check::run(&directory.open()?)),
+            Command::Bench(args) => block_on(async { Ok(understudy_bench::run(*args).await?) }),
+            Command::Node { directory, node } => node::run(&directory.open()?, node),
+            Command::Supervise { directory, no_restart } => {
+                block_on(supervisor::run_detached(&directory.open()?, !no_restart))
+            }
+        }
+    }
+}
+
+fn block_on(command: impl Future<Output = Result<()>>) -> Result<()> {
+    tokio::runtime::Runtime::new().doing("start threads")?.block_on(command)
+}
+
+/// Every client, peer and open segment takes a descriptor, and the usual soft limit is 1,024.
+fn raise_open_file_limit() -> Result<()> {
+    let raise = |(soft, hard): (u64, u64)| setrlimit(RLIMIT_NOFILE, soft.max(hard.min(1 << 20)), hard);
+    getrlimit(RLIMIT_NOFILE).and_then(raise).doing("raise the limit on open files")
+}

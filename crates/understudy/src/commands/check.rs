@@ -1,0 +1,53 @@
+//! `understudy check`: each acting primary digests its own copy and its standby's at one log position.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use futures::future::join_all;
+use understudy_fallback::Comparison;
+use understudy_host::Host;
+use understudy_placement::{SliceId, WorkerId};
+
+use crate::admin::{self, Reply, Request};
+use crate::error::{Error, Result};
+use crate::system::System;
+
+const SILENCE_LIMIT: Duration = Duration::from_secs(5);
+
+pub async fn run(system: &System) -> Result<()> {
+    let (host, layout) = (system.operator()?, system.topology.layout()?);
+    let findings = join_all(layout.workers().map(|worker| compare(&host, worker))).await;
+    let findings: BTreeMap<_, _> = findings.into_iter().flatten().collect();
+    let mut failures = 0;
+    for slice in layout.slices() {
+        let complaint = match findings.get(&slice.id) {
+            Some(Ok(comparison)) if comparison.acting_digest == comparison.standby_digest => continue,
+            Some(Ok(comparison)) => format!("the copies differ at log entry {}", comparison.position.index),
+            Some(Err(reason)) => reason.clone(),
+            None => "no acting primary answered".to_owned(),
+        };
+        println!("{} ({} and {}): {complaint}", slice.id, slice.primary, slice.fallback);
+        failures += 1;
+    }
+    if failures > 0 {
+        return Err(Error::CopiesDiffer(failures));
+    }
+    println!("The two copies of all {} slices agree.", layout.slices().len());
+    Ok(())
+}
+
+/// Reading everything may take hours, so the worker is waited for as long as it shows signs of life.
+async fn compare(host: &Host, worker: WorkerId) -> Vec<(SliceId, std::result::Result<Comparison, String>)> {
+    let fell_silent = async {
+        while admin::ask(host, worker.into(), Request::Status, SILENCE_LIMIT).await.is_some() {
+            tokio::time::sleep(Duration::from_secs(1)).await;
+        }
+    };
+    tokio::select! {
+        reply = admin::ask(host, worker.into(), Request::CompareCopies, Duration::MAX) => match reply {
+            Some(Reply::Compared(findings)) => findings,
+            _ => Vec::new(),
+        },
+        () = fell_silent => Vec::new(),
+    }
+}

@@ -1,0 +1,39 @@
+//! `understudy down`.
+//!
+//! Nodes have no orderly shutdown. Everything acknowledged is already durable, so they are simply killed,
+//! and every start exercises the same recovery that a power cut needs.
+
+use std::time::Duration;
+
+use nix::sys::signal::{Signal, kill};
+
+use super::within;
+use crate::error::{Error, Result};
+use crate::system::{SUPERVISOR, System};
+
+const SUPERVISOR_LIMIT: Duration = Duration::from_secs(30);
+const NODES_LIMIT: Duration = Duration::from_secs(60);
+
+pub async fn run(system: &System) -> Result<()> {
+    // The supervisor goes first, or it would launch the nodes again. Asked politely, it reaps them too.
+    if let Some(supervisor) = system.pid_of(SUPERVISOR) {
+        _ = kill(supervisor, Signal::SIGTERM).and(kill(supervisor, Signal::SIGCONT));
+        if !within(SUPERVISOR_LIMIT, || system.pid_of(SUPERVISOR).is_none()).await {
+            _ = kill(supervisor, Signal::SIGKILL);
+        }
+    }
+    stop_nodes(system).await
+}
+
+pub async fn stop_nodes(system: &System) -> Result<()> {
+    let all_gone = || {
+        let running = system.running_nodes();
+        running.iter().for_each(|&pid| _ = kill(pid, Signal::SIGKILL));
+        running.is_empty()
+    };
+    if within(NODES_LIMIT, all_gone).await {
+        Ok(())
+    } else {
+        Err(Error::TimedOut("the nodes to stop".into()))
+    }
+}

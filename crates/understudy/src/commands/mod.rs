@@ -1,0 +1,22 @@
+//! One module for each command.
+
+pub mod check;
+pub mod demo;
+pub mod down;
+pub mod start;
+pub mod status;
+pub mod up;
+
+use std::time::{Duration, Instant};
+
+/// Whether `condition` came true within `limit`.
+async fn within(limit: Duration, mut condition: impl FnMut() -> bool) -> bool {
+    let start = Instant::now();
+    while !condition() {
+        if start.elapsed() > limit {
+            return false;
+        }
+        tokio::time::sleep(Duration::from_millis(10)).await;
+    }
+    true
+}

@@ -1,0 +1,45 @@
+//! `understudy status`.
+
+use bytesize::ByteSize;
+use comfy_table::{Table, presets};
+
+use crate::error::Result;
+use crate::survey::{CatchUp, Node, State, Surveyor};
+use crate::system::System;
+
+pub async fn run(system: &System, json: bool) -> Result<()> {
+    let survey = Surveyor::new(system, system.operator()?)?.everything().await;
+    if json {
+        println!("{:#}", serde_json::json!(survey));
+        return Ok(());
+    }
+    let mut table = Table::new();
+    table.load_style(presets::NOTHING);
+    table.set_header(["node", "state", "pid", "cluster", "rows", "stored", "undo journal", "missed changes"]);
+    table.add_rows(survey.nodes.iter().map(row));
+    println!("{}\n\nSQL:      {}\nConsole:  {}", table.trim_fmt(), survey.sql.join(" "), survey.console);
+    Ok(())
+}
+
+fn row(node: &Node) -> Vec<String> {
+    let state = match (node.state, node.worker.as_ref().and_then(|worker| worker.catch_up.as_ref())) {
+        (State::Serving, _) if node.leader == Some(true) => "serving, leader".to_owned(),
+        (State::Serving, _) => "serving".to_owned(),
+        (State::CatchingUp, Some(CatchUp { copied_bytes, total_bytes, seconds_left })) => {
+            let left = seconds_left.map(|seconds| format!(", {seconds:.0} s left")).unwrap_or_default();
+            format!("catching up, {} of {}{left}", ByteSize(*copied_bytes), ByteSize(*total_bytes))
+        }
+        (State::CatchingUp, None) => "catching up".to_owned(),
+        (State::Down, _) => "down".to_owned(),
+    };
+    let mut cells = vec![node.name.clone(), state, node.pid.map(|pid| pid.to_string()).unwrap_or_default()];
+    if let Some(worker) = &node.worker {
+        cells.push(worker.cluster.to_string());
+        if node.state != State::Down {
+            cells.push(indicatif::HumanCount(worker.rows).to_string());
+            let sizes = [worker.stored_bytes, worker.undo_bytes, worker.missed_change_bytes];
+            cells.extend(sizes.map(|bytes| ByteSize(bytes).to_string()));
+        }
+    }
+    cells
+}

@@ -1,0 +1,262 @@
+//! `understudy up`: settle the topology, check that it can run here, and supervise its nodes.
+
+use std::net::TcpListener;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+
+use understudy_bench::demo::{Demo, QUERIES_TO_TRY};
+
+use super::{down, within};
+use crate::cli::Directory;
+use crate::error::{Context, Error, Result};
+use crate::supervisor;
+use crate::survey::{State, Surveyor, sql_url};
+use crate::system::{SUPERVISOR, System};
+use crate::topology::{DEFAULT_CLUSTER_SIZE, DEFAULT_CONSOLE_PORT, DEFAULT_SQL_PORT, Machine, Topology};
+
+const LOOPBACK: &str = "127.0.0.1";
+
+/// Above the well-known ports, and below those that Linux gives to outgoing connections.
+const PRIVATE_PORTS: std::ops::Range<u32> = 10_000..32_768;
+
+/// How long nodes may go without any of them changing state or catching up before `up` gives up.
+const STALL_LIMIT: Duration = Duration::from_secs(180);
+
+#[derive(clap::Args, Default)]
+pub struct Options {
+    #[command(flatten)]
+    pub directory: Directory,
+    /// Workers in a new system [default: 8]
+    #[arg(long)]
+    pub workers: Option<u32>,
+    /// Workers in each cluster of a new system, from 2 to 16 [default: 4]
+    #[arg(long)]
+    pub cluster_size: Option<usize>,
+    /// Gateways, on consecutive ports [default: 1]
+    #[arg(long)]
+    pub gateways: Option<u32>,
+    /// The first gateway's port for SQL [default: 5439]
+    #[arg(long)]
+    pub port: Option<u16>,
+    /// Return once every node is serving, and leave them running
+    #[arg(long)]
+    pub detach: bool,
+    /// Leave a node that dies dead, until `understudy start`
+    #[arg(long)]
+    pub no_restart: bool,
+    /// Load a small grocery data set
+    #[arg(long)]
+    pub demo: bool,
+    /// Change a setting: undo_budget, missed_change_budget or worker_memory
+    #[arg(long, value_name = "KEY=VALUE")]
+    pub set: Vec<String>,
+    /// Run one machine's share of the system that this file describes
+    #[arg(long, value_name = "FILE", requires = "machine")]
+    #[arg(conflicts_with_all = ["dir", "workers", "cluster_size", "gateways", "port"])]
+    pub topology: Option<PathBuf>,
+    /// This machine's `host` in the topology file
+    #[arg(long, value_name = "HOST", requires = "topology")]
+    pub machine: Option<String>,
+}
+
+pub async fn run(options: Options) -> Result<()> {
+    let system = prepare(&options).await?;
+    let announce = async || {
+        if options.demo {
+            println!(
+                "Loaded {}. Try:\n\n{QUERIES_TO_TRY}",
+                Demo::load(&system.directory).await?.description()
+            );
+        }
+        print_addresses(&system);
+        Ok::<(), Error>(())
+    };
+    if options.detach {
+        detach(&system, options.no_restart).await?;
+        return announce().await;
+    }
+    let starting = async {
+        wait_until_serving(&system, || true).await?;
+        announce().await?;
+        std::future::pending().await
+    };
+    tokio::select! {
+        biased;
+        stopped = supervisor::run(&system, !options.no_restart) => stopped,
+        failed = starting => down::stop_nodes(&system).await.and(failed),
+    }
+}
+
+pub fn print_addresses(system: &System) {
+    if let Some((sql, console)) = system.topology.seats().iter().find_map(|seat| seat.client_addresses()) {
+        println!("Connect with:  psql {}", sql_url(&sql));
+        println!("Console:       http://{console}");
+    }
+    println!("Stop with:     understudy down --dir {}", system.directory.display());
+}
+
+/// Starts a supervisor in the background, and waits for its nodes. If they do not come up, none is left.
+pub async fn detach(system: &System, no_restart: bool) -> Result<()> {
+    let mut command = system.command("supervise", SUPERVISOR)?;
+    let mut supervisor =
+        command.args(no_restart.then_some("--no-restart")).spawn().doing("launch the supervisor")?;
+    let waited = wait_until_serving(system, || matches!(supervisor.try_wait(), Ok(None))).await;
+    if waited.is_err() && matches!(supervisor.try_wait(), Ok(None)) {
+        down::run(system).await?;
+    }
+    waited
+}
+
+/// Writes the system's directory, once it is known that nothing else is using it or its ports.
+pub async fn prepare(options: &Options) -> Result<System> {
+    let (directory, mut topology, host) = match (&options.topology, &options.machine) {
+        (Some(file), Some(host)) => {
+            let topology = Topology::read(file)?;
+            (topology.machine(host)?.directory.clone(), topology, host.clone())
+        }
+        _ => {
+            let (topology, host) = topology_from_options(options).await?;
+            (options.directory.dir.clone(), topology, host)
+        }
+    };
+    options.set.iter().try_for_each(|assignment| topology.settings.set(assignment))?;
+    let system = System::new(&directory, topology, &host)?;
+    if let Some(existing) = open_idle(&directory).await? {
+        require_same_layout(&existing, &system.topology)?;
+    }
+    for seat in system.local_seats() {
+        let (sql, console) = seat.client_addresses().unzip();
+        for address in [sql, console, Some(seat.address())].into_iter().flatten() {
+            TcpListener::bind(&address).map_err(|source| Error::PortTaken { address, source })?;
+        }
+    }
+    system.save()?;
+    Ok(system)
+}
+
+/// The system in `directory`, if there is one. It must not be running.
+async fn open_idle(directory: &Path) -> Result<Option<System>> {
+    if !System::exists_in(directory) {
+        return Ok(None);
+    }
+    let system = System::open(directory)?;
+    // Processes that were killed a moment ago may still be dying.
+    let idle = || system.pid_of(SUPERVISOR).is_none() && system.running_nodes().is_empty();
+    if within(Duration::from_secs(2), idle).await {
+        Ok(Some(system))
+    } else {
+        Err(Error::DirectoryInUse(system.directory))
+    }
+}
+
+async fn topology_from_options(options: &Options) -> Result<(Topology, String)> {
+    let (mut topology, host) = match open_idle(&options.directory.dir).await? {
+        Some(existing) => (existing.topology, existing.machine.host),
+        None => (on_loopback(), LOOPBACK.to_owned()),
+    };
+    topology.cluster_size = options.cluster_size.unwrap_or(topology.cluster_size);
+    let alone = topology.machines.len() == 1;
+    for machine in topology.machines.iter_mut().filter(|machine| machine.host == host) {
+        machine.workers = options.workers.unwrap_or(machine.workers);
+        machine.gateways = options.gateways.unwrap_or(machine.gateways);
+        machine.sql_port = options.port.unwrap_or(machine.sql_port);
+        // No other machine needs to be told, so ports that others have taken can simply be given up.
+        if alone && machine.is_loopback() {
+            let console = u32::from(machine.sql_port) + u32::from(DEFAULT_CONSOLE_PORT - DEFAULT_SQL_PORT);
+            machine.console_port = free_ports(machine, console, machine.gateways)?;
+            machine.node_port = free_ports(machine, rand::random_range(PRIVATE_PORTS), machine.node_count())?;
+        }
+    }
+    Ok((topology, host))
+}
+
+fn on_loopback() -> Topology {
+    let machine = Machine {
+        host: LOOPBACK.to_owned(),
+        directory: ".".into(),
+        councils: 3,
+        gateways: 1,
+        workers: 8,
+        node_port: 1,
+        sql_port: DEFAULT_SQL_PORT,
+        console_port: DEFAULT_CONSOLE_PORT,
+    };
+    Topology {
+        name: format!("local-{:016x}", rand::random::<u64>()),
+        cluster_size: DEFAULT_CLUSTER_SIZE,
+        spread: Default::default(),
+        settings: Default::default(),
+        machines: vec![machine],
+    }
+}
+
+/// The first of `count` consecutive free ports, clear of those that the machine's gateways will take.
+fn free_ports(machine: &Machine, preferred: u32, count: u32) -> Result<u16> {
+    let reserved = [machine.sql_port, machine.console_port]
+        .map(|first| u32::from(first)..u32::from(first) + machine.gateways);
+    let free = |port: u32| {
+        let clear =
+            !reserved[0].contains(&port) && (port < PRIVATE_PORTS.start || !reserved[1].contains(&port));
+        clear && port < PRIVATE_PORTS.end && TcpListener::bind(machine.address(port as u16)).is_ok()
+    };
+    let random = std::iter::repeat_with(|| rand::random_range(PRIVATE_PORTS)).take(200);
+    let first =
+        [preferred].into_iter().chain(random).find(|&first| (first..first.saturating_add(count)).all(free));
+    let first =
+        first.ok_or(std::io::ErrorKind::AddrInUse).doing(format!("find {count} consecutive free ports"))?;
+    Ok(first as u16)
+}
+
+/// Rows stay where the first layout put them.
+fn require_same_layout(existing: &System, new: &Topology) -> Result<()> {
+    let old = &existing.topology;
+    let seats =
+        |topology: &Topology| topology.machines.iter().map(|machine| machine.workers).collect::<Vec<_>>();
+    for (what, has, asked) in [
+        ("the name", old.name.clone(), new.name.clone()),
+        ("a worker count of", old.worker_count().to_string(), new.worker_count().to_string()),
+        ("a cluster size of", old.cluster_size.to_string(), new.cluster_size.to_string()),
+        ("a council of", old.council_size().to_string(), new.council_size().to_string()),
+        ("the spread", format!("{:?}", old.spread), format!("{:?}", new.spread)),
+        ("these workers on its machines:", format!("{:?}", seats(old)), format!("{:?}", seats(new))),
+    ] {
+        if has != asked {
+            return Err(Error::Mismatch { directory: existing.directory.clone(), what, has, asked });
+        }
+    }
+    Ok(())
+}
+
+/// Waits until this machine's nodes all serve.
+async fn wait_until_serving(system: &System, mut supervised: impl FnMut() -> bool) -> Result<()> {
+    let (surveyor, seats) = (Surveyor::new(system, system.operator()?)?, system.local_seats());
+    let (mut last, mut changed) = (Vec::new(), Instant::now());
+    let mut seen = vec![None; seats.len()];
+    loop {
+        if !supervised() {
+            return Err(system.stillborn(SUPERVISOR));
+        }
+        for (seat, seen) in seats.iter().zip(&mut seen) {
+            let pid = system.pid_of(seat.node);
+            if std::mem::replace(seen, pid).is_some_and(|before| pid != Some(before)) {
+                return Err(system.stillborn(seat.node));
+            }
+        }
+        let nodes = surveyor.nodes(&seats).await.into_iter();
+        let waiting: Vec<_> = nodes.filter(|node| node.state != State::Serving).collect();
+        if waiting.is_empty() {
+            return Ok(());
+        }
+        if waiting != last {
+            (last, changed) = (waiting, Instant::now());
+        } else if changed.elapsed() > STALL_LIMIT {
+            let names: Vec<_> = last.iter().take(8).map(|node| node.name.as_str()).collect();
+            return Err(Error::TimedOut(format!(
+                "{}; see {}",
+                names.join(", "),
+                system.directory.join("logs").display()
+            )));
+        }
+        tokio::time::sleep(Duration::from_millis(50 + seats.len() as u64)).await;
+    }
+}

@@ -1,0 +1,56 @@
+//! What can go wrong in a command, in words for whoever typed it.
+
+use std::io;
+use std::path::PathBuf;
+
+use understudy_placement::NodeId;
+
+use crate::settings::SettingError;
+use crate::topology::TopologyError;
+
+pub type Result<T> = std::result::Result<T, Error>;
+
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error("there is no system in {}; `understudy up` creates one", .0.display())]
+    NoSystem(PathBuf),
+    #[error("the directory {} is in use by a running system; `understudy down` stops it", .0.display())]
+    DirectoryInUse(PathBuf),
+    #[error("the system in {} has {what} {has}, and cannot be reopened with {asked}", directory.display())]
+    Mismatch { directory: PathBuf, what: &'static str, has: String, asked: String },
+    #[error("cannot listen on {address}: {source}")]
+    PortTaken { address: String, source: io::Error },
+    #[error("{0} is not one of this machine's nodes")]
+    UnknownNode(NodeId),
+    #[error("{0} is already running")]
+    AlreadyRunning(String),
+    #[error("{name} stopped as it started: {last_words} (its log is {})", log.display())]
+    Stillborn { name: String, last_words: String, log: PathBuf },
+    #[error("gave up waiting for {0}")]
+    TimedOut(String),
+    #[error("{0} of the slices could not be shown to have equal copies")]
+    CopiesDiffer(usize),
+    #[error("cannot {doing}: {source}")]
+    Io { doing: String, source: io::Error },
+    #[error(transparent)]
+    Topology(#[from] TopologyError),
+    #[error(transparent)]
+    Setting(#[from] SettingError),
+    #[error(transparent)]
+    Host(#[from] understudy_host::real::OpenError),
+    #[error(transparent)]
+    Worker(#[from] understudy_worker::StartError),
+    #[error(transparent)]
+    Bench(#[from] understudy_bench::BenchError),
+}
+
+pub trait Context<T> {
+    /// Says what failed, completing the sentence "cannot …".
+    fn doing(self, what: impl Into<String>) -> Result<T>;
+}
+
+impl<T, E: Into<io::Error>> Context<T> for std::result::Result<T, E> {
+    fn doing(self, what: impl Into<String>) -> Result<T> {
+        self.map_err(|source| Error::Io { doing: what.into(), source: source.into() })
+    }
+}

@@ -1,0 +1,109 @@
+//! The life of one node's process: its host, its role's crates wired together, and then nothing more to do.
+
+use tokio::net::TcpListener;
+use tracing_subscriber::EnvFilter;
+use understudy_host::{Host, real};
+use understudy_placement::NodeId;
+use understudy_sql::Database;
+use understudy_worker::Worker;
+
+use crate::error::{Context, Error, Result};
+use crate::settings::machine_memory_bytes;
+use crate::system::System;
+use crate::topology::Seat;
+use crate::{admin, console};
+
+/// Planning and the query engine recurse over statements, whose depth the parser bounds.
+const GATEWAY_STACK_BYTES: usize = 32 << 20;
+
+pub fn run(system: &System, node: NodeId) -> Result<()> {
+    let seat = system.local_seat(node)?;
+    let _claim = system.claim(&node.to_string())?;
+    let filter = EnvFilter::try_from_env("UNDERSTUDY_LOG")
+        .unwrap_or_else(|_| "warn,understudy=info,openraft=off".into());
+    tracing_subscriber::fmt()
+        .json()
+        .flatten_event(true)
+        .with_env_filter(filter)
+        .with_writer(std::io::stderr)
+        .init();
+
+    // These threads carry heartbeats, replication and commits. Queries and compaction have their own.
+    let mut runtime = tokio::runtime::Builder::new_multi_thread();
+    match node {
+        NodeId::Gateway(_) => {
+            runtime.worker_threads((cores() / 2).clamp(2, 16)).thread_stack_size(GATEWAY_STACK_BYTES)
+        }
+        _ => runtime.worker_threads((cores() / system.machine.workers.max(1) as usize).clamp(1, 2)),
+    };
+    runtime.thread_name("protocol").enable_all().build().doing("start threads")?.block_on(async {
+        let host = real::open(node, &system.directory_of(&seat), &seat.address(), system.peers()?).await?;
+        tracing::info!(%node, address = seat.address(), version = env!("CARGO_PKG_VERSION"), "starting");
+        admin::serve_starting(&host);
+        match node {
+            NodeId::Council(_) => understudy_council::serve(&host, system.council_config()?),
+            NodeId::Gateway(_) => start_gateway(system, &seat, &host).await?,
+            NodeId::Worker(_) => start_worker(system, &seat, &host).await?,
+            NodeId::Operator => return Err(Error::UnknownNode(node)),
+        }
+        std::future::pending().await
+    })
+}
+
+fn cores() -> usize {
+    std::thread::available_parallelism().map_or(1, usize::from)
+}
+
+async fn start_worker(system: &System, seat: &Seat<'_>, host: &Host) -> Result<()> {
+    let chosen = &system.topology.settings;
+    let memory_bytes = chosen.worker_memory_bytes(system.machine.workers);
+    let mut settings = understudy_worker::Settings::new(system.council_config()?);
+    settings.undo_budget = chosen.undo_budget_bytes();
+    settings.fallback.missed_change_budget = chosen.missed_change_budget_bytes();
+    // The last tenth is for recent rows, locks and buffers.
+    settings.storage.cache_bytes = memory_bytes / 2;
+    let queries = understudy_query::Settings {
+        memory_bytes: (memory_bytes * 2 / 5) as usize,
+        spill_directory: system.directory_of(seat).join("spill"),
+        threads: (2 * cores()).div_ceil(system.machine.workers as usize).min(cores()),
+    };
+    let worker = Worker::start(host.clone(), settings).await?;
+    drop(queries); // TODO: understudy_query::serve(worker.clone(), queries);
+    admin::serve_worker(host, worker);
+    Ok(())
+}
+
+async fn start_gateway(system: &System, seat: &Seat<'_>, host: &Host) -> Result<()> {
+    let (sql_address, console_address) = seat.client_addresses().ok_or(Error::UnknownNode(seat.node))?;
+    let listen = async |address: String| {
+        TcpListener::bind(&address).await.map_err(|source| Error::PortTaken { address, source })
+    };
+    // The console comes first, because it is most wanted when the council is not answering.
+    tokio::spawn(console::serve(listen(console_address).await?, system.clone(), host.clone()));
+
+    let settings = understudy_sql::Settings {
+        memory_bytes: (machine_memory_bytes() / 8 / u64::from(system.machine.gateways)) as usize,
+        spill_directory: system.directory_of(seat).join("spill"),
+    };
+    let council = understudy_council::Client::new(host, system.council_config()?);
+    let database = loop {
+        match Database::start(host, council.clone(), settings.clone()).await {
+            Ok(database) => break database,
+            Err(error) => tracing::warn!(%error, "the gateway cannot start yet"),
+        }
+        tokio::time::sleep(std::time::Duration::from_millis(200)).await;
+    };
+    tokio::spawn(understudy_gateway::serve(listen_for_clients(&sql_address).await?, database));
+    admin::serve_gateway(host);
+    Ok(())
+}
+
+/// With a longer queue than the default, since every analyst may reconnect at once.
+async fn listen_for_clients(address: &str) -> Result<TcpListener> {
+    let listening = async {
+        let listener = TcpListener::bind(address).await?;
+        nix::sys::socket::listen(&listener, nix::sys::socket::Backlog::MAXCONN)?;
+        Ok(listener)
+    };
+    listening.await.map_err(|source| Error::PortTaken { address: address.to_owned(), source })
+}

@@ -1,0 +1,101 @@
+//! Launches a machine's nodes, and launches again those that die.
+//!
+//! Nodes do not depend on it: they carry on if it is killed. `start` goes through it when it is alive so
+//! that all nodes stay in one session, because Linux compares thread priorities only within a session, and
+//! one worker's long queries must give way to another's commits.
+
+use std::process::Child;
+use std::time::{Duration, Instant};
+
+use tokio::signal::unix::{SignalKind, signal};
+use understudy_placement::NodeId;
+
+use crate::commands::down;
+use crate::error::{Context, Result};
+use crate::system::{SUPERVISOR, System};
+
+const FIRST_DELAY: Duration = Duration::from_millis(250);
+const LONGEST_DELAY: Duration = Duration::from_secs(10);
+const ROUND: Duration = Duration::from_millis(200);
+
+struct Ward {
+    node: NodeId,
+    child: Option<Child>,
+    launched: Instant,
+    /// Doubles while the node keeps dying young, so that a broken one does not spin.
+    delay: Duration,
+    due: Option<Instant>,
+}
+
+/// The file that asks the supervisor to launch `node`.
+pub fn start_request(system: &System, node: NodeId) -> std::path::PathBuf {
+    system.run_file(&format!("{node}.start"))
+}
+
+/// Runs in a session of its own, so that it and its nodes outlive the terminal that started them.
+pub async fn run_detached(system: &System, restart: bool) -> Result<()> {
+    nix::unistd::setsid().doing("leave the terminal's session")?;
+    run(system, restart).await
+}
+
+/// Runs until told to stop, and then stops the nodes; or, if they are not restarted, until all have died.
+pub async fn run(system: &System, restart: bool) -> Result<()> {
+    let listen = |kind| signal(kind).doing("listen for signals");
+    let (mut interrupt, mut terminate) = (listen(SignalKind::interrupt())?, listen(SignalKind::terminate())?);
+    let (mut asked, mut child_died) = (listen(SignalKind::user_defined1())?, listen(SignalKind::child())?);
+    let _claim = system.claim(SUPERVISOR)?;
+    let now = Instant::now();
+    let ward = |node| Ward { node, child: None, launched: now, delay: FIRST_DELAY, due: Some(now) };
+    let mut wards: Vec<Ward> = system.local_seats().iter().map(|seat| ward(seat.node)).collect();
+    loop {
+        wards.iter_mut().for_each(|ward| ward.tend(system, restart));
+        if !restart && wards.iter().all(|ward| ward.child.is_none()) {
+            return Ok(());
+        }
+        tokio::select! {
+            _ = interrupt.recv() => break,
+            _ = terminate.recv() => break,
+            _ = asked.recv() => {}
+            _ = child_died.recv() => {}
+            () = tokio::time::sleep(ROUND) => {}
+        }
+    }
+    for child in wards.iter_mut().filter_map(|ward| ward.child.as_mut()) {
+        drop(child.kill());
+    }
+    for child in wards.iter_mut().filter_map(|ward| ward.child.as_mut()) {
+        drop(child.wait());
+    }
+    down::stop_nodes(system).await
+}
+
+impl Ward {
+    fn tend(&mut self, system: &System, restart: bool) {
+        if let Some(child) = &mut self.child {
+            let Ok(Some(exit)) = child.try_wait() else { return };
+            eprintln!("{} ended with {exit}", self.node);
+            self.child = None;
+            self.failed(restart);
+        }
+        let asked = std::fs::remove_file(start_request(system, self.node)).is_ok();
+        if (asked || self.due.is_some_and(|due| due <= Instant::now())) && system.pid_of(self.node).is_none()
+        {
+            self.launched = Instant::now();
+            match system.node_command(self.node).and_then(|mut command| command.spawn().doing("launch it")) {
+                Ok(child) => (self.child, self.due) = (Some(child), None),
+                Err(error) => {
+                    eprintln!("{}: {error}", self.node);
+                    self.failed(restart);
+                }
+            }
+        }
+    }
+
+    fn failed(&mut self, restart: bool) {
+        if self.launched.elapsed() > LONGEST_DELAY / 2 {
+            self.delay = FIRST_DELAY;
+        }
+        self.due = restart.then(|| Instant::now() + self.delay);
+        self.delay = (self.delay * 2).min(LONGEST_DELAY);
+    }
+}

@@ -1,0 +1,181 @@
+//! The state of every node, found by asking them all at once.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use futures::future::join_all;
+use serde::Serialize;
+use tokio::time::timeout;
+use understudy_council::{Client, MemberState};
+use understudy_host::Host;
+use understudy_placement::{Map, NodeId, WorkerId};
+
+use crate::admin::{self, Reply, Request};
+use crate::error::Result;
+use crate::system::System;
+use crate::topology::Seat;
+
+/// A node that is silent for this long is shown as down.
+const ANSWER_LIMIT: Duration = Duration::from_millis(1_500);
+
+#[derive(Debug, Serialize)]
+pub struct Survey {
+    pub sql: Vec<String>,
+    pub console: String,
+    pub nodes: Vec<Node>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize)]
+pub struct Node {
+    pub name: String,
+    pub role: &'static str,
+    pub host: String,
+    /// Known only for the nodes of this machine.
+    pub pid: Option<i32>,
+    pub dir: PathBuf,
+    pub state: State,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub leader: Option<bool>,
+    #[serde(flatten)]
+    pub worker: Option<WorkerFacts>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum State {
+    Serving,
+    CatchingUp,
+    Down,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize)]
+pub struct WorkerFacts {
+    pub cluster: u32,
+    pub undo_bytes: u64,
+    pub missed_change_bytes: u64,
+    pub log_bytes: u64,
+    pub stored_bytes: u64,
+    pub segments: u64,
+    pub rows: u64,
+    pub open_transactions: usize,
+    pub failovers: u64,
+    pub catch_up: Option<CatchUp>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize)]
+pub struct CatchUp {
+    pub copied_bytes: u64,
+    pub total_bytes: u64,
+    pub seconds_left: Option<f64>,
+}
+
+pub fn sql_url(address: &str) -> String {
+    format!("postgresql://understudy@{address}/understudy")
+}
+
+pub struct Surveyor {
+    system: System,
+    host: Host,
+    council: Client,
+}
+
+impl Surveyor {
+    pub fn new(system: &System, host: Host) -> Result<Surveyor> {
+        Ok(Surveyor { council: Client::new(&host, system.council_config()?), system: system.clone(), host })
+    }
+
+    pub async fn everything(&self) -> Survey {
+        let seats = self.system.topology.seats();
+        let nodes = self.nodes(&seats).await;
+        let gateways =
+            seats.iter().zip(&nodes).filter_map(|(seat, node)| Some((seat.client_addresses()?, node.state)));
+        let gateways: Vec<_> = gateways.collect();
+        let console =
+            gateways.iter().min_by_key(|(_, state)| *state == State::Down).map(|((_, console), _)| console);
+        let console = console.map(|address| format!("http://{address}")).unwrap_or_default();
+        Survey { sql: gateways.iter().map(|((sql, _), _)| sql_url(sql)).collect(), console, nodes }
+    }
+
+    pub async fn nodes(&self, seats: &[Seat<'_>]) -> Vec<Node> {
+        let ask = async |node| match node {
+            NodeId::Council(_) => None,
+            _ => admin::ask(&self.host, node, Request::Status, ANSWER_LIMIT).await,
+        };
+        let replies = join_all(seats.iter().map(|seat| ask(seat.node)));
+        let (replies, members) = tokio::join!(replies, self.council.status());
+        // A worker that was paused or cut off may believe that it is current long after the council has
+        // removed it, so the council is asked last and has the last word.
+        let map = timeout(ANSWER_LIMIT, self.council.refresh_map()).await.ok().and_then(|map| map.ok());
+        let node = |(seat, reply): (&Seat, Option<Reply>)| {
+            let (role, state, leader, worker) = match seat.node {
+                NodeId::Council(id) => {
+                    let member =
+                        members.get(id.0 as usize).and_then(Option::as_ref).map(|status| status.state);
+                    let state = match member {
+                        None => State::Down,
+                        Some(MemberState::Recovering) => State::CatchingUp,
+                        Some(_) => State::Serving,
+                    };
+                    ("council", state, Some(member == Some(MemberState::Leading)), None)
+                }
+                NodeId::Worker(id) => {
+                    let (state, facts) = self.worker(id, reply, map.as_deref());
+                    ("worker", state, None, Some(facts))
+                }
+                _ => {
+                    let alive = |reply| {
+                        if matches!(reply, Reply::Gateway) { State::Serving } else { State::CatchingUp }
+                    };
+                    ("gateway", reply.map_or(State::Down, alive), None, None)
+                }
+            };
+            let (name, host, dir) =
+                (seat.node.to_string(), seat.machine.host.clone(), self.system.directory_of(seat));
+            Node { name, role, host, pid: self.pid_of(seat), dir, state, leader, worker }
+        };
+        seats.iter().zip(replies).map(node).collect()
+    }
+
+    fn pid_of(&self, seat: &Seat) -> Option<i32> {
+        if seat.node == self.host.node {
+            return Some(std::process::id() as i32);
+        }
+        self.system.pid_of(seat.node).filter(|_| self.system.is_local(seat)).map(|pid| pid.as_raw())
+    }
+
+    fn worker(&self, id: WorkerId, reply: Option<Reply>, map: Option<&Map>) -> (State, WorkerFacts) {
+        let cluster = self.council.map().layout.cluster_of(id).0;
+        let Some(Reply::Worker(status)) = reply else {
+            return (
+                reply.map_or(State::Down, |_| State::CatchingUp),
+                WorkerFacts { cluster, ..Default::default() },
+            );
+        };
+        let is_current = |map: &Map| {
+            map.layout.slices_on(id).all(|slice| map.roles(slice.id).copies().any(|copy| copy.worker == id))
+        };
+        let state = if status.fallback.serving && map.is_none_or(is_current) {
+            State::Serving
+        } else {
+            State::CatchingUp
+        };
+        let catch_up = status.fallback.catch_up.map(|progress| CatchUp {
+            copied_bytes: progress.copied_bytes,
+            total_bytes: progress.total_bytes,
+            seconds_left: progress.time_left.map(|left| left.as_secs_f64()),
+        });
+        let facts = WorkerFacts {
+            cluster,
+            undo_bytes: status.undo_bytes,
+            missed_change_bytes: status.fallback.missed_change_bytes,
+            log_bytes: status.fallback.log_bytes,
+            stored_bytes: status.stored_bytes,
+            segments: status.segments,
+            rows: status.rows,
+            open_transactions: status.open_transactions,
+            failovers: status.fallback.failovers,
+            catch_up,
+        };
+        (state, facts)
+    }
+}

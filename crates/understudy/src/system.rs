@@ -1,0 +1,182 @@
+//! A system's directory on one machine.
+//!
+//! ```text
+//! topology.toml   the whole system
+//! machine         which of its machines this is
+//! NODE/           all of one node's durable state
+//! logs/NAME.log
+//! run/NAME        locked by the process of that name for as long as it lives
+//! ```
+//!
+//! Whether a process lives is asked of its lock and never of a recorded pid, which could have been reused.
+
+use std::fs::{self, File, OpenOptions};
+use std::io::{self, Write};
+use std::os::unix::process::CommandExt;
+use std::path::{Path, PathBuf};
+use std::process::{Command, Stdio};
+use std::sync::Arc;
+
+use nix::fcntl::{FcntlArg, fcntl};
+use nix::libc;
+use nix::unistd::Pid;
+use understudy_host::Host;
+use understudy_host::real::{self, Peers};
+use understudy_placement::NodeId;
+
+use crate::error::{Context, Error, Result};
+use crate::topology::{Machine, Seat, Topology};
+
+pub const SUPERVISOR: &str = "supervisor";
+
+#[derive(Clone)]
+pub struct System {
+    pub directory: PathBuf,
+    pub topology: Topology,
+    pub machine: Machine,
+}
+
+/// Proof that this process holds a name. It lasts until dropped.
+pub struct Claim(#[expect(dead_code, reason = "held for its lock")] File);
+
+impl System {
+    pub fn exists_in(directory: &Path) -> bool {
+        directory.join("topology.toml").exists()
+    }
+
+    pub fn open(directory: &Path) -> Result<System> {
+        if !System::exists_in(directory) {
+            return Err(Error::NoSystem(directory.to_owned()));
+        }
+        let path = directory.join("machine");
+        let host = fs::read_to_string(&path).doing(format!("read {}", path.display()))?;
+        System::new(directory, Topology::read(&directory.join("topology.toml"))?, host.trim())
+    }
+
+    pub fn new(directory: &Path, topology: Topology, host: &str) -> Result<System> {
+        topology.validate()?;
+        let directory = std::path::absolute(directory).doing(format!("find {}", directory.display()))?;
+        Ok(System { directory, machine: topology.machine(host)?.clone(), topology })
+    }
+
+    pub fn save(&self) -> Result<()> {
+        let replace = |name: &str, text: String| {
+            let temporary = self.directory.join(format!("{name}.new"));
+            let mut file = File::create(&temporary)?;
+            file.write_all(text.as_bytes())?;
+            file.sync_all()?;
+            fs::rename(temporary, self.directory.join(name))?;
+            File::open(&self.directory)?.sync_all()
+        };
+        fs::create_dir_all(&self.directory)
+            .and_then(|()| replace("machine", format!("{}\n", self.machine.host)))
+            .and_then(|()| replace("topology.toml", self.topology.to_toml()))
+            .doing(format!("write to {}", self.directory.display()))
+    }
+
+    pub fn is_local(&self, seat: &Seat) -> bool {
+        seat.machine.host == self.machine.host
+    }
+
+    pub fn local_seats(&self) -> Vec<Seat<'_>> {
+        self.topology.seats().into_iter().filter(|seat| self.is_local(seat)).collect()
+    }
+
+    pub fn local_seat(&self, node: NodeId) -> Result<Seat<'_>> {
+        self.local_seats().into_iter().find(|seat| seat.node == node).ok_or(Error::UnknownNode(node))
+    }
+
+    pub fn directory_of(&self, seat: &Seat) -> PathBuf {
+        let parent = if self.is_local(seat) { &self.directory } else { &seat.machine.directory };
+        parent.join(seat.node.to_string())
+    }
+
+    pub fn peers(&self) -> Result<Peers> {
+        let system = xxhash_rust::xxh3::xxh3_64(self.topology.name.as_bytes());
+        Ok(Peers { system, addresses: Arc::new(self.topology.addresses()), tls: None })
+    }
+
+    pub fn council_config(&self) -> Result<understudy_council::Config> {
+        Ok(understudy_council::Config {
+            members: self.topology.council_size(),
+            layout: Arc::new(self.topology.layout()?),
+        })
+    }
+
+    /// A host from which a command can call the nodes.
+    pub fn operator(&self) -> Result<Host> {
+        Ok(real::operator(&self.directory, self.peers()?)?)
+    }
+
+    pub fn run_file(&self, name: &str) -> PathBuf {
+        self.directory.join("run").join(name)
+    }
+
+    /// Makes this process the one called `name`.
+    pub fn claim(&self, name: &str) -> Result<Claim> {
+        let path = self.run_file(name);
+        let file = append_to(&path).doing(format!("open {}", path.display()))?;
+        fcntl(&file, FcntlArg::F_SETLK(&whole_file())).map_err(|_| Error::AlreadyRunning(name.to_owned()))?;
+        Ok(Claim(file))
+    }
+
+    /// The process called `name`, if one is alive. A process must not ask about itself, because closing
+    /// the file would release its own lock.
+    pub fn pid_of(&self, name: impl ToString) -> Option<Pid> {
+        let file = File::open(self.run_file(&name.to_string())).ok()?;
+        let mut lock = whole_file();
+        fcntl(&file, FcntlArg::F_GETLK(&mut lock)).ok()?;
+        (i32::from(lock.l_type) != libc::F_UNLCK && lock.l_pid > 0).then(|| Pid::from_raw(lock.l_pid))
+    }
+
+    pub fn running_nodes(&self) -> Vec<Pid> {
+        self.local_seats().iter().filter_map(|seat| self.pid_of(seat.node)).collect()
+    }
+
+    /// This program again, for this system, with its output going to the log called `name`.
+    pub fn command(&self, subcommand: &str, name: &str) -> Result<Command> {
+        let log = || append_to(&self.log_of(name)).doing(format!("open the log of {name}"));
+        let mut command = Command::new(this_program()?);
+        command.arg(subcommand).arg("--dir").arg(&self.directory);
+        command.stdin(Stdio::null()).stdout(log()?).stderr(log()?);
+        Ok(command)
+    }
+
+    pub fn node_command(&self, node: NodeId) -> Result<Command> {
+        let mut command = self.command("node", &node.to_string())?;
+        // In a group of its own, so that a terminal's Ctrl-C reaches only the supervisor.
+        command.arg(node.to_string()).process_group(0);
+        Ok(command)
+    }
+
+    pub fn log_of(&self, name: &str) -> PathBuf {
+        self.directory.join("logs").join(format!("{name}.log"))
+    }
+
+    /// The error for a process that exited before it was ready.
+    pub fn stillborn(&self, name: impl ToString) -> Error {
+        let (name, log) = (name.to_string(), self.log_of(&name.to_string()));
+        let text = fs::read_to_string(&log).unwrap_or_default();
+        let last_words =
+            text.lines().last().unwrap_or("it said nothing").trim_start_matches("error: ").to_owned();
+        Error::Stillborn { name, last_words, log }
+    }
+}
+
+/// After an upgrade has replaced the program's file, Linux marks its path; the new file is the one to run.
+fn this_program() -> Result<PathBuf> {
+    let path = std::env::current_exe().doing("find this program")?;
+    Ok(path
+        .to_str()
+        .and_then(|text| text.strip_suffix(" (deleted)"))
+        .map_or_else(|| path.clone(), PathBuf::from))
+}
+
+fn append_to(path: &Path) -> io::Result<File> {
+    path.parent().map(fs::create_dir_all).transpose()?;
+    OpenOptions::new().create(true).append(true).open(path)
+}
+
+fn whole_file() -> libc::flock {
+    libc::flock { l_type: libc::F_WRLCK as _, l_whence: libc::SEEK_SET as _, l_start: 0, l_len: 0, l_pid: 0 }
+}

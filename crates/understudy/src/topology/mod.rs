@@ -1,0 +1,214 @@
+//! The topology file: which machines there are, and which nodes each runs.
+//!
+//! Nodes are numbered in the order of their machines, so a machine can change its address, and keep its
+//! nodes, by keeping its place in the file. A system on one machine has a topology too, which `up` writes.
+
+mod clusters;
+
+use std::collections::HashMap;
+use std::net::ToSocketAddrs;
+use std::path::{Path, PathBuf};
+
+use serde::{Deserialize, Serialize};
+use understudy_placement::{CouncilId, GatewayId, Layout, LayoutError, NodeId, WorkerId};
+
+pub use clusters::Spread;
+
+use crate::settings::{SettingError, Settings};
+
+pub const DEFAULT_CLUSTER_SIZE: usize = 4;
+pub const DEFAULT_SQL_PORT: u16 = 5439;
+pub const DEFAULT_CONSOLE_PORT: u16 = 8439;
+const DEFAULT_NODE_PORT: u16 = 7400;
+
+#[derive(Debug, thiserror::Error)]
+pub enum TopologyError {
+    #[error("cannot read {}: {source}", path.display())]
+    Unreadable { path: PathBuf, source: std::io::Error },
+    #[error("{} is not a topology: {source}", path.display())]
+    Malformed { path: PathBuf, source: Box<toml::de::Error> },
+    #[error("a council has 1, 3 or 5 members, not {0}")]
+    CouncilSize(u32),
+    #[error("a system needs at least one gateway")]
+    NoGateway,
+    #[error("the ports of {0} must lie between 1 and 65535")]
+    Ports(String),
+    #[error("the topology has no machine \"{0}\"")]
+    UnknownMachine(String),
+    #[error("the topology has two machines \"{0}\"")]
+    RepeatedMachine(String),
+    #[error(transparent)]
+    Layout(#[from] LayoutError),
+    #[error(transparent)]
+    Setting(#[from] SettingError),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Topology {
+    /// Tells this system from any other that can reach its ports.
+    pub name: String,
+    #[serde(default = "defaults::cluster_size")]
+    pub cluster_size: usize,
+    #[serde(default)]
+    pub spread: Spread,
+    #[serde(default)]
+    pub settings: Settings,
+    #[serde(rename = "machine")]
+    pub machines: Vec<Machine>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Machine {
+    pub host: String,
+    /// Holds a directory for each of the machine's nodes.
+    pub directory: PathBuf,
+    #[serde(default)]
+    pub councils: u32,
+    #[serde(default)]
+    pub gateways: u32,
+    #[serde(default)]
+    pub workers: u32,
+    /// The machine's nodes listen for each other on consecutive ports from this one.
+    #[serde(default = "defaults::node_port")]
+    pub node_port: u16,
+    /// Its gateways listen for clients on consecutive ports from this one.
+    #[serde(default = "defaults::sql_port")]
+    pub sql_port: u16,
+    #[serde(default = "defaults::console_port")]
+    pub console_port: u16,
+}
+
+mod defaults {
+    pub fn cluster_size() -> usize {
+        super::DEFAULT_CLUSTER_SIZE
+    }
+    pub fn node_port() -> u16 {
+        super::DEFAULT_NODE_PORT
+    }
+    pub fn sql_port() -> u16 {
+        super::DEFAULT_SQL_PORT
+    }
+    pub fn console_port() -> u16 {
+        super::DEFAULT_CONSOLE_PORT
+    }
+}
+
+/// One node, and where it runs.
+#[derive(Clone, Copy, Debug)]
+pub struct Seat<'t> {
+    pub node: NodeId,
+    pub machine: &'t Machine,
+    /// Its place among all of its machine's nodes.
+    place: u16,
+}
+
+impl Seat<'_> {
+    pub fn address(&self) -> String {
+        self.machine.address(self.machine.node_port + self.place)
+    }
+
+    /// For a gateway, where it listens for SQL clients and for browsers.
+    pub fn client_addresses(&self) -> Option<(String, String)> {
+        let machine = self.machine;
+        let nth = matches!(self.node, NodeId::Gateway(_)).then(|| self.place - machine.councils as u16)?;
+        Some((machine.address(machine.sql_port + nth), machine.address(machine.console_port + nth)))
+    }
+}
+
+impl Machine {
+    pub fn node_count(&self) -> u32 {
+        self.councils.saturating_add(self.gateways).saturating_add(self.workers)
+    }
+
+    pub fn address(&self, port: u16) -> String {
+        if self.host.contains(':') {
+            format!("[{}]:{port}", self.host)
+        } else {
+            format!("{}:{port}", self.host)
+        }
+    }
+
+    pub fn is_loopback(&self) -> bool {
+        self.address(0)
+            .to_socket_addrs()
+            .is_ok_and(|mut found| found.all(|address| address.ip().is_loopback()))
+    }
+}
+
+impl Topology {
+    pub fn read(path: &Path) -> Result<Topology, TopologyError> {
+        let text = std::fs::read_to_string(path);
+        let text = text.map_err(|source| TopologyError::Unreadable { path: path.to_owned(), source })?;
+        let malformed = |source| TopologyError::Malformed { path: path.to_owned(), source: Box::new(source) };
+        let topology: Topology = toml::from_str(&text).map_err(malformed)?;
+        topology.validate()?;
+        Ok(topology)
+    }
+
+    pub fn to_toml(&self) -> String {
+        toml::to_string(self).expect("a topology holds only what TOML can")
+    }
+
+    pub fn validate(&self) -> Result<(), TopologyError> {
+        self.settings.validate()?;
+        let mut hosts = std::collections::HashSet::new();
+        for machine in &self.machines {
+            let fits = |first: u16, count: u32| first > 0 && u64::from(first) + u64::from(count) <= 1 << 16;
+            if !fits(machine.node_port, machine.node_count())
+                || !fits(machine.sql_port, machine.gateways)
+                || !fits(machine.console_port, machine.gateways)
+            {
+                return Err(TopologyError::Ports(machine.host.clone()));
+            }
+            if !hosts.insert(&machine.host) {
+                return Err(TopologyError::RepeatedMachine(machine.host.clone()));
+            }
+        }
+        if ![1, 3, 5].contains(&self.council_size()) {
+            return Err(TopologyError::CouncilSize(self.council_size()));
+        }
+        if self.machines.iter().all(|machine| machine.gateways == 0) {
+            return Err(TopologyError::NoGateway);
+        }
+        Ok(understudy_placement::even_clusters(self.worker_count(), self.cluster_size).map(drop)?)
+    }
+
+    pub fn council_size(&self) -> u32 {
+        self.machines.iter().map(|machine| machine.councils).sum()
+    }
+
+    pub fn worker_count(&self) -> usize {
+        self.machines.iter().map(|machine| machine.workers as usize).sum()
+    }
+
+    pub fn machine(&self, host: &str) -> Result<&Machine, TopologyError> {
+        let found = self.machines.iter().find(|machine| machine.host == host);
+        found.ok_or_else(|| TopologyError::UnknownMachine(host.to_owned()))
+    }
+
+    /// Every node: council members, then gateways, then workers, each in order.
+    pub fn seats(&self) -> Vec<Seat<'_>> {
+        let (mut councils, mut gateways, mut workers) = (0.., 0.., 0..);
+        let mut seats = Vec::new();
+        for machine in &self.machines {
+            let nodes =
+                (councils.by_ref().take(machine.councils as usize).map(|n| NodeId::from(CouncilId(n))))
+                    .chain(gateways.by_ref().take(machine.gateways as usize).map(|n| GatewayId(n).into()))
+                    .chain(workers.by_ref().take(machine.workers as usize).map(|n| WorkerId(n).into()));
+            seats.extend(nodes.zip(0..).map(|(node, place)| Seat { node, machine, place }));
+        }
+        seats.sort_by_key(|seat| seat.node);
+        seats
+    }
+
+    pub fn addresses(&self) -> HashMap<NodeId, String> {
+        self.seats().iter().map(|seat| (seat.node, seat.address())).collect()
+    }
+
+    pub fn layout(&self) -> Result<Layout, TopologyError> {
+        let workers: Vec<u32> = self.machines.iter().map(|machine| machine.workers).collect();
+        Ok(clusters::across_machines(&workers, self.cluster_size, self.spread)?.try_into()?)
+    }
+}

@@ -1,0 +1,7 @@
+//! Tests of the whole system, on real processes and through real clients.
+
+mod commands;
+mod protocol;
+mod sql;
+mod support;
+mod workloads;

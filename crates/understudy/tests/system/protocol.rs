@@ -1,0 +1,84 @@
+//! The PostgreSQL protocol's corners, and garbage on every port.
+
+use std::io::{Read, Write};
+use std::net::{Shutdown, TcpStream};
+use std::time::Duration;
+
+use rand::{Rng, SeedableRng};
+use tokio_postgres::NoTls;
+use tokio_postgres::error::SqlState;
+
+use crate::support::{System, rows};
+
+const STARTUP: &[u8] = b"\0\0\0\x19\0\x03\0\0user\0understudy\0\0";
+
+fn send(address: &str, bytes: &[u8]) -> Vec<u8> {
+    let mut socket = TcpStream::connect(address).unwrap();
+    let mut reply = Vec::new();
+    drop(
+        socket
+            .write_all(bytes)
+            .and_then(|()| socket.shutdown(Shutdown::Write))
+            .and_then(|()| socket.read_to_end(&mut reply)),
+    );
+    reply
+}
+
+#[tokio::test]
+async fn garbage_on_any_port_kills_nothing() {
+    let system = System::start(&["--workers", "2"]);
+    let pids = || system.nodes().iter().map(|node| node["pid"].clone()).collect::<Vec<_>>();
+    let before = pids();
+    let topology = std::fs::read_to_string(system.directory.path().join("topology.toml")).unwrap();
+    let topology: toml::Table = toml::from_str(&topology).unwrap();
+    let port = |name: &str| topology["machine"][0][name].as_integer().unwrap();
+    let mut random = rand_chacha::ChaCha8Rng::seed_from_u64(1);
+    let mut garbage = |length: usize| {
+        (0..length).map(|_| random.random::<u8>() >> random.random_range(0..8)).collect::<Vec<_>>()
+    };
+    for port in (port("node_port")..).take(6).chain([port("sql_port"), port("console_port")]) {
+        (0..50).for_each(|length| drop(send(&format!("127.0.0.1:{port}"), &garbage(length * 7))));
+    }
+    let sql = format!("127.0.0.1:{}", system.port);
+    for (&kind, length) in b"QPBDECSHdcfp?".iter().flat_map(|kind| (0..24).map(move |length| (kind, length)))
+    {
+        send(&sql, &[STARTUP, &[kind], &(length as u32 + 4).to_be_bytes(), &garbage(length)].concat());
+    }
+    assert!(String::from_utf8_lossy(&send(&sql, b"GET / HTTP/1.1\r\n\r\n")).contains("08P01"));
+    assert_eq!(pids(), before);
+    assert_eq!(rows(&system.connect().await, "SELECT 1").await, ["1"]);
+}
+
+#[tokio::test]
+async fn a_portal_gives_its_rows_a_few_at_a_time() {
+    let system = System::start(&["--workers", "2"]);
+    let mut client = system.connect().await;
+    rows(&client, "CREATE TABLE t (k int PRIMARY KEY); INSERT INTO t SELECT generate_series FROM generate_series(1, 10)").await;
+    let transaction = client.transaction().await.unwrap();
+    let portal = transaction.bind("SELECT k FROM t WHERE k > $1 ORDER BY k", &[&3]).await.unwrap();
+    for expected in [&[4, 5, 6][..], &[7, 8, 9], &[10], &[]] {
+        let fetched = transaction.query_portal(&portal, 3).await.unwrap();
+        assert_eq!(fetched.iter().map(|row| row.get(0)).collect::<Vec<i32>>(), expected);
+    }
+}
+
+#[tokio::test]
+async fn a_waiting_statement_can_be_cancelled_and_a_vanished_client_is_rolled_back() {
+    let system = System::start(&["--workers", "2"]);
+    let (holder, waiter) = (system.connect().await, system.connect().await);
+    rows(&holder, "CREATE TABLE t (k int PRIMARY KEY, v int); INSERT INTO t VALUES (1, 0)").await;
+    rows(&holder, "BEGIN; UPDATE t SET v = 100 WHERE k = 1").await;
+    let update = "UPDATE t SET v = v + 1 WHERE k = 1 RETURNING v";
+    let cancelling = async {
+        loop {
+            tokio::time::sleep(Duration::from_millis(500)).await;
+            waiter.cancel_token().cancel_query(NoTls).await.unwrap();
+        }
+    };
+    tokio::select! {
+        result = waiter.simple_query(update) => assert_eq!(result.unwrap_err().code(), Some(&SqlState::QUERY_CANCELED)),
+        () = cancelling => {}
+    }
+    drop(holder);
+    assert_eq!(rows(&waiter, update).await, ["1"]);
+}

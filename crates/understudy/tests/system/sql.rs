@@ -1,0 +1,116 @@
+//! Runs the `sqllogictest` files in `tests/sql`. Those not named `understudy_*` must pass on PostgreSQL too,
+//! which is what makes their expected answers worth trusting.
+//!
+//! Each file starts from an empty database. Values are as the server writes them, except `NULL` and `(empty)`.
+//! `SLT=name` runs only the files whose names contain that.
+
+use std::path::{Path, PathBuf};
+
+use futures::StreamExt;
+use sqllogictest::{AsyncDB, DBOutput, DefaultColumnType, Runner};
+use tokio_postgres::{Client, SimpleQueryMessage};
+
+use crate::support::{Postgres, System, connect, repository};
+
+const FILES_AT_ONCE: usize = 4;
+
+struct Connection(Client);
+
+#[derive(Debug, thiserror::Error)]
+#[error("{}", .0.as_db_error().map_or_else(|| .0.to_string(), |error| format!("{}: {}", error.code().code(), error.message())))]
+struct Refused(#[from] tokio_postgres::Error);
+
+#[async_trait::async_trait]
+impl AsyncDB for Connection {
+    type Error = Refused;
+    type ColumnType = DefaultColumnType;
+
+    async fn run(&mut self, sql: &str) -> Result<DBOutput<DefaultColumnType>, Refused> {
+        let (mut width, mut rows, mut count) = (None, Vec::new(), 0);
+        for message in self.0.simple_query(sql).await? {
+            match message {
+                SimpleQueryMessage::RowDescription(columns) => width = Some(columns.len()),
+                SimpleQueryMessage::Row(row) => {
+                    rows.push((0..row.len()).map(|n| shown(row.get(n))).collect())
+                }
+                SimpleQueryMessage::CommandComplete(affected) => count = affected,
+                _ => {}
+            }
+        }
+        Ok(match width {
+            Some(width) => DBOutput::Rows { types: vec![DefaultColumnType::Any; width], rows },
+            None => DBOutput::StatementComplete(count),
+        })
+    }
+
+    async fn shutdown(&mut self) {}
+
+    fn error_sql_state(error: &Refused) -> Option<String> {
+        error.0.code().map(|state| state.code().to_owned())
+    }
+}
+
+fn shown(value: Option<&str>) -> String {
+    value.map_or("NULL", |text| if text.is_empty() { "(empty)" } else { text }).to_owned()
+}
+
+fn name_of(file: &Path) -> &str {
+    file.file_stem().and_then(|stem| stem.to_str()).unwrap()
+}
+
+fn files() -> Vec<PathBuf> {
+    let wanted = std::env::var("SLT").unwrap_or_default();
+    let files = std::fs::read_dir(repository().join("tests/sql")).unwrap().map(|entry| entry.unwrap().path());
+    files
+        .filter(|file| {
+            file.extension().is_some_and(|extension| extension == "slt") && name_of(file).contains(&wanted)
+        })
+        .collect()
+}
+
+/// The file's first failure, if it has one.
+async fn run_file(file: &Path, url: &str, label: &str) -> Option<String> {
+    let mut runner = Runner::new(|| async { Ok(Connection(connect(url).await)) });
+    runner.add_label(label);
+    runner.run_file_async(file).await.err().map(|error| error.display(false).to_string())
+}
+
+async fn run_all(files: Vec<PathBuf>, run: impl AsyncFn(PathBuf) -> Option<String>) {
+    let failures: Vec<_> =
+        futures::stream::iter(files).map(|file| run(file)).buffer_unordered(FILES_AT_ONCE).collect().await;
+    let failures: Vec<String> = failures.into_iter().flatten().collect();
+    assert!(failures.is_empty(), "{}", failures.join("\n\n"));
+}
+
+async fn run_on_understudy(options: &'static [&str], dead: &'static [&str]) {
+    run_all(files(), async |file| {
+        let start = move || {
+            let system = System::start(options);
+            dead.iter().for_each(|name| system.kill(name));
+            system
+        };
+        let system = tokio::task::spawn_blocking(start).await.unwrap();
+        run_file(&file, &system.url(), "understudy").await
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn on_two_healthy_clusters() {
+    run_on_understudy(&[], &[]).await;
+}
+
+#[tokio::test]
+async fn with_a_worker_down_in_each_cluster() {
+    run_on_understudy(&["--workers", "5", "--cluster-size", "3"], &["worker-1", "worker-4"]).await;
+}
+
+#[tokio::test]
+async fn on_postgresql() {
+    let postgres = Postgres::start();
+    let shared = files().into_iter().filter(|file| !name_of(file).starts_with("understudy_")).collect();
+    run_all(shared, async |file| {
+        run_file(&file, &postgres.database(&format!("slt_{}", name_of(&file))), "postgresql").await
+    })
+    .await;
+}
