@@ -2,12 +2,19 @@
 //! that issue timestamps.
 //!
 //! A council process calls [`serve`]. Everybody else holds a [`Client`].
+//!
+//! - `state` is what the members agree on: a plain state machine, changed only by commands in the Raft log.
+//! - `member` runs Raft on a host. It recovers before it votes, and while it leads it answers questions.
+//! - `client` finds the leader, batches timestamps, and keeps a copy of the state fresh from its `news`.
 
+mod batcher;
 mod catalog;
 mod client;
 mod error;
 mod member;
+mod news;
 mod protocol;
+mod state;
 
 pub use catalog::{CatalogChange, CatalogEntry, CatalogVersion, CatalogView};
 pub use client::{Client, Hold};

@@ -1,9 +1,80 @@
 //! What clients and the council say to each other.
+//!
+//! A client may send a request to several members at once, and again after a failure, and any of those
+//! copies may arrive late. So every request is harmless when repeated, at any time.
 
+use std::time::Duration;
+
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use understudy_placement::{CouncilId, Epoch, MapVersion, Outcome, Roles, SliceId, Timestamp};
+use understudy_placement::{
+    CouncilId, Epoch, GatewayId, Incarnation, MapVersion, Member, Outcome, Roles, SliceId, Timestamp,
+    TransactionId, WorkerId,
+};
 
-use crate::CatalogVersion;
+use crate::news::{Cursor, Interest};
+use crate::state::Command;
+use crate::{CatalogChange, CatalogVersion};
+
+/// How long the leader keeps a [`Question::Watch`] that it has no news for.
+pub(crate) const WATCH_HOLD: Duration = Duration::from_millis(1_500);
+
+/// How often a gateway sends a [`Question::Report`].
+pub(crate) const REPORT_PERIOD: Duration = Duration::from_millis(500);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Request {
+    /// For the leader. Any other member passes it on, so a client need only reach one of them.
+    Ask(Question),
+    /// Passed on once already.
+    Relayed(Question),
+    Status,
+    StartWithFewer,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Reply {
+    /// The encoding of the type that the question names.
+    Answer { leader: CouncilId, answer: Bytes },
+    /// To a question: no leader was found in time.
+    Status(MemberStatus),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Question {
+    /// Gives the first of `count` consecutive timestamps, and the `News`.
+    Timestamps { count: u32, known: Cursor },
+    /// Gives the `News`.
+    News { interest: Interest, known: Cursor },
+    /// Gives the `News`, once there is some or [`WATCH_HOLD`] has passed.
+    Watch { interest: Interest, known: Cursor },
+    /// The gateway is alive, and will read nothing below `oldest`.
+    Report { gateway: GatewayId, incarnation: Incarnation, oldest: Timestamp },
+    /// Gives a [`Verdict`] for each change.
+    Reconfigure { from: Member, changes: Vec<Change>, accused: Option<WorkerId> },
+    /// Gives a `Result<(), CouncilError>`.
+    PrepareCatalog { transaction: TransactionId, snapshot: Timestamp, changes: Vec<CatalogChange> },
+    /// Gives a `Position`.
+    Witnessed(SliceId),
+    /// Gives a [`Decision`].
+    Outcome(TransactionId),
+    /// Goes into the log as it is, and gives what the command gives.
+    Propose(Command),
+}
+
+impl Question {
+    /// How long a healthy council may take before it even starts on the answer.
+    pub fn delay(&self) -> Duration {
+        match self {
+            Question::Watch { .. } => WATCH_HOLD,
+            Question::Reconfigure { accused: Some(_), .. } => PROBE_TIMEOUT,
+            _ => Duration::ZERO,
+        }
+    }
+}
+
+/// How long an accused worker has to answer the leader.
+pub(crate) const PROBE_TIMEOUT: Duration = Duration::from_millis(750);
 
 /// A timestamp, and how new the map and the catalog were when it was issued.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -18,7 +89,7 @@ pub struct Stamp {
 pub struct Change {
     pub slice: SliceId,
     pub from_epoch: Epoch,
-    /// The council sets the epoch to the one after `from_epoch`, and never lowers the floor.
+    /// The council sets the epoch to the one after `from_epoch`.
     pub roles: Roles,
 }
 
@@ -39,7 +110,7 @@ pub enum Refusal {
     StaleIncarnation,
     /// The sender's worker holds none of the slice's current copies, or the roles name a stranger.
     NotCurrent,
-    /// The sender has restarted, and the floor that it gives is below what is known to have counted.
+    /// A restarted sender would serve alone, from a floor below what is known to have counted.
     OldDisk,
     /// The accused worker is alive, and the council has not, or not yet, taken the accuser's side.
     Uncorroborated,

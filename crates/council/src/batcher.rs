@@ -1,0 +1,42 @@
+//! Many callers, one operation in flight.
+//!
+//! A caller that finds the batcher idle is served at once; the others form the next batch. Nobody waits on
+//! a timer, and nobody joins a batch that has begun, so the operation always starts after each of its callers
+//! did. Timestamps and the leader's reads rely on that.
+
+use tokio::sync::{mpsc, oneshot};
+use understudy_host::Host;
+
+const MAX_WAITING: usize = 16_384;
+const MAX_BATCH: usize = 4_096;
+
+pub(crate) struct Batcher<Input, Output> {
+    queue: mpsc::Sender<(Input, oneshot::Sender<Output>)>,
+}
+
+impl<Input: Send + 'static, Output: Send + 'static> Batcher<Input, Output> {
+    /// `operation` gives an output for each input, in order, or none at all if it failed.
+    pub fn start<Running>(host: &Host, operation: impl Fn(Vec<Input>) -> Running + Send + 'static) -> Self
+    where
+        Running: Future<Output = Vec<Output>> + Send,
+    {
+        let (queue, mut waiting) = mpsc::channel::<(Input, oneshot::Sender<Output>)>(MAX_WAITING);
+        host.spawn(async move {
+            let mut batch = Vec::new();
+            while waiting.recv_many(&mut batch, MAX_BATCH).await > 0 {
+                let (inputs, callers): (Vec<_>, Vec<_>) = batch.drain(..).unzip();
+                for (caller, output) in callers.into_iter().zip(operation(inputs).await) {
+                    // A caller that gave up needs no output.
+                    let _ = caller.send(output);
+                }
+            }
+        });
+        Batcher { queue }
+    }
+
+    pub async fn call(&self, input: Input) -> Option<Output> {
+        let (caller, output) = oneshot::channel();
+        self.queue.send((input, caller)).await.ok()?;
+        output.await.ok()
+    }
+}

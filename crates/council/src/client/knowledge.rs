@@ -1,0 +1,83 @@
+//! A client's copy of the council's state. It only ever moves forward.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use parking_lot::RwLock;
+use roaring::RoaringTreemap;
+use tokio::sync::watch;
+use understudy_placement::{GatewayId, Layout, Map, MapVersion, Roles, SliceId, Timestamp};
+
+use crate::catalog::Catalog;
+use crate::news::{Cursor, Interest, News, Standing};
+
+pub(super) struct Knowledge {
+    pub map: watch::Sender<Arc<Map>>,
+    pub catalog: watch::Sender<Catalog>,
+    pub rest: RwLock<Rest>,
+}
+
+#[derive(Default)]
+pub(super) struct Rest {
+    pub horizon: Timestamp,
+    pub gateways: BTreeMap<GatewayId, Standing>,
+    pub dropped: RoaringTreemap,
+    /// How new a worker's own slices are. The map's version speaks for all slices, so it may be older.
+    own_slices: MapVersion,
+    gateway_changes: u64,
+    dropped_count: usize,
+}
+
+impl Knowledge {
+    pub fn new(layout: Arc<Layout>) -> Knowledge {
+        Knowledge {
+            map: watch::Sender::new(Arc::new(Map::initial(layout))),
+            catalog: watch::Sender::default(),
+            rest: RwLock::default(),
+        }
+    }
+
+    pub fn cursor(&self, interest: Interest) -> Cursor {
+        let whole_map = self.map.borrow().version;
+        let catalog = self.catalog.borrow().version();
+        let rest = self.rest.read();
+        let map = if let Interest::Worker(_) = interest { whole_map.max(rest.own_slices) } else { whole_map };
+        Cursor { map, catalog, gateways: rest.gateway_changes, dropped: rest.dropped_count }
+    }
+
+    pub fn learn(&self, interest: Interest, news: News) {
+        let News { cursor, horizon, roles, catalog, gateways, dropped } = news;
+        let whole_map = !matches!(interest, Interest::Worker(_));
+        self.learn_roles(&roles, whole_map.then_some(cursor.map));
+        self.catalog.send_if_modified(|known| {
+            let changed = catalog.map(|delta| known.learn(delta)).is_some();
+            known.settle(horizon);
+            changed
+        });
+        let mut rest = self.rest.write();
+        rest.horizon = rest.horizon.max(horizon);
+        if cursor.gateways > rest.gateway_changes {
+            rest.gateway_changes = cursor.gateways;
+            rest.gateways.extend(gateways);
+        }
+        if !whole_map {
+            rest.own_slices = rest.own_slices.max(cursor.map);
+            rest.dropped_count = rest.dropped_count.max(cursor.dropped);
+            rest.dropped.extend(dropped.iter().map(|table| table.0));
+        }
+    }
+
+    /// `version` is given if these are all of the changes up to it.
+    pub fn learn_roles(&self, roles: &[(SliceId, Roles)], version: Option<MapVersion>) {
+        self.map.send_if_modified(|map| {
+            let version = version.unwrap_or_default().max(map.version);
+            if version == map.version && roles.iter().all(|(slice, new)| new.epoch <= map.roles(*slice).epoch) {
+                return false;
+            }
+            let map = Arc::make_mut(map);
+            roles.iter().for_each(|&(slice, new)| map.learn(slice, new));
+            map.version = version;
+            true
+        });
+    }
+}

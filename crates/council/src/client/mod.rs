@@ -1,0 +1,297 @@
+//! A node's line to the council.
+//!
+//! Reads of the map, the catalog and the horizon are local. They are kept fresh by the news that comes with
+//! every timestamp, and by one standing question to the leader.
+
+mod holds;
+mod knowledge;
+mod link;
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use futures::FutureExt;
+use serde::de::DeserializeOwned;
+use tokio::sync::watch;
+use tokio::time::sleep;
+use understudy_host::{Host, probe};
+use understudy_placement::{CouncilId, Epoch, GatewayId, Incarnation, Map, Member, NodeId, Outcome, Position, SliceId, Timestamp, TransactionId, WorkerId};
+use understudy_rows::TableId;
+
+pub use self::holds::Hold;
+use self::holds::Holds;
+use self::knowledge::Knowledge;
+use self::link::Link;
+use crate::batcher::Batcher;
+use crate::catalog::Catalog;
+use crate::news::{Interest, News};
+use crate::protocol::{Question, REPORT_PERIOD, Request};
+use crate::state::{Command, Registration, fingerprint};
+use crate::{CatalogChange, CatalogView, Change, Config, CouncilError, Decision, MemberStatus, Stamp, Verdict};
+
+/// Clones share everything. Every call finds the leader and retries by itself, and gives
+/// [`CouncilError::Unavailable`] after 8 seconds without one.
+#[derive(Clone)]
+pub struct Client {
+    link: Arc<Link>,
+    knowledge: Arc<Knowledge>,
+    holds: Holds,
+    /// Tells this process's registration from another's, however often it is sent.
+    process: u64,
+    stamps: Arc<Batcher<(), Stamp>>,
+    positions: Arc<Batcher<(SliceId, Epoch, Position), bool>>,
+}
+
+impl Client {
+    /// Sends nothing yet. The map is the initial one until the first call that brings news.
+    pub fn new(host: &Host, config: Config) -> Client {
+let link = Arc::new(Link::new(host, config.members));
+let knowledge = Arc::new(Knowledge::new(config.layout));
+let stamps = Batcher::start(host, {
+    let (link, knowledge) = (link.clone(), knowledge.clone());
+    move |callers: Vec<()>| fetch_stamps(link.clone(), knowledge.clone(), callers.len() as u32)
+});
+let positions = Batcher::start(host, {
+    let link = link.clone();
+    move |positions| {
+        let link = link.clone();
+        async move { link.ask(Question::Propose(Command::Witness(positions))).await }
+    }
+});
+Client { link, knowledge, holds: Holds::default(), process: host.random(), stamps: Arc::new(stamps), positions: Arc::new(positions) }
+    }
+
+    /// Numbers this run of `host.node`, once at each start, and from then on follows the council's news: a
+    /// gateway all of it, a worker that of the slices which it holds or witnesses. On return those are fresh.
+    pub async fn register(&self) -> Result<Incarnation, CouncilError> {
+let (host, layout) = (&self.link.host, fingerprint(&self.map().layout));
+let mut previous = Incarnation::default();
+let incarnation = loop {
+    match self.propose(Command::Register { node: host.node, process: self.process, previous, layout }).await? {
+        Registration::Granted(incarnation) => break incarnation,
+        Registration::After(newest) => previous = newest,
+        Registration::WrongTopology => return Err(CouncilError::WrongTopology(host.node)),
+    }
+};
+self.refresh(self.interest()).await?;
+host.spawn(self.clone().follow_news());
+if let NodeId::Gateway(gateway) = host.node {
+    host.spawn(self.clone().keep_reporting(gateway, incarnation));
+}
+Ok(incarnation)
+    }
+
+    /// A timestamp above every one issued before this call began. On return the map and the catalog are at
+    /// least as new as the stamp says.
+    pub async fn timestamp(&self) -> Result<Stamp, CouncilError> {
+self.link.bounded(self.stamps.call(())).await
+    }
+
+    /// Call this as soon as [`Client::timestamp`] returns, or while holding an older snapshot.
+    pub fn hold(&self, snapshot: Timestamp) -> Hold {
+self.holds.hold(snapshot)
+    }
+
+    /// No live gateway reads below this.
+    pub fn horizon(&self) -> Timestamp {
+self.knowledge.rest.read().horizon
+    }
+
+    /// Numbers for tables and other objects, from 1 up, that are never handed out again.
+    pub async fn allocate_ids(&self, count: u32) -> Result<Range<u64>, CouncilError> {
+let first: u64 = self.propose(Command::AllocateIds { count }).await?;
+Ok(first..first + u64::from(count))
+    }
+
+    /// The newest roles heard of. Its `version` moves only when news of the whole map arrives.
+    pub fn map(&self) -> Arc<Map> {
+self.knowledge.map.borrow().clone()
+    }
+
+    pub fn watch_map(&self) -> watch::Receiver<Arc<Map>> {
+self.knowledge.map.subscribe()
+    }
+
+    /// The whole map, with every change made before this call began.
+    pub async fn refresh_map(&self) -> Result<Arc<Map>, CouncilError> {
+self.refresh(Interest::Map).await }
+
+/// Like [`Client::refresh_map`], but a worker gets only the slices that it holds or witnesses.
+pub async fn refresh_own_slices(&self) -> Result<Arc<Map>, CouncilError> { self.refresh(self.interest()).await
+    }
+
+    /// Changes each slice's roles by compare-and-swap, and gives a verdict for each, which `map` also learns.
+    /// Name the worker as `accused` when dropping a copy or a witness that has not agreed to it: the leader
+    /// then makes sure for itself. After an error the changes may still be made, at any later time.
+    pub async fn reconfigure(
+        &self,
+        from: Member,
+        changes: Vec<Change>,
+        accused: Option<WorkerId>,
+    ) -> Result<Vec<Verdict>, CouncilError> {
+let slices: Vec<_> = changes.iter().map(|change| change.slice).collect();
+let verdicts: Vec<Verdict> = self.ask(Question::Reconfigure { from, changes, accused }).await?;
+assert_eq!(verdicts.len(), slices.len(), "every slice named is in the layout");
+let roles: Vec<_> = slices.into_iter().zip(verdicts.iter().map(|verdict| verdict.roles)).collect();
+self.knowledge.learn_roles(&roles, None);
+Ok(verdicts)
+    }
+
+    /// Durably notes how far a slice's log has got. False if the slice has left `epoch`.
+    pub async fn witness(
+        &self,
+        slice: SliceId,
+        epoch: Epoch,
+        position: Position,
+    ) -> Result<bool, CouncilError> {
+self.link.bounded(self.positions.call((slice, epoch, position))).await
+    }
+
+    /// The highest of the slice's floor and the positions that the council has witnessed. `reconfigure`
+    /// checks a restarted sender's floor against it again, so a witness that lands in between is not missed.
+    pub async fn witnessed(&self, slice: SliceId) -> Result<Position, CouncilError> {
+self.ask(Question::Witnessed(slice)).await
+    }
+
+    /// Whether the gateway process that began this transaction has died, been replaced, or been silent
+    /// for 10 seconds. A reason to settle its transactions, and no proof that it will never speak again.
+    pub fn is_orphan(&self, transaction: TransactionId) -> bool {
+self.knowledge.rest.read().gateways.get(&transaction.gateway).is_some_and(|standing| standing.orphans(transaction))
+    }
+
+    /// Whether no snapshot can reach this table's rows any more. Known to workers only.
+    pub fn is_dropped(&self, table: TableId) -> bool {
+self.knowledge.rest.read().dropped.contains(table.0)
+    }
+
+    /// Announces as dropped tables that no catalog entry owns, such as temporary ones.
+    pub async fn discard_tables(&self, tables: Vec<TableId>) -> Result<(), CouncilError> {
+self.propose(Command::DiscardTables(tables)).await
+    }
+
+    /// The catalog as of a timestamp that this client obtained. Waits for the outcome of changes that were
+    /// prepared before it, so the caller must have none prepared itself.
+    pub async fn catalog_at(&self, snapshot: Timestamp) -> Result<CatalogView, CouncilError> {
+self.await_catalog(|catalog| catalog.at(snapshot)).await
+    }
+
+    /// The commit check: gives [`CouncilError::Conflict`] if another transaction changed one of these keys,
+    /// present or absent, in `(snapshot, upto]`. This client must have obtained `upto`.
+    pub async fn check_catalog(
+        &self,
+        transaction: TransactionId,
+        keys: &[String],
+        snapshot: Timestamp,
+        upto: Timestamp,
+    ) -> Result<(), CouncilError> {
+self.await_catalog(|catalog| catalog.check(transaction, keys, snapshot, upto)).await
+    }
+
+    /// Prepares all of a transaction's catalog changes; the first writer of a key wins. New snapshots wait
+    /// from now until `decide`, so call this last, just before taking the commit timestamp. The leader
+    /// aborts a transaction that keeps them waiting for 4 seconds.
+    pub async fn prepare_catalog(
+        &self,
+        transaction: TransactionId,
+        snapshot: Timestamp,
+        changes: Vec<CatalogChange>,
+    ) -> Result<(), CouncilError> {
+self.ask(Question::PrepareCatalog { transaction, snapshot, changes }).await?
+    }
+
+    /// Decides a transaction whose home is the council, unless it is decided already, and gives the
+    /// outcome that stands. Nothing has to be begun first: an abort is remembered for good.
+    pub async fn decide(
+        &self,
+        transaction: TransactionId,
+        proposed: Outcome,
+    ) -> Result<Outcome, CouncilError> {
+self.propose(Command::Decide(transaction, proposed)).await?
+    }
+
+    pub async fn outcome(&self, transaction: TransactionId) -> Result<Decision, CouncilError> {
+self.ask(Question::Outcome(transaction)).await
+    }
+
+    /// Lets a commit's record go, once every participant has logged it. Only its coordinator may call this.
+    pub async fn forget(&self, transaction: TransactionId) -> Result<(), CouncilError> {
+self.propose(Command::Forget(transaction)).await
+    }
+
+    /// Each member's own account of itself, in order, or `None` if it gives none within a second.
+    pub async fn status(&self) -> Vec<Option<MemberStatus>> {
+self.link.survey(Request::Status).await
+    }
+
+    /// The operator's word that the members now running, a bare majority, have current disks and may start
+    /// without the rest. Gives the members that heard it.
+    pub async fn start_with_fewer(&self) -> Vec<CouncilId> {
+let replies = self.link.survey(Request::StartWithFewer).await;
+(0..).zip(replies).filter_map(|(member, reply)| reply.map(|_| CouncilId(member))).collect()
+    }
+
+    async fn ask<Answer: DeserializeOwned>(&self, question: Question) -> Result<Answer, CouncilError> {
+        self.link.bounded(self.link.ask(question).map(Some)).await
+    }
+
+    async fn propose<Answer: DeserializeOwned>(&self, command: Command) -> Result<Answer, CouncilError> {
+        self.ask(Question::Propose(command)).await
+    }
+
+    fn interest(&self) -> Interest {
+        match self.link.host.node {
+            NodeId::Worker(worker) => Interest::Worker(worker),
+            _ => Interest::MapAndCatalog,
+        }
+    }
+
+    async fn refresh(&self, interest: Interest) -> Result<Arc<Map>, CouncilError> {
+        let news = self.ask(Question::News { interest, known: self.knowledge.cursor(interest) }).await?;
+        self.knowledge.learn(interest, news);
+        Ok(self.map())
+    }
+
+    /// Tries `read` again whenever the catalog changes, until no prepared change stands in its way.
+    async fn await_catalog<T>(&self, read: impl Fn(&Catalog) -> Result<Option<T>, CouncilError>) -> Result<T, CouncilError> {
+        let mut catalog = self.knowledge.catalog.subscribe();
+        let waiting = async {
+            loop {
+                if let Some(result) = read(&catalog.borrow_and_update()).transpose() {
+                    return Some(result);
+                }
+                probe!("council: a reader waited for a prepared catalog change");
+                catalog.changed().await.ok()?;
+            }
+        };
+        self.link.bounded(waiting).await?
+    }
+
+    async fn follow_news(self) {
+        let interest = self.interest();
+        loop {
+            let news = self.link.ask(Question::Watch { interest, known: self.knowledge.cursor(interest) }).await;
+            self.knowledge.learn(interest, news);
+        }
+    }
+
+    /// Stamps reach this client in order. So whoever got one older than the stamp taken two reports ago has
+    /// had two whole periods in which to hold it, however long the process was paused.
+    async fn keep_reporting(self, gateway: GatewayId, incarnation: Incarnation) {
+        let mut taken = [Timestamp::default(); 2];
+        while let Some(stamp) = self.stamps.call(()).await {
+            let oldest = self.holds.oldest().map_or(taken[0], |held| held.min(taken[0]));
+            self.link.ask::<()>(Question::Report { gateway, incarnation, oldest }).await;
+            taken = [taken[1], stamp.timestamp];
+            sleep(REPORT_PERIOD).await;
+        }
+    }
+}
+
+async fn fetch_stamps(link: Arc<Link>, knowledge: Arc<Knowledge>, count: u32) -> Vec<Stamp> {
+    let known = knowledge.cursor(Interest::MapAndCatalog);
+    let (first, news): (Timestamp, News) = link.ask(Question::Timestamps { count, known }).await;
+    let (map_version, catalog_version) = (news.cursor.map, news.cursor.catalog);
+    knowledge.learn(Interest::MapAndCatalog, news);
+    let timestamps = (first.0..).take(count as usize).map(Timestamp);
+    timestamps.map(|timestamp| Stamp { timestamp, map_version, catalog_version }).collect()
+}

@@ -1,0 +1,79 @@
+//! The leader's watch over the gateways: which of them live, and how far back they still read.
+//!
+//! None of this is in the log, so a new leader holds the horizon still until every gateway has reported to it
+//! or been given up. Silence is counted in reviews and not in seconds, so a leader that was itself paused
+//! blames nobody. A wrong guess costs a gateway an abort or a "snapshot too old", and never a wrong answer.
+
+use std::collections::BTreeMap;
+
+use understudy_placement::{GatewayId, Incarnation, Outcome, Timestamp, TransactionId};
+
+use crate::state::{Command, State};
+
+// In reviews, of which there are two a second.
+const MISSING_AFTER: u32 = 3;
+const LAPSED_AFTER: u32 = 20;
+const SNAPSHOTS_RELEASED_AFTER: u32 = 60;
+/// Every new snapshot waits for a prepared catalog change, so it cannot be given long.
+const PREPARED_ABORTED_AFTER: u32 = 8;
+
+#[derive(Default)]
+struct Watch {
+    oldest: Option<Timestamp>,
+    silent_for: u32,
+}
+
+#[derive(Default)]
+pub(super) struct Gateways {
+    watches: BTreeMap<(GatewayId, Incarnation), Watch>,
+    prepared_for: BTreeMap<TransactionId, u32>,
+}
+
+#[derive(Default)]
+pub(super) struct Review {
+    pub commands: Vec<Command>,
+    /// Worth a ping, in case they are dead and need not be waited for.
+    pub missing: Vec<(GatewayId, Incarnation)>,
+}
+
+impl Gateways {
+    pub fn report(&mut self, gateway: GatewayId, incarnation: Incarnation, oldest: Timestamp) {
+        self.watches.insert((gateway, incarnation), Watch { oldest: Some(oldest), silent_for: 0 });
+    }
+
+    pub fn note_dead(&mut self, gateway: GatewayId, incarnation: Incarnation) {
+        self.watches.insert((gateway, incarnation), Watch { oldest: None, silent_for: SNAPSHOTS_RELEASED_AFTER });
+    }
+
+    /// `last_issued` must be read while `state` is held, so that a gateway which is not in it has no stamp yet.
+    pub fn review(&mut self, state: &State, last_issued: Timestamp) -> Review {
+        let standings = state.nodes.gateways();
+        self.watches.retain(|(id, run), _| standings.get(id).is_some_and(|newest| newest.incarnation == *run));
+        let (mut review, mut horizon) = (Review::default(), last_issued);
+        for (&gateway, standing) in standings {
+            let incarnation = standing.incarnation;
+            let watch = self.watches.entry((gateway, incarnation)).or_default();
+            watch.silent_for = watch.silent_for.saturating_add(1);
+            let lapsed = watch.silent_for > LAPSED_AFTER || (standing.lapsed && watch.oldest.is_none());
+            if lapsed != standing.lapsed {
+                review.commands.push(Command::SetLapsed { gateway, incarnation, lapsed });
+            }
+            if watch.silent_for <= SNAPSHOTS_RELEASED_AFTER {
+                horizon = horizon.min(watch.oldest.unwrap_or_default());
+                review.missing.extend((watch.silent_for > MISSING_AFTER).then_some((gateway, incarnation)));
+            }
+        }
+        if horizon > state.horizon {
+            review.commands.push(Command::AdvanceHorizon(horizon));
+        }
+        let waited = |transaction| (transaction, self.prepared_for.get(&transaction).map_or(0, |age| age + 1));
+        self.prepared_for = state.catalog.prepared().map(waited).collect();
+        for (&transaction, &age) in &self.prepared_for {
+            let orphan = standings.get(&transaction.gateway).is_some_and(|standing| standing.orphans(transaction));
+            if orphan || age >= PREPARED_ABORTED_AFTER {
+                review.commands.push(Command::Decide(transaction, Outcome::Aborted));
+            }
+        }
+        review
+    }
+}

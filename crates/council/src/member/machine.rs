@@ -1,0 +1,118 @@
+//! The [`State`] as Raft's state machine. It lives in memory, and is rebuilt at each start from the
+//! snapshot and the log.
+
+use std::io;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::{Stream, TryStreamExt};
+use openraft::alias::StoredMembershipOf;
+use openraft::storage::{EntryResponder, RaftStateMachine};
+use openraft::{EntryPayload, RaftSnapshotBuilder, StoredMembership};
+use parking_lot::{MappedRwLockReadGuard, RwLock, RwLockReadGuard};
+use tokio::sync::watch;
+use understudy_host::{codec, probe};
+
+use super::runtime::{Commands, Entry, LogId, Snapshot, SnapshotMeta, Types};
+use super::store::Store;
+use crate::news::Cursor;
+use crate::state::State;
+
+#[derive(Clone)]
+pub(super) struct Machine {
+    applied: Arc<RwLock<Applied>>,
+    cursor: watch::Sender<Cursor>,
+    store: Store,
+}
+
+struct Applied {
+    state: State,
+    meta: SnapshotMeta,
+}
+
+impl Machine {
+    pub fn new(state: State, store: Store) -> Machine {
+        let applied = Arc::new(RwLock::new(Applied { state, meta: SnapshotMeta::default() }));
+        Machine { applied, cursor: watch::Sender::default(), store }
+    }
+
+    pub fn state(&self) -> MappedRwLockReadGuard<'_, State> {
+        RwLockReadGuard::map(self.applied.read(), |applied| &applied.state)
+    }
+
+    pub fn applied_count(&self) -> u64 {
+        self.applied.read().meta.last_log_id.map_or(0, |last| last.index + 1)
+    }
+
+    /// Changes whenever there is news for somebody.
+    pub fn watch_cursor(&self) -> watch::Receiver<Cursor> {
+        self.cursor.subscribe()
+    }
+
+    fn apply_entry(&self, entry: Entry) -> Vec<Bytes> {
+        let Applied { state, meta } = &mut *self.applied.write();
+        meta.last_log_id = Some(entry.log_id);
+        match entry.payload {
+            EntryPayload::Normal(Commands(commands)) => {
+                return commands.into_iter().map(|command| state.apply(command)).collect();
+            }
+            EntryPayload::Membership(members) => meta.last_membership = StoredMembership::new(meta.last_log_id, members),
+            EntryPayload::Blank => {}
+        }
+        Vec::new()
+    }
+}
+
+impl RaftStateMachine<Types> for Machine {
+    type SnapshotData = Bytes;
+    type SnapshotBuilder = Machine;
+
+    async fn applied_state(&mut self) -> io::Result<(Option<LogId>, StoredMembershipOf<Types>)> {
+        let meta = self.applied.read().meta.clone();
+        Ok((meta.last_log_id, meta.last_membership))
+    }
+
+    async fn apply<Entries>(&mut self, mut entries: Entries) -> io::Result<()>
+    where
+        Entries: Stream<Item = io::Result<EntryResponder<Types>>> + Unpin + Send,
+    {
+        while let Some((entry, responder)) = entries.try_next().await? {
+            let answers = self.apply_entry(entry);
+            if let Some(responder) = responder {
+                responder.send(answers);
+            }
+        }
+        let cursor = self.state().cursor();
+        self.cursor.send_if_modified(|published| std::mem::replace(published, cursor) != cursor);
+        Ok(())
+    }
+
+    async fn get_snapshot_builder(&mut self) -> Machine {
+        self.clone()
+    }
+
+    async fn install_snapshot(&mut self, meta: &SnapshotMeta, snapshot: Bytes) -> io::Result<()> {
+        probe!("council: a snapshot was installed");
+        let state = codec::decode(&snapshot).map_err(io::Error::other)?;
+        self.store.save_snapshot(meta.clone(), snapshot).await?;
+        *self.applied.write() = Applied { state, meta: meta.clone() };
+        Ok(())
+    }
+
+    async fn get_current_snapshot(&mut self) -> io::Result<Option<Snapshot>> {
+        Ok(self.store.image().snapshot.clone().map(|(meta, snapshot)| Snapshot { meta, snapshot }))
+    }
+}
+
+impl RaftSnapshotBuilder<Types> for Machine {
+    type SnapshotData = Bytes;
+
+    async fn build_snapshot(&mut self) -> io::Result<Snapshot> {
+        let (meta, snapshot) = {
+            let applied = self.applied.read();
+            (applied.meta.clone(), codec::encode(&applied.state))
+        };
+        self.store.save_snapshot(meta.clone(), snapshot.clone()).await?;
+        Ok(Snapshot { meta, snapshot })
+    }
+}

@@ -1,0 +1,267 @@
+//! One member of the council.
+//!
+//! It reads its disk, recovers with the others' help, and only then starts Raft. From there on it follows
+//! the elections: each time that it wins one it begins a [`Tenure`], and otherwise it passes questions on to
+//! whoever did. Timeouts decide only how soon a leader is replaced, never what is true.
+
+mod accusations;
+mod gateways;
+mod image;
+mod machine;
+mod peers;
+mod recovery;
+mod runtime;
+mod store;
+mod tenure;
+
+use std::convert::Infallible;
+use std::error::Error;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use openraft::async_runtime::WatchReceiver;
+use openraft::{ServerState, SnapshotPolicy};
+use tokio::sync::{SetOnce, watch};
+use tokio::time::{sleep, timeout};
+use understudy_host::codec::DecodeError;
+use understudy_host::{Host, Service, probe};
+use understudy_placement::{CouncilId, Layout, NodeId};
+
+use self::image::Image;
+use self::machine::Machine;
+use self::peers::Peers;
+use self::recovery::Fences;
+use self::runtime::{Raft, Vote, on_host};
+use self::store::Store;
+use self::tenure::Tenure;
+use crate::protocol::{Question, Reply, Request};
+use crate::state::{State, fingerprint};
+use crate::{CouncilError, MemberState, MemberStatus};
+
+/// How long a member keeps a question for which it can find no leader.
+const LEADER_WAIT: Duration = Duration::from_secs(3);
+const RECOVERY_WAIT: Duration = Duration::from_millis(250);
+const RETRY_PAUSE: Duration = Duration::from_millis(50);
+const FIRST_ELECTION_PAUSE: Duration = Duration::from_millis(250);
+const LONGEST_ELECTION_PAUSE: Duration = Duration::from_secs(4);
+
+#[derive(Clone, Debug)]
+pub struct Config {
+    /// The council is `council-0` up to, but not including, this number.
+    pub members: u32,
+    pub layout: Arc<Layout>,
+}
+
+/// Starts the member that `host.node` names, and returns at once. It runs until the node dies.
+pub fn serve(host: &Host, config: Config) {
+    let member = host.clone();
+    host.spawn(on_host(host, async move {
+        let Err(failure) = run(&member, config).await;
+        member.halt(failure).await
+    }));
+}
+
+/// A follower campaigns after the leader's lease (the maximum) and a random timeout: 0.9 to 1.1 seconds of
+/// silence, or a dozen heartbeats.
+fn raft_config() -> openraft::Config {
+    openraft::Config {
+        heartbeat_interval: 75,
+        election_timeout_min: 350,
+        election_timeout_max: 550,
+        // A member that alone cannot hear the leader must not depose it.
+        enable_pre_vote: Some(true),
+        // A leader that can be heard but cannot hear falls silent, so that the others replace it.
+        quorum_loss_probe_interval: Some(1_500),
+        // Recovery may swap uncommitted entries for those of a better log.
+        allow_log_reversion: Some(true),
+        backoff: Some("20ms 40ms ...200ms".to_owned()),
+        snapshot_policy: SnapshotPolicy::LogsSinceLast(1_000),
+        max_in_snapshot_log_to_keep: 100,
+        ..openraft::Config::default()
+    }
+}
+
+type Failure = Box<dyn Error + Send + Sync>;
+
+#[derive(Clone)]
+enum Leader {
+    Unknown,
+    Other(CouncilId),
+    This(Arc<Tenure>),
+}
+
+/// What all of a member's tasks share.
+struct Seat {
+    host: Host,
+    id: CouncilId,
+    members: u32,
+    store: Store,
+    machine: Machine,
+    fences: Fences,
+    /// An operator has said that a bare majority may start.
+    vouched_for: AtomicBool,
+    /// Set when recovery is over.
+    raft: SetOnce<Raft>,
+    leader: watch::Sender<Leader>,
+}
+
+async fn run(host: &Host, Config { members, layout }: Config) -> Result<Infallible, Failure> {
+    let NodeId::Council(id) = host.node else { return Err("only a council node can be a member".into()) };
+    let (image, damaged) = match host.disk.read(store::FILE)?.map(|file| Image::parse(&file)) {
+        Some(Ok(image)) => (image, false),
+        Some(Err(error @ DecodeError::Version(_))) => return Err(error.into()),
+        unreadable => (Image::founding(members), unreadable.is_some()),
+    };
+    if damaged && members == 1 {
+        return Err("the council's log is damaged, and there is no other member to recover from".into());
+    }
+    let store = Store::new(host, image);
+    let seat = Arc::new(Seat {
+        host: host.clone(),
+        id,
+        members,
+        machine: Machine::new(State::initial(layout.clone()), store.clone()),
+        store,
+        fences: Fences::default(),
+        vouched_for: AtomicBool::new(false),
+        raft: SetOnce::new(),
+        leader: watch::Sender::new(Leader::Unknown),
+    });
+    seat.listen();
+    recovery::recover(&seat).await?;
+    let config = Arc::new(raft_config().validate()?);
+    let raft = Raft::new(id.0, config, Peers(host.clone()), seat.store.clone(), seat.machine.clone()).await?;
+    if fingerprint(seat.machine.state().slices.layout()) != fingerprint(&layout) {
+        return Err(CouncilError::WrongTopology(host.node).into());
+    }
+    assert!(seat.raft.set(raft.clone()).is_ok(), "a member recovers once");
+    tracing::info!(member = %id, "recovered");
+    seat.follow_elections(&raft).await
+}
+
+impl Seat {
+    fn listen(self: &Arc<Seat>) {
+        let seat = self.clone();
+        self.host.serve(Service::Raft, move |from, message| {
+            let seat = seat.clone();
+            on_host(&seat.host.clone(), async move {
+                let NodeId::Council(from) = from else { return None };
+                peers::answer(seat, from, message).await
+            })
+        });
+        let seat = self.clone();
+        self.host.serve(Service::Council, move |_, request| seat.clone().reply(request));
+    }
+
+    async fn follow_elections(self: &Arc<Seat>, raft: &Raft) -> Result<Infallible, Failure> {
+        let mut metrics = raft.server_metrics();
+        let (mut seen, mut election_pause) = (None, FIRST_ELECTION_PAUSE);
+        let mut duty: Option<tokio::task::AbortHandle> = None;
+        loop {
+            let (vote, leading) = {
+                let metrics = metrics.borrow_watched();
+                (metrics.vote, metrics.state == ServerState::Leader && metrics.vote.committed)
+            };
+            if seen.replace((vote, leading)) != Some((vote, leading)) {
+                duty.take().inspect(|duty| duty.abort());
+                let winner = Some(CouncilId(vote.leader_id.node_id)).filter(|&id| vote.committed && id != self.id);
+                self.leader.send_replace(winner.map_or(Leader::Unknown, Leader::Other));
+                raft.runtime_config().elect(vote.committed);
+                if leading {
+                    duty = Some(self.host.spawn(on_host(&self.host, tenure::lead(self.clone(), raft.clone(), vote))));
+                } else if !vote.committed {
+                    duty = Some(self.host.spawn(allow_elections_after(election_pause, raft.clone())));
+                }
+                election_pause =
+                    if vote.committed { FIRST_ELECTION_PAUSE } else { (election_pause * 2).min(LONGEST_ELECTION_PAUSE) };
+            }
+            metrics.changed().await.map_err(|_| "Raft has stopped")?;
+        }
+    }
+
+    async fn reply(self: Arc<Seat>, request: Request) -> Reply {
+        let may_relay = matches!(request, Request::Ask(_));
+        match request {
+            Request::Ask(question) | Request::Relayed(question) if self.has_recovered() => {
+                if let Ok(reply) = timeout(LEADER_WAIT + question.delay(), self.route(&question, may_relay)).await {
+                    return reply;
+                }
+            }
+            Request::StartWithFewer if !self.has_recovered() => {
+                tracing::warn!(member = %self.id, "an operator allows a start with a bare majority");
+                self.vouched_for.store(true, Ordering::Relaxed);
+            }
+            _ => {}
+        }
+        Reply::Status(self.status())
+    }
+
+    /// Puts the question to the leader, and starts again the moment that there is another.
+    async fn route(&self, question: &Question, may_relay: bool) -> Reply {
+        let mut leaders = self.leader.subscribe();
+        loop {
+            let leader = leaders.borrow_and_update().clone();
+            let attempt = async {
+                let reply = match leader {
+                    Leader::This(tenure) => {
+                        tenure.answer(question).await.map(|answer| Reply::Answer { leader: self.id, answer })
+                    }
+                    Leader::Other(leader) if may_relay => {
+                        probe!("council: a question was relayed");
+                        let relayed = Request::Relayed(question.clone());
+                        self.host.call(leader.into(), Service::Council, &relayed).await.ok()
+                    }
+                    Leader::Other(_) | Leader::Unknown => None,
+                };
+                if let Some(Reply::Answer { .. }) = reply {
+                    return reply;
+                }
+                sleep(RETRY_PAUSE).await;
+                None
+            };
+            tokio::select! {
+                biased;
+                reply = attempt => if let Some(reply) = reply { return reply },
+                _ = leaders.changed() => {}
+            }
+        }
+    }
+
+    fn status(&self) -> MemberStatus {
+        let (state, leader) = match *self.leader.borrow() {
+            _ if !self.has_recovered() => (MemberState::Recovering, None),
+            Leader::Unknown => (MemberState::Following, None),
+            Leader::Other(leader) => (MemberState::Following, Some(leader)),
+            Leader::This(_) => (MemberState::Leading, Some(self.id)),
+        };
+        let term = self.store.image().vote.leader_id.term;
+        MemberStatus { state, leader, term, applied: self.machine.applied_count() }
+    }
+
+    fn others(&self) -> impl Iterator<Item = CouncilId> + use<> {
+        let own = self.id;
+        (0..self.members).map(CouncilId).filter(move |&member| member != own)
+    }
+
+    fn has_recovered(&self) -> bool {
+        self.raft.initialized()
+    }
+
+    /// Members that start together recover within moments of each other, so a short wait saves an election.
+    async fn raft(&self) -> Option<&Raft> {
+        timeout(RECOVERY_WAIT, self.raft.wait()).await.ok()
+    }
+
+    /// Whether this member has voted for nobody later than `leader`.
+    fn accepts(&self, leader: Vote) -> bool {
+        self.store.image().vote <= leader
+    }
+}
+
+/// An election takes two syncs in a row. On a saturated machine that may be longer than the election timeout,
+/// and each election would then cancel the last. So every one that fails doubles the time allowed for the next.
+async fn allow_elections_after(pause: Duration, raft: Raft) {
+    sleep(pause).await;
+    raft.runtime_config().elect(true);
+}

@@ -1,0 +1,124 @@
+//! What members say to each other: Raft's messages, the confirmation of a leader, and recovery.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use openraft::errors::{AppendError, RPCError, ReplicationClosed, StreamingError, Unreachable};
+use openraft::network::RPCOption;
+use openraft::raft::{AppendEntriesRequest, AppendResult, SnapshotResponse, VoteRequest, VoteResponse};
+use openraft::{AnyError, EmptyNode, RaftNetworkFactory, RaftNetworkV2};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use tokio::time::timeout;
+use understudy_host::codec::{decode, encode};
+use understudy_host::{Host, Service};
+use understudy_placement::CouncilId;
+
+use super::Seat;
+use super::runtime::{Snapshot, SnapshotMeta, Types, Vote};
+
+/// Long enough for a disk that is slow but alive. Nothing waits this long for a dead peer.
+const RAFT_TIMEOUT: Duration = Duration::from_secs(3);
+pub(super) const TRANSFER_TIMEOUT: Duration = Duration::from_secs(20);
+
+#[derive(Serialize, Deserialize)]
+pub(super) enum Message {
+    Append(AppendEntriesRequest<Types>),
+    Vote(VoteRequest<Types>),
+    PreVote(VoteRequest<Types>),
+    Snapshot(Vote, SnapshotMeta, Bytes),
+    /// Gives whether the member has voted for nobody later than this leader.
+    Confirm(Vote),
+    /// Gives a `Summary`, and from then on fences the absent members.
+    Inspect { absent: BTreeSet<CouncilId> },
+    /// Gives the member's `Image`.
+    Fetch,
+}
+
+/// `None` if the member is out of reach, too slow, or not ready to say.
+pub(super) fn send<Answer: DeserializeOwned>(
+    host: &Host,
+    to: CouncilId,
+    message: &Message,
+    patience: Duration,
+) -> impl Future<Output = Option<Answer>> + use<Answer> {
+    let reply = host.call::<_, Option<Bytes>>(to.into(), Service::Raft, message);
+    async move { decode(&timeout(patience, reply).await.ok()?.ok()??).ok() }
+}
+
+pub(super) async fn answer(seat: Arc<Seat>, from: CouncilId, message: Message) -> Option<Bytes> {
+    let admits = async |vote: &Vote| seat.fences.admit(&seat.host, from, vote.leader_id.term).await;
+    Some(match message {
+        Message::Inspect { absent } => encode(&seat.fences.summarize(&seat.host, &seat.store, &absent)),
+        Message::Fetch => encode(&*seat.store.image()),
+        Message::Confirm(vote) => encode(&(seat.has_recovered() && admits(&vote).await? && seat.accepts(vote))),
+        Message::Append(request) if !admits(&request.vote).await? => {
+            // A higher term is always safe to claim, and makes the fenced leader step down.
+            let higher = Vote::new(request.vote.leader_id.term + 1, seat.id.0);
+            encode(&AppendResult::<Types>::Err(AppendError::HigherVote(higher)))
+        }
+        Message::Vote(VoteRequest { vote, .. }) | Message::Snapshot(vote, ..) if !admits(&vote).await? => return None,
+        Message::PreVote(request) if !admits(&request.vote).await? => return None,
+        Message::Append(request) => encode(&seat.raft().await?.append_entries(request).await.ok()?),
+        Message::Vote(request) => encode(&seat.raft().await?.vote(request).await.ok()?),
+        Message::PreVote(request) => encode(&seat.raft().await?.pre_vote(request).await.ok()?),
+        Message::Snapshot(vote, meta, snapshot) => {
+            encode(&seat.raft().await?.install_full_snapshot(vote, Snapshot { meta, snapshot }).await.ok()?)
+        }
+    })
+}
+
+pub(super) struct Peers(pub Host);
+
+pub(super) struct Peer {
+    host: Host,
+    id: CouncilId,
+}
+
+impl RaftNetworkFactory<Types> for Peers {
+    type Network = Peer;
+
+    async fn new_client(&mut self, target: u32, _: &EmptyNode) -> Peer {
+        Peer { host: self.0.clone(), id: CouncilId(target) }
+    }
+}
+
+impl Peer {
+    async fn call<Answer: DeserializeOwned>(&self, message: Message, patience: Duration) -> Result<Answer, Unreachable<Types>> {
+        let answer = send(&self.host, self.id, &message, patience).await;
+        answer.ok_or_else(|| Unreachable::new(&AnyError::error(format!("{} did not answer", self.id))))
+    }
+}
+
+impl RaftNetworkV2<Types> for Peer {
+    type SnapshotData = Bytes;
+
+    async fn append_entries(&mut self, request: AppendEntriesRequest<Types>, _: RPCOption) -> Result<AppendResult<Types>, RPCError<Types>> {
+        Ok(self.call(Message::Append(request), RAFT_TIMEOUT).await?)
+    }
+
+    async fn vote(&mut self, request: VoteRequest<Types>, _: RPCOption) -> Result<VoteResponse<Types>, RPCError<Types>> {
+        Ok(self.call(Message::Vote(request), RAFT_TIMEOUT).await?)
+    }
+
+    async fn pre_vote(&mut self, request: VoteRequest<Types>, _: RPCOption) -> Result<VoteResponse<Types>, RPCError<Types>> {
+        Ok(self.call(Message::PreVote(request), RAFT_TIMEOUT).await?)
+    }
+
+    async fn full_snapshot(
+        &mut self,
+        vote: Vote,
+        snapshot: Snapshot,
+        cancel: impl Future<Output = ReplicationClosed> + Send + 'static,
+        _: RPCOption,
+    ) -> Result<SnapshotResponse<Types>, StreamingError<Types>> {
+        let message = Message::Snapshot(vote, snapshot.meta, snapshot.snapshot);
+        tokio::select! {
+            biased;
+            closed = cancel => Err(closed.into()),
+            answer = self.call(message, TRANSFER_TIMEOUT) => Ok(answer?),
+        }
+    }
+}

@@ -1,0 +1,152 @@
+//! Raft's log and vote: an [`Image`] in memory, and a task that keeps its file up to date.
+//!
+//! Memory changes first, and the disk follows in the same order, with one sync for all that has queued up. So
+//! what a member tells a recovering peer, or a leader that is confirming itself, is never behind what it has
+//! promised anybody. A new snapshot replaces the whole file, which is also how the log gets shorter.
+
+use std::fmt::Debug;
+use std::io;
+use std::ops::RangeBounds;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use openraft::storage::{IOFlushed, RaftLogStorage};
+use openraft::{LogState, RaftLogReader};
+use parking_lot::{Mutex, MutexGuard};
+use tokio::sync::{mpsc, oneshot};
+use understudy_host::{Disk, Host};
+
+use super::image::{Image, Record, frame};
+use super::runtime::{Entry, LogId, SnapshotMeta, Types, Vote};
+
+pub(super) const FILE: &str = "raft";
+
+const MAX_QUEUED_WRITES: usize = 1_024;
+
+struct Write {
+    bytes: Vec<u8>,
+    replaces_file: bool,
+    on_durable: Box<dyn FnOnce() + Send>,
+}
+
+#[derive(Clone)]
+pub(super) struct Store {
+    image: Arc<Mutex<Image>>,
+    writes: mpsc::Sender<Write>,
+}
+
+impl Store {
+    /// Writes nothing until [`Store::rewrite`] is called, which must come first.
+    pub fn new(host: &Host, image: Image) -> Store {
+        let (writes, queue) = mpsc::channel(MAX_QUEUED_WRITES);
+        let writer = host.clone();
+        host.spawn(async move {
+            if let Err(error) = keep_writing(&*writer.disk, queue).await {
+                writer.halt(format!("cannot write the council's log: {error}")).await
+            }
+        });
+        Store { image: Arc::new(Mutex::new(image)), writes }
+    }
+
+    pub fn image(&self) -> MutexGuard<'_, Image> {
+        self.image.lock()
+    }
+
+    /// Changes the image, and returns once the whole of it is durable.
+    pub async fn rewrite(&self, change: impl FnOnce(&mut Image)) -> io::Result<()> {
+        let (done, durable) = oneshot::channel();
+        let place = self.writes.reserve().await.map_err(io::Error::other)?;
+        {
+            let mut image = self.image();
+            change(&mut image);
+            let on_durable = Box::new(move || _ = done.send(()));
+            place.send(Write { bytes: frame(&*image), replaces_file: true, on_durable });
+        }
+        durable.await.map_err(io::Error::other)
+    }
+
+    pub async fn save_snapshot(&self, meta: SnapshotMeta, state: Bytes) -> io::Result<()> {
+        self.rewrite(|image| {
+            // One that was being built may finish after a newer one has come from the leader.
+            if meta.last_log_id > image.last_in_snapshot() {
+                image.snapshot = Some((meta, state));
+            }
+        })
+        .await
+    }
+
+    async fn record(&self, record: Record, on_durable: impl FnOnce() + Send + 'static) -> io::Result<()> {
+        let place = self.writes.reserve().await.map_err(io::Error::other)?;
+        let bytes = frame(&record);
+        let mut image = self.image();
+        image.apply(record);
+        place.send(Write { bytes, replaces_file: false, on_durable: Box::new(on_durable) });
+        Ok(())
+    }
+}
+
+async fn keep_writing(disk: &dyn Disk, mut queue: mpsc::Receiver<Write>) -> io::Result<()> {
+    let (mut batch, mut file, mut size) = (Vec::new(), None, 0);
+    while queue.recv_many(&mut batch, MAX_QUEUED_WRITES).await > 0 {
+        let replacement = batch.iter().rposition(|write| write.replaces_file);
+        let needed = batch[replacement.unwrap_or(0)..].iter().map(|write| write.bytes.as_slice());
+        let bytes = Bytes::from(needed.collect::<Vec<_>>().concat());
+        let length = bytes.len() as u64;
+        if replacement.is_some() {
+            disk.replace(FILE, bytes).await?;
+            (file, size) = (Some(disk.open(FILE)?), length);
+        } else {
+            file.as_ref().expect("the first write replaces the file").write_and_sync(size, bytes).await?;
+            size += length;
+        }
+        batch.drain(..).for_each(|write| (write.on_durable)());
+    }
+    Ok(())
+}
+
+impl RaftLogReader<Types> for Store {
+    async fn try_get_log_entries<Range>(&mut self, range: Range) -> io::Result<Vec<Entry>>
+    where
+        Range: RangeBounds<u64> + Clone + Debug + Send,
+    {
+        Ok(self.image().entries.range(range).map(|(_, entry)| entry.clone()).collect())
+    }
+
+    async fn read_vote(&mut self) -> io::Result<Option<Vote>> {
+        Ok(Some(self.image().vote))
+    }
+}
+
+impl RaftLogStorage<Types> for Store {
+    type LogReader = Store;
+
+    async fn get_log_state(&mut self) -> io::Result<LogState<Types>> {
+        let image = self.image();
+        Ok(LogState { last_purged_log_id: image.purged, last_log_id: image.last_in_log() })
+    }
+
+    async fn get_log_reader(&mut self) -> Store {
+        self.clone()
+    }
+
+    async fn save_vote(&mut self, vote: &Vote) -> io::Result<()> {
+        let (done, durable) = oneshot::channel();
+        self.record(Record::Vote(*vote), move || _ = done.send(())).await?;
+        durable.await.map_err(io::Error::other)
+    }
+
+    async fn append<Entries>(&mut self, entries: Entries, flushed: IOFlushed<Types>) -> io::Result<()>
+    where
+        Entries: IntoIterator<Item = Entry, IntoIter: Send> + Send,
+    {
+        self.record(Record::Append(entries.into_iter().collect()), move || flushed.io_completed(Ok(()))).await
+    }
+
+    async fn truncate_after(&mut self, last: Option<LogId>) -> io::Result<()> {
+        self.record(Record::TruncateAfter(last), || {}).await
+    }
+
+    async fn purge(&mut self, last: LogId) -> io::Result<()> {
+        self.record(Record::Purge(last), || {}).await
+    }
+}

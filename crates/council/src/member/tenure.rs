@@ -1,0 +1,219 @@
+//! One spell as leader: answering questions, and issuing timestamps.
+//!
+//! A tenure begins by raising the timestamp ceiling in the log. That gives it a range of timestamps above all
+//! that any earlier leader could issue, and once the entry is applied, so is everything before it.
+//!
+//! Every answer that does not go through the log waits for a confirmation: a round, begun after the question
+//! arrived, in which a majority says that it has voted for nobody later. No later leader can then have answered
+//! anything before the question was asked. The round reads one word of memory on each member. It involves no
+//! disk, no lease and no clock, and all the questions that are waiting share it.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep, timeout};
+use understudy_host::codec::{decode, encode};
+use understudy_host::{NetworkError, Service, probe};
+use understudy_placement::{Member, NodeId, Timestamp, WorkerId};
+
+use super::accusations::Accusations;
+use super::gateways::Gateways;
+use super::peers::{Message, send};
+use super::runtime::{Commands, Raft, Vote, on_host};
+use super::{Leader, RETRY_PAUSE, Seat};
+use crate::batcher::Batcher;
+use crate::news::{Cursor, Interest};
+use crate::protocol::{PROBE_TIMEOUT, Question, REPORT_PERIOD, WATCH_HOLD};
+use crate::state::{Command, TIMESTAMPS_PER_CEILING};
+use crate::{Change, Refusal, Verdict};
+
+const CONFIRM_TIMEOUT: Duration = Duration::from_secs(2);
+
+pub(super) struct Tenure {
+    seat: Arc<Seat>,
+    last_issued: AtomicU64,
+    ceiling: u64,
+    confirmations: Batcher<(), ()>,
+    proposals: Batcher<Command, Bytes>,
+    accusations: Mutex<Accusations>,
+    gateways: Mutex<Gateways>,
+}
+
+/// Leads under `vote` until it is aborted.
+pub(super) async fn lead(seat: Arc<Seat>, raft: Raft, vote: Vote) {
+    loop {
+        let Some(tenure) = Tenure::begin(&seat, &raft, vote).await.map(Arc::new) else {
+            sleep(RETRY_PAUSE).await;
+            continue;
+        };
+        tracing::info!(member = %seat.id, term = vote.leader_id.term, "leading");
+        seat.leader.send_if_modified(|leader| {
+            let still_leading = seat.accepts(vote);
+            if still_leading {
+                *leader = Leader::This(tenure.clone());
+            }
+            still_leading
+        });
+        while tenure.last_issued().0 < tenure.ceiling {
+            sleep(REPORT_PERIOD).await;
+            tenure.review_gateways().await;
+        }
+    }
+}
+
+impl Tenure {
+    async fn begin(seat: &Arc<Seat>, raft: &Raft, vote: Vote) -> Option<Tenure> {
+        let proposals = Batcher::start(&seat.host, {
+            let (host, raft) = (seat.host.clone(), raft.clone());
+            move |commands| on_host(&host, append(raft.clone(), vote, commands))
+        });
+        let confirmations = Batcher::start(&seat.host, {
+            let seat = seat.clone();
+            move |callers| confirm(seat.clone(), vote, callers)
+        });
+        let old_ceiling: Timestamp = decode(&proposals.call(Command::RaiseCeiling).await?).ok()?;
+        Some(Tenure {
+            seat: seat.clone(),
+            last_issued: AtomicU64::new(old_ceiling.0),
+            ceiling: old_ceiling.0 + TIMESTAMPS_PER_CEILING,
+            confirmations,
+            proposals,
+            accusations: Mutex::default(),
+            gateways: Mutex::default(),
+        })
+    }
+
+    /// `None` if this member may no longer lead.
+    pub async fn answer(&self, question: &Question) -> Option<Bytes> {
+        let machine = &self.seat.machine;
+        match *question {
+            Question::Timestamps { count, known } => {
+                self.confirmations.call(()).await?;
+                // In this order, so that the news holds all that was prepared before any lower timestamp.
+                let first = self.issue(count)?;
+                Some(encode(&(first, machine.state().news(Interest::MapAndCatalog, known))))
+            }
+            Question::News { interest, known } | Question::Watch { interest, known } => {
+                if let Question::Watch { .. } = question {
+                    let _ = timeout(WATCH_HOLD, self.await_news(interest, known)).await;
+                }
+                self.confirmations.call(()).await?;
+                Some(encode(&machine.state().news(interest, known)))
+            }
+            Question::Witnessed(slice) => {
+                self.confirmations.call(()).await?;
+                Some(encode(&machine.state().slices.witnessed(slice)))
+            }
+            Question::Outcome(transaction) => {
+                self.confirmations.call(()).await?;
+                Some(encode(&machine.state().decisions.of(transaction)))
+            }
+            Question::Report { gateway, incarnation, oldest } => {
+                self.gateways.lock().report(gateway, incarnation, oldest);
+                Some(encode(&()))
+            }
+            Question::Reconfigure { from, ref changes, accused } => self.reconfigure(from, changes, accused).await,
+            Question::PrepareCatalog { transaction, snapshot, ref changes } => {
+                let (above, changes) = (self.last_issued(), changes.clone());
+                self.proposals.call(Command::PrepareCatalog { transaction, snapshot, above, changes }).await
+            }
+            Question::Propose(ref command) => self.proposals.call(command.clone()).await,
+        }
+    }
+
+    fn issue(&self, count: u32) -> Option<Timestamp> {
+        let before = self.last_issued.fetch_add(u64::from(count), Ordering::SeqCst);
+        (before + u64::from(count) <= self.ceiling).then_some(Timestamp(before + 1))
+    }
+
+    fn last_issued(&self) -> Timestamp {
+        Timestamp(self.last_issued.load(Ordering::SeqCst).min(self.ceiling))
+    }
+
+    async fn await_news(&self, interest: Interest, mut known: Cursor) {
+        let mut cursor = self.seat.machine.watch_cursor();
+        loop {
+            let news = self.seat.machine.state().news(interest, known);
+            if !news.is_empty() || cursor.changed().await.is_err() {
+                return;
+            }
+            known = news.cursor;
+        }
+    }
+
+    async fn reconfigure(&self, from: Member, changes: &[Change], accused: Option<WorkerId>) -> Option<Bytes> {
+        if let Some(accused) = accused.filter(|&accused| self.evicts_newest(changes, accused))
+            && self.ping(accused.into()).await == Some(Ok(()))
+            && !self.accusations.lock().uphold(from.worker, accused, Instant::now())
+        {
+            probe!("council: an accusation was not corroborated");
+            self.confirmations.call(()).await?;
+            let state = self.seat.machine.state();
+            let refuse = |change: &Change| {
+                let roles = state.slices.roles(change.slice)?;
+                let refusal = if roles.epoch == change.from_epoch { Refusal::Uncorroborated } else { Refusal::Epoch };
+                Some(Verdict { roles, refusal: Some(refusal) })
+            };
+            return Some(encode(&changes.iter().filter_map(refuse).collect::<Vec<_>>()));
+        }
+        self.proposals.call(Command::Reconfigure { from, changes: changes.to_vec() }).await
+    }
+
+    /// Whether a change removes a copy held by the accused's newest incarnation. An older incarnation is dead
+    /// for certain, and replacing a witness costs no redundancy, so neither needs to be corroborated.
+    fn evicts_newest(&self, changes: &[Change], accused: WorkerId) -> bool {
+        let state = self.seat.machine.state();
+        changes.iter().any(|change| {
+            let old = state.slices.roles(change.slice).filter(|roles| roles.epoch == change.from_epoch);
+            let copy = old.and_then(|roles| roles.copies().find(|copy| copy.worker == accused));
+            copy.is_some_and(|copy| state.nodes.is_newest(copy) && change.roles.copies().all(|kept| kept != copy))
+        })
+    }
+
+    /// `None` if the node stays silent.
+    async fn ping(&self, node: NodeId) -> Option<Result<(), NetworkError>> {
+        let reply = self.seat.host.network.call(node, Service::Ping, Bytes::new());
+        timeout(PROBE_TIMEOUT, reply).await.ok().map(|reply| reply.map(drop))
+    }
+
+    async fn review_gateways(self: &Arc<Tenure>) {
+        let review = self.gateways.lock().review(&self.seat.machine.state(), self.last_issued());
+        for (gateway, incarnation) in review.missing {
+            let tenure = self.clone();
+            self.seat.host.spawn(async move {
+                if let Some(Err(NetworkError::Refused(_))) = tenure.ping(gateway.into()).await {
+                    tenure.gateways.lock().note_dead(gateway, incarnation);
+                }
+            });
+        }
+        // Whatever fails is proposed again by the next review.
+        futures::future::join_all(review.commands.into_iter().map(|command| self.proposals.call(command))).await;
+    }
+}
+
+/// Gives no answers unless the entry was committed under `vote`.
+async fn append(raft: Raft, vote: Vote, commands: Vec<Command>) -> Vec<Bytes> {
+    match raft.client_write(Commands(commands)).await {
+        Ok(written) if written.log_id.leader_id == vote.leader_id => written.data,
+        _ => Vec::new(),
+    }
+}
+
+/// Gives back the callers if a majority, this member included, still accepts `vote`.
+async fn confirm(seat: Arc<Seat>, vote: Vote, callers: Vec<()>) -> Vec<()> {
+    let ask = |member| send::<bool>(&seat.host, member, &Message::Confirm(vote), CONFIRM_TIMEOUT);
+    let mut answers: FuturesUnordered<_> = seat.others().map(ask).collect();
+    let mut needed = seat.members / 2;
+    while needed > 0 {
+        match answers.next().await {
+            Some(answer) => needed -= u32::from(answer == Some(true)),
+            None => return Vec::new(),
+        }
+    }
+    if seat.accepts(vote) { callers } else { Vec::new() }
+}

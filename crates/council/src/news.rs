@@ -1,0 +1,65 @@
+//! How a client's copy of the council's state is kept up to date.
+//!
+//! The client says how far it has got with a [`Cursor`], and gets only what changed since and concerns it.
+//! News is always of committed state, and each part carries its version, so it may arrive in any order.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use understudy_placement::{GatewayId, Incarnation, MapVersion, Roles, SliceId, Timestamp, TransactionId, WorkerId};
+use understudy_rows::TableId;
+
+use crate::CatalogVersion;
+use crate::catalog::CatalogDelta;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Interest {
+    Map,
+    MapAndCatalog,
+    /// The slices that this worker holds or witnesses, dropped tables, and which gateways live.
+    Worker(WorkerId),
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Cursor {
+    pub map: MapVersion,
+    pub catalog: CatalogVersion,
+    /// Counts the changes to any gateway's [`Standing`].
+    pub gateways: u64,
+    /// Counts the tables dropped.
+    pub dropped: usize,
+}
+
+/// The newest run of a gateway's process.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Standing {
+    pub incarnation: Incarnation,
+    /// Dead or long silent. It may yet come back.
+    pub lapsed: bool,
+    /// The cursor's count of gateway changes, as of the last change to this one.
+    pub changed: u64,
+}
+
+impl Standing {
+    /// Whether the process that began `transaction`, on this gateway, seems to be gone.
+    pub fn orphans(&self, transaction: TransactionId) -> bool {
+        transaction.incarnation < self.incarnation || (transaction.incarnation == self.incarnation && self.lapsed)
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct News {
+    pub cursor: Cursor,
+    pub horizon: Timestamp,
+    pub roles: Vec<(SliceId, Roles)>,
+    pub catalog: Option<CatalogDelta>,
+    pub gateways: BTreeMap<GatewayId, Standing>,
+    pub dropped: Vec<TableId>,
+}
+
+impl News {
+    /// The horizon always moves, so it is not worth waking anybody for.
+    pub fn is_empty(&self) -> bool {
+        self.roles.is_empty() && self.catalog.is_none() && self.gateways.is_empty() && self.dropped.is_empty()
+    }
+}

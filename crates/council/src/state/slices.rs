@@ -1,0 +1,118 @@
+//! The true map: each slice's roles, changed only by compare-and-swap on its epoch.
+//!
+//! Only a worker that holds a current copy may change a slice, and only from its newest incarnation. So a
+//! removed copy can never put itself back, and a promotion that was delayed past a restart is refused.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use understudy_placement::{Epoch, Layout, Map, MapVersion, Member, Position, Roles, SliceId, Witness, WorkerId};
+
+use super::Nodes;
+use crate::{Change, Refusal, Verdict};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Slices {
+    map: Map,
+    last_changed: BTreeMap<SliceId, MapVersion>,
+    /// The same pairs by version, so that news costs what changed and not what exists.
+    by_version: BTreeSet<(MapVersion, SliceId)>,
+    /// Where the council stands in as witness: the highest position of the slice's present epoch.
+    witnessed: BTreeMap<SliceId, Position>,
+}
+
+impl Slices {
+    pub fn initial(layout: Arc<Layout>) -> Slices {
+        let map = Map::initial(layout);
+        Slices { map, last_changed: BTreeMap::new(), by_version: BTreeSet::new(), witnessed: BTreeMap::new() }
+    }
+
+    pub fn layout(&self) -> &Layout {
+        &self.map.layout
+    }
+
+    pub fn version(&self) -> MapVersion {
+        self.map.version
+    }
+
+    pub fn roles(&self, slice: SliceId) -> Option<Roles> {
+        ((slice.0 as usize) < self.layout().slices().len()).then(|| *self.map.roles(slice))
+    }
+
+    /// Of all slices, or of those that `worker` holds or witnesses.
+    pub fn changed_since(&self, known: MapVersion, worker: Option<WorkerId>) -> Vec<(SliceId, Roles)> {
+        let concerns = |slice: SliceId, worker: WorkerId| {
+            let home = self.layout().slice(slice);
+            let witnesses = matches!(self.map.roles(slice).witness, Witness::Worker(third) if third.worker == worker);
+            home.primary == worker || home.fallback == worker || witnesses
+        };
+        let changed = self.by_version.range((MapVersion(known.0.saturating_add(1)), SliceId(0))..);
+        changed
+            .filter(|&&(_, slice)| worker.is_none_or(|worker| concerns(slice, worker)))
+            .map(|&(_, slice)| (slice, *self.map.roles(slice)))
+            .collect()
+    }
+
+    /// A change to a slice that does not exist gets no verdict.
+    pub fn reconfigure(&mut self, nodes: &Nodes, from: Member, changes: &[Change]) -> Vec<Verdict> {
+        changes.iter().filter_map(|change| self.compare_and_swap(nodes, from, change)).collect()
+    }
+
+    fn compare_and_swap(&mut self, nodes: &Nodes, from: Member, change: &Change) -> Option<Verdict> {
+        let (slice, old) = (change.slice, self.roles(change.slice)?);
+        let new = Roles { epoch: Epoch(change.from_epoch.0.saturating_add(1)), ..change.roles };
+        if old == new {
+            return Some(Verdict { roles: old, refusal: None });
+        }
+        if let Err(refusal) = self.admit(nodes, from, change, &old) {
+            return Some(Verdict { roles: old, refusal: Some(refusal) });
+        }
+        self.map.learn(slice, new);
+        self.map.version = self.map.version.next();
+        if let Some(before) = self.last_changed.insert(slice, self.map.version) {
+            self.by_version.remove(&(before, slice));
+        }
+        self.by_version.insert((self.map.version, slice));
+        // The new floor covers it.
+        self.witnessed.remove(&slice);
+        Some(Verdict { roles: new, refusal: None })
+    }
+
+    fn admit(&self, nodes: &Nodes, from: Member, change: &Change, old: &Roles) -> Result<(), Refusal> {
+        let (home, new) = (self.layout().slice(change.slice), &change.roles);
+        if old.epoch != change.from_epoch {
+            return Err(Refusal::Epoch);
+        }
+        if !nodes.is_newest(from) || !new.copies().all(|copy| nodes.is_newest(copy)) {
+            return Err(Refusal::StaleIncarnation);
+        }
+        let well_formed = [home.primary, home.fallback].contains(&new.acting.worker)
+            && new.standby.is_none_or(|standby| standby.worker == home.peer_of(new.acting.worker));
+        if !well_formed || old.copies().all(|copy| copy.worker != from.worker) {
+            return Err(Refusal::NotCurrent);
+        }
+        let restarted = old.copies().all(|copy| copy != from);
+        if restarted && new.standby.is_none() && new.floor < self.witnessed(change.slice) {
+            return Err(Refusal::OldDisk);
+        }
+        Ok(())
+    }
+
+    pub fn witness(&mut self, positions: &[(SliceId, Epoch, Position)]) -> Vec<bool> {
+        let note = |&(slice, epoch, position): &(SliceId, Epoch, Position)| {
+            let current = self.roles(slice).is_some_and(|roles| roles.epoch == epoch);
+            if current {
+                let highest = self.witnessed.entry(slice).or_default();
+                *highest = position.max(*highest);
+            }
+            current
+        };
+        positions.iter().map(note).collect()
+    }
+
+    pub fn witnessed(&self, slice: SliceId) -> Position {
+        let floor = self.roles(slice).map(|roles| roles.floor);
+        floor.max(self.witnessed.get(&slice).copied()).unwrap_or_default()
+    }
+}
