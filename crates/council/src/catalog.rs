@@ -55,7 +55,9 @@ impl CatalogView {
     /// The entries whose keys start with `prefix`, in the order of their keys.
     pub fn scan<'v>(&'v self, prefix: &'v str) -> impl Iterator<Item = (&'v str, &'v CatalogEntry)> {
         let from_prefix = self.entries.range::<_, str>((Bound::Included(prefix), Bound::Unbounded));
-        from_prefix.map(|(key, entry)| (key.as_str(), entry)).take_while(move |(key, _)| key.starts_with(prefix))
+        from_prefix
+            .map(|(key, entry)| (key.as_str(), entry))
+            .take_while(move |(key, _)| key.starts_with(prefix))
     }
 
     /// Two views of equal version hold the same entries, so this can key a cache. It counts the commits in
@@ -132,7 +134,10 @@ impl Catalog {
             return Ok(Some(self.latest.clone()));
         }
         let mut view = self.settled.clone();
-        self.recent.iter().filter(|commit| commit.timestamp <= snapshot).for_each(|commit| view.apply(commit));
+        self.recent
+            .iter()
+            .filter(|commit| commit.timestamp <= snapshot)
+            .for_each(|commit| view.apply(commit));
         Ok(Some(view))
     }
 
@@ -146,7 +151,9 @@ impl Catalog {
         upto: Timestamp,
     ) -> Result<Option<()>, CouncilError> {
         self.reaches(snapshot)?;
-        for commit in self.recent.iter().filter(|commit| snapshot < commit.timestamp && commit.timestamp <= upto) {
+        for commit in
+            self.recent.iter().filter(|commit| snapshot < commit.timestamp && commit.timestamp <= upto)
+        {
             disjoint(&commit.changes, keys)?;
         }
         let mut others = self.prepared.iter().filter(|&(&id, other)| id != transaction && other.above < upto);
@@ -168,7 +175,8 @@ impl Catalog {
         }
         self.reaches(snapshot)?;
         let keys: Vec<_> = changes.iter().map(|change| change.key.clone()).collect();
-        let unseen = self.recent.iter().filter(|commit| commit.timestamp > snapshot).map(|commit| &commit.changes);
+        let unseen =
+            self.recent.iter().filter(|commit| commit.timestamp > snapshot).map(|commit| &commit.changes);
         let pending = self.prepared.values().map(|prepared| &prepared.changes);
         unseen.chain(pending).try_for_each(|theirs| disjoint(theirs, &keys))?;
         self.prepared.insert(transaction, Prepared { above, changes: changes.into() });
@@ -216,7 +224,11 @@ impl Catalog {
             *self = Catalog { version, settled, settled_version: version, latest, ..Catalog::default() };
         }
         let known = self.version;
-        delta.commits.into_iter().filter(|commit| commit.version > known).for_each(|commit| self.push(commit));
+        delta
+            .commits
+            .into_iter()
+            .filter(|commit| commit.version > known)
+            .for_each(|commit| self.push(commit));
         self.prepared = delta.prepared;
         self.version = delta.version;
     }

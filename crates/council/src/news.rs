@@ -6,7 +6,9 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use understudy_placement::{GatewayId, Incarnation, MapVersion, Roles, SliceId, Timestamp, TransactionId, WorkerId};
+use understudy_placement::{
+    GatewayId, Incarnation, MapVersion, Roles, SliceId, Timestamp, TransactionId, WorkerId,
+};
 use understudy_rows::TableId;
 
 use crate::CatalogVersion;
@@ -43,7 +45,8 @@ pub(crate) struct Standing {
 impl Standing {
     /// Whether the process that began `transaction`, on this gateway, seems to be gone.
     pub fn orphans(&self, transaction: TransactionId) -> bool {
-        transaction.incarnation < self.incarnation || (transaction.incarnation == self.incarnation && self.lapsed)
+        transaction.incarnation < self.incarnation
+            || (transaction.incarnation == self.incarnation && self.lapsed)
     }
 }
 

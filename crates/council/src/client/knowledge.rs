@@ -71,7 +71,8 @@ impl Knowledge {
     pub fn learn_roles(&self, roles: &[(SliceId, Roles)], version: Option<MapVersion>) {
         self.map.send_if_modified(|map| {
             let version = version.unwrap_or_default().max(map.version);
-            if version == map.version && roles.iter().all(|(slice, new)| new.epoch <= map.roles(*slice).epoch) {
+            if version == map.version && roles.iter().all(|(slice, new)| new.epoch <= map.roles(*slice).epoch)
+            {
                 return false;
             }
             let map = Arc::make_mut(map);

@@ -44,7 +44,8 @@ struct Route {
 impl Link {
     pub fn new(host: &Host, members: u32) -> Link {
         assert!(members > 0, "a council has members");
-        let route = Route { first: CouncilId(0), detour_until: Instant::now(), heard: vec![None; members as usize] };
+        let route =
+            Route { first: CouncilId(0), detour_until: Instant::now(), heard: vec![None; members as usize] };
         Link { host: host.clone(), members, route: Mutex::new(route) }
     }
 
@@ -53,12 +54,13 @@ impl Link {
         let (began, delay) = (Instant::now(), question.delay());
         let request = Request::Ask(question);
         let mut attempts = FuturesUnordered::new();
-        let (mut asked, mut waiting_for) = (BTreeSet::new(), BTreeSet::new());
+        let (mut unheard, mut waiting_for) = (BTreeSet::new(), BTreeSet::new());
         let mut next = self.route.lock().first;
         loop {
             if waiting_for.insert(next) {
-                asked.insert(next);
-                let (member, reply) = (next, self.host.call::<_, Reply>(next.into(), Service::Council, &request));
+                unheard.insert(next);
+                let (member, reply) =
+                    (next, self.host.call::<_, Reply>(next.into(), Service::Council, &request));
                 attempts.push(async move { (member, timeout(ATTEMPT_TIMEOUT + delay, reply).await) });
             }
             next = CouncilId((next.0 + 1) % self.members);
@@ -73,12 +75,15 @@ impl Link {
                 match reply {
                     Ok(Ok(Reply::Answer { leader, answer })) => {
                         if let Ok(answer) = codec::decode(&answer) {
-                            self.note_answer(member, leader, asked.contains(&leader));
+                            self.note_answer(member, leader, unheard.contains(&leader));
                             return answer;
                         }
                     }
-                    Ok(Ok(Reply::Status(status))) if status.state != MemberState::Recovering => {
-                        self.route.lock().heard[member.0 as usize] = Some(Instant::now());
+                    Ok(Ok(Reply::Status(status))) => {
+                        unheard.remove(&member);
+                        if status.state != MemberState::Recovering {
+                            self.route.lock().heard[member.0 as usize] = Some(Instant::now());
+                        }
                     }
                     _ => {}
                 }
@@ -89,10 +94,10 @@ impl Link {
         }
     }
 
-    fn note_answer(&self, member: CouncilId, leader: CouncilId, leader_was_asked: bool) {
+    fn note_answer(&self, member: CouncilId, leader: CouncilId, leader_is_silent: bool) {
         let (mut route, now) = (self.route.lock(), Instant::now());
         route.heard[member.0 as usize] = Some(now);
-        if member != leader && leader_was_asked {
+        if member != leader && leader_is_silent {
             probe!("council: a client took a detour");
             (route.first, route.detour_until) = (member, now + DETOUR);
         } else if leader.0 < self.members && (member != route.first || now >= route.detour_until) {
@@ -104,7 +109,8 @@ impl Link {
     pub async fn bounded<T>(&self, waiting: impl Future<Output = Option<T>>) -> Result<T, CouncilError> {
         timeout(GIVE_UP_AFTER, waiting).await.ok().flatten().ok_or_else(|| {
             let route = self.route.lock();
-            let silent = |heard: &Option<Instant>| heard.is_none_or(|heard| heard.elapsed() > ATTEMPT_TIMEOUT);
+            let silent =
+                |heard: &Option<Instant>| heard.is_none_or(|heard| heard.elapsed() > ATTEMPT_TIMEOUT);
             let down = (0..).zip(&route.heard).filter(|(_, heard)| silent(heard));
             CouncilError::Unavailable { down: down.map(|(member, _)| CouncilId(member)).collect() }
         })

@@ -15,7 +15,10 @@ use serde::de::DeserializeOwned;
 use tokio::sync::watch;
 use tokio::time::sleep;
 use understudy_host::{Host, probe};
-use understudy_placement::{CouncilId, Epoch, GatewayId, Incarnation, Map, Member, NodeId, Outcome, Position, SliceId, Timestamp, TransactionId, WorkerId};
+use understudy_placement::{
+    CouncilId, Epoch, GatewayId, Incarnation, Map, Member, NodeId, Outcome, Position, SliceId, Timestamp,
+    TransactionId, WorkerId,
+};
 use understudy_rows::TableId;
 
 pub use self::holds::Hold;
@@ -27,7 +30,9 @@ use crate::catalog::Catalog;
 use crate::news::{Interest, News};
 use crate::protocol::{Question, REPORT_PERIOD, Request};
 use crate::state::{Command, Registration, fingerprint};
-use crate::{CatalogChange, CatalogView, Change, Config, CouncilError, Decision, MemberStatus, Stamp, Verdict};
+use crate::{
+    CatalogChange, CatalogView, Change, Config, CouncilError, Decision, MemberStatus, Stamp, Verdict,
+};
 
 /// Clones share everything. Every call finds the leader and retries by itself, and gives
 /// [`CouncilError::Unavailable`] after 8 seconds without one.
@@ -45,79 +50,91 @@ pub struct Client {
 impl Client {
     /// Sends nothing yet. The map is the initial one until the first call that brings news.
     pub fn new(host: &Host, config: Config) -> Client {
-let link = Arc::new(Link::new(host, config.members));
-let knowledge = Arc::new(Knowledge::new(config.layout));
-let stamps = Batcher::start(host, {
-    let (link, knowledge) = (link.clone(), knowledge.clone());
-    move |callers: Vec<()>| fetch_stamps(link.clone(), knowledge.clone(), callers.len() as u32)
-});
-let positions = Batcher::start(host, {
-    let link = link.clone();
-    move |positions| {
-        let link = link.clone();
-        async move { link.ask(Question::Propose(Command::Witness(positions))).await }
-    }
-});
-Client { link, knowledge, holds: Holds::default(), process: host.random(), stamps: Arc::new(stamps), positions: Arc::new(positions) }
+        let link = Arc::new(Link::new(host, config.members));
+        let knowledge = Arc::new(Knowledge::new(config.layout));
+        let stamps = Batcher::start(host, {
+            let (link, knowledge) = (link.clone(), knowledge.clone());
+            move |callers: Vec<()>| fetch_stamps(link.clone(), knowledge.clone(), callers.len() as u32)
+        });
+        let positions = Batcher::start(host, {
+            let link = link.clone();
+            move |positions| {
+                let link = link.clone();
+                async move { link.ask(Question::Propose(Command::Witness(positions))).await }
+            }
+        });
+        Client {
+            link,
+            knowledge,
+            holds: Holds::default(),
+            process: host.random(),
+            stamps: Arc::new(stamps),
+            positions: Arc::new(positions),
+        }
     }
 
     /// Numbers this run of `host.node`, once at each start, and from then on follows the council's news: a
     /// gateway all of it, a worker that of the slices which it holds or witnesses. On return those are fresh.
     pub async fn register(&self) -> Result<Incarnation, CouncilError> {
-let (host, layout) = (&self.link.host, fingerprint(&self.map().layout));
-let mut previous = Incarnation::default();
-let incarnation = loop {
-    match self.propose(Command::Register { node: host.node, process: self.process, previous, layout }).await? {
-        Registration::Granted(incarnation) => break incarnation,
-        Registration::After(newest) => previous = newest,
-        Registration::WrongTopology => return Err(CouncilError::WrongTopology(host.node)),
-    }
-};
-self.refresh(self.interest()).await?;
-host.spawn(self.clone().follow_news());
-if let NodeId::Gateway(gateway) = host.node {
-    host.spawn(self.clone().keep_reporting(gateway, incarnation));
-}
-Ok(incarnation)
+        let (host, layout) = (&self.link.host, fingerprint(&self.map().layout));
+        let mut previous = Incarnation::default();
+        let incarnation = loop {
+            match self
+                .propose(Command::Register { node: host.node, process: self.process, previous, layout })
+                .await?
+            {
+                Registration::Granted(incarnation) => break incarnation,
+                Registration::After(newest) => previous = newest,
+                Registration::WrongTopology => return Err(CouncilError::WrongTopology(host.node)),
+            }
+        };
+        self.refresh(self.interest()).await?;
+        host.spawn(self.clone().follow_news());
+        if let NodeId::Gateway(gateway) = host.node {
+            host.spawn(self.clone().keep_reporting(gateway, incarnation));
+        }
+        Ok(incarnation)
     }
 
     /// A timestamp above every one issued before this call began. On return the map and the catalog are at
     /// least as new as the stamp says.
     pub async fn timestamp(&self) -> Result<Stamp, CouncilError> {
-self.link.bounded(self.stamps.call(())).await
+        self.link.bounded(self.stamps.call(())).await
     }
 
     /// Call this as soon as [`Client::timestamp`] returns, or while holding an older snapshot.
     pub fn hold(&self, snapshot: Timestamp) -> Hold {
-self.holds.hold(snapshot)
+        self.holds.hold(snapshot)
     }
 
     /// No live gateway reads below this.
     pub fn horizon(&self) -> Timestamp {
-self.knowledge.rest.read().horizon
+        self.knowledge.rest.read().horizon
     }
 
     /// Numbers for tables and other objects, from 1 up, that are never handed out again.
     pub async fn allocate_ids(&self, count: u32) -> Result<Range<u64>, CouncilError> {
-let first: u64 = self.propose(Command::AllocateIds { count }).await?;
-Ok(first..first + u64::from(count))
+        let first: u64 = self.propose(Command::AllocateIds { count }).await?;
+        Ok(first..first + u64::from(count))
     }
 
     /// The newest roles heard of. Its `version` moves only when news of the whole map arrives.
     pub fn map(&self) -> Arc<Map> {
-self.knowledge.map.borrow().clone()
+        self.knowledge.map.borrow().clone()
     }
 
     pub fn watch_map(&self) -> watch::Receiver<Arc<Map>> {
-self.knowledge.map.subscribe()
+        self.knowledge.map.subscribe()
     }
 
     /// The whole map, with every change made before this call began.
     pub async fn refresh_map(&self) -> Result<Arc<Map>, CouncilError> {
-self.refresh(Interest::Map).await }
+        self.refresh(Interest::Map).await
+    }
 
-/// Like [`Client::refresh_map`], but a worker gets only the slices that it holds or witnesses.
-pub async fn refresh_own_slices(&self) -> Result<Arc<Map>, CouncilError> { self.refresh(self.interest()).await
+    /// Like [`Client::refresh_map`], but a worker gets only the slices that it holds or witnesses.
+    pub async fn refresh_own_slices(&self) -> Result<Arc<Map>, CouncilError> {
+        self.refresh(self.interest()).await
     }
 
     /// Changes each slice's roles by compare-and-swap, and gives a verdict for each, which `map` also learns.
@@ -129,12 +146,12 @@ pub async fn refresh_own_slices(&self) -> Result<Arc<Map>, CouncilError> { self.
         changes: Vec<Change>,
         accused: Option<WorkerId>,
     ) -> Result<Vec<Verdict>, CouncilError> {
-let slices: Vec<_> = changes.iter().map(|change| change.slice).collect();
-let verdicts: Vec<Verdict> = self.ask(Question::Reconfigure { from, changes, accused }).await?;
-assert_eq!(verdicts.len(), slices.len(), "every slice named is in the layout");
-let roles: Vec<_> = slices.into_iter().zip(verdicts.iter().map(|verdict| verdict.roles)).collect();
-self.knowledge.learn_roles(&roles, None);
-Ok(verdicts)
+        let slices: Vec<_> = changes.iter().map(|change| change.slice).collect();
+        let verdicts: Vec<Verdict> = self.ask(Question::Reconfigure { from, changes, accused }).await?;
+        assert_eq!(verdicts.len(), slices.len(), "every slice named is in the layout");
+        let roles: Vec<_> = slices.into_iter().zip(verdicts.iter().map(|verdict| verdict.roles)).collect();
+        self.knowledge.learn_roles(&roles, None);
+        Ok(verdicts)
     }
 
     /// Durably notes how far a slice's log has got. False if the slice has left `epoch`.
@@ -144,35 +161,40 @@ Ok(verdicts)
         epoch: Epoch,
         position: Position,
     ) -> Result<bool, CouncilError> {
-self.link.bounded(self.positions.call((slice, epoch, position))).await
+        self.link.bounded(self.positions.call((slice, epoch, position))).await
     }
 
     /// The highest of the slice's floor and the positions that the council has witnessed. `reconfigure`
     /// checks a restarted sender's floor against it again, so a witness that lands in between is not missed.
     pub async fn witnessed(&self, slice: SliceId) -> Result<Position, CouncilError> {
-self.ask(Question::Witnessed(slice)).await
+        self.ask(Question::Witnessed(slice)).await
     }
 
     /// Whether the gateway process that began this transaction has died, been replaced, or been silent
     /// for 10 seconds. A reason to settle its transactions, and no proof that it will never speak again.
     pub fn is_orphan(&self, transaction: TransactionId) -> bool {
-self.knowledge.rest.read().gateways.get(&transaction.gateway).is_some_and(|standing| standing.orphans(transaction))
+        self.knowledge
+            .rest
+            .read()
+            .gateways
+            .get(&transaction.gateway)
+            .is_some_and(|standing| standing.orphans(transaction))
     }
 
     /// Whether no snapshot can reach this table's rows any more. Known to workers only.
     pub fn is_dropped(&self, table: TableId) -> bool {
-self.knowledge.rest.read().dropped.contains(table.0)
+        self.knowledge.rest.read().dropped.contains(table.0)
     }
 
     /// Announces as dropped tables that no catalog entry owns, such as temporary ones.
     pub async fn discard_tables(&self, tables: Vec<TableId>) -> Result<(), CouncilError> {
-self.propose(Command::DiscardTables(tables)).await
+        self.propose(Command::DiscardTables(tables)).await
     }
 
     /// The catalog as of a timestamp that this client obtained. Waits for the outcome of changes that were
     /// prepared before it, so the caller must have none prepared itself.
     pub async fn catalog_at(&self, snapshot: Timestamp) -> Result<CatalogView, CouncilError> {
-self.await_catalog(|catalog| catalog.at(snapshot)).await
+        self.await_catalog(|catalog| catalog.at(snapshot)).await
     }
 
     /// The commit check: gives [`CouncilError::Conflict`] if another transaction changed one of these keys,
@@ -184,7 +206,7 @@ self.await_catalog(|catalog| catalog.at(snapshot)).await
         snapshot: Timestamp,
         upto: Timestamp,
     ) -> Result<(), CouncilError> {
-self.await_catalog(|catalog| catalog.check(transaction, keys, snapshot, upto)).await
+        self.await_catalog(|catalog| catalog.check(transaction, keys, snapshot, upto)).await
     }
 
     /// Prepares all of a transaction's catalog changes; the first writer of a key wins. New snapshots wait
@@ -196,7 +218,7 @@ self.await_catalog(|catalog| catalog.check(transaction, keys, snapshot, upto)).a
         snapshot: Timestamp,
         changes: Vec<CatalogChange>,
     ) -> Result<(), CouncilError> {
-self.ask(Question::PrepareCatalog { transaction, snapshot, changes }).await?
+        self.ask(Question::PrepareCatalog { transaction, snapshot, changes }).await?
     }
 
     /// Decides a transaction whose home is the council, unless it is decided already, and gives the
@@ -206,28 +228,28 @@ self.ask(Question::PrepareCatalog { transaction, snapshot, changes }).await?
         transaction: TransactionId,
         proposed: Outcome,
     ) -> Result<Outcome, CouncilError> {
-self.propose(Command::Decide(transaction, proposed)).await?
+        self.propose(Command::Decide(transaction, proposed)).await?
     }
 
     pub async fn outcome(&self, transaction: TransactionId) -> Result<Decision, CouncilError> {
-self.ask(Question::Outcome(transaction)).await
+        self.ask(Question::Outcome(transaction)).await
     }
 
     /// Lets a commit's record go, once every participant has logged it. Only its coordinator may call this.
     pub async fn forget(&self, transaction: TransactionId) -> Result<(), CouncilError> {
-self.propose(Command::Forget(transaction)).await
+        self.propose(Command::Forget(transaction)).await
     }
 
     /// Each member's own account of itself, in order, or `None` if it gives none within a second.
     pub async fn status(&self) -> Vec<Option<MemberStatus>> {
-self.link.survey(Request::Status).await
+        self.link.survey(Request::Status).await
     }
 
     /// The operator's word that the members now running, a bare majority, have current disks and may start
     /// without the rest. Gives the members that heard it.
     pub async fn start_with_fewer(&self) -> Vec<CouncilId> {
-let replies = self.link.survey(Request::StartWithFewer).await;
-(0..).zip(replies).filter_map(|(member, reply)| reply.map(|_| CouncilId(member))).collect()
+        let replies = self.link.survey(Request::StartWithFewer).await;
+        (0..).zip(replies).filter_map(|(member, reply)| reply.map(|_| CouncilId(member))).collect()
     }
 
     async fn ask<Answer: DeserializeOwned>(&self, question: Question) -> Result<Answer, CouncilError> {
@@ -252,7 +274,10 @@ let replies = self.link.survey(Request::StartWithFewer).await;
     }
 
     /// Tries `read` again whenever the catalog changes, until no prepared change stands in its way.
-    async fn await_catalog<T>(&self, read: impl Fn(&Catalog) -> Result<Option<T>, CouncilError>) -> Result<T, CouncilError> {
+    async fn await_catalog<T>(
+        &self,
+        read: impl Fn(&Catalog) -> Result<Option<T>, CouncilError>,
+    ) -> Result<T, CouncilError> {
         let mut catalog = self.knowledge.catalog.subscribe();
         let waiting = async {
             loop {
@@ -269,7 +294,8 @@ let replies = self.link.survey(Request::StartWithFewer).await;
     async fn follow_news(self) {
         let interest = self.interest();
         loop {
-            let news = self.link.ask(Question::Watch { interest, known: self.knowledge.cursor(interest) }).await;
+            let news =
+                self.link.ask(Question::Watch { interest, known: self.knowledge.cursor(interest) }).await;
             self.knowledge.learn(interest, news);
         }
     }

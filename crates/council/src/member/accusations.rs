@@ -38,7 +38,8 @@ impl Accusations {
     pub fn uphold(&mut self, accuser: WorkerId, accused: WorkerId, now: Instant) -> bool {
         self.open.retain(|_, accusation| now - accusation.last_made < WITHDRAWN);
         self.lost_at.retain(|_, lost_at| now - *lost_at < DISGRACE);
-        let accusation = self.open.entry((accuser, accused)).or_insert(Accusation { first_made: now, last_made: now });
+        let accusation =
+            self.open.entry((accuser, accused)).or_insert(Accusation { first_made: now, last_made: now });
         accusation.last_made = now;
         let kept_up = now - accusation.first_made;
         let needed = match self.suspicion(accuser) <= self.suspicion(accused) {
@@ -71,7 +72,8 @@ mod tests {
         let (mut court, start) = (Accusations::default(), Instant::now());
         let round = |milliseconds| {
             let now = start + Duration::from_millis(milliseconds);
-            let upheld = |&(accuser, accused): &(u32, u32)| court.uphold(WorkerId(accuser), WorkerId(accused), now);
+            let upheld =
+                |&(accuser, accused): &(u32, u32)| court.uphold(WorkerId(accuser), WorkerId(accused), now);
             (milliseconds, accusations.iter().copied().filter(upheld).collect::<Vec<_>>())
         };
         (0..10_000).step_by(100).map(round).find(|(_, upheld)| !upheld.is_empty()).unwrap()
@@ -96,6 +98,10 @@ mod tests {
     #[test]
     fn occasional_accusations_evict_nobody() {
         let (mut court, start) = (Accusations::default(), Instant::now());
-        assert!((0..100).all(|nth| !court.uphold(WorkerId(0), WorkerId(1), start + Duration::from_secs(2 * nth))));
+        assert!((0..100).all(|nth| !court.uphold(
+            WorkerId(0),
+            WorkerId(1),
+            start + Duration::from_secs(2 * nth)
+        )));
     }
 }

@@ -42,13 +42,15 @@ impl Gateways {
     }
 
     pub fn note_dead(&mut self, gateway: GatewayId, incarnation: Incarnation) {
-        self.watches.insert((gateway, incarnation), Watch { oldest: None, silent_for: SNAPSHOTS_RELEASED_AFTER });
+        self.watches
+            .insert((gateway, incarnation), Watch { oldest: None, silent_for: SNAPSHOTS_RELEASED_AFTER });
     }
 
     /// `last_issued` must be read while `state` is held, so that a gateway which is not in it has no stamp yet.
     pub fn review(&mut self, state: &State, last_issued: Timestamp) -> Review {
         let standings = state.nodes.gateways();
-        self.watches.retain(|(id, run), _| standings.get(id).is_some_and(|newest| newest.incarnation == *run));
+        self.watches
+            .retain(|(id, run), _| standings.get(id).is_some_and(|newest| newest.incarnation == *run));
         let (mut review, mut horizon) = (Review::default(), last_issued);
         for (&gateway, standing) in standings {
             let incarnation = standing.incarnation;
@@ -66,10 +68,12 @@ impl Gateways {
         if horizon > state.horizon {
             review.commands.push(Command::AdvanceHorizon(horizon));
         }
-        let waited = |transaction| (transaction, self.prepared_for.get(&transaction).map_or(0, |age| age + 1));
+        let waited =
+            |transaction| (transaction, self.prepared_for.get(&transaction).map_or(0, |age| age + 1));
         self.prepared_for = state.catalog.prepared().map(waited).collect();
         for (&transaction, &age) in &self.prepared_for {
-            let orphan = standings.get(&transaction.gateway).is_some_and(|standing| standing.orphans(transaction));
+            let orphan =
+                standings.get(&transaction.gateway).is_some_and(|standing| standing.orphans(transaction));
             if orphan || age >= PREPARED_ABORTED_AFTER {
                 review.commands.push(Command::Decide(transaction, Outcome::Aborted));
             }

@@ -35,7 +35,8 @@ impl Image {
     pub fn founding(members: u32) -> Image {
         let vote = Vote::new_committed(0, 0);
         let membership = Membership::new_with_defaults(vec![(0..members).collect::<BTreeSet<_>>()], []);
-        let entry = Entry { log_id: LogId::new(vote.leader_id, 0), payload: EntryPayload::Membership(membership) };
+        let entry =
+            Entry { log_id: LogId::new(vote.leader_id, 0), payload: EntryPayload::Membership(membership) };
         Image { vote, snapshot: None, purged: None, entries: BTreeMap::from([(0, entry)]) }
     }
 
@@ -55,8 +56,12 @@ impl Image {
     pub fn apply(&mut self, record: Record) {
         match record {
             Record::Vote(vote) => self.vote = vote,
-            Record::Append(entries) => self.entries.extend(entries.into_iter().map(|entry| (entry.log_id.index, entry))),
-            Record::TruncateAfter(last) => drop(self.entries.split_off(&last.map_or(0, |last| last.index + 1))),
+            Record::Append(entries) => {
+                self.entries.extend(entries.into_iter().map(|entry| (entry.log_id.index, entry)))
+            }
+            Record::TruncateAfter(last) => {
+                drop(self.entries.split_off(&last.map_or(0, |last| last.index + 1)))
+            }
             Record::Purge(last) => {
                 self.entries = self.entries.split_off(&(last.index + 1));
                 self.purged = Some(last);

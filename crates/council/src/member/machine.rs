@@ -6,8 +6,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::{Stream, TryStreamExt};
-use openraft::alias::StoredMembershipOf;
 use openraft::storage::{EntryResponder, RaftStateMachine};
+use openraft::type_config::alias::StoredMembershipOf;
 use openraft::{EntryPayload, RaftSnapshotBuilder, StoredMembership};
 use parking_lot::{MappedRwLockReadGuard, RwLock, RwLockReadGuard};
 use tokio::sync::watch;
@@ -56,7 +56,9 @@ impl Machine {
             EntryPayload::Normal(Commands(commands)) => {
                 return commands.into_iter().map(|command| state.apply(command)).collect();
             }
-            EntryPayload::Membership(members) => meta.last_membership = StoredMembership::new(meta.last_log_id, members),
+            EntryPayload::Membership(members) => {
+                meta.last_membership = StoredMembership::new(meta.last_log_id, members)
+            }
             EntryPayload::Blank => {}
         }
         Vec::new()

@@ -165,16 +165,22 @@ impl Seat {
             };
             if seen.replace((vote, leading)) != Some((vote, leading)) {
                 duty.take().inspect(|duty| duty.abort());
-                let winner = Some(CouncilId(vote.leader_id.node_id)).filter(|&id| vote.committed && id != self.id);
+                let winner =
+                    Some(CouncilId(vote.leader_id.node_id)).filter(|&id| vote.committed && id != self.id);
                 self.leader.send_replace(winner.map_or(Leader::Unknown, Leader::Other));
                 raft.runtime_config().elect(vote.committed);
                 if leading {
-                    duty = Some(self.host.spawn(on_host(&self.host, tenure::lead(self.clone(), raft.clone(), vote))));
+                    duty = Some(
+                        self.host.spawn(on_host(&self.host, tenure::lead(self.clone(), raft.clone(), vote))),
+                    );
                 } else if !vote.committed {
                     duty = Some(self.host.spawn(allow_elections_after(election_pause, raft.clone())));
                 }
-                election_pause =
-                    if vote.committed { FIRST_ELECTION_PAUSE } else { (election_pause * 2).min(LONGEST_ELECTION_PAUSE) };
+                election_pause = if vote.committed {
+                    FIRST_ELECTION_PAUSE
+                } else {
+                    (election_pause * 2).min(LONGEST_ELECTION_PAUSE)
+                };
             }
             metrics.changed().await.map_err(|_| "Raft has stopped")?;
         }
@@ -184,7 +190,9 @@ impl Seat {
         let may_relay = matches!(request, Request::Ask(_));
         match request {
             Request::Ask(question) | Request::Relayed(question) if self.has_recovered() => {
-                if let Ok(reply) = timeout(LEADER_WAIT + question.delay(), self.route(&question, may_relay)).await {
+                if let Ok(reply) =
+                    timeout(LEADER_WAIT + question.delay(), self.route(&question, may_relay)).await
+                {
                     return reply;
                 }
             }

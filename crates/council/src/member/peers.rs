@@ -5,9 +5,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use openraft::errors::{AppendError, RPCError, ReplicationClosed, StreamingError, Unreachable};
+use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
 use openraft::network::RPCOption;
-use openraft::raft::{AppendEntriesRequest, AppendResult, SnapshotResponse, VoteRequest, VoteResponse};
+use openraft::raft::{
+    AppendEntriesRequest, AppendError, AppendResult, ConflictHint, SnapshotResponse, VoteRequest,
+    VoteResponse,
+};
 use openraft::{AnyError, EmptyNode, RaftNetworkFactory, RaftNetworkV2};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -17,7 +20,7 @@ use understudy_host::{Host, Service};
 use understudy_placement::CouncilId;
 
 use super::Seat;
-use super::runtime::{Snapshot, SnapshotMeta, Types, Vote};
+use super::runtime::{LogId, Snapshot, SnapshotMeta, Types, Vote};
 
 /// Long enough for a disk that is slow but alive. Nothing waits this long for a dead peer.
 const RAFT_TIMEOUT: Duration = Duration::from_secs(3);
@@ -32,9 +35,43 @@ pub(super) enum Message {
     /// Gives whether the member has voted for nobody later than this leader.
     Confirm(Vote),
     /// Gives a `Summary`, and from then on fences the absent members.
-    Inspect { absent: BTreeSet<CouncilId> },
+    Inspect {
+        absent: BTreeSet<CouncilId>,
+    },
     /// Gives the member's `Image`.
     Fetch,
+}
+
+/// An [`AppendResult`] on the wire.
+#[derive(Serialize, Deserialize)]
+enum Appended {
+    Matching(Option<LogId>),
+    Conflict(LogId, Option<Vec<LogId>>),
+    HigherVote(Vote),
+}
+
+impl From<AppendResult<Types>> for Appended {
+    fn from(result: AppendResult<Types>) -> Appended {
+        match result {
+            Ok(last) => Appended::Matching(last),
+            Err(AppendError::Conflict { log_id, hint }) => {
+                Appended::Conflict(log_id, hint.map(|hint| hint.log_ids))
+            }
+            Err(AppendError::HigherVote(vote)) => Appended::HigherVote(vote),
+        }
+    }
+}
+
+impl From<Appended> for AppendResult<Types> {
+    fn from(appended: Appended) -> AppendResult<Types> {
+        match appended {
+            Appended::Matching(last) => Ok(last),
+            Appended::Conflict(log_id, hint) => {
+                Err(AppendError::Conflict { log_id, hint: hint.map(ConflictHint::new) })
+            }
+            Appended::HigherVote(vote) => Err(AppendError::HigherVote(vote)),
+        }
+    }
 }
 
 /// `None` if the member is out of reach, too slow, or not ready to say.
@@ -53,15 +90,20 @@ pub(super) async fn answer(seat: Arc<Seat>, from: CouncilId, message: Message) -
     Some(match message {
         Message::Inspect { absent } => encode(&seat.fences.summarize(&seat.host, &seat.store, &absent)),
         Message::Fetch => encode(&*seat.store.image()),
-        Message::Confirm(vote) => encode(&(seat.has_recovered() && admits(&vote).await? && seat.accepts(vote))),
+        Message::Confirm(vote) => {
+            encode(&(seat.has_recovered() && admits(&vote).await? && seat.accepts(vote)))
+        }
         Message::Append(request) if !admits(&request.vote).await? => {
             // A higher term is always safe to claim, and makes the fenced leader step down.
-            let higher = Vote::new(request.vote.leader_id.term + 1, seat.id.0);
-            encode(&AppendResult::<Types>::Err(AppendError::HigherVote(higher)))
+            encode(&Appended::HigherVote(Vote::new(request.vote.leader_id.term + 1, seat.id.0)))
         }
-        Message::Vote(VoteRequest { vote, .. }) | Message::Snapshot(vote, ..) if !admits(&vote).await? => return None,
+        Message::Vote(VoteRequest { vote, .. }) | Message::Snapshot(vote, ..) if !admits(&vote).await? => {
+            return None;
+        }
         Message::PreVote(request) if !admits(&request.vote).await? => return None,
-        Message::Append(request) => encode(&seat.raft().await?.append_entries(request).await.ok()?),
+        Message::Append(request) => {
+            encode(&Appended::from(seat.raft().await?.append_entries(request).await.ok()?))
+        }
         Message::Vote(request) => encode(&seat.raft().await?.vote(request).await.ok()?),
         Message::PreVote(request) => encode(&seat.raft().await?.pre_vote(request).await.ok()?),
         Message::Snapshot(vote, meta, snapshot) => {
@@ -86,7 +128,11 @@ impl RaftNetworkFactory<Types> for Peers {
 }
 
 impl Peer {
-    async fn call<Answer: DeserializeOwned>(&self, message: Message, patience: Duration) -> Result<Answer, Unreachable<Types>> {
+    async fn call<Answer: DeserializeOwned>(
+        &self,
+        message: Message,
+        patience: Duration,
+    ) -> Result<Answer, Unreachable<Types>> {
         let answer = send(&self.host, self.id, &message, patience).await;
         answer.ok_or_else(|| Unreachable::new(&AnyError::error(format!("{} did not answer", self.id))))
     }
@@ -95,15 +141,27 @@ impl Peer {
 impl RaftNetworkV2<Types> for Peer {
     type SnapshotData = Bytes;
 
-    async fn append_entries(&mut self, request: AppendEntriesRequest<Types>, _: RPCOption) -> Result<AppendResult<Types>, RPCError<Types>> {
-        Ok(self.call(Message::Append(request), RAFT_TIMEOUT).await?)
+    async fn append_entries(
+        &mut self,
+        request: AppendEntriesRequest<Types>,
+        _: RPCOption,
+    ) -> Result<AppendResult<Types>, RPCError<Types>> {
+        Ok(self.call::<Appended>(Message::Append(request), RAFT_TIMEOUT).await?.into())
     }
 
-    async fn vote(&mut self, request: VoteRequest<Types>, _: RPCOption) -> Result<VoteResponse<Types>, RPCError<Types>> {
+    async fn vote(
+        &mut self,
+        request: VoteRequest<Types>,
+        _: RPCOption,
+    ) -> Result<VoteResponse<Types>, RPCError<Types>> {
         Ok(self.call(Message::Vote(request), RAFT_TIMEOUT).await?)
     }
 
-    async fn pre_vote(&mut self, request: VoteRequest<Types>, _: RPCOption) -> Result<VoteResponse<Types>, RPCError<Types>> {
+    async fn pre_vote(
+        &mut self,
+        request: VoteRequest<Types>,
+        _: RPCOption,
+    ) -> Result<VoteResponse<Types>, RPCError<Types>> {
         Ok(self.call(Message::PreVote(request), RAFT_TIMEOUT).await?)
     }
 

@@ -121,12 +121,15 @@ async fn adopt_best(seat: &Seat, summaries: &BTreeMap<CouncilId, Summary>) -> io
     if let Some((&member, summary)) = best.filter(|(_, summary)| summary.last > image.last()) {
         probe!("council: a restarted member took another's log");
         let fetched = send::<Image>(&seat.host, member, &Message::Fetch, TRANSFER_TIMEOUT).await;
-        let Some(fetched) = fetched.filter(|fetched| fetched.last() >= summary.last) else { return Ok(false) };
+        let Some(fetched) = fetched.filter(|fetched| fetched.last() >= summary.last) else {
+            return Ok(false);
+        };
         vote = later(vote, fetched.vote);
         image = fetched;
     }
     summaries.values().for_each(|summary| seat.fences.inherit(&summary.fences));
-    seat.store.rewrite(|stored| *stored = Image { vote, ..image }).await?;
+    image.vote = vote;
+    seat.store.rewrite(move |stored| *stored = image).await?;
     Ok(true)
 }
 

@@ -7,8 +7,9 @@ use std::fmt;
 use std::time::Duration;
 
 use bytes::Bytes;
-use openraft::async_runtime::deterministic_rng::DeterministicRng;
-use openraft::{AsyncRuntime, EmptyNode, TokioRuntime, alias};
+use openraft::type_config::alias;
+use openraft::{AsyncRuntime, EmptyNode, TokioRuntime};
+use openraft_rt::deterministic_rng::DeterministicRng;
 use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 use understudy_host::Host;
@@ -47,7 +48,10 @@ tokio::task_local! {
 }
 
 /// Runs `work`, which calls into Raft, with `host` as the source of Raft's tasks and randomness.
-pub(super) fn on_host<Work: Future>(host: &Host, work: Work) -> impl Future<Output = Work::Output> + use<Work> {
+pub(super) fn on_host<Work: Future>(
+    host: &Host,
+    work: Work,
+) -> impl Future<Output = Work::Output> + use<Work> {
     HOST.scope(host.clone(), DeterministicRng::<HostRuntime>::scope(host.random(), work))
 }
 
@@ -87,7 +91,10 @@ impl AsyncRuntime for HostRuntime {
         TokioRuntime::timeout(duration, future)
     }
 
-    fn timeout_at<R, F: Future<Output = R> + Send>(deadline: Self::Instant, future: F) -> Self::Timeout<R, F> {
+    fn timeout_at<R, F: Future<Output = R> + Send>(
+        deadline: Self::Instant,
+        future: F,
+    ) -> Self::Timeout<R, F> {
         TokioRuntime::timeout_at(deadline, future)
     }
 

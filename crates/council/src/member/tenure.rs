@@ -117,7 +117,9 @@ impl Tenure {
                 self.gateways.lock().report(gateway, incarnation, oldest);
                 Some(encode(&()))
             }
-            Question::Reconfigure { from, ref changes, accused } => self.reconfigure(from, changes, accused).await,
+            Question::Reconfigure { from, ref changes, accused } => {
+                self.reconfigure(from, changes, accused).await
+            }
             Question::PrepareCatalog { transaction, snapshot, ref changes } => {
                 let (above, changes) = (self.last_issued(), changes.clone());
                 self.proposals.call(Command::PrepareCatalog { transaction, snapshot, above, changes }).await
@@ -146,7 +148,12 @@ impl Tenure {
         }
     }
 
-    async fn reconfigure(&self, from: Member, changes: &[Change], accused: Option<WorkerId>) -> Option<Bytes> {
+    async fn reconfigure(
+        &self,
+        from: Member,
+        changes: &[Change],
+        accused: Option<WorkerId>,
+    ) -> Option<Bytes> {
         if let Some(accused) = accused.filter(|&accused| self.evicts_newest(changes, accused))
             && self.ping(accused.into()).await == Some(Ok(()))
             && !self.accusations.lock().uphold(from.worker, accused, Instant::now())
@@ -156,7 +163,8 @@ impl Tenure {
             let state = self.seat.machine.state();
             let refuse = |change: &Change| {
                 let roles = state.slices.roles(change.slice)?;
-                let refusal = if roles.epoch == change.from_epoch { Refusal::Uncorroborated } else { Refusal::Epoch };
+                let refusal =
+                    if roles.epoch == change.from_epoch { Refusal::Uncorroborated } else { Refusal::Epoch };
                 Some(Verdict { roles, refusal: Some(refusal) })
             };
             return Some(encode(&changes.iter().filter_map(refuse).collect::<Vec<_>>()));
@@ -171,7 +179,9 @@ impl Tenure {
         changes.iter().any(|change| {
             let old = state.slices.roles(change.slice).filter(|roles| roles.epoch == change.from_epoch);
             let copy = old.and_then(|roles| roles.copies().find(|copy| copy.worker == accused));
-            copy.is_some_and(|copy| state.nodes.is_newest(copy) && change.roles.copies().all(|kept| kept != copy))
+            copy.is_some_and(|copy| {
+                state.nodes.is_newest(copy) && change.roles.copies().all(|kept| kept != copy)
+            })
         })
     }
 
@@ -192,7 +202,8 @@ impl Tenure {
             });
         }
         // Whatever fails is proposed again by the next review.
-        futures::future::join_all(review.commands.into_iter().map(|command| self.proposals.call(command))).await;
+        futures::future::join_all(review.commands.into_iter().map(|command| self.proposals.call(command)))
+            .await;
     }
 }
 

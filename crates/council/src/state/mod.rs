@@ -6,8 +6,6 @@
 mod decisions;
 mod nodes;
 mod slices;
-#[cfg(test)]
-mod tests;
 
 use std::sync::Arc;
 
@@ -15,7 +13,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use understudy_host::codec::encode;
 use understudy_placement::{
-    Epoch, GatewayId, Incarnation, Layout, Member, NodeId, Outcome, Position, SliceId, Timestamp, TransactionId,
+    Epoch, GatewayId, Incarnation, Layout, Member, NodeId, Outcome, Position, SliceId, Timestamp,
+    TransactionId,
 };
 use understudy_rows::TableId;
 
@@ -35,20 +34,39 @@ pub(crate) enum Command {
     /// Gives the old ceiling. The timestamps from there to the new one are the proposer's alone.
     RaiseCeiling,
     /// Gives a [`Registration`].
-    Register { node: NodeId, process: u64, previous: Incarnation, layout: u64 },
+    Register {
+        node: NodeId,
+        process: u64,
+        previous: Incarnation,
+        layout: u64,
+    },
     /// Gives the first id.
-    AllocateIds { count: u32 },
+    AllocateIds {
+        count: u32,
+    },
     /// Gives a verdict for each change.
-    Reconfigure { from: Member, changes: Vec<Change> },
+    Reconfigure {
+        from: Member,
+        changes: Vec<Change>,
+    },
     /// Gives, for each, whether the slice is still in that epoch.
     Witness(Vec<(SliceId, Epoch, Position)>),
     /// Gives a `Result<(), CouncilError>`.
-    PrepareCatalog { transaction: TransactionId, snapshot: Timestamp, above: Timestamp, changes: Vec<CatalogChange> },
+    PrepareCatalog {
+        transaction: TransactionId,
+        snapshot: Timestamp,
+        above: Timestamp,
+        changes: Vec<CatalogChange>,
+    },
     /// Gives a `Result<Outcome, CouncilError>`.
     Decide(TransactionId, Outcome),
     Forget(TransactionId),
     DiscardTables(Vec<TableId>),
-    SetLapsed { gateway: GatewayId, incarnation: Incarnation, lapsed: bool },
+    SetLapsed {
+        gateway: GatewayId,
+        incarnation: Incarnation,
+        lapsed: bool,
+    },
     AdvanceHorizon(Timestamp),
 }
 
@@ -98,7 +116,9 @@ impl State {
             Command::Decide(transaction, proposed) => return encode(&self.decide(transaction, proposed)),
             Command::Forget(transaction) => self.decisions.forget(transaction),
             Command::DiscardTables(tables) => self.dropped.extend(tables),
-            Command::SetLapsed { gateway, incarnation, lapsed } => self.nodes.set_lapsed(gateway, incarnation, lapsed),
+            Command::SetLapsed { gateway, incarnation, lapsed } => {
+                self.nodes.set_lapsed(gateway, incarnation, lapsed)
+            }
             Command::AdvanceHorizon(horizon) => {
                 self.horizon = self.horizon.max(horizon);
                 self.dropped.extend(self.catalog.settle(self.horizon));

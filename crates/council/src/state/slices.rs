@@ -7,7 +7,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use understudy_placement::{Epoch, Layout, Map, MapVersion, Member, Position, Roles, SliceId, Witness, WorkerId};
+use understudy_placement::{
+    Epoch, Layout, Map, MapVersion, Member, Position, Roles, SliceId, Witness, WorkerId,
+};
 
 use super::Nodes;
 use crate::{Change, Refusal, Verdict};
@@ -44,7 +46,8 @@ impl Slices {
     pub fn changed_since(&self, known: MapVersion, worker: Option<WorkerId>) -> Vec<(SliceId, Roles)> {
         let concerns = |slice: SliceId, worker: WorkerId| {
             let home = self.layout().slice(slice);
-            let witnesses = matches!(self.map.roles(slice).witness, Witness::Worker(third) if third.worker == worker);
+            let witnesses =
+                matches!(self.map.roles(slice).witness, Witness::Worker(third) if third.worker == worker);
             home.primary == worker || home.fallback == worker || witnesses
         };
         let changed = self.by_version.range((MapVersion(known.0.saturating_add(1)), SliceId(0))..);

@@ -1,0 +1,121 @@
+//! The catalog, decisions, the horizon, and gateways that go away.
+
+use tokio::time::sleep;
+use understudy_council::{CatalogChange, CatalogEntry, Client, CouncilError, Decision};
+use understudy_placement::{GatewayId, Outcome, Timestamp, TransactionId};
+use understudy_rows::TableId;
+
+use crate::{seconds, simulate};
+
+fn put(key: &str, table: u64) -> CatalogChange {
+    CatalogChange {
+        key: key.into(),
+        entry: Some(CatalogEntry { value: "".into(), table: Some(TableId(table)) }),
+    }
+}
+
+fn remove(key: &str) -> CatalogChange {
+    CatalogChange { key: key.into(), entry: None }
+}
+
+async fn now(client: &Client) -> Timestamp {
+    client.timestamp().await.unwrap().timestamp
+}
+
+async fn commit(client: &Client, transaction: TransactionId, changes: Vec<CatalogChange>) {
+    client.prepare_catalog(transaction, now(client).await, changes).await.unwrap();
+    let outcome = Outcome::Committed(now(client).await);
+    assert_eq!(client.decide(transaction, outcome).await, Ok(outcome));
+}
+
+async fn keys(client: &Client, snapshot: Timestamp) -> Vec<String> {
+    client.catalog_at(snapshot).await.unwrap().scan("table/").map(|(key, _)| key[6..].to_owned()).collect()
+}
+
+#[test]
+fn a_reader_waits_for_a_change_that_may_commit_below_it() {
+    simulate(1, 3, |system| async move {
+        let ((writer, transaction), (reader, other)) = (system.gateway(0).await, system.gateway(1).await);
+        let before = now(&reader).await;
+        writer
+            .prepare_catalog(transaction(1), before, vec![put("table/a", 1), put("user/b", 2)])
+            .await
+            .unwrap();
+        let (committed, after) = (now(&writer).await, now(&reader).await);
+        assert!(keys(&reader, before).await.is_empty());
+
+        let decide = async {
+            sleep(seconds(1)).await;
+            writer.decide(transaction(1), Outcome::Committed(committed)).await.unwrap();
+        };
+        assert_eq!(tokio::join!(keys(&reader, after), decide).0, ["a"]);
+
+        let conflict = Err(CouncilError::Conflict { key: "table/a".into() });
+        assert_eq!(reader.check_catalog(other(1), &["table/a".into()], before, after).await, conflict);
+        assert_eq!(reader.check_catalog(other(1), &["table/z".into()], before, after).await, Ok(()));
+        assert_eq!(reader.prepare_catalog(other(1), before, vec![put("table/a", 3)]).await, conflict);
+    });
+}
+
+#[test]
+fn a_table_is_dropped_once_no_snapshot_sees_it_under_any_name() {
+    simulate(2, 3, |system| async move {
+        let ((gateway, transaction), (worker, _)) = (system.gateway(0).await, system.worker(0).await);
+        commit(&gateway, transaction(1), vec![put("table/a", 1), put("table/b", 2)]).await;
+        let snapshot = now(&gateway).await;
+        let hold = gateway.hold(snapshot);
+        commit(&gateway, transaction(2), vec![remove("table/a"), remove("table/b"), put("table/c", 2)]).await;
+        system.start(system.leader().await);
+        sleep(seconds(60)).await;
+        assert_eq!(keys(&gateway, snapshot).await, ["a", "b"]);
+        assert_eq!((worker.horizon(), worker.is_dropped(TableId(1))), (snapshot, false));
+
+        drop(hold);
+        sleep(seconds(5)).await;
+        assert_eq!([1, 2].map(|table| worker.is_dropped(TableId(table))), [true, false]);
+        assert!(matches!(gateway.catalog_at(snapshot).await, Err(CouncilError::SnapshotTooOld { .. })));
+        let (newcomer, _) = system.gateway(1).await;
+        assert_eq!(keys(&newcomer, now(&newcomer).await).await, ["c"]);
+    });
+}
+
+#[test]
+fn a_paused_gateway_is_given_up_and_cannot_commit_afterwards() {
+    simulate(3, 3, |system| async move {
+        let ((paused, transaction), (reader, _)) = (system.gateway(0).await, system.gateway(1).await);
+        let ((worker, _), snapshot) = (system.worker(0).await, now(&paused).await);
+        let _hold = paused.hold(snapshot);
+        paused.prepare_catalog(transaction(1), snapshot, vec![put("table/a", 1)]).await.unwrap();
+        let late = Outcome::Committed(now(&paused).await);
+        system.world.pause(GatewayId(0));
+        assert!(keys(&reader, now(&reader).await).await.is_empty());
+        assert!(!worker.is_orphan(transaction(1)));
+        sleep(seconds(10)).await;
+        assert!(worker.is_orphan(transaction(1)) && worker.horizon() <= snapshot);
+        sleep(seconds(25)).await;
+        assert!(worker.horizon() > snapshot);
+
+        system.world.resume(GatewayId(0));
+        assert_eq!(paused.decide(transaction(1), late).await, Ok(Outcome::Aborted));
+        sleep(seconds(2)).await;
+        assert!(!worker.is_orphan(transaction(2)));
+        system.world.kill(GatewayId(0));
+        sleep(seconds(4)).await;
+        assert!(worker.is_orphan(transaction(2)));
+    });
+}
+
+#[test]
+fn a_forgotten_commit_is_never_read_as_an_abort() {
+    simulate(4, 3, |system| async move {
+        let (gateway, transaction) = system.gateway(0).await;
+        assert_eq!(gateway.outcome(transaction(1)).await, Ok(Decision::Undecided));
+        commit(&gateway, transaction(1), Vec::new()).await;
+        gateway.forget(transaction(1)).await.unwrap();
+        assert_eq!(gateway.outcome(transaction(1)).await, Ok(Decision::Forgotten));
+        assert_eq!(
+            gateway.decide(transaction(1), Outcome::Aborted).await,
+            Err(CouncilError::Forgotten(transaction(1)))
+        );
+    });
+}

@@ -1,0 +1,92 @@
+//! How long clients wait, in simulated time, when something happens to the leader.
+
+use std::time::Duration;
+
+use tokio::time::{Instant, sleep};
+use understudy_host::simulated::DiskFaults;
+use understudy_placement::{CouncilId, GatewayId};
+
+use crate::{System, seconds, simulate};
+
+/// The longest that a timestamp and a write together take after `fault`, over many seeds.
+fn longest_stall(name: &str, fault: fn(&System, [CouncilId; 3])) -> Duration {
+    let stall = |seed| {
+        simulate(seed, 3, |system| async move {
+            let (gateway, _) = system.gateway(0).await;
+            sleep(Duration::from_millis(system.world.roll(1_000..=2_000))).await;
+            fault(&system, system.ranks().await);
+            let (end, mut longest) = (Instant::now() + seconds(10), Duration::ZERO);
+            while Instant::now() < end {
+                let asked = Instant::now();
+                gateway.timestamp().await.unwrap();
+                gateway.allocate_ids(1).await.unwrap();
+                longest = longest.max(asked.elapsed());
+                sleep(Duration::from_millis(50)).await;
+            }
+            longest
+        })
+    };
+    let mut stalls: Vec<_> = (0..40).map(stall).collect();
+    stalls.sort();
+    println!("{name}: median {:?}, longest {:?}", stalls[20], stalls[39]);
+    stalls[39]
+}
+
+#[test]
+fn losing_the_leader_stalls_clients_for_under_three_seconds() {
+    let limit = seconds(3);
+    assert!(longest_stall("killed", |system, [leader, ..]| system.world.kill(leader)) < limit);
+    assert!(longest_stall("restarted", |system, [leader, ..]| system.start(leader)) < limit);
+    assert!(longest_stall("paused", |system, [leader, ..]| system.world.pause(leader)) < limit);
+    assert!(longest_stall("isolated", |system, [leader, ..]| system.world.isolate(leader)) < limit);
+    let deaf: fn(&System, _) = |system, [leader, one, other]: [CouncilId; 3]| {
+        system.world.cut_one_way(one, leader);
+        system.world.cut_one_way(other, leader);
+    };
+    assert!(longest_stall("deaf", deaf) < limit);
+}
+
+#[test]
+fn a_partial_partition_is_hardly_noticed() {
+    let limit = Duration::from_millis(500);
+    assert!(longest_stall("follower cut", |system, [leader, one, _]| system.world.cut(leader, one)) < limit);
+    assert!(
+        longest_stall("client cut", |system, [leader, ..]| system.world.cut(leader, GatewayId(0))) < limit
+    );
+}
+
+fn slow_down(system: &System) {
+    system.world.set_latency_ms(0..=100);
+    for member in system.members() {
+        system.world.disk(member).set_faults(DiskFaults { sync_ms: 100..=1_200, ..DiskFaults::default() });
+    }
+}
+
+#[test]
+fn slow_disks_and_wires_cause_no_election() {
+    simulate(1, 3, |system| async move {
+        let (gateway, _) = system.gateway(0).await;
+        let term =
+            async || system.operator.status().await.into_iter().flatten().map(|status| status.term).max();
+        let before = term().await;
+        slow_down(&system);
+        for _ in 0..300 {
+            gateway.timestamp().await.unwrap();
+            gateway.allocate_ids(1).await.unwrap();
+        }
+        assert_eq!(term().await, before);
+    });
+}
+
+#[test]
+fn an_election_ends_even_if_a_sync_outlasts_its_timeout() {
+    for seed in 0..10 {
+        simulate(seed, 3, |system| async move {
+            let leader = system.leader().await;
+            slow_down(&system);
+            system.world.kill(leader);
+            system.leader().await;
+            system.operator.timestamp().await.unwrap();
+        });
+    }
+}
