@@ -10,13 +10,15 @@ use pgwire::messages::response::{ReadyForQuery, TransactionStatus as WireStatus}
 use pgwire::messages::startup::ParameterStatus;
 use tokio::net::TcpStream;
 use tokio::sync::OwnedSemaphorePermit;
+use tokio::time::timeout;
 use understudy_dialect::{SqlError, SqlState};
-use understudy_sql::{Database, Parsed, Session, TransactionStatus};
+use understudy_sql::{Parsed, Session, TransactionStatus};
 
 use crate::extended::Portal;
 use crate::inbox::{Inbox, Stage, violation};
 use crate::outbox::Outbox;
-use crate::{Interruption, Result, Socket, startup};
+use crate::startup::{self, Newcomer};
+use crate::{Gateway, Interruption, Result};
 
 const STARTUP_LIMIT: Duration = Duration::from_secs(60);
 
@@ -37,15 +39,12 @@ pub enum Expecting {
     Sync,
 }
 
-pub async fn converse(socket: TcpStream, database: &Database, place: Option<OwnedSemaphorePermit>) -> Result {
-    socket.set_nodelay(true)?;
-    let (source, sink) = tokio::io::split(Box::new(socket) as Box<dyn Socket>);
-    let (mut inbox, mut outbox) = (Inbox::new(source), Outbox::new(sink));
+pub async fn converse(socket: TcpStream, gateway: &Gateway, place: Option<OwnedSemaphorePermit>) -> Result {
+    let secured = timeout(STARTUP_LIMIT, startup::secure(socket, gateway.access.as_ref())).await;
+    let (mut inbox, mut outbox, encrypted) = secured.map_err(std::io::Error::from)??;
     let conversation = async {
-        let greeting = tokio::time::timeout(
-            STARTUP_LIMIT,
-            startup::greet(&mut inbox, &mut outbox, database, place.is_some()),
-        );
+        let newcomer = Newcomer { inbox: &mut inbox, outbox: &mut outbox, encrypted, has_place: place.is_some() };
+        let greeting = timeout(STARTUP_LIMIT, newcomer.greet(gateway));
         let Some(session) = greeting.await.map_err(std::io::Error::from)?? else { return Ok(()) };
         let portals = HashMap::new();
         Connection { session, outbox: &mut outbox, portals, expecting: Expecting::Anything, script: None }

@@ -22,8 +22,9 @@ const HANG_UP_GRACE: Duration = Duration::from_millis(250);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Stage {
-    /// Messages have no type byte yet, and may ask for encryption.
+    /// Messages have no type byte yet.
     Greeting,
+    Password,
     LoggedIn,
 }
 
@@ -33,13 +34,13 @@ pub struct Inbox {
 }
 
 impl Inbox {
-    pub fn new(source: ReadHalf<Box<dyn Socket>>) -> Inbox {
-        Inbox { source, buffer: BytesMut::new() }
+    pub fn new(source: ReadHalf<Box<dyn Socket>>, unread: &[u8]) -> Inbox {
+        Inbox { source, buffer: unread.into() }
     }
 
     pub async fn next(&mut self, stage: Stage) -> Result<Message> {
-        let (type_bytes, limit) =
-            if stage == Stage::Greeting { (0, MAX_GREETING_BYTES) } else { (1, MAX_MESSAGE_BYTES) };
+        let type_bytes = usize::from(stage != Stage::Greeting);
+        let limit = if stage == Stage::LoggedIn { MAX_MESSAGE_BYTES } else { MAX_GREETING_BYTES };
         self.fill(type_bytes + 4).await?;
         let length =
             u32::from_be_bytes(self.buffer[type_bytes..][..4].try_into().expect("four bytes")) as usize;
@@ -79,7 +80,7 @@ pub fn violation(complaint: impl Into<String>) -> Interruption {
 fn decode(mut bytes: BytesMut, stage: Stage) -> Result<Message> {
     let mut context = DecodeContext::new(ProtocolVersion::PROTOCOL3_0);
     context.awaiting_frontend_startup = stage == Stage::Greeting;
-    context.awaiting_frontend_ssl = stage == Stage::Greeting && asks_for_encryption(&bytes);
+    context.awaiting_frontend_ssl = false;
     if stage == Stage::LoggedIn {
         require_utf8(&bytes)?;
     }
@@ -89,10 +90,6 @@ fn decode(mut bytes: BytesMut, stage: Stage) -> Result<Message> {
         Ok(Err(error)) => Err(violation(error.to_string())),
         Ok(Ok(None)) | Err(_) => Err(violation("insufficient data left in message")),
     }
-}
-
-fn asks_for_encryption(greeting: &[u8]) -> bool {
-    matches!(greeting, [_, _, _, _, 0x04, 0xd2, 0x16, 0x2f | 0x30])
 }
 
 /// The library would quietly replace bad bytes in a statement's text, and they would be stored that way.

@@ -3,11 +3,13 @@
 //! `pgwire` encodes and decodes the messages. The conversation is held here and not by its handlers, so that
 //! a connection owns its session outright, and a client that hangs up stops its statement at once.
 
+mod access;
 mod connection;
 mod extended;
 mod inbox;
 mod outbox;
 mod results;
+mod scram;
 mod simple;
 mod startup;
 
@@ -20,6 +22,8 @@ use tokio::net::TcpListener;
 use tokio::sync::Semaphore;
 use understudy_dialect::SqlError;
 use understudy_sql::Database;
+
+pub use access::Access;
 
 const MAX_CONNECTIONS: usize = 10_000;
 
@@ -41,15 +45,21 @@ enum Interruption {
 
 type Result<T = ()> = std::result::Result<T, Interruption>;
 
+#[derive(Clone)]
+pub struct Gateway {
+    pub database: Database,
+    pub access: Option<Access>,
+}
+
 /// Serves clients for ever.
-pub async fn serve(listener: TcpListener, database: Database) {
+pub async fn serve(listener: TcpListener, gateway: Gateway) {
     let places = Arc::new(Semaphore::new(MAX_CONNECTIONS));
     loop {
         match listener.accept().await {
             Ok((socket, client)) => {
-                let (database, place) = (database.clone(), places.clone().try_acquire_owned().ok());
+                let (gateway, place) = (gateway.clone(), places.clone().try_acquire_owned().ok());
                 tokio::spawn(async move {
-                    if let Err(reason) = connection::converse(socket, &database, place).await {
+                    if let Err(reason) = connection::converse(socket, &gateway, place).await {
                         tracing::debug!(%client, %reason, "a connection ended");
                     }
                 });

@@ -27,11 +27,6 @@ impl Outbox {
         Ok(message.encode(&mut self.buffer).map_err(io::Error::from)?)
     }
 
-    /// The one-byte answer to a request for encryption.
-    pub fn put_byte(&mut self, byte: u8) {
-        self.buffer.put_u8(byte);
-    }
-
     pub fn put_tag(&mut self, tag: String) -> Result {
         self.put(CommandComplete::new(tag))
     }

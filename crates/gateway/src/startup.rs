@@ -1,66 +1,127 @@
-//! The opening of a connection, up to the first `ReadyForQuery`.
+//! The opening of a connection: encryption, the password, and the session.
 
+use std::io;
+
+use bytes::BytesMut;
 use pgwire::messages::PgWireFrontendMessage as Message;
 use pgwire::messages::startup::{
-    Authentication, BackendKeyData, NegotiateProtocolVersion, SecretKey, Startup,
+    Authentication, BackendKeyData, NegotiateProtocolVersion, PasswordMessageFamily, SecretKey, Startup,
 };
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
+use tokio_rustls::TlsAcceptor;
 use understudy_dialect::{SqlError, SqlState};
-use understudy_sql::{CancelKey, Database, Login, Session};
+use understudy_sql::{CancelKey, Login, Session};
 
 use crate::inbox::{Inbox, Stage, violation};
 use crate::outbox::Outbox;
-use crate::{Interruption, Result};
+use crate::scram::{MECHANISM, Verifier};
+use crate::{Access, Gateway, Interruption, Result, Socket};
 
 const PROTOCOL_3_0: i32 = 3 << 16;
+const TLS_REQUEST: [u8; 8] = [0, 0, 0, 8, 0x04, 0xd2, 0x16, 0x2f];
+const KERBEROS_REQUEST: [u8; 8] = [0, 0, 0, 8, 0x04, 0xd2, 0x16, 0x30];
 
-/// The client's session, or `None` if it came only to cancel another's statement.
-pub async fn greet(
-    inbox: &mut Inbox,
-    outbox: &mut Outbox,
-    database: &Database,
-    has_place: bool,
-) -> Result<Option<Session>> {
+/// Answers any requests for encryption, and says whether it was agreed. It reads not a byte more than those,
+/// so nothing sent in the clear can pass for having been sent under TLS.
+pub async fn secure(mut socket: TcpStream, access: Option<&Access>) -> io::Result<(Inbox, Outbox, bool)> {
+    let halves = |socket: Box<dyn Socket>, unread: &[u8], encrypted| {
+        let (source, sink) = tokio::io::split(socket);
+        Ok((Inbox::new(source, unread), Outbox::new(sink), encrypted))
+    };
+    socket.set_nodelay(true)?;
     loop {
-        match inbox.next(Stage::Greeting).await? {
-            Message::SslNegotiation(_) => {
-                outbox.put_byte(b'N');
-                outbox.flush().await?;
+        let mut opening = [0; 8];
+        socket.read_exact(&mut opening).await?;
+        match (opening, access) {
+            (TLS_REQUEST, Some(access)) => {
+                socket.write_all(b"S").await?;
+                return halves(Box::new(TlsAcceptor::from(access.tls.clone()).accept(socket).await?), &[], true);
             }
-            Message::CancelRequest(request) => {
-                if let Some(secret) = request.secret_key.as_i32() {
-                    database.cancel(CancelKey { process_id: request.pid, secret });
-                }
-                return Ok(None);
-            }
-            Message::Startup(_) if !has_place => {
-                return Err(Interruption::Fatal(
-                    SqlState::TOO_MANY_CONNECTIONS.error("sorry, too many clients already"),
-                ));
-            }
-            Message::Startup(startup) => return log_in(startup, outbox, database).map(Some),
-            _ => return Err(violation("expected a startup message")),
+            (TLS_REQUEST | KERBEROS_REQUEST, _) => socket.write_all(b"N").await?,
+            _ => return halves(Box::new(socket), &opening, false),
         }
     }
 }
 
-fn log_in(startup: Startup, outbox: &mut Outbox, database: &Database) -> Result<Session> {
-    let Startup { protocol_number_major: major, protocol_number_minor: minor, mut parameters, .. } = startup;
-    if major != 3 {
-        return Err(Interruption::Fatal(SqlError::unsupported(format!("protocol version {major}.{minor}"))));
+pub struct Newcomer<'c> {
+    pub inbox: &'c mut Inbox,
+    pub outbox: &'c mut Outbox,
+    pub encrypted: bool,
+    pub has_place: bool,
+}
+
+fn refuse<T>(state: SqlState, reason: impl Into<String>) -> Result<T> {
+    Err(Interruption::Fatal(state.error(reason)))
+}
+
+impl Newcomer<'_> {
+    /// The client's session, or `None` if it came only to cancel another's statement.
+    pub async fn greet(mut self, gateway: &Gateway) -> Result<Option<Session>> {
+        let login = match self.inbox.next(Stage::Greeting).await? {
+            Message::Startup(startup) => self.negotiate(startup)?,
+            Message::CancelRequest(request) => {
+                if let Some(secret) = request.secret_key.as_i32() {
+                    gateway.database.cancel(CancelKey { process_id: request.pid, secret });
+                }
+                return Ok(None);
+            }
+            _ => return Err(violation("expected a startup message")),
+        };
+        if !self.has_place {
+            return refuse(SqlState::TOO_MANY_CONNECTIONS, "sorry, too many clients already");
+        }
+        if let Some(access) = &gateway.access {
+            if !self.encrypted {
+                return refuse(SqlState::INVALID_AUTHORIZATION_SPECIFICATION, "this system accepts only TLS connections");
+            }
+            let verifier = access.verifier_of(&login.user).and_then(Verifier::parse);
+            if !self.authenticate(verifier.unwrap_or_else(|| Verifier::decoy(&login.user))).await? {
+                return refuse(SqlState::INVALID_PASSWORD, format!("password authentication failed for user \"{}\"", login.user));
+            }
+        }
+        let session = gateway.database.connect(login).map_err(Interruption::Fatal)?;
+        let CancelKey { process_id, secret } = session.cancel_key();
+        self.outbox.put(Authentication::Ok)?;
+        self.outbox.put(BackendKeyData::new(process_id, SecretKey::I32(secret)))?;
+        Ok(Some(session))
     }
-    let extensions: Vec<String> =
-        parameters.extract_if(.., |name, _| name.starts_with("_pq_.")).map(|(name, _)| name).collect();
-    if minor > 0 || !extensions.is_empty() {
-        outbox.put(NegotiateProtocolVersion::new(PROTOCOL_3_0, extensions))?;
+
+    fn negotiate(&mut self, startup: Startup) -> Result<Login> {
+        let Startup { protocol_number_major: major, protocol_number_minor: minor, mut parameters, .. } = startup;
+        if major != 3 {
+            return Err(Interruption::Fatal(SqlError::unsupported(format!("protocol version {major}.{minor}"))));
+        }
+        let extensions = parameters.extract_if(.., |name, _| name.starts_with("_pq_."));
+        let extensions: Vec<String> = extensions.map(|(name, _)| name).collect();
+        if minor > 0 || !extensions.is_empty() {
+            self.outbox.put(NegotiateProtocolVersion::new(PROTOCOL_3_0, extensions))?;
+        }
+        let Some(user) = parameters.remove("user") else {
+            return refuse(SqlState::INVALID_AUTHORIZATION_SPECIFICATION, "no user name in the startup message");
+        };
+        let database = parameters.remove("database").unwrap_or_else(|| user.clone());
+        Ok(Login { user, database, parameters: parameters.into_iter().collect() })
     }
-    let no_user =
-        || SqlState::INVALID_AUTHORIZATION_SPECIFICATION.error("no user name in the startup message");
-    let user = parameters.remove("user").ok_or_else(no_user).map_err(Interruption::Fatal)?;
-    let name = parameters.remove("database").unwrap_or_else(|| user.clone());
-    let login = Login { user, database: name, parameters: parameters.into_iter().collect() };
-    let session = database.connect(login).map_err(Interruption::Fatal)?;
-    let CancelKey { process_id, secret } = session.cancel_key();
-    outbox.put(Authentication::Ok)?;
-    outbox.put(BackendKeyData::new(process_id, SecretKey::I32(secret)))?;
-    Ok(session)
+
+    /// Whether the client proves that it knows the password.
+    async fn authenticate(&mut self, verifier: Verifier) -> Result<bool> {
+        let first = self.ask(Authentication::SASL(vec![MECHANISM.to_owned()])).await?;
+        // The mechanism's name ends with a zero, and the message follows its own length.
+        let first = first.strip_prefix(MECHANISM.as_bytes()).and_then(|rest| rest.get(1 + size_of::<u32>()..));
+        let exchange = first.and_then(|first| verifier.challenge(str::from_utf8(first).ok()?));
+        let Some(exchange) = exchange else { return Ok(false) };
+        let last = self.ask(Authentication::SASLContinue(exchange.challenge.clone().into())).await?;
+        let Some(proof) = str::from_utf8(&last).ok().and_then(|last| exchange.conclude(last)) else { return Ok(false) };
+        self.outbox.put(Authentication::SASLFinal(proof.into())).map(|()| true)
+    }
+
+    async fn ask(&mut self, request: Authentication) -> Result<BytesMut> {
+        self.outbox.put(request)?;
+        self.outbox.flush().await?;
+        match self.inbox.next(Stage::Password).await? {
+            Message::PasswordMessageFamily(PasswordMessageFamily::Raw(answer)) => Ok(answer),
+            _ => Err(violation("expected a password message")),
+        }
+    }
 }

@@ -7,6 +7,7 @@ use nix::sys::resource::{Resource::RLIMIT_NOFILE, getrlimit, setrlimit};
 use understudy_placement::NodeId;
 
 use crate::commands::{check, demo, down, start, status, up};
+use crate::credentials::Credentials;
 use crate::error::{Context, Result};
 use crate::system::System;
 use crate::{node, supervisor};
@@ -58,6 +59,15 @@ enum Command {
     Down(Directory),
     /// Compare the two copies of every slice
     Check(Directory),
+    /// Make the certificates and the password that a system off loopback needs
+    Credentials {
+        /// A new directory, to be copied to every machine
+        #[arg(long, value_name = "DIR")]
+        to: PathBuf,
+        /// A name or address by which clients reach a gateway; repeat it for each
+        #[arg(long = "host", value_name = "HOST", default_value = "localhost")]
+        hosts: Vec<String>,
+    },
     /// Measure a workload, on Understudy or on PostgreSQL, checking every answer
     Bench(Box<understudy_bench::Args>),
     /// Run one node; `up` and `start` do this for you
@@ -87,6 +97,7 @@ impl Cli {
             Command::Start { directory, nodes } => block_on(start::run(&directory.open()?, &nodes)),
             Command::Down(directory) => block_on(down::run(&directory.open()?)),
             Command::Check(directory) => block_on(check::run(&directory.open()?)),
+            Command::Credentials { to, hosts } => Ok(Credentials::create(&to, hosts)?),
             Command::Bench(args) => block_on(async { Ok(understudy_bench::run(*args).await?) }),
             Command::Node { directory, node } => node::run(&directory.open()?, node),
             Command::Supervise { directory, no_restart } => {

@@ -20,6 +20,8 @@ pub enum Error {
     Mismatch { directory: PathBuf, what: &'static str, has: String, asked: String },
     #[error("cannot listen on {address}: {source}")]
     PortTaken { address: String, source: io::Error },
+    #[error("{0} is not a loopback address, so the system needs credentials; `understudy credentials` makes them")]
+    NoCredentials(String),
     #[error("{0} is not one of this machine's nodes")]
     UnknownNode(NodeId),
     #[error("{0} is already running")]
@@ -32,6 +34,8 @@ pub enum Error {
     CopiesDiffer(usize),
     #[error("cannot {doing}: {source}")]
     Io { doing: String, source: io::Error },
+    #[error(transparent)]
+    Credentials(#[from] crate::credentials::CredentialsError),
     #[error(transparent)]
     Topology(#[from] TopologyError),
     #[error(transparent)]

@@ -4,6 +4,7 @@ mod admin;
 mod cli;
 mod commands;
 mod console;
+mod credentials;
 mod error;
 mod node;
 mod settings;

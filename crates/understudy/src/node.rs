@@ -2,6 +2,7 @@
 
 use tokio::net::TcpListener;
 use tracing_subscriber::EnvFilter;
+use understudy_gateway::{Access, Gateway};
 use understudy_host::{Host, real};
 use understudy_placement::NodeId;
 use understudy_sql::Database;
@@ -78,6 +79,10 @@ async fn start_gateway(system: &System, seat: &Seat<'_>, host: &Host) -> Result<
     let listen = async |address: String| {
         TcpListener::bind(&address).await.map_err(|source| Error::PortTaken { address, source })
     };
+    let access = match system.credentials()? {
+        Some(credentials) => Some(Access::new(credentials.for_clients()?, &credentials.password()?)),
+        None => None,
+    };
     // The console comes first, because it is most wanted when the council is not answering.
     tokio::spawn(console::serve(listen(console_address).await?, system.clone(), host.clone()));
 
@@ -93,7 +98,7 @@ async fn start_gateway(system: &System, seat: &Seat<'_>, host: &Host) -> Result<
         }
         tokio::time::sleep(std::time::Duration::from_millis(200)).await;
     };
-    tokio::spawn(understudy_gateway::serve(listen_for_clients(&sql_address).await?, database));
+    tokio::spawn(understudy_gateway::serve(listen_for_clients(&sql_address).await?, Gateway { database, access }));
     admin::serve_gateway(host);
     Ok(())
 }

@@ -24,6 +24,7 @@ use understudy_host::Host;
 use understudy_host::real::{self, Peers};
 use understudy_placement::NodeId;
 
+use crate::credentials::Credentials;
 use crate::error::{Context, Error, Result};
 use crate::topology::{Machine, Seat, Topology};
 
@@ -91,9 +92,19 @@ impl System {
         parent.join(seat.node.to_string())
     }
 
+    /// Only a system on loopback may go without.
+    pub fn credentials(&self) -> Result<Option<Credentials>> {
+        match &self.topology.credentials {
+            Some(directory) => Ok(Some(Credentials(self.directory.join(directory)))),
+            None if self.machine.is_loopback() => Ok(None),
+            None => Err(Error::NoCredentials(self.machine.host.clone())),
+        }
+    }
+
     pub fn peers(&self) -> Result<Peers> {
         let system = xxhash_rust::xxh3::xxh3_64(self.topology.name.as_bytes());
-        Ok(Peers { system, addresses: Arc::new(self.topology.addresses()), tls: None })
+        let tls = self.credentials()?.map(|credentials| credentials.between_nodes()).transpose()?;
+        Ok(Peers { system, addresses: Arc::new(self.topology.addresses()), tls })
     }
 
     pub fn council_config(&self) -> Result<understudy_council::Config> {

@@ -50,6 +50,9 @@ pub struct Options {
     /// Change a setting: undo_budget, missed_change_budget or worker_memory
     #[arg(long, value_name = "KEY=VALUE")]
     pub set: Vec<String>,
+    /// Demand TLS and passwords, with the directory that `understudy credentials` made
+    #[arg(long, value_name = "DIR")]
+    pub credentials: Option<PathBuf>,
     /// Run one machine's share of the system that this file describes
     #[arg(long, value_name = "FILE", requires = "machine")]
     #[arg(conflicts_with_all = ["dir", "workers", "cluster_size", "gateways", "port"])]
@@ -120,7 +123,11 @@ pub async fn prepare(options: &Options) -> Result<System> {
         }
     };
     options.set.iter().try_for_each(|assignment| topology.settings.set(assignment))?;
+    if let Some(credentials) = &options.credentials {
+        topology.credentials = Some(std::path::absolute(credentials).doing("find the credentials")?);
+    }
     let system = System::new(&directory, topology, &host)?;
+    system.peers()?;
     if let Some(existing) = open_idle(&directory).await? {
         require_same_layout(&existing, &system.topology)?;
     }
@@ -185,6 +192,7 @@ fn on_loopback() -> Topology {
         name: format!("local-{:016x}", rand::random::<u64>()),
         cluster_size: DEFAULT_CLUSTER_SIZE,
         spread: Default::default(),
+        credentials: None,
         settings: Default::default(),
         machines: vec![machine],
     }

@@ -52,6 +52,8 @@ pub struct Topology {
     pub cluster_size: usize,
     #[serde(default)]
     pub spread: Spread,
+    /// On every machine, a copy of the directory that `understudy credentials` made.
+    pub credentials: Option<PathBuf>,
     #[serde(default)]
     pub settings: Settings,
     #[serde(rename = "machine")]

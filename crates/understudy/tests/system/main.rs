@@ -1,5 +1,7 @@
 //! Tests of the whole system, on real processes and through real clients.
 
+mod access;
+mod clients;
 mod commands;
 mod protocol;
 mod sql;

@@ -1,0 +1,115 @@
+//! The files that let nodes trust each other, and clients trust gateways.
+//!
+//! ```text
+//! authority.pem          signed the two certificates; its key is not kept, so nothing else can be signed
+//! node.pem, node.key     every node's, shown at both ends of a connection between nodes
+//! gateway.pem, .key      shown to clients; may be replaced by one from any authority that they trust
+//! password               of the user `understudy`
+//! ```
+
+use std::fs::{self, OpenOptions};
+use std::io::Write;
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use rand::distr::{Alphanumeric, SampleString};
+use rcgen::{BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair, KeyUsagePurpose};
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use rustls::server::WebPkiClientVerifier;
+use rustls::{ClientConfig, RootCertStore, ServerConfig};
+use understudy_host::real::Tls;
+
+#[derive(Debug, thiserror::Error)]
+pub enum CredentialsError {
+    #[error("cannot use {}: {source}", path.display())]
+    File { path: PathBuf, source: std::io::Error },
+    #[error("cannot read {}: {source}", path.display())]
+    Pem { path: PathBuf, source: rustls::pki_types::pem::Error },
+    #[error("{} holds no password", .0.display())]
+    NoPassword(PathBuf),
+    #[error("cannot make a certificate: {0}")]
+    Signing(#[from] rcgen::Error),
+    #[error("the credentials are not usable: {0}")]
+    Unusable(#[from] rustls::Error),
+    #[error("the authority is not usable: {0}")]
+    Authority(#[from] rustls::server::VerifierBuilderError),
+}
+
+type Result<T> = std::result::Result<T, CredentialsError>;
+
+pub struct Credentials(pub PathBuf);
+
+impl Credentials {
+    /// Makes a new set, in which gateways answer to the names in `hosts`. It replaces no file.
+    pub fn create(directory: &Path, hosts: Vec<String>) -> Result<()> {
+        let mut authority = named("Understudy authority", Vec::new())?;
+        authority.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
+        authority.key_usages = vec![KeyUsagePurpose::KeyCertSign];
+        let authority_key = KeyPair::generate()?;
+        let mut files = vec![("authority.pem".to_owned(), authority.self_signed(&authority_key)?.pem())];
+        let issuer = Issuer::new(authority, authority_key);
+
+        use ExtendedKeyUsagePurpose::{ClientAuth, ServerAuth};
+        for (name, hosts, usages) in [("node", vec![Tls::NAME.to_owned()], vec![ServerAuth, ClientAuth]), ("gateway", hosts, vec![ServerAuth])] {
+            let (mut certificate, key) = (named(&format!("Understudy {name}"), hosts)?, KeyPair::generate()?);
+            certificate.extended_key_usages = usages;
+            certificate.use_authority_key_identifier_extension = true;
+            files.push((format!("{name}.pem"), certificate.signed_by(&key, &issuer)?.pem()));
+            files.push((format!("{name}.key"), key.serialize_pem()));
+        }
+        files.push(("password".to_owned(), Alphanumeric.sample_string(&mut rand::rng(), 32) + "\n"));
+
+        files.into_iter().try_for_each(|(name, text)| {
+            let path = directory.join(name);
+            fs::create_dir_all(directory)
+                .and_then(|()| OpenOptions::new().write(true).create_new(true).mode(0o600).open(&path))
+                .and_then(|mut file| file.write_all(text.as_bytes()).and_then(|()| file.sync_all()))
+                .map_err(|source| CredentialsError::File { path, source })
+        })
+    }
+
+    pub fn between_nodes(&self) -> Result<Tls> {
+        let mut authorities = RootCertStore::empty();
+        self.certificates("authority.pem")?.into_iter().try_for_each(|certificate| authorities.add(certificate))?;
+        let authorities = Arc::new(authorities);
+        let (chain, key) = (self.certificates("node.pem")?, self.key("node.key")?);
+        let client = ClientConfig::builder().with_root_certificates(authorities.clone());
+        let server = ServerConfig::builder().with_client_cert_verifier(WebPkiClientVerifier::builder(authorities).build()?);
+        Ok(Tls {
+            client: Arc::new(client.with_client_auth_cert(chain.clone(), key.clone_key())?),
+            server: Arc::new(server.with_single_cert(chain, key)?),
+        })
+    }
+
+    pub fn for_clients(&self) -> Result<Arc<ServerConfig>> {
+        let (chain, key) = (self.certificates("gateway.pem")?, self.key("gateway.key")?);
+        Ok(Arc::new(ServerConfig::builder().with_no_client_auth().with_single_cert(chain, key)?))
+    }
+
+    pub fn password(&self) -> Result<String> {
+        let path = self.0.join("password");
+        match fs::read_to_string(&path) {
+            Ok(text) if text.trim().is_empty() => Err(CredentialsError::NoPassword(path)),
+            Ok(text) => Ok(text.trim().to_owned()),
+            Err(source) => Err(CredentialsError::File { path, source }),
+        }
+    }
+
+    fn certificates(&self, name: &str) -> Result<Vec<CertificateDer<'static>>> {
+        let path = self.0.join(name);
+        CertificateDer::pem_file_iter(&path).and_then(Iterator::collect).map_err(|source| CredentialsError::Pem { path, source })
+    }
+
+    fn key(&self, name: &str) -> Result<PrivateKeyDer<'static>> {
+        let path = self.0.join(name);
+        PrivateKeyDer::from_pem_file(&path).map_err(|source| CredentialsError::Pem { path, source })
+    }
+}
+
+fn named(name: &str, hosts: Vec<String>) -> Result<CertificateParams> {
+    let mut certificate = CertificateParams::new(hosts)?;
+    certificate.distinguished_name.push(DnType::CommonName, name);
+    Ok(certificate)
+}

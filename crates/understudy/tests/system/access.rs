@@ -1,0 +1,48 @@
+//! Credentials: who may connect, and how.
+
+use std::process::Command;
+
+use tempfile::TempDir;
+
+use crate::support::{System, fail, succeed, understudy};
+
+fn credentials() -> TempDir {
+    let directory = TempDir::new().unwrap();
+    succeed(understudy().args(["credentials", "--host", "127.0.0.1", "--to"]).arg(directory.path()));
+    directory
+}
+
+#[test]
+fn with_credentials_clients_need_tls_and_the_password() {
+    let made = credentials();
+    let system = System::start(&["--workers", "2", "--credentials", made.path().to_str().unwrap()]);
+    let password = std::fs::read_to_string(made.path().join("password")).unwrap();
+    let psql = |url: &str, password: &str, mode: &str| {
+        let mut psql = Command::new("psql");
+        psql.args([url, "-Atwc", "SELECT 6 * 7"]).env("PGPASSWORD", password).env("PGSSLMODE", mode);
+        psql.env("PGSSLROOTCERT", made.path().join("authority.pem"));
+        psql
+    };
+    assert_eq!(succeed(&mut psql(&system.url(), password.trim(), "verify-full")), "42\n");
+    assert!(fail(&mut psql(&system.url(), "a guess", "require")).contains("password authentication failed"));
+    let stranger = system.url().replace("understudy@", "nobody@");
+    assert!(fail(&mut psql(&stranger, password.trim(), "require")).contains("password authentication failed"));
+    assert!(fail(&mut psql(&system.url(), password.trim(), "disable")).contains("TLS"));
+
+    // With another authority's certificate, no node answers.
+    let forged = credentials();
+    for file in ["node.pem", "node.key"] {
+        std::fs::copy(forged.path().join(file), made.path().join(file)).unwrap();
+    }
+    assert!(system.nodes().iter().all(|node| node["state"] == "down"));
+}
+
+#[test]
+fn off_loopback_a_system_refuses_to_start_without_credentials() {
+    let directory = TempDir::new().unwrap();
+    let file = directory.path().join("exposed.toml");
+    let machine = format!("host = \"0.0.0.0\"\ndirectory = {:?}\ncouncils = 1\ngateways = 1\nworkers = 2", directory.path());
+    std::fs::write(&file, format!("name = \"exposed\"\n[[machine]]\n{machine}\n")).unwrap();
+    let complaint = fail(understudy().args(["up", "--detach", "--machine", "0.0.0.0", "--topology"]).arg(file));
+    assert!(complaint.contains("understudy credentials"), "{complaint}");
+}
