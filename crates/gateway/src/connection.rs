@@ -43,7 +43,8 @@ pub async fn converse(socket: TcpStream, gateway: &Gateway, place: Option<OwnedS
     let secured = timeout(STARTUP_LIMIT, startup::secure(socket, gateway.access.as_ref())).await;
     let (mut inbox, mut outbox, encrypted) = secured.map_err(std::io::Error::from)??;
     let conversation = async {
-        let newcomer = Newcomer { inbox: &mut inbox, outbox: &mut outbox, encrypted, has_place: place.is_some() };
+        let newcomer =
+            Newcomer { inbox: &mut inbox, outbox: &mut outbox, encrypted, has_place: place.is_some() };
         let greeting = timeout(STARTUP_LIMIT, newcomer.greet(gateway));
         let Some(session) = greeting.await.map_err(std::io::Error::from)?? else { return Ok(()) };
         let portals = HashMap::new();

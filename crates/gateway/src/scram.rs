@@ -22,7 +22,9 @@ pub struct Verifier {
 impl Verifier {
     /// From `SCRAM-SHA-256$iterations:salt$stored key:server key`.
     pub fn parse(text: &str) -> Option<Verifier> {
-        let [MECHANISM, iterations, salt, stored_key, server_key] = text.split(['$', ':']).collect::<Vec<_>>()[..] else {
+        let [MECHANISM, iterations, salt, stored_key, server_key] =
+            text.split(['$', ':']).collect::<Vec<_>>()[..]
+        else {
             return None;
         };
         let (stored_key, server_key) = (BASE64.decode(stored_key).ok()?, BASE64.decode(server_key).ok()?);
@@ -39,12 +41,18 @@ impl Verifier {
     /// The exchange that the client's first message opens, or `None` if that is malformed.
     pub fn challenge(self, client_first: &str) -> Option<Exchange> {
         // Channel binding is not offered, so the client must say that it is not using it.
-        let (header, bare) = client_first.split_at_checked(3).filter(|(header, _)| ["n,,", "y,,"].contains(header))?;
+        let (header, bare) =
+            client_first.split_at_checked(3).filter(|(header, _)| ["n,,", "y,,"].contains(header))?;
         let client_nonce = bare.split(',').nth(1)?.strip_prefix("r=")?;
         let nonce = format!("{client_nonce}{}", BASE64.encode(rand::random::<[u8; 18]>()));
         let challenge = format!("r={nonce},s={},i={}", self.salt, self.iterations);
         let expected = format!("c={},r={nonce}", BASE64.encode(header));
-        Some(Exchange { transcript: format!("{bare},{challenge},{expected}"), challenge, expected, verifier: self })
+        Some(Exchange {
+            transcript: format!("{bare},{challenge},{expected}"),
+            challenge,
+            expected,
+            verifier: self,
+        })
     }
 }
 
@@ -61,7 +69,8 @@ impl Exchange {
     pub fn conclude(self, client_last: &str) -> Option<String> {
         let proof = BASE64.decode(client_last.strip_prefix(&self.expected)?.strip_prefix(",p=")?).ok()?;
         let signature = sign(&self.verifier.stored_key, &self.transcript);
-        let client_key: Vec<u8> = proof.iter().zip(signature).map(|(proof, signature)| proof ^ signature).collect();
+        let client_key: Vec<u8> =
+            proof.iter().zip(signature).map(|(proof, signature)| proof ^ signature).collect();
         // The time that this comparison takes tells only of a hash, of a key that the client cannot steer.
         let proven = Sha256::digest(client_key)[..] == self.verifier.stored_key;
         proven.then(|| format!("v={}", BASE64.encode(sign(&self.verifier.server_key, &self.transcript))))

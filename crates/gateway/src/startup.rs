@@ -36,7 +36,11 @@ pub async fn secure(mut socket: TcpStream, access: Option<&Access>) -> io::Resul
         match (opening, access) {
             (TLS_REQUEST, Some(access)) => {
                 socket.write_all(b"S").await?;
-                return halves(Box::new(TlsAcceptor::from(access.tls.clone()).accept(socket).await?), &[], true);
+                return halves(
+                    Box::new(TlsAcceptor::from(access.tls.clone()).accept(socket).await?),
+                    &[],
+                    true,
+                );
             }
             (TLS_REQUEST | KERBEROS_REQUEST, _) => socket.write_all(b"N").await?,
             _ => return halves(Box::new(socket), &opening, false),
@@ -73,11 +77,17 @@ impl Newcomer<'_> {
         }
         if let Some(access) = &gateway.access {
             if !self.encrypted {
-                return refuse(SqlState::INVALID_AUTHORIZATION_SPECIFICATION, "this system accepts only TLS connections");
+                return refuse(
+                    SqlState::INVALID_AUTHORIZATION_SPECIFICATION,
+                    "this system accepts only TLS connections",
+                );
             }
             let verifier = access.verifier_of(&login.user).and_then(Verifier::parse);
             if !self.authenticate(verifier.unwrap_or_else(|| Verifier::decoy(&login.user))).await? {
-                return refuse(SqlState::INVALID_PASSWORD, format!("password authentication failed for user \"{}\"", login.user));
+                return refuse(
+                    SqlState::INVALID_PASSWORD,
+                    format!("password authentication failed for user \"{}\"", login.user),
+                );
             }
         }
         let session = gateway.database.connect(login).map_err(Interruption::Fatal)?;
@@ -88,9 +98,12 @@ impl Newcomer<'_> {
     }
 
     fn negotiate(&mut self, startup: Startup) -> Result<Login> {
-        let Startup { protocol_number_major: major, protocol_number_minor: minor, mut parameters, .. } = startup;
+        let Startup { protocol_number_major: major, protocol_number_minor: minor, mut parameters, .. } =
+            startup;
         if major != 3 {
-            return Err(Interruption::Fatal(SqlError::unsupported(format!("protocol version {major}.{minor}"))));
+            return Err(Interruption::Fatal(SqlError::unsupported(format!(
+                "protocol version {major}.{minor}"
+            ))));
         }
         let extensions = parameters.extract_if(.., |name, _| name.starts_with("_pq_."));
         let extensions: Vec<String> = extensions.map(|(name, _)| name).collect();
@@ -98,7 +111,10 @@ impl Newcomer<'_> {
             self.outbox.put(NegotiateProtocolVersion::new(PROTOCOL_3_0, extensions))?;
         }
         let Some(user) = parameters.remove("user") else {
-            return refuse(SqlState::INVALID_AUTHORIZATION_SPECIFICATION, "no user name in the startup message");
+            return refuse(
+                SqlState::INVALID_AUTHORIZATION_SPECIFICATION,
+                "no user name in the startup message",
+            );
         };
         let database = parameters.remove("database").unwrap_or_else(|| user.clone());
         Ok(Login { user, database, parameters: parameters.into_iter().collect() })
@@ -108,11 +124,14 @@ impl Newcomer<'_> {
     async fn authenticate(&mut self, verifier: Verifier) -> Result<bool> {
         let first = self.ask(Authentication::SASL(vec![MECHANISM.to_owned()])).await?;
         // The mechanism's name ends with a zero, and the message follows its own length.
-        let first = first.strip_prefix(MECHANISM.as_bytes()).and_then(|rest| rest.get(1 + size_of::<u32>()..));
+        let first =
+            first.strip_prefix(MECHANISM.as_bytes()).and_then(|rest| rest.get(1 + size_of::<u32>()..));
         let exchange = first.and_then(|first| verifier.challenge(str::from_utf8(first).ok()?));
         let Some(exchange) = exchange else { return Ok(false) };
         let last = self.ask(Authentication::SASLContinue(exchange.challenge.clone().into())).await?;
-        let Some(proof) = str::from_utf8(&last).ok().and_then(|last| exchange.conclude(last)) else { return Ok(false) };
+        let Some(proof) = str::from_utf8(&last).ok().and_then(|last| exchange.conclude(last)) else {
+            return Ok(false);
+        };
         self.outbox.put(Authentication::SASLFinal(proof.into())).map(|()| true)
     }
 

@@ -14,11 +14,15 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use rand::distr::{Alphanumeric, SampleString};
-use rcgen::{BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair, KeyUsagePurpose};
+use rcgen::{
+    BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair,
+    KeyUsagePurpose,
+};
+use rustls::crypto::CryptoProvider;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use rustls::server::WebPkiClientVerifier;
-use rustls::{ClientConfig, RootCertStore, ServerConfig};
+use rustls::{ClientConfig, ConfigBuilder, RootCertStore, ServerConfig, WantsVerifier};
 use understudy_host::real::Tls;
 
 #[derive(Debug, thiserror::Error)]
@@ -52,7 +56,10 @@ impl Credentials {
         let issuer = Issuer::new(authority, authority_key);
 
         use ExtendedKeyUsagePurpose::{ClientAuth, ServerAuth};
-        for (name, hosts, usages) in [("node", vec![Tls::NAME.to_owned()], vec![ServerAuth, ClientAuth]), ("gateway", hosts, vec![ServerAuth])] {
+        for (name, hosts, usages) in [
+            ("node", vec![Tls::NAME.to_owned()], vec![ServerAuth, ClientAuth]),
+            ("gateway", hosts, vec![ServerAuth]),
+        ] {
             let (mut certificate, key) = (named(&format!("Understudy {name}"), hosts)?, KeyPair::generate()?);
             certificate.extended_key_usages = usages;
             certificate.use_authority_key_identifier_extension = true;
@@ -72,11 +79,17 @@ impl Credentials {
 
     pub fn between_nodes(&self) -> Result<Tls> {
         let mut authorities = RootCertStore::empty();
-        self.certificates("authority.pem")?.into_iter().try_for_each(|certificate| authorities.add(certificate))?;
+        self.certificates("authority.pem")?
+            .into_iter()
+            .try_for_each(|certificate| authorities.add(certificate))?;
         let authorities = Arc::new(authorities);
         let (chain, key) = (self.certificates("node.pem")?, self.key("node.key")?);
-        let client = ClientConfig::builder().with_root_certificates(authorities.clone());
-        let server = ServerConfig::builder().with_client_cert_verifier(WebPkiClientVerifier::builder(authorities).build()?);
+        let client = ClientConfig::builder_with_provider(provider())
+            .with_safe_default_protocol_versions()?
+            .with_root_certificates(authorities.clone());
+        let server = server()?.with_client_cert_verifier(
+            WebPkiClientVerifier::builder_with_provider(authorities, provider()).build()?,
+        );
         Ok(Tls {
             client: Arc::new(client.with_client_auth_cert(chain.clone(), key.clone_key())?),
             server: Arc::new(server.with_single_cert(chain, key)?),
@@ -85,7 +98,7 @@ impl Credentials {
 
     pub fn for_clients(&self) -> Result<Arc<ServerConfig>> {
         let (chain, key) = (self.certificates("gateway.pem")?, self.key("gateway.key")?);
-        Ok(Arc::new(ServerConfig::builder().with_no_client_auth().with_single_cert(chain, key)?))
+        Ok(Arc::new(server()?.with_no_client_auth().with_single_cert(chain, key)?))
     }
 
     pub fn password(&self) -> Result<String> {
@@ -99,13 +112,27 @@ impl Credentials {
 
     fn certificates(&self, name: &str) -> Result<Vec<CertificateDer<'static>>> {
         let path = self.0.join(name);
-        CertificateDer::pem_file_iter(&path).and_then(Iterator::collect).map_err(|source| CredentialsError::Pem { path, source })
+        CertificateDer::pem_file_iter(&path)
+            .and_then(Iterator::collect)
+            .map_err(|source| CredentialsError::Pem { path, source })
     }
 
     fn key(&self, name: &str) -> Result<PrivateKeyDer<'static>> {
         let path = self.0.join(name);
         PrivateKeyDer::from_pem_file(&path).map_err(|source| CredentialsError::Pem { path, source })
     }
+}
+
+#[expect(
+    deprecated,
+    reason = "`ring` has no post-quantum key exchange, but is the provider that `pgwire` is built with"
+)]
+fn provider() -> Arc<CryptoProvider> {
+    Arc::new(rustls::crypto::ring::default_provider())
+}
+
+fn server() -> Result<ConfigBuilder<ServerConfig, WantsVerifier>> {
+    Ok(ServerConfig::builder_with_provider(provider()).with_safe_default_protocol_versions()?)
 }
 
 fn named(name: &str, hosts: Vec<String>) -> Result<CertificateParams> {

@@ -20,8 +20,12 @@ pub enum Error {
     Mismatch { directory: PathBuf, what: &'static str, has: String, asked: String },
     #[error("cannot listen on {address}: {source}")]
     PortTaken { address: String, source: io::Error },
-    #[error("{0} is not a loopback address, so the system needs credentials; `understudy credentials` makes them")]
+    #[error(
+        "{0} is not a loopback address, so the system needs credentials; `understudy credentials` makes them"
+    )]
     NoCredentials(String),
+    #[error("on these machines, every choice of clusters puts both copies of some rows together")]
+    NoSafeLayout,
     #[error("{0} is not one of this machine's nodes")]
     UnknownNode(NodeId),
     #[error("{0} is already running")]

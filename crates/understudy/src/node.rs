@@ -98,7 +98,10 @@ async fn start_gateway(system: &System, seat: &Seat<'_>, host: &Host) -> Result<
         }
         tokio::time::sleep(std::time::Duration::from_millis(200)).await;
     };
-    tokio::spawn(understudy_gateway::serve(listen_for_clients(&sql_address).await?, Gateway { database, access }));
+    tokio::spawn(understudy_gateway::serve(
+        listen_for_clients(&sql_address).await?,
+        Gateway { database, access },
+    ));
     admin::serve_gateway(host);
     Ok(())
 }

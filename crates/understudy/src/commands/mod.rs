@@ -3,6 +3,7 @@
 pub mod check;
 pub mod demo;
 pub mod down;
+pub mod plan;
 pub mod start;
 pub mod status;
 pub mod up;

@@ -12,7 +12,7 @@ use crate::error::{Context, Error, Result};
 use crate::supervisor;
 use crate::survey::{State, Surveyor, sql_url};
 use crate::system::{SUPERVISOR, System};
-use crate::topology::{DEFAULT_CLUSTER_SIZE, DEFAULT_CONSOLE_PORT, DEFAULT_SQL_PORT, Machine, Topology};
+use crate::topology::{DEFAULT_CONSOLE_PORT, DEFAULT_SQL_PORT, Machine, Topology};
 
 const LOOPBACK: &str = "127.0.0.1";
 
@@ -178,24 +178,9 @@ async fn topology_from_options(options: &Options) -> Result<(Topology, String)> 
 }
 
 fn on_loopback() -> Topology {
-    let machine = Machine {
-        host: LOOPBACK.to_owned(),
-        directory: ".".into(),
-        councils: 3,
-        gateways: 1,
-        workers: 8,
-        node_port: 1,
-        sql_port: DEFAULT_SQL_PORT,
-        console_port: DEFAULT_CONSOLE_PORT,
-    };
-    Topology {
-        name: format!("local-{:016x}", rand::random::<u64>()),
-        cluster_size: DEFAULT_CLUSTER_SIZE,
-        spread: Default::default(),
-        credentials: None,
-        settings: Default::default(),
-        machines: vec![machine],
-    }
+    let machine =
+        Machine { councils: 3, gateways: 1, workers: 8, ..Machine::new(LOOPBACK.to_owned(), ".".into()) };
+    Topology::new(format!("local-{:016x}", rand::random::<u64>()), vec![machine])
 }
 
 /// The first of `count` consecutive free ports, clear of those that the machine's gateways will take.
@@ -225,7 +210,7 @@ fn require_same_layout(existing: &System, new: &Topology) -> Result<()> {
         ("a worker count of", old.worker_count().to_string(), new.worker_count().to_string()),
         ("a cluster size of", old.cluster_size.to_string(), new.cluster_size.to_string()),
         ("a council of", old.council_size().to_string(), new.council_size().to_string()),
-        ("the spread", format!("{:?}", old.spread), format!("{:?}", new.spread)),
+        ("the spread", old.spread.to_string(), new.spread.to_string()),
         ("these workers on its machines:", format!("{:?}", seats(old)), format!("{:?}", seats(new))),
     ] {
         if has != asked {

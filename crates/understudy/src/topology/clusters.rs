@@ -5,6 +5,7 @@
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
+use std::fmt;
 
 use serde::{Deserialize, Serialize};
 use understudy_placement::{LayoutError, WorkerId, even_clusters};
@@ -19,6 +20,12 @@ pub enum Spread {
     Shared,
     /// As many as may be. The load spreads thinly, and more second failures matter.
     Scattered,
+}
+
+impl fmt::Display for Spread {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(if *self == Spread::Shared { "shared" } else { "scattered" })
+    }
 }
 
 /// Clusters for machines with these numbers of workers, which are numbered machine by machine.

@@ -4,6 +4,7 @@
 //! nodes, by keeping its place in the file. A system on one machine has a topology too, which `up` writes.
 
 mod clusters;
+pub mod risk;
 
 use std::collections::HashMap;
 use std::net::ToSocketAddrs;
@@ -16,7 +17,7 @@ pub use clusters::Spread;
 
 use crate::settings::{SettingError, Settings};
 
-pub const DEFAULT_CLUSTER_SIZE: usize = 4;
+const DEFAULT_CLUSTER_SIZE: usize = 4;
 pub const DEFAULT_SQL_PORT: u16 = 5439;
 pub const DEFAULT_CONSOLE_PORT: u16 = 8439;
 const DEFAULT_NODE_PORT: u16 = 7400;
@@ -120,6 +121,12 @@ impl Seat<'_> {
 }
 
 impl Machine {
+    /// With no nodes yet, and the usual ports.
+    pub fn new(host: String, directory: PathBuf) -> Machine {
+        let (node_port, sql_port, console_port) = (DEFAULT_NODE_PORT, DEFAULT_SQL_PORT, DEFAULT_CONSOLE_PORT);
+        Machine { host, directory, councils: 0, gateways: 0, workers: 0, node_port, sql_port, console_port }
+    }
+
     pub fn node_count(&self) -> u32 {
         self.councils.saturating_add(self.gateways).saturating_add(self.workers)
     }
@@ -140,6 +147,11 @@ impl Machine {
 }
 
 impl Topology {
+    pub fn new(name: String, machines: Vec<Machine>) -> Topology {
+        let (spread, settings) = Default::default();
+        Topology { name, cluster_size: DEFAULT_CLUSTER_SIZE, spread, credentials: None, settings, machines }
+    }
+
     pub fn read(path: &Path) -> Result<Topology, TopologyError> {
         let text = std::fs::read_to_string(path);
         let text = text.map_err(|source| TopologyError::Unreadable { path: path.to_owned(), source })?;

@@ -26,7 +26,9 @@ fn with_credentials_clients_need_tls_and_the_password() {
     assert_eq!(succeed(&mut psql(&system.url(), password.trim(), "verify-full")), "42\n");
     assert!(fail(&mut psql(&system.url(), "a guess", "require")).contains("password authentication failed"));
     let stranger = system.url().replace("understudy@", "nobody@");
-    assert!(fail(&mut psql(&stranger, password.trim(), "require")).contains("password authentication failed"));
+    assert!(
+        fail(&mut psql(&stranger, password.trim(), "require")).contains("password authentication failed")
+    );
     assert!(fail(&mut psql(&system.url(), password.trim(), "disable")).contains("TLS"));
 
     // With another authority's certificate, no node answers.
@@ -41,8 +43,12 @@ fn with_credentials_clients_need_tls_and_the_password() {
 fn off_loopback_a_system_refuses_to_start_without_credentials() {
     let directory = TempDir::new().unwrap();
     let file = directory.path().join("exposed.toml");
-    let machine = format!("host = \"0.0.0.0\"\ndirectory = {:?}\ncouncils = 1\ngateways = 1\nworkers = 2", directory.path());
+    let machine = format!(
+        "host = \"0.0.0.0\"\ndirectory = {:?}\ncouncils = 1\ngateways = 1\nworkers = 2",
+        directory.path()
+    );
     std::fs::write(&file, format!("name = \"exposed\"\n[[machine]]\n{machine}\n")).unwrap();
-    let complaint = fail(understudy().args(["up", "--detach", "--machine", "0.0.0.0", "--topology"]).arg(file));
+    let complaint =
+        fail(understudy().args(["up", "--detach", "--machine", "0.0.0.0", "--topology"]).arg(file));
     assert!(complaint.contains("understudy credentials"), "{complaint}");
 }

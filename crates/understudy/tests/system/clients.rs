@@ -15,7 +15,15 @@ fn python(script: &str) {
 
 fn psql(url: &str, commands: &[&str]) -> Command {
     let mut psql = Command::new("psql");
-    psql.args([url, "--no-psqlrc", "--quiet", "--no-align", "--tuples-only", "--set=ON_ERROR_STOP=1", "--set=VERBOSITY=verbose"]);
+    psql.args([
+        url,
+        "--no-psqlrc",
+        "--quiet",
+        "--no-align",
+        "--tuples-only",
+        "--set=ON_ERROR_STOP=1",
+        "--set=VERBOSITY=verbose",
+    ]);
     psql.args(commands.iter().flat_map(|command| ["--command", command]));
     psql
 }
@@ -31,7 +39,11 @@ fn psql_copies_files_and_shows_errors() {
     let (url, file) = (system.url(), system.directory.path().join("items.csv"));
     std::fs::write(&file, "id,name\n1,\"milk, whole\"\n2,\n").unwrap();
     let copy = format!("\\copy item FROM '{}' CSV HEADER", file.display());
-    let script = ["CREATE TABLE item (id int PRIMARY KEY, name text)", &copy, "\\copy (SELECT * FROM item ORDER BY id) TO STDOUT CSV"];
+    let script = [
+        "CREATE TABLE item (id int PRIMARY KEY, name text)",
+        &copy,
+        "\\copy (SELECT * FROM item ORDER BY id) TO STDOUT CSV",
+    ];
     assert_eq!(succeed(&mut psql(&url, &script)), "1,\"milk, whole\"\n2,\n");
     assert!(fail(&mut psql(&url, &[&copy])).contains("23505"));
 

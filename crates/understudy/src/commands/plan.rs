@@ -1,0 +1,115 @@
+//! `understudy plan`: larger and more scattered clusters ease a failure, and make a second one likelier to
+//! matter. The choice recommended is the safest whose extra load the machines can bear.
+
+use std::path::PathBuf;
+
+use bytesize::ByteSize;
+use comfy_table::{Table, presets};
+
+use crate::error::{Context, Error, Result};
+use crate::topology::risk::{Chances, Failures, Risk};
+use crate::topology::{Machine, Spread, Topology};
+
+#[derive(clap::Args)]
+pub struct Options {
+    #[arg(long, value_parser = clap::value_parser!(u32).range(2..=100_000))]
+    machines: u32,
+    #[arg(long, value_parser = clap::value_parser!(u32).range(2..=50_000))]
+    workers: u32,
+    /// The size of one copy of the data, such as 600TB
+    #[arg(long)]
+    data: ByteSize,
+    /// The extra load, in percent, that a machine can bear while another is down
+    #[arg(long, default_value_t = 35)]
+    headroom: u32,
+    #[command(flatten)]
+    failures: Failures,
+    /// Also estimate the chances by simulating this many years
+    #[arg(long, value_name = "YEARS", value_parser = clap::value_parser!(u32).range(1..))]
+    simulate: Option<u32>,
+    /// Where to write the recommended topology [default: print it]
+    #[arg(long, value_name = "FILE")]
+    to: Option<PathBuf>,
+}
+
+pub fn run(options: &Options) -> Result<()> {
+    let plain = machines_for(options);
+    let workers: Vec<u32> = plain.machines.iter().map(|machine| machine.workers).collect();
+    let mut choices = Vec::new();
+    for cluster_size in [2, 3, 4, 6, 8, 16] {
+        for spread in [Spread::Shared, Spread::Scattered] {
+            let topology = Topology { cluster_size, spread, ..plain.clone() };
+            choices.push((
+                Risk::new(&topology.layout()?, &workers, options.data.as_u64(), options.failures),
+                topology,
+            ));
+        }
+    }
+    choices.retain(|(risk, _)| !risk.has_both_copies_together());
+    println!("{}\n", compare(&choices, options.simulate));
+
+    let overload = |risk: &Risk| (risk.extra_load() - f64::from(options.headroom) / 100.0).max(0.0);
+    let preferred = |a: &Risk, b: &Risk| {
+        overload(a).total_cmp(&overload(b)).then(a.chances().lost.total_cmp(&b.chances().lost))
+    };
+    let (risk, topology) = choices.iter().min_by(|a, b| preferred(&a.0, &b.0)).ok_or(Error::NoSafeLayout)?;
+    let reason = if overload(risk) > 0.0 { "the nearest to" } else { "the safest within" };
+    println!(
+        "Recommended: clusters of {}, {}, {reason} {}% extra load.",
+        topology.cluster_size, topology.spread, options.headroom
+    );
+    match &options.to {
+        Some(path) => std::fs::write(path, topology.to_toml()).doing(format!("write {}", path.display()))?,
+        None => println!("\n{}", topology.to_toml()),
+    }
+    Ok(())
+}
+
+/// A gateway on every machine, and the council on the first few.
+fn machines_for(options: &Options) -> Topology {
+    let council_size = match options.machines {
+        ..3 => 1,
+        3..20 => 3,
+        20.. => 5,
+    };
+    let machine = |number| Machine {
+        councils: u32::from(number < council_size),
+        gateways: 1,
+        workers: options.workers / options.machines + u32::from(number < options.workers % options.machines),
+        ..Machine::new(format!("machine-{number}"), "/var/lib/understudy".into())
+    };
+    let topology = Topology::new("understudy".to_owned(), (0..options.machines).map(machine).collect());
+    Topology { credentials: Some("/etc/understudy/credentials".into()), ..topology }
+}
+
+fn compare(choices: &[(Risk, Topology)], simulated_years: Option<u32>) -> String {
+    let headings = [
+        "cluster size",
+        "spread",
+        "peer machines",
+        "extra load",
+        "rebuild",
+        "refused in a year",
+        "lost in a year",
+    ];
+    let simulated_headings = simulated_years.map(|_| ["refused, simulated", "lost, simulated"]);
+    let mut table = Table::new();
+    table
+        .load_style(presets::NOTHING)
+        .set_header(headings.into_iter().chain(simulated_headings.into_iter().flatten()));
+    for (risk, topology) in choices {
+        let mut row = vec![
+            topology.cluster_size.to_string(),
+            topology.spread.to_string(),
+            risk.most_partners().to_string(),
+            format!("{:.0}%", 100.0 * risk.extra_load()),
+            format!("{:.0} min", 60.0 * risk.rebuild_hours),
+        ];
+        let simulated = simulated_years.map(|years| risk.simulate(years, &mut rand::rng()));
+        for Chances { refused, lost } in [risk.chances()].into_iter().chain(simulated) {
+            row.extend([refused, lost].map(|chance| format!("{:.3}%", 100.0 * chance)));
+        }
+        table.add_row(row);
+    }
+    table.trim_fmt()
+}

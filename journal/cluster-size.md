@@ -1,0 +1,32 @@
+# The default cluster size
+
+**Problem.** A larger cluster spreads a dead worker's load over more peers, and gives a second failure more
+ways to hit rows that are down to one copy. Scattering a machine's clusters over many machines does the same.
+
+**Method.** `understudy plan` forms the real clusters for each choice and counts the pairs of machines that
+share a slice. Its chances are arithmetic, checked against a simulation of many years (also a unit test).
+The failure rates are assumptions, not measurements: two 15-minute outages a year for each machine, and a 3%
+chance of losing its disks, replaced in 4 hours and rebuilt at up to 300 MB/s a worker.
+
+`understudy plan --machines 400 --workers 3200 --data 600TB --simulate 20000`:
+
+| size | spread | peer machines | worst extra load | rebuild | rows refused in a year (simulated) | rows lost in a year (simulated) |
+| --- | --- | --- | --- | --- | --- | --- |
+| 2 | shared | 1 | 100% | 63 min | 5.9% (5.9%) | 0.09% (0.11%) |
+| 2 | scattered | 8 | 25% | 63 min | 38% (38%) | 0.70% (0.72%) |
+| **4** | **shared** | 3 | 33% | 21 min | 16% (16%) | 0.26% (0.28%) |
+| 4 | scattered | 24 | 12% | 21 min | 74% (74%) | 2.0% (1.9%) |
+| 8 | shared | 7 | 14% | 21 min | 34% (33%) | 0.60% (0.66%) |
+| 8 | scattered | 56 | 7% | 21 min | 95% (95%) | 4.5% (4.4%) |
+| 16 | shared | 15 | 7% | 21 min | 58% (58%) | 1.3% (1.3%) |
+| 16 | scattered | 115 | 4% | 21 min | 99.8% (99.8%) | 8.7% (8.7%) |
+
+**Choice.** Clusters of 4 on shared machines: the safest whose extra load stays under 35%.
+
+**What we guessed wrong.** Scattering was expected to cut the extra load at size 4 to 4%. On average it does,
+but scattering at random lets some pairs of machines share two or three clusters, and the worst pair sets the
+pace of every all-worker query. Shared clusters of 8 give nearly the same relief at less than a third of the
+risk. Risk follows the number of peer machines and nothing else, so the only good use of a peer machine is to
+load it evenly.
+
+**Not yet known.** The extra load here is counted, not measured on running workers.
