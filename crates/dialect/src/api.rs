@@ -8,18 +8,7 @@ use datafusion::common::ScalarValue;
 use datafusion::execution::SessionStateBuilder;
 use datafusion::logical_expr::{Expr, LogicalPlan, ScalarUDF, TableSource};
 
-use crate::{Result, SqlType, ast};
-
-/// A session's time zone. The default is UTC.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
-pub struct TimeZone(());
-
-impl TimeZone {
-    /// From a name such as `Europe/Paris`, or an offset; `22023` if it is neither.
-    pub fn parse(name: &str) -> Result<TimeZone> {
-        Ok(TimeZone(()))
-    }
-}
+use crate::{Result, SqlType, TimeZone, ast};
 
 /// What the meaning of a statement or of a value's text depends on, besides the catalog.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -27,81 +16,6 @@ pub struct Context {
     pub time_zone: TimeZone,
     /// When the transaction began, in microseconds since 1970: the value of `now()`.
     pub now: i64,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub enum Format {
-    Text,
-    Binary,
-}
-
-/// Writes the values of one column as PostgreSQL sends them.
-pub struct ColumnEncoder(());
-
-impl ColumnEncoder {
-    /// An array in some other encoding than `sql_type.arrow()` is converted first.
-    pub fn new(
-        array: &ArrayRef,
-        sql_type: SqlType,
-        format: Format,
-        time_zone: TimeZone,
-    ) -> Result<ColumnEncoder> {
-        todo!()
-    }
-    pub fn is_null(&self, row: usize) -> bool {
-        todo!()
-    }
-    /// Appends the bare value, which must not be null.
-    pub fn write(&self, row: usize, out: &mut BytesMut) {
-        todo!()
-    }
-    /// Appends the value after its 32-bit length, or -1 for null, as in a `DataRow` or binary `COPY`.
-    pub fn write_field(&self, row: usize, out: &mut BytesMut) {
-        todo!()
-    }
-}
-
-/// Builds a column of `sql_type.arrow()` from values as a client sends them, rounding and checking lengths
-/// as an assignment does.
-pub struct ColumnDecoder(());
-
-impl ColumnDecoder {
-    pub fn new(sql_type: SqlType, format: Format, context: Context) -> ColumnDecoder {
-        todo!()
-    }
-    /// Appends a value, or null. After an error nothing has been appended.
-    pub fn push(&mut self, bytes: Option<&[u8]>) -> Result<()> {
-        todo!()
-    }
-    /// Takes the values so far; the decoder can be used again.
-    pub fn finish(&mut self) -> ArrayRef {
-        todo!()
-    }
-}
-
-/// One value as a client sends it, such as a parameter.
-pub fn decode(
-    bytes: Option<&[u8]>,
-    sql_type: SqlType,
-    format: Format,
-    context: Context,
-) -> Result<ScalarValue> {
-    todo!()
-}
-
-/// Like [`decode`], as a stored value and without building an array. Not for array types.
-pub fn decode_value(
-    bytes: Option<&[u8]>,
-    sql_type: SqlType,
-    format: Format,
-    context: Context,
-) -> Result<understudy_rows::Value> {
-    todo!()
-}
-
-/// A stored value as text, for messages such as "Key (a)=(1) already exists". Null is `null`.
-pub fn display_value(value: &understudy_rows::Value, sql_type: SqlType, time_zone: TimeZone) -> String {
-    todo!()
 }
 
 /// Converts a stored value as an assignment to a column does, without building an expression.
@@ -123,62 +37,6 @@ pub fn assignment_cast(expr: Expr, from: SqlType, to: SqlType, context: Context)
 /// Registers the functions and rules that plans from [`Planner`] need. Call it after `with_default_features`.
 pub fn install(builder: SessionStateBuilder) -> SessionStateBuilder {
     builder
-}
-
-/// Splits and parses `sql`. Empty statements are dropped.
-pub fn parse(sql: &str) -> Result<Vec<Statement>> {
-    todo!()
-}
-
-/// An identifier as the catalog knows it: in lower case unless quoted.
-pub fn identifier(ident: &ast::Ident) -> String {
-    if ident.quote_style.is_some() { ident.value.clone() } else { ident.value.to_ascii_lowercase() }
-}
-
-/// The parts of a qualified name, each as [`identifier`] gives it.
-pub fn name_parts(name: &ast::ObjectName) -> Vec<String> {
-    name.0.iter().map(|part| part.as_ident().map_or_else(|| part.to_string(), identifier)).collect()
-}
-
-#[derive(Clone, Debug, PartialEq)]
-pub enum Statement {
-    /// Whatever is not listed below, as `sqlparser` reads it.
-    Standard(Box<ast::Statement>),
-    /// `CREATE TABLE .. [DISTRIBUTED BY (..) | DISTRIBUTED RANDOMLY] [ORDER BY (..)] [AS query [WITH [NO] DATA]]`.
-    CreateTable {
-        definition: Box<ast::CreateTable>,
-        distributed_by: Option<Vec<String>>,
-        order_by: Option<Vec<String>>,
-        with_data: bool,
-    },
-    Copy(CopyStatement),
-    /// `mode` is in lower case, such as `access exclusive`.
-    Lock {
-        tables: Vec<ast::ObjectName>,
-        mode: String,
-        nowait: bool,
-    },
-    /// `ANALYZE` or `VACUUM`; no tables means all.
-    Maintain {
-        vacuum: bool,
-        analyze: bool,
-        tables: Vec<ast::ObjectName>,
-    },
-}
-
-/// `COPY` from or to the client. Files and programs on the server are refused when parsing.
-#[derive(Clone, Debug, PartialEq)]
-pub struct CopyStatement {
-    pub source: CopySource,
-    pub to_client: bool,
-    /// Names in lower case, with their arguments. The old syntax is translated: `CSV` is `("format", ["csv"])`.
-    pub options: Vec<(String, Vec<String>)>,
-}
-
-#[derive(Clone, Debug, PartialEq)]
-pub enum CopySource {
-    Table { name: ast::ObjectName, columns: Vec<String> },
-    Query(Box<ast::Query>),
 }
 
 /// How a [`Planner`] learns what names mean.

@@ -10,9 +10,27 @@
 
 mod api;
 mod error;
+mod parse;
 mod types;
+mod values;
+mod wire;
 
 pub use api::*;
 pub use datafusion::sql::sqlparser::ast;
 pub use error::{Result, SqlError, SqlState};
+pub use parse::{
+    CopySource, CopyStatement, Statement, identifier, name_parts, parse, parse_tokens, tokenize,
+};
 pub use types::{Element, SqlType};
+pub use values::numeric::Numeric;
+pub use values::zone::TimeZone;
+pub use wire::{ColumnDecoder, ColumnEncoder, Format, decode, decode_value, display_value};
+
+/// Joins the terms, in order, into a tree of logarithmic depth.
+fn balanced<T>(mut terms: Vec<T>, join: &impl Fn(T, T) -> T) -> Option<T> {
+    if terms.len() <= 1 {
+        return terms.pop();
+    }
+    let later = terms.split_off(terms.len().div_ceil(2));
+    Some(join(balanced(terms, join)?, balanced(later, join)?))
+}

@@ -1,0 +1,114 @@
+//! `numeric(precision, scale)`: an unscaled 128-bit integer, read and written without allocating.
+
+use bytes::{BufMut, BytesMut};
+
+use super::numeric::{Numeric, Rounding};
+use crate::{Result, SqlError, SqlState};
+
+pub const POWERS_OF_TEN: [i128; 39] = {
+    let mut powers = [1; 39];
+    let mut exponent = 1;
+    while exponent < powers.len() {
+        powers[exponent] = powers[exponent - 1] * 10;
+        exponent += 1;
+    }
+    powers
+};
+
+#[derive(Clone, Copy)]
+pub struct Shape {
+    pub precision: u8,
+    pub scale: i8,
+}
+
+impl Shape {
+    /// The least unscaled value that is too large.
+    pub fn limit(self) -> i128 {
+        POWERS_OF_TEN[usize::from(self.precision)]
+    }
+
+    pub fn check(self, unscaled: Option<i128>) -> Result<i128> {
+        unscaled.filter(|value| value.unsigned_abs() < self.limit() as u128).ok_or_else(|| self.overflow())
+    }
+
+    #[cold]
+    fn overflow(self) -> SqlError {
+        let Shape { precision, scale } = self;
+        SqlState::NUMERIC_VALUE_OUT_OF_RANGE.error("numeric field overflow").with_detail(format!(
+            "A field with precision {precision}, scale {scale} must round to an absolute value less than 10^{}.",
+            precision as i8 - scale
+        ))
+    }
+
+    pub fn fit(self, value: &Numeric) -> Result<i128> {
+        if let Numeric::NaN = value {
+            return Err(SqlError::unsupported("NaN in a numeric with a precision"));
+        }
+        self.check(value.to_unscaled(self.scale as u32, Rounding::HalfAwayFromZero))
+    }
+
+    /// Fits a value that has `scale` decimals.
+    pub fn refit(self, unscaled: i128, scale: i8) -> Result<i128> {
+        self.check(match self.scale - scale {
+            shift @ 0.. => unscaled.checked_mul(POWERS_OF_TEN[shift as usize]),
+            shift => Some(drop_digits(unscaled, -shift as usize)),
+        })
+    }
+
+    pub fn parse(self, text: &[u8]) -> Result<i128> {
+        match parse_short(text) {
+            Some((unscaled, scale)) => self.refit(unscaled.into(), scale),
+            None => self.fit(&Numeric::parse(super::primitive::utf8(text)?)?),
+        }
+    }
+}
+
+/// Rounds half away from zero.
+fn drop_digits(unscaled: i128, digits: usize) -> i128 {
+    let unit = POWERS_OF_TEN[digits];
+    (unscaled + unscaled.signum() * (unit / 2)) / unit
+}
+
+/// The usual case: a sign, at most eighteen digits, and perhaps a point.
+fn parse_short(text: &[u8]) -> Option<(i64, i8)> {
+    let unsigned = text.strip_prefix(b"-").unwrap_or(text);
+    if unsigned.is_empty() || unsigned.len() > 18 || unsigned == b"." {
+        return None;
+    }
+    let (mut value, mut scale) = (0i64, None);
+    for (index, &byte) in unsigned.iter().enumerate() {
+        match byte {
+            b'0'..=b'9' => value = value * 10 + i64::from(byte - b'0'),
+            b'.' if scale.is_none() => scale = Some(unsigned.len() - index - 1),
+            _ => return None,
+        }
+    }
+    Some((if unsigned.len() < text.len() { -value } else { value }, scale.unwrap_or(0) as i8))
+}
+
+pub fn write(unscaled: i128, scale: i8, out: &mut BytesMut) {
+    if unscaled < 0 {
+        out.put_u8(b'-');
+    }
+    let mut buffer = itoa::Buffer::new();
+    let digits = match u64::try_from(unscaled.unsigned_abs()) {
+        Ok(short) => buffer.format(short),
+        Err(_) => buffer.format(unscaled.unsigned_abs()),
+    };
+    let scale = scale.max(0) as usize;
+    let (whole, fraction) = digits.as_bytes().split_at(digits.len().saturating_sub(scale));
+    out.put_slice(if whole.is_empty() { b"0" } else { whole });
+    if scale > 0 {
+        out.put_u8(b'.');
+        out.put_bytes(b'0', scale - fraction.len());
+        out.put_slice(fraction);
+    }
+}
+
+/// Correctly rounded: when both operands are exact as floats, so is their quotient.
+pub fn to_f64(unscaled: i128, scale: i8) -> f64 {
+    if unscaled.unsigned_abs() < 1 << f64::MANTISSA_DIGITS && scale <= 18 {
+        return unscaled as i64 as f64 / POWERS_OF_TEN[scale as usize] as i64 as f64;
+    }
+    Numeric::new(unscaled, scale as u32).to_f64()
+}

@@ -1,0 +1,11 @@
+//! Single values of the types whose arithmetic or text is PostgreSQL's own. Nothing here knows of plans.
+
+pub mod calendar;
+pub mod calendar_text;
+pub mod decimal;
+pub mod interval;
+pub mod numeric;
+mod numeric_bytes;
+mod numeric_math;
+pub mod primitive;
+pub mod zone;

@@ -1,0 +1,108 @@
+//! The framing of one-dimensional arrays: `{a,"b c",NULL}` as text, and a header and fields in binary.
+
+use std::ops::Range;
+
+use bytes::{Buf, BufMut, BytesMut};
+
+use super::ColumnEncoder;
+use crate::{Result, SqlError, SqlState, SqlType};
+
+type Elements = Vec<Option<Vec<u8>>>;
+
+pub fn write_text(elements: &ColumnEncoder, range: Range<usize>, out: &mut BytesMut) {
+    out.put_u8(b'{');
+    let mut text = BytesMut::new();
+    for index in range.clone() {
+        if index > range.start {
+            out.put_u8(b',');
+        }
+        if elements.is_null(index) {
+            out.put_slice(b"NULL");
+            continue;
+        }
+        text.clear();
+        elements.write(index, &mut text);
+        let special = |byte: &u8| byte.is_ascii_whitespace() || b"{},\"\\".contains(byte);
+        let quoted = text.is_empty() || text.eq_ignore_ascii_case(b"null") || text.iter().any(special);
+        out.put_bytes(b'"', quoted.into());
+        for &byte in &text {
+            out.put_bytes(b'\\', matches!(byte, b'"' | b'\\').into());
+            out.put_u8(byte);
+        }
+        out.put_bytes(b'"', quoted.into());
+    }
+    out.put_u8(b'}');
+}
+
+pub fn write_binary(elements: &ColumnEncoder, element: SqlType, range: Range<usize>, out: &mut BytesMut) {
+    out.put_i32(i32::from(!range.is_empty()));
+    out.put_i32(range.clone().any(|index| elements.is_null(index)).into());
+    out.put_u32(element.oid());
+    if !range.is_empty() {
+        out.put_i32(range.len() as i32);
+        out.put_i32(1);
+    }
+    range.for_each(|index| elements.write_field(index, out));
+}
+
+fn several_dimensions() -> SqlError {
+    SqlError::unsupported("an array of several dimensions")
+}
+
+pub fn split_text(text: &[u8]) -> Result<Elements> {
+    let malformed = || {
+        let message = format!("malformed array literal: \"{}\"", String::from_utf8_lossy(text));
+        SqlState::INVALID_TEXT_REPRESENTATION.error(message)
+    };
+    let [b'{', inside @ .., b'}'] = text.trim_ascii() else { return Err(malformed()) };
+    if inside.trim_ascii().is_empty() {
+        return Ok(Vec::new());
+    }
+    let (mut elements, mut element) = (Vec::new(), Vec::new());
+    // Spaces are trimmed only beyond `protected`, the end of what was quoted or escaped.
+    let (mut in_quotes, mut protected) = (false, None);
+    let mut bytes = inside.iter().copied().chain([b',']);
+    while let Some(byte) = bytes.next() {
+        match byte {
+            b'\\' => {
+                element.push(bytes.next().ok_or_else(malformed)?);
+                protected = Some(element.len());
+            }
+            b'"' => (in_quotes, protected) = (!in_quotes, Some(element.len())),
+            _ if in_quotes => element.push(byte),
+            b'{' => return Err(several_dimensions()),
+            b'}' => return Err(malformed()),
+            b',' => {
+                let mut done = std::mem::take(&mut element);
+                done.truncate(done.trim_ascii_end().len().max(protected.unwrap_or(0)));
+                match protected.take() {
+                    None if done.is_empty() => return Err(malformed()),
+                    None if done.eq_ignore_ascii_case(b"null") => elements.push(None),
+                    _ => elements.push(Some(done)),
+                }
+            }
+            _ if byte.is_ascii_whitespace() && element.is_empty() => {}
+            _ => element.push(byte),
+        }
+    }
+    if in_quotes || !element.is_empty() { Err(malformed()) } else { Ok(elements) }
+}
+
+pub fn split_binary(mut bytes: &[u8]) -> Result<Elements> {
+    let malformed = || SqlState::INVALID_BINARY_REPRESENTATION.error("incorrect binary data format in array");
+    let word = |bytes: &mut &[u8]| bytes.try_get_i32().map_err(|_| malformed());
+    let (dimensions, _has_nulls, _element_oid) = (word(&mut bytes)?, word(&mut bytes)?, word(&mut bytes)?);
+    let (count, _lower_bound) = match dimensions {
+        0 => (0, 1),
+        1 => (word(&mut bytes)?, word(&mut bytes)?),
+        _ => return Err(several_dimensions()),
+    };
+    let mut elements = Vec::new();
+    for _ in 0..count {
+        elements.push(match usize::try_from(word(&mut bytes)?) {
+            Ok(length) => Some(bytes.split_off(..length).ok_or_else(malformed)?.to_vec()),
+            Err(_) => None,
+        });
+    }
+    if bytes.is_empty() { Ok(elements) } else { Err(malformed()) }
+}
