@@ -1,0 +1,69 @@
+//! Small helpers over the Arrow arrays that hold stored columns.
+
+use arrow::array::{Array, ArrayRef, AsArray, StringViewArray, UInt32Array};
+use arrow::datatypes::{
+    DataType, Date32Type, Decimal128Type, Int16Type, Int32Type, Int64Type, Time64MicrosecondType,
+    TimestampMicrosecondType,
+};
+use understudy_rows::{Column, Value, array_of, value_at};
+
+/// An array as the machine sees it, for the loops that must not build a [`Value`] for each row.
+#[derive(Clone, Copy)]
+pub(crate) enum Native<'a> {
+    I16(&'a [i16]),
+    I32(&'a [i32]),
+    I64(&'a [i64]),
+    I128(&'a [i128]),
+    Text(&'a StringViewArray),
+    Other,
+}
+
+impl Native<'_> {
+    pub fn of(array: &dyn Array) -> Native<'_> {
+        match array.data_type() {
+            DataType::Int16 => Native::I16(array.as_primitive::<Int16Type>().values()),
+            DataType::Int32 => Native::I32(array.as_primitive::<Int32Type>().values()),
+            DataType::Date32 => Native::I32(array.as_primitive::<Date32Type>().values()),
+            DataType::Int64 => Native::I64(array.as_primitive::<Int64Type>().values()),
+            DataType::Time64(_) => Native::I64(array.as_primitive::<Time64MicrosecondType>().values()),
+            DataType::Timestamp(..) => Native::I64(array.as_primitive::<TimestampMicrosecondType>().values()),
+            DataType::Decimal128(..) => Native::I128(array.as_primitive::<Decimal128Type>().values()),
+            DataType::Utf8View => Native::Text(array.as_string_view()),
+            _ => Native::Other,
+        }
+    }
+}
+
+pub(crate) fn stored_value(array: &dyn Array, index: usize) -> Value {
+    value_at(array, index).expect("only stored types are stored")
+}
+
+pub(crate) fn take(array: &dyn Array, indices: &UInt32Array) -> ArrayRef {
+    arrow::compute::take(array, indices, None).expect("every stored type can be gathered")
+}
+
+/// What `rows` rows written without `column` hold in it.
+pub(crate) fn missing_values(column: &Column, rows: usize) -> crate::Result<ArrayRef> {
+    let one = array_of(column.column_type, [&column.missing])?;
+    Ok(take(&one, &UInt32Array::from_value(0, rows)))
+}
+
+/// The bytes of the array's own values, whatever larger buffers it shares.
+pub(crate) fn decoded_bytes(array: &dyn Array) -> usize {
+    const VIEW_BYTES: usize = size_of::<u128>();
+    match array.data_type() {
+        DataType::Utf8View => array.len() * VIEW_BYTES + array.as_string_view().total_buffer_bytes_used(),
+        DataType::BinaryView => array.len() * VIEW_BYTES + array.as_binary_view().total_buffer_bytes_used(),
+        other => array.len() * other.primitive_width().unwrap_or(1),
+    }
+}
+
+/// About what [`decoded_bytes`] will be for this row.
+pub(crate) fn row_bytes(row: &[Value]) -> usize {
+    let bytes = |value: &Value| match value {
+        Value::Text(text) => 16 + text.len(),
+        Value::Bytes(bytes) => 16 + bytes.len(),
+        _ => 8,
+    };
+    row.iter().map(bytes).sum()
+}

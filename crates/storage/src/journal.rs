@@ -1,0 +1,117 @@
+//! The undo journal: what each transaction created and which before-images it replaced, by reference.
+//!
+//! Old versions stay where they are, so the journal holds only their positions: a few bytes for a small
+//! change, and at most a bit a row for a bulk one. Until it commits, a transaction's new versions are hidden
+//! and its before-images are not, so undoing a statement, or all of them, is forgetting its entries.
+//!
+//! Within one transaction a position is created at most once and replaced at most once. That is why the
+//! effect of some statements can be subtracted from the total.
+
+use std::collections::BTreeMap;
+
+use roaring::RoaringBitmap;
+use serde::{Deserialize, Serialize};
+use understudy_placement::Statement;
+
+use crate::part::PartId;
+
+/// What some changes did to one part.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Effect {
+    pub created: RoaringBitmap,
+    /// The before-images: versions that were replaced by another, or deleted.
+    pub replaced: RoaringBitmap,
+}
+
+impl Effect {
+    pub fn is_empty(&self) -> bool {
+        self.created.is_empty() && self.replaced.is_empty()
+    }
+
+    pub fn add(&mut self, other: &Effect) {
+        self.created |= &other.created;
+        self.replaced |= &other.replaced;
+    }
+
+    fn subtract(&mut self, other: &Effect) {
+        self.created -= &other.created;
+        self.replaced -= &other.replaced;
+    }
+
+    /// The effect without the versions that it both created and replaced, which nobody else ever sees.
+    pub fn net(&self) -> Effect {
+        Effect { created: &self.created - &self.replaced, replaced: &self.replaced - &self.created }
+    }
+
+    pub fn touched(&self) -> RoaringBitmap {
+        &self.created | &self.replaced
+    }
+
+    /// Those of `positions` that it created or replaced.
+    pub fn touched_among<'a>(&'a self, positions: &'a RoaringBitmap) -> impl Iterator<Item = u32> + 'a {
+        let sets = [&self.created, &self.replaced].into_iter();
+        sets.filter(|set| !set.is_disjoint(positions)).flat_map(move |set| set & positions)
+    }
+
+    /// Turns the versions hidden before this effect into those hidden after it.
+    pub fn redo(&self, hidden: &mut RoaringBitmap) {
+        *hidden -= &self.created;
+        *hidden |= &self.replaced;
+    }
+
+    /// The inverse of [`redo`](Self::redo).
+    pub fn undo(&self, hidden: &mut RoaringBitmap) {
+        *hidden -= &self.replaced;
+        *hidden |= &self.created;
+    }
+
+    /// An estimate that does not depend on how the sets happen to be represented, so both copies agree on it.
+    pub fn memory_bytes(&self) -> u64 {
+        const OVERHEAD_BYTES: u64 = 160;
+        let bytes = |set: &RoaringBitmap| (2 * set.len()).min(u64::from(set.max().unwrap_or(0)) / 8 + 2);
+        OVERHEAD_BYTES + bytes(&self.created) + bytes(&self.replaced)
+    }
+}
+
+/// One unresolved transaction's changes to one table.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct UndoJournal {
+    pub parts: BTreeMap<PartId, Entries>,
+}
+
+/// One unresolved transaction's changes to one part.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Entries {
+    pub by_statement: BTreeMap<Statement, Effect>,
+    pub total: Effect,
+}
+
+impl UndoJournal {
+    pub fn record(&mut self, part: PartId, statement: Statement, effect: &Effect) {
+        let entries = self.parts.entry(part).or_default();
+        entries.by_statement.entry(statement).or_default().add(effect);
+        entries.total.add(effect);
+    }
+
+    pub fn undo_from(&mut self, first: Statement) {
+        self.parts.retain(|_, entries| {
+            for undone in entries.by_statement.split_off(&first).values() {
+                entries.total.subtract(undone);
+            }
+            !entries.by_statement.is_empty()
+        });
+    }
+}
+
+impl Entries {
+    /// The effect of the statements before `statement`.
+    pub fn before(&self, statement: Statement) -> Effect {
+        let mut effect = self.total.clone();
+        self.by_statement.range(statement..).for_each(|(_, later)| effect.subtract(later));
+        effect
+    }
+
+    pub fn memory_bytes(&self) -> u64 {
+        self.total.memory_bytes() + self.by_statement.len() as u64 * Effect::default().memory_bytes()
+    }
+}

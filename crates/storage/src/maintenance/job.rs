@@ -1,0 +1,208 @@
+//! Rewriting parts while transactions go on changing them.
+//!
+//! A job works from a copy of its inputs, and keeps every version that anyone could still come to see: the
+//! current ones, the before-images ahead of the horizon, and those not yet committed. The history that it
+//! saw goes into the new files as stamps. It remembers where each version went, so that when it finishes,
+//! under the lock, whatever refers to the inputs *then* can be moved to the outputs: the hidden sets, the
+//! commits that arrived meanwhile, and the undo journals. No writer waits for a job, or aborts one.
+//!
+//! A file never says whether a version is committed, so undecided versions may lie among decided ones.
+
+use std::cmp::Reverse;
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, AsArray};
+use arrow::compute::concat_batches;
+use arrow::datatypes::Int64Type;
+use roaring::RoaringBitmap;
+use understudy_placement::Timestamp;
+use understudy_rows::{Filter, TableId, TableShape};
+
+use crate::change::paths;
+use crate::journal::Effect;
+use crate::key::{self, Keys};
+use crate::part::{Body, Part, PartId};
+use crate::read::{Query, Visible};
+use crate::segment::{self, CREATED, REPLACED, Segment, Stamps, Unsorted};
+use crate::tablet::Tablet;
+use crate::{Change, Result, Rewritten, SliceRows, Store};
+
+const DROPPED: u32 = u32::MAX;
+
+pub struct Job {
+    store: Arc<Store>,
+    lineage: Arc<()>,
+    shape: TableShape,
+    horizon: Timestamp,
+    inputs: Vec<Input>,
+}
+
+struct Input {
+    id: PartId,
+    part: Arc<Part>,
+    uncommitted: RoaringBitmap,
+}
+
+/// Keep it until its change is applied.
+pub struct FinishedJob {
+    table: TableId,
+    lineage: Arc<()>,
+    moves: Vec<Moves>,
+    segments: Vec<Arc<Segment>>,
+}
+
+/// What became of one input.
+struct Moves {
+    id: PartId,
+    /// How many of its commits the job saw.
+    arrivals: u64,
+    /// For each position, its place in the outputs taken one after another, or [`DROPPED`].
+    places: Vec<u32>,
+}
+
+impl Job {
+    pub(super) fn new(rows: &SliceRows, tablet: &Tablet, ids: &[PartId]) -> Job {
+        let input = |&id: &PartId| {
+            let mut uncommitted = RoaringBitmap::new();
+            tablet.entries_of(id).for_each(|(_, entries)| uncommitted |= &entries.total.created);
+            Input { id, part: tablet.parts[&id].clone(), uncommitted }
+        };
+        Job {
+            store: rows.store.clone(),
+            lineage: tablet.lineage.clone(),
+            shape: tablet.shape_covering(ids.iter().map(|id| &tablet.parts[id])),
+            horizon: rows.horizon(),
+            inputs: ids.iter().map(input).collect(),
+        }
+    }
+
+    pub fn is_flush(&self) -> bool {
+        self.inputs.iter().any(|input| input.part.segment().is_none())
+    }
+
+    /// Writes new segments (unsynced). Slow.
+    pub fn run(self) -> Result<FinishedJob> {
+        let everything = self.query(&self.shape);
+        let (mut batches, mut stamps, mut moves) = (Vec::new(), Vec::new(), Vec::new());
+        for Input { id, part, uncommitted } in &self.inputs {
+            let all_stamps = self.stamps_of(part)?;
+            let mut garbage = &*part.hidden - uncommitted;
+            garbage.retain(|position| all_stamps[position as usize].replaced == Timestamp(0));
+
+            let mut places = vec![0; all_stamps.len()];
+            garbage.iter().for_each(|position| places[position as usize] = DROPPED);
+            for (place, kept) in places.iter_mut().zip(all_stamps).filter(|(place, _)| **place != DROPPED) {
+                *place = stamps.len() as u32;
+                stamps.push(kept);
+            }
+            moves.push(Moves { id: *id, arrivals: part.history.arrivals, places });
+            batches.extend(everything.read(part, Visible::AllBut(Arc::new(garbage)))?);
+        }
+        let joined = concat_batches(&self.shape.schema(), &batches)?;
+        drop(batches);
+
+        let built = self.write(joined.columns(), &stamps)?;
+        for place in moves.iter_mut().flat_map(|moves| &mut moves.places).filter(|place| **place != DROPPED) {
+            *place = built.places[*place as usize];
+        }
+        Ok(FinishedJob { table: self.shape.id, lineage: self.lineage, moves, segments: built.segments })
+    }
+
+    fn write(&self, arrays: &[ArrayRef], stamps: &[Stamps]) -> Result<segment::Built> {
+        let key_arrays = key::index_columns(&self.shape).into_iter().map(|position| &arrays[position]);
+        let keys = Keys::of_columns(key_arrays, stamps.len());
+        let mut by_key = keys.sort(0..stamps.len() as u32);
+        for versions in by_key.chunk_by_mut(|&left, &right| keys.get(left as usize) == keys.get(right as usize)) {
+            // The order that the key index promises: unreplaced first, then from newest to oldest.
+            versions.sort_by_key(|&row| {
+                let replaced = stamps[row as usize].replaced;
+                (replaced != Timestamp(0), Reverse(replaced))
+            });
+        }
+        segment::build(&self.store, &Unsorted { shape: &self.shape, arrays, keys: &keys, by_key: &by_key, stamps })
+    }
+
+    /// Each version's stamps that are ahead of the horizon, from the file and from the history.
+    fn stamps_of(&self, part: &Arc<Part>) -> Result<Vec<Stamps>> {
+        let mut stamps = Vec::with_capacity(part.rows() as usize);
+        if part.has_stamps_after(self.horizon) {
+            let (columns, key) = (vec![CREATED, REPLACED], vec![0]);
+            let shape = TableShape { id: self.shape.id, columns, key, distribution: Vec::new(), order: Vec::new() };
+            let kept = |stamp: &i64| Some(Timestamp(*stamp as u64)).filter(|at| *at > self.horizon).unwrap_or_default();
+            for batch in self.query(&shape).read(part, Visible::AllBut(Arc::default()))? {
+                let [created, replaced] = [0, 1].map(|index| batch.column(index).as_primitive::<Int64Type>().values());
+                let pairs = created.iter().map(kept).zip(replaced.iter().map(kept));
+                stamps.extend(pairs.map(|(created, replaced)| Stamps { created, replaced }));
+            }
+        }
+        stamps.resize(part.rows() as usize, Stamps::default());
+        for (at, effect) in part.history.after(self.horizon) {
+            effect.created.iter().for_each(|position| stamps[position as usize].created = at);
+            effect.replaced.iter().for_each(|position| stamps[position as usize].replaced = at);
+        }
+        Ok(stamps)
+    }
+
+    fn query(&self, shape: &TableShape) -> Query {
+        Query::new(&self.store, shape, &Vec::from_iter(0..shape.columns.len()), &Filter::default())
+    }
+}
+
+impl FinishedJob {
+    /// The files that must be synced on both copies before [`SliceRows::finish`].
+    pub fn files(&self) -> Vec<String> {
+        paths(&self.segments)
+    }
+
+    /// Where some positions of an input now are, as a set for each output.
+    fn relocate(&self, moves: &Moves, positions: &RoaringBitmap) -> Vec<RoaringBitmap> {
+        let mut places: Vec<u32> = positions.iter().map(|position| moves.places[position as usize]).collect();
+        // Mostly in order already, since both the input and the outputs are sorted.
+        places.sort();
+        let (mut rest, mut start) = (places.as_slice(), 0);
+        let share = |segment: &Arc<Segment>| {
+            let ours;
+            (ours, rest) = rest.split_at(rest.partition_point(|&place| place < start + segment.rows));
+            let set = RoaringBitmap::from_sorted_iter(ours.iter().map(|place| place - start));
+            start += segment.rows;
+            set.expect("no two versions share a place")
+        };
+        self.segments.iter().map(share).collect()
+    }
+
+    fn relocate_effect(&self, moves: &Moves, effect: &Effect) -> impl Iterator<Item = (usize, Effect)> {
+        let pairs = self.relocate(moves, &effect.created).into_iter().zip(self.relocate(moves, &effect.replaced));
+        let effects = pairs.map(|(created, replaced)| Effect { created, replaced });
+        effects.enumerate().filter(|(_, effect)| !effect.is_empty())
+    }
+}
+
+impl SliceRows {
+    /// Turns a job's work into a change to apply at once, or `None` if it has been overtaken: an input has
+    /// grown or gone, or the state was restored.
+    pub fn finish(&self, job: &FinishedJob) -> Option<Change> {
+        let tablet = self.tablet(job.table).filter(|tablet| Arc::ptr_eq(&tablet.lineage, &job.lineage))?;
+        let new_part = |(number, segment): (u64, &Arc<Segment>)| (PartId(number), Part::new(Body::Segment(segment.clone())));
+        let mut outputs: Vec<(PartId, Part)> = (tablet.next_part.0..).zip(&job.segments).map(new_part).collect();
+        let mut entries = Vec::new();
+        for moves in &job.moves {
+            let input = tablet.parts.get(&moves.id).filter(|part| part.rows() as usize == moves.places.len())?;
+            for ((_, output), hidden) in outputs.iter_mut().zip(job.relocate(moves, &input.hidden)) {
+                *Arc::make_mut(&mut output.hidden) |= hidden;
+            }
+            for (at, effect) in input.history.arrived_since(moves.arrivals) {
+                for (index, moved) in job.relocate_effect(moves, effect) {
+                    outputs[index].1.history.record(at, moved);
+                }
+            }
+            for (transaction, journalled) in tablet.entries_of(moves.id) {
+                for (&statement, effect) in &journalled.by_statement {
+                    let moved = job.relocate_effect(moves, effect);
+                    entries.extend(moved.map(|(index, moved)| (transaction, outputs[index].0, statement, moved)));
+                }
+            }
+        }
+        let inputs = job.moves.iter().map(|moves| moves.id).collect();
+        Some(Change::Rewrite(Box::new(Rewritten { table: job.table, inputs, outputs, entries })))
+    }
+}

@@ -1,0 +1,185 @@
+//! Which parts to rewrite next. In order of urgency:
+//!
+//! 1. **Flush** runs that are full, to free memory.
+//! 2. **Merge** small segments four of a size at a time, so a row is rewritten about twice as it grows up.
+//! 3. **Clean** a segment that is a quarter garbage, or whose history has outgrown its place in memory.
+//! 4. **Order** full-grown segments that cover the same range, as after a load of unsorted rows.
+//!
+//! Full-grown segments that do not overlap are never touched again, however large the table. Once writes to
+//! a table stop, the thresholds fall, since work done then is not about to be done again.
+//!
+//! The segments of an undecided bulk change are merged only with one another, and those that it is replacing
+//! are left alone: either way the outcome can still dispose of whole files.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use understudy_placement::Timestamp;
+use understudy_rows::TableId;
+
+use super::Job;
+use crate::key::Keys;
+use crate::part::PartId;
+use crate::tablet::Tablet;
+use crate::{Settings, SliceRows};
+
+const FAN_IN: usize = 4;
+const QUIET_AFTER: Duration = Duration::from_secs(2);
+/// How many segments a typical row's range must be spread over for sorting them together to pay.
+const BUSY_DEPTH: f64 = 3.0;
+const QUIET_DEPTH: f64 = 1.3;
+
+/// Chooses one slice's flushes and compactions. Only the acting primary needs one, and runs one job at a time.
+#[derive(Default)]
+pub struct Maintenance {
+    /// Each table's count of writes, and when it was first seen to be that.
+    last_written: BTreeMap<TableId, (u64, Duration)>,
+}
+
+impl Maintenance {
+    /// `now` counts from any fixed moment; it only tells which tables have gone quiet.
+    pub fn next_job(&mut self, rows: &SliceRows, now: Duration) -> Option<Job> {
+        self.last_written.retain(|table, _| rows.tablet(*table).is_some());
+        let mut surveys = Vec::new();
+        for (table, tablet) in &rows.state.tablets {
+            let seen = self.last_written.entry(*table).or_insert((tablet.writes, now));
+            if seen.0 != tablet.writes {
+                *seen = (tablet.writes, now);
+            }
+            let quiet = now.saturating_sub(seen.1) >= QUIET_AFTER;
+            surveys.push(Survey::of(tablet, &rows.store.settings, rows.horizon(), quiet));
+        }
+        let rules = [Survey::flush, Survey::merge, Survey::clean, Survey::order];
+        let (survey, inputs) =
+            rules.iter().find_map(|rule| surveys.iter().find_map(|survey| Some((survey, rule(survey)?))))?;
+        Some(Job::new(rows, survey.tablet, &inputs))
+    }
+}
+
+struct Survey<'a> {
+    tablet: &'a Tablet,
+    settings: &'a Settings,
+    quiet: bool,
+    /// The segments that may be rewritten, in the order of their middle rows: the decided, and the undecided.
+    classes: [Vec<Candidate<'a>>; 2],
+}
+
+struct Candidate<'a> {
+    id: PartId,
+    /// Without its garbage.
+    weight: usize,
+    dirty: bool,
+    landmarks: &'a Keys,
+}
+
+impl<'a> Survey<'a> {
+    fn of(tablet: &'a Tablet, settings: &'a Settings, horizon: Timestamp, quiet: bool) -> Survey<'a> {
+        let mut classes = [Vec::new(), Vec::new()];
+        for (&id, part) in &tablet.parts {
+            let Some(segment) = part.segment() else { continue };
+            let rows = u64::from(segment.rows);
+            let (uncommitted, doomed) = tablet.entries_of(id).fold((0, 0), |(created, replaced), (_, entries)| {
+                (created + entries.total.created.len(), replaced + entries.total.replaced.len())
+            });
+            let garbage = part.hidden.len().saturating_sub(uncommitted + part.retained_before_images(horizon));
+            let undecided = uncommitted * 2 > rows;
+            // A segment that is all before-images will go by itself when the horizon passes.
+            let long_history = part.history.len() >= settings.flush_rows;
+            let dying = !undecided && (doomed * 2 > rows || (part.hidden.len() == rows && !long_history));
+            if !dying {
+                classes[usize::from(undecided)].push(Candidate {
+                    id,
+                    weight: (part.weight() as u64 * (rows - garbage) / rows) as usize,
+                    dirty: garbage * 4 >= rows || long_history,
+                    landmarks: &segment.landmarks,
+                });
+            }
+        }
+        for class in &mut classes {
+            class.sort_by_key(|candidate| candidate.landmarks.get(candidate.landmarks.len() / 2));
+        }
+        Survey { tablet, settings, quiet, classes }
+    }
+
+    fn flush(&self) -> Option<Vec<PartId>> {
+        let enough = if self.quiet { self.settings.flush_rows / 16 } else { self.settings.flush_rows };
+        let runs = self.tablet.parts.iter().filter(|(_, part)| part.segment().is_none());
+        let ready = runs.filter(|(id, run)| self.tablet.open_run != Some(**id) || run.weight() >= enough);
+        Some(self.within_budget(ready.map(|(id, run)| (*id, run.weight())))).filter(|runs| !runs.is_empty())
+    }
+
+    fn merge(&self) -> Option<Vec<PartId>> {
+        self.classes.iter().find_map(|class| {
+            let small: Vec<&Candidate<'_>> = class.iter().filter(|candidate| self.is_small(candidate)).collect();
+            let mut tiers = BTreeMap::<u32, Vec<&Candidate<'_>>>::new();
+            for candidate in &small {
+                // The boundaries fall midway between the sizes that flushes and merges produce.
+                let tier = (self.settings.segment_rows / 2 / candidate.weight.max(1)).ilog(FAN_IN).min(2);
+                tiers.entry(tier).or_default().push(candidate);
+            }
+            let full_tier = tiers.into_values().rev().find(|tier| tier.len() >= FAN_IN);
+            let chosen = full_tier.or_else(|| self.quiet.then(|| of_comparable_size(small)).flatten())?;
+            Some(self.within_budget(chosen.iter().map(|candidate| (candidate.id, candidate.weight))))
+        })
+    }
+
+    fn clean(&self) -> Option<Vec<PartId>> {
+        self.classes.iter().flatten().find(|candidate| candidate.dirty).map(|candidate| vec![candidate.id])
+    }
+
+    fn order(&self) -> Option<Vec<PartId>> {
+        let mut best = (if self.quiet { QUIET_DEPTH } else { BUSY_DEPTH }, None);
+        for class in &self.classes {
+            let grown: Vec<&Candidate<'_>> = class.iter().filter(|candidate| !self.is_small(candidate)).collect();
+            for group in (2..=FAN_IN).flat_map(|size| grown.windows(size)) {
+                let depth = depth(group);
+                if depth > best.0 {
+                    best = (depth, Some(group.iter().map(|candidate| candidate.id).collect()));
+                }
+            }
+        }
+        best.1
+    }
+
+    fn is_small(&self, candidate: &Candidate<'_>) -> bool {
+        candidate.weight < self.settings.segment_rows / 2
+    }
+
+    /// As many of `parts` as one job may hold in memory, and at least one.
+    fn within_budget(&self, parts: impl Iterator<Item = (PartId, usize)>) -> Vec<PartId> {
+        let mut taken = 0;
+        let has_room = |(_, weight): &(PartId, usize)| {
+            taken += weight;
+            taken - weight < FAN_IN * self.settings.segment_rows
+        };
+        parts.take_while(has_room).map(|(id, _)| id).collect()
+    }
+}
+
+/// The most of the smallest segments that can be merged without mainly copying the largest of them.
+fn of_comparable_size<'c, 'a>(mut small: Vec<&'c Candidate<'a>>) -> Option<Vec<&'c Candidate<'a>>> {
+    small.sort_by_key(|candidate| candidate.weight);
+    while let [rest @ .., largest] = &small[..] {
+        if !rest.is_empty() && rest.iter().map(|candidate| candidate.weight).sum::<usize>() * FAN_IN >= largest.weight {
+            return Some(small);
+        }
+        small.pop();
+    }
+    None
+}
+
+/// One for segments that do not overlap, and nearly their number for segments that cover the same range.
+/// A wide segment barely counts as overlapping a narrow one: merging the two would leave it as wide.
+fn depth(group: &[&Candidate<'_>]) -> f64 {
+    let share_within = |inner: &Keys, outer: &Keys| {
+        let (first, last) = (outer.get(0), outer.get(outer.len() - 1));
+        (inner.count_while(|key| key <= last) - inner.count_while(|key| key < first)) as f64 / inner.len() as f64
+    };
+    let mut overlap = 0.0;
+    for (index, one) in group.iter().enumerate() {
+        for other in &group[..index] {
+            overlap += share_within(one.landmarks, other.landmarks).min(share_within(other.landmarks, one.landmarks));
+        }
+    }
+    1.0 + 2.0 * overlap / group.len() as f64
+}

@@ -1,0 +1,161 @@
+//! A part of a table: some stored versions, which of them are current, and how that came to be.
+//!
+//! `hidden` describes the newest committed state. An older snapshot is reached by undoing the commits after
+//! it, so a fresh one, which is nearly every one, pays almost nothing. The history is the undo journal of
+//! committed transactions. It is trimmed at the horizon, and moves into the file when the part is rewritten.
+//!
+//! A hidden version is thus one of: not yet committed, a before-image that some snapshot needs, or garbage.
+
+use std::ops::Bound;
+use std::sync::Arc;
+
+use imbl::OrdMap;
+use roaring::RoaringBitmap;
+use serde::{Deserialize, Serialize};
+use understudy_placement::Timestamp;
+use understudy_rows::Column;
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::journal::Effect;
+use crate::recent::Run;
+use crate::segment::{CREATED, REPLACED, Segment};
+use crate::settings::weight;
+
+/// Names a part within its tablet. Never reused there.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct PartId(pub u64);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Body {
+    Recent(Run),
+    Segment(Arc<Segment>),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Part {
+    pub body: Body,
+    pub hidden: Arc<RoaringBitmap>,
+    pub history: History,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct History {
+    /// By timestamp and then by arrival. Commits arrive only roughly in order of timestamp.
+    commits: OrdMap<(Timestamp, u64), Arc<Effect>>,
+    /// How many commits have ever arrived.
+    pub arrivals: u64,
+    /// A sum over all of them, which tells one set of commits from another.
+    fingerprint: u64,
+    pub before_images: u64,
+    pub memory_bytes: u64,
+}
+
+impl History {
+    pub fn record(&mut self, at: Timestamp, effect: Effect) {
+        if effect.is_empty() {
+            return;
+        }
+        self.fingerprint = self.fingerprint.wrapping_add(fingerprint_of(at));
+        self.before_images += effect.replaced.len();
+        self.memory_bytes += effect.memory_bytes();
+        self.commits.insert((at, self.arrivals), Arc::new(effect));
+        self.arrivals += 1;
+    }
+
+    pub fn len(&self) -> usize {
+        self.commits.len()
+    }
+
+    pub fn reaches_back_to(&self, horizon: Timestamp) -> bool {
+        self.commits.get_min().is_some_and(|((at, _), _)| *at <= horizon)
+    }
+
+    pub fn trim(&mut self, horizon: Timestamp) {
+        while let Some((key, effect)) = self.commits.get_min().filter(|((at, _), _)| *at <= horizon).cloned() {
+            self.before_images -= effect.replaced.len();
+            self.memory_bytes -= effect.memory_bytes();
+            self.commits.remove(&key);
+        }
+    }
+
+    /// The commits after `snapshot`, oldest first.
+    pub fn after(&self, snapshot: Timestamp) -> impl Iterator<Item = (Timestamp, &Effect)> {
+        let any = self.commits.get_max().is_some_and(|((at, _), _)| *at > snapshot);
+        let later = any.then(|| self.commits.range((Bound::Excluded((snapshot, u64::MAX)), Bound::Unbounded)));
+        later.into_iter().flatten().map(|((at, _), effect)| (*at, &**effect))
+    }
+
+    pub fn arrived_since(&self, arrivals: u64) -> impl Iterator<Item = (Timestamp, &Effect)> {
+        let newer = self.commits.iter().filter(move |((_, arrival), _)| *arrival >= arrivals);
+        newer.map(|((at, _), effect)| (*at, &**effect))
+    }
+
+    pub fn fingerprint_at(&self, snapshot: Timestamp) -> u64 {
+        self.after(snapshot).fold(self.fingerprint, |sum, (at, _)| sum.wrapping_sub(fingerprint_of(at)))
+    }
+}
+
+fn fingerprint_of(at: Timestamp) -> u64 {
+    xxh3_64(&at.0.to_le_bytes())
+}
+
+impl Part {
+    pub fn new(body: Body) -> Part {
+        Part { body, hidden: Arc::default(), history: History::default() }
+    }
+
+    pub fn segment(&self) -> Option<&Arc<Segment>> {
+        match &self.body {
+            Body::Segment(segment) => Some(segment),
+            Body::Recent(_) => None,
+        }
+    }
+
+    /// How many versions it stores, hidden or not.
+    pub fn rows(&self) -> u32 {
+        match &self.body {
+            Body::Recent(run) => run.rows,
+            Body::Segment(segment) => segment.rows,
+        }
+    }
+
+    pub fn weight(&self) -> usize {
+        match &self.body {
+            Body::Recent(run) => weight(run.rows as usize, run.decoded_bytes),
+            Body::Segment(segment) => weight(segment.rows as usize, segment.decoded_bytes),
+        }
+    }
+
+    pub fn stored_bytes(&self) -> u64 {
+        match &self.body {
+            Body::Recent(run) => run.decoded_bytes as u64,
+            Body::Segment(segment) => segment.file_bytes,
+        }
+    }
+
+    /// The share of [`stored_bytes`](Self::stored_bytes) that `versions` of its rows take.
+    pub fn bytes_of(&self, versions: u64) -> u64 {
+        self.stored_bytes() * versions / u64::from(self.rows().max(1))
+    }
+
+    /// The table's columns that it stores, perhaps more than once.
+    pub fn columns(&self) -> Vec<&Column> {
+        match &self.body {
+            Body::Recent(run) => run.columns().collect(),
+            Body::Segment(segment) => {
+                segment.columns.iter().filter(|column| ![CREATED, REPLACED].contains(column)).collect()
+            }
+        }
+    }
+
+    /// Whether its file records commits after `snapshot`.
+    pub fn has_stamps_after(&self, snapshot: Timestamp) -> bool {
+        self.segment().is_some_and(|segment| segment.newest_stamp > snapshot)
+    }
+
+    /// How many replaced versions it may still have to show to some snapshot.
+    pub fn retained_before_images(&self, horizon: Timestamp) -> u64 {
+        let stamped = self.segment().filter(|_| self.has_stamps_after(horizon));
+        self.history.before_images + stamped.map_or(0, |segment| segment.before_images.into())
+    }
+}

@@ -1,0 +1,327 @@
+//! Filtered, projected scans, which do as little as they can at each step.
+//!
+//! A segment is skipped by its summary, or narrowed by its key index. A block is skipped by its extents,
+//! narrowed by binary search on any ascending column, and only then tested row by row. The projected columns
+//! are read last, and only for a block in which something passed. If that was one unbroken range, they are
+//! slices of the cached arrays, and nothing is copied.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, BooleanBufferBuilder, RecordBatch, RecordBatchOptions, UInt32Array};
+use arrow::buffer::BooleanBuffer;
+use arrow::compute::concat_batches;
+use arrow::datatypes::SchemaRef;
+use roaring::RoaringBitmap;
+use smallvec::SmallVec;
+use understudy_rows::{Column, Filter, TableShape, Test};
+
+use super::block::{Block, Blocks};
+use super::{PartView, select};
+use crate::column::{missing_values, take};
+use crate::extent::Passing;
+use crate::key::{self, Keys};
+use crate::part::Part;
+use crate::store::ToDisk;
+use crate::{Result, Store};
+
+/// A filter that lists more keys than this is scanned for.
+const MOST_PREFIXES: usize = 1024;
+/// Smaller results are joined, since the query engine pays for each batch.
+const SMALL_BATCH_ROWS: usize = 2048;
+
+/// The versions of a part that a scan may return.
+pub(crate) enum Visible {
+    AllBut(Arc<RoaringBitmap>),
+    Only(RoaringBitmap),
+}
+
+/// The rows chosen from a block, counted from its start.
+enum Chosen {
+    Range(Range<usize>),
+    Listed(UInt32Array),
+}
+
+/// A projection and a filter, resolved against a shape.
+pub(crate) struct Query {
+    store: Arc<Store>,
+    projection: Vec<Column>,
+    schema: SchemaRef,
+    tests: Vec<(Column, Test)>,
+    /// The starts of the only index keys that can pass, and how many of their columns the key filter knows.
+    prefixes: Option<(Keys, usize)>,
+}
+
+impl Query {
+    pub fn new(store: &Arc<Store>, shape: &TableShape, projection: &[usize], filter: &Filter) -> Query {
+        let tests = filter.conditions.iter().filter_map(|condition| {
+            Some((shape.columns[shape.position_of(condition.column)?].clone(), condition.test.clone()))
+        });
+        Query {
+            store: store.clone(),
+            projection: projection.iter().map(|&position| shape.columns[position].clone()).collect(),
+            schema: shape.schema_of(projection.iter().copied()),
+            tests: tests.collect(),
+            prefixes: listed_prefixes(shape, filter),
+        }
+    }
+
+    pub fn testing(store: &Arc<Store>, column: Column, test: Test) -> Query {
+        let schema = Arc::new(arrow::datatypes::Schema::empty());
+        Query { store: store.clone(), projection: Vec::new(), schema, tests: vec![(column, test)], prefixes: None }
+    }
+
+    /// Judges by what is always in memory.
+    pub fn may_match(&self, part: &Part) -> bool {
+        let Some(segment) = part.segment() else { return true };
+        let may_pass = |(column, test): &(Column, Test)| match segment.columns.iter().position(|c| c == column) {
+            Some(index) => segment.extents[index].passing(test) != Passing::None,
+            None => test.passes(&column.missing),
+        };
+        self.tests.iter().all(may_pass)
+            && self.prefixes.as_ref().is_none_or(|(prefixes, _)| !segment.within_range(prefixes).is_empty())
+    }
+
+    pub fn matches_any(&self, part: &Arc<Part>, positions: RoaringBitmap) -> Result<bool> {
+        if positions.is_empty() || self.tests.is_empty() {
+            return Ok(!positions.is_empty());
+        }
+        Ok(Cursor::new(&self.store, part, Visible::Only(positions))?.advance(self)?.is_some())
+    }
+
+    /// The versions that pass, hidden or not.
+    pub fn positions(&self, part: &Arc<Part>) -> Result<RoaringBitmap> {
+        let mut cursor = Cursor::new(&self.store, part, Visible::AllBut(Arc::default()))?;
+        let mut positions = RoaringBitmap::new();
+        while let Some((block, chosen)) = cursor.advance(self)? {
+            let start = block.positions().start;
+            match chosen {
+                Chosen::Range(rows) => drop(positions.insert_range(start + rows.start as u32..start + rows.end as u32)),
+                Chosen::Listed(rows) => positions.extend(rows.values().iter().map(|row| start + row)),
+            }
+        }
+        Ok(positions)
+    }
+
+    /// All of a part's `visible` rows that pass, in order of position.
+    pub fn read(&self, part: &Arc<Part>, visible: Visible) -> Result<Vec<RecordBatch>> {
+        let (mut cursor, mut batches) = (Cursor::new(&self.store, part, visible)?, Vec::new());
+        while let Some((block, chosen)) = cursor.advance(self)? {
+            batches.push(self.project(block, &chosen)?);
+        }
+        Ok(batches)
+    }
+
+    fn open(&self, view: &PartView) -> Result<Option<Cursor>> {
+        let candidates = match (view.part().segment(), &self.prefixes) {
+            _ if !self.may_match(view.part()) => return Ok(None),
+            (Some(segment), Some((prefixes, columns))) => segment.find_prefixes::<ToDisk>(&self.store, prefixes, *columns)?,
+            _ => None,
+        };
+        if candidates.as_ref().is_some_and(Vec::is_empty) {
+            return Ok(None);
+        }
+        let visible = view.visible(candidates.map(RoaringBitmap::from_iter))?;
+        Cursor::new(&self.store, view.part(), visible).map(Some)
+    }
+
+    fn choose(&self, block: Block<'_>, visible: &Visible) -> Result<Option<Chosen>> {
+        let mut open_tests = SmallVec::<[(usize, &Test); 4]>::new();
+        for (column, test) in &self.tests {
+            let index = block.index_of(column);
+            let absent = || Passing::all_or_none(test.passes(&column.missing));
+            match index.map_or_else(absent, |index| block.extent(index).passing(test)) {
+                Passing::None => return Ok(None),
+                Passing::Some => open_tests.extend(index.map(|index| (index, test))),
+                Passing::All => {}
+            }
+        }
+        // Binary searches go first, since they shorten the work of the rest.
+        open_tests.sort_by_key(|&(index, _)| !block.extent(index).ascending);
+
+        let start = block.positions().start;
+        let mut rows = visible.span_within(block.positions());
+        let mut passing: Option<BooleanBuffer> = None;
+        for (index, test) in open_tests {
+            if rows.is_empty() || passing.as_ref().is_some_and(|passing| passing.count_set_bits() == 0) {
+                return Ok(None);
+            }
+            let array = block.array(&self.store, index)?;
+            if block.extent(index).ascending && passing.is_none() {
+                let exact;
+                (rows, exact) = select::narrow(&array, test, rows);
+                if exact {
+                    continue;
+                }
+            }
+            let passed = select::passing(&array.slice(rows.start, rows.len()), test);
+            passing = Some(passing.map_or_else(|| passed.clone(), |passing| &passing & &passed));
+        }
+        Ok(visible.keep(start, rows, passing))
+    }
+
+    fn project(&self, block: Block<'_>, chosen: &Chosen) -> Result<RecordBatch> {
+        let rows = match chosen {
+            Chosen::Range(rows) => rows.len(),
+            Chosen::Listed(rows) => rows.len(),
+        };
+        let array = |column: &Column| -> Result<ArrayRef> {
+            let Some(index) = block.index_of(column) else { return missing_values(column, rows) };
+            let whole = block.array(&self.store, index)?;
+            Ok(match chosen {
+                Chosen::Range(_) if rows == whole.len() => whole,
+                Chosen::Range(range) => whole.slice(range.start, rows),
+                Chosen::Listed(listed) => take(&whole, listed),
+            })
+        };
+        let arrays = self.projection.iter().map(array).collect::<Result<_>>()?;
+        let options = RecordBatchOptions::new().with_row_count(Some(rows));
+        Ok(RecordBatch::try_new_with_options(self.schema.clone(), arrays, &options)?)
+    }
+}
+
+/// The longest leading columns of the index key for which the filter lists values.
+fn listed_prefixes(shape: &TableShape, filter: &Filter) -> Option<(Keys, usize)> {
+    let (columns, shortest) = (key::index_columns(shape), key::prefix_columns(shape));
+    let (length, listed) = (shortest..=columns.len())
+        .rev()
+        .find_map(|length| Some((length, filter.combinations(shape, &columns[..length], MOST_PREFIXES)?)))?;
+    let mut prefixes = Keys::default();
+    listed.iter().for_each(|values| prefixes.push_values(values));
+    Some((prefixes, if length == columns.len() { length } else { shortest }))
+}
+
+impl Visible {
+    /// The first position from `position` on that is worth a look.
+    fn skip_to(&self, position: u32) -> Option<u32> {
+        match self {
+            Visible::AllBut(_) => Some(position),
+            Visible::Only(positions) => positions.range(position..).next(),
+        }
+    }
+
+    /// The rows of a block outside which none is visible.
+    fn span_within(&self, block: Range<u32>) -> Range<usize> {
+        match self {
+            Visible::AllBut(hidden) if hidden.contains_range(block.clone()) => 0..0,
+            Visible::AllBut(_) => 0..block.len(),
+            Visible::Only(positions) => {
+                let mut inside = positions.range(block.clone()).map(|position| (position - block.start) as usize);
+                inside.next().map_or(0..0, |first| first..inside.next_back().unwrap_or(first) + 1)
+            }
+        }
+    }
+
+    /// Those of `rows`, in the block at `start`, that are visible and among the `passing`.
+    fn keep(&self, start: u32, rows: Range<usize>, passing: Option<BooleanBuffer>) -> Option<Chosen> {
+        let passed = passing.as_ref().map_or(rows.len(), BooleanBuffer::count_set_bits);
+        if passed == 0 {
+            return None;
+        }
+        let (set, wanted) = match self {
+            Visible::AllBut(hidden) => (&**hidden, false),
+            Visible::Only(positions) => (positions, true),
+        };
+        let positions = start + rows.start as u32..start + rows.end as u32;
+        let members = set.range_cardinality(positions.clone()) as usize;
+        let all_visible = members == if wanted { rows.len() } else { 0 };
+        if all_visible && passed == rows.len() {
+            return Some(Chosen::Range(rows));
+        }
+        let mut listed = Vec::with_capacity(passed);
+        let mut list = |bits: &BooleanBuffer| listed.extend(bits.set_indices_u32().map(|bit| rows.start as u32 + bit));
+        match passing {
+            Some(passing) if all_visible => list(&passing),
+            Some(passing) if passed * 4 < members => {
+                list(&passing);
+                listed.retain(|row| set.contains(start + row) == wanted);
+            }
+            passing => {
+                let mut visible = BooleanBufferBuilder::new(rows.len());
+                visible.append_n(rows.len(), !wanted);
+                set.range(positions.clone()).for_each(|member| visible.set_bit((member - positions.start) as usize, wanted));
+                let visible = visible.finish();
+                list(&passing.map_or_else(|| visible.clone(), |passing| &passing & &visible));
+            }
+        }
+        (!listed.is_empty()).then(|| Chosen::Listed(listed.into()))
+    }
+}
+
+/// A place in one part.
+struct Cursor {
+    blocks: Blocks,
+    visible: Visible,
+    position: u32,
+}
+
+impl Cursor {
+    fn new(store: &Store, part: &Arc<Part>, visible: Visible) -> Result<Cursor> {
+        Ok(Cursor { blocks: Blocks::open(store, part)?, visible, position: 0 })
+    }
+
+    /// The next block in which some visible rows pass.
+    fn advance(&mut self, query: &Query) -> Result<Option<(Block<'_>, Chosen)>> {
+        while let Some(block) = self.visible.skip_to(self.position).and_then(|at| self.blocks.containing(at)) {
+            self.position = block.positions().end;
+            if let Some(chosen) = query.choose(block, &self.visible)? {
+                return Ok(Some((block, chosen)));
+            }
+        }
+        Ok(None)
+    }
+}
+
+/// Non-empty batches, in no promised order. Each step may read the disk; after an error there are no more.
+pub struct Scan {
+    query: Query,
+    parts: std::vec::IntoIter<PartView>,
+    cursor: Option<Cursor>,
+    small: Vec<RecordBatch>,
+    small_rows: usize,
+}
+
+impl Scan {
+    pub(super) fn new(query: Query, parts: Vec<PartView>) -> Scan {
+        Scan { query, parts: parts.into_iter(), cursor: None, small: Vec::new(), small_rows: 0 }
+    }
+
+    fn next_of_one_block(&mut self) -> Result<Option<RecordBatch>> {
+        loop {
+            if let Some(cursor) = &mut self.cursor
+                && let Some((block, chosen)) = cursor.advance(&self.query)?
+            {
+                return self.query.project(block, &chosen).map(Some);
+            }
+            let Some(part) = self.parts.next() else { return Ok(None) };
+            self.cursor = self.query.open(&part)?;
+        }
+    }
+
+    fn next_batch(&mut self) -> Result<Option<RecordBatch>> {
+        while self.small_rows < 2 * SMALL_BATCH_ROWS
+            && let Some(batch) = self.next_of_one_block()?
+        {
+            if batch.num_rows() >= SMALL_BATCH_ROWS {
+                return Ok(Some(batch));
+            }
+            self.small_rows += batch.num_rows();
+            self.small.push(batch);
+        }
+        self.small_rows = 0;
+        let mut small = std::mem::take(&mut self.small);
+        Ok(if small.len() <= 1 { small.pop() } else { Some(concat_batches(&self.query.schema, &small)?) })
+    }
+}
+
+impl Iterator for Scan {
+    type Item = Result<RecordBatch>;
+
+    fn next(&mut self) -> Option<Result<RecordBatch>> {
+        let next = self.next_batch();
+        if next.is_err() {
+            (self.parts, self.cursor, self.small) = Default::default();
+        }
+        next.transpose()
+    }
+}

@@ -1,0 +1,117 @@
+//! A filter's tests applied to arrays. These loops are where a selective scan spends its time.
+
+use std::ops::{Bound, Range, RangeBounds};
+
+use arrow::array::{Array, StringViewArray};
+use arrow::buffer::{BooleanBuffer, Buffer};
+use understudy_rows::{Test, Value};
+
+use crate::column::{Native, stored_value};
+
+/// Up to this many values, comparing with each is quicker than a binary search.
+const SHORT_LIST: usize = 8;
+
+/// Which of the array's values pass.
+pub(super) fn passing(array: &dyn Array, test: &Test) -> BooleanBuffer {
+    let specialised = match Native::of(array) {
+        Native::I16(values) => passing_integers(values, test, i16::MIN, i16::MAX),
+        Native::I32(values) => passing_integers(values, test, i32::MIN, i32::MAX),
+        Native::I64(values) => passing_integers(values, test, i64::MIN, i64::MAX),
+        Native::I128(values) => passing_integers(values, test, i128::MIN, i128::MAX),
+        Native::Text(texts) => passing_texts(texts, test),
+        Native::Other => None,
+    };
+    match (specialised, array.nulls()) {
+        (Some(passing), Some(nulls)) => &passing & nulls.inner(),
+        (Some(passing), None) => passing,
+        (None, _) => BooleanBuffer::collect_bool(array.len(), |index| test.passes(&stored_value(array, index))),
+    }
+}
+
+/// The part of `within` outside which an ascending array has no value that passes, and whether all inside do.
+pub(super) fn narrow(array: &dyn Array, test: &Test, within: Range<usize>) -> (Range<usize>, bool) {
+    let (low, high, exact) = match test {
+        Test::Between(low, high) => (low.as_ref(), high.as_ref(), true),
+        Test::OneOf(values) => match (values.first(), values.last()) {
+            (Some(first), Some(last)) => (Bound::Included(first), Bound::Included(last), values.len() == 1),
+            _ => return (0..0, true),
+        },
+    };
+    let first_where = |mut range: Range<usize>, holds: &dyn Fn(&Value) -> bool| {
+        while !range.is_empty() {
+            let middle = range.start.midpoint(range.end);
+            if holds(&stored_value(array, middle)) { range.end = middle } else { range.start = middle + 1 }
+        }
+        range.start
+    };
+    let start = first_where(within.clone(), &|value| (low, Bound::Unbounded).contains(value));
+    let end = first_where(start..within.end, &|value| !(Bound::Unbounded, high).contains(value));
+    (start..end, exact)
+}
+
+/// `None` if the test holds something other than integers that fit the type.
+fn passing_integers<T: Copy + Ord + TryFrom<i128>>(values: &[T], test: &Test, min: T, max: T) -> Option<BooleanBuffer> {
+    let native = |value: &Value, step: i128| match *value {
+        Value::Integer(integer) => T::try_from(i128::from(integer) + step).ok(),
+        Value::Numeric(unscaled) => T::try_from(unscaled.checked_add(step)?).ok(),
+        _ => None,
+    };
+    let inclusive = |bound: &Bound<Value>, inward: i128, end: T| match bound {
+        Bound::Included(value) => native(value, 0),
+        Bound::Excluded(value) => native(value, inward),
+        Bound::Unbounded => Some(end),
+    };
+    Some(match test {
+        Test::Between(low, high) => {
+            let (low, high) = (inclusive(low, 1, min)?, inclusive(high, -1, max)?);
+            bits(values, |value| (low <= value) & (value <= high))
+        }
+        Test::OneOf(listed) => {
+            let listed: Vec<T> = listed.iter().map(|value| native(value, 0)).collect::<Option<_>>()?;
+            if listed.len() <= SHORT_LIST {
+                listed.iter().map(|&one| bits(values, |value| value == one)).reduce(|all, one| &all | &one)?
+            } else {
+                bits(values, |value| listed.binary_search(&value).is_ok())
+            }
+        }
+    })
+}
+
+/// Tests a word's worth into bytes, which the compiler does in vector registers, and then packs them.
+fn bits<T: Copy>(values: &[T], passes: impl Fn(T) -> bool) -> BooleanBuffer {
+    /// Multiplying eight bytes of zero or one by this gathers their low bits in the top byte.
+    const GATHER: u64 = 0x0102_0408_1020_4080;
+    let word = |values: &[T]| {
+        let mut bytes = [0_u8; 64];
+        bytes.iter_mut().zip(values).for_each(|(byte, &value)| *byte = u8::from(passes(value)));
+        let eights = bytes.as_chunks().0.iter().map(|&eight| u64::from_le_bytes(eight).wrapping_mul(GATHER) >> 56);
+        eights.enumerate().fold(0_u64, |word, (nth, byte)| word | byte << (8 * nth)).to_le()
+    };
+    let (whole, rest) = values.as_chunks::<64>();
+    let words: Vec<u64> = whole.iter().map(|values| word(values)).chain([word(rest)]).collect();
+    BooleanBuffer::new(Buffer::from_vec(words), 0, values.len())
+}
+
+fn passing_texts(texts: &StringViewArray, test: &Test) -> Option<BooleanBuffer> {
+    fn text(value: &Value) -> Option<&str> {
+        if let Value::Text(text) = value { Some(text) } else { None }
+    }
+    fn bound(bound: &Bound<Value>) -> Option<Bound<&str>> {
+        Some(match bound {
+            Bound::Included(value) => Bound::Included(text(value)?),
+            Bound::Excluded(value) => Bound::Excluded(text(value)?),
+            Bound::Unbounded => Bound::Unbounded,
+        })
+    }
+    let rows = texts.len();
+    Some(match test {
+        Test::Between(low, high) => {
+            let range = (bound(low)?, bound(high)?);
+            BooleanBuffer::collect_bool(rows, |index| RangeBounds::<&str>::contains(&range, &texts.value(index)))
+        }
+        Test::OneOf(listed) => match &listed.iter().map(text).collect::<Option<Vec<_>>>()?[..] {
+            [only] => arrow::compute::kernels::cmp::eq(texts, &StringViewArray::new_scalar(only)).ok()?.into_parts().0,
+            listed => BooleanBuffer::collect_bool(rows, |index| listed.binary_search(&texts.value(index)).is_ok()),
+        },
+    })
+}

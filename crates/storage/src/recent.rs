@@ -1,0 +1,194 @@
+//! Recent rows: an append-only run of versions in memory, which a flush will turn into a segment.
+//!
+//! The last few are kept as rows. Before them lie Arrow chunks, merged as a binary counter carries, so a run
+//! is a handful of chunks that scan as a segment's blocks do, and a reader's copy of it is a few pointers.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use arrow::array::ArrayRef;
+use arrow::compute::concat;
+use foldhash::fast::FixedState;
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use smallvec::SmallVec;
+use understudy_rows::{Column, Row, TableShape, Value, array_of};
+
+use crate::column::{row_bytes, stored_value};
+use crate::extent::Extent;
+use crate::key;
+
+const TAIL_ROWS: usize = 64;
+const LARGEST_CHUNK_ROWS: usize = 8 << 10;
+
+/// A row whose values have been checked against its columns.
+pub(crate) type SharedRow = Arc<[Value]>;
+
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Run {
+    pub chunks: Vec<Arc<Chunk>>,
+    pub tail: Vec<SharedRow>,
+    pub tail_columns: Arc<[Column]>,
+    pub rows: u32,
+    pub decoded_bytes: usize,
+}
+
+#[derive(Debug)]
+pub(crate) struct Chunk {
+    pub start: u32,
+    pub rows: usize,
+    pub columns: Arc<[Column]>,
+    pub arrays: Vec<ArrayRef>,
+    pub extents: Vec<Extent>,
+}
+
+impl Run {
+    pub fn append(&mut self, columns: &[Column], rows: &[SharedRow]) {
+        if *self.tail_columns != *columns {
+            self.seal_tail();
+            self.tail_columns = columns.into();
+        }
+        self.tail.extend_from_slice(rows);
+        self.rows += rows.len() as u32;
+        self.decoded_bytes += rows.iter().map(|row| row_bytes(row)).sum::<usize>();
+        if self.tail.len() >= TAIL_ROWS {
+            self.seal_tail();
+        }
+    }
+
+    pub fn tail_start(&self) -> u32 {
+        self.rows - self.tail.len() as u32
+    }
+
+    pub fn tail_array(&self, index: usize) -> ArrayRef {
+        array_of(self.tail_columns[index].column_type, self.tail.iter().map(|row| &row[index]))
+            .expect("rows are checked when their write is planned")
+    }
+
+    fn seal_tail(&mut self) {
+        if self.tail.is_empty() {
+            return;
+        }
+        let arrays: Vec<_> = (0..self.tail_columns.len()).map(|index| self.tail_array(index)).collect();
+        let mut chunk = Chunk {
+            start: self.tail_start(),
+            rows: self.tail.len(),
+            columns: self.tail_columns.clone(),
+            extents: arrays.iter().map(|array| Extent::of(array)).collect(),
+            arrays,
+        };
+        self.tail.clear();
+        while let Some(earlier) = self.chunks.pop_if(|earlier| earlier.should_absorb(&chunk)) {
+            chunk = earlier.followed_by(&chunk);
+        }
+        self.chunks.push(Arc::new(chunk));
+    }
+
+    /// `None` for a position in the tail.
+    pub fn chunk_containing(&self, position: u32) -> Option<&Chunk> {
+        let earlier = self.chunks.partition_point(|chunk| chunk.start + chunk.rows as u32 <= position);
+        self.chunks.get(earlier).map(Arc::as_ref)
+    }
+
+    pub fn row(&self, columns: &[Column], position: u32) -> Row {
+        match self.chunk_containing(position) {
+            Some(chunk) => {
+                let offset = (position - chunk.start) as usize;
+                project(&chunk.columns, columns, |index| stored_value(&chunk.arrays[index], offset))
+            }
+            None => {
+                let row = &self.tail[(position - self.tail_start()) as usize];
+                project(&self.tail_columns, columns, |index| row[index].clone())
+            }
+        }
+    }
+
+    /// Every column that some row was written with, perhaps more than once.
+    pub fn columns(&self) -> impl Iterator<Item = &Column> {
+        self.chunks.iter().flat_map(|chunk| chunk.columns.iter()).chain(self.tail_columns.iter())
+    }
+}
+
+fn project(stored: &[Column], wanted: &[Column], value: impl Fn(usize) -> Value) -> Row {
+    let value_of = |column: &Column| match stored.iter().position(|stored| stored == column) {
+        Some(index) => value(index),
+        None => column.missing.clone(),
+    };
+    wanted.iter().map(value_of).collect()
+}
+
+impl Chunk {
+    fn should_absorb(&self, next: &Chunk) -> bool {
+        self.rows < 2 * next.rows && self.rows + next.rows <= LARGEST_CHUNK_ROWS && self.columns == next.columns
+    }
+
+    fn followed_by(&self, next: &Chunk) -> Chunk {
+        let join = |(ours, theirs): (&ArrayRef, &ArrayRef)| concat(&[ours, theirs]).expect("the types are equal");
+        Chunk {
+            start: self.start,
+            rows: self.rows + next.rows,
+            columns: self.columns.clone(),
+            arrays: self.arrays.iter().zip(&next.arrays).map(join).collect(),
+            extents: self.extents.iter().zip(&next.extents).map(|(ours, theirs)| ours.followed_by(theirs)).collect(),
+        }
+    }
+
+    fn to_rows(&self) -> Vec<SharedRow> {
+        (0..self.rows).map(|row| self.arrays.iter().map(|array| stored_value(array, row)).collect()).collect()
+    }
+}
+
+/// A run is saved as the appends that rebuild it.
+impl Serialize for Run {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let chunks = self.chunks.iter().map(|chunk| (&chunk.columns, chunk.to_rows()));
+        serializer.collect_seq(chunks.chain([(&self.tail_columns, self.tail.clone())]))
+    }
+}
+
+impl<'de> Deserialize<'de> for Run {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Run, D::Error> {
+        let mut run = Run::default();
+        for (columns, rows) in Vec::<(Vec<Column>, Vec<SharedRow>)>::deserialize(deserializer)? {
+            run.append(&columns, &rows);
+        }
+        Ok(run)
+    }
+}
+
+/// Finds a run's versions by key. Only writers use it, under the slice's lock, so it is never copied.
+#[derive(Default)]
+pub(crate) struct RunIndex {
+    newest: HashMap<SmallVec<[u8; 16]>, u32, FixedState>,
+    /// For each position, that of the previous version of the same key.
+    previous: Vec<Option<u32>>,
+}
+
+impl RunIndex {
+    pub fn of(shape: &TableShape, run: &Run) -> RunIndex {
+        let columns: Vec<_> = key::index_columns(shape).iter().map(|&at| shape.columns[at].clone()).collect();
+        let (mut index, mut buffer) = (RunIndex::default(), Vec::new());
+        for position in 0..run.rows {
+            index.push(&run.row(&columns, position), &mut buffer);
+        }
+        index
+    }
+
+    pub fn append(&mut self, shape: &TableShape, rows: &[SharedRow]) {
+        let (columns, mut buffer) = (key::index_columns(shape), Vec::with_capacity(64));
+        for row in rows {
+            self.push(columns.iter().map(|&at| &row[at]), &mut buffer);
+        }
+    }
+
+    fn push<'v>(&mut self, key: impl IntoIterator<Item = &'v Value>, buffer: &mut Vec<u8>) {
+        buffer.clear();
+        key.into_iter().for_each(|value| key::encode(value, buffer));
+        let position = self.previous.len() as u32;
+        self.previous.push(self.newest.insert(SmallVec::from_slice(buffer), position));
+    }
+
+    /// The positions of a key's versions, newest first.
+    pub fn versions(&self, key: &[u8]) -> impl Iterator<Item = u32> {
+        std::iter::successors(self.newest.get(key).copied(), |&position| self.previous[position as usize])
+    }
+}

@@ -1,0 +1,210 @@
+//! Turns rows in memory into segments: for a bulk write, a flush and a compaction alike.
+//!
+//! The caller has already put the rows in order of key, to find duplicates or versions. A stable sort by the
+//! table's order then gives the order of the file, and the order by key becomes the index. Rows that would
+//! overfill one segment are cut into several that do not overlap.
+
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, Int64Array, UInt32Array};
+use arrow::error::ArrowError;
+use understudy_placement::Timestamp;
+use understudy_rows::{Column, TableShape};
+
+use super::filter::KeyFilter;
+use super::index::{Entry, encode_page};
+use super::parquet::FileWriter;
+use super::{CREATED, Directory, REPLACED, Segment};
+use crate::Result;
+use crate::column::{decoded_bytes, take};
+use crate::extent::Extent;
+use crate::key::{self, Keys};
+use crate::settings::weight;
+use crate::store::{Piece, Store};
+
+const LANDMARKS: usize = 9;
+
+/// A version's [`CREATED`] and [`REPLACED`].
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Stamps {
+    pub created: Timestamp,
+    pub replaced: Timestamp,
+}
+
+impl Stamps {
+    fn latest(self) -> Timestamp {
+        self.created.max(self.replaced)
+    }
+
+    fn is_replaced(self) -> bool {
+        self.replaced != Timestamp(0)
+    }
+}
+
+pub(crate) struct Unsorted<'a> {
+    pub shape: &'a TableShape,
+    /// An array for each column of the shape.
+    pub arrays: &'a [ArrayRef],
+    /// Each row's index key.
+    pub keys: &'a Keys,
+    /// The rows to write, in the order of the index.
+    pub by_key: &'a [u32],
+    /// For each row, or empty if none has any.
+    pub stamps: &'a [Stamps],
+}
+
+pub(crate) struct Built {
+    pub segments: Vec<Arc<Segment>>,
+    /// Where each row went, counting through the segments one after another.
+    pub places: Vec<u32>,
+}
+
+pub(crate) fn build(store: &Store, rows: &Unsorted<'_>) -> Result<Built> {
+    let order_columns = rows.shape.order.iter().map(|&position| &rows.arrays[position]);
+    let order_keys = Keys::of_columns(order_columns, rows.keys.len());
+    let sorted = order_keys.sort(rows.by_key.iter().copied());
+    let mut places = vec![u32::MAX; rows.keys.len()];
+    for (place, &row) in sorted.iter().enumerate() {
+        places[row as usize] = place as u32;
+    }
+
+    let full = store.settings.segment_rows;
+    let bytes = rows.arrays.iter().map(|array| decoded_bytes(array)).sum();
+    let count = ((weight(sorted.len(), bytes) + full / 2) / full).max(1);
+    let rows_each = sorted.len().div_ceil(count).max(1);
+    let mut indexes = vec![Vec::new(); count];
+    for &row in rows.by_key {
+        let place = places[row as usize] as usize;
+        indexes[place / rows_each].push((row, (place % rows_each) as u32));
+    }
+
+    let write = |(sorted, index): (&[u32], &Vec<(u32, u32)>)| {
+        let segment = Arc::new(Draft { store, rows, order_keys: &order_keys, sorted, index }.write()?);
+        store.note_user(&segment);
+        Ok(segment)
+    };
+    let segments = sorted.chunks(rows_each).zip(&indexes).map(write).collect::<Result<_>>()?;
+    Ok(Built { segments, places })
+}
+
+/// One segment's share of the rows.
+struct Draft<'a> {
+    store: &'a Store,
+    rows: &'a Unsorted<'a>,
+    order_keys: &'a Keys,
+    /// The rows in the order of the file.
+    sorted: &'a [u32],
+    /// The rows in the order of the index, each with its position in the file.
+    index: &'a [(u32, u32)],
+}
+
+impl Draft<'_> {
+    fn write(&self) -> Result<Segment> {
+        let stamps = || self.sorted.iter().map(|&row| self.stamps_of(row));
+        let newest_stamp = stamps().map(Stamps::latest).max().unwrap_or_default();
+        let stamped = newest_stamp != Timestamp(0);
+        let mut columns = self.rows.shape.columns.clone();
+        columns.extend([CREATED, REPLACED].into_iter().filter(|_| stamped));
+
+        let block_rows = self.store.settings.block_rows;
+        let blocks: Vec<_> = self.sorted.chunks(block_rows).map(|rows| self.gather(rows, stamped)).collect();
+        let (bytes, directory, extents) = self.encode(&columns, &blocks).map_err(ArrowError::from)?;
+
+        let mut key_range = Keys::default();
+        key_range.push(self.key_of(self.index[0].0));
+        key_range.push(self.key_of(self.index[self.index.len() - 1].0));
+        Ok(Segment {
+            file: self.store.write(&bytes)?,
+            file_bytes: bytes.len() as u64,
+            rows: self.sorted.len() as u32,
+            decoded_bytes: blocks.iter().flatten().map(|(array, _)| decoded_bytes(array)).sum(),
+            block_rows: block_rows as u32,
+            columns,
+            extents,
+            key_range,
+            landmarks: self.landmarks(),
+            newest_stamp,
+            before_images: stamps().filter(|stamps| stamps.is_replaced()).count() as u32,
+            directory,
+        })
+    }
+
+    fn gather(&self, rows: &[u32], stamped: bool) -> Vec<(ArrayRef, Extent)> {
+        let indices = UInt32Array::from(rows.to_vec());
+        let mut arrays: Vec<ArrayRef> = self.rows.arrays.iter().map(|array| take(array, &indices)).collect();
+        if stamped {
+            let stamps = || rows.iter().map(|&row| self.stamps_of(row));
+            arrays.push(Arc::new(Int64Array::from_iter_values(stamps().map(|of| of.created.0 as i64))));
+            arrays.push(Arc::new(Int64Array::from_iter_values(stamps().map(|of| of.replaced.0 as i64))));
+        }
+        arrays.into_iter().map(|array| (array.clone(), Extent::of(&array))).collect()
+    }
+
+    /// The file, where its directory is, and the extent of each whole column.
+    fn encode(
+        &self,
+        columns: &[Column],
+        blocks: &[Vec<(ArrayRef, Extent)>],
+    ) -> parquet::errors::Result<(Vec<u8>, Piece, Vec<Extent>)> {
+        let whole = |column: usize| {
+            blocks[1..].iter().fold(blocks[0][column].1.clone(), |all, block| all.followed_by(&block[column].1))
+        };
+        let extents: Vec<Extent> = (0..columns.len()).map(whole).collect();
+        let mut writer = FileWriter::new(columns.iter().zip(extents.iter().map(|extent| extent.has_nulls)))?;
+
+        let mut listed_blocks = Vec::new();
+        for block in blocks {
+            let (arrays, extents): (Vec<_>, Vec<_>) = block.iter().cloned().unzip();
+            listed_blocks.push(writer.write_block(&arrays)?.into_iter().zip(extents).collect());
+        }
+
+        let (mut index_pages, mut last_key_of_page, mut bytes) = (Vec::new(), Keys::default(), Vec::new());
+        for page in self.index.chunks(self.store.settings.index_page_keys) {
+            bytes.clear();
+            encode_page(page.iter().map(|&(row, position)| self.entry(row, position)), &mut bytes);
+            index_pages.push(writer.write_piece(&bytes)?);
+            last_key_of_page.push(self.key_of(page[page.len() - 1].0));
+        }
+
+        let filter = writer.write_piece(&self.filter().0)?;
+        let directory = Directory { blocks: listed_blocks, index_pages, last_key_of_page, filter };
+        let directory = writer.write_piece(&postcard::to_stdvec(&directory).expect("it has a known length"))?;
+        Ok((writer.finish()?, directory, extents))
+    }
+
+    fn entry(&self, row: u32, position: u32) -> (&[u8], Entry) {
+        let stamps = self.stamps_of(row);
+        (self.key_of(row), Entry { position, replaced: stamps.is_replaced(), stamp: stamps.latest() })
+    }
+
+    fn filter(&self) -> KeyFilter {
+        let prefix_columns = key::prefix_columns(self.rows.shape);
+        let mut hashes = Vec::with_capacity(self.index.len());
+        let mut last_prefix = None;
+        for key in self.index.iter().map(|&(row, _)| self.key_of(row)) {
+            hashes.push(KeyFilter::hash(key));
+            if prefix_columns < self.rows.shape.key.len() && !last_prefix.is_some_and(|last| key.starts_with(last)) {
+                hashes.push(KeyFilter::hash(last_prefix.insert(key::prefix(key, prefix_columns))));
+            }
+        }
+        KeyFilter::of(&hashes)
+    }
+
+    /// Taken from the middle of equal shares, so that a few stray rows at either end do not count.
+    fn landmarks(&self) -> Keys {
+        let mut landmarks = Keys::default();
+        for share in 0..LANDMARKS {
+            let row = self.sorted[(2 * share + 1) * self.sorted.len() / (2 * LANDMARKS)];
+            landmarks.push(&[self.order_keys.get(row as usize), self.key_of(row)].concat());
+        }
+        landmarks
+    }
+
+    fn key_of(&self, row: u32) -> &[u8] {
+        self.rows.keys.get(row as usize)
+    }
+
+    fn stamps_of(&self, row: u32) -> Stamps {
+        self.rows.stamps.get(row as usize).copied().unwrap_or_default()
+    }
+}

@@ -1,0 +1,193 @@
+//! A segment's key index: every version's index key, in order, with its position.
+//!
+//! A search narrows through the summary's range of keys, then the filter, and only then reads a page. Among
+//! the versions of one key, those not yet replaced come first and the rest follow from newest to oldest, so
+//! a writer never wades through the past of a hot row.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use understudy_placement::Timestamp;
+
+use super::filter::KeyFilter;
+use super::{OpenSegment, Segment};
+use crate::key::{self, Keys};
+use crate::store::{DecodeResult, Decoded, Reach, Store};
+
+/// A prefix with more pages than this is found sooner by scanning its columns.
+const MOST_PAGES_PER_PREFIX: usize = 4;
+
+#[derive(Clone, Copy)]
+pub(super) struct Entry {
+    pub position: u32,
+    pub replaced: bool,
+    /// The later of the version's two stamps.
+    pub stamp: Timestamp,
+}
+
+/// A version of one of the keys searched for.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Hit {
+    pub key: u32,
+    pub position: u32,
+    /// Its latest change that is recorded in a file, or zero.
+    pub stamp: Timestamp,
+}
+
+#[derive(Default)]
+struct Page {
+    keys: Keys,
+    entries: Vec<Entry>,
+}
+
+/// Each key is given as its difference from the one before, and each position likewise.
+pub(super) fn encode_page<'k>(entries: impl Iterator<Item = (&'k [u8], Entry)>, into: &mut Vec<u8>) {
+    let (mut previous_key, mut previous_position): (&[u8], u32) = (&[], 0);
+    for (key, entry) in entries {
+        let shared = key.iter().zip(previous_key).take_while(|(ours, theirs)| ours == theirs).count();
+        let step = i64::from(entry.position) - i64::from(previous_position);
+        let stamped = entry.stamp != Timestamp(0);
+        put_number(shared as u64, into);
+        put_number(((key.len() - shared) as u64) << 2 | u64::from(entry.replaced) << 1 | u64::from(stamped), into);
+        into.extend_from_slice(&key[shared..]);
+        put_number((step << 1 ^ step >> 63) as u64, into);
+        if stamped {
+            put_number(entry.stamp.0, into);
+        }
+        (previous_key, previous_position) = (key, entry.position);
+    }
+}
+
+fn decode_page(mut bytes: &[u8]) -> DecodeResult<Page> {
+    let (mut page, mut key, mut position) = (Page::default(), Vec::new(), 0);
+    while !bytes.is_empty() {
+        key.truncate(take_number(&mut bytes)? as usize);
+        let flagged = take_number(&mut bytes)?;
+        key.extend_from_slice(bytes.split_off(..(flagged >> 2) as usize).ok_or("a key is cut short")?);
+        let step = take_number(&mut bytes)? as i64;
+        position += step >> 1 ^ -(step & 1);
+        let stamp = Timestamp(if flagged & 1 == 1 { take_number(&mut bytes)? } else { 0 });
+        page.keys.push(&key);
+        page.entries.push(Entry { position: position as u32, replaced: flagged & 2 == 2, stamp });
+    }
+    Ok(page)
+}
+
+fn put_number(mut number: u64, into: &mut Vec<u8>) {
+    while number >= 0x80 {
+        into.push(number as u8 | 0x80);
+        number >>= 7;
+    }
+    into.push(number as u8);
+}
+
+fn take_number(bytes: &mut &[u8]) -> Result<u64, &'static str> {
+    let mut number = 0;
+    for shift in (0..u64::BITS).step_by(7) {
+        let byte = *bytes.split_off_first().ok_or("a number is cut short")?;
+        number |= u64::from(byte & 0x7f) << shift;
+        if byte < 0x80 {
+            return Ok(number);
+        }
+    }
+    Err("a number is too long")
+}
+
+impl Decoded for Page {
+    fn memory_bytes(&self) -> usize {
+        self.keys.memory_bytes() + self.entries.capacity() * size_of::<Entry>()
+    }
+}
+
+impl Segment {
+    /// Which of some sorted keys, or prefixes of keys, fall within this segment's range.
+    pub fn within_range(&self, keys: &Keys) -> Range<usize> {
+        let (least, greatest) = (self.key_range.get(0), self.key_range.get(1));
+        keys.count_while(|key| key < least && !least.starts_with(key))..keys.count_while(|key| key <= greatest)
+    }
+
+    /// The versions of some sorted, distinct keys that can matter to a writer, in order of position: those
+    /// that the file does not know to be replaced, and the latest that it does.
+    pub fn find_keys<R: Reach>(&self, store: &Store, keys: &Keys) -> Result<Vec<Hit>, R::Failure> {
+        let directory = self.directory::<R>(store)?;
+        let mut cursor = Cursor::new::<R>(self.open(store, &directory))?;
+        let mut hits = Vec::new();
+        for index in self.within_range(keys) {
+            let key = keys.get(index);
+            if cursor.filter.may_hold(key) {
+                cursor.visit::<R>(key, |Entry { position, replaced, stamp }| {
+                    hits.push(Hit { key: index as u32, position, stamp });
+                    !replaced
+                })?;
+            }
+        }
+        hits.sort_unstable_by_key(|hit| hit.position);
+        Ok(hits)
+    }
+
+    /// The positions of all versions whose keys start with one of some sorted prefixes, each at least
+    /// `filtered_columns` long; or `None` if they are too many for the index to help.
+    pub fn find_prefixes<R: Reach>(
+        &self,
+        store: &Store,
+        prefixes: &Keys,
+        filtered_columns: usize,
+    ) -> Result<Option<Vec<u32>>, R::Failure> {
+        let directory = self.directory::<R>(store)?;
+        let mut cursor = Cursor::new::<R>(self.open(store, &directory))?;
+        let mut positions = Vec::new();
+        for prefix in self.within_range(prefixes).map(|index| prefixes.get(index)) {
+            if !cursor.filter.may_hold(key::prefix(prefix, filtered_columns)) {
+                continue;
+            }
+            let last_keys = &directory.last_key_of_page;
+            let far_page = last_keys.count_while(|last| last < prefix) + MOST_PAGES_PER_PREFIX;
+            if far_page < last_keys.len() && last_keys.get(far_page).starts_with(prefix) {
+                return Ok(None);
+            }
+            cursor.visit::<R>(prefix, |entry| {
+                positions.push(entry.position);
+                true
+            })?;
+        }
+        Ok(Some(positions))
+    }
+}
+
+/// Keeps the last page read, which a search for many sorted keys usually wants again.
+struct Cursor<'a> {
+    open: OpenSegment<'a>,
+    filter: Arc<KeyFilter>,
+    page: Option<(usize, Arc<Page>)>,
+}
+
+impl<'a> Cursor<'a> {
+    fn new<R: Reach>(open: OpenSegment<'a>) -> Result<Cursor<'a>, R::Failure> {
+        let OpenSegment { store, segment, directory } = open;
+        let filter = store.load::<R, _>(segment.file, &directory.filter, |bytes| Ok(KeyFilter(bytes)))?;
+        Ok(Cursor { open, filter, page: None })
+    }
+
+    /// Shows `visitor` the entries whose keys start with `prefix`, for as long as it returns true.
+    fn visit<R: Reach>(&mut self, prefix: &[u8], mut visitor: impl FnMut(Entry) -> bool) -> Result<(), R::Failure> {
+        let last_keys = &self.open.directory.last_key_of_page;
+        for number in last_keys.count_while(|last| last < prefix)..last_keys.len() {
+            let page = self.page::<R>(number)?;
+            for index in page.keys.count_while(|key| key < prefix)..page.keys.len() {
+                if !page.keys.get(index).starts_with(prefix) || !visitor(page.entries[index]) {
+                    return Ok(());
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn page<R: Reach>(&mut self, number: usize) -> Result<&Page, R::Failure> {
+        let OpenSegment { store, segment, directory } = self.open;
+        let page = match self.page.take() {
+            Some((held, page)) if held == number => page,
+            _ => store.load::<R, _>(segment.file, &directory.index_pages[number], |bytes| decode_page(&bytes))?,
+        };
+        Ok(&self.page.insert((number, page)).1)
+    }
+}

@@ -1,0 +1,138 @@
+//! Segments: immutable files of rows, sorted by the table's order and then by key.
+//!
+//! ```text
+//! PAR1 | checksum | row groups ... | key index pages ... | key filter | directory | Parquet footer
+//! ```
+//!
+//! A segment is a valid Parquet file whose row groups are our *blocks*, with more of our own between the
+//! last of them and the footer. Only the [`Segment`] summary stays in memory. It locates the [`Directory`],
+//! which locates every other piece and gives its checksum, so the footer is there only for other tools.
+//!
+//! A segment may hold several versions of a row. Its hidden [`CREATED`] and [`REPLACED`] columns then say
+//! which snapshots see which; a snapshot from `newest_stamp` on has no need to read them.
+
+mod build;
+mod filter;
+mod index;
+mod parquet;
+
+use std::sync::Arc;
+
+use arrow::array::{Array, ArrayRef};
+use serde::{Deserialize, Serialize};
+use understudy_placement::Timestamp;
+use understudy_rows::{Column, ColumnId, ColumnType, Row, Value};
+use xxhash_rust::xxh3::xxh3_64;
+
+pub(crate) use build::{Built, Stamps, Unsorted, build};
+pub(crate) use index::Hit;
+
+use crate::column::stored_value;
+use crate::extent::Extent;
+use crate::key::Keys;
+use crate::store::{Decoded, FileId, Piece, Reach, Store};
+
+/// When a version was committed, or zero if that was behind the horizon or is not recorded in the file.
+pub(crate) const CREATED: Column = stamp_column(u32::MAX);
+/// When a version's successor, or its deletion, was committed; or zero.
+pub(crate) const REPLACED: Column = stamp_column(u32::MAX - 1);
+
+const fn stamp_column(id: u32) -> Column {
+    Column { id: ColumnId(id), column_type: ColumnType::Int64, missing: Value::Integer(0) }
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Segment {
+    pub file: FileId,
+    pub file_bytes: u64,
+    pub rows: u32,
+    pub decoded_bytes: usize,
+    pub block_rows: u32,
+    pub columns: Vec<Column>,
+    pub extents: Vec<Extent>,
+    /// The least and the greatest index key.
+    key_range: Keys,
+    /// The sort keys of a few evenly spaced rows, by which compaction judges overlap.
+    pub landmarks: Keys,
+    pub newest_stamp: Timestamp,
+    /// How many versions have a [`REPLACED`] stamp.
+    pub before_images: u32,
+    directory: Piece,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Directory {
+    /// For each block, an entry for each column.
+    pub blocks: Vec<Vec<(Piece, Extent)>>,
+    index_pages: Vec<Piece>,
+    last_key_of_page: Keys,
+    filter: Piece,
+}
+
+impl Decoded for Directory {
+    fn memory_bytes(&self) -> usize {
+        self.blocks.iter().map(|block| size_of_val(block.as_slice())).sum::<usize>()
+            + size_of_val(self.index_pages.as_slice())
+            + self.last_key_of_page.memory_bytes()
+    }
+}
+
+impl Decoded for ArrayRef {
+    fn memory_bytes(&self) -> usize {
+        self.get_array_memory_size()
+    }
+}
+
+/// A segment whose directory is at hand.
+pub(crate) struct OpenSegment<'a> {
+    store: &'a Store,
+    segment: &'a Segment,
+    directory: &'a Directory,
+}
+
+impl Segment {
+    pub fn directory<R: Reach>(&self, store: &Store) -> Result<Arc<Directory>, R::Failure> {
+        store.load::<R, _>(self.file, &self.directory, |bytes| Ok(postcard::from_bytes(&bytes)?))
+    }
+
+    pub fn open<'a>(&'a self, store: &'a Store, directory: &'a Directory) -> OpenSegment<'a> {
+        OpenSegment { store, segment: self, directory }
+    }
+
+    pub fn rows_in_block(&self, block: usize) -> usize {
+        (self.rows as usize - block * self.block_rows as usize).min(self.block_rows as usize)
+    }
+
+    pub fn row<R: Reach>(&self, store: &Store, columns: &[Column], position: u32) -> Result<Row, R::Failure> {
+        let directory = self.directory::<R>(store)?;
+        let open = self.open(store, &directory);
+        let (block, offset) = ((position / self.block_rows) as usize, (position % self.block_rows) as usize);
+        let value = |column: &Column| match self.columns.iter().position(|stored| stored == column) {
+            Some(index) => Ok(stored_value(&*open.column::<R>(block, index)?, offset)),
+            None => Ok(column.missing.clone()),
+        };
+        columns.iter().map(value).collect()
+    }
+}
+
+impl OpenSegment<'_> {
+    pub fn column<R: Reach>(&self, block: usize, index: usize) -> Result<Arc<ArrayRef>, R::Failure> {
+        let OpenSegment { store, segment, directory } = self;
+        store.load::<R, _>(segment.file, &directory.blocks[block][index].0, |bytes| {
+            let nullable = segment.extents[index].has_nulls;
+            parquet::decode(bytes, &segment.columns[index], nullable, segment.rows_in_block(block))
+        })
+    }
+}
+
+const MAGIC: &[u8] = b"PAR1";
+/// The magic, and a checksum of all that follows the header.
+const HEADER_BYTES: usize = MAGIC.len() + size_of::<u64>();
+
+fn header_for(body: &[u8]) -> Vec<u8> {
+    [MAGIC, &xxh3_64(body).to_le_bytes()].concat()
+}
+
+pub(crate) fn is_intact(file: &[u8]) -> bool {
+    file.split_at_checked(HEADER_BYTES).is_some_and(|(header, body)| header == header_for(body))
+}

@@ -1,0 +1,210 @@
+//! One copy of one slice: a tablet for each table, changed only by [`SliceRows::apply`].
+//!
+//! [`State`] is what is replicated and checkpointed. The rest can be derived from it, or is this process's own.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::{Arc, Weak};
+
+use serde::{Deserialize, Serialize};
+use understudy_placement::{Outcome, Statement, Timestamp, TransactionId};
+use understudy_rows::TableId;
+
+use crate::change::{Written, paths};
+use crate::part::{Body, PartId};
+use crate::recent::RunIndex;
+use crate::segment::Segment;
+use crate::tablet::{Removed, Tablet};
+use crate::{Change, Result, StorageError, Store};
+
+/// Writers should wait once this many full runs are waiting to be flushed.
+const BACKLOG_RUNS: usize = 8;
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct State {
+    pub tablets: BTreeMap<TableId, Tablet>,
+    pub horizon: Timestamp,
+}
+
+impl State {
+    pub fn segments(&self) -> impl Iterator<Item = &Arc<Segment>> {
+        self.tablets.values().flat_map(|tablet| tablet.parts.values()).filter_map(|part| part.segment())
+    }
+}
+
+pub struct SliceRows {
+    pub(crate) store: Arc<Store>,
+    pub(crate) state: State,
+    pub(crate) run_indexes: BTreeMap<(TableId, PartId), RunIndex>,
+    /// The tables in which each unresolved transaction may have a journal.
+    written: BTreeMap<TransactionId, BTreeSet<TableId>>,
+    /// Segments that have left the state, for as long as a reader holds them.
+    retired: Vec<Weak<Segment>>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TableSize {
+    /// Committed rows.
+    pub rows: u64,
+    /// Segments on disk and recent rows in memory.
+    pub bytes: u64,
+    pub segments: u64,
+    pub recent_rows: u64,
+}
+
+impl SliceRows {
+    pub fn new(store: Arc<Store>) -> SliceRows {
+        SliceRows::from_state(store, State::default())
+    }
+
+    pub(crate) fn from_state(store: Arc<Store>, state: State) -> SliceRows {
+        let (mut run_indexes, mut written) = (BTreeMap::new(), BTreeMap::<_, BTreeSet<_>>::new());
+        for (table, tablet) in &state.tablets {
+            for (id, part) in &tablet.parts {
+                match &part.body {
+                    Body::Recent(run) => drop(run_indexes.insert((*table, *id), RunIndex::of(&tablet.shape, run))),
+                    Body::Segment(segment) => store.note_user(segment),
+                }
+            }
+            for transaction in tablet.journals.keys() {
+                written.entry(*transaction).or_default().insert(*table);
+            }
+        }
+        SliceRows { store, state, run_indexes, written, retired: Vec::new() }
+    }
+
+    pub fn apply(&mut self, change: &Change) {
+        change.segments().into_iter().for_each(|segment| self.store.note_user(segment));
+        let horizon = self.state.horizon;
+        match *change {
+            Change::Write(ref written) => self.write(written),
+            Change::Rewrite(ref rewritten) => self.alter(rewritten.table, |tablet| tablet.rewrite(rewritten)),
+            Change::Resolve { transaction, outcome } => {
+                for table in self.written.remove(&transaction).unwrap_or_default() {
+                    self.alter(table, |tablet| match outcome {
+                        Outcome::Committed(at) => tablet.commit(transaction, at, horizon),
+                        Outcome::Aborted => tablet.undo(transaction, Statement(0), horizon),
+                    });
+                }
+            }
+            Change::Undo { transaction, from } => {
+                for table in self.written.get(&transaction).cloned().unwrap_or_default() {
+                    self.alter(table, |tablet| tablet.undo(transaction, from, horizon));
+                }
+            }
+            Change::AdvanceHorizon(to) if to > horizon => {
+                self.state.horizon = to;
+                for table in self.tables() {
+                    self.alter(table, |tablet| tablet.trim_history(to));
+                }
+            }
+            Change::AdvanceHorizon(_) => {}
+            Change::DropTable(table) => {
+                if let Some(tablet) = self.state.tablets.remove(&table) {
+                    self.retire(table, tablet.parts.into_iter().collect());
+                }
+            }
+        }
+    }
+
+    fn write(&mut self, written: &Written) {
+        if written.entries.is_empty() {
+            return;
+        }
+        let table = written.shape.id;
+        self.state.tablets.entry(table).or_insert_with(|| Tablet::new(written.shape.clone())).write(written);
+        self.written.entry(written.transaction).or_default().insert(table);
+        if let Some((run, rows)) = &written.recent {
+            self.run_indexes.entry((table, *run)).or_default().append(&written.shape, rows);
+        }
+    }
+
+    fn alter(&mut self, table: TableId, alter: impl FnOnce(&mut Tablet) -> Removed) {
+        let removed = self.state.tablets.get_mut(&table).map(alter).unwrap_or_default();
+        self.retire(table, removed);
+    }
+
+    fn retire(&mut self, table: TableId, removed: Removed) {
+        let mut files = Vec::new();
+        for (id, part) in removed {
+            self.run_indexes.remove(&(table, id));
+            if let Some(segment) = part.segment() {
+                files.push(segment.file);
+                self.retired.push(Arc::downgrade(segment));
+            }
+        }
+        if !files.is_empty() {
+            self.retired.retain(|segment| segment.strong_count() > 0);
+            self.store.evict(files);
+        }
+    }
+
+    /// The oldest snapshot that can be read.
+    pub fn horizon(&self) -> Timestamp {
+        self.state.horizon
+    }
+
+    pub fn tables(&self) -> Vec<TableId> {
+        self.state.tablets.keys().copied().collect()
+    }
+
+    /// The transactions with unresolved changes to a table.
+    pub fn writers(&self, table: TableId) -> Vec<TransactionId> {
+        self.tablet(table).map(|tablet| tablet.journals.keys().copied().collect()).unwrap_or_default()
+    }
+
+    pub fn size(&self, table: TableId) -> TableSize {
+        let mut size = TableSize::default();
+        for part in self.tablet(table).into_iter().flat_map(|tablet| tablet.parts.values()) {
+            size.rows += u64::from(part.rows()) - part.hidden.len();
+            size.bytes += part.stored_bytes();
+            match part.body {
+                Body::Recent(_) => size.recent_rows += u64::from(part.rows()),
+                Body::Segment(_) => size.segments += 1,
+            }
+        }
+        size
+    }
+
+    /// Whether flushes have fallen so far behind that writers to the table should wait.
+    pub fn is_backlogged(&self, table: TableId) -> bool {
+        let runs = self.run_indexes.range((table, PartId(0))..=(table, PartId(u64::MAX)));
+        runs.count() > BACKLOG_RUNS
+    }
+
+    /// The bytes of journal and retained before-images, for all transactions and snapshots.
+    pub fn undo_bytes(&self) -> u64 {
+        let parts = self.state.tablets.values().flat_map(|tablet| tablet.parts.values());
+        let committed =
+            parts.map(|part| part.history.memory_bytes + part.bytes_of(part.retained_before_images(self.horizon())));
+        committed.chain(self.written.keys().map(|transaction| self.undo_bytes_of(*transaction))).sum()
+    }
+
+    pub fn undo_bytes_of(&self, transaction: TransactionId) -> u64 {
+        let mut bytes = 0;
+        for tablet in self.written.get(&transaction).into_iter().flatten().filter_map(|table| self.tablet(*table)) {
+            for (id, entries) in tablet.journals.get(&transaction).into_iter().flat_map(|journal| &journal.parts) {
+                bytes += entries.memory_bytes() + tablet.parts[id].bytes_of(entries.total.replaced.len());
+            }
+        }
+        bytes
+    }
+
+    /// The paths of the files that the state names.
+    pub fn files(&self) -> Vec<String> {
+        paths(self.state.segments())
+    }
+
+    /// Those, and the files that the state has dropped but that a view or a snapshot may yet read.
+    pub fn files_in_use(&self) -> Vec<String> {
+        let held: Vec<_> = self.retired.iter().filter_map(Weak::upgrade).collect();
+        paths(self.state.segments().chain(&held))
+    }
+
+    pub(crate) fn tablet(&self, table: TableId) -> Option<&Tablet> {
+        self.state.tablets.get(&table)
+    }
+}
+
+pub(crate) fn check_horizon(snapshot: Timestamp, horizon: Timestamp) -> Result<()> {
+    if snapshot < horizon { Err(StorageError::SnapshotTooOld { snapshot, horizon }) } else { Ok(()) }
+}

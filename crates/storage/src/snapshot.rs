@@ -1,0 +1,90 @@
+//! The whole state of a slice's rows at one moment, for checkpoints, catch-up and comparing copies.
+//!
+//! It holds the recent rows and undo journals by value and the segments by name.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use arrow::array::RecordBatch;
+use serde::{Deserialize, Serialize};
+use understudy_placement::Timestamp;
+use understudy_rows::{Filter, TableId, TableShape};
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::change::paths;
+use crate::column::stored_value;
+use crate::slice::State;
+use crate::{Result, SliceRows, Store, TableView, key};
+
+/// Cheap to take; encode it off the lock.
+#[derive(Clone)]
+pub struct Snapshot {
+    store: Arc<Store>,
+    state: State,
+}
+
+/// Equal for equal rows, however they are laid out.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Digest {
+    pub rows: u64,
+    pub hash: u64,
+}
+
+impl SliceRows {
+    pub fn snapshot(&self) -> Snapshot {
+        Snapshot { store: self.store.clone(), state: self.state.clone() }
+    }
+
+    /// The inverse of [`Snapshot::encode`]. Reads no segment.
+    pub fn restore(store: Arc<Store>, encoded: &[u8]) -> Result<SliceRows> {
+        Ok(SliceRows::from_state(store, postcard::from_bytes(encoded)?))
+    }
+}
+
+impl Snapshot {
+    pub fn encode(&self) -> Vec<u8> {
+        postcard::to_stdvec(&self.state).expect("every list in the state has a known length")
+    }
+
+    pub fn files(&self) -> Vec<String> {
+        paths(self.state.segments())
+    }
+
+    pub fn files_in(encoded: &[u8]) -> Result<Vec<String>> {
+        Ok(paths(postcard::from_bytes::<State>(encoded)?.segments()))
+    }
+
+    /// Reads every row committed by `at`. Tables without any are left out.
+    pub fn digests(&self, at: Timestamp) -> Result<BTreeMap<TableId, Digest>> {
+        let mut digests = BTreeMap::<_, Digest>::new();
+        for (table, tablet) in &self.state.tablets {
+            let shape = Arc::new(tablet.shape_covering(tablet.parts.values()));
+            let view = TableView::committed(&self.store, &self.state, shape.clone(), at)?;
+            for batch in view.scan(&Vec::from_iter(0..shape.columns.len()), &Filter::default()) {
+                digests.entry(*table).or_default().add(&shape, &batch?);
+            }
+        }
+        Ok(digests)
+    }
+}
+
+impl Digest {
+    /// Sums make the order of rows and of columns irrelevant. A column's missing value is left out, because
+    /// whether it is stored depends on what has been compacted with what.
+    fn add(&mut self, shape: &TableShape, batch: &RecordBatch) {
+        let (mut row_hashes, mut bytes) = (vec![0_u64; batch.num_rows()], Vec::new());
+        for (column, array) in shape.columns.iter().zip(batch.columns()) {
+            for (row, hash) in row_hashes.iter_mut().enumerate() {
+                let value = stored_value(array, row);
+                if value != column.missing {
+                    bytes.clear();
+                    bytes.extend(column.id.0.to_le_bytes());
+                    key::encode(&value, &mut bytes);
+                    *hash = hash.wrapping_add(xxh3_64(&bytes));
+                }
+            }
+        }
+        self.rows += row_hashes.len() as u64;
+        self.hash = row_hashes.iter().fold(self.hash, |sum, hash| sum.wrapping_add(xxh3_64(&hash.to_le_bytes())));
+    }
+}

@@ -1,0 +1,227 @@
+//! A worker's segment files, and the one bounded cache through which all of its slices read them.
+//!
+//! A file is written once, under a name that no other file ever has, so nothing cached can go stale. Every
+//! read names the checksum that it expects, and that comes from the replicated state or from a piece already
+//! checked. No file is held open, so a damaged one is repaired just by putting the other copy's in its place.
+//!
+//! The store neither syncs nor deletes files: only the layer that logs changes knows when to.
+
+use std::any::Any;
+use std::collections::BTreeMap;
+use std::fmt;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, Weak};
+
+use bytes::Bytes;
+use foldhash::fast::FixedState;
+use parking_lot::Mutex;
+use quick_cache::sync::{Cache, DefaultLifecycle};
+use quick_cache::{OptionsBuilder, Weighter};
+use serde::{Deserialize, Serialize};
+use understudy_host::Disk;
+use understudy_placement::{Incarnation, WorkerId};
+use xxhash_rust::xxh3::xxh3_64;
+
+use crate::segment::{self, Segment};
+use crate::{Result, Settings, StorageError};
+
+/// The directory of a worker's disk that holds the segments of all its slices.
+pub const SEGMENT_DIRECTORY: &str = "segments";
+
+/// Names a file by the process that wrote it. Displays as its path.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub(crate) struct FileId {
+    worker: WorkerId,
+    incarnation: Incarnation,
+    number: u64,
+}
+
+impl fmt::Display for FileId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let FileId { worker, incarnation, number } = self;
+        write!(formatter, "{SEGMENT_DIRECTORY}/{}-{incarnation}-{number:06}.parquet", worker.0)
+    }
+}
+
+/// A stretch of a file that is read, checked, decoded and cached as one.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Piece {
+    offset: u64,
+    pub length: usize,
+    checksum: u64,
+}
+
+impl Piece {
+    pub fn new(offset: usize, bytes: &[u8]) -> Piece {
+        Piece { offset: offset as u64, length: bytes.len(), checksum: xxh3_64(bytes) }
+    }
+}
+
+/// How far a read may go for what is not cached.
+pub(crate) trait Reach {
+    type Failure;
+
+    fn miss<T>(read: impl FnOnce() -> Result<T>) -> std::result::Result<T, Self::Failure>;
+}
+
+/// For reads under the slice's lock.
+pub(crate) struct CacheOnly;
+pub(crate) struct NotCached;
+
+impl Reach for CacheOnly {
+    type Failure = NotCached;
+
+    fn miss<T>(_: impl FnOnce() -> Result<T>) -> std::result::Result<T, NotCached> {
+        Err(NotCached)
+    }
+}
+
+pub(crate) struct ToDisk;
+
+impl Reach for ToDisk {
+    type Failure = StorageError;
+
+    fn miss<T>(read: impl FnOnce() -> Result<T>) -> Result<T> {
+        read()
+    }
+}
+
+/// What a [`Piece`] decodes to.
+pub(crate) trait Decoded: Any + Send + Sync {
+    fn memory_bytes(&self) -> usize;
+}
+
+pub(crate) type DecodeResult<T> = std::result::Result<T, Box<dyn std::error::Error>>;
+
+type CacheKey = (FileId, u64);
+
+#[derive(Clone)]
+struct Cached {
+    decoded: Arc<dyn Any + Send + Sync>,
+    bytes: usize,
+}
+
+#[derive(Clone)]
+struct ByBytes;
+
+impl Weighter<CacheKey, Cached> for ByBytes {
+    fn weight(&self, _: &CacheKey, cached: &Cached) -> u64 {
+        (size_of::<(CacheKey, Cached)>() + cached.bytes) as u64
+    }
+}
+
+pub struct Store {
+    pub(crate) settings: Settings,
+    disk: Arc<dyn Disk>,
+    worker: WorkerId,
+    incarnation: Incarnation,
+    files_written: AtomicU64,
+    cache: Cache<CacheKey, Cached, ByBytes, FixedState>,
+    users: Mutex<Users>,
+}
+
+/// Whoever can read a file holds its [`Segment`], so a file is in use while one of these is alive.
+#[derive(Default)]
+struct Users {
+    by_path: BTreeMap<String, Vec<Weak<Segment>>>,
+    prune_at: usize,
+}
+
+impl Store {
+    pub fn new(disk: Arc<dyn Disk>, worker: WorkerId, incarnation: Incarnation, settings: Settings) -> Arc<Store> {
+        const TYPICAL_PIECE_BYTES: u64 = 16 << 10;
+        const LEAST_SHARD_BYTES: u64 = 16 << 20;
+        // The default number of shards depends on the machine, which a replayed simulation must not.
+        let options = OptionsBuilder::new()
+            .shards((settings.cache_bytes / LEAST_SHARD_BYTES).clamp(1, 16) as usize)
+            .weight_capacity(settings.cache_bytes)
+            .estimated_items_capacity((settings.cache_bytes / TYPICAL_PIECE_BYTES).max(64) as usize)
+            .build()
+            .expect("both capacities are given");
+        let cache = Cache::with_options(options, ByBytes, FixedState::default(), DefaultLifecycle::default());
+        let (files_written, users) = Default::default();
+        Arc::new(Store { settings, disk, worker, incarnation, files_written, cache, users })
+    }
+
+    /// Whether any state, snapshot, view, write or job in this process still needs the file.
+    pub fn is_in_use(&self, path: &str) -> bool {
+        let users = self.users.lock();
+        users.by_path.get(path).is_some_and(|segments| segments.iter().any(|user| user.strong_count() > 0))
+    }
+
+    /// Reads a whole file from disk and checks it. Fails with [`StorageError::Damaged`].
+    pub fn verify(&self, path: &str) -> Result<()> {
+        match self.disk.read(path).map_err(|error| damaged(path, error))? {
+            Some(bytes) if segment::is_intact(&bytes) => Ok(()),
+            Some(_) => Err(damaged(path, "its checksum does not match")),
+            None => Err(damaged(path, "it is missing")),
+        }
+    }
+
+    pub fn cached_bytes(&self) -> u64 {
+        self.cache.weight()
+    }
+
+    pub(crate) fn note_user(&self, segment: &Arc<Segment>) {
+        let mut users = self.users.lock();
+        users.by_path.entry(segment.file.to_string()).or_default().push(Arc::downgrade(segment));
+        if users.by_path.len() > users.prune_at {
+            users.by_path.retain(|_, segments| {
+                segments.retain(|user| user.strong_count() > 0);
+                !segments.is_empty()
+            });
+            users.prune_at = 2 * users.by_path.len();
+        }
+    }
+
+    /// Frees the cache of files that the state has dropped, which would otherwise linger as if hot.
+    pub(crate) fn evict(&self, mut files: Vec<FileId>) {
+        files.sort_unstable();
+        self.cache.retain(|(file, _), _| files.binary_search(file).is_err());
+    }
+
+    pub(crate) fn write(&self, bytes: &[u8]) -> Result<FileId> {
+        let number = self.files_written.fetch_add(1, Ordering::Relaxed);
+        let file = FileId { worker: self.worker, incarnation: self.incarnation, number };
+        let path = file.to_string();
+        match self.disk.create(&path).and_then(|created| created.write_at(0, bytes)) {
+            Ok(()) => Ok(file),
+            Err(source) => {
+                // The usual cause is a full disk, which half a file would keep full.
+                let _ = self.disk.remove(&path);
+                Err(StorageError::Unwritable { path, source })
+            }
+        }
+    }
+
+    pub(crate) fn load<R: Reach, T: Decoded>(
+        &self,
+        file: FileId,
+        piece: &Piece,
+        decode: impl FnOnce(Bytes) -> DecodeResult<T>,
+    ) -> std::result::Result<Arc<T>, R::Failure> {
+        let key = (file, piece.offset);
+        if let Some(cached) = self.cache.get(&key) {
+            return Ok(cached.decoded.downcast().expect("a piece always decodes to the same type"));
+        }
+        R::miss(|| {
+            let path = file.to_string();
+            let decoded = self.read(&path, piece).and_then(decode).map_err(|error| damaged(&path, error))?;
+            let decoded = Arc::new(decoded);
+            self.cache.insert(key, Cached { bytes: decoded.memory_bytes(), decoded: decoded.clone() });
+            Ok(decoded)
+        })
+    }
+
+    fn read(&self, path: &str, piece: &Piece) -> DecodeResult<Bytes> {
+        let bytes = self.disk.open(path)?.read_at(piece.offset, piece.length)?;
+        if xxh3_64(&bytes) != piece.checksum {
+            return Err(format!("the checksum at offset {} does not match", piece.offset).into());
+        }
+        Ok(bytes)
+    }
+}
+
+fn damaged(path: &str, problem: impl ToString) -> StorageError {
+    StorageError::Damaged { path: path.to_owned(), problem: problem.to_string() }
+}

@@ -1,0 +1,163 @@
+//! One table's share of one slice: its parts, and the undo journals of the transactions now changing it.
+//!
+//! Everything here is shared by pointer and copied on write, so a view or a snapshot costs a few counts.
+//! Every part that a journal names exists, and at most one unresolved transaction has touched any key.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use imbl::OrdMap;
+use serde::{Deserialize, Serialize};
+use understudy_placement::{Statement, Timestamp, TransactionId};
+use understudy_rows::TableShape;
+
+use crate::change::{Rewritten, Written};
+use crate::journal::{Entries, UndoJournal};
+use crate::part::{Body, Part, PartId};
+use crate::recent::Run;
+
+pub(crate) type Parts = OrdMap<PartId, Arc<Part>>;
+
+/// The parts that a change took out of a tablet.
+pub(crate) type Removed = Vec<(PartId, Arc<Part>)>;
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Tablet {
+    /// The shape of the latest write, from which maintenance learns the key and the order.
+    pub shape: Arc<TableShape>,
+    pub parts: Parts,
+    pub journals: BTreeMap<TransactionId, Arc<UndoJournal>>,
+    pub next_part: PartId,
+    /// The only run that may still grow.
+    pub open_run: Option<PartId>,
+    /// Counts writes, so that maintenance can tell when they have stopped.
+    pub writes: u64,
+    /// Its address tells a job whether this is the tablet that it started on, and not one restored since.
+    #[serde(skip)]
+    pub lineage: Arc<()>,
+}
+
+impl Tablet {
+    pub fn new(shape: Arc<TableShape>) -> Tablet {
+        let (parts, journals, next_part, lineage) = Default::default();
+        Tablet { shape, parts, journals, next_part, open_run: None, writes: 0, lineage }
+    }
+
+    pub fn write(&mut self, written: &Written) {
+        self.writes += 1;
+        if self.shape != written.shape {
+            self.shape = written.shape.clone();
+        }
+        if let Some((id, rows)) = &written.recent {
+            if self.open_run.replace(*id) != Some(*id) {
+                self.add(*id, Part::new(Body::Recent(Run::default())));
+            }
+            let Body::Recent(run) = &mut self.part_mut(*id).body else { panic!("{id:?} is not a run") };
+            run.append(&written.shape.columns, rows);
+        }
+        for (id, segment) in &written.segments {
+            self.add(*id, Part::new(Body::Segment(segment.clone())));
+        }
+        for (id, statement, effect) in &written.entries {
+            if !effect.created.is_empty() {
+                *Arc::make_mut(&mut self.part_mut(*id).hidden) |= &effect.created;
+            }
+            self.journal_mut(written.transaction).record(*id, *statement, effect);
+        }
+    }
+
+    pub fn commit(&mut self, transaction: TransactionId, at: Timestamp, horizon: Timestamp) -> Removed {
+        let journal = self.journals.remove(&transaction).unwrap_or_default();
+        for (id, entries) in &journal.parts {
+            let (part, effect) = (self.part_mut(*id), entries.total.net());
+            effect.redo(Arc::make_mut(&mut part.hidden));
+            part.history.record(at, effect);
+        }
+        self.remove_spent(journal.parts.keys().copied().collect(), horizon)
+    }
+
+    pub fn undo(&mut self, transaction: TransactionId, from: Statement, horizon: Timestamp) -> Removed {
+        let Some(mut journal) = self.journals.remove(&transaction) else { return Removed::new() };
+        let touched: Vec<PartId> = journal.parts.keys().copied().collect();
+        if from > Statement(0) {
+            Arc::make_mut(&mut journal).undo_from(from);
+            if !journal.parts.is_empty() {
+                self.journals.insert(transaction, journal);
+            }
+        }
+        self.remove_spent(touched, horizon)
+    }
+
+    pub fn trim_history(&mut self, horizon: Timestamp) -> Removed {
+        let ids: Vec<PartId> = self.parts.keys().copied().collect();
+        for id in &ids {
+            if self.parts[id].history.reaches_back_to(horizon) {
+                self.part_mut(*id).history.trim(horizon);
+            }
+        }
+        self.remove_spent(ids, horizon)
+    }
+
+    pub fn rewrite(&mut self, rewritten: &Rewritten) -> Removed {
+        for journal in self.journals.values_mut() {
+            if rewritten.inputs.iter().any(|id| journal.parts.contains_key(id)) {
+                Arc::make_mut(journal).parts.retain(|id, _| !rewritten.inputs.contains(id));
+            }
+        }
+        for (transaction, id, statement, effect) in &rewritten.entries {
+            self.journal_mut(*transaction).record(*id, *statement, effect);
+        }
+        for (id, part) in &rewritten.outputs {
+            self.add(*id, part.clone());
+        }
+        rewritten.inputs.iter().map(|id| self.remove(*id)).collect()
+    }
+
+    /// What each unresolved transaction has done to a part.
+    pub fn entries_of(&self, id: PartId) -> impl Iterator<Item = (TransactionId, &Entries)> {
+        self.journals.iter().filter_map(move |(transaction, journal)| Some((*transaction, journal.parts.get(&id)?)))
+    }
+
+    /// The latest shape, widened to every column that any of `parts` stores. A worker is never told that a
+    /// column was dropped, and an old snapshot may yet read it.
+    pub fn shape_covering<'p>(&self, parts: impl IntoIterator<Item = &'p Arc<Part>>) -> TableShape {
+        let mut shape = TableShape::clone(&self.shape);
+        for column in parts.into_iter().flat_map(|part| part.columns()) {
+            if !shape.columns.contains(column) {
+                shape.columns.push(column.clone());
+            }
+        }
+        shape
+    }
+
+    /// Removes those of `candidates` that hold nothing but garbage. This is all the physical undo that a
+    /// bulk insert needs, and all the cleaning that a bulk update does.
+    fn remove_spent(&mut self, mut candidates: Vec<PartId>, horizon: Timestamp) -> Removed {
+        candidates.retain(|id| {
+            let part = &self.parts[id];
+            part.hidden.len() == u64::from(part.rows())
+                && part.retained_before_images(horizon) == 0
+                && self.entries_of(*id).next().is_none()
+        });
+        candidates.into_iter().map(|id| self.remove(id)).collect()
+    }
+
+    fn add(&mut self, id: PartId, part: Part) {
+        assert!(id >= self.next_part, "a change was applied to a state that it was not planned on");
+        self.next_part = PartId(id.0 + 1);
+        self.parts.insert(id, Arc::new(part));
+    }
+
+    fn remove(&mut self, id: PartId) -> (PartId, Arc<Part>) {
+        self.open_run.take_if(|open| *open == id);
+        (id, self.parts.remove(&id).expect("a change names only parts that exist"))
+    }
+
+    fn part_mut(&mut self, id: PartId) -> &mut Part {
+        Arc::make_mut(self.parts.get_mut(&id).expect("a change names only parts that exist"))
+    }
+
+    fn journal_mut(&mut self, transaction: TransactionId) -> &mut UndoJournal {
+        Arc::make_mut(self.journals.entry(transaction).or_default())
+    }
+}

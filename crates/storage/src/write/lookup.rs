@@ -1,0 +1,113 @@
+//! The current rows of some keys, for a writer that has locked them.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use understudy_placement::{Timestamp, TransactionId};
+use understudy_rows::{Key, Row, TableShape};
+
+use super::Attempt;
+use super::search::Search;
+use crate::key::{self, Keys};
+use crate::part::Body;
+use crate::segment::Segment;
+use crate::slice::check_horizon;
+use crate::store::{CacheOnly, FileId, ToDisk};
+use crate::{Result, SliceRows, Store};
+
+/// A search for the current rows of some keys, which may take several [`Attempt`]s.
+pub struct Lookup {
+    shape: Arc<TableShape>,
+    search: Search,
+    /// For each key asked for, its index in the search.
+    asked: Vec<u32>,
+    /// Rows read off the lock. They are kept here because the cache may not keep them.
+    fetched: BTreeMap<(FileId, u32), Row>,
+    cold_rows: Vec<(Arc<Store>, Arc<Segment>, u32)>,
+}
+
+/// What a key holds now.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Current {
+    /// The asking transaction's own latest version, or else the newest committed one.
+    pub row: Option<Row>,
+    /// The newest commit that inserted, changed or deleted the row, if it came after the given snapshot.
+    pub changed_at: Option<Timestamp>,
+    /// Another transaction that has changed the row and is not yet resolved here.
+    pub pending: Option<TransactionId>,
+}
+
+impl Lookup {
+    pub fn new(shape: Arc<TableShape>, keys: &[Key]) -> Lookup {
+        let (columns, mut encoded) = (key::index_columns(&shape), Keys::default());
+        for key in keys {
+            encoded.push_values(columns.iter().filter_map(|&position| shape.key_value(key, position)));
+        }
+        let (distinct, asked) = encoded.distinct();
+        Lookup { shape, search: Search::new(distinct), asked, fetched: BTreeMap::new(), cold_rows: Vec::new() }
+    }
+
+    pub fn fetch(&mut self) -> Result<()> {
+        self.search.fetch()?;
+        // Reading the rows that were current a moment ago usually saves another trip.
+        for (store, part) in &self.search.cold {
+            let Some(segment) = part.segment() else { continue };
+            let current = self.search.hits_in(segment).iter().filter(|hit| !part.hidden.contains(hit.position));
+            self.cold_rows.extend(current.map(|hit| (store.clone(), segment.clone(), hit.position)));
+        }
+        for (store, segment, position) in self.cold_rows.drain(..) {
+            let row = segment.row::<ToDisk>(&store, &self.shape.columns, position)?;
+            self.fetched.insert((segment.file, position), row);
+        }
+        Ok(())
+    }
+
+    fn row_at(&mut self, store: &Arc<Store>, body: &Body, position: u32) -> Option<Row> {
+        let segment = match body {
+            Body::Recent(run) => return Some(run.row(&self.shape.columns, position)),
+            Body::Segment(segment) => segment,
+        };
+        let row = (self.fetched.get(&(segment.file, position)).cloned())
+            .or_else(|| segment.row::<CacheOnly>(store, &self.shape.columns, position).ok());
+        if row.is_none() {
+            self.cold_rows.push((store.clone(), segment.clone(), position));
+        }
+        row
+    }
+}
+
+impl SliceRows {
+    /// What each of the lookup's keys holds, in their order.
+    pub fn look_up(
+        &self,
+        lookup: &mut Lookup,
+        transaction: TransactionId,
+        snapshot: Timestamp,
+    ) -> Result<Attempt<Vec<Current>>> {
+        check_horizon(snapshot, self.horizon())?;
+        let table = lookup.shape.id;
+        lookup.cold_rows.clear();
+        let Some(findings) = lookup.search.attempt(self, table, transaction, snapshot) else {
+            return Ok(Attempt::Cold);
+        };
+        let mut found = vec![Current::default(); lookup.search.keys.len()];
+        for (id, hit) in findings.current {
+            let body = &self.state.tablets[&table].parts[&id].body;
+            found[hit.key as usize].row = lookup.row_at(&self.store, body, hit.position);
+        }
+        if !lookup.cold_rows.is_empty() {
+            return Ok(Attempt::Cold);
+        }
+        for (key, by) in findings.pending {
+            found[key as usize].pending = Some(by);
+        }
+        for (key, at) in findings.changed {
+            let changed_at = &mut found[key as usize].changed_at;
+            *changed_at = Some(at).max(*changed_at);
+        }
+        if lookup.asked.is_sorted_by(|earlier, later| earlier < later) {
+            return Ok(Attempt::Ready(found));
+        }
+        Ok(Attempt::Ready(lookup.asked.iter().map(|&key| found[key as usize].clone()).collect()))
+    }
+}

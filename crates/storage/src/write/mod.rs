@@ -1,0 +1,20 @@
+//! Writing: finding what keys hold now, and planning changes to them.
+//!
+//! Both are decided under the slice's lock, yet may need segments that are not cached. So each is a value
+//! that remembers what it has learned of immutable files, and is tried until it has learned enough.
+
+mod lookup;
+mod plan;
+mod search;
+
+pub use lookup::{Current, Lookup};
+pub use plan::{BulkAction, Edit, Planned, Write};
+
+/// The answer to a call made under the slice's lock.
+#[must_use]
+#[derive(Debug)]
+pub enum Attempt<T> {
+    Ready(T),
+    /// Segments must be read: release the lock, `fetch`, and call again. What was fetched is kept.
+    Cold,
+}
