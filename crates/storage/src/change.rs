@@ -22,9 +22,15 @@ pub enum Change {
     /// From [`SliceRows::finish`](crate::SliceRows::finish).
     Rewrite(Box<Rewritten>),
     /// Commits or aborts. Does nothing if the transaction has nothing pending here.
-    Resolve { transaction: TransactionId, outcome: Outcome },
+    Resolve {
+        transaction: TransactionId,
+        outcome: Outcome,
+    },
     /// Undoes the statements numbered `from` and above.
-    Undo { transaction: TransactionId, from: Statement },
+    Undo {
+        transaction: TransactionId,
+        from: Statement,
+    },
     /// Gives up the history that only snapshots older than this need. Never moves back.
     AdvanceHorizon(Timestamp),
     DropTable(TableId),
@@ -60,7 +66,9 @@ impl Change {
     pub(crate) fn segments(&self) -> Vec<&Arc<Segment>> {
         match self {
             Change::Write(written) => written.segments.iter().map(|(_, segment)| segment).collect(),
-            Change::Rewrite(rewritten) => rewritten.outputs.iter().filter_map(|(_, part)| part.segment()).collect(),
+            Change::Rewrite(rewritten) => {
+                rewritten.outputs.iter().filter_map(|(_, part)| part.segment()).collect()
+            }
             _ => Vec::new(),
         }
     }

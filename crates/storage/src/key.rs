@@ -225,7 +225,8 @@ mod tests {
         ];
         for (column_type, mut values) in samples {
             values.push(Value::Null);
-            let pairs: Vec<_> = values.iter().rev().flat_map(|a| values.iter().map(move |b| [a, b])).collect();
+            let pairs: Vec<_> =
+                values.iter().rev().flat_map(|a| values.iter().map(move |b| [a, b])).collect();
             let columns = [0, 1].map(|side| array_of(column_type, pairs.iter().map(|p| p[side])).unwrap());
             let keys = Keys::of_columns(&columns, pairs.len());
             for (pair, key) in pairs.iter().zip(keys.iter()) {

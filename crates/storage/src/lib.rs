@@ -41,5 +41,5 @@ pub use read::{PartIdentity, PartView, Scan, TableView};
 pub use settings::Settings;
 pub use slice::{SliceRows, TableSize};
 pub use snapshot::{Digest, Snapshot};
-pub use store::{SEGMENT_DIRECTORY, Store};
+pub use store::Store;
 pub use write::{Attempt, BulkAction, Current, Edit, Lookup, Planned, Write};

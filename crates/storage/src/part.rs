@@ -71,7 +71,8 @@ impl History {
     }
 
     pub fn trim(&mut self, horizon: Timestamp) {
-        while let Some((key, effect)) = self.commits.get_min().filter(|((at, _), _)| *at <= horizon).cloned() {
+        while let Some((key, effect)) = self.commits.get_min().filter(|((at, _), _)| *at <= horizon).cloned()
+        {
             self.before_images -= effect.replaced.len();
             self.memory_bytes -= effect.memory_bytes();
             self.commits.remove(&key);
@@ -81,7 +82,8 @@ impl History {
     /// The commits after `snapshot`, oldest first.
     pub fn after(&self, snapshot: Timestamp) -> impl Iterator<Item = (Timestamp, &Effect)> {
         let any = self.commits.get_max().is_some_and(|((at, _), _)| *at > snapshot);
-        let later = any.then(|| self.commits.range((Bound::Excluded((snapshot, u64::MAX)), Bound::Unbounded)));
+        let later =
+            any.then(|| self.commits.range((Bound::Excluded((snapshot, u64::MAX)), Bound::Unbounded)));
         later.into_iter().flatten().map(|((at, _), effect)| (*at, &**effect))
     }
 

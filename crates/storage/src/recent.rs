@@ -118,17 +118,25 @@ fn project(stored: &[Column], wanted: &[Column], value: impl Fn(usize) -> Value)
 
 impl Chunk {
     fn should_absorb(&self, next: &Chunk) -> bool {
-        self.rows < 2 * next.rows && self.rows + next.rows <= LARGEST_CHUNK_ROWS && self.columns == next.columns
+        self.rows < 2 * next.rows
+            && self.rows + next.rows <= LARGEST_CHUNK_ROWS
+            && self.columns == next.columns
     }
 
     fn followed_by(&self, next: &Chunk) -> Chunk {
-        let join = |(ours, theirs): (&ArrayRef, &ArrayRef)| concat(&[ours, theirs]).expect("the types are equal");
+        let join =
+            |(ours, theirs): (&ArrayRef, &ArrayRef)| concat(&[ours, theirs]).expect("the types are equal");
         Chunk {
             start: self.start,
             rows: self.rows + next.rows,
             columns: self.columns.clone(),
             arrays: self.arrays.iter().zip(&next.arrays).map(join).collect(),
-            extents: self.extents.iter().zip(&next.extents).map(|(ours, theirs)| ours.followed_by(theirs)).collect(),
+            extents: self
+                .extents
+                .iter()
+                .zip(&next.extents)
+                .map(|(ours, theirs)| ours.followed_by(theirs))
+                .collect(),
         }
     }
 

@@ -3,10 +3,10 @@
 //! [`State`] is what is replicated and checkpointed. The rest can be derived from it, or is this process's own.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::{Arc, Weak};
+use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
-use understudy_placement::{Outcome, Statement, Timestamp, TransactionId};
+use understudy_placement::{Outcome, SliceId, Statement, Timestamp, TransactionId};
 use understudy_rows::TableId;
 
 use crate::change::{Written, paths};
@@ -33,12 +33,11 @@ impl State {
 
 pub struct SliceRows {
     pub(crate) store: Arc<Store>,
+    pub(crate) slice: SliceId,
     pub(crate) state: State,
     pub(crate) run_indexes: BTreeMap<(TableId, PartId), RunIndex>,
     /// The tables in which each unresolved transaction may have a journal.
     written: BTreeMap<TransactionId, BTreeSet<TableId>>,
-    /// Segments that have left the state, for as long as a reader holds them.
-    retired: Vec<Weak<Segment>>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -52,16 +51,18 @@ pub struct TableSize {
 }
 
 impl SliceRows {
-    pub fn new(store: Arc<Store>) -> SliceRows {
-        SliceRows::from_state(store, State::default())
+    pub fn new(store: Arc<Store>, slice: SliceId) -> SliceRows {
+        SliceRows::from_state(store, slice, State::default())
     }
 
-    pub(crate) fn from_state(store: Arc<Store>, state: State) -> SliceRows {
+    pub(crate) fn from_state(store: Arc<Store>, slice: SliceId, state: State) -> SliceRows {
         let (mut run_indexes, mut written) = (BTreeMap::new(), BTreeMap::<_, BTreeSet<_>>::new());
         for (table, tablet) in &state.tablets {
             for (id, part) in &tablet.parts {
                 match &part.body {
-                    Body::Recent(run) => drop(run_indexes.insert((*table, *id), RunIndex::of(&tablet.shape, run))),
+                    Body::Recent(run) => {
+                        drop(run_indexes.insert((*table, *id), RunIndex::of(&tablet.shape, run)))
+                    }
                     Body::Segment(segment) => store.note_user(segment),
                 }
             }
@@ -69,7 +70,7 @@ impl SliceRows {
                 written.entry(*transaction).or_default().insert(*table);
             }
         }
-        SliceRows { store, state, run_indexes, written, retired: Vec::new() }
+        SliceRows { store, slice, state, run_indexes, written }
     }
 
     pub fn apply(&mut self, change: &Change) {
@@ -127,13 +128,9 @@ impl SliceRows {
         let mut files = Vec::new();
         for (id, part) in removed {
             self.run_indexes.remove(&(table, id));
-            if let Some(segment) = part.segment() {
-                files.push(segment.file);
-                self.retired.push(Arc::downgrade(segment));
-            }
+            files.extend(part.segment().map(|segment| segment.file));
         }
         if !files.is_empty() {
-            self.retired.retain(|segment| segment.strong_count() > 0);
             self.store.evict(files);
         }
     }
@@ -174,15 +171,20 @@ impl SliceRows {
     /// The bytes of journal and retained before-images, for all transactions and snapshots.
     pub fn undo_bytes(&self) -> u64 {
         let parts = self.state.tablets.values().flat_map(|tablet| tablet.parts.values());
-        let committed =
-            parts.map(|part| part.history.memory_bytes + part.bytes_of(part.retained_before_images(self.horizon())));
+        let committed = parts.map(|part| {
+            part.history.memory_bytes + part.bytes_of(part.retained_before_images(self.horizon()))
+        });
         committed.chain(self.written.keys().map(|transaction| self.undo_bytes_of(*transaction))).sum()
     }
 
     pub fn undo_bytes_of(&self, transaction: TransactionId) -> u64 {
         let mut bytes = 0;
-        for tablet in self.written.get(&transaction).into_iter().flatten().filter_map(|table| self.tablet(*table)) {
-            for (id, entries) in tablet.journals.get(&transaction).into_iter().flat_map(|journal| &journal.parts) {
+        for tablet in
+            self.written.get(&transaction).into_iter().flatten().filter_map(|table| self.tablet(*table))
+        {
+            for (id, entries) in
+                tablet.journals.get(&transaction).into_iter().flat_map(|journal| &journal.parts)
+            {
                 bytes += entries.memory_bytes() + tablet.parts[id].bytes_of(entries.total.replaced.len());
             }
         }
@@ -194,10 +196,9 @@ impl SliceRows {
         paths(self.state.segments())
     }
 
-    /// Those, and the files that the state has dropped but that a view or a snapshot may yet read.
+    /// Those, and the rest of [`Store::files_in_use`].
     pub fn files_in_use(&self) -> Vec<String> {
-        let held: Vec<_> = self.retired.iter().filter_map(Weak::upgrade).collect();
-        paths(self.state.segments().chain(&held))
+        self.store.files_in_use(self.slice)
     }
 
     pub(crate) fn tablet(&self, table: TableId) -> Option<&Tablet> {

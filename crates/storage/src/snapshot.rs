@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use arrow::array::RecordBatch;
 use serde::{Deserialize, Serialize};
-use understudy_placement::Timestamp;
+use understudy_placement::{SliceId, Timestamp};
 use understudy_rows::{Filter, TableId, TableShape};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -36,8 +36,8 @@ impl SliceRows {
     }
 
     /// The inverse of [`Snapshot::encode`]. Reads no segment.
-    pub fn restore(store: Arc<Store>, encoded: &[u8]) -> Result<SliceRows> {
-        Ok(SliceRows::from_state(store, postcard::from_bytes(encoded)?))
+    pub fn restore(store: Arc<Store>, slice: SliceId, encoded: &[u8]) -> Result<SliceRows> {
+        Ok(SliceRows::from_state(store, slice, postcard::from_bytes(encoded)?))
     }
 }
 
@@ -85,6 +85,7 @@ impl Digest {
             }
         }
         self.rows += row_hashes.len() as u64;
-        self.hash = row_hashes.iter().fold(self.hash, |sum, hash| sum.wrapping_add(xxh3_64(&hash.to_le_bytes())));
+        self.hash =
+            row_hashes.iter().fold(self.hash, |sum, hash| sum.wrapping_add(xxh3_64(&hash.to_le_bytes())));
     }
 }

@@ -4,10 +4,11 @@
 //! read names the checksum that it expects, and that comes from the replicated state or from a piece already
 //! checked. No file is held open, so a damaged one is repaired just by putting the other copy's in its place.
 //!
-//! The store neither syncs nor deletes files: only the layer that logs changes knows when to.
+//! Each slice's files lie in a directory named after it. The store neither syncs nor deletes files: only the
+//! layer that logs changes knows when to.
 
 use std::any::Any;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Weak};
@@ -19,18 +20,16 @@ use quick_cache::sync::{Cache, DefaultLifecycle};
 use quick_cache::{OptionsBuilder, Weighter};
 use serde::{Deserialize, Serialize};
 use understudy_host::Disk;
-use understudy_placement::{Incarnation, WorkerId};
+use understudy_placement::{Incarnation, SliceId, WorkerId};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::segment::{self, Segment};
 use crate::{Result, Settings, StorageError};
 
-/// The directory of a worker's disk that holds the segments of all its slices.
-pub const SEGMENT_DIRECTORY: &str = "segments";
-
-/// Names a file by the process that wrote it. Displays as its path.
+/// Names a file by its slice and the process that wrote it. Displays as its path.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub(crate) struct FileId {
+    slice: SliceId,
     worker: WorkerId,
     incarnation: Incarnation,
     number: u64,
@@ -38,8 +37,8 @@ pub(crate) struct FileId {
 
 impl fmt::Display for FileId {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let FileId { worker, incarnation, number } = self;
-        write!(formatter, "{SEGMENT_DIRECTORY}/{}-{incarnation}-{number:06}.parquet", worker.0)
+        let FileId { slice, worker, incarnation, number } = self;
+        write!(formatter, "{slice}/{}-{incarnation}-{number:06}.parquet", worker.0)
     }
 }
 
@@ -115,20 +114,19 @@ pub struct Store {
     disk: Arc<dyn Disk>,
     worker: WorkerId,
     incarnation: Incarnation,
-    files_written: AtomicU64,
+    files_named: AtomicU64,
     cache: Cache<CacheKey, Cached, ByBytes, FixedState>,
-    users: Mutex<Users>,
-}
-
-/// Whoever can read a file holds its [`Segment`], so a file is in use while one of these is alive.
-#[derive(Default)]
-struct Users {
-    by_path: BTreeMap<String, Vec<Weak<Segment>>>,
-    prune_at: usize,
+    /// Whoever can read a file holds its [`Segment`], so a file is in use while one of these is alive.
+    users: Mutex<BTreeMap<SliceId, Vec<Weak<Segment>>>>,
 }
 
 impl Store {
-    pub fn new(disk: Arc<dyn Disk>, worker: WorkerId, incarnation: Incarnation, settings: Settings) -> Arc<Store> {
+    pub fn new(
+        disk: Arc<dyn Disk>,
+        worker: WorkerId,
+        incarnation: Incarnation,
+        settings: Settings,
+    ) -> Arc<Store> {
         const TYPICAL_PIECE_BYTES: u64 = 16 << 10;
         const LEAST_SHARD_BYTES: u64 = 16 << 20;
         // The default number of shards depends on the machine, which a replayed simulation must not.
@@ -139,14 +137,18 @@ impl Store {
             .build()
             .expect("both capacities are given");
         let cache = Cache::with_options(options, ByBytes, FixedState::default(), DefaultLifecycle::default());
-        let (files_written, users) = Default::default();
-        Arc::new(Store { settings, disk, worker, incarnation, files_written, cache, users })
+        let (files_named, users) = Default::default();
+        Arc::new(Store { settings, disk, worker, incarnation, files_named, cache, users })
     }
 
-    /// Whether any state, snapshot, view, write or job in this process still needs the file.
-    pub fn is_in_use(&self, path: &str) -> bool {
-        let users = self.users.lock();
-        users.by_path.get(path).is_some_and(|segments| segments.iter().any(|user| user.strong_count() > 0))
+    /// The files of a slice that some state, snapshot, view, write or job in this process still needs. A new
+    /// file is among them from before it is created, so list the directory first and ask this second.
+    pub fn files_in_use(&self, slice: SliceId) -> Vec<String> {
+        let mut files = BTreeSet::new();
+        let mut note =
+            |user: &Weak<Segment>| user.upgrade().map(|segment| files.insert(segment.file)).is_some();
+        self.users.lock().entry(slice).or_default().retain(|user| note(user));
+        files.iter().map(FileId::to_string).collect()
     }
 
     /// Reads a whole file from disk and checks it. Fails with [`StorageError::Damaged`].
@@ -163,15 +165,7 @@ impl Store {
     }
 
     pub(crate) fn note_user(&self, segment: &Arc<Segment>) {
-        let mut users = self.users.lock();
-        users.by_path.entry(segment.file.to_string()).or_default().push(Arc::downgrade(segment));
-        if users.by_path.len() > users.prune_at {
-            users.by_path.retain(|_, segments| {
-                segments.retain(|user| user.strong_count() > 0);
-                !segments.is_empty()
-            });
-            users.prune_at = 2 * users.by_path.len();
-        }
+        self.users.lock().entry(segment.file.slice).or_default().push(Arc::downgrade(segment));
     }
 
     /// Frees the cache of files that the state has dropped, which would otherwise linger as if hot.
@@ -180,12 +174,16 @@ impl Store {
         self.cache.retain(|(file, _), _| files.binary_search(file).is_err());
     }
 
-    pub(crate) fn write(&self, bytes: &[u8]) -> Result<FileId> {
-        let number = self.files_written.fetch_add(1, Ordering::Relaxed);
-        let file = FileId { worker: self.worker, incarnation: self.incarnation, number };
-        let path = file.to_string();
+    pub(crate) fn new_file(&self, slice: SliceId) -> FileId {
+        let number = self.files_named.fetch_add(1, Ordering::Relaxed);
+        FileId { slice, worker: self.worker, incarnation: self.incarnation, number }
+    }
+
+    pub(crate) fn write(&self, segment: Segment, bytes: &[u8]) -> Result<Arc<Segment>> {
+        let (path, segment) = (segment.file.to_string(), Arc::new(segment));
+        self.note_user(&segment);
         match self.disk.create(&path).and_then(|created| created.write_at(0, bytes)) {
-            Ok(()) => Ok(file),
+            Ok(()) => Ok(segment),
             Err(source) => {
                 // The usual cause is a full disk, which half a file would keep full.
                 let _ = self.disk.remove(&path);

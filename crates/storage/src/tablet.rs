@@ -115,7 +115,9 @@ impl Tablet {
 
     /// What each unresolved transaction has done to a part.
     pub fn entries_of(&self, id: PartId) -> impl Iterator<Item = (TransactionId, &Entries)> {
-        self.journals.iter().filter_map(move |(transaction, journal)| Some((*transaction, journal.parts.get(&id)?)))
+        self.journals
+            .iter()
+            .filter_map(move |(transaction, journal)| Some((*transaction, journal.parts.get(&id)?)))
     }
 
     /// The latest shape, widened to every column that any of `parts` stores. A worker is never told that a

@@ -49,3 +49,8 @@ pub fn operator(directory: &Path, peers: Peers) -> Result<Host, OpenError> {
     let (node, disk) = (NodeId::Operator, Arc::new(Directory::unclaimed(directory)));
     Ok(Host::new(node, disk, TcpNetwork::new(node, peers), Arc::new(Threads::start()?), rand::random()))
 }
+
+/// A directory by itself, for tests and benchmarks of code that needs nothing else from a host.
+pub fn disk(directory: &Path) -> Arc<dyn crate::Disk> {
+    Arc::new(Directory::unclaimed(directory))
+}

@@ -15,7 +15,7 @@ use arrow::array::{ArrayRef, AsArray};
 use arrow::compute::concat_batches;
 use arrow::datatypes::Int64Type;
 use roaring::RoaringBitmap;
-use understudy_placement::Timestamp;
+use understudy_placement::{SliceId, Timestamp};
 use understudy_rows::{Filter, TableId, TableShape};
 
 use crate::change::paths;
@@ -31,6 +31,7 @@ const DROPPED: u32 = u32::MAX;
 
 pub struct Job {
     store: Arc<Store>,
+    slice: SliceId,
     lineage: Arc<()>,
     shape: TableShape,
     horizon: Timestamp,
@@ -69,6 +70,7 @@ impl Job {
         };
         Job {
             store: rows.store.clone(),
+            slice: rows.slice,
             lineage: tablet.lineage.clone(),
             shape: tablet.shape_covering(ids.iter().map(|id| &tablet.parts[id])),
             horizon: rows.horizon(),
@@ -112,14 +114,20 @@ impl Job {
         let key_arrays = key::index_columns(&self.shape).into_iter().map(|position| &arrays[position]);
         let keys = Keys::of_columns(key_arrays, stamps.len());
         let mut by_key = keys.sort(0..stamps.len() as u32);
-        for versions in by_key.chunk_by_mut(|&left, &right| keys.get(left as usize) == keys.get(right as usize)) {
+        for versions in
+            by_key.chunk_by_mut(|&left, &right| keys.get(left as usize) == keys.get(right as usize))
+        {
             // The order that the key index promises: unreplaced first, then from newest to oldest.
             versions.sort_by_key(|&row| {
                 let replaced = stamps[row as usize].replaced;
                 (replaced != Timestamp(0), Reverse(replaced))
             });
         }
-        segment::build(&self.store, &Unsorted { shape: &self.shape, arrays, keys: &keys, by_key: &by_key, stamps })
+        segment::build(
+            &self.store,
+            self.slice,
+            &Unsorted { shape: &self.shape, arrays, keys: &keys, by_key: &by_key, stamps },
+        )
     }
 
     /// Each version's stamps that are ahead of the horizon, from the file and from the history.
@@ -127,10 +135,14 @@ impl Job {
         let mut stamps = Vec::with_capacity(part.rows() as usize);
         if part.has_stamps_after(self.horizon) {
             let (columns, key) = (vec![CREATED, REPLACED], vec![0]);
-            let shape = TableShape { id: self.shape.id, columns, key, distribution: Vec::new(), order: Vec::new() };
-            let kept = |stamp: &i64| Some(Timestamp(*stamp as u64)).filter(|at| *at > self.horizon).unwrap_or_default();
+            let shape =
+                TableShape { id: self.shape.id, columns, key, distribution: Vec::new(), order: Vec::new() };
+            let kept = |stamp: &i64| {
+                Some(Timestamp(*stamp as u64)).filter(|at| *at > self.horizon).unwrap_or_default()
+            };
             for batch in self.query(&shape).read(part, Visible::AllBut(Arc::default()))? {
-                let [created, replaced] = [0, 1].map(|index| batch.column(index).as_primitive::<Int64Type>().values());
+                let [created, replaced] =
+                    [0, 1].map(|index| batch.column(index).as_primitive::<Int64Type>().values());
                 let pairs = created.iter().map(kept).zip(replaced.iter().map(kept));
                 stamps.extend(pairs.map(|(created, replaced)| Stamps { created, replaced }));
             }
@@ -171,7 +183,8 @@ impl FinishedJob {
     }
 
     fn relocate_effect(&self, moves: &Moves, effect: &Effect) -> impl Iterator<Item = (usize, Effect)> {
-        let pairs = self.relocate(moves, &effect.created).into_iter().zip(self.relocate(moves, &effect.replaced));
+        let pairs =
+            self.relocate(moves, &effect.created).into_iter().zip(self.relocate(moves, &effect.replaced));
         let effects = pairs.map(|(created, replaced)| Effect { created, replaced });
         effects.enumerate().filter(|(_, effect)| !effect.is_empty())
     }
@@ -182,11 +195,15 @@ impl SliceRows {
     /// grown or gone, or the state was restored.
     pub fn finish(&self, job: &FinishedJob) -> Option<Change> {
         let tablet = self.tablet(job.table).filter(|tablet| Arc::ptr_eq(&tablet.lineage, &job.lineage))?;
-        let new_part = |(number, segment): (u64, &Arc<Segment>)| (PartId(number), Part::new(Body::Segment(segment.clone())));
-        let mut outputs: Vec<(PartId, Part)> = (tablet.next_part.0..).zip(&job.segments).map(new_part).collect();
+        let new_part = |(number, segment): (u64, &Arc<Segment>)| {
+            (PartId(number), Part::new(Body::Segment(segment.clone())))
+        };
+        let mut outputs: Vec<(PartId, Part)> =
+            (tablet.next_part.0..).zip(&job.segments).map(new_part).collect();
         let mut entries = Vec::new();
         for moves in &job.moves {
-            let input = tablet.parts.get(&moves.id).filter(|part| part.rows() as usize == moves.places.len())?;
+            let input =
+                tablet.parts.get(&moves.id).filter(|part| part.rows() as usize == moves.places.len())?;
             for ((_, output), hidden) in outputs.iter_mut().zip(job.relocate(moves, &input.hidden)) {
                 *Arc::make_mut(&mut output.hidden) |= hidden;
             }
@@ -198,7 +215,9 @@ impl SliceRows {
             for (transaction, journalled) in tablet.entries_of(moves.id) {
                 for (&statement, effect) in &journalled.by_statement {
                     let moved = job.relocate_effect(moves, effect);
-                    entries.extend(moved.map(|(index, moved)| (transaction, outputs[index].0, statement, moved)));
+                    entries.extend(
+                        moved.map(|(index, moved)| (transaction, outputs[index].0, statement, moved)),
+                    );
                 }
             }
         }

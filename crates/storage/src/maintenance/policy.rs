@@ -78,10 +78,12 @@ impl<'a> Survey<'a> {
         for (&id, part) in &tablet.parts {
             let Some(segment) = part.segment() else { continue };
             let rows = u64::from(segment.rows);
-            let (uncommitted, doomed) = tablet.entries_of(id).fold((0, 0), |(created, replaced), (_, entries)| {
-                (created + entries.total.created.len(), replaced + entries.total.replaced.len())
-            });
-            let garbage = part.hidden.len().saturating_sub(uncommitted + part.retained_before_images(horizon));
+            let (uncommitted, doomed) =
+                tablet.entries_of(id).fold((0, 0), |(created, replaced), (_, entries)| {
+                    (created + entries.total.created.len(), replaced + entries.total.replaced.len())
+                });
+            let garbage =
+                part.hidden.len().saturating_sub(uncommitted + part.retained_before_images(horizon));
             let undecided = uncommitted * 2 > rows;
             // A segment that is all before-images will go by itself when the horizon passes.
             let long_history = part.history.len() >= settings.flush_rows;
@@ -110,7 +112,8 @@ impl<'a> Survey<'a> {
 
     fn merge(&self) -> Option<Vec<PartId>> {
         self.classes.iter().find_map(|class| {
-            let small: Vec<&Candidate<'_>> = class.iter().filter(|candidate| self.is_small(candidate)).collect();
+            let small: Vec<&Candidate<'_>> =
+                class.iter().filter(|candidate| self.is_small(candidate)).collect();
             let mut tiers = BTreeMap::<u32, Vec<&Candidate<'_>>>::new();
             for candidate in &small {
                 // The boundaries fall midway between the sizes that flushes and merges produce.
@@ -130,7 +133,8 @@ impl<'a> Survey<'a> {
     fn order(&self) -> Option<Vec<PartId>> {
         let mut best = (if self.quiet { QUIET_DEPTH } else { BUSY_DEPTH }, None);
         for class in &self.classes {
-            let grown: Vec<&Candidate<'_>> = class.iter().filter(|candidate| !self.is_small(candidate)).collect();
+            let grown: Vec<&Candidate<'_>> =
+                class.iter().filter(|candidate| !self.is_small(candidate)).collect();
             for group in (2..=FAN_IN).flat_map(|size| grown.windows(size)) {
                 let depth = depth(group);
                 if depth > best.0 {
@@ -160,7 +164,9 @@ impl<'a> Survey<'a> {
 fn of_comparable_size<'c, 'a>(mut small: Vec<&'c Candidate<'a>>) -> Option<Vec<&'c Candidate<'a>>> {
     small.sort_by_key(|candidate| candidate.weight);
     while let [rest @ .., largest] = &small[..] {
-        if !rest.is_empty() && rest.iter().map(|candidate| candidate.weight).sum::<usize>() * FAN_IN >= largest.weight {
+        if !rest.is_empty()
+            && rest.iter().map(|candidate| candidate.weight).sum::<usize>() * FAN_IN >= largest.weight
+        {
             return Some(small);
         }
         small.pop();
@@ -173,12 +179,14 @@ fn of_comparable_size<'c, 'a>(mut small: Vec<&'c Candidate<'a>>) -> Option<Vec<&
 fn depth(group: &[&Candidate<'_>]) -> f64 {
     let share_within = |inner: &Keys, outer: &Keys| {
         let (first, last) = (outer.get(0), outer.get(outer.len() - 1));
-        (inner.count_while(|key| key <= last) - inner.count_while(|key| key < first)) as f64 / inner.len() as f64
+        (inner.count_while(|key| key <= last) - inner.count_while(|key| key < first)) as f64
+            / inner.len() as f64
     };
     let mut overlap = 0.0;
     for (index, one) in group.iter().enumerate() {
         for other in &group[..index] {
-            overlap += share_within(one.landmarks, other.landmarks).min(share_within(other.landmarks, one.landmarks));
+            overlap += share_within(one.landmarks, other.landmarks)
+                .min(share_within(other.landmarks, one.landmarks));
         }
     }
     1.0 + 2.0 * overlap / group.len() as f64

@@ -50,7 +50,9 @@ impl Blocks {
 impl<'a> Block<'a> {
     pub fn positions(self) -> Range<u32> {
         let (start, rows) = match self {
-            Block::Stored { segment, number, .. } => (number as u32 * segment.block_rows, segment.rows_in_block(number)),
+            Block::Stored { segment, number, .. } => {
+                (number as u32 * segment.block_rows, segment.rows_in_block(number))
+            }
             Block::Chunk(chunk) => (chunk.start, chunk.rows),
             Block::Tail(run) => (run.tail_start(), run.tail.len()),
         };

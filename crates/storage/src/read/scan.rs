@@ -68,16 +68,23 @@ impl Query {
 
     pub fn testing(store: &Arc<Store>, column: Column, test: Test) -> Query {
         let schema = Arc::new(arrow::datatypes::Schema::empty());
-        Query { store: store.clone(), projection: Vec::new(), schema, tests: vec![(column, test)], prefixes: None }
+        Query {
+            store: store.clone(),
+            projection: Vec::new(),
+            schema,
+            tests: vec![(column, test)],
+            prefixes: None,
+        }
     }
 
     /// Judges by what is always in memory.
     pub fn may_match(&self, part: &Part) -> bool {
         let Some(segment) = part.segment() else { return true };
-        let may_pass = |(column, test): &(Column, Test)| match segment.columns.iter().position(|c| c == column) {
-            Some(index) => segment.extents[index].passing(test) != Passing::None,
-            None => test.passes(&column.missing),
-        };
+        let may_pass =
+            |(column, test): &(Column, Test)| match segment.columns.iter().position(|c| c == column) {
+                Some(index) => segment.extents[index].passing(test) != Passing::None,
+                None => test.passes(&column.missing),
+            };
         self.tests.iter().all(may_pass)
             && self.prefixes.as_ref().is_none_or(|(prefixes, _)| !segment.within_range(prefixes).is_empty())
     }
@@ -96,7 +103,9 @@ impl Query {
         while let Some((block, chosen)) = cursor.advance(self)? {
             let start = block.positions().start;
             match chosen {
-                Chosen::Range(rows) => drop(positions.insert_range(start + rows.start as u32..start + rows.end as u32)),
+                Chosen::Range(rows) => {
+                    drop(positions.insert_range(start + rows.start as u32..start + rows.end as u32))
+                }
                 Chosen::Listed(rows) => positions.extend(rows.values().iter().map(|row| start + row)),
             }
         }
@@ -115,7 +124,9 @@ impl Query {
     fn open(&self, view: &PartView) -> Result<Option<Cursor>> {
         let candidates = match (view.part().segment(), &self.prefixes) {
             _ if !self.may_match(view.part()) => return Ok(None),
-            (Some(segment), Some((prefixes, columns))) => segment.find_prefixes::<ToDisk>(&self.store, prefixes, *columns)?,
+            (Some(segment), Some((prefixes, columns))) => {
+                segment.find_prefixes::<ToDisk>(&self.store, prefixes, *columns)?
+            }
             _ => None,
         };
         if candidates.as_ref().is_some_and(Vec::is_empty) {
@@ -206,7 +217,8 @@ impl Visible {
             Visible::AllBut(hidden) if hidden.contains_range(block.clone()) => 0..0,
             Visible::AllBut(_) => 0..block.len(),
             Visible::Only(positions) => {
-                let mut inside = positions.range(block.clone()).map(|position| (position - block.start) as usize);
+                let mut inside =
+                    positions.range(block.clone()).map(|position| (position - block.start) as usize);
                 inside.next().map_or(0..0, |first| first..inside.next_back().unwrap_or(first) + 1)
             }
         }
@@ -229,7 +241,8 @@ impl Visible {
             return Some(Chosen::Range(rows));
         }
         let mut listed = Vec::with_capacity(passed);
-        let mut list = |bits: &BooleanBuffer| listed.extend(bits.set_indices_u32().map(|bit| rows.start as u32 + bit));
+        let mut list =
+            |bits: &BooleanBuffer| listed.extend(bits.set_indices_u32().map(|bit| rows.start as u32 + bit));
         match passing {
             Some(passing) if all_visible => list(&passing),
             Some(passing) if passed * 4 < members => {
@@ -239,7 +252,8 @@ impl Visible {
             passing => {
                 let mut visible = BooleanBufferBuilder::new(rows.len());
                 visible.append_n(rows.len(), !wanted);
-                set.range(positions.clone()).for_each(|member| visible.set_bit((member - positions.start) as usize, wanted));
+                set.range(positions.clone())
+                    .for_each(|member| visible.set_bit((member - positions.start) as usize, wanted));
                 let visible = visible.finish();
                 list(&passing.map_or_else(|| visible.clone(), |passing| &passing & &visible));
             }
@@ -262,7 +276,8 @@ impl Cursor {
 
     /// The next block in which some visible rows pass.
     fn advance(&mut self, query: &Query) -> Result<Option<(Block<'_>, Chosen)>> {
-        while let Some(block) = self.visible.skip_to(self.position).and_then(|at| self.blocks.containing(at)) {
+        while let Some(block) = self.visible.skip_to(self.position).and_then(|at| self.blocks.containing(at))
+        {
             self.position = block.positions().end;
             if let Some(chosen) = query.choose(block, &self.visible)? {
                 return Ok(Some((block, chosen)));

@@ -24,7 +24,9 @@ pub(super) fn passing(array: &dyn Array, test: &Test) -> BooleanBuffer {
     match (specialised, array.nulls()) {
         (Some(passing), Some(nulls)) => &passing & nulls.inner(),
         (Some(passing), None) => passing,
-        (None, _) => BooleanBuffer::collect_bool(array.len(), |index| test.passes(&stored_value(array, index))),
+        (None, _) => {
+            BooleanBuffer::collect_bool(array.len(), |index| test.passes(&stored_value(array, index)))
+        }
     }
 }
 
@@ -50,7 +52,12 @@ pub(super) fn narrow(array: &dyn Array, test: &Test, within: Range<usize>) -> (R
 }
 
 /// `None` if the test holds something other than integers that fit the type.
-fn passing_integers<T: Copy + Ord + TryFrom<i128>>(values: &[T], test: &Test, min: T, max: T) -> Option<BooleanBuffer> {
+fn passing_integers<T: Copy + Ord + TryFrom<i128>>(
+    values: &[T],
+    test: &Test,
+    min: T,
+    max: T,
+) -> Option<BooleanBuffer> {
     let native = |value: &Value, step: i128| match *value {
         Value::Integer(integer) => T::try_from(i128::from(integer) + step).ok(),
         Value::Numeric(unscaled) => T::try_from(unscaled.checked_add(step)?).ok(),
@@ -84,7 +91,8 @@ fn bits<T: Copy>(values: &[T], passes: impl Fn(T) -> bool) -> BooleanBuffer {
     let word = |values: &[T]| {
         let mut bytes = [0_u8; 64];
         bytes.iter_mut().zip(values).for_each(|(byte, &value)| *byte = u8::from(passes(value)));
-        let eights = bytes.as_chunks().0.iter().map(|&eight| u64::from_le_bytes(eight).wrapping_mul(GATHER) >> 56);
+        let eights =
+            bytes.as_chunks().0.iter().map(|&eight| u64::from_le_bytes(eight).wrapping_mul(GATHER) >> 56);
         eights.enumerate().fold(0_u64, |word, (nth, byte)| word | byte << (8 * nth)).to_le()
     };
     let (whole, rest) = values.as_chunks::<64>();
@@ -107,11 +115,20 @@ fn passing_texts(texts: &StringViewArray, test: &Test) -> Option<BooleanBuffer> 
     Some(match test {
         Test::Between(low, high) => {
             let range = (bound(low)?, bound(high)?);
-            BooleanBuffer::collect_bool(rows, |index| RangeBounds::<&str>::contains(&range, &texts.value(index)))
+            BooleanBuffer::collect_bool(rows, |index| {
+                RangeBounds::<&str>::contains(&range, &texts.value(index))
+            })
         }
         Test::OneOf(listed) => match &listed.iter().map(text).collect::<Option<Vec<_>>>()?[..] {
-            [only] => arrow::compute::kernels::cmp::eq(texts, &StringViewArray::new_scalar(only)).ok()?.into_parts().0,
-            listed => BooleanBuffer::collect_bool(rows, |index| listed.binary_search(&texts.value(index)).is_ok()),
+            [only] => {
+                arrow::compute::kernels::cmp::eq(texts, &StringViewArray::new_scalar(only))
+                    .ok()?
+                    .into_parts()
+                    .0
+            }
+            listed => {
+                BooleanBuffer::collect_bool(rows, |index| listed.binary_search(&texts.value(index)).is_ok())
+            }
         },
     })
 }

@@ -87,7 +87,8 @@ impl TableView {
     ) -> Result<TableView> {
         check_horizon(snapshot, state.horizon)?;
         let parts = state.tablets.get(&shape.id).map(|tablet| tablet.parts.clone()).unwrap_or_default();
-        let reader = Arc::new(Reader { store: store.clone(), shape, snapshot, own: None, learned: Vec::new() });
+        let reader =
+            Arc::new(Reader { store: store.clone(), shape, snapshot, own: None, learned: Vec::new() });
         Ok(TableView { reader, parts, horizon: state.horizon, watched: Vec::new() })
     }
 
@@ -111,7 +112,9 @@ impl TableView {
 
     /// Shows a watched transaction's changes if it committed by the snapshot.
     pub fn learn(&mut self, transaction: TransactionId, outcome: Outcome) {
-        let Some(index) = self.watched.iter().position(|(watched, _)| *watched == transaction) else { return };
+        let Some(index) = self.watched.iter().position(|(watched, _)| *watched == transaction) else {
+            return;
+        };
         let (_, journal) = self.watched.remove(index);
         if let Outcome::Committed(at) = outcome
             && at <= self.reader.snapshot
@@ -226,13 +229,21 @@ impl PartView {
     /// The unresolved changes to this part that the reader sees.
     fn unresolved(&self) -> impl Iterator<Item = Effect> {
         let Reader { own, learned, .. } = &*self.reader;
-        let learned = learned.iter().filter_map(|(_, journal)| Some(journal.parts.get(&self.id)?.total.clone()));
-        learned.chain(own.iter().filter_map(|(journal, before)| Some(journal.parts.get(&self.id)?.before(*before))))
+        let learned =
+            learned.iter().filter_map(|(_, journal)| Some(journal.parts.get(&self.id)?.total.clone()));
+        learned.chain(
+            own.iter().filter_map(|(journal, before)| Some(journal.parts.get(&self.id)?.before(*before))),
+        )
     }
 }
 
 /// What the commits after `after` and by `upto` did to a part, from its history and its file's stamps.
-fn commits_between(store: &Arc<Store>, part: &Arc<Part>, after: Timestamp, upto: Timestamp) -> Result<Effect> {
+fn commits_between(
+    store: &Arc<Store>,
+    part: &Arc<Part>,
+    after: Timestamp,
+    upto: Timestamp,
+) -> Result<Effect> {
     let mut sum = Effect::default();
     if part.has_stamps_after(after) {
         let stamp = |at: Timestamp| Value::Integer(i64::try_from(at.0).unwrap_or(i64::MAX));

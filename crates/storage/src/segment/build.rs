@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use arrow::array::{ArrayRef, Int64Array, UInt32Array};
 use arrow::error::ArrowError;
-use understudy_placement::Timestamp;
+use understudy_placement::{SliceId, Timestamp};
 use understudy_rows::{Column, TableShape};
 
 use super::filter::KeyFilter;
@@ -59,7 +59,7 @@ pub(crate) struct Built {
     pub places: Vec<u32>,
 }
 
-pub(crate) fn build(store: &Store, rows: &Unsorted<'_>) -> Result<Built> {
+pub(crate) fn build(store: &Store, slice: SliceId, rows: &Unsorted<'_>) -> Result<Built> {
     let order_columns = rows.shape.order.iter().map(|&position| &rows.arrays[position]);
     let order_keys = Keys::of_columns(order_columns, rows.keys.len());
     let sorted = order_keys.sort(rows.by_key.iter().copied());
@@ -79,9 +79,7 @@ pub(crate) fn build(store: &Store, rows: &Unsorted<'_>) -> Result<Built> {
     }
 
     let write = |(sorted, index): (&[u32], &Vec<(u32, u32)>)| {
-        let segment = Arc::new(Draft { store, rows, order_keys: &order_keys, sorted, index }.write()?);
-        store.note_user(&segment);
-        Ok(segment)
+        Draft { store, rows, order_keys: &order_keys, sorted, index }.write(slice)
     };
     let segments = sorted.chunks(rows_each).zip(&indexes).map(write).collect::<Result<_>>()?;
     Ok(Built { segments, places })
@@ -99,7 +97,7 @@ struct Draft<'a> {
 }
 
 impl Draft<'_> {
-    fn write(&self) -> Result<Segment> {
+    fn write(&self, slice: SliceId) -> Result<Arc<Segment>> {
         let stamps = || self.sorted.iter().map(|&row| self.stamps_of(row));
         let newest_stamp = stamps().map(Stamps::latest).max().unwrap_or_default();
         let stamped = newest_stamp != Timestamp(0);
@@ -113,8 +111,8 @@ impl Draft<'_> {
         let mut key_range = Keys::default();
         key_range.push(self.key_of(self.index[0].0));
         key_range.push(self.key_of(self.index[self.index.len() - 1].0));
-        Ok(Segment {
-            file: self.store.write(&bytes)?,
+        let segment = Segment {
+            file: self.store.new_file(slice),
             file_bytes: bytes.len() as u64,
             rows: self.sorted.len() as u32,
             decoded_bytes: blocks.iter().flatten().map(|(array, _)| decoded_bytes(array)).sum(),
@@ -126,7 +124,8 @@ impl Draft<'_> {
             newest_stamp,
             before_images: stamps().filter(|stamps| stamps.is_replaced()).count() as u32,
             directory,
-        })
+        };
+        self.store.write(segment, &bytes)
     }
 
     fn gather(&self, rows: &[u32], stamped: bool) -> Vec<(ArrayRef, Extent)> {
@@ -147,7 +146,9 @@ impl Draft<'_> {
         blocks: &[Vec<(ArrayRef, Extent)>],
     ) -> parquet::errors::Result<(Vec<u8>, Piece, Vec<Extent>)> {
         let whole = |column: usize| {
-            blocks[1..].iter().fold(blocks[0][column].1.clone(), |all, block| all.followed_by(&block[column].1))
+            blocks[1..]
+                .iter()
+                .fold(blocks[0][column].1.clone(), |all, block| all.followed_by(&block[column].1))
         };
         let extents: Vec<Extent> = (0..columns.len()).map(whole).collect();
         let mut writer = FileWriter::new(columns.iter().zip(extents.iter().map(|extent| extent.has_nulls)))?;
@@ -168,7 +169,8 @@ impl Draft<'_> {
 
         let filter = writer.write_piece(&self.filter().0)?;
         let directory = Directory { blocks: listed_blocks, index_pages, last_key_of_page, filter };
-        let directory = writer.write_piece(&postcard::to_stdvec(&directory).expect("it has a known length"))?;
+        let directory =
+            writer.write_piece(&postcard::to_stdvec(&directory).expect("it has a known length"))?;
         Ok((writer.finish()?, directory, extents))
     }
 
@@ -183,7 +185,9 @@ impl Draft<'_> {
         let mut last_prefix = None;
         for key in self.index.iter().map(|&(row, _)| self.key_of(row)) {
             hashes.push(KeyFilter::hash(key));
-            if prefix_columns < self.rows.shape.key.len() && !last_prefix.is_some_and(|last| key.starts_with(last)) {
+            if prefix_columns < self.rows.shape.key.len()
+                && !last_prefix.is_some_and(|last| key.starts_with(last))
+            {
                 hashes.push(KeyFilter::hash(last_prefix.insert(key::prefix(key, prefix_columns))));
             }
         }

@@ -48,7 +48,10 @@ pub(super) fn encode_page<'k>(entries: impl Iterator<Item = (&'k [u8], Entry)>, 
         let step = i64::from(entry.position) - i64::from(previous_position);
         let stamped = entry.stamp != Timestamp(0);
         put_number(shared as u64, into);
-        put_number(((key.len() - shared) as u64) << 2 | u64::from(entry.replaced) << 1 | u64::from(stamped), into);
+        put_number(
+            ((key.len() - shared) as u64) << 2 | u64::from(entry.replaced) << 1 | u64::from(stamped),
+            into,
+        );
         into.extend_from_slice(&key[shared..]);
         put_number((step << 1 ^ step >> 63) as u64, into);
         if stamped {
@@ -103,7 +106,8 @@ impl Segment {
     /// Which of some sorted keys, or prefixes of keys, fall within this segment's range.
     pub fn within_range(&self, keys: &Keys) -> Range<usize> {
         let (least, greatest) = (self.key_range.get(0), self.key_range.get(1));
-        keys.count_while(|key| key < least && !least.starts_with(key))..keys.count_while(|key| key <= greatest)
+        keys.count_while(|key| key < least && !least.starts_with(key))
+            ..keys.count_while(|key| key <= greatest)
     }
 
     /// The versions of some sorted, distinct keys that can matter to a writer, in order of position: those
@@ -169,7 +173,11 @@ impl<'a> Cursor<'a> {
     }
 
     /// Shows `visitor` the entries whose keys start with `prefix`, for as long as it returns true.
-    fn visit<R: Reach>(&mut self, prefix: &[u8], mut visitor: impl FnMut(Entry) -> bool) -> Result<(), R::Failure> {
+    fn visit<R: Reach>(
+        &mut self,
+        prefix: &[u8],
+        mut visitor: impl FnMut(Entry) -> bool,
+    ) -> Result<(), R::Failure> {
         let last_keys = &self.open.directory.last_key_of_page;
         for number in last_keys.count_while(|last| last < prefix)..last_keys.len() {
             let page = self.page::<R>(number)?;
@@ -186,7 +194,8 @@ impl<'a> Cursor<'a> {
         let OpenSegment { store, segment, directory } = self.open;
         let page = match self.page.take() {
             Some((held, page)) if held == number => page,
-            _ => store.load::<R, _>(segment.file, &directory.index_pages[number], |bytes| decode_page(&bytes))?,
+            _ => store
+                .load::<R, _>(segment.file, &directory.index_pages[number], |bytes| decode_page(&bytes))?,
         };
         Ok(&self.page.insert((number, page)).1)
     }

@@ -9,7 +9,9 @@ use arrow::array::{Array, ArrayRef, AsArray, FixedSizeBinaryArray, IntervalMonth
 use arrow::buffer::{Buffer, ScalarBuffer};
 use arrow::datatypes::{DataType, Field, IntervalMonthDayNano, IntervalMonthDayNanoType, Schema, SchemaRef};
 use bytes::Bytes;
-use parquet::arrow::arrow_reader::{ArrowReaderMetadata, ArrowReaderOptions, ParquetRecordBatchReaderBuilder};
+use parquet::arrow::arrow_reader::{
+    ArrowReaderMetadata, ArrowReaderOptions, ParquetRecordBatchReaderBuilder,
+};
 use parquet::arrow::{ArrowSchemaConverter, ArrowWriter};
 use parquet::basic::{Compression, Encoding};
 use parquet::errors::Result;
@@ -45,7 +47,9 @@ impl FileWriter {
             let path = ColumnPath::from(field.name().as_str());
             properties = match column.column_type {
                 ColumnType::Text | ColumnType::Bytes => properties.set_column_dictionary_enabled(path, true),
-                ColumnType::Boolean | ColumnType::Float32 | ColumnType::Float64 | ColumnType::Interval => properties,
+                ColumnType::Boolean | ColumnType::Float32 | ColumnType::Float64 | ColumnType::Interval => {
+                    properties
+                }
                 ColumnType::Numeric { precision: 19.., .. } => properties,
                 _ => properties.set_column_encoding(path, Encoding::DELTA_BINARY_PACKED),
             };
@@ -98,10 +102,14 @@ pub(super) fn decode(chunk: Bytes, column: &Column, nullable: bool, rows: usize)
         .set_num_rows(rows as i64)
         .set_column_metadata(vec![chunk_metadata])
         .build()?;
-    let file = ParquetMetaData::new(FileMetaData::new(1, rows as i64, None, None, descriptor, None), vec![group]);
-    let metadata = ArrowReaderMetadata::try_new(Arc::new(file), ArrowReaderOptions::new().with_schema(schema))?;
-    let mut reader = ParquetRecordBatchReaderBuilder::new_with_metadata(chunk, metadata).with_batch_size(rows).build()?;
-    let batch = reader.next().transpose()?.filter(|batch| batch.num_rows() == rows).ok_or("a column is cut short")?;
+    let file =
+        ParquetMetaData::new(FileMetaData::new(1, rows as i64, None, None, descriptor, None), vec![group]);
+    let metadata =
+        ArrowReaderMetadata::try_new(Arc::new(file), ArrowReaderOptions::new().with_schema(schema))?;
+    let mut reader =
+        ParquetRecordBatchReaderBuilder::new_with_metadata(chunk, metadata).with_batch_size(rows).build()?;
+    let batch =
+        reader.next().transpose()?.filter(|batch| batch.num_rows() == rows).ok_or("a column is cut short")?;
     Ok(bytes_to_intervals(batch.column(0)))
 }
 
@@ -116,7 +124,11 @@ fn field_of(column: &Column, nullable: bool) -> Field {
 
 fn intervals_to_bytes(array: &ArrayRef) -> ArrayRef {
     let Some(spans) = array.as_primitive_opt::<IntervalMonthDayNanoType>() else { return array.clone() };
-    Arc::new(FixedSizeBinaryArray::new(INTERVAL_BYTES, spans.values().inner().clone(), spans.nulls().cloned()))
+    Arc::new(FixedSizeBinaryArray::new(
+        INTERVAL_BYTES,
+        spans.values().inner().clone(),
+        spans.nulls().cloned(),
+    ))
 }
 
 fn bytes_to_intervals(array: &ArrayRef) -> ArrayRef {

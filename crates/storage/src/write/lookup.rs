@@ -44,7 +44,13 @@ impl Lookup {
             encoded.push_values(columns.iter().filter_map(|&position| shape.key_value(key, position)));
         }
         let (distinct, asked) = encoded.distinct();
-        Lookup { shape, search: Search::new(distinct), asked, fetched: BTreeMap::new(), cold_rows: Vec::new() }
+        Lookup {
+            shape,
+            search: Search::new(distinct),
+            asked,
+            fetched: BTreeMap::new(),
+            cold_rows: Vec::new(),
+        }
     }
 
     pub fn fetch(&mut self) -> Result<()> {
@@ -52,7 +58,8 @@ impl Lookup {
         // Reading the rows that were current a moment ago usually saves another trip.
         for (store, part) in &self.search.cold {
             let Some(segment) = part.segment() else { continue };
-            let current = self.search.hits_in(segment).iter().filter(|hit| !part.hidden.contains(hit.position));
+            let current =
+                self.search.hits_in(segment).iter().filter(|hit| !part.hidden.contains(hit.position));
             self.cold_rows.extend(current.map(|hit| (store.clone(), segment.clone(), hit.position)));
         }
         for (store, segment, position) in self.cold_rows.drain(..) {

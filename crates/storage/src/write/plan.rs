@@ -7,11 +7,12 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, RecordBatch, new_empty_array};
+use arrow::array::{ArrayRef, AsArray, RecordBatch, new_empty_array};
 use arrow::compute::{CastOptions, cast_with_options, concat};
+use arrow::datatypes::Decimal128Type;
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
-use understudy_placement::{Statement, Timestamp, TransactionId};
+use understudy_placement::{SliceId, Statement, Timestamp, TransactionId};
 use understudy_rows::{ColumnType, Key, Row, TableShape, Value, ValueError};
 
 use super::Attempt;
@@ -118,15 +119,19 @@ impl Write {
 
     /// Sorts the rows and, if they are many, writes them to segments (unsynced). Slow.
     pub fn bulk(
-        store: &Arc<Store>,
+        store: &Store,
+        slice: SliceId,
         shape: Arc<TableShape>,
         statement: Statement,
         action: BulkAction,
         batches: &[RecordBatch],
     ) -> Result<Write> {
-        let given = if action == BulkAction::Delete { shape.key.clone() } else { (0..shape.columns.len()).collect() };
+        let given =
+            if action == BulkAction::Delete { shape.key.clone() } else { (0..shape.columns.len()).collect() };
         let arrays = join(batches, given.iter().map(|&position| shape.columns[position].column_type))?;
-        let array_of = |position: &usize| &arrays[given.iter().position(|given| given == position).expect("a key column")];
+        let array_of = |position: &usize| {
+            &arrays[given.iter().position(|given| given == position).expect("a key column")]
+        };
         let key_arrays: Vec<ArrayRef> = shape.key.iter().map(array_of).cloned().collect();
         let keys = Keys::of_columns(key::index_columns(&shape).iter().map(array_of), arrays[0].len());
 
@@ -149,8 +154,9 @@ impl Write {
                 rows = by_key.iter().map(|&row| values_at(&arrays, row)).collect();
             }
             _ => {
-                let unsorted = Unsorted { shape: &shape, arrays: &arrays, keys: &keys, by_key: &by_key, stamps: &[] };
-                segments = segment::build(store, &unsorted)?.segments;
+                let unsorted =
+                    Unsorted { shape: &shape, arrays: &arrays, keys: &keys, by_key: &by_key, stamps: &[] };
+                segments = segment::build(store, slice, &unsorted)?.segments;
             }
         }
         let repeated = if action == BulkAction::Replace { (keys.len() - by_key.len()) as u64 } else { 0 };
@@ -186,10 +192,12 @@ impl Write {
     fn key_values(&self, key: u32) -> Key {
         match &self.content {
             Content::Bulk(bulk) => values_at(&bulk.key_arrays, bulk.by_key[key as usize]),
-            Content::Edits(edits) => match &edits.iter().find(|edit| edit.key == key).expect("an edit's key").after {
-                After::Row(row) => self.shape.key_of(row),
-                After::Deleted(key) => key.clone(),
-            },
+            Content::Edits(edits) => {
+                match &edits.iter().find(|edit| edit.key == key).expect("an edit's key").after {
+                    After::Row(row) => self.shape.key_of(row),
+                    After::Deleted(key) => key.clone(),
+                }
+            }
         }
     }
 }
@@ -223,7 +231,11 @@ impl SliceRows {
                 bulk.counts(&findings, tablet.map_or(0, |tablet| draft.rewritten(tablet, transaction)))
             }
         };
-        Ok(Attempt::Ready(Planned { change: draft.into_change(write.shape.clone(), transaction), affected, repeated }))
+        Ok(Attempt::Ready(Planned {
+            change: draft.into_change(write.shape.clone(), transaction),
+            affected,
+            repeated,
+        }))
     }
 }
 
@@ -251,7 +263,9 @@ impl Draft {
     fn new(tablet: Option<&Tablet>, flush_rows: usize) -> Draft {
         let next_part = tablet.map_or(PartId(0), |tablet| tablet.next_part);
         let open = tablet.and_then(|tablet| tablet.open_run.map(|id| (id, &tablet.parts[&id])));
-        let run = open.filter(|(_, run)| run.weight() < flush_rows).map_or((next_part, 0), |(id, run)| (id, run.rows()));
+        let run = open
+            .filter(|(_, run)| run.weight() < flush_rows)
+            .map_or((next_part, 0), |(id, run)| (id, run.rows()));
         Draft { next_part, run, rows: Vec::new(), segments: Vec::new(), entries: BTreeMap::new() }
     }
 
@@ -306,7 +320,8 @@ impl Draft {
 
     fn into_change(self, shape: Arc<TableShape>, transaction: TransactionId) -> Change {
         let recent = (!self.rows.is_empty()).then_some((self.run.0, self.rows));
-        let entries = self.entries.into_iter().map(|((id, statement), effect)| (id, statement, effect)).collect();
+        let entries =
+            self.entries.into_iter().map(|((id, statement), effect)| (id, statement, effect)).collect();
         Change::Write(Box::new(Written { shape, transaction, recent, segments: self.segments, entries }))
     }
 }
@@ -328,7 +343,12 @@ fn join(batches: &[RecordBatch], types: impl ExactSizeIterator<Item = ColumnType
         if pieces.is_empty() {
             return Ok(new_empty_array(&stored));
         }
-        Ok(concat(&pieces.iter().map(Arc::as_ref).collect::<Vec<_>>())?)
+        let joined = concat(&pieces.iter().map(Arc::as_ref).collect::<Vec<_>>())?;
+        // A segment keeps only the digits that the type allows.
+        if let Some(numerics) = joined.as_primitive_opt::<Decimal128Type>() {
+            numerics.validate_decimal_precision(numerics.precision())?;
+        }
+        Ok(joined)
     };
     types.enumerate().map(column).collect()
 }

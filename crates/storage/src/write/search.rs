@@ -47,7 +47,13 @@ impl Search {
     }
 
     /// `None` if some segments must be fetched first.
-    pub fn attempt(&mut self, rows: &SliceRows, table: TableId, transaction: TransactionId, snapshot: Timestamp) -> Option<Findings> {
+    pub fn attempt(
+        &mut self,
+        rows: &SliceRows,
+        table: TableId,
+        transaction: TransactionId,
+        snapshot: Timestamp,
+    ) -> Option<Findings> {
         let mut findings = Findings::default();
         let Some(tablet) = rows.tablet(table) else { return Some(findings) };
         self.cold.clear();
@@ -110,7 +116,14 @@ impl Search {
 }
 
 impl Findings {
-    fn examine(&mut self, tablet: &Tablet, id: PartId, hits: &[Hit], own: TransactionId, snapshot: Timestamp) {
+    fn examine(
+        &mut self,
+        tablet: &Tablet,
+        id: PartId,
+        hits: &[Hit],
+        own: TransactionId,
+        snapshot: Timestamp,
+    ) {
         let part = &tablet.parts[&id];
         let positions = RoaringBitmap::from_sorted_iter(hits.iter().map(|hit| hit.position))
             .expect("a position holds one key, and hits are in order");
@@ -121,7 +134,8 @@ impl Findings {
             if transaction == own {
                 entries.total.redo(&mut hidden);
             } else {
-                self.pending.extend(entries.total.touched_among(&positions).map(|at| (key_at(at), transaction)));
+                self.pending
+                    .extend(entries.total.touched_among(&positions).map(|at| (key_at(at), transaction)));
             }
         }
         self.current.extend(hits.iter().filter(|hit| !hidden.contains(hit.position)).map(|hit| (id, *hit)));
