@@ -1,8 +1,9 @@
 //! Why a transaction could not go on, in terms that a SQL client knows.
 
+use arrow::error::ArrowError;
 use serde::{Deserialize, Serialize};
 use understudy_council::CouncilError;
-use understudy_placement::{SliceId, Timestamp, WorkerId};
+use understudy_placement::{GatewayId, SliceId, Timestamp, WorkerId};
 use understudy_rows::{Key, TableId, ValueError};
 
 pub type Result<T, E = TransactionError> = std::result::Result<T, E>;
@@ -26,6 +27,8 @@ pub enum TransactionError {
     /// Only from a worker's own copy of a slice: ask the other copy, or ask again under a newer map.
     #[error("{worker} cannot serve {slice} just now")]
     TryOtherCopy { slice: SliceId, worker: WorkerId },
+    #[error("{0}, which runs the transaction, does not answer")]
+    GatewayUnreachable(GatewayId),
     #[error("the outcome of the commit could not be learned: {0}")]
     OutcomeUnknown(Box<TransactionError>),
     #[error("the undo journal of {0} is full, and this transaction uses most of it: raise undo_budget")]
@@ -52,7 +55,7 @@ impl TransactionError {
             Self::Deadlock => "40P01",
             Self::DuplicateKey { .. } => "23505",
             Self::ChangedTwice { .. } => "21000",
-            Self::Unavailable { .. } | Self::TryOtherCopy { .. } => "58000",
+            Self::Unavailable { .. } | Self::TryOtherCopy { .. } | Self::GatewayUnreachable(_) => "58000",
             Self::OutcomeUnknown(_) => "40003",
             Self::UndoBudget(_) => "53400",
             Self::SnapshotTooOld { .. } => "72000",
@@ -75,5 +78,11 @@ impl TransactionError {
 impl From<ValueError> for TransactionError {
     fn from(error: ValueError) -> Self {
         Self::Misuse(error.to_string())
+    }
+}
+
+impl From<ArrowError> for TransactionError {
+    fn from(error: ArrowError) -> Self {
+        Self::Misuse(format!("rows do not fit their table: {error}"))
     }
 }

@@ -1,62 +1,97 @@
 //! One storage worker, assembled.
-#![allow(clippy::todo, unused_variables)]
+//!
+//! ```text
+//!   participant    locks, writes, commits and snapshot reads      (transaction)
+//!   fallback       each slice's log, on two workers               (fallback)
+//!   slice rows     recent rows, segments and the undo journal     (storage)
+//! ```
+//!
+//! This crate adds what has to happen unasked: flushes and compactions, and giving up history and dropped tables.
+//! It knows nothing of SQL. The query engine reads through [`Worker::open_view`].
 
+mod history;
+mod maintenance;
 mod settings;
+mod status;
 
 use std::sync::Arc;
 
-use serde::{Deserialize, Serialize};
 use understudy_council::{Client, CouncilError};
-use understudy_fallback::{CompareError, Comparison};
+use understudy_fallback::Fallback;
 use understudy_host::Host;
-use understudy_placement::{Epoch, SliceId, WorkerId};
+use understudy_placement::{Epoch, Member, NodeId, SliceId, WorkerId};
 use understudy_rows::{Filter, TableShape};
-use understudy_storage::{StorageError, TableView};
-use understudy_transaction::{ReadView, TransactionError};
+use understudy_storage::{StorageError, Store, TableView};
+use understudy_transaction::{Participant, ReadView, SliceState, TransactionError};
 
 pub use settings::Settings;
+pub use status::Status;
 
 #[derive(Debug, thiserror::Error)]
 pub enum StartError {
+    #[error("{0} is not a worker")]
+    NotAWorker(NodeId),
     #[error(transparent)]
     Council(#[from] CouncilError),
     #[error(transparent)]
     Fallback(#[from] understudy_fallback::StartError),
 }
 
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Status {
-    pub fallback: understudy_fallback::Status,
-    pub undo_bytes: u64,
-    /// Transactions that hold locks or undecided rows here.
-    pub open_transactions: usize,
-    /// Committed rows in the slices of which this worker is the acting primary.
-    pub rows: u64,
-    /// Segments and recent rows of all its copies.
-    pub stored_bytes: u64,
-    pub segments: u64,
-}
-
 /// Clones share everything.
 #[derive(Clone)]
-pub struct Worker {}
+pub struct Worker {
+    id: WorkerId,
+    host: Host,
+    council: Client,
+    fallback: Fallback<SliceState>,
+    participant: Participant,
+}
 
 impl Worker {
     /// Waits for the council, for as long as that takes, recovers from the disk and starts serving.
     pub async fn start(host: Host, settings: Settings) -> Result<Worker, StartError> {
-        todo!()
+        let NodeId::Worker(id) = host.node else { return Err(StartError::NotAWorker(host.node)) };
+        let layout = settings.council.layout.clone();
+        let council = Client::new(&host, settings.council);
+        let incarnation = loop {
+            match council.register().await {
+                Err(error @ CouncilError::Unavailable { .. }) => tracing::info!(%error, "waiting to start"),
+                registered => break registered?,
+            }
+        };
+        let store = Store::new(host.disk.clone(), id, incarnation, settings.storage);
+        let context = Arc::new(store.clone());
+        let fallback =
+            Fallback::start(host.clone(), council.clone(), incarnation, layout, settings.fallback, context)
+                .await?;
+        let member = Member { worker: id, incarnation };
+        let participant = Participant::start(
+            host.clone(),
+            council.clone(),
+            member,
+            fallback.clone(),
+            store,
+            settings.undo_budget,
+        );
+
+        let worker = Worker { id, host, council, fallback, participant };
+        for copy in worker.fallback.copies() {
+            worker.host.spawn(worker.clone().maintain(copy.clone()));
+        }
+        worker.host.spawn(worker.clone().trim_history(settings.undo_budget));
+        Ok(worker)
     }
 
     pub fn id(&self) -> WorkerId {
-        todo!()
+        self.id
     }
 
     pub fn host(&self) -> &Host {
-        todo!()
+        &self.host
     }
 
     pub fn council(&self) -> &Client {
-        todo!()
+        &self.council
     }
 
     /// This worker's copy of a table's slice, primary or fallback, as `view` sees it. The result is right only
@@ -69,20 +104,11 @@ impl Worker {
         table: Arc<TableShape>,
         filter: &Filter,
     ) -> Result<TableView, TransactionError> {
-        todo!()
+        self.participant.open_view(slice, epoch, view, &table, filter).await
     }
 
     /// Takes an error met while scanning a view. A damaged file is replaced from the other copy in the background.
     pub fn scan_failed(&self, slice: SliceId, error: StorageError) -> TransactionError {
-        todo!()
-    }
-
-    pub fn status(&self) -> Status {
-        todo!()
-    }
-
-    /// Digests both copies of each slice of which this worker is the acting primary.
-    pub async fn compare_copies(&self) -> Vec<(SliceId, Result<Comparison, CompareError>)> {
-        todo!()
+        self.participant.explain(slice, error)
     }
 }

@@ -1,0 +1,290 @@
+//! Rows in bulk, from whichever node produces them straight to their slices.
+//!
+//! A writer holds rows back until it has enough for large batches, and sends one lot while it gathers the
+//! next. It names the slices to the coordinator *before* sending to them, so that a rollback finds every row
+//! even if the writer dies, and so that a writer which outlives its statement is stopped.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use arrow::array::{Array, ArrayRef, AsArray, RecordBatch};
+use arrow::compute::interleave_record_batch;
+use arrow::datatypes::DataType;
+use arrow::error::ArrowError;
+use arrow::ipc::writer::StreamWriter;
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use tokio::sync::oneshot;
+use tokio::task::AbortHandle;
+use tokio::time::{sleep, timeout};
+use understudy_council::Client;
+use understudy_host::{Host, Service};
+use understudy_placement::{MapVersion, SliceId, Statement, Timestamp, TransactionId, buckets_of};
+use understudy_rows::TableShape;
+use understudy_storage::BulkAction;
+
+use crate::protocol::{Advice, Answer, BatchId, BulkRequest, Question, Request, Turn};
+use crate::router::{GIVE_UP_AFTER, Router, unexpected};
+use crate::{Result, TransactionError};
+
+const MAX_BATCHES_IN_FLIGHT: usize = 32;
+/// However much memory is allowed, so that no message comes near the network's limit.
+const MAX_LOT_BYTES: usize = 256 << 20;
+const GATEWAY_RETRY_GAP: Duration = Duration::from_millis(100);
+
+/// One statement's leave to write one table, to be sent to the nodes that produce its rows.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BulkGrant {
+    pub table: Arc<TableShape>,
+    /// Set this to make a second `Replace` of one key an error (21000), as `MERGE` and `ON CONFLICT` need.
+    pub once_only: bool,
+    pub(crate) transaction: TransactionId,
+    pub(crate) statement: Statement,
+    pub(crate) birth: Turn,
+    pub(crate) map_version: MapVersion,
+}
+
+/// Sends one producer's rows to their slices. A statement may have any number of writers, on any nodes, but
+/// each row must be given to one of them once: if one is lost, use
+/// [`Transaction::restart_statement`](crate::Transaction::restart_statement).
+pub struct BulkWriter {
+    courier: Arc<Courier>,
+    lot_bytes: usize,
+    gathering: Lot,
+    sending: Option<(AbortHandle, oneshot::Receiver<Result<u64>>)>,
+    lots_sent: u64,
+    rows_written: u64,
+}
+
+/// Rows that are sent together.
+#[derive(Default)]
+struct Lot {
+    /// In the order in which a slice gets them: deletes, replacements, inserts.
+    actions: [Gathered; 3],
+    bytes: usize,
+}
+
+const ACTIONS: [BulkAction; 3] = [BulkAction::Delete, BulkAction::Replace, BulkAction::Insert];
+
+#[derive(Default)]
+struct Gathered {
+    batches: Vec<RecordBatch>,
+    /// Each slice's rows, as (batch, row).
+    places: BTreeMap<SliceId, Vec<(u32, u32)>>,
+}
+
+struct Courier {
+    router: Router,
+    grant: BulkGrant,
+    writer: u64,
+}
+
+impl BulkWriter {
+    /// Holds back about `memory_bytes` of rows at most, so as to send them in large batches.
+    pub fn new(host: Host, council: Client, grant: BulkGrant, memory_bytes: usize) -> BulkWriter {
+        let courier = Courier { writer: host.random(), router: Router::new(host, council), grant };
+        BulkWriter {
+            courier: Arc::new(courier),
+            lot_bytes: (memory_bytes / 2).min(MAX_LOT_BYTES),
+            gathering: Lot::default(),
+            sending: None,
+            lots_sent: 0,
+            rows_written: 0,
+        }
+    }
+
+    /// `Insert` and `Replace` take whole rows, and `Delete` the key columns in the key's order. The columns must
+    /// have the table's Arrow types; their names do not matter. Between two flushes, actions keep no order.
+    pub async fn write(&mut self, action: BulkAction, batch: RecordBatch) -> Result<()> {
+        if batch.num_rows() == 0 {
+            return Ok(());
+        }
+        let table = &self.courier.grant.table;
+        let positions = columns_of(table, action);
+        let batch =
+            RecordBatch::try_new(table.schema_of(positions.iter().copied()), batch.columns().to_vec())?;
+        let column = |position| {
+            positions.iter().position(|given| given == position).map(|at| batch.column(at).clone())
+        };
+        let distribution: Vec<_> = table.distribution.iter().filter_map(column).collect();
+        let layout = self.courier.router.council.map().layout.clone();
+
+        let index = ACTIONS.iter().position(|known| *known == action).expect("every action is listed");
+        let gathered = &mut self.gathering.actions[index];
+        for (row, bucket) in (0..).zip(buckets_of(&distribution)?) {
+            gathered
+                .places
+                .entry(layout.slice_for(bucket))
+                .or_default()
+                .push((gathered.batches.len() as u32, row));
+        }
+        self.gathering.bytes += batch.columns().iter().map(bytes_of).sum::<usize>();
+        self.gathering.bytes += batch.num_rows() * size_of::<(u32, u32)>();
+        gathered.batches.push(batch);
+        if self.gathering.bytes >= self.lot_bytes {
+            self.dispatch().await?;
+        }
+        Ok(())
+    }
+
+    /// Returns once every row given so far is durable on its slice.
+    pub async fn flush(&mut self) -> Result<()> {
+        self.dispatch().await?;
+        self.await_delivery().await
+    }
+
+    /// Flushes, and gives the number of rows written.
+    pub async fn finish(mut self) -> Result<u64> {
+        self.flush().await?;
+        Ok(self.rows_written)
+    }
+
+    async fn dispatch(&mut self) -> Result<()> {
+        self.await_delivery().await?;
+        if self.gathering.bytes > 0 {
+            let (courier, lot, number) =
+                (self.courier.clone(), std::mem::take(&mut self.gathering), self.lots_sent);
+            let (sender, receiver) = oneshot::channel();
+            let task = async move { drop(sender.send(courier.deliver(lot, number).await)) };
+            self.sending = Some((self.courier.router.host.spawn(task), receiver));
+            self.lots_sent += 1;
+        }
+        Ok(())
+    }
+
+    async fn await_delivery(&mut self) -> Result<()> {
+        let Some((_, delivery)) = &mut self.sending else { return Ok(()) };
+        let delivered = delivery.await;
+        self.sending = None;
+        self.rows_written += delivered.map_err(|_| TransactionError::Cancelled)??;
+        Ok(())
+    }
+}
+
+impl Drop for BulkWriter {
+    fn drop(&mut self) {
+        self.sending.iter().for_each(|(task, _)| task.abort());
+    }
+}
+
+impl Courier {
+    async fn deliver(&self, lot: Lot, number: u64) -> Result<u64> {
+        let BulkGrant { transaction, statement, map_version, .. } = self.grant;
+        if self.router.council.map().version < map_version {
+            self.router.council.refresh_map().await?;
+        }
+        let slices: BTreeSet<_> =
+            lot.actions.iter().flat_map(|gathered| gathered.places.keys().copied()).collect();
+        let enlist = Question::Enlist { transaction, statement, slices: slices.into_iter().collect() };
+        let snapshot =
+            self.ask_gateway::<Option<Timestamp>>(&enlist).await?.ok_or(TransactionError::Cancelled)?;
+
+        let mut written = 0;
+        for ((action, gathered), nth) in ACTIONS.into_iter().zip(lot.actions).zip(0..) {
+            let batch = BatchId { writer: self.writer, sequence: number * ACTIONS.len() as u64 + nth };
+            let batches = Arc::new(gathered.batches);
+            let send = |(slice, places): (SliceId, Vec<(u32, u32)>)| {
+                let batches = batches.clone();
+                async move {
+                    let rows = self.router.host.compute(move || encode(&batches, &places)).await?;
+                    self.send(slice, batch, action, snapshot, rows).await
+                }
+            };
+            let counts = stream::iter(gathered.places).map(send).buffer_unordered(MAX_BATCHES_IN_FLIGHT);
+            written += counts.try_collect::<Vec<u64>>().await?.into_iter().sum::<u64>();
+        }
+        Ok(written)
+    }
+
+    async fn send(
+        &self,
+        slice: SliceId,
+        batch: BatchId,
+        action: BulkAction,
+        snapshot: Timestamp,
+        rows: Bytes,
+    ) -> Result<u64> {
+        let BulkGrant { transaction, statement, mut birth, once_only, ref table, .. } = self.grant;
+        let blocked =
+            |blockers| Question::Blocked { transaction, writer: self.writer ^ u64::from(slice.0), blockers };
+        let mut waited = false;
+        loop {
+            let (table, rows) = (table.clone(), rows.clone());
+            let request = BulkRequest {
+                transaction,
+                statement,
+                batch,
+                birth,
+                snapshot,
+                table,
+                action,
+                once_only,
+                rows,
+            };
+            match self.router.ask(slice, &Request::Bulk(request)).await? {
+                Answer::Written(count) => {
+                    if waited {
+                        self.ask_gateway::<Advice>(&blocked(Vec::new())).await?;
+                    }
+                    return Ok(count);
+                }
+                Answer::Waiting(blockers) => match self.ask_gateway(&blocked(blockers)).await? {
+                    Advice::Wait => waited = true,
+                    Advice::PassBarriers => birth = Turn::default(),
+                    Advice::GiveUp => return Err(TransactionError::Deadlock),
+                },
+                other => return Err(unexpected(other)),
+            }
+        }
+    }
+
+    async fn ask_gateway<Reply: DeserializeOwned>(&self, question: &Question) -> Result<Reply> {
+        let gateway = self.grant.transaction.gateway;
+        let asking = async {
+            loop {
+                if let Ok(reply) = self.router.host.call(gateway.into(), Service::Coordinator, question).await
+                {
+                    return reply;
+                }
+                sleep(GATEWAY_RETRY_GAP).await;
+            }
+        };
+        timeout(GIVE_UP_AFTER, asking).await.map_err(|_| TransactionError::GatewayUnreachable(gateway))
+    }
+}
+
+/// The positions in the table of a batch's columns.
+pub(crate) fn columns_of(table: &TableShape, action: BulkAction) -> Vec<usize> {
+    if action == BulkAction::Delete { table.key.clone() } else { (0..table.columns.len()).collect() }
+}
+
+/// Counts only what the array uses of buffers that it may share with others.
+fn bytes_of(array: &ArrayRef) -> usize {
+    let view_bytes = array.len() * size_of::<u128>();
+    match array.data_type() {
+        DataType::Utf8View => view_bytes + array.as_string_view().total_buffer_bytes_used(),
+        DataType::BinaryView => view_bytes + array.as_binary_view().total_buffer_bytes_used(),
+        other => array.len() * other.primitive_width().unwrap_or(1),
+    }
+}
+
+fn encode(batches: &[RecordBatch], places: &[(u32, u32)]) -> Result<Bytes, ArrowError> {
+    let places: Vec<_> = places.iter().map(|&(batch, row)| (batch as usize, row as usize)).collect();
+    let batch = interleave_record_batch(&batches.iter().collect::<Vec<_>>(), &places)?;
+    // A view array would otherwise carry along the text of every other slice's rows.
+    let compact = |array: &ArrayRef| -> ArrayRef {
+        match array.data_type() {
+            DataType::Utf8View => Arc::new(array.as_string_view().gc()),
+            DataType::BinaryView => Arc::new(array.as_binary_view().gc()),
+            _ => array.clone(),
+        }
+    };
+    let batch = RecordBatch::try_new(batch.schema(), batch.columns().iter().map(compact).collect())?;
+    let bytes = Vec::with_capacity(batch.get_array_memory_size());
+    let mut stream = StreamWriter::try_new(bytes, batch.schema_ref())?;
+    stream.write(&batch)?;
+    Ok(stream.into_inner()?.into())
+}

@@ -1,0 +1,156 @@
+//! Finding deadlocks, and choosing who gives way.
+//!
+//! A request that has waited a while learns whom it waits for. Its gateway then follows the waits from
+//! transaction to transaction, asking other gateways about theirs. Each waiter judges only itself, by a rule
+//! under which every cycle has one member that gives way. The waits are not gathered at one instant, so nobody
+//! is rolled back until it has been found in a cycle twice running.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use futures::future::join_all;
+use tokio::time::{Instant, timeout};
+use understudy_host::{Service, probe};
+use understudy_placement::{GatewayId, TransactionId};
+
+use super::Coordinator;
+use super::registry::Wait;
+use crate::protocol::{Advice, Blocker, Question, Waiter};
+
+const MAX_TRANSACTIONS_FOLLOWED: usize = 10_000;
+const GATEWAY_PATIENCE: Duration = Duration::from_millis(250);
+
+type Graph = BTreeMap<TransactionId, Waiter>;
+
+impl Coordinator {
+    /// Notes whom a transaction's coordinator, or one of its bulk writers, waits for, and says what to do.
+    pub(super) async fn advise(
+        &self,
+        waiter: TransactionId,
+        writer: Option<u64>,
+        blockers: Vec<Blocker>,
+    ) -> Advice {
+        if blockers.is_empty() {
+            self.stop_waiting(waiter, writer);
+            return Advice::Wait;
+        }
+        let noted = self.registry().update(waiter, |standing| {
+            let suspected = standing.waits.get(&writer).is_some_and(|wait| wait.suspected);
+            let wait = Wait { blockers: blockers.clone(), reported: Instant::now(), suspected: false };
+            standing.waits.insert(writer, wait);
+            suspected
+        });
+        let Some(suspected) = noted else { return Advice::GiveUp };
+        match judge(&self.follow_waits(waiter).await, waiter, &blockers) {
+            Advice::GiveUp if !suspected => {
+                self.registry().update(waiter, |standing| {
+                    standing.waits.entry(writer).and_modify(|wait| wait.suspected = true);
+                });
+                Advice::Wait
+            }
+            Advice::Wait => Advice::Wait,
+            advice => {
+                probe!("transaction: a deadlock is broken");
+                self.stop_waiting(waiter, writer);
+                advice
+            }
+        }
+    }
+
+    pub(super) fn stop_waiting(&self, waiter: TransactionId, writer: Option<u64>) {
+        self.registry().update(waiter, |standing| standing.waits.remove(&writer));
+    }
+
+    async fn follow_waits(&self, start: TransactionId) -> Graph {
+        let mut graph = Graph::new();
+        let mut seen = BTreeSet::from([start]);
+        let mut frontier = vec![start];
+        while !frontier.is_empty() && seen.len() < MAX_TRANSACTIONS_FOLLOWED {
+            let mut by_gateway = BTreeMap::<GatewayId, Vec<_>>::new();
+            frontier.drain(..).for_each(|id| by_gateway.entry(id.gateway).or_default().push(id));
+            let asked = by_gateway.iter().map(|(&gateway, ids)| self.waiters_at(gateway, ids));
+            let waiters = join_all(asked).await;
+            for (ids, waiters) in by_gateway.values().zip(waiters) {
+                for (&id, waiter) in ids.iter().zip(waiters) {
+                    let Some(waiter) = waiter else { continue };
+                    let blockers = waiter.blockers.iter().map(|blocker| blocker.transaction);
+                    frontier.extend(blockers.filter(|&blocker| seen.insert(blocker)));
+                    graph.insert(id, waiter);
+                }
+            }
+        }
+        graph
+    }
+
+    /// A gateway that does not answer is no part of a deadlock: its transactions are about to be settled.
+    async fn waiters_at(&self, gateway: GatewayId, ids: &[TransactionId]) -> Vec<Option<Waiter>> {
+        if self.host().node == gateway.into() {
+            return self.registry().waiters(ids);
+        }
+        let reply = self.host().call(gateway.into(), Service::Coordinator, &Question::Waits(ids.to_vec()));
+        timeout(GATEWAY_PATIENCE, reply).await.ok().and_then(Result::ok).unwrap_or_default()
+    }
+}
+
+/// A cycle through a barrier is broken by letting that waiter pass. Any other is broken by its cheapest
+/// member: a light transaction before a heavy one, and then the youngest.
+fn judge(graph: &Graph, waiter: TransactionId, blockers: &[Blocker]) -> Advice {
+    let worth = |id: TransactionId| graph.get(&id).map(|waiter| (waiter.heavy, Reverse((waiter.birth, id))));
+    let barriers = blockers.iter().filter(|blocker| blocker.barrier);
+    let dearer = |blocker: &Blocker| !blocker.barrier && worth(blocker.transaction) >= worth(waiter);
+    if leads_to(graph, barriers, waiter, |_| true) {
+        Advice::PassBarriers
+    } else if leads_to(graph, blockers.iter(), waiter, dearer) {
+        Advice::GiveUp
+    } else {
+        Advice::Wait
+    }
+}
+
+fn leads_to<'g>(
+    graph: &'g Graph,
+    from: impl Iterator<Item = &'g Blocker>,
+    goal: TransactionId,
+    may_follow: impl Fn(&Blocker) -> bool,
+) -> bool {
+    let mut seen = BTreeSet::new();
+    let mut waits: Vec<_> = from.collect();
+    while let Some(wait) = waits.pop() {
+        if may_follow(wait) && seen.insert(wait.transaction) {
+            waits.extend(graph.get(&wait.transaction).into_iter().flat_map(|waiter| &waiter.blockers));
+        }
+    }
+    seen.contains(&goal)
+}
+
+#[cfg(test)]
+mod tests {
+    use understudy_placement::Incarnation;
+
+    use super::*;
+    use crate::protocol::Turn;
+
+    /// Each transaction, oldest first, as (heavy, whom it waits for, at a barrier).
+    fn advice(waits: &[(bool, u64, bool)]) -> Vec<Advice> {
+        let id = |sequence| TransactionId { gateway: GatewayId(0), incarnation: Incarnation(1), sequence };
+        let waiter = |(sequence, &(heavy, on, barrier))| {
+            let blockers = vec![Blocker { transaction: id(on), barrier }];
+            (id(sequence), Waiter { heavy, birth: Turn(sequence), blockers })
+        };
+        let graph: Graph = (0..).zip(waits).map(waiter).collect();
+        graph.iter().map(|(&id, waiter)| judge(&graph, id, &waiter.blockers)).collect()
+    }
+
+    #[test]
+    fn exactly_one_member_of_a_cycle_gives_way() {
+        use Advice::*;
+        assert_eq!(advice(&[(false, 1, false), (false, 9, false)]), [Wait, Wait]);
+        assert_eq!(advice(&[(false, 1, false), (false, 0, false), (false, 0, false)]), [Wait, GiveUp, Wait]);
+        assert_eq!(advice(&[(false, 1, false), (true, 0, false)]), [GiveUp, Wait]);
+        assert_eq!(
+            advice(&[(true, 1, false), (false, 2, true), (false, 0, false)]),
+            [Wait, PassBarriers, Wait]
+        );
+    }
+}

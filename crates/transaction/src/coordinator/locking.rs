@@ -1,0 +1,173 @@
+//! Taking locks on many slices at once without deadlock.
+//!
+//! A call for keys joins the queues of all its slices in one round, bearing a turn. A slice queues it only
+//! behind earlier turns, so calls cannot wait for each other in a circle. A call that arrives out of turn gives
+//! everything back and takes a new one. One that meets a range lock gives everything back and waits with empty
+//! hands, so that it neither deadlocks with the range nor holds up those who share no rows with it.
+//!
+//! A call for a range never holds part of it while waiting for the rest. It asks every slice for a firm lock;
+//! if any has holders in the way, it settles for barriers everywhere. These stop newcomers and let the older
+//! transactions finish, so the way is soon clear, and it asks again.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::time::sleep;
+use understudy_host::probe;
+use understudy_placement::SliceId;
+use understudy_rows::{Filter, Key, Row, TableId, TableShape};
+
+use super::Transaction;
+use super::reading::Spread;
+use crate::Result;
+use crate::protocol::{Answer, KeyLock, LockMode, Range, RangeRequest, Request};
+use crate::router::unexpected;
+
+impl Transaction {
+    /// Locks these keys, present or absent, until the transaction ends, and gives their newest rows under all of
+    /// this transaction's changes so far. Keys may repeat. Pass all of a statement's keys in one call: such
+    /// calls never deadlock each other.
+    pub async fn lock(&mut self, table: &Arc<TableShape>, keys: &[Key]) -> Result<Vec<Option<Row>>> {
+        self.require_snapshot()?;
+        if keys.is_empty() {
+            return Ok(Vec::new());
+        }
+        if self.buffer.is_full() {
+            self.flush().await?;
+        }
+        let spread = Spread::new(&self.coordinator.council().map().layout, table, keys);
+        let mut rows = vec![None; keys.len()];
+        let mut newer = false;
+        for (slice, answer) in self.queue_for(table, &spread).await? {
+            let Answer::Locked { rows: found, changed } = answer else { return Err(unexpected(answer)) };
+            spread.place(slice, found, &mut rows);
+            newer |= changed;
+        }
+        if newer && !self.private.contains(&table.id) {
+            self.snapshot_is_behind = true;
+            // These rows must not be seen beside older ones that have changed since.
+            if !self.reads.is_empty() {
+                self.catch_up().await?;
+            }
+        }
+        self.buffer.overlay(table.id, keys, &mut rows);
+        Ok(rows)
+    }
+
+    async fn queue_for(
+        &mut self,
+        table: &Arc<TableShape>,
+        spread: &Spread<'_>,
+    ) -> Result<Vec<(SliceId, Answer)>> {
+        self.identify();
+        let mut times_overtaken = 0;
+        loop {
+            let (turn, snapshot) = (self.coordinator.next_turn(), self.snapshot);
+            let key_lock = |caller, keys| KeyLock { caller, turn, snapshot, table: table.clone(), keys };
+            let mut requests =
+                self.address(spread.parts(), |caller, keys| Request::LockKeys(key_lock(caller, keys)));
+            let call =
+                requests.values_mut().find_map(Request::caller).expect("there are keys to lock").number;
+            self.open_call = Some((call, requests.keys().copied().collect()));
+            let answers = self.insist(requests).await?;
+            match answers.last() {
+                Some(&(_, Answer::Overtaken(by))) => {
+                    probe!("transaction: a lock call arrives out of turn");
+                    times_overtaken += 1;
+                    self.release_open_call().await?;
+                    self.coordinator.overtaken_by(by, times_overtaken);
+                }
+                Some(&(slice, Answer::Obstructed)) => {
+                    probe!("transaction: a lock call waits for a range");
+                    self.release_open_call().await?;
+                    let part = spread.parts().filter(|(other, _)| *other == slice);
+                    let requests =
+                        self.address(part, |caller, keys| Request::AwaitKeys(key_lock(caller, keys)));
+                    self.insist(requests).await?;
+                }
+                _ => {
+                    self.open_call = None;
+                    return Ok(answers);
+                }
+            }
+        }
+    }
+
+    pub(super) async fn release_open_call(&mut self) -> Result<()> {
+        let Some((call, slices)) = self.open_call.clone() else { return Ok(()) };
+        let slices = slices.into_iter().map(|slice| (slice, ()));
+        let requests = self.address(slices, |caller, ()| Request::Release { caller, call });
+        self.insist(requests).await?;
+        self.open_call = None;
+        Ok(())
+    }
+
+    /// Locks every row that passes `filter`, now or later, until the transaction ends. Later reads see the
+    /// newest of them. Bulk `Replace` and `Delete` need an exclusive lock on the rows that they change.
+    pub async fn lock_where(
+        &mut self,
+        table: &Arc<TableShape>,
+        filter: &Filter,
+        mode: LockMode,
+    ) -> Result<()> {
+        self.require_snapshot()?;
+        if self.is_guarded(table.id, filter, mode) {
+            return Ok(());
+        }
+        let id = self.identify();
+        self.coordinator.registry().update(id, |standing| standing.heavy = true);
+        let slices = self.coordinator.council().map().layout.slices_for_filter(table, filter);
+        let (call, turn) = (self.next_request(), self.coordinator.next_turn());
+        self.open_call = Some((call, slices.clone()));
+        let range = |firm| Range { call, turn, filter: filter.clone(), mode, firm };
+        for round in 0_u64.. {
+            let requests = self.range_requests(table, &slices, range(true));
+            if self.try_once(requests).await? {
+                break;
+            }
+            probe!("transaction: a range waits behind barriers");
+            let requests = self.range_requests(table, &slices, range(false));
+            self.insist(requests).await?;
+            if round > 0 {
+                // Two old transactions pass each other's barriers, and could collide in step for ever.
+                sleep(Duration::from_millis(self.coordinator.host().random() % round.min(50))).await;
+            }
+        }
+        self.open_call = None;
+        self.ranges.push((table.id, filter.clone(), mode));
+        self.snapshot_is_behind = true;
+        Ok(())
+    }
+
+    fn range_requests(
+        &mut self,
+        table: &Arc<TableShape>,
+        slices: &[SliceId],
+        range: Range,
+    ) -> BTreeMap<SliceId, Request> {
+        self.address(slices.iter().map(|&slice| (slice, range.clone())), |caller, range| {
+            Request::LockRange(RangeRequest { caller, table: table.clone(), range })
+        })
+    }
+
+    /// Whether every slice granted its request at once.
+    async fn try_once(&mut self, mut requests: BTreeMap<SliceId, Request>) -> Result<bool> {
+        let answers = self.coordinator.router().gather(&requests).await?;
+        let granted = answers.iter().all(|(_, answer)| matches!(answer, Answer::Done));
+        if granted {
+            answers.into_iter().for_each(|(slice, _)| self.acknowledge(slice, requests.remove(&slice)));
+        }
+        Ok(granted)
+    }
+
+    /// Whether nobody else can change the rows that pass `filter`, or for `Exclusive`, lock them.
+    pub(super) fn is_guarded(&self, table: TableId, filter: &Filter, mode: LockMode) -> bool {
+        let covers = |(locked, wider, held): &(TableId, Filter, LockMode)| {
+            *locked == table
+                && *held >= mode
+                && wider.conditions.iter().all(|condition| filter.conditions.contains(condition))
+        };
+        self.private.contains(&table) || self.ranges.iter().any(covers)
+    }
+}

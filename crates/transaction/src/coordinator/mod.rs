@@ -1,0 +1,135 @@
+//! The gateway's side of transactions.
+//!
+//! A coordinator keeps nothing on disk. It runs no task and sends no message for a transaction that is idle,
+//! and a transaction that only reads is known to nobody else, but for the hold on its snapshot.
+
+mod buffer;
+mod catalog;
+mod commit;
+mod deadlock;
+mod locking;
+mod reading;
+mod registry;
+mod sizes;
+mod transaction;
+mod writing;
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use bytes::Bytes;
+use futures::FutureExt;
+use parking_lot::Mutex;
+use understudy_council::Client;
+use understudy_host::{Host, Service, codec};
+use understudy_placement::{Incarnation, NodeId, Timestamp};
+
+pub use catalog::Catalog;
+pub use transaction::Transaction;
+pub use writing::Savepoint;
+
+use crate::Result;
+use crate::protocol::{Question, Turn};
+use crate::router::Router;
+use registry::Registry;
+use sizes::Sizes;
+
+/// A gateway's turns run ahead of the timestamps only if it makes more lock calls than this between two.
+const TURNS_PER_TIMESTAMP: u64 = 256;
+
+/// Runs one gateway's transactions. Clones share everything.
+#[derive(Clone)]
+pub struct Coordinator(Arc<Shared>);
+
+struct Shared {
+    router: Router,
+    registry: Mutex<Registry>,
+    sizes: Sizes,
+    newest_timestamp: AtomicU64,
+    last_turn: AtomicU64,
+}
+
+impl Coordinator {
+    /// Serves `Service::Coordinator`. `incarnation` is what the council's `register` gave.
+    pub fn start(host: Host, council: Client, incarnation: Incarnation) -> Coordinator {
+        let NodeId::Gateway(gateway) = host.node else { panic!("{} is not a gateway", host.node) };
+        let coordinator = Coordinator(Arc::new(Shared {
+            router: Router::new(host.clone(), council),
+            registry: Mutex::new(Registry::new(gateway, incarnation)),
+            sizes: Sizes::default(),
+            newest_timestamp: AtomicU64::default(),
+            last_turn: AtomicU64::default(),
+        }));
+        let serving = coordinator.clone();
+        host.network.serve(
+            Service::Coordinator,
+            Arc::new(move |_, question| {
+                let coordinator = serving.clone();
+                async move { Some(coordinator.answer(codec::decode(&question).ok()?).await) }.boxed()
+            }),
+        );
+        coordinator
+    }
+
+    /// Sends nothing: the snapshot is taken by the first statement.
+    pub fn begin(&self) -> Transaction {
+        Transaction::new(self.clone())
+    }
+
+    pub fn host(&self) -> &Host {
+        &self.0.router.host
+    }
+
+    pub fn council(&self) -> &Client {
+        &self.0.router.council
+    }
+
+    /// How many transactions have locked or written, and are not yet cleared away.
+    pub fn writing_transactions(&self) -> usize {
+        self.registry().len()
+    }
+
+    fn router(&self) -> &Router {
+        &self.0.router
+    }
+
+    fn registry(&self) -> parking_lot::MutexGuard<'_, Registry> {
+        self.0.registry.lock()
+    }
+
+    async fn answer(&self, question: Question) -> Bytes {
+        match question {
+            Question::Fates(transactions) => {
+                let registry = self.registry();
+                codec::encode(&transactions.into_iter().map(|id| registry.fate(id)).collect::<Vec<_>>())
+            }
+            Question::Waits(transactions) => codec::encode(&self.registry().waiters(&transactions)),
+            Question::Enlist { transaction, statement, slices } => {
+                codec::encode(&self.registry().enlist(transaction, statement, slices))
+            }
+            Question::Blocked { transaction, writer, blockers } => {
+                codec::encode(&self.advise(transaction, Some(writer), blockers).await)
+            }
+        }
+    }
+
+    async fn timestamp(&self) -> Result<Timestamp> {
+        let timestamp = self.council().timestamp().await?.timestamp;
+        self.0.newest_timestamp.fetch_max(timestamp.0, Ordering::Relaxed);
+        self.0.last_turn.fetch_max(timestamp.0.saturating_mul(TURNS_PER_TIMESTAMP), Ordering::Relaxed);
+        Ok(timestamp)
+    }
+
+    fn newest_timestamp(&self) -> Timestamp {
+        Timestamp(self.0.newest_timestamp.load(Ordering::Relaxed))
+    }
+
+    fn next_turn(&self) -> Turn {
+        Turn(self.0.last_turn.fetch_add(1, Ordering::Relaxed) + 1)
+    }
+
+    /// Moves this gateway's turns past another's, and the further the more often the call has lost.
+    fn overtaken_by(&self, turn: Turn, times: u64) {
+        self.0.last_turn.fetch_max(turn.0 + times * TURNS_PER_TIMESTAMP, Ordering::Relaxed);
+    }
+}

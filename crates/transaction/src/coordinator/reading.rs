@@ -1,0 +1,198 @@
+//! Reads at the snapshot, and the record of them that is checked at commit.
+//!
+//! A read is recorded as a filter, so the check also catches rows that did not exist when it was made. The same
+//! check lets the snapshot move forward, when the transaction has locked rows that are newer than it.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use indexmap::IndexSet;
+use understudy_host::probe;
+use understudy_placement::{Layout, SliceId, Statement, Timestamp};
+use understudy_rows::{Filter, Key, Row, TableId, TableShape};
+
+use super::Transaction;
+use crate::Result;
+use crate::protocol::{Answer, LockMode, ReadView, Request};
+use crate::router::unexpected;
+
+/// Past this many distinct reads of one table, it counts as read whole.
+const MAX_FILTERS: usize = 10_000;
+
+#[derive(Default)]
+pub struct Reads(BTreeMap<TableId, (Arc<TableShape>, IndexSet<Filter>)>);
+
+impl Reads {
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    fn add(&mut self, table: &Arc<TableShape>, filter: Filter) {
+        let (shape, filters) = self.0.entry(table.id).or_insert_with(|| (table.clone(), IndexSet::new()));
+        // After a change of columns, no one shape need have all those that the filters name.
+        let whole = filter.passes_all() || filters.len() >= MAX_FILTERS || shape != table;
+        if whole {
+            *filters = IndexSet::from([Filter::default()]);
+        } else if !filters.first().is_some_and(Filter::passes_all) {
+            filters.insert(filter);
+        }
+    }
+
+    fn by_slice(&self, layout: &Layout) -> BTreeMap<SliceId, Vec<(Arc<TableShape>, Vec<Filter>)>> {
+        let mut slices = BTreeMap::<SliceId, Vec<(Arc<TableShape>, Vec<Filter>)>>::new();
+        for (shape, filters) in self.0.values() {
+            for filter in filters {
+                for slice in layout.slices_for_filter(shape, filter) {
+                    let tables = slices.entry(slice).or_default();
+                    match tables.last_mut() {
+                        Some((last, filters)) if last.id == shape.id => filters.push(filter.clone()),
+                        _ => tables.push((shape.clone(), vec![filter.clone()])),
+                    }
+                }
+            }
+        }
+        slices
+    }
+}
+
+/// Keys dealt out to their slices.
+pub struct Spread<'k> {
+    keys: &'k [Key],
+    positions: BTreeMap<SliceId, Vec<usize>>,
+}
+
+impl<'k> Spread<'k> {
+    pub fn new(layout: &Layout, table: &TableShape, keys: &'k [Key]) -> Spread<'k> {
+        let mut positions = BTreeMap::<SliceId, Vec<usize>>::new();
+        for (position, key) in keys.iter().enumerate() {
+            positions.entry(layout.slice_for_key(table, key)).or_default().push(position);
+        }
+        Spread { keys, positions }
+    }
+
+    pub fn parts(&self) -> impl Iterator<Item = (SliceId, Vec<Key>)> {
+        let keys =
+            |positions: &Vec<usize>| positions.iter().map(|&position| self.keys[position].clone()).collect();
+        self.positions.iter().map(move |(&slice, positions)| (slice, keys(positions)))
+    }
+
+    /// Puts one slice's rows where their keys were.
+    pub fn place(&self, slice: SliceId, found: Vec<Option<Row>>, rows: &mut [Option<Row>]) {
+        self.positions[&slice].iter().zip(found).for_each(|(&position, row)| rows[position] = row);
+    }
+}
+
+impl Transaction {
+    /// The rows with these keys at the snapshot, under all of this transaction's changes so far.
+    pub async fn get(&mut self, table: &Arc<TableShape>, keys: &[Key]) -> Result<Vec<Option<Row>>> {
+        self.require_snapshot()?;
+        if self.reads_lock && !self.is_guarded(table.id, &Filter::default(), LockMode::Shared) {
+            return self.lock(table, keys).await;
+        }
+        let view = self.view_before(self.statement.next()).await?;
+        keys.iter().for_each(|key| self.note_read(table, &Filter::for_key(table, key)));
+        let spread = Spread::new(&self.coordinator.council().map().layout, table, keys);
+        let get = |(slice, keys)| (slice, Request::Get { view, table: table.clone(), keys });
+        let requests = spread.parts().map(get).collect();
+        let mut rows = vec![None; keys.len()];
+        for (slice, answer) in self.coordinator.router().gather(&requests).await? {
+            let Answer::Found(found) = answer else { return Err(unexpected(answer)) };
+            spread.place(slice, found, &mut rows);
+        }
+        self.buffer.overlay(table.id, keys, &mut rows);
+        Ok(rows)
+    }
+
+    /// The rows that pass `filter`, in no order, under all of this transaction's changes so far. For filters
+    /// that name a few slices: `None` means that one slice has more than `limit` such rows.
+    pub async fn scan(
+        &mut self,
+        table: &Arc<TableShape>,
+        filter: &Filter,
+        limit: usize,
+    ) -> Result<Option<Vec<Row>>> {
+        self.ready_to_scan(table, filter).await?;
+        let view = self.view_before(self.statement.next()).await?;
+        self.note_read(table, filter);
+        let slices = self.coordinator.council().map().layout.slices_for_filter(table, filter);
+        let scan =
+            |slice| (slice, Request::Scan { view, table: table.clone(), filter: filter.clone(), limit });
+        let requests = slices.into_iter().map(scan).collect();
+        let mut rows = Vec::new();
+        for (_, answer) in self.coordinator.router().gather(&requests).await? {
+            match answer {
+                Answer::Scanned(Some(found)) => rows.extend(found),
+                Answer::Scanned(None) => return Ok(None),
+                other => return Err(unexpected(other)),
+            }
+        }
+        Ok(Some(rows))
+    }
+
+    /// Readies a query that reads no more than `reads`. It sees the changes of earlier statements only.
+    pub async fn view(&mut self, reads: &[(Arc<TableShape>, Filter)]) -> Result<ReadView> {
+        for (table, filter) in reads {
+            self.ready_to_scan(table, filter).await?;
+        }
+        let view = self.view_before(self.statement_began).await?;
+        reads.iter().for_each(|(table, filter)| self.note_read(table, filter));
+        Ok(view)
+    }
+
+    async fn ready_to_scan(&mut self, table: &Arc<TableShape>, filter: &Filter) -> Result<()> {
+        self.require_snapshot()?;
+        if self.reads_lock {
+            self.lock_where(table, filter, LockMode::Shared).await?;
+        }
+        if self.buffer.holds(table.id) {
+            self.flush().await?;
+        }
+        Ok(())
+    }
+
+    async fn view_before(&mut self, statement: Statement) -> Result<ReadView> {
+        if self.snapshot_is_behind {
+            self.catch_up().await?;
+        } else if self.map_is_behind {
+            // A copy that was deposed before the transaction's writes counted would not show them.
+            self.coordinator.timestamp().await?;
+        }
+        self.map_is_behind = false;
+        let own = self.id.filter(|_| self.has_sent_rows()).map(|id| (id, statement));
+        Ok(ReadView { snapshot: self.snapshot, own })
+    }
+
+    fn note_read(&mut self, table: &Arc<TableShape>, filter: &Filter) {
+        if !self.is_guarded(table.id, filter, LockMode::Shared) {
+            self.reads.add(table, filter.clone());
+        }
+    }
+
+    /// Moves the snapshot to the present, if all that was read at the old one still holds.
+    pub(super) async fn catch_up(&mut self) -> Result<()> {
+        probe!("transaction: a snapshot moves");
+        let now = self.coordinator.timestamp().await?;
+        self.check_reads(now).await?;
+        self.check_catalog(now).await?;
+        self.catalog.committed = self.coordinator.council().catalog_at(now).await?;
+        (self.snapshot, self.snapshot_is_behind) = (now, false);
+        if let Some(id) = self.id {
+            self.coordinator.registry().update(id, |standing| {
+                standing.bulk.iter_mut().for_each(|bulk| bulk.snapshot = now);
+            });
+        }
+        Ok(())
+    }
+
+    pub(super) async fn check_reads(&self, upto: Timestamp) -> Result<()> {
+        let check =
+            |(slice, reads)| (slice, Request::Check { checker: self.id, after: self.snapshot, upto, reads });
+        let reads = self.reads.by_slice(&self.coordinator.council().map().layout);
+        self.coordinator.router().gather(&reads.into_iter().map(check).collect()).await.map(drop)
+    }
+
+    pub(super) async fn check_catalog(&self, upto: Timestamp) -> Result<()> {
+        let Some(id) = self.id else { return Ok(()) };
+        Ok(self.coordinator.council().check_catalog(id, &self.catalog.used(), self.snapshot, upto).await?)
+    }
+}

@@ -1,0 +1,129 @@
+//! What a gateway tells others about its writing transactions.
+//!
+//! A transaction is entered before its first request leaves, and removed when the gateway has done all that it
+//! will for it. Its fate moves to [`Fate::Stamping`] before its timestamp is asked for, which is what lets a
+//! reader trust [`Fate::Open`].
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use tokio::time::Instant;
+use understudy_placement::{GatewayId, Incarnation, SliceId, Statement, Timestamp, TransactionId};
+
+use crate::protocol::{Blocker, Fate, Turn, Waiter};
+
+/// A wait that has not been reported again for this long is over, or its bulk writer is dead.
+const WAIT_LAPSES_AFTER: Duration = Duration::from_secs(5);
+
+pub struct Registry {
+    gateway: GatewayId,
+    incarnation: Incarnation,
+    next_sequence: u64,
+    open: BTreeMap<u64, Standing>,
+}
+
+pub struct Standing {
+    pub fate: Fate,
+    pub birth: Turn,
+    pub heavy: bool,
+    /// By bulk writer, or `None` for the coordinator's own requests.
+    pub waits: BTreeMap<Option<u64>, Wait>,
+    pub bulk: Option<BulkStatement>,
+}
+
+pub struct Wait {
+    pub blockers: Vec<Blocker>,
+    pub reported: Instant,
+    /// The last search found it in a deadlock.
+    pub suspected: bool,
+}
+
+/// The statement whose bulk writers may be running.
+pub struct BulkStatement {
+    pub first: Statement,
+    pub snapshot: Timestamp,
+    /// Every slice that may have got rows, with the last statement that sent any.
+    pub enlisted: BTreeMap<SliceId, Statement>,
+}
+
+impl Registry {
+    pub fn new(gateway: GatewayId, incarnation: Incarnation) -> Registry {
+        Registry { gateway, incarnation, next_sequence: 0, open: BTreeMap::new() }
+    }
+
+    pub fn len(&self) -> usize {
+        self.open.len()
+    }
+
+    pub fn enter(&mut self, birth: Turn) -> TransactionId {
+        let sequence = self.next_sequence;
+        self.next_sequence += 1;
+        let standing = Standing { fate: Fate::Open, birth, heavy: false, waits: BTreeMap::new(), bulk: None };
+        self.open.insert(sequence, standing);
+        TransactionId { gateway: self.gateway, incarnation: self.incarnation, sequence }
+    }
+
+    pub fn remove(&mut self, transaction: TransactionId) {
+        self.open.remove(&transaction.sequence);
+    }
+
+    /// Every transaction numbered below this is over.
+    pub fn low_water(&self) -> u64 {
+        self.open.keys().next().copied().unwrap_or(self.next_sequence)
+    }
+
+    fn is_ours(&self, transaction: TransactionId) -> bool {
+        (transaction.gateway, transaction.incarnation) == (self.gateway, self.incarnation)
+    }
+
+    fn get(&self, transaction: TransactionId) -> Option<&Standing> {
+        self.open.get(&transaction.sequence).filter(|_| self.is_ours(transaction))
+    }
+
+    pub fn update<T>(
+        &mut self,
+        transaction: TransactionId,
+        change: impl FnOnce(&mut Standing) -> T,
+    ) -> Option<T> {
+        let ours = self.is_ours(transaction);
+        self.open.get_mut(&transaction.sequence).filter(|_| ours).map(change)
+    }
+
+    pub fn fate(&self, transaction: TransactionId) -> Fate {
+        self.get(transaction).map_or(Fate::Unknown, |standing| standing.fate)
+    }
+
+    pub fn set_fate(&mut self, transaction: TransactionId, fate: Fate) {
+        self.update(transaction, |standing| {
+            standing.fate = fate;
+            standing.waits.clear();
+        });
+    }
+
+    pub fn waiters(&self, transactions: &[TransactionId]) -> Vec<Option<Waiter>> {
+        let waiter = |&transaction: &TransactionId| {
+            let standing = self.get(transaction)?;
+            let waits = standing.waits.values().filter(|wait| wait.reported.elapsed() < WAIT_LAPSES_AFTER);
+            let blockers = waits.flat_map(|wait| wait.blockers.iter().copied()).collect();
+            Some(Waiter { heavy: standing.heavy, birth: standing.birth, blockers })
+        };
+        transactions.iter().map(waiter).collect()
+    }
+
+    /// Gives the snapshot, unless the writer has outlived its statement.
+    pub fn enlist(
+        &mut self,
+        transaction: TransactionId,
+        statement: Statement,
+        slices: Vec<SliceId>,
+    ) -> Option<Timestamp> {
+        self.update(transaction, |standing| {
+            let bulk = standing.bulk.as_mut().filter(|bulk| bulk.first <= statement)?;
+            for slice in slices {
+                let last = bulk.enlisted.entry(slice).or_default();
+                *last = statement.max(*last);
+            }
+            Some(bulk.snapshot)
+        })?
+    }
+}

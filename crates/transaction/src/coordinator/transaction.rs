@@ -1,0 +1,246 @@
+//! One transaction's state on its gateway, and the steps that all its operations share.
+//!
+//! Any future here may be dropped at any `await`. So whatever a request might do to a slice is noted before
+//! the request is sent, and a rollback then reaches every slice that could have been affected.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use futures::StreamExt;
+use understudy_council::{CatalogEntry, Hold};
+use understudy_placement::{SliceId, Statement, Timestamp, TransactionId};
+use understudy_rows::{Filter, TableId};
+
+use super::buffer::Buffer;
+use super::reading::Reads;
+use super::{Catalog, Coordinator};
+use crate::protocol::{Advice, Answer, Caller, LockMode, Request, RequestNumber, Turn};
+use crate::{Result, TransactionError};
+
+/// One transaction, rolled back if dropped. Any of its futures may be dropped half way; after that, or after
+/// an error, roll back: wholly, or to a savepoint.
+pub struct Transaction {
+    pub(super) coordinator: Coordinator,
+    /// Given when it first locks or writes, and taken by whatever ends it.
+    pub(super) id: Option<TransactionId>,
+    pub(super) birth: Turn,
+
+    pub(super) snapshot: Timestamp,
+    /// On the first snapshot, which a cursor may still be reading after the snapshot has moved.
+    hold: Option<Hold>,
+    /// It has locked rows that may be newer than the snapshot, which must move before it is read again.
+    pub(super) snapshot_is_behind: bool,
+    /// Its writes may have counted under a newer map than the gateway has.
+    pub(super) map_is_behind: bool,
+    /// What it read without a lock.
+    pub(super) reads: Reads,
+    pub(super) ranges: Vec<(TableId, Filter, LockMode)>,
+    pub(super) reads_lock: bool,
+
+    /// What the next write is stamped with. It may move several times within one statement of SQL.
+    pub(super) statement: Statement,
+    /// Queries see the writes from before this.
+    pub(super) statement_began: Statement,
+    pub(super) buffer: Buffer,
+    pub(super) slices: BTreeMap<SliceId, Touched>,
+    last_request: RequestNumber,
+    /// A lock call that has not completed, and the slices that it went to.
+    pub(super) open_call: Option<(RequestNumber, Vec<SliceId>)>,
+    /// A flush or an undo was cut short, so the slices' statements from this one on are in doubt.
+    pub(super) doubtful_from: Option<Statement>,
+    pub(super) granted_bulk: bool,
+    pub(super) wrote_in_bulk: bool,
+    /// It has changed something that others may have read since its snapshot.
+    pub(super) wrote_shared: bool,
+
+    pub(super) catalog: Catalog,
+    pub(super) catalog_changed: bool,
+    pub(super) private: BTreeSet<TableId>,
+    /// The tables that it created, and whether a catalog entry has ever owned each.
+    pub(super) created: BTreeMap<TableId, bool>,
+}
+
+/// A slice that may hold the transaction's locks or rows.
+#[derive(Default)]
+pub(super) struct Touched {
+    pub acknowledged: RequestNumber,
+    /// No rows of a later statement were sent to it.
+    pub written_upto: Option<Statement>,
+}
+
+impl Transaction {
+    pub(super) fn new(coordinator: Coordinator) -> Transaction {
+        Transaction {
+            coordinator,
+            id: None,
+            birth: Turn::default(),
+            snapshot: Timestamp::default(),
+            hold: None,
+            snapshot_is_behind: false,
+            map_is_behind: false,
+            reads: Reads::default(),
+            ranges: Vec::new(),
+            reads_lock: false,
+            statement: Statement::default(),
+            statement_began: Statement::default(),
+            buffer: Buffer::default(),
+            slices: BTreeMap::new(),
+            last_request: RequestNumber::default(),
+            open_call: None,
+            doubtful_from: None,
+            granted_bulk: false,
+            wrote_in_bulk: false,
+            wrote_shared: false,
+            catalog: Catalog::default(),
+            catalog_changed: false,
+            private: BTreeSet::new(),
+            created: BTreeMap::new(),
+        }
+    }
+
+    /// Starts a statement, or a further step of one that must see the steps before. Call it before anything
+    /// else. Only the first call costs a round trip.
+    pub async fn next_statement(&mut self) -> Result<()> {
+        if self.hold.is_none() {
+            let snapshot = self.coordinator.timestamp().await?;
+            let hold = self.coordinator.council().hold(snapshot);
+            self.catalog.committed = self.coordinator.council().catalog_at(snapshot).await?;
+            (self.snapshot, self.hold) = (snapshot, Some(hold));
+        }
+        self.close_grants();
+        // Buffered rows have the columns that their table had when they were written.
+        if self.catalog_changed || self.buffer.is_full() {
+            self.flush().await?;
+            self.catalog_changed = false;
+        }
+        self.statement_began = self.advance_statement();
+        Ok(())
+    }
+
+    pub fn catalog(&self) -> &Catalog {
+        &self.catalog
+    }
+
+    /// Sets or removes a catalog entry. Of two transactions that change one, the later to commit gets 40001.
+    pub fn change_catalog(&mut self, key: String, entry: Option<CatalogEntry>) {
+        self.wrote_shared |= self.catalog.committed.get(&key).is_some();
+        if let Some(table) = entry.as_ref().and_then(|entry| entry.table) {
+            self.created.entry(table).and_modify(|owned| *owned = true);
+        }
+        Arc::make_mut(&mut self.catalog.own).insert(key, entry);
+        self.catalog_changed = true;
+    }
+
+    /// An id that no table has had. The table is private to this transaction, and its rows are discarded if
+    /// the transaction rolls back.
+    pub async fn create_table(&mut self) -> Result<TableId> {
+        let table = TableId(self.coordinator.council().allocate_ids(1).await?.start);
+        self.created.insert(table, false);
+        self.private.insert(table);
+        Ok(table)
+    }
+
+    /// Declares that nobody else can see this table, as with a temporary one. Its reads are not checked, and a
+    /// transaction that writes only private tables never conflicts.
+    pub fn mark_private(&mut self, table: TableId) {
+        self.private.insert(table);
+    }
+
+    pub(super) fn require_snapshot(&self) -> Result<()> {
+        let misuse = || TransactionError::Misuse("a transaction was used before its first statement".into());
+        self.hold.as_ref().map(drop).ok_or_else(misuse)
+    }
+
+    pub(super) fn advance_statement(&mut self) -> Statement {
+        self.statement = self.statement.next();
+        self.statement
+    }
+
+    pub(super) fn identify(&mut self) -> TransactionId {
+        *self.id.get_or_insert_with(|| {
+            self.birth = self.coordinator.next_turn();
+            self.coordinator.registry().enter(self.birth)
+        })
+    }
+
+    pub(super) fn next_request(&mut self) -> RequestNumber {
+        self.last_request.0 += 1;
+        self.last_request
+    }
+
+    /// Makes a request for each slice, all with one new number.
+    pub(super) fn address<T>(
+        &mut self,
+        parts: impl IntoIterator<Item = (SliceId, T)>,
+        request: impl Fn(Caller, T) -> Request,
+    ) -> BTreeMap<SliceId, Request> {
+        let (transaction, number) = (self.identify(), self.next_request());
+        let addressed = |(slice, part)| {
+            let after = self.slices.entry(slice).or_default().acknowledged;
+            (slice, request(Caller { transaction, number, after, birth: self.birth }, part))
+        };
+        parts.into_iter().map(addressed).collect()
+    }
+
+    /// Sends the requests until none is still waiting for another transaction, and gives the answers. An answer
+    /// that tells a lock call to give way ends it early, and comes last.
+    pub(super) async fn insist(
+        &mut self,
+        mut requests: BTreeMap<SliceId, Request>,
+    ) -> Result<Vec<(SliceId, Answer)>> {
+        let (id, coordinator) = (self.identify(), self.coordinator.clone());
+        let mut answered = Vec::with_capacity(requests.len());
+        let mut waiting = None;
+        loop {
+            let (round_began, mut blockers, mut gives_way) = (answered.len(), Vec::new(), false);
+            let mut answers = coordinator.router().ask_all(&requests);
+            while !gives_way && let Some((slice, answer)) = answers.next().await {
+                match answer? {
+                    Answer::Waiting(more) => blockers.extend(more),
+                    answer => {
+                        gives_way = matches!(answer, Answer::Overtaken(_) | Answer::Obstructed);
+                        answered.push((slice, answer));
+                    }
+                }
+            }
+            drop(answers);
+            if gives_way {
+                return Ok(answered);
+            }
+            for (slice, _) in &answered[round_began..] {
+                self.acknowledge(*slice, requests.remove(slice));
+            }
+            if requests.is_empty() {
+                return Ok(answered);
+            }
+            waiting.get_or_insert_with(|| Waiting(&coordinator, id));
+            match coordinator.advise(id, None, blockers).await {
+                Advice::Wait => {}
+                Advice::GiveUp => return Err(TransactionError::Deadlock),
+                Advice::PassBarriers => {
+                    self.birth = Turn::default();
+                    requests
+                        .values_mut()
+                        .filter_map(Request::caller)
+                        .for_each(|caller| caller.birth = self.birth);
+                }
+            }
+        }
+    }
+
+    pub(super) fn acknowledge(&mut self, slice: SliceId, request: Option<Request>) {
+        let mut logged = request.filter(|request| !matches!(request, Request::AwaitKeys(_)));
+        if let Some(caller) = logged.as_mut().and_then(Request::caller) {
+            self.slices.entry(slice).or_default().acknowledged = caller.number;
+        }
+    }
+}
+
+/// Takes a wait off the record however it ends, so that it cannot be mistaken for part of a deadlock.
+struct Waiting<'c>(&'c Coordinator, TransactionId);
+
+impl Drop for Waiting<'_> {
+    fn drop(&mut self) {
+        self.0.stop_waiting(self.1, None);
+    }
+}

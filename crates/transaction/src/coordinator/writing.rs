@@ -1,0 +1,165 @@
+//! Writing rows, and taking writes back.
+//!
+//! Every row is stamped with a statement number, and a savepoint is just such a number. The number moves on
+//! after each flush, so what is buffered is always of later statements than what the slices have acknowledged.
+//! A flush that was cut short can therefore be undone by number and made again, like any other statement.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use understudy_placement::{SliceId, Statement};
+use understudy_rows::{Key, Row, TableShape};
+
+use super::Transaction;
+use super::buffer::Buffer;
+use super::catalog::OwnChanges;
+use super::registry::BulkStatement;
+use crate::protocol::{Prepared, ReadView, Request, TableEdits, WriteRequest};
+use crate::{BulkGrant, Result, TransactionError};
+
+/// A place in a transaction to roll back to. It can be used many times.
+#[derive(Clone, Debug)]
+pub struct Savepoint {
+    statement: Statement,
+    catalog: OwnChanges,
+}
+
+impl Transaction {
+    /// Inserts or replaces a row that is locked, by key or by an exclusive `lock_where`. It is only buffered.
+    pub fn put(&mut self, table: &Arc<TableShape>, row: Row) {
+        self.wrote_shared |= !self.private.contains(&table.id);
+        self.buffer.set(table, self.statement, table.key_of(&row), Some(row));
+    }
+
+    /// Deletes the row, if any, whose key is locked. It is only buffered.
+    pub fn delete(&mut self, table: &Arc<TableShape>, key: Key) {
+        self.wrote_shared |= !self.private.contains(&table.id);
+        self.buffer.set(table, self.statement, key, None);
+    }
+
+    /// Lets any node write to `table` in bulk, until the next statement. Call it *before* [`view`](Self::view):
+    /// from now on the transaction's reads lock what they read, unless it writes only private tables.
+    pub async fn bulk_grant(&mut self, table: &Arc<TableShape>) -> Result<BulkGrant> {
+        self.require_snapshot()?;
+        self.flush().await?;
+        self.wrote_shared |= !self.private.contains(&table.id);
+        self.reads_lock |= self.wrote_shared;
+        if self.snapshot_is_behind {
+            self.catch_up().await?;
+        }
+        self.coordinator.forget_size(table.id);
+        Ok(self.open_grant(table.clone(), false))
+    }
+
+    fn open_grant(&mut self, table: Arc<TableShape>, once_only: bool) -> BulkGrant {
+        let (transaction, statement) = (self.identify(), self.advance_statement());
+        self.advance_statement();
+        self.granted_bulk = true;
+        self.coordinator.registry().update(transaction, |standing| {
+            standing.heavy = true;
+            let enlisted = BTreeMap::new();
+            standing.bulk.get_or_insert(BulkStatement {
+                first: statement,
+                snapshot: self.snapshot,
+                enlisted,
+            });
+        });
+        let map_version = self.coordinator.council().map().version;
+        BulkGrant { table, once_only, transaction, statement, birth: self.birth, map_version }
+    }
+
+    /// Refuses further bulk writers, and learns where those so far have sent rows.
+    pub(super) fn close_grants(&mut self) {
+        let Some(id) = self.id.filter(|_| std::mem::take(&mut self.granted_bulk)) else { return };
+        let bulk = self.coordinator.registry().update(id, |standing| {
+            standing.waits.clear();
+            standing.bulk.take()
+        });
+        for (slice, statement) in bulk.flatten().into_iter().flat_map(|bulk| bulk.enlisted) {
+            self.note_rows_sent(slice, statement);
+            self.wrote_in_bulk = true;
+        }
+    }
+
+    /// Undoes what the current statement has written in bulk, so that it can run again from the start after the
+    /// loss of a node that was producing rows. Gives the grant and the view to run it with.
+    pub async fn restart_statement(
+        &mut self,
+        grant: &BulkGrant,
+        view: ReadView,
+    ) -> Result<(BulkGrant, ReadView)> {
+        self.undo(grant.statement).await?;
+        Ok((self.open_grant(grant.table.clone(), grant.once_only), view))
+    }
+
+    pub fn savepoint(&mut self) -> Savepoint {
+        self.close_grants();
+        Savepoint { statement: self.advance_statement(), catalog: self.catalog.own.clone() }
+    }
+
+    /// Undoes all changes since the savepoint. Locks are kept, since the client has seen what they guard.
+    pub async fn rollback_to(&mut self, savepoint: &Savepoint) -> Result<()> {
+        self.catalog_changed |= !Arc::ptr_eq(&self.catalog.own, &savepoint.catalog);
+        self.catalog.own = savepoint.catalog.clone();
+        self.undo(savepoint.statement).await
+    }
+
+    async fn undo(&mut self, from: Statement) -> Result<()> {
+        self.close_grants();
+        self.buffer.undo(from);
+        let from = self.doubtful_from.map_or(from, |doubtful| doubtful.min(from));
+        self.doubtful_from = Some(from);
+        let next = self.advance_statement();
+        let written = self.slices.iter().filter(|(_, touched)| touched.written_upto >= Some(from));
+        let written: Vec<_> = written.map(|(&slice, _)| (slice, ())).collect();
+        if !written.is_empty() {
+            self.map_is_behind = true;
+            let requests = self.address(written, |caller, ()| Request::Undo { caller, from, next });
+            self.insist(requests).await?;
+        }
+        self.doubtful_from = None;
+        self.release_open_call().await
+    }
+
+    pub(super) fn has_sent_rows(&self) -> bool {
+        self.slices.values().any(|touched| touched.written_upto.is_some())
+    }
+
+    fn note_rows_sent(&mut self, slice: SliceId, statement: Statement) {
+        let touched = self.slices.entry(slice).or_default();
+        touched.written_upto = touched.written_upto.max(Some(statement));
+        self.map_is_behind = true;
+    }
+
+    pub(super) async fn flush(&mut self) -> Result<()> {
+        let edits = self.buffered_edits()?;
+        if edits.is_empty() {
+            return Ok(());
+        }
+        self.send_edits(edits, None).await
+    }
+
+    /// The buffer's edits, by slice. They stay in the buffer until they are acknowledged.
+    pub(super) fn buffered_edits(&mut self) -> Result<BTreeMap<SliceId, Vec<TableEdits>>> {
+        if self.doubtful_from.is_some() {
+            return Err(TransactionError::Misuse("a failed statement was not rolled back".into()));
+        }
+        let edits = self.buffer.by_slice(&self.coordinator.council().map().layout);
+        edits.keys().for_each(|&slice| self.note_rows_sent(slice, self.statement));
+        Ok(edits)
+    }
+
+    pub(super) async fn send_edits(
+        &mut self,
+        edits: BTreeMap<SliceId, Vec<TableEdits>>,
+        prepare: Option<Prepared>,
+    ) -> Result<()> {
+        self.doubtful_from = self.buffer.first_statement();
+        let requests =
+            self.address(edits, |caller, edits| Request::Write(WriteRequest { caller, edits, prepare }));
+        self.insist(requests).await?;
+        (self.buffer, self.doubtful_from) = (Buffer::default(), None);
+        self.advance_statement();
+        Ok(())
+    }
+}

@@ -1,0 +1,73 @@
+//! The undo budget, as it bears on open transactions.
+//!
+//! A worker's undo journals serve open transactions, and keep history for old snapshots. When they outgrow the
+//! budget, a transaction is rolled back only if the open ones are to blame, and then it is the one that uses
+//! most, whoever happened to write last. Otherwise it is history that has to go, which is the worker's business.
+
+use std::collections::BTreeMap;
+
+use understudy_host::probe;
+use understudy_placement::{Epoch, TransactionId};
+
+use super::visit::Visit;
+use super::{Chore, Participant};
+use crate::{Result, TransactionError};
+
+/// A write looks at the whole worker's usage only once its transaction has this share of the budget in one slice.
+const NOTICEABLE_SHARE: u64 = 64;
+
+/// The undo journals of all of a worker's copies.
+#[derive(Clone, Debug, Default)]
+pub struct UndoUsage {
+    pub total_bytes: u64,
+    pub by_transaction: BTreeMap<TransactionId, u64>,
+}
+
+impl UndoUsage {
+    /// The transaction that must go, if any.
+    pub fn culprit(&self, budget: u64) -> Option<TransactionId> {
+        let (&largest, &bytes) = self.by_transaction.iter().max_by_key(|(_, bytes)| **bytes)?;
+        let open_bytes: u64 = self.by_transaction.values().sum();
+        (open_bytes > budget || (self.total_bytes > budget && 2 * bytes > self.total_bytes))
+            .then_some(largest)
+    }
+}
+
+impl Participant {
+    pub fn undo_usage(&self) -> UndoUsage {
+        let mut usage = UndoUsage::default();
+        for copy in self.0.fallback.copies() {
+            let state = copy.inspect();
+            usage.total_bytes += state.rows.undo_bytes();
+            for transaction in state.open_transactions() {
+                *usage.by_transaction.entry(transaction).or_default() +=
+                    state.rows.undo_bytes_of(transaction);
+            }
+        }
+        usage
+    }
+
+    /// Rolls back the transaction that has filled the budget, if there is one, and names it.
+    pub fn enforce_undo_budget(&self) -> Option<TransactionId> {
+        let culprit = self.undo_usage().culprit(self.0.undo_budget)?;
+        probe!("transaction: the undo budget is full");
+        for slice in self.0.fallback.copies().map(|copy| copy.slice()) {
+            self.once_at_a_time(Chore::Settle(slice, culprit), |participant| async move {
+                // This fails on a standby, whose primary has a budget of its own to keep.
+                if let Ok(visit) = participant.visit(slice, Epoch::default()).await {
+                    _ = visit.evict(culprit, TransactionError::UndoBudget(participant.0.member.worker)).await;
+                }
+            });
+        }
+        Some(culprit)
+    }
+
+    /// Fails a transaction whose latest write has filled the budget.
+    pub(super) fn charge(&self, visit: &Visit<'_>, transaction: TransactionId) -> Result<()> {
+        let bytes = visit.copy.inspect().rows.undo_bytes_of(transaction);
+        if bytes > self.0.undo_budget / NOTICEABLE_SHARE && self.enforce_undo_budget() == Some(transaction) {
+            return Err(TransactionError::UndoBudget(self.0.member.worker));
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,230 @@
+//! Serving bulk writes.
+//!
+//! A batch is sorted, written to segments and shipped before the slice's lock is taken, so small transactions
+//! carry on meanwhile. It takes no claims: its undecided rows are their own locks. It is logged once none of its
+//! keys is claimed by another transaction, and none of its rows would enter another's range.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use arrow::array::{ArrayRef, RecordBatch};
+use arrow::buffer::Buffer;
+use arrow::error::ArrowError;
+use arrow::ipc::reader::StreamDecoder;
+use tokio::time::{Instant, timeout};
+use understudy_fallback::{FileError, Ticket};
+use understudy_host::probe;
+use understudy_placement::{Bucket, TransactionId, bucket_of, buckets_of};
+use understudy_rows::{Filter, Key, TableShape, Value, value_at};
+use understudy_storage::{Attempt, BulkAction, StorageError, Write};
+
+use super::SliceState;
+use super::state::Step;
+use super::visit::{Blocked, Tried, Visit};
+use crate::bulk::columns_of;
+use crate::protocol::{Answer, Blocker, BulkRequest, RequestNumber};
+use crate::{Result, TransactionError};
+
+/// Longer than a small request's, because a batch that is asked for again is built again.
+const BULK_PATIENCE: Duration = Duration::from_secs(1);
+const SHIPPING_PATIENCE: Duration = Duration::from_secs(60);
+
+/// A batch, ready to be compared with other transactions' locks.
+struct Footprint {
+    table: Arc<TableShape>,
+    /// By position in the table. A delete has only the key's.
+    columns: BTreeMap<usize, ArrayRef>,
+    /// The rows, sorted by a hash of their keys.
+    index: Vec<(Bucket, u32)>,
+    /// Whether any row passes each range met so far. Found off the lock, while `None`.
+    enters: BTreeMap<(TransactionId, RequestNumber), (Filter, Option<bool>)>,
+}
+
+impl Visit<'_> {
+    pub async fn write_bulk(&self, request: BulkRequest) -> Result<Answer> {
+        let logged = {
+            let state = self.primary()?;
+            self.already_logged(&state, &request)?.map(|affected| (state.ticket(), affected))
+        };
+        let (ticket, affected) = match logged {
+            Some(logged) => logged,
+            None => match self.log_batch(&request).await? {
+                Ok(logged) => logged,
+                Err(waiting) => return Ok(waiting),
+            },
+        };
+        self.counted(ticket).await?;
+        self.participant.charge(self, request.transaction).map(|()| Answer::Written(affected))
+    }
+
+    fn already_logged(&self, state: &SliceState, request: &BulkRequest) -> Result<Option<u64>> {
+        state.ledger.require_live(self.slice, request.transaction)?;
+        let Some(record) = state.ledger.open.get(&request.transaction) else { return Ok(None) };
+        if record.prepared.is_some() || request.statement < record.first_live_statement {
+            probe!("transaction: a batch outlives its statement");
+            return Err(TransactionError::Cancelled);
+        }
+        Ok(record.batches.get(&request.batch).copied())
+    }
+
+    /// Gives the batch's ticket and count, or the answer for one that must be sent again.
+    async fn log_batch(&self, request: &BulkRequest) -> Result<Result<(Ticket, u64), Answer>> {
+        self.room().await?;
+        if !self.await_flushes(request.table.id, Instant::now() + BULK_PATIENCE).await? {
+            return Ok(Err(Answer::Waiting(Vec::new())));
+        }
+        let (store, table, rows) =
+            (self.participant.0.store.clone(), request.table.clone(), request.rows.clone());
+        let BulkRequest { statement, action, .. } = *request;
+        let build = move || {
+            let batch = decode(rows.into())?;
+            let footprint = Footprint::new(table.clone(), action, &batch)?;
+            Ok((Write::bulk(&store, table, statement, action, &[batch])?, footprint))
+        };
+        let built = self.host().compute(build).await;
+        let (mut write, mut footprint) = built.map_err(|error| self.explain_bulk(request, error))?;
+        let _pinned = self.copy.pin(write.files());
+        self.ship(&write.files()).await?;
+
+        let until = Instant::now() + BULK_PATIENCE;
+        loop {
+            match self.try_batch(request, &mut write, &mut footprint)? {
+                Tried::Done(logged) => return Ok(Ok(logged)),
+                Tried::Cold => {
+                    let fetch = move || {
+                        footprint.test_ranges();
+                        write.fetch().map(|()| (write, footprint))
+                    };
+                    (write, footprint) = self.read(false, fetch).await?;
+                }
+                Tried::Blocked(blocked) => {
+                    if let Some(waiting) = blocked.wait(until).await {
+                        return Ok(Err(waiting));
+                    }
+                }
+            }
+        }
+    }
+
+    async fn ship(&self, files: &[String]) -> Result<()> {
+        if files.is_empty() {
+            return Ok(());
+        }
+        match timeout(SHIPPING_PATIENCE, self.copy.ship(files)).await {
+            Ok(Ok(())) => Ok(()),
+            Ok(Err(FileError::DiskFull(full))) => Err(TransactionError::DiskFull(full.0)),
+            Ok(Err(_)) | Err(_) => Err(self.elsewhere()),
+        }
+    }
+
+    fn try_batch(
+        &self,
+        request: &BulkRequest,
+        write: &mut Write,
+        footprint: &mut Footprint,
+    ) -> Result<Tried<(Ticket, u64)>> {
+        let BulkRequest { transaction, batch, action, ref table, .. } = *request;
+        let mut state = self.primary()?;
+        if let Some(affected) = self.already_logged(&state, request)? {
+            return Ok(Tried::Done((state.ticket(), affected)));
+        }
+        let Attempt::Ready(blockers) = footprint.blockers(&state, request) else { return Ok(Tried::Cold) };
+        if let Some(blocked) = Blocked::by(&mut state, blockers) {
+            return Ok(Tried::Blocked(blocked));
+        }
+        // Under the range that the caller should hold this cannot fail, and without it no update is lost.
+        let unchanged_since = (action != BulkAction::Insert).then_some(request.snapshot);
+        match state.rows.plan(write, transaction, unchanged_since) {
+            Ok(Attempt::Ready(planned)) if request.once_only && planned.repeated > 0 => {
+                Err(TransactionError::ChangedTwice { table: table.id })
+            }
+            Ok(Attempt::Ready(planned)) => {
+                let step =
+                    Step::Bulk { batch, table: table.id, change: planned.change, affected: planned.affected };
+                Ok(Tried::Done((state.append(step.of(transaction)), planned.affected)))
+            }
+            Ok(Attempt::Cold) => Ok(Tried::Cold),
+            Err(StorageError::Pending { by, .. }) => {
+                Ok(Tried::Blocked(Blocked::behind(&mut state, by, vec![Blocker::holder(by)])))
+            }
+            Err(error) => Err(self.explain_bulk(request, error)),
+        }
+    }
+
+    fn explain_bulk(&self, request: &BulkRequest, error: StorageError) -> TransactionError {
+        match error {
+            StorageError::DuplicateKey { key } => {
+                TransactionError::DuplicateKey { table: request.table.id, key }
+            }
+            StorageError::ChangedSince { .. } => TransactionError::Conflict { table: request.table.id },
+            other => self.explain(other),
+        }
+    }
+}
+
+impl Footprint {
+    fn new(
+        table: Arc<TableShape>,
+        action: BulkAction,
+        batch: &RecordBatch,
+    ) -> Result<Footprint, StorageError> {
+        let columns: BTreeMap<_, _> =
+            columns_of(&table, action).into_iter().zip(batch.columns().iter().cloned()).collect();
+        let key: Vec<_> = table.key.iter().filter_map(|position| columns.get(position).cloned()).collect();
+        let mut index: Vec<_> = buckets_of(&key)?.into_iter().zip(0..).collect();
+        index.sort_unstable();
+        Ok(Footprint { table, columns, index, enters: BTreeMap::new() })
+    }
+
+    fn blockers(&mut self, state: &SliceState, request: &BulkRequest) -> Attempt<Vec<Blocker>> {
+        let BulkRequest { transaction, birth, action, ref table, .. } = *request;
+        // The rows that it replaces are in nobody else's range if they are in its own.
+        let old_rows_are_safe =
+            action == BulkAction::Insert || state.locks.has_exclusive_range(transaction, table.id);
+        let (mut blockers, mut cold) = (Vec::new(), false);
+        for (blocker, range) in state.locks.obstacles(transaction, birth, table.id) {
+            if !old_rows_are_safe {
+                blockers.push(blocker);
+            } else if action != BulkAction::Delete {
+                let untested = || (range.filter.clone(), None);
+                let (_, enters) =
+                    self.enters.entry((blocker.transaction, range.call)).or_insert_with(untested);
+                cold |= enters.is_none();
+                blockers.extend((*enters == Some(true)).then_some(blocker));
+            }
+        }
+        let held = state.locks.held_by_others(transaction, table.id).filter(|(key, _)| self.has_key(key));
+        blockers.extend(held.map(|(_, holder)| Blocker::holder(holder)));
+        if cold && blockers.is_empty() { Attempt::Cold } else { Attempt::Ready(blockers) }
+    }
+
+    fn has_key(&self, key: &Key) -> bool {
+        let hash = bucket_of(key);
+        let alike = &self.index[self.index.partition_point(|(bucket, _)| *bucket < hash)..];
+        alike.iter().take_while(|(bucket, _)| *bucket == hash).any(|&(_, row)| {
+            let equal = |(position, value): (&usize, &Value)| {
+                value_at(&self.columns[position], row as usize).is_ok_and(|ours| ours == *value)
+            };
+            self.table.key.iter().zip(key).all(equal)
+        })
+    }
+
+    fn test_ranges(&mut self) {
+        for (filter, enters) in self.enters.values_mut().filter(|(_, enters)| enters.is_none()) {
+            let column = |id| self.columns.get(&self.table.position_of(id)?);
+            let tests: Vec<_> =
+                filter.conditions.iter().filter_map(|on| Some((column(on.column)?, &on.test))).collect();
+            let passes = |row| {
+                tests
+                    .iter()
+                    .all(|(column, test)| value_at(*column, row).ok().is_none_or(|value| test.passes(&value)))
+            };
+            *enters = Some((0..self.index.len()).any(passes));
+        }
+    }
+}
+
+fn decode(mut stream: Buffer) -> Result<RecordBatch, ArrowError> {
+    StreamDecoder::new().decode(&mut stream)?.ok_or_else(|| ArrowError::IpcError("no rows were sent".into()))
+}

@@ -1,0 +1,122 @@
+//! What one slice knows of transactions: those that are open here, the commits that it decided as their home,
+//! and which are over.
+//!
+//! A transaction that is over can never be opened again, so a request that was delayed in the network locks
+//! and writes nothing. That costs a bit for each transaction above its gateway's low-water mark.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use roaring::RoaringTreemap;
+use serde::{Deserialize, Serialize};
+use understudy_placement::{GatewayId, Incarnation, SliceId, Statement, Timestamp, TransactionId};
+use understudy_rows::TableId;
+
+use crate::protocol::{BatchId, Caller, Prepared, RequestNumber};
+use crate::{Result, TransactionError};
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Ledger {
+    pub open: BTreeMap<TransactionId, Record>,
+    /// Kept until every participant has logged the outcome.
+    pub commits: BTreeMap<TransactionId, Commit>,
+    /// Transactions that this slice will neither prepare nor decide to commit, with what to tell them.
+    pub doomed: BTreeMap<TransactionId, TransactionError>,
+    /// Who has rows in which tables without a claim on their keys.
+    pub bulk_writers: BTreeSet<(TableId, TransactionId)>,
+    finished: BTreeMap<GatewayId, Finished>,
+}
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Record {
+    pub last_request: RequestNumber,
+    pub prepared: Option<Prepared>,
+    /// Bulk rows of earlier statements come too late: those have been undone, or are over.
+    pub first_live_statement: Statement,
+    /// How many rows each batch changed.
+    pub batches: BTreeMap<BatchId, u64>,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Commit {
+    pub timestamp: Timestamp,
+    pub participants: Vec<SliceId>,
+}
+
+/// The transactions of a gateway's earlier incarnations are all over.
+#[derive(Clone, Default, Serialize, Deserialize)]
+struct Finished {
+    incarnation: Incarnation,
+    low_water: u64,
+    above: RoaringTreemap,
+}
+
+impl Finished {
+    fn has_passed(&self, transaction: TransactionId) -> bool {
+        (transaction.incarnation, transaction.sequence) < (self.incarnation, self.low_water)
+    }
+}
+
+impl Ledger {
+    pub fn is_over(&self, transaction: TransactionId) -> bool {
+        let listed = |finished: &Finished| {
+            finished.has_passed(transaction)
+                || (transaction.incarnation == finished.incarnation
+                    && finished.above.contains(transaction.sequence))
+        };
+        !self.open.contains_key(&transaction) && self.finished.get(&transaction.gateway).is_some_and(listed)
+    }
+
+    /// Fails if the transaction can do nothing more here.
+    pub fn require_live(&self, slice: SliceId, transaction: TransactionId) -> Result<()> {
+        match self.doomed.get(&transaction) {
+            Some(reason) => Err(reason.clone()),
+            None if self.is_over(transaction) => Err(TransactionError::Lost(slice)),
+            None => Ok(()),
+        }
+    }
+
+    /// Whether the request has yet to be logged. One that has is answered again from the state.
+    pub fn is_new(&self, slice: SliceId, caller: &Caller) -> Result<bool> {
+        self.require_live(slice, caller.transaction)?;
+        let last = self.open.get(&caller.transaction).map(|record| record.last_request).unwrap_or_default();
+        if last < caller.after {
+            return Err(TransactionError::Lost(slice));
+        }
+        // Its coordinator has moved on, and nobody is waiting for the answer.
+        if last > caller.number {
+            return Err(TransactionError::Cancelled);
+        }
+        Ok(last < caller.number)
+    }
+
+    pub fn record(&mut self, transaction: TransactionId) -> &mut Record {
+        self.open.entry(transaction).or_default()
+    }
+
+    pub fn prepared(&self, transaction: TransactionId) -> Option<Prepared> {
+        self.open.get(&transaction)?.prepared
+    }
+
+    pub fn has_bulk_rows_of_others(&self, table: TableId, transaction: TransactionId) -> bool {
+        self.bulk_writers.iter().any(|&(written, writer)| written == table && writer != transaction)
+    }
+
+    pub fn finish(&mut self, transaction: TransactionId, low_water: u64) {
+        self.open.remove(&transaction);
+        self.bulk_writers.retain(|(_, writer)| *writer != transaction);
+        let finished = self.finished.entry(transaction.gateway).or_default();
+        if finished.incarnation < transaction.incarnation {
+            *finished = Finished { incarnation: transaction.incarnation, ..Finished::default() };
+        }
+        if finished.incarnation == transaction.incarnation {
+            finished.above.insert(transaction.sequence);
+            finished.low_water = finished.low_water.max(low_water);
+            finished.above.remove_range(..finished.low_water);
+        }
+        self.doomed.retain(|doomed, _| {
+            doomed.gateway != transaction.gateway
+                || !finished.has_passed(*doomed)
+                || self.open.contains_key(doomed)
+        });
+    }
+}

@@ -1,0 +1,275 @@
+//! Serving lock calls.
+//!
+//! A lock is granted once the standby has received it, without waiting for a disk. It then outlives either
+//! copy, and if it dies with both, the transaction's next request here shows that it is missing.
+
+use std::sync::Arc;
+
+use tokio::time::Instant;
+use understudy_fallback::Ticket;
+use understudy_placement::{Timestamp, TransactionId};
+use understudy_rows::{Key, TableShape};
+use understudy_storage::{Attempt, Current, Lookup, TableView};
+
+use super::SliceState;
+use super::locks::{Place, covers};
+use super::state::{END_OF_TIME, Step};
+use super::visit::{Blocked, FEW_KEYS, LOCK_PATIENCE, Tried, Visit};
+use crate::protocol::{Answer, Blocker, Caller, KeyLock, Range, RangeRequest, RequestNumber};
+use crate::{Result, TransactionError};
+
+/// What stands between a range and its owner, as of one moment.
+struct Survey {
+    holders: Vec<Blocker>,
+    /// Watches every other transaction's undecided rows.
+    view: TableView,
+}
+
+impl Visit<'_> {
+    pub async fn lock_keys(&self, request: &KeyLock) -> Result<Answer> {
+        let until = Instant::now() + LOCK_PATIENCE;
+        let mut lookup = Lookup::new(request.table.clone(), &request.keys);
+        let ticket = loop {
+            match self.join_queues(request, &mut lookup)? {
+                Attempt::Ready(Ok(ticket)) => break ticket,
+                Attempt::Ready(Err(give_way)) => return Ok(give_way),
+                Attempt::Cold => lookup = self.fetch(lookup, request.keys.len()).await?,
+            }
+        };
+        loop {
+            match self.take_keys(request, &mut lookup)? {
+                Tried::Done(answer) => return self.received(ticket).await.map(|()| answer),
+                Tried::Cold => lookup = self.fetch(lookup, request.keys.len()).await?,
+                Tried::Blocked(blocked) => {
+                    if let Some(waiting) = blocked.wait(until).await {
+                        return Ok(waiting);
+                    }
+                }
+            }
+        }
+    }
+
+    /// Gives the ticket that covers the claims, or the answer that tells the call to give way.
+    fn join_queues(&self, request: &KeyLock, lookup: &mut Lookup) -> Result<Attempt<Result<Ticket, Answer>>> {
+        let KeyLock { caller: Caller { transaction, number, .. }, turn, ref table, ref keys, .. } = *request;
+        let mut state = self.primary()?;
+        if !state.ledger.is_new(self.slice, &request.caller)? {
+            return Ok(Attempt::Ready(Ok(state.ticket())));
+        }
+        let Attempt::Ready(obstructions) = self.obstructions(&state, request, lookup)? else {
+            return Ok(Attempt::Cold);
+        };
+        Ok(Attempt::Ready(if !obstructions.is_empty() {
+            Err(Answer::Obstructed)
+        } else if let Some(later) = state.locks.overtaker(transaction, turn, table.id, keys) {
+            Err(Answer::Overtaken(later))
+        } else {
+            Ok(state.append_lazily(
+                Step::Claim { number, turn, table: table.id, keys: keys.clone() }.of(transaction),
+            ))
+        }))
+    }
+
+    /// The transactions whose ranges, or whose rows without claims, lie over the keys that are not yet held.
+    fn obstructions(
+        &self,
+        state: &SliceState,
+        request: &KeyLock,
+        lookup: &mut Lookup,
+    ) -> Result<Attempt<Vec<Blocker>>> {
+        let KeyLock { caller: Caller { transaction, birth, .. }, ref table, ref keys, .. } = *request;
+        let obstacles = || state.locks.obstacles(transaction, birth, table.id);
+        if obstacles().next().is_none() && !state.ledger.has_bulk_rows_of_others(table.id, transaction) {
+            return Ok(Attempt::Ready(Vec::new()));
+        }
+        let Attempt::Ready(found) = self.look_up(state, lookup, transaction, END_OF_TIME)? else {
+            return Ok(Attempt::Cold);
+        };
+        let mut blockers = Vec::new();
+        for (key, current) in keys.iter().zip(found) {
+            let Place::Absent { holder } = state.locks.place(transaction, table.id, key) else { continue };
+            blockers.extend(current.pending.filter(|writer| Some(*writer) != holder).map(Blocker::holder));
+            let over =
+                obstacles().filter(|(_, range)| covers(&range.filter, table, key, current.row.as_ref()));
+            blockers.extend(over.map(|(blocker, _)| blocker));
+        }
+        Ok(Attempt::Ready(blockers))
+    }
+
+    fn take_keys(&self, request: &KeyLock, lookup: &mut Lookup) -> Result<Tried<Answer>> {
+        let transaction = request.caller.transaction;
+        let mut state = self.primary()?;
+        if state.ledger.is_new(self.slice, &request.caller)? {
+            // This copy was deposed, and has since been given the other's log.
+            return Err(self.elsewhere());
+        }
+        let (mut holders, mut next) = (Vec::new(), None);
+        for key in &request.keys {
+            if let Place::Waiting { holder, just_ahead } =
+                state.locks.place(transaction, request.table.id, key)
+            {
+                holders.push(Blocker::holder(holder));
+                next = Some(just_ahead);
+            }
+        }
+        if let Some(next) = next {
+            return Ok(Tried::Blocked(Blocked::behind(&mut state, next, holders)));
+        }
+        let Attempt::Ready(found) = self.look_up(&state, lookup, transaction, request.snapshot)? else {
+            return Ok(Tried::Cold);
+        };
+        assert!(found.iter().all(|current| current.pending.is_none()), "another wrote a key that is locked");
+        let changed = found.iter().any(|current| current.changed_at.is_some());
+        Ok(Tried::Done(Answer::Locked {
+            rows: found.into_iter().map(|current| current.row).collect(),
+            changed,
+        }))
+    }
+
+    pub async fn await_keys(&self, request: &KeyLock) -> Result<Answer> {
+        let until = Instant::now() + LOCK_PATIENCE;
+        let mut lookup = Lookup::new(request.table.clone(), &request.keys);
+        loop {
+            let tried = {
+                let mut state = self.primary()?;
+                state.ledger.require_live(self.slice, request.caller.transaction)?;
+                match self.obstructions(&state, request, &mut lookup)? {
+                    Attempt::Ready(blockers) => {
+                        Blocked::by(&mut state, blockers).map_or(Tried::Done(()), Tried::Blocked)
+                    }
+                    Attempt::Cold => Tried::Cold,
+                }
+            };
+            match tried {
+                Tried::Done(()) => return Ok(Answer::Done),
+                Tried::Cold => lookup = self.fetch(lookup, request.keys.len()).await?,
+                Tried::Blocked(blocked) => {
+                    if let Some(waiting) = blocked.wait(until).await {
+                        return Ok(waiting);
+                    }
+                }
+            }
+        }
+    }
+
+    /// Logs the range first and looks for those inside it afterwards. Nobody can enter a firm range, so if
+    /// nobody is found there, it is the caller's. A request for a firm range does not wait.
+    pub async fn lock_range(&self, request: &RangeRequest) -> Result<Answer> {
+        let RangeRequest { caller, table, range } = request;
+        let until = Instant::now() + LOCK_PATIENCE;
+        let (ticket, as_asked) = {
+            let mut state = self.primary()?;
+            if state.ledger.is_new(self.slice, caller)? {
+                let firm = range.firm
+                    && state.locks.rivals(caller.transaction, caller.birth, table.id, range).is_empty();
+                let step = Step::Range {
+                    number: caller.number,
+                    table: table.id,
+                    range: Range { firm, ..range.clone() },
+                };
+                state.append_lazily(step.of(caller.transaction));
+            }
+            (state.ticket(), state.locks.range(caller.transaction, table.id, range.call) == Some(range))
+        };
+        if !as_asked {
+            return Ok(Answer::Waiting(Vec::new()));
+        }
+        loop {
+            let mut inside = self.found_inside(request).await?;
+            if inside.is_empty() {
+                return self.received(ticket).await.map(|()| Answer::Done);
+            }
+            if range.firm {
+                return Ok(Answer::Waiting(inside));
+            }
+            let blocked = {
+                let mut state = self.primary()?;
+                inside.retain(|blocker| state.ledger.open.contains_key(&blocker.transaction));
+                Blocked::by(&mut state, inside)
+            };
+            if let Some(blocked) = blocked
+                && let Some(waiting) = blocked.wait(until).await
+            {
+                return Ok(waiting);
+            }
+        }
+    }
+
+    /// The other transactions that have a rival range, hold a key in this one, or have changed a row of it.
+    async fn found_inside(&self, request: &RangeRequest) -> Result<Vec<Blocker>> {
+        let RangeRequest { caller, table, range } = request;
+        let keys: Vec<Key> = {
+            let state = self.primary()?;
+            let rivals = state.locks.rivals(caller.transaction, caller.birth, table.id, range);
+            if !range.firm && !rivals.is_empty() {
+                return Ok(rivals);
+            }
+            let held = state.locks.held_by_others(caller.transaction, table.id).map(|(key, _)| key);
+            held.filter(|key| range.filter.may_pass_key(table, key)).cloned().collect()
+        };
+        let mut lookup = Lookup::new(table.clone(), &keys);
+        let Survey { mut holders, view } = loop {
+            match self.survey(request, table, &keys, &mut lookup)? {
+                Attempt::Ready(survey) => break survey,
+                Attempt::Cold => lookup = self.fetch(lookup, keys.len()).await?,
+            }
+        };
+        let (filter, little) = (range.filter.clone(), self.has_only_small_writes(table.id)?);
+        holders.extend(
+            self.read(little, move || view.undecided(&filter)).await?.into_iter().map(Blocker::holder),
+        );
+        Ok(holders)
+    }
+
+    fn survey(
+        &self,
+        request: &RangeRequest,
+        table: &Arc<TableShape>,
+        keys: &[Key],
+        lookup: &mut Lookup,
+    ) -> Result<Attempt<Survey>> {
+        let transaction = request.caller.transaction;
+        let state = self.primary()?;
+        if state.ledger.is_new(self.slice, &request.caller)? {
+            return Err(self.elsewhere());
+        }
+        let Attempt::Ready(found) = self.look_up(&state, lookup, transaction, END_OF_TIME)? else {
+            return Ok(Attempt::Cold);
+        };
+        let inside = |(key, current): &(&Key, Current)| {
+            covers(&request.range.filter, table, key, current.row.as_ref())
+        };
+        let holder = |(key, _): (&Key, _)| match state.locks.place(transaction, table.id, key) {
+            Place::Absent { holder } => holder.map(Blocker::holder),
+            Place::Holding | Place::Waiting { .. } => None,
+        };
+        let holders = keys.iter().zip(found).filter(inside).filter_map(holder).collect();
+        let view = state.rows.view(table.clone(), END_OF_TIME, None, |writer| writer != transaction);
+        Ok(Attempt::Ready(Survey { holders, view: view.map_err(|error| self.explain(error))? }))
+    }
+
+    pub async fn release(&self, caller: Caller, call: RequestNumber) -> Result<Answer> {
+        let ticket = {
+            let mut state = self.primary()?;
+            if state.ledger.is_new(self.slice, &caller)? {
+                state.append_lazily(Step::Release { number: caller.number, call }.of(caller.transaction));
+            }
+            state.ticket()
+        };
+        self.received(ticket).await.map(|()| Answer::Done)
+    }
+
+    fn look_up(
+        &self,
+        state: &SliceState,
+        lookup: &mut Lookup,
+        transaction: TransactionId,
+        snapshot: Timestamp,
+    ) -> Result<Attempt<Vec<Current>>, TransactionError> {
+        state.rows.look_up(lookup, transaction, snapshot).map_err(|error| self.explain(error))
+    }
+
+    async fn fetch(&self, mut lookup: Lookup, keys: usize) -> Result<Lookup> {
+        self.read(keys <= FEW_KEYS, move || lookup.fetch().map(|()| lookup)).await
+    }
+}

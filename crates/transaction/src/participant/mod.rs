@@ -1,0 +1,226 @@
+//! A worker's side of transactions.
+//!
+//! A request is planned and logged in one step under its slice's lock. Whatever may take time happens outside
+//! the lock, and the step is then tried again from the start: reading segments, waiting for another
+//! transaction, waiting for the other copy.
+
+mod budget;
+mod bulk;
+mod deciding;
+mod ledger;
+mod locking;
+mod locks;
+mod orphans;
+mod reading;
+mod state;
+mod visit;
+mod writing;
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use futures::future::maybe_done;
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
+use parking_lot::Mutex;
+use tokio::time::timeout;
+use understudy_council::Client;
+use understudy_fallback::Fallback;
+use understudy_host::{Host, Service, probe};
+use understudy_placement::{Epoch, GatewayId, Member, SliceId, TransactionId};
+use understudy_rows::{Filter, TableShape};
+use understudy_storage::{StorageError, Store, TableView};
+
+pub use budget::UndoUsage;
+pub use state::{Entry, SliceState};
+
+use crate::protocol::{Answer, Envelope, ReadView, Request};
+use crate::router::{GIVE_UP_AFTER, Router};
+use crate::{Result, TransactionError};
+use visit::Visit;
+
+/// Serves transactions from one worker's copies. Clones share everything.
+#[derive(Clone)]
+pub struct Participant(Arc<Shared>);
+
+struct Shared {
+    member: Member,
+    router: Router,
+    fallback: Fallback<SliceState>,
+    store: Arc<Store>,
+    undo_budget: u64,
+    chores: Mutex<BTreeSet<Chore>>,
+}
+
+/// Background work that many requests may call for at once.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
+enum Chore {
+    Repair(String),
+    RollCall(GatewayId),
+    Settle(SliceId, TransactionId),
+}
+
+impl Participant {
+    /// Serves `Service::Transaction` and `Service::Bulk`, and settles orphans, for as long as the node lives.
+    pub fn start(
+        host: Host,
+        council: Client,
+        member: Member,
+        fallback: Fallback<SliceState>,
+        store: Arc<Store>,
+        undo_budget: u64,
+    ) -> Participant {
+        let router = Router::new(host.clone(), council);
+        let participant = Participant(Arc::new(Shared {
+            member,
+            router,
+            fallback,
+            store,
+            undo_budget,
+            chores: Mutex::default(),
+        }));
+        for service in [Service::Transaction, Service::Bulk] {
+            let serving = participant.clone();
+            host.serve(service, move |_, envelope| {
+                // The first step is taken here, in the order of arrival, so that lock calls keep their turns.
+                let mut answering = Box::pin(maybe_done(serving.clone().open(service, envelope)));
+                (&mut answering).now_or_never();
+                async move {
+                    (&mut answering).await;
+                    answering.as_mut().take_output().unwrap_or_default()
+                }
+            });
+        }
+        host.spawn(participant.clone().settle_orphans());
+        participant
+    }
+
+    /// This worker's copy of a table's slice as `view` sees it, right for the rows that pass `filter`.
+    pub async fn open_view(
+        &self,
+        slice: SliceId,
+        epoch: Epoch,
+        view: ReadView,
+        table: &Arc<TableShape>,
+        filter: &Filter,
+    ) -> Result<TableView> {
+        self.visit(slice, epoch).await?.view(view, table, std::slice::from_ref(filter)).await
+    }
+
+    /// Puts a storage error in a client's terms. A damaged file is replaced from the other copy, so that the
+    /// caller's next attempt can succeed.
+    pub fn explain(&self, slice: SliceId, error: StorageError) -> TransactionError {
+        let worker = self.0.member.worker;
+        match error {
+            StorageError::SnapshotTooOld { snapshot, .. } => {
+                TransactionError::SnapshotTooOld { snapshot, worker }
+            }
+            StorageError::Unwritable { source, .. } if source.kind() == std::io::ErrorKind::StorageFull => {
+                TransactionError::DiskFull(worker)
+            }
+            StorageError::Damaged { ref path, .. } => {
+                self.repair(slice, path.clone());
+                TransactionError::Damaged { worker, reason: error.to_string() }
+            }
+            StorageError::Unwritable { .. } | StorageError::Undecodable(_) => {
+                TransactionError::Damaged { worker, reason: error.to_string() }
+            }
+            other => TransactionError::Misuse(other.to_string()),
+        }
+    }
+
+    fn repair(&self, slice: SliceId, path: String) {
+        let Some(copy) = self.0.fallback.copy(slice).cloned() else { return };
+        probe!("transaction: a damaged file is met");
+        self.once_at_a_time(Chore::Repair(path.clone()), |_| async move {
+            match copy.repair(&path).await {
+                Ok(()) => tracing::warn!(path, "replaced a damaged file by the other copy's"),
+                Err(error) => tracing::warn!(path, %error, "cannot yet replace a damaged file"),
+            }
+        });
+    }
+
+    /// Starts a chore in the background, unless it is under way already.
+    fn once_at_a_time<Work>(&self, chore: Chore, work: impl FnOnce(Participant) -> Work)
+    where
+        Work: Future<Output = ()> + Send + 'static,
+    {
+        if self.0.chores.lock().insert(chore.clone()) {
+            let (participant, work) = (self.clone(), work(self.clone()));
+            self.host().spawn(async move {
+                work.await;
+                participant.0.chores.lock().remove(&chore);
+            });
+        }
+    }
+
+    fn host(&self) -> &Host {
+        &self.0.router.host
+    }
+
+    async fn visit(&self, slice: SliceId, epoch: Epoch) -> Result<Visit<'_>> {
+        let elsewhere = TransactionError::TryOtherCopy { slice, worker: self.0.member.worker };
+        let copy = self.0.fallback.copy(slice).ok_or(elsewhere)?;
+        copy.reach(epoch).await;
+        Ok(Visit { participant: self, copy, slice, epoch })
+    }
+
+    /// Answers the requests in their order. No answers at all means that they should be sent again.
+    async fn open(self, service: Service, envelope: Envelope<Request>) -> Vec<Result<Answer>> {
+        if envelope.to.worker != self.0.member.worker {
+            probe!("transaction: a request goes through a peer");
+            let relayed = self.host().call(envelope.to.worker.into(), service, &envelope);
+            return timeout(GIVE_UP_AFTER, relayed).await.ok().and_then(Result::ok).unwrap_or_default();
+        }
+        if envelope.to != self.0.member {
+            return Vec::new();
+        }
+        let mut answers = vec![Ok(Answer::Waiting(Vec::new())); envelope.requests.len()];
+        let participant = &self;
+        let answer = |(nth, (slice, epoch, request))| async move {
+            (nth, participant.answer(slice, epoch, request).await)
+        };
+        let mut answering: FuturesUnordered<_> =
+            envelope.requests.into_iter().enumerate().map(answer).collect();
+        while let Some((nth, answer)) = answering.next().await {
+            let gives_way = matches!(answer, Ok(Answer::Overtaken(_) | Answer::Obstructed));
+            answers[nth] = answer;
+            // The call is about to give back its other keys, and others may be waiting for that.
+            if gives_way {
+                break;
+            }
+        }
+        answers
+    }
+
+    async fn answer(&self, slice: SliceId, epoch: Epoch, request: Request) -> Result<Answer> {
+        let visit = self.visit(slice, epoch).await?;
+        match request {
+            Request::LockKeys(request) => visit.lock_keys(&request).await,
+            Request::AwaitKeys(request) => Box::pin(visit.await_keys(&request)).await,
+            Request::LockRange(request) => Box::pin(visit.lock_range(&request)).await,
+            Request::Release { caller, call } => visit.release(caller, call).await,
+            Request::Write(request) => visit.write(request).await,
+            Request::Bulk(request) => Box::pin(visit.write_bulk(request)).await,
+            Request::Undo { caller, from, next } => visit.undo(caller, from, next).await,
+            Request::Commit { transaction, timestamp, participants } => {
+                visit.commit(transaction, timestamp, participants).await.map(Answer::Decided)
+            }
+            Request::Abort(transaction) => visit.abort(transaction).await.map(Answer::Decided),
+            Request::Resolve { transaction, outcome, low_water } => {
+                visit.resolve(transaction, outcome, low_water).await.map(|()| Answer::Done)
+            }
+            Request::Forget { transaction, low_water } => {
+                visit.forget(transaction, low_water).map(|()| Answer::Done)
+            }
+            Request::Get { view, table, keys } => Box::pin(visit.get(view, table, keys)).await,
+            Request::Scan { view, table, filter, limit } => {
+                Box::pin(visit.scan(view, table, filter, limit)).await
+            }
+            Request::Check { checker, after, upto, reads } => {
+                Box::pin(visit.check(checker, after, upto, reads)).await
+            }
+            Request::Size(table) => Ok(Answer::Size(visit.current()?.rows.size(table))),
+        }
+    }
+}

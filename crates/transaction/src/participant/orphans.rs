@@ -1,0 +1,170 @@
+//! Settling the transactions that their gateways have left behind.
+//!
+//! Age is never held against a transaction. Its gateway is asked first, and it is settled only if the gateway
+//! no longer knows it, is dead, or is silent while others wait. Settling a live transaction by mistake costs it
+//! a retry and nothing else, because the outcome is always the home's.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use tokio::time::{sleep, timeout};
+use understudy_council::CouncilError;
+use understudy_host::{NetworkError, Service, probe};
+use understudy_placement::{Epoch, GatewayId, Outcome, SliceId, Timestamp, TransactionId};
+
+use super::deciding::NO_LOW_WATER;
+use super::visit::Visit;
+use super::{Chore, Participant};
+use crate::protocol::{Answer, Fate, Home, Question, Request};
+use crate::router::unexpected;
+use crate::{Result, TransactionError};
+
+const SWEEP_EVERY: Duration = Duration::from_millis(200);
+
+/// A transaction that holds nobody up is asked after only on every so many sweeps.
+const SWEEPS_BETWEEN_ROLL_CALLS: u64 = 25;
+
+/// A gateway that answers nothing for this long loses the transactions that others are waiting for.
+const GATEWAY_SILENCE: Duration = Duration::from_secs(2);
+
+/// A transaction that has lasted from one sweep to the next.
+struct Lingering {
+    slice: SliceId,
+    transaction: TransactionId,
+    /// Others are waiting for it, or the council thinks its gateway gone.
+    urgent: bool,
+}
+
+impl Participant {
+    pub(super) async fn settle_orphans(self) {
+        let mut seen = BTreeSet::new();
+        for sweep in 0_u64.. {
+            sleep(SWEEP_EVERY).await;
+            let seen_before = std::mem::take(&mut seen);
+            let mut by_gateway = BTreeMap::<GatewayId, Vec<Lingering>>::new();
+            for copy in self.0.fallback.copies() {
+                let (slice, Ok(state)) = (copy.slice(), copy.primary(Epoch::default())) else { continue };
+                for &transaction in state.ledger.open.keys().chain(state.ledger.commits.keys()) {
+                    let urgent =
+                        state.is_awaited(transaction) || self.0.router.council.is_orphan(transaction);
+                    let due = urgent
+                        || state.ledger.prepared(transaction).is_some()
+                        || sweep % SWEEPS_BETWEEN_ROLL_CALLS == 0;
+                    if seen.insert((slice, transaction)) && seen_before.contains(&(slice, transaction)) && due
+                    {
+                        by_gateway.entry(transaction.gateway).or_default().push(Lingering {
+                            slice,
+                            transaction,
+                            urgent,
+                        });
+                    }
+                }
+            }
+            for (gateway, lingering) in by_gateway {
+                self.once_at_a_time(Chore::RollCall(gateway), |participant| async move {
+                    participant.roll_call(gateway, lingering).await;
+                });
+            }
+        }
+    }
+
+    async fn roll_call(&self, gateway: GatewayId, lingering: Vec<Lingering>) {
+        let fates = self.ask_fates(gateway, lingering.iter().map(|one| one.transaction).collect()).await;
+        for (nth, Lingering { slice, transaction, urgent }) in lingering.into_iter().enumerate() {
+            let disowned = match fates.as_ref().map(|fates| fates.get(nth)) {
+                Ok(Some(Fate::Unknown)) => true,
+                Err(NetworkError::Refused(_)) => false,
+                Err(_) if urgent => false,
+                Ok(_) | Err(_) => continue,
+            };
+            self.once_at_a_time(Chore::Settle(slice, transaction), |participant| async move {
+                let settling = async {
+                    participant.visit(slice, Epoch::default()).await?.settle(transaction, disowned).await
+                };
+                if let Err(error) = settling.await {
+                    tracing::debug!(%slice, %transaction, %error, "an orphan must wait for the next sweep");
+                }
+            });
+        }
+    }
+
+    /// Fails at once if the gateway is dead, and otherwise only after it has been silent for a while.
+    pub(super) async fn ask_fates(
+        &self,
+        gateway: GatewayId,
+        transactions: Vec<TransactionId>,
+    ) -> Result<Vec<Fate>, NetworkError> {
+        let question = Question::Fates(transactions);
+        let asking = async {
+            loop {
+                match self.host().call(gateway.into(), Service::Coordinator, &question).await {
+                    answer @ (Ok(_) | Err(NetworkError::Refused(_))) => return answer,
+                    Err(_) => sleep(SWEEP_EVERY).await,
+                }
+            }
+        };
+        timeout(GATEWAY_SILENCE, asking).await.unwrap_or(Err(NetworkError::Broken(gateway.into())))
+    }
+}
+
+impl Visit<'_> {
+    /// `disowned` if the gateway has said that it will never ask about the transaction again.
+    async fn settle(&self, transaction: TransactionId, disowned: bool) -> Result<()> {
+        let (record, commit) = {
+            let ledger = &self.primary()?.ledger;
+            (
+                ledger.open.get(&transaction).map(|record| record.prepared),
+                ledger.commits.get(&transaction).cloned(),
+            )
+        };
+        match (record, commit) {
+            (Some(None), _) => {
+                probe!("transaction: an orphan's locks are freed");
+                self.evict(transaction, TransactionError::Lost(self.slice)).await
+            }
+            (Some(Some(prepared)), _) => self.settle_through(prepared.home, transaction).await.map(drop),
+            (None, Some(commit)) if disowned => {
+                probe!("transaction: a home finishes a commit");
+                let outcome = Outcome::Committed(commit.timestamp);
+                let resolve =
+                    |slice| (slice, Request::Resolve { transaction, outcome, low_water: NO_LOW_WATER });
+                self.participant
+                    .0
+                    .router
+                    .gather(&commit.participants.into_iter().map(resolve).collect())
+                    .await?;
+                self.forget(transaction, NO_LOW_WATER)
+            }
+            (None, _) => Ok(()),
+        }
+    }
+
+    /// Forces the outcome of a transaction that is prepared here. Gives its timestamp if it is known to have
+    /// committed; otherwise this copy has logged the outcome.
+    pub async fn settle_through(&self, home: Home, transaction: TransactionId) -> Result<Option<Timestamp>> {
+        probe!("transaction: a prepared orphan is settled");
+        let router = &self.participant.0.router;
+        let committed = match home {
+            Home::Slice(home) => match router.ask(home, &Request::Abort(transaction)).await? {
+                Answer::Decided(committed) => committed,
+                other => return Err(unexpected(other)),
+            },
+            Home::Council => match router.council.decide(transaction, Outcome::Aborted).await {
+                Ok(Outcome::Committed(timestamp)) => Some(timestamp),
+                Ok(Outcome::Aborted) | Err(CouncilError::Forgotten(_)) => None,
+                Err(error) => return Err(error.into()),
+            },
+        };
+        if let Some(timestamp) = committed {
+            self.resolve_if_acting(transaction, Outcome::Committed(timestamp));
+        } else {
+            // Had it committed and been forgotten, a copy that is still acting would have logged that.
+            self.replicated(self.copy.confirm()).await?;
+            self.resolve_if_acting(transaction, Outcome::Aborted);
+            if !self.primary()?.ledger.is_over(transaction) {
+                return Err(self.elsewhere());
+            }
+        }
+        Ok(committed)
+    }
+}

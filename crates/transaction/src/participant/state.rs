@@ -1,0 +1,211 @@
+//! The replicated state of a slice: its rows, its locks and its ledger, and the entries that change them.
+//!
+//! The acting primary has made every choice by the time an entry is logged, so applying one cannot fail.
+//! Only a [`Step::Resolve`] changes what readers see, and one is logged only for an outcome that is final. So a
+//! copy that applies one and then loses it in a failover has told nobody anything false.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use tokio::sync::watch;
+use understudy_fallback::{FilePath, Machine, MachineError, Role};
+use understudy_host::codec;
+use understudy_placement::{Outcome, SliceId, Statement, Timestamp, TransactionId};
+use understudy_rows::{Key, TableId};
+use understudy_storage::{Change, SliceRows, Store};
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::ledger::{Commit, Ledger};
+use super::locks::Locks;
+use crate::TransactionError;
+use crate::protocol::{BatchId, Prepared, Range, RequestNumber, Turn};
+
+pub struct SliceState {
+    pub(super) rows: SliceRows,
+    pub(super) locks: Locks,
+    pub(super) ledger: Ledger,
+    /// For each transaction that somebody is waiting for. Dropping a sender wakes its waiters. Not replicated.
+    awaited: BTreeMap<TransactionId, watch::Sender<()>>,
+}
+
+/// An entry of a slice's log.
+#[derive(Serialize, Deserialize)]
+pub struct Entry(Body);
+
+#[derive(Serialize, Deserialize)]
+enum Body {
+    Housekeeping(Change),
+    Transaction(TransactionId, Step),
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) enum Step {
+    Claim { number: RequestNumber, turn: Turn, table: TableId, keys: Vec<Key> },
+    Range { number: RequestNumber, table: TableId, range: Range },
+    Release { number: RequestNumber, call: RequestNumber },
+    Write { number: RequestNumber, changes: Vec<Change>, unclaimed: Vec<TableId>, prepare: Option<Prepared> },
+    Bulk { batch: BatchId, table: TableId, change: Change, affected: u64 },
+    Undo { number: RequestNumber, from: Statement, next: Statement },
+    Commit(Commit),
+    Doom(TransactionError),
+    Resolve { outcome: Outcome, low_water: u64 },
+    Forget { low_water: u64 },
+}
+
+impl Step {
+    pub fn of(self, transaction: TransactionId) -> Entry {
+        Entry(Body::Transaction(transaction, self))
+    }
+}
+
+impl Entry {
+    /// A change that belongs to no transaction, such as a flush.
+    pub fn housekeeping(change: Change) -> Entry {
+        Entry(Body::Housekeeping(change))
+    }
+}
+
+impl SliceState {
+    pub fn rows(&self) -> &SliceRows {
+        &self.rows
+    }
+
+    pub fn open_transactions(&self) -> impl Iterator<Item = TransactionId> {
+        self.ledger.open.keys().copied()
+    }
+
+    /// How many decisions it keeps for participants that may not have logged them.
+    pub fn kept_decisions(&self) -> usize {
+        self.ledger.commits.len()
+    }
+
+    /// Fires when the transaction gives anything up, or this copy changes its role.
+    pub(super) fn watch(&mut self, transaction: TransactionId) -> watch::Receiver<()> {
+        self.awaited.entry(transaction).or_default().subscribe()
+    }
+
+    pub(super) fn is_awaited(&self, transaction: TransactionId) -> bool {
+        self.awaited.contains_key(&transaction)
+    }
+
+    fn take_step(&mut self, transaction: TransactionId, step: Step) {
+        if matches!(
+            step,
+            Step::Range { .. } | Step::Release { .. } | Step::Undo { .. } | Step::Resolve { .. }
+        ) {
+            self.awaited.remove(&transaction);
+        }
+        match step {
+            Step::Claim { number, turn, table, keys } => {
+                self.ledger.record(transaction).last_request = number;
+                self.locks.claim(transaction, number, turn, table, keys);
+            }
+            Step::Range { number, table, range } => {
+                self.ledger.record(transaction).last_request = number;
+                self.locks.set_range(transaction, table, range);
+            }
+            Step::Release { number, call } => {
+                self.ledger.record(transaction).last_request = number;
+                self.locks.release(transaction, Some(call));
+            }
+            Step::Write { number, changes, unclaimed, prepare } => {
+                self.ledger.bulk_writers.extend(unclaimed.into_iter().map(|table| (table, transaction)));
+                let record = self.ledger.record(transaction);
+                (record.last_request, record.prepared) = (number, prepare);
+                changes.iter().for_each(|change| self.rows.apply(change));
+            }
+            Step::Bulk { batch, table, change, affected } => {
+                self.ledger.record(transaction).batches.insert(batch, affected);
+                self.ledger.bulk_writers.insert((table, transaction));
+                self.rows.apply(&change);
+            }
+            Step::Undo { number, from, next } => {
+                let record = self.ledger.record(transaction);
+                (record.last_request, record.first_live_statement) = (number, next);
+                self.rows.apply(&Change::Undo { transaction, from });
+            }
+            Step::Commit(commit) => _ = self.ledger.commits.insert(transaction, commit),
+            Step::Doom(reason) => _ = self.ledger.doomed.entry(transaction).or_insert(reason),
+            Step::Resolve { outcome, low_water } => {
+                self.rows.apply(&Change::Resolve { transaction, outcome });
+                self.locks.release(transaction, None);
+                self.ledger.finish(transaction, low_water);
+            }
+            Step::Forget { low_water } => {
+                self.ledger.commits.remove(&transaction);
+                self.ledger.finish(transaction, low_water);
+            }
+        }
+    }
+}
+
+pub struct Snapshot {
+    rows: understudy_storage::Snapshot,
+    locks: Locks,
+    ledger: Ledger,
+}
+
+impl Machine for SliceState {
+    type Context = Arc<Store>;
+    type Entry = Entry;
+    type Snapshot = Snapshot;
+
+    fn new(store: &Arc<Store>, _slice: SliceId) -> SliceState {
+        let rows = SliceRows::new(store.clone());
+        SliceState { rows, locks: Locks::default(), ledger: Ledger::default(), awaited: BTreeMap::new() }
+    }
+
+    fn apply(&mut self, entry: Entry) {
+        match entry.0 {
+            Body::Housekeeping(change) => self.rows.apply(&change),
+            Body::Transaction(transaction, step) => self.take_step(transaction, step),
+        }
+    }
+
+    fn files_of_entry(entry: &Entry) -> Vec<FilePath> {
+        match &entry.0 {
+            Body::Housekeeping(change) | Body::Transaction(_, Step::Bulk { change, .. }) => change.files(),
+            Body::Transaction(..) => Vec::new(),
+        }
+    }
+
+    fn files_in_use(&self) -> Vec<FilePath> {
+        self.rows.files()
+    }
+
+    fn snapshot(&self) -> Snapshot {
+        Snapshot { rows: self.rows.snapshot(), locks: self.locks.clone(), ledger: self.ledger.clone() }
+    }
+
+    fn files_of_snapshot(snapshot: &Snapshot) -> Vec<FilePath> {
+        snapshot.rows.files()
+    }
+
+    fn encode(snapshot: Snapshot) -> Bytes {
+        codec::encode(&(Bytes::from(snapshot.rows.encode()), snapshot.locks, snapshot.ledger))
+    }
+
+    fn restore(store: &Arc<Store>, _slice: SliceId, encoded: Bytes) -> Result<SliceState, MachineError> {
+        let (rows, locks, ledger): (Bytes, _, _) = codec::decode(&encoded)?;
+        Ok(SliceState {
+            rows: SliceRows::restore(store.clone(), &rows)?,
+            locks,
+            ledger,
+            awaited: BTreeMap::new(),
+        })
+    }
+
+    fn digest(_store: &Arc<Store>, snapshot: Snapshot) -> Result<u64, MachineError> {
+        let Snapshot { rows, locks, ledger } = snapshot;
+        Ok(xxh3_64(&codec::encode(&(rows.digests(END_OF_TIME)?, locks, ledger.open, ledger.commits))))
+    }
+
+    fn role_changed(&mut self, _role: Role) {
+        self.awaited.clear();
+    }
+}
+
+/// A snapshot that sees every commit.
+pub(super) const END_OF_TIME: Timestamp = Timestamp(u64::MAX >> 2);

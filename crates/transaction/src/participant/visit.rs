@@ -1,0 +1,128 @@
+//! One request's dealings with one copy of a slice, and the ways in which it may have to wait.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::sync::watch;
+use tokio::time::{Instant, timeout, timeout_at};
+use understudy_fallback::{Locked, NotPrimary, Primary, SliceCopy, Ticket};
+use understudy_host::Host;
+use understudy_placement::{Epoch, SliceId, TransactionId};
+use understudy_storage::StorageError;
+
+use super::{Participant, SliceState};
+use crate::protocol::{Answer, Blocker};
+use crate::{Result, TransactionError};
+
+/// How long a request waits for another transaction before saying so, which starts a search for deadlock.
+pub const LOCK_PATIENCE: Duration = Duration::from_millis(100);
+
+/// How long a request waits for the other copy before telling its caller to ask again.
+const REPLICATION_PATIENCE: Duration = Duration::from_secs(2);
+
+/// So few keys are read faster than they could be handed to another thread.
+pub const FEW_KEYS: usize = 32;
+
+pub struct Visit<'p> {
+    pub participant: &'p Participant,
+    pub copy: &'p Arc<SliceCopy<SliceState>>,
+    pub slice: SliceId,
+    /// The epoch that the caller knows of. An earlier one cannot serve it.
+    pub epoch: Epoch,
+}
+
+/// What came of trying a step under the slice's lock.
+pub enum Tried<T> {
+    Done(T),
+    /// Segments must be read first.
+    Cold,
+    Blocked(Blocked),
+}
+
+pub struct Blocked {
+    blockers: Vec<Blocker>,
+    change: watch::Receiver<()>,
+}
+
+impl Blocked {
+    /// `None` if nobody is in the way.
+    pub fn by(state: &mut SliceState, blockers: Vec<Blocker>) -> Option<Blocked> {
+        let first = blockers.first()?.transaction;
+        Some(Blocked::behind(state, first, blockers))
+    }
+
+    /// Wakes only when `next` moves, so that a queue is woken one waiter at a time.
+    pub fn behind(state: &mut SliceState, next: TransactionId, mut blockers: Vec<Blocker>) -> Blocked {
+        blockers.sort();
+        blockers.dedup();
+        Blocked { blockers, change: state.watch(next) }
+    }
+
+    /// Waits until the step is worth trying again, or gives the answer for a request whose patience is over.
+    pub async fn wait(mut self, until: Instant) -> Option<Answer> {
+        let timed_out = Instant::now() >= until || timeout_at(until, self.change.changed()).await.is_err();
+        timed_out.then_some(Answer::Waiting(self.blockers))
+    }
+}
+
+impl Blocker {
+    pub fn holder(transaction: TransactionId) -> Blocker {
+        Blocker { transaction, barrier: false }
+    }
+}
+
+impl<'p> Visit<'p> {
+    pub fn host(&self) -> &Host {
+        self.participant.host()
+    }
+
+    pub fn elsewhere(&self) -> TransactionError {
+        TransactionError::TryOtherCopy { slice: self.slice, worker: self.participant.0.member.worker }
+    }
+
+    pub fn explain(&self, error: StorageError) -> TransactionError {
+        self.participant.explain(self.slice, error)
+    }
+
+    pub fn primary(&self) -> Result<Primary<'p, SliceState>> {
+        self.copy.primary(self.epoch).map_err(|_| self.elsewhere())
+    }
+
+    pub fn current(&self) -> Result<Locked<'p, SliceState>> {
+        self.copy.current(self.epoch).map_err(|_| self.elsewhere())
+    }
+
+    pub async fn replicated(&self, wait: impl Future<Output = Result<(), NotPrimary>>) -> Result<()> {
+        timeout(REPLICATION_PATIENCE, wait).await.ok().and_then(Result::ok).ok_or_else(|| self.elsewhere())
+    }
+
+    pub async fn received(&self, ticket: Ticket) -> Result<()> {
+        self.replicated(self.copy.received(ticket)).await
+    }
+
+    pub async fn counted(&self, ticket: Ticket) -> Result<()> {
+        self.replicated(self.copy.counted(ticket)).await
+    }
+
+    /// Waits until the log can take new rows.
+    pub async fn room(&self) -> Result<()> {
+        let room = timeout(REPLICATION_PATIENCE, self.copy.room()).await.map_err(|_| self.elsewhere())?;
+        room.map_err(|full| TransactionError::DiskFull(full.0))
+    }
+
+    /// Runs work that may read segments: here if there is little of it, and otherwise on another thread.
+    pub async fn read<T: Send + 'static>(
+        &self,
+        little: bool,
+        work: impl FnOnce() -> Result<T, StorageError> + Send + 'static,
+    ) -> Result<T> {
+        let result = if little {
+            // A request starts on its connection's task, and must not hold up those behind it.
+            tokio::task::yield_now().await;
+            work()
+        } else {
+            self.host().compute(work).await
+        };
+        result.map_err(|error| self.explain(error))
+    }
+}

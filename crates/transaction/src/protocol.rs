@@ -1,0 +1,285 @@
+//! What coordinators ask of slices, and what anyone may ask of a coordinator.
+//!
+//! Every request may be sent again, to the same copy or to its successor, with the same effect. No request
+//! blocks for long: one that must wait for another transaction says for whom, and is asked again.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use understudy_host::Service;
+use understudy_placement::{Epoch, Member, Outcome, SliceId, Statement, Timestamp, TransactionId};
+use understudy_rows::{Filter, Key, Row, TableId, TableShape};
+use understudy_storage::{BulkAction, Edit, TableSize};
+
+/// All that a worker needs, beside a slice and its epoch, to show a statement the right rows. Take the epochs
+/// from the gateway's map *after* getting the view.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct ReadView {
+    pub snapshot: Timestamp,
+    /// If the transaction has written: it sees its own changes from before this statement.
+    pub own: Option<(TransactionId, Statement)>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub enum LockMode {
+    Shared,
+    Exclusive,
+}
+
+/// A lock call's place in line: a logical clock that each gateway keeps, and that timestamps keep roughly in
+/// step. Only progress depends on it.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Turn(pub u64);
+
+/// Counts a transaction's logged requests. A lock call is named by the number of its first.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct RequestNumber(pub u64);
+
+/// Where a transaction's outcome is decided.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Home {
+    Slice(SliceId),
+    Council,
+}
+
+/// Requests for the slices of one worker. Another worker that gets them passes them on.
+#[derive(Serialize, Deserialize)]
+pub struct Envelope<R> {
+    /// A process that restarted has forgotten what was merely received, and so must not get old requests.
+    pub to: Member,
+    pub requests: Vec<(SliceId, Epoch, R)>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Caller {
+    pub transaction: TransactionId,
+    /// A slice logs a request only if its number is above all that it has logged for the transaction.
+    pub number: RequestNumber,
+    /// The last request that this slice acknowledged. If it has not got that, it has lost locks.
+    pub after: RequestNumber,
+    /// The turn of the transaction's first lock. It passes the barriers that went up later.
+    pub birth: Turn,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Request {
+    /// Answered with [`Answer::Locked`], or told to give way.
+    LockKeys(KeyLock),
+    /// Waits until `LockKeys` would no longer be obstructed, and takes nothing.
+    AwaitKeys(KeyLock),
+    LockRange(RangeRequest),
+    /// Gives back what one lock call took.
+    Release {
+        caller: Caller,
+        call: RequestNumber,
+    },
+    Write(WriteRequest),
+    Bulk(BulkRequest),
+    /// Undoes the statements in `from..next`.
+    Undo {
+        caller: Caller,
+        from: Statement,
+        next: Statement,
+    },
+    /// To the home slice. Answered with [`Answer::Decided`], as is `Abort`.
+    Commit {
+        transaction: TransactionId,
+        timestamp: Timestamp,
+        participants: Vec<SliceId>,
+    },
+    /// To the home slice, from anyone who takes the transaction for an orphan.
+    Abort(TransactionId),
+    /// Tells a participant the outcome, and that the gateway's transactions below `low_water` are over.
+    Resolve {
+        transaction: TransactionId,
+        outcome: Outcome,
+        low_water: u64,
+    },
+    /// To the home slice, once every other participant's `Resolve` counts.
+    Forget {
+        transaction: TransactionId,
+        low_water: u64,
+    },
+    Get {
+        view: ReadView,
+        table: Arc<TableShape>,
+        keys: Vec<Key>,
+    },
+    Scan {
+        view: ReadView,
+        table: Arc<TableShape>,
+        filter: Filter,
+        limit: usize,
+    },
+    /// Fails if another transaction changed what these filters pass in `(after, upto]`.
+    Check {
+        checker: Option<TransactionId>,
+        after: Timestamp,
+        upto: Timestamp,
+        reads: Vec<(Arc<TableShape>, Vec<Filter>)>,
+    },
+    Size(TableId),
+}
+
+impl Request {
+    /// Whether either current copy can answer.
+    pub fn is_read(&self) -> bool {
+        matches!(self, Self::Get { .. } | Self::Scan { .. } | Self::Check { .. } | Self::Size(_))
+    }
+
+    pub fn service(&self) -> Service {
+        if matches!(self, Self::Bulk(_)) { Service::Bulk } else { Service::Transaction }
+    }
+
+    pub fn caller(&mut self) -> Option<&mut Caller> {
+        match self {
+            Self::LockKeys(KeyLock { caller, .. })
+            | Self::AwaitKeys(KeyLock { caller, .. })
+            | Self::LockRange(RangeRequest { caller, .. })
+            | Self::Write(WriteRequest { caller, .. })
+            | Self::Release { caller, .. }
+            | Self::Undo { caller, .. } => Some(caller),
+            _ => None,
+        }
+    }
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct KeyLock {
+    pub caller: Caller,
+    pub turn: Turn,
+    pub snapshot: Timestamp,
+    pub table: Arc<TableShape>,
+    pub keys: Vec<Key>,
+}
+
+/// A lock on the rows that pass a filter.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Range {
+    pub call: RequestNumber,
+    pub turn: Turn,
+    pub filter: Filter,
+    pub mode: LockMode,
+    /// A range that is not firm is a barrier: it stops only the transactions born after its turn.
+    pub firm: bool,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct RangeRequest {
+    pub caller: Caller,
+    pub table: Arc<TableShape>,
+    pub range: Range,
+}
+
+pub type TableEdits = (Arc<TableShape>, Vec<(Statement, Edit)>);
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct WriteRequest {
+    pub caller: Caller,
+    pub edits: Vec<TableEdits>,
+    pub prepare: Option<Prepared>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Prepared {
+    pub home: Home,
+    /// A timestamp issued before the prepare. Snapshots up to it need not ask for the outcome.
+    pub floor: Timestamp,
+}
+
+/// Names one batch of one bulk writer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct BatchId {
+    pub writer: u64,
+    pub sequence: u64,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct BulkRequest {
+    pub transaction: TransactionId,
+    pub statement: Statement,
+    pub batch: BatchId,
+    pub birth: Turn,
+    pub snapshot: Timestamp,
+    pub table: Arc<TableShape>,
+    pub action: BulkAction,
+    pub once_only: bool,
+    /// An Arrow stream.
+    pub rows: Bytes,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Answer {
+    Done,
+    /// `changed` if any of the rows is newer than the snapshot.
+    Locked {
+        rows: Vec<Option<Row>>,
+        changed: bool,
+    },
+    /// Ask again.
+    Waiting(Vec<Blocker>),
+    /// A call with this later turn got here first.
+    Overtaken(Turn),
+    /// The keys lie under a range lock or a bulk write, which may last long.
+    Obstructed,
+    Found(Vec<Option<Row>>),
+    /// `None` if there are more than the limit.
+    Scanned(Option<Vec<Row>>),
+    /// How many rows a batch changed.
+    Written(u64),
+    /// The commit timestamp. `None` if the transaction aborted, or committed and has been forgotten.
+    Decided(Option<Timestamp>),
+    Size(TableSize),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Blocker {
+    pub transaction: TransactionId,
+    /// It has only a barrier there, which the waiter may pass if that breaks a deadlock.
+    pub barrier: bool,
+}
+
+/// A question to a gateway about its transactions.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Question {
+    /// Answered with a [`Fate`] for each.
+    Fates(Vec<TransactionId>),
+    /// Answered with an optional [`Waiter`] for each.
+    Waits(Vec<TransactionId>),
+    /// A bulk writer is about to send rows to these slices. Answered with the snapshot, or with nothing if the
+    /// statement is over.
+    Enlist { transaction: TransactionId, statement: Statement, slices: Vec<SliceId> },
+    /// A bulk writer is held up, or with no blockers, no longer is. Answered with an [`Advice`].
+    Blocked { transaction: TransactionId, writer: u64, blockers: Vec<Blocker> },
+}
+
+/// How far a transaction has got, by its gateway's account.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Fate {
+    /// It has not asked for a timestamp, so it will get a later one than any issued so far.
+    Open,
+    /// It is asking for one.
+    Stamping,
+    /// It commits at this timestamp, if at all.
+    Stamped(Timestamp),
+    Ended(Outcome),
+    /// The gateway has done all that it will for the transaction: its home knows the rest.
+    Unknown,
+}
+
+/// A transaction that is waiting for others.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Waiter {
+    /// It has locked ranges or written in bulk, so that its work is dear.
+    pub heavy: bool,
+    pub birth: Turn,
+    pub blockers: Vec<Blocker>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Advice {
+    Wait,
+    PassBarriers,
+    GiveUp,
+}

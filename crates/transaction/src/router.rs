@@ -1,0 +1,218 @@
+//! Gets a request to a copy of its slice that can answer it, whatever has failed.
+//!
+//! Requests first go to the acting primaries, in one message for each worker. One that is not answered
+//! promptly is then pursued alone, along every route that the newest map offers: to a new primary, to the
+//! standby if it is a read, or through a peer if only this node is cut off. Earlier attempts are left running
+//! and the first answer wins, which is safe because every request is idempotent.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use futures::future::BoxFuture;
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
+use tokio::time::{Instant, sleep, sleep_until, timeout_at};
+use understudy_council::Client;
+use understudy_host::{Host, codec, probe};
+use understudy_placement::{Map, Member, SliceId, WorkerId};
+
+use crate::liveness::Liveness;
+use crate::protocol::{Answer, Envelope, Request};
+use crate::{Result, TransactionError};
+
+/// How long a slice may be without a current copy before its requests fail.
+pub const GIVE_UP_AFTER: Duration = Duration::from_secs(8);
+
+/// How often an unanswered request looks for new routes, and so also the delay before a read is hedged.
+const LOOK_EVERY: Duration = Duration::from_millis(20);
+
+/// A worker that cannot make progress says so sooner than this. One that is alive and says nothing is busy.
+const BUSY_AFTER: Duration = Duration::from_secs(4);
+
+const REFRESH_GAP: Duration = Duration::from_millis(200);
+
+#[derive(Clone)]
+pub struct Router {
+    pub host: Host,
+    pub council: Client,
+    liveness: Liveness,
+    refreshing: Arc<AtomicBool>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+struct Route {
+    to: Member,
+    through: WorkerId,
+}
+
+impl Route {
+    fn direct(to: Member) -> Route {
+        Route { to, through: to.worker }
+    }
+}
+
+/// `None` if the message was lost.
+type Attempt = BoxFuture<'static, (Route, Option<Result<Answer>>)>;
+
+impl Router {
+    pub fn new(host: Host, council: Client) -> Router {
+        Router { host, council, liveness: Liveness::default(), refreshing: Arc::default() }
+    }
+
+    pub async fn ask(&self, slice: SliceId, request: &Request) -> Result<Answer> {
+        let map = self.council.map();
+        let route = Route::direct(map.roles(slice).acting);
+        let first = self.post(&map, route, &[(slice, request)]).remove(0);
+        self.pursue(slice, request, route, first).await
+    }
+
+    /// Sends the requests before returning, and yields each slice's answer as it comes.
+    pub fn ask_all<'r>(
+        &'r self,
+        requests: &'r BTreeMap<SliceId, Request>,
+    ) -> FuturesUnordered<impl Future<Output = (SliceId, Result<Answer>)> + Send + 'r> {
+        let map = self.council.map();
+        let mut by_worker = BTreeMap::<Member, Vec<_>>::new();
+        for (&slice, request) in requests {
+            by_worker.entry(map.roles(slice).acting).or_default().push((slice, request));
+        }
+        let answers = FuturesUnordered::new();
+        for (member, requests) in by_worker {
+            let route = Route::direct(member);
+            for (first, (slice, request)) in self.post(&map, route, &requests).into_iter().zip(requests) {
+                answers.push(async move { (slice, self.pursue(slice, request, route, first).await) });
+            }
+        }
+        answers
+    }
+
+    /// Like [`ask_all`](Self::ask_all), for requests that never wait for a lock. Stops at the first error.
+    pub async fn gather(&self, requests: &BTreeMap<SliceId, Request>) -> Result<Vec<(SliceId, Answer)>> {
+        let mut answers = self.ask_all(requests);
+        let mut gathered = Vec::with_capacity(requests.len());
+        while let Some((slice, answer)) = answers.next().await {
+            gathered.push((slice, answer?));
+        }
+        Ok(gathered)
+    }
+
+    pub fn unavailable(&self, slice: SliceId) -> TransactionError {
+        let place = *self.council.map().layout.slice(slice);
+        TransactionError::Unavailable { slice, primary: place.primary, fallback: place.fallback }
+    }
+
+    /// Sends one message, and gives an attempt for each request in it.
+    fn post(&self, map: &Map, route: Route, requests: &[(SliceId, &Request)]) -> Vec<Attempt> {
+        let addressed = requests.iter().map(|&(slice, request)| (slice, map.roles(slice).epoch, request));
+        let envelope = Envelope { to: route.to, requests: addressed.collect() };
+        let reply =
+            self.host.network.call(route.through.into(), requests[0].1.service(), codec::encode(&envelope));
+        let reply = reply.map(|reply| -> Vec<Result<Answer>> {
+            reply.ok().and_then(|bytes| codec::decode(&bytes).ok()).unwrap_or_default()
+        });
+        if requests.len() == 1 {
+            return vec![reply.map(move |mut answers| (route, answers.pop())).boxed()];
+        }
+        let reply = reply.map(Arc::new).boxed().shared();
+        let attempt =
+            |index| reply.clone().map(move |answers| (route, answers.as_slice().get(index).cloned()));
+        (0..requests.len()).map(|index: usize| attempt(index).boxed()).collect()
+    }
+
+    async fn pursue(
+        &self,
+        slice: SliceId,
+        request: &Request,
+        route: Route,
+        mut first: Attempt,
+    ) -> Result<Answer> {
+        let started = Instant::now();
+        let mut attempts = FuturesUnordered::new();
+        let mut under_way = BTreeMap::new();
+        let mut damage = None;
+        let mut judge = |result: Option<Result<Answer>>| match result {
+            Some(Err(error @ TransactionError::Damaged { .. })) => {
+                damage = Some(error);
+                None
+            }
+            None | Some(Err(TransactionError::TryOtherCopy { .. })) => {
+                self.refresh_map();
+                None
+            }
+            answered => answered,
+        };
+        match timeout_at(started + LOOK_EVERY, &mut first).await {
+            Ok((_, result)) => {
+                if let Some(answered) = judge(result) {
+                    return answered;
+                }
+            }
+            Err(_) => {
+                attempts.push(first);
+                under_way.insert(route, started);
+            }
+        }
+        loop {
+            let map = self.council.map();
+            let busy = |(route, sent): (&Route, &Instant)| {
+                let acting = map.roles(slice).acting;
+                route.to == acting
+                    && sent.elapsed() > BUSY_AFTER
+                    && !self.liveness.is_silent(&self.host, acting.worker)
+            };
+            if started.elapsed() >= GIVE_UP_AFTER && !under_way.iter().any(busy) {
+                break;
+            }
+            for route in self.routes(&map, slice, request) {
+                under_way.entry(route).or_insert_with(|| {
+                    attempts.extend(self.post(&map, route, &[(slice, request)]));
+                    Instant::now()
+                });
+            }
+            let next_look = Instant::now() + LOOK_EVERY.max(started.elapsed() / 20).min(5 * LOOK_EVERY);
+            while let Ok(Some((route, result))) = timeout_at(next_look, attempts.next()).await {
+                under_way.remove(&route);
+                if let Some(answered) = judge(result) {
+                    return answered;
+                }
+            }
+            sleep_until(next_look).await;
+        }
+        probe!("transaction: a slice is unavailable");
+        Err(damage.unwrap_or_else(|| self.unavailable(slice)))
+    }
+
+    fn routes(&self, map: &Map, slice: SliceId, request: &Request) -> Vec<Route> {
+        let roles = map.roles(slice);
+        let mut routes = vec![Route::direct(roles.acting)];
+        routes.extend(roles.standby.filter(|_| request.is_read()).map(Route::direct));
+        if self.liveness.is_silent(&self.host, roles.acting.worker) {
+            self.refresh_map();
+            let through = map.layout.slice(slice).peer_of(roles.acting.worker);
+            routes.push(Route { to: roles.acting, through });
+        }
+        routes
+    }
+
+    /// A gateway is told of changes to the map, but a worker hears only of its own slices.
+    fn refresh_map(&self) {
+        if self.refreshing.swap(true, Ordering::AcqRel) {
+            return;
+        }
+        let router = self.clone();
+        self.host.spawn(async move {
+            if let Err(error) = router.council.refresh_map().await {
+                tracing::debug!(%error, "routing by an old map");
+            }
+            sleep(REFRESH_GAP).await;
+            router.refreshing.store(false, Ordering::Release);
+        });
+    }
+}
+
+/// For an answer of another kind than the request calls for.
+pub fn unexpected(answer: Answer) -> TransactionError {
+    TransactionError::Misuse(format!("a slice gave the wrong kind of answer: {answer:?}"))
+}

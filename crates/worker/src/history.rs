@@ -1,0 +1,77 @@
+//! Giving up what no snapshot needs, and keeping to the undo budget.
+//!
+//! Each slice's horizon follows the council's, which is the oldest snapshot in use. A snapshot that is held for
+//! too long keeps before-images from being dropped. When they fill the budget, the horizon is moved past it, and
+//! its next read gets an error that says why. Snapshots of the last few seconds are never passed, so that short
+//! queries do not pay for a long one.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use tokio::time::{Instant, sleep};
+use understudy_host::probe;
+use understudy_placement::{Epoch, Timestamp};
+use understudy_storage::Change;
+use understudy_transaction::Entry;
+
+use crate::Worker;
+
+const LOOK_EVERY: Duration = Duration::from_millis(500);
+const SAFE_SNAPSHOT_AGE: Duration = Duration::from_secs(5);
+const MAX_MARKS: usize = 64;
+
+/// Timestamps that were issued while history was piling up, oldest first, and when each was noted.
+#[derive(Default)]
+struct Marks(VecDeque<(Instant, Timestamp)>);
+
+impl Marks {
+    fn note(&mut self, timestamp: Timestamp) {
+        if self.0.len() == MAX_MARKS {
+            self.0 = self.0.iter().copied().step_by(2).collect();
+        }
+        self.0.push_back((Instant::now(), timestamp));
+    }
+
+    /// The next step past `horizon`: the oldest snapshots are given up first, and no more than need be.
+    fn take_after(&mut self, horizon: Timestamp) -> Option<Timestamp> {
+        self.0.retain(|(_, timestamp)| *timestamp > horizon);
+        self.0.pop_front_if(|(noted, _)| noted.elapsed() >= SAFE_SNAPSHOT_AGE).map(|(_, timestamp)| timestamp)
+    }
+}
+
+impl Worker {
+    pub(crate) async fn trim_history(self, undo_budget: u64) {
+        let (mut marks, mut horizon) = (Marks::default(), Timestamp::default());
+        loop {
+            sleep(LOOK_EVERY).await;
+            horizon = horizon.max(self.council.horizon());
+            self.advance_horizon(horizon);
+            let used = self.participant.undo_usage().total_bytes;
+            if used > undo_budget
+                && self.participant.enforce_undo_budget().is_none()
+                && let Some(forced) = marks.take_after(horizon)
+            {
+                probe!("worker: an old snapshot is given up");
+                horizon = forced;
+            }
+            if used > undo_budget / 2
+                && let Ok(stamp) = self.council.timestamp().await
+            {
+                marks.note(stamp.timestamp);
+            }
+        }
+    }
+
+    /// Logs nothing for a slice that has nothing to give up, so that an idle worker leaves its disk alone.
+    fn advance_horizon(&self, horizon: Timestamp) {
+        for copy in self.fallback.copies() {
+            let Ok(mut state) = copy.primary(Epoch::default()) else { continue };
+            if state.rows().horizon() < horizon && state.rows().undo_bytes() > 0 {
+                state.append_lazily(Entry::housekeeping(Change::AdvanceHorizon(horizon)));
+            }
+            for table in state.rows().tables().into_iter().filter(|table| self.council.is_dropped(*table)) {
+                state.append_lazily(Entry::housekeeping(Change::DropTable(table)));
+            }
+        }
+    }
+}

@@ -1,0 +1,63 @@
+//! Driving one slice's flushes and compactions.
+//!
+//! Only the acting primary runs them. It builds the new segments off the lock, ships them, and then logs the
+//! change, so both copies hold the same files. A job that fails or is overtaken has changed nothing.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::time::{Instant, sleep};
+use understudy_fallback::{FileError, NotPrimary, Role, SliceCopy};
+use understudy_host::probe;
+use understudy_placement::Epoch;
+use understudy_storage::{Job, Maintenance};
+use understudy_transaction::{Entry, SliceState, TransactionError};
+
+use crate::Worker;
+
+const LOOK_EVERY: Duration = Duration::from_millis(100);
+const PAUSE_AFTER_FAILURE: Duration = Duration::from_secs(1);
+
+#[derive(Debug, thiserror::Error)]
+enum JobError {
+    #[error(transparent)]
+    NotPrimary(#[from] NotPrimary),
+    #[error(transparent)]
+    Building(#[from] TransactionError),
+    #[error(transparent)]
+    Shipping(#[from] FileError),
+}
+
+impl Worker {
+    pub(crate) async fn maintain(self, copy: Arc<SliceCopy<SliceState>>) {
+        let (started, mut role) = (Instant::now(), copy.role());
+        let mut maintenance = Maintenance::default();
+        while role.wait_for(|role| *role == Role::Acting).await.is_ok() {
+            let job = copy
+                .primary(Epoch::default())
+                .ok()
+                .and_then(|state| maintenance.next_job(state.rows(), started.elapsed()));
+            let Some(job) = job else {
+                sleep(LOOK_EVERY).await;
+                continue;
+            };
+            if let Err(error) = self.run_job(&copy, job).await {
+                tracing::info!(slice = %copy.slice(), %error, "a flush or compaction is put off");
+                sleep(PAUSE_AFTER_FAILURE).await;
+            }
+        }
+    }
+
+    async fn run_job(&self, copy: &SliceCopy<SliceState>, job: Job) -> Result<(), JobError> {
+        let built = self.host.compute(move || job.run()).await;
+        let built = built.map_err(|error| self.scan_failed(copy.slice(), error))?;
+        let _pinned = copy.pin(built.files());
+        copy.ship(&built.files()).await?;
+        let mut state = copy.primary(Epoch::default())?;
+        match state.rows().finish(&built) {
+            Some(change) => _ = state.append_lazily(Entry::housekeeping(change)),
+            None => probe!("worker: a job is overtaken"),
+        }
+        Ok(())
+    }
+}

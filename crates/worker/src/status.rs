@@ -1,0 +1,54 @@
+//! What a worker tells an operator.
+
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
+use understudy_fallback::{CompareError, Comparison, Role};
+use understudy_placement::SliceId;
+
+use crate::Worker;
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Status {
+    pub fallback: understudy_fallback::Status,
+    pub undo_bytes: u64,
+    /// Transactions that hold locks or undecided rows here.
+    pub open_transactions: usize,
+    /// Commits decided here that some participant may not have logged.
+    pub kept_decisions: usize,
+    /// Committed rows in the slices of which this worker is the acting primary.
+    pub rows: u64,
+    /// Segments and recent rows of all its copies.
+    pub stored_bytes: u64,
+    pub segments: u64,
+}
+
+impl Worker {
+    pub fn status(&self) -> Status {
+        let mut status = Status { fallback: self.fallback.status(), ..Status::default() };
+        let mut open = BTreeSet::new();
+        for copy in self.fallback.copies() {
+            let state = copy.inspect();
+            open.extend(state.open_transactions());
+            status.kept_decisions += state.kept_decisions();
+            status.undo_bytes += state.rows().undo_bytes();
+            for size in state.rows().tables().into_iter().map(|table| state.rows().size(table)) {
+                status.rows += if state.role() == Role::Acting { size.rows } else { 0 };
+                status.stored_bytes += size.bytes;
+                status.segments += size.segments;
+            }
+        }
+        Status { open_transactions: open.len(), ..status }
+    }
+
+    /// Digests both copies of each slice of which this worker is the acting primary.
+    pub async fn compare_copies(&self) -> Vec<(SliceId, Result<Comparison, CompareError>)> {
+        let mut comparisons = Vec::new();
+        for copy in self.fallback.copies() {
+            if copy.inspect().role() == Role::Acting {
+                comparisons.push((copy.slice(), copy.compare().await));
+            }
+        }
+        comparisons
+    }
+}
