@@ -6,7 +6,7 @@ use clap::{Args, Parser, Subcommand};
 use nix::sys::resource::{Resource::RLIMIT_NOFILE, getrlimit, setrlimit};
 use understudy_placement::NodeId;
 
-use crate::commands::{check, demo, down, plan, start, status, up};
+use crate::commands::{check, demo, down, plan, start, status, up, vouch};
 use crate::credentials::Credentials;
 use crate::error::{Context, Result};
 use crate::system::System;
@@ -59,6 +59,8 @@ enum Command {
     Down(Directory),
     /// Compare the two copies of every slice
     Check(Directory),
+    /// Let a bare majority of the council start, on your word that their disks are current
+    Vouch(Directory),
     /// Compare cluster sizes for a system, and write a topology for the best
     Plan(plan::Options),
     /// Make the certificates and the password that a system off loopback needs
@@ -99,6 +101,7 @@ impl Cli {
             Command::Start { directory, nodes } => block_on(start::run(&directory.open()?, &nodes)),
             Command::Down(directory) => block_on(down::run(&directory.open()?)),
             Command::Check(directory) => block_on(check::run(&directory.open()?)),
+            Command::Vouch(directory) => block_on(vouch::run(&directory.open()?)),
             Command::Plan(options) => plan::run(&options),
             Command::Credentials { to, hosts } => Ok(Credentials::create(&to, hosts)?),
             Command::Bench(args) => block_on(async { Ok(understudy_bench::run(*args).await?) }),

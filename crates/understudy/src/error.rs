@@ -24,6 +24,8 @@ pub enum Error {
         "{0} is not a loopback address, so the system needs credentials; `understudy credentials` makes them"
     )]
     NoCredentials(String),
+    #[error("only {running} of the council's {members} members are running, which is not a majority")]
+    NoMajority { running: usize, members: u32 },
     #[error("on these machines, every choice of clusters puts both copies of some rows together")]
     NoSafeLayout,
     #[error("{0} is not one of this machine's nodes")]

@@ -7,6 +7,7 @@ pub mod plan;
 pub mod start;
 pub mod status;
 pub mod up;
+pub mod vouch;
 
 use std::time::{Duration, Instant};
 
