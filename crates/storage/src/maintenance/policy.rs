@@ -85,9 +85,12 @@ impl<'a> Survey<'a> {
             let garbage =
                 part.hidden.len().saturating_sub(uncommitted + part.retained_before_images(horizon));
             let undecided = uncommitted * 2 > rows;
-            // A segment that is all before-images will go by itself when the horizon passes.
             let long_history = part.history.len() >= settings.flush_rows;
-            let dying = !undecided && (doomed * 2 > rows || (part.hidden.len() == rows && !long_history));
+            // A segment replaced wholesale will go by itself when the horizon passes. The old versions of hot
+            // rows are merged instead, or they would pile up for as long as a snapshot is held.
+            let replaced =
+                part.hidden.len() == rows && !long_history && segment.before_images * 2 < segment.rows;
+            let dying = !undecided && (replaced || doomed * 2 > rows);
             if !dying {
                 classes[usize::from(undecided)].push(Candidate {
                     id,
@@ -179,7 +182,8 @@ fn of_comparable_size<'c, 'a>(mut small: Vec<&'c Candidate<'a>>) -> Option<Vec<&
 fn depth(group: &[&Candidate<'_>]) -> f64 {
     let share_within = |inner: &Keys, outer: &Keys| {
         let (first, last) = (outer.get(0), outer.get(outer.len() - 1));
-        (inner.count_while(|key| key <= last) - inner.count_while(|key| key < first)) as f64
+        // Half open, so that the versions of one key, cut into two segments, do not overlap for ever.
+        (inner.count_while(|key| key < last) - inner.count_while(|key| key < first)) as f64
             / inner.len() as f64
     };
     let mut overlap = 0.0;

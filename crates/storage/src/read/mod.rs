@@ -5,7 +5,9 @@ mod block;
 mod scan;
 mod select;
 mod view;
+mod visible;
 
+pub(crate) use scan::Query;
 pub use scan::Scan;
-pub(crate) use scan::{Query, Visible};
 pub use view::{PartIdentity, PartView, TableView};
+pub(crate) use visible::Visible;

@@ -5,18 +5,18 @@
 //! are read last, and only for a block in which something passed. If that was one unbroken range, they are
 //! slices of the cached arrays, and nothing is copied.
 
-use std::ops::Range;
 use std::sync::Arc;
 
-use arrow::array::{ArrayRef, BooleanBufferBuilder, RecordBatch, RecordBatchOptions, UInt32Array};
+use arrow::array::{ArrayRef, RecordBatch, RecordBatchOptions};
 use arrow::buffer::BooleanBuffer;
 use arrow::compute::concat_batches;
-use arrow::datatypes::SchemaRef;
+use arrow::datatypes::{Schema, SchemaRef};
 use roaring::RoaringBitmap;
 use smallvec::SmallVec;
 use understudy_rows::{Column, Filter, TableShape, Test};
 
 use super::block::{Block, Blocks};
+use super::visible::{Chosen, Visible};
 use super::{PartView, select};
 use crate::column::{missing_values, take};
 use crate::extent::Passing;
@@ -29,18 +29,6 @@ use crate::{Result, Store};
 const MOST_PREFIXES: usize = 1024;
 /// Smaller results are joined, since the query engine pays for each batch.
 const SMALL_BATCH_ROWS: usize = 2048;
-
-/// The versions of a part that a scan may return.
-pub(crate) enum Visible {
-    AllBut(Arc<RoaringBitmap>),
-    Only(RoaringBitmap),
-}
-
-/// The rows chosen from a block, counted from its start.
-enum Chosen {
-    Range(Range<usize>),
-    Listed(UInt32Array),
-}
 
 /// A projection and a filter, resolved against a shape.
 pub(crate) struct Query {
@@ -67,7 +55,7 @@ impl Query {
     }
 
     pub fn testing(store: &Arc<Store>, column: Column, test: Test) -> Query {
-        let schema = Arc::new(arrow::datatypes::Schema::empty());
+        let schema = Arc::new(Schema::empty());
         Query {
             store: store.clone(),
             projection: Vec::new(),
@@ -103,9 +91,7 @@ impl Query {
         while let Some((block, chosen)) = cursor.advance(self)? {
             let start = block.positions().start;
             match chosen {
-                Chosen::Range(rows) => {
-                    drop(positions.insert_range(start + rows.start as u32..start + rows.end as u32))
-                }
+                Chosen::Range(rows) => positions.extend(rows.map(|row| start + row as u32)),
                 Chosen::Listed(rows) => positions.extend(rows.values().iter().map(|row| start + row)),
             }
         }
@@ -200,66 +186,6 @@ fn listed_prefixes(shape: &TableShape, filter: &Filter) -> Option<(Keys, usize)>
     let mut prefixes = Keys::default();
     listed.iter().for_each(|values| prefixes.push_values(values));
     Some((prefixes, if length == columns.len() { length } else { shortest }))
-}
-
-impl Visible {
-    /// The first position from `position` on that is worth a look.
-    fn skip_to(&self, position: u32) -> Option<u32> {
-        match self {
-            Visible::AllBut(_) => Some(position),
-            Visible::Only(positions) => positions.range(position..).next(),
-        }
-    }
-
-    /// The rows of a block outside which none is visible.
-    fn span_within(&self, block: Range<u32>) -> Range<usize> {
-        match self {
-            Visible::AllBut(hidden) if hidden.contains_range(block.clone()) => 0..0,
-            Visible::AllBut(_) => 0..block.len(),
-            Visible::Only(positions) => {
-                let mut inside =
-                    positions.range(block.clone()).map(|position| (position - block.start) as usize);
-                inside.next().map_or(0..0, |first| first..inside.next_back().unwrap_or(first) + 1)
-            }
-        }
-    }
-
-    /// Those of `rows`, in the block at `start`, that are visible and among the `passing`.
-    fn keep(&self, start: u32, rows: Range<usize>, passing: Option<BooleanBuffer>) -> Option<Chosen> {
-        let passed = passing.as_ref().map_or(rows.len(), BooleanBuffer::count_set_bits);
-        if passed == 0 {
-            return None;
-        }
-        let (set, wanted) = match self {
-            Visible::AllBut(hidden) => (&**hidden, false),
-            Visible::Only(positions) => (positions, true),
-        };
-        let positions = start + rows.start as u32..start + rows.end as u32;
-        let members = set.range_cardinality(positions.clone()) as usize;
-        let all_visible = members == if wanted { rows.len() } else { 0 };
-        if all_visible && passed == rows.len() {
-            return Some(Chosen::Range(rows));
-        }
-        let mut listed = Vec::with_capacity(passed);
-        let mut list =
-            |bits: &BooleanBuffer| listed.extend(bits.set_indices_u32().map(|bit| rows.start as u32 + bit));
-        match passing {
-            Some(passing) if all_visible => list(&passing),
-            Some(passing) if passed * 4 < members => {
-                list(&passing);
-                listed.retain(|row| set.contains(start + row) == wanted);
-            }
-            passing => {
-                let mut visible = BooleanBufferBuilder::new(rows.len());
-                visible.append_n(rows.len(), !wanted);
-                set.range(positions.clone())
-                    .for_each(|member| visible.set_bit((member - positions.start) as usize, wanted));
-                let visible = visible.finish();
-                list(&passing.map_or_else(|| visible.clone(), |passing| &passing & &visible));
-            }
-        }
-        (!listed.is_empty()).then(|| Chosen::Listed(listed.into()))
-    }
 }
 
 /// A place in one part.

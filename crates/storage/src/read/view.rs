@@ -11,7 +11,7 @@ use roaring::RoaringBitmap;
 use understudy_placement::{Outcome, Statement, Timestamp, TransactionId};
 use understudy_rows::{Column, Filter, Row, TableShape, Test, Value, rows_of};
 
-use super::scan::{Query, Scan, Visible};
+use super::{Query, Scan, Visible};
 use crate::journal::{Effect, UndoJournal};
 use crate::part::{Part, PartId};
 use crate::segment::{CREATED, REPLACED};

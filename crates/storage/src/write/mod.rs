@@ -5,10 +5,12 @@
 
 mod lookup;
 mod plan;
+mod request;
 mod search;
 
 pub use lookup::{Current, Lookup};
-pub use plan::{BulkAction, Edit, Planned, Write};
+pub use plan::Planned;
+pub use request::{BulkAction, Edit, Write};
 
 /// The answer to a call made under the slice's lock.
 #[must_use]

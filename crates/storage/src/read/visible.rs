@@ -1,0 +1,85 @@
+//! Combines what a filter passes with what a reader may see, a block at a time.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use arrow::array::{BooleanBufferBuilder, UInt32Array};
+use arrow::buffer::BooleanBuffer;
+use roaring::RoaringBitmap;
+
+/// The versions of a part that a scan may return.
+pub(crate) enum Visible {
+    AllBut(Arc<RoaringBitmap>),
+    Only(RoaringBitmap),
+}
+
+/// The rows chosen from a block, counted from its start.
+pub(super) enum Chosen {
+    Range(Range<usize>),
+    Listed(UInt32Array),
+}
+
+impl Visible {
+    /// The first position from `position` on that is worth a look.
+    pub(super) fn skip_to(&self, position: u32) -> Option<u32> {
+        match self {
+            Visible::AllBut(_) => Some(position),
+            Visible::Only(positions) => positions.range(position..).next(),
+        }
+    }
+
+    /// The rows of a block outside which none is visible.
+    pub(super) fn span_within(&self, block: Range<u32>) -> Range<usize> {
+        match self {
+            Visible::AllBut(hidden) if hidden.contains_range(block.clone()) => 0..0,
+            Visible::AllBut(_) => 0..block.len(),
+            Visible::Only(positions) => {
+                let mut inside =
+                    positions.range(block.clone()).map(|position| (position - block.start) as usize);
+                inside.next().map_or(0..0, |first| first..inside.next_back().unwrap_or(first) + 1)
+            }
+        }
+    }
+
+    /// Those of `rows`, in the block at `start`, that are visible and among the `passing`.
+    pub(super) fn keep(
+        &self,
+        start: u32,
+        rows: Range<usize>,
+        passing: Option<BooleanBuffer>,
+    ) -> Option<Chosen> {
+        let passed = passing.as_ref().map_or(rows.len(), BooleanBuffer::count_set_bits);
+        if passed == 0 {
+            return None;
+        }
+        let (set, wanted) = match self {
+            Visible::AllBut(hidden) => (&**hidden, false),
+            Visible::Only(positions) => (positions, true),
+        };
+        let positions = start + rows.start as u32..start + rows.end as u32;
+        let members = set.range_cardinality(positions.clone()) as usize;
+        let all_visible = members == if wanted { rows.len() } else { 0 };
+        if all_visible && passed == rows.len() {
+            return Some(Chosen::Range(rows));
+        }
+        let mut listed = Vec::with_capacity(passed);
+        let mut list =
+            |bits: &BooleanBuffer| listed.extend(bits.set_indices_u32().map(|bit| rows.start as u32 + bit));
+        match passing {
+            Some(passing) if all_visible => list(&passing),
+            Some(passing) if passed * 4 < members => {
+                list(&passing);
+                listed.retain(|row| set.contains(start + row) == wanted);
+            }
+            passing => {
+                let mut visible = BooleanBufferBuilder::new(rows.len());
+                visible.append_n(rows.len(), !wanted);
+                set.range(positions.clone())
+                    .for_each(|member| visible.set_bit((member - positions.start) as usize, wanted));
+                let visible = visible.finish();
+                list(&passing.map_or_else(|| visible.clone(), |passing| &passing & &visible));
+            }
+        }
+        (!listed.is_empty()).then(|| Chosen::Listed(listed.into()))
+    }
+}

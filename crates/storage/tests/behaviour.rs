@@ -1,0 +1,243 @@
+//! What the model test cannot see: costs, layout, and damage.
+
+mod support;
+
+use std::fs;
+use std::ops::Bound::Included;
+use std::sync::Arc;
+use std::time::Duration;
+
+use parquet::arrow::arrow_reader::ParquetRecordBatchReaderBuilder;
+use support::{SLICE, transaction};
+use tempfile::TempDir;
+use understudy_host::real;
+use understudy_placement::{Outcome, Statement, Timestamp};
+use understudy_rows::Value::{Integer, Text};
+use understudy_rows::{
+    ColumnId, ColumnType, Condition, Filter, Row, TableId, TableShape, Test, batch_of, rows_of,
+};
+use understudy_storage::{
+    BulkAction, Change, Edit, Maintenance, Planned, Result, Settings, SliceRows, StorageError, Store,
+    TableView, Write,
+};
+
+/// A table of (receipt, day, amount), keyed by receipt and ordered by day, with nothing ever cached.
+struct Sales {
+    directory: TempDir,
+    store: Arc<Store>,
+    shape: Arc<TableShape>,
+    rows: SliceRows,
+    maintenance: Maintenance,
+    now: u64,
+}
+
+impl Sales {
+    fn new() -> Sales {
+        Sales::with(Settings::tiny())
+    }
+
+    fn with(settings: Settings) -> Sales {
+        let directory = tempfile::tempdir().unwrap();
+        let store = support::store(&real::disk(directory.path()), 1, Settings { cache_bytes: 1, ..settings });
+        let columns = support::columns(&[ColumnType::Int64, ColumnType::Date, ColumnType::Int32]);
+        let shape = Arc::new(TableShape {
+            id: TableId(1),
+            columns,
+            key: vec![0],
+            distribution: vec![0],
+            order: vec![1],
+        });
+        let rows = SliceRows::new(store.clone(), SLICE);
+        Sales { directory, store, shape, rows, maintenance: Maintenance::default(), now: 0 }
+    }
+
+    fn bulk(&mut self, action: BulkAction, rows: impl IntoIterator<Item = [i64; 3]>) -> Result<Planned> {
+        let batch = batch_of(&self.shape, &Vec::from_iter(rows.into_iter().map(row)))?;
+        let mut write = Write::bulk(&self.store, SLICE, self.shape.clone(), Statement(1), action, &[batch])?;
+        let planned = support::plan(&self.rows, &mut write, transaction(self.now), None)?;
+        self.rows.apply(&planned.change);
+        Ok(planned)
+    }
+
+    fn put(&mut self, values: [i64; 3]) {
+        let mut write =
+            Write::edits(self.shape.clone(), vec![(Statement(1), Edit::Put(row(values)))]).unwrap();
+        let planned = support::plan(&self.rows, &mut write, transaction(self.now), None).unwrap();
+        self.rows.apply(&planned.change);
+    }
+
+    fn commit(&mut self) {
+        self.resolve(Outcome::Committed(Timestamp(self.now + 1)));
+    }
+
+    fn resolve(&mut self, outcome: Outcome) {
+        self.rows.apply(&Change::Resolve { transaction: transaction(self.now), outcome });
+        self.now += 1;
+    }
+
+    fn forget_the_past(&mut self) {
+        self.rows.apply(&Change::AdvanceHorizon(Timestamp(self.now)));
+    }
+
+    fn maintain(&mut self, seconds: u64) {
+        while let Some(job) = self.maintenance.next_job(&self.rows, Duration::from_secs(seconds)) {
+            let finished = job.run().unwrap();
+            self.rows.apply(&self.rows.finish(&finished).unwrap());
+        }
+    }
+
+    fn view(&self, snapshot: u64) -> Result<TableView> {
+        self.rows.view(self.shape.clone(), Timestamp(snapshot), None, |_| false)
+    }
+
+    fn all(&self, snapshot: u64) -> Result<Vec<Row>> {
+        self.view(snapshot)?.rows(&Filter::default())
+    }
+}
+
+fn row(values: [i64; 3]) -> Row {
+    values.map(Integer).to_vec()
+}
+
+#[test]
+fn rolling_back_a_bulk_update_drops_its_files_and_keeps_the_old_ones() {
+    let mut sales = Sales::new();
+    sales.bulk(BulkAction::Insert, (0..200).map(|n| [n, n / 10, 1])).unwrap();
+    sales.commit();
+    let (files, rows) = (sales.rows.files(), sales.all(1).unwrap());
+
+    sales.bulk(BulkAction::Replace, (0..200).map(|n| [n, n / 10, 2])).unwrap();
+    assert_eq!(sales.all(1).unwrap(), rows);
+    sales.resolve(Outcome::Aborted);
+    assert_eq!((sales.rows.files_in_use(), sales.all(2).unwrap()), (files, rows));
+}
+
+#[test]
+fn the_before_images_of_a_bulk_update_go_when_the_horizon_passes() {
+    let mut sales = Sales::new();
+    sales.bulk(BulkAction::Insert, (0..200).map(|n| [n, n / 10, 1])).unwrap();
+    sales.commit();
+    let (old_files, old_bytes) = (sales.rows.files(), sales.rows.size(sales.shape.id).bytes);
+    sales.bulk(BulkAction::Replace, (0..200).map(|n| [n, n / 10, 2])).unwrap();
+    assert!(sales.rows.undo_bytes_of(transaction(1)) > old_bytes, "pinned segments are accounted for");
+    sales.commit();
+
+    sales.forget_the_past();
+    assert!(sales.rows.files_in_use().iter().all(|file| !old_files.contains(file)));
+    assert_eq!(sales.rows.undo_bytes(), 0);
+    assert!(matches!(sales.all(1), Err(StorageError::SnapshotTooOld { .. })));
+    assert!(matches!(
+        sales.view(2).unwrap().changed(&Filter::default(), Timestamp(1)),
+        Err(StorageError::SnapshotTooOld { .. })
+    ));
+}
+
+#[test]
+fn history_that_an_old_snapshot_holds_moves_from_memory_to_disk() {
+    let mut sales = Sales::with(Settings { segment_rows: 4096, block_rows: 512, ..Settings::tiny() });
+    for amount in 0..3000 {
+        sales.put([amount % 3, 0, amount]);
+        sales.commit();
+        sales.maintain(0);
+    }
+    // A hidden position takes at most two bytes. A commit kept in memory takes two whole sets.
+    let (state_bytes, size) = (sales.rows.snapshot().encode().len(), sales.rows.size(sales.shape.id));
+    assert!(state_bytes < 3000 * 4 && size.segments < 12, "{state_bytes} bytes of state for {size:?}");
+    assert_eq!(sales.all(1).unwrap(), [row([0, 0, 0])]);
+    assert_eq!(sales.all(1503).unwrap(), [row([0, 0, 1500]), row([1, 0, 1501]), row([2, 0, 1502])]);
+}
+
+#[test]
+fn a_load_in_no_order_ends_up_in_order() {
+    const SEGMENTS: i64 = 40;
+    let mut sales = Sales::with(Settings { segment_rows: 1024, block_rows: 256, ..Settings::tiny() });
+    for batch in 0..SEGMENTS * 4 {
+        sales
+            .bulk(BulkAction::Insert, (batch * 256..(batch + 1) * 256).map(|n| [n, n * 7919 % 730, 0]))
+            .unwrap();
+        sales.maintain(0);
+    }
+    sales.commit();
+    sales.maintain(10);
+
+    let view = sales.view(1).unwrap();
+    let segments_with = |day| {
+        let test = Test::Between(Included(Integer(day)), Included(Integer(day)));
+        view.parts(&Filter { conditions: vec![Condition { column: ColumnId(1), test }] }).len()
+    };
+    let most = (0..730).map(segments_with).max().unwrap();
+    assert!(most <= 5, "one day is spread over {most} of {SEGMENTS} segments");
+}
+
+#[test]
+fn a_key_beyond_all_others_is_checked_without_reading_a_segment() {
+    let mut sales = Sales::new();
+    sales.bulk(BulkAction::Insert, (0..200).map(|n| [n, n / 10, 1])).unwrap();
+    sales.commit();
+    fs::remove_dir_all(sales.directory.path().join(SLICE.to_string())).unwrap();
+    let found =
+        support::look_up(&sales.rows, &sales.shape, &[vec![Integer(200)]], transaction(1), Timestamp(1));
+    assert_eq!(found.unwrap()[0].row, None);
+}
+
+#[test]
+fn a_statement_counts_each_key_once_and_an_insert_names_its_duplicate() {
+    let mut sales = Sales::new();
+    let first = sales.bulk(BulkAction::Replace, [[1, 0, 0], [2, 0, 0], [1, 0, 9]]).unwrap();
+    let second = sales.bulk(BulkAction::Replace, [[2, 0, 9], [3, 0, 9]]).unwrap();
+    assert_eq!([first.affected, first.repeated, second.affected, second.repeated], [2, 1, 1, 1]);
+    let duplicate = sales.bulk(BulkAction::Insert, (3..100).map(|n| [n, 0, 0]));
+    assert!(matches!(duplicate, Err(StorageError::DuplicateKey { key }) if key == [Integer(3)]));
+    sales.commit();
+    assert_eq!(sales.all(1).unwrap(), [row([1, 0, 9]), row([2, 0, 9]), row([3, 0, 9])]);
+}
+
+#[test]
+fn rows_that_do_not_fit_are_refused_before_they_can_be_logged() {
+    let shape = Sales::new().shape;
+    for bad in [vec![Integer(1)], row([1, 0, 1 << 40]), vec![Text("1".into()), Integer(0), Integer(0)]] {
+        assert!(matches!(
+            Write::edits(shape.clone(), vec![(Statement(1), Edit::Put(bad))]),
+            Err(StorageError::Value(_))
+        ));
+    }
+}
+
+#[test]
+fn damage_to_any_byte_is_named_and_never_gives_a_wrong_row() {
+    let mut sales = Sales::new();
+    sales.bulk(BulkAction::Insert, (0..20).map(|n| [n, n / 10, n * n])).unwrap();
+    sales.commit();
+    let keys = Vec::from_iter((0..20).map(|n| vec![Integer(n)]));
+    let read = || {
+        Ok((sales.all(1)?, support::look_up(&sales.rows, &sales.shape, &keys, transaction(1), Timestamp(1))?))
+    };
+    let (file, expected) = (sales.rows.files().remove(0), read().unwrap());
+    let on_disk = sales.directory.path().join(&file);
+    let intact = fs::read(&on_disk).unwrap();
+
+    for offset in 0..intact.len() {
+        let mut damaged = intact.clone();
+        damaged[offset] ^= 0x10;
+        fs::write(&on_disk, damaged).unwrap();
+        assert!(matches!(sales.store.verify(&file), Err(StorageError::Damaged { .. })));
+        match read() {
+            Ok(rows) => assert_eq!(rows, expected),
+            Err(StorageError::Damaged { path, .. }) => assert_eq!(path, file),
+            Err(other) => panic!("{other}"),
+        }
+    }
+    fs::write(&on_disk, intact).unwrap();
+    sales.store.verify(&file).unwrap();
+    assert_eq!(read().unwrap(), expected);
+}
+
+#[test]
+fn a_segment_is_a_parquet_file() {
+    let mut sales = Sales::new();
+    sales.bulk(BulkAction::Insert, (0..20).map(|n| [n, 20 - n, 0])).unwrap();
+    let file = fs::File::open(sales.directory.path().join(&sales.rows.files()[0])).unwrap();
+    let batches = ParquetRecordBatchReaderBuilder::try_new(file).unwrap().build().unwrap();
+    let rows: Vec<Row> = batches.flat_map(|batch| rows_of(&batch.unwrap()).unwrap()).collect();
+    assert_eq!(rows, Vec::from_iter((0..20).rev().map(|n| row([n, 20 - n, 0]))));
+}

@@ -1,0 +1,101 @@
+//! The steps that ask storage a question, and compare its answer with the oracle's.
+
+use rand::Rng;
+use rand::seq::IteratorRandom;
+use understudy_placement::{Outcome, Statement, Timestamp, TransactionId};
+use understudy_rows::{Filter, Key, Row, rows_of};
+use understudy_storage::{Current, Result, TableView};
+
+use crate::oracle::{Cells, row_of};
+use crate::{History, random, support};
+
+impl History {
+    pub fn look_up(&mut self, transaction: TransactionId) {
+        let keys: Vec<Key> =
+            (0..20).map(|_| self.shape.key_of(&random::row(&mut self.random, &self.shape))).collect();
+        let snapshot = self.snapshot();
+        let expected = keys.iter().map(|key| Current {
+            row: self.oracle.current(key, transaction).map(|cells| row_of(&self.shape, cells)),
+            changed_at: self.oracle.changed_at(key, snapshot),
+            pending: self.oracle.other_writer(key, transaction),
+        });
+        let expected: Vec<Current> = expected.collect();
+        for copy in &self.copies {
+            assert_eq!(support::look_up(copy, &self.shape, &keys, transaction, snapshot).unwrap(), expected);
+        }
+    }
+
+    pub fn read(&mut self, transaction: TransactionId) {
+        let (shape, snapshot) = (self.shape.clone(), self.snapshot());
+        let filter = random::filter(&mut self.random, &shape);
+        let passes = |cells: &Cells| filter.passes(&shape, &row_of(&shape, cells));
+        // A transaction moves its snapshot past the rows that it changes.
+        let could_see = |history: &History, writer| history.earliest_commit(writer) <= snapshot.0;
+        let statement = self.oracle.open[&transaction]
+            .iter()
+            .map(|edit| edit.0)
+            .chain([Statement(u32::MAX)])
+            .choose(&mut self.random);
+        let own = Some(transaction).filter(|own| could_see(self, *own)).zip(statement);
+        let mut view =
+            self.copies[self.random.random_range(0..2)].view(shape.clone(), snapshot, own, |_| true).unwrap();
+
+        let mut oracle = self.oracle.clone();
+        let others: Vec<_> =
+            oracle.open.keys().copied().filter(|other| own.is_none_or(|(own, _)| own != *other)).collect();
+        let touches = |other: &&TransactionId| {
+            let edits = oracle.net_edits(**other, Statement(u32::MAX));
+            edits
+                .iter()
+                .any(|(key, cells)| cells.iter().chain(oracle.at(key, Timestamp(u64::MAX))).any(passes))
+        };
+        assert_eq!(
+            view.undecided(&filter).unwrap(),
+            others.iter().filter(touches).copied().collect::<Vec<_>>()
+        );
+        for other in others {
+            if could_see(self, other) && self.random.random_bool(0.2) {
+                view.learn(other, Outcome::Committed(snapshot));
+                oracle.commit(other, snapshot);
+            }
+        }
+
+        let after = self.snapshot().min(snapshot);
+        assert_eq!(
+            view.changed(&filter, after).unwrap(),
+            oracle.touched(after, snapshot).into_iter().any(passes)
+        );
+
+        let mut table = oracle.table_at(snapshot);
+        table.extend(own.into_iter().flat_map(|(own, statement)| oracle.net_edits(own, statement)));
+        let all = sorted(table.values().flatten().map(|cells| row_of(&shape, cells)).collect());
+        let expected: Vec<Row> = all.iter().filter(|row| filter.passes(&shape, row)).cloned().collect();
+        assert_eq!(sorted(view.rows(&filter).unwrap()), expected, "{filter:?}");
+        let counted: usize = view.scan(&[], &filter).map(|batch| batch.unwrap().num_rows()).sum();
+        assert_eq!(counted, expected.len());
+
+        self.check_identities(&view).unwrap();
+        if self.random.random_bool(0.1)
+            && let Some((earlier, rows)) = self.held_view.replace((view, all))
+        {
+            assert_eq!(sorted(earlier.rows(&Filter::default()).unwrap()), rows);
+        }
+    }
+
+    fn check_identities(&mut self, view: &TableView) -> Result<()> {
+        for part in view.parts(&Filter::default()) {
+            let Some(identity) = part.identity() else { continue };
+            let mut rows = Vec::new();
+            for batch in part.scan(&[0, 1, 2], &Filter::default()) {
+                rows.extend(rows_of(&batch?)?);
+            }
+            assert_eq!(*self.identified.entry(identity).or_insert_with(|| rows.clone()), rows);
+        }
+        Ok(())
+    }
+}
+
+fn sorted(mut rows: Vec<Row>) -> Vec<Row> {
+    rows.sort();
+    rows
+}
