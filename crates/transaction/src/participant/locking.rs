@@ -115,11 +115,14 @@ impl Visit<'_> {
         if let Some(next) = next {
             return Ok(Tried::Blocked(Blocked::behind(&mut state, next, holders)));
         }
-        let Attempt::Ready(found) = self.look_up(&state, lookup, transaction, request.snapshot)? else {
-            return Ok(Tried::Cold);
-        };
-        assert!(found.iter().all(|current| current.pending.is_none()), "another wrote a key that is locked");
-        let changed = found.iter().any(|current| current.changed_at.is_some());
+        let since = request.snapshot.max(state.rows.horizon());
+        let Attempt::Ready(found) = self.look_up(&state, lookup, transaction, since)? else { return Ok(Tried::Cold) };
+        // One that was ahead in the queue had written the row in bulk, and has given back only its claim.
+        let writers = found.iter().filter_map(|current| current.pending).map(Blocker::holder).collect();
+        if let Some(blocked) = Blocked::by(&mut state, writers) {
+            return Ok(Tried::Blocked(blocked));
+        }
+        let changed = since > request.snapshot || found.iter().any(|current| current.changed_at.is_some());
         Ok(Tried::Done(Answer::Locked {
             rows: found.into_iter().map(|current| current.row).collect(),
             changed,

@@ -1,0 +1,180 @@
+//! Transactions that outlive workers, and workers that outlive gateways.
+
+use std::time::Duration;
+
+use tokio::time::{sleep, timeout};
+use understudy_placement::{GatewayId, WorkerId};
+use understudy_rows::Filter;
+
+use crate::locking::tills;
+use crate::system::*;
+
+#[test]
+fn an_open_transaction_keeps_its_locks_and_rows_through_a_failover() {
+    transcript(async |system| {
+        system.open(0..10).await;
+        let mut transaction = system.begin(0).await;
+        transaction.add(&[(1, -10)]).await.unwrap();
+        assert_eq!(transaction.total(&Filter::default()).await.unwrap(), 990);
+        transaction.add(&[(2, 10)]).await.unwrap();
+        let mut rival = system.spawn(1, |transaction| add_and_commit(transaction, vec![(1, 1), (2, -1)]));
+
+        for lost in [system.slice_of(1).primary, system.slice_of(1).fallback, system.slice_of(2).primary] {
+            system.world.cut_power(lost);
+            rival.assert_waits().await;
+            assert_eq!(transaction.balances(&[1, 2]).await.unwrap(), [90, 110]);
+            system.start_worker(lost).await;
+            system.await_serving().await;
+        }
+        transaction.commit().await.unwrap();
+        rival.join().await.unwrap();
+        assert_eq!(system.balances(&[1, 2]).await, [91, 109]);
+    });
+}
+
+#[test]
+fn the_feed_sees_no_error_while_workers_fail_one_at_a_time() {
+    transcript(async |system| {
+        system.open(0..10).await;
+        let tills = tills(&system, 6, 60);
+        for fault in 0..6 {
+            sleep(Duration::from_millis(system.world.roll(50..=500))).await;
+            let worker = WorkerId(system.world.roll(0..=u64::from(WORKERS) - 1) as u32);
+            match fault % 3 {
+                0 => system.world.cut_power(worker),
+                1 => system.world.pause(worker),
+                _ => system.world.isolate(worker),
+            }
+            for _ in 0..10 {
+                assert_eq!(system.total().await, 1_000);
+                sleep(Duration::from_millis(250)).await;
+            }
+            system.world.heal();
+            system.world.resume(worker);
+            if !system.world.is_running(worker) {
+                system.start_worker(worker).await;
+            }
+            sleep(Duration::from_secs(1)).await;
+            system.await_serving().await;
+        }
+        for till in tills {
+            till.join().await.unwrap();
+        }
+        assert_eq!(system.total().await, 1_000);
+    });
+}
+
+#[test]
+fn locks_that_die_with_both_copies_never_lose_an_update() {
+    transcript(async |system| {
+        system.open(0..2).await;
+        let mut transaction = system.begin(0).await;
+        transaction.add(&[(1, 1)]).await.unwrap();
+        let slice = system.slice_of(1);
+        [slice.primary, slice.fallback].into_iter().for_each(|worker| system.world.cut_power(worker));
+        system.start_worker(slice.primary).await;
+        system.start_worker(slice.fallback).await;
+        system.await_serving().await;
+        let rival = system.spawn(1, |transaction| add_and_commit(transaction, vec![(1, 10)]));
+        sleep(Duration::from_secs(1)).await;
+        let committed = transaction.commit().await.is_ok();
+        rival.join().await.unwrap();
+        assert_eq!(system.balances(&[1]).await, [110 + i64::from(committed)]);
+    });
+}
+
+#[test]
+fn two_down_refuses_only_the_rows_on_both() {
+    transcript(async |system| {
+        system.open(0..40).await;
+        let lost = system.slice_of(0);
+        let spared = (1..40).find(|id| ![lost.primary, lost.fallback].contains(&system.slice_of(*id).primary)).unwrap();
+        system.world.kill(lost.primary);
+        system.world.pause(lost.fallback);
+        let reading = async { system.begin(0).await.balances(&[0]).await };
+        let error = timeout(Duration::from_secs(10), reading).await.unwrap().unwrap_err();
+        assert_eq!(error.sqlstate(), "58000");
+        assert!([lost.primary, lost.fallback].iter().all(|worker| error.to_string().contains(&worker.to_string())));
+        add_and_commit(system.begin(0).await, vec![(spared, 1)]).await.unwrap();
+    });
+}
+
+#[test]
+fn a_gateway_cut_off_from_one_worker_goes_through_a_peer() {
+    transcript(async |system| {
+        system.world.cut(GatewayId(0), system.slice_of(1).primary);
+        add_and_commit(system.begin(0).await, vec![(1, 1)]).await.unwrap();
+        assert_eq!(system.begin(0).await.balances(&[1]).await.unwrap(), [1]);
+    });
+}
+
+#[test]
+fn a_gateway_that_dies_at_any_moment_of_a_commit_leaves_all_or_nothing() {
+    transcript(async |system| {
+        system.open(0..10).await;
+        let transfer = || (0..10).map(|id| (id, if id < 5 { 1 } else { -1 })).collect::<Vec<_>>();
+        for milliseconds in (0..40).step_by(2) {
+            let amounts = transfer();
+            let _doomed = system.spawn(0, |transaction| add_and_commit(transaction, amounts));
+            sleep(Duration::from_millis(milliseconds)).await;
+            system.world.kill(GatewayId(0));
+            assert_eq!(system.total().await, 1_000);
+            let next = add_and_commit(system.begin(1).await, transfer());
+            timeout(Duration::from_secs(3), next).await.unwrap().unwrap();
+            system.start_gateway(0).await;
+        }
+        assert_eq!(system.total().await, 1_000);
+    });
+}
+
+#[test]
+fn a_gateway_that_wakes_up_reports_what_really_happened() {
+    transcript(async |system| {
+        let mut committed = 0;
+        for milliseconds in (0..40).step_by(3) {
+            let sleeper = system.spawn(0, |transaction| add_and_commit(transaction, vec![(1, 1), (2, 1), (3, 1)]));
+            sleep(Duration::from_millis(milliseconds)).await;
+            system.world.pause(GatewayId(0));
+            add_and_commit(system.begin(1).await, vec![(1, 0), (2, 0), (3, 0)]).await.unwrap();
+            sleep(Duration::from_secs(2)).await;
+            system.world.resume(GatewayId(0));
+            match sqlstate(sleeper.join().await) {
+                "00000" => committed += 1,
+                failed => assert_eq!(failed, "40001"),
+            }
+            assert_eq!(system.balances(&[1, 2, 3]).await, [committed; 3]);
+        }
+    });
+}
+
+#[test]
+fn an_idle_transaction_of_a_live_gateway_is_left_alone() {
+    transcript(async |system| {
+        let mut idle = system.begin(0).await;
+        idle.add(&[(1, 1)]).await.unwrap();
+        let waiter = system.spawn(1, |transaction| add_and_commit(transaction, vec![(1, 1)]));
+        sleep(Duration::from_secs(90)).await;
+        idle.commit().await.unwrap();
+        waiter.join().await.unwrap();
+        assert_eq!(system.balances(&[1]).await, [2]);
+    });
+}
+
+#[test]
+fn a_reader_skips_a_transaction_that_is_stuck_half_prepared() {
+    transcript(async |system| {
+        system.open(0..40).await;
+        let stuck_on = system.slice_of(0).primary;
+        let apart = |id: &i64| ![system.slice_of(*id).primary, system.slice_of(*id).fallback].contains(&stuck_on);
+        let elsewhere = (1..40).find(apart).unwrap();
+        let mut writer = system.begin(0).await;
+        writer.add(&[(0, -1), (elsewhere, 1)]).await.unwrap();
+        system.world.pause(stuck_on);
+        let committing = on(system.gateway(0).host(), writer.commit());
+        sleep(Duration::from_millis(50)).await;
+        // Well before the paused worker can be given up.
+        assert_eq!(timeout(Duration::from_millis(400), system.total()).await, Ok(4_000));
+        committing.join().await.unwrap();
+        assert_eq!(system.balances(&[0, elsewhere]).await, [99, 101]);
+    });
+}

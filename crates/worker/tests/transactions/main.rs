@@ -1,0 +1,8 @@
+//! Transcripts of transactions on a simulated system: a real council, real workers and two gateways.
+
+mod bulk;
+mod failures;
+mod isolation;
+mod limits;
+mod locking;
+mod system;
