@@ -76,11 +76,11 @@ impl Visit<'_> {
         }
         let (store, table, rows) =
             (self.participant.0.store.clone(), request.table.clone(), request.rows.clone());
-        let BulkRequest { statement, action, .. } = *request;
+        let (slice, &BulkRequest { statement, action, .. }) = (self.slice, request);
         let build = move || {
             let batch = decode(rows.into())?;
             let footprint = Footprint::new(table.clone(), action, &batch)?;
-            Ok((Write::bulk(&store, table, statement, action, &[batch])?, footprint))
+            Ok((Write::bulk(&store, slice, table, statement, action, &[batch])?, footprint))
         };
         let built = self.host().compute(build).await;
         let (mut write, mut footprint) = built.map_err(|error| self.explain_bulk(request, error))?;

@@ -116,7 +116,9 @@ impl Visit<'_> {
             return Ok(Tried::Blocked(Blocked::behind(&mut state, next, holders)));
         }
         let since = request.snapshot.max(state.rows.horizon());
-        let Attempt::Ready(found) = self.look_up(&state, lookup, transaction, since)? else { return Ok(Tried::Cold) };
+        let Attempt::Ready(found) = self.look_up(&state, lookup, transaction, since)? else {
+            return Ok(Tried::Cold);
+        };
         // One that was ahead in the queue had written the row in bulk, and has given back only its claim.
         let writers = found.iter().filter_map(|current| current.pending).map(Blocker::holder).collect();
         if let Some(blocked) = Blocked::by(&mut state, writers) {

@@ -152,8 +152,8 @@ impl Machine for SliceState {
     type Entry = Entry;
     type Snapshot = Snapshot;
 
-    fn new(store: &Arc<Store>, _slice: SliceId) -> SliceState {
-        let rows = SliceRows::new(store.clone());
+    fn new(store: &Arc<Store>, slice: SliceId) -> SliceState {
+        let rows = SliceRows::new(store.clone(), slice);
         SliceState { rows, locks: Locks::default(), ledger: Ledger::default(), awaited: BTreeMap::new() }
     }
 
@@ -172,7 +172,7 @@ impl Machine for SliceState {
     }
 
     fn files_in_use(&self) -> Vec<FilePath> {
-        self.rows.files()
+        self.rows.files_in_use()
     }
 
     fn snapshot(&self) -> Snapshot {
@@ -187,10 +187,10 @@ impl Machine for SliceState {
         codec::encode(&(Bytes::from(snapshot.rows.encode()), snapshot.locks, snapshot.ledger))
     }
 
-    fn restore(store: &Arc<Store>, _slice: SliceId, encoded: Bytes) -> Result<SliceState, MachineError> {
+    fn restore(store: &Arc<Store>, slice: SliceId, encoded: Bytes) -> Result<SliceState, MachineError> {
         let (rows, locks, ledger): (Bytes, _, _) = codec::decode(&encoded)?;
         Ok(SliceState {
-            rows: SliceRows::restore(store.clone(), &rows)?,
+            rows: SliceRows::restore(store.clone(), slice, &rows)?,
             locks,
             ledger,
             awaited: BTreeMap::new(),

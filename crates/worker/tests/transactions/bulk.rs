@@ -40,7 +40,8 @@ fn a_batch_is_seen_whole_or_not_at_all() {
             assert_eq!(batch.total(&Filter::default()).await.unwrap(), 3_501);
             assert_eq!(system.total().await, 60_000);
 
-            let mut basket = system.spawn(1, |transaction| add_and_commit(transaction, vec![(1, 5), (2, -5)]));
+            let mut basket =
+                system.spawn(1, |transaction| add_and_commit(transaction, vec![(1, 5), (2, -5)]));
             basket.assert_waits().await;
             if commits {
                 batch.commit().await.unwrap();
@@ -87,7 +88,8 @@ fn a_load_and_a_basket_wait_for_each_other_only_over_a_shared_key() {
             sleep(Duration::from_secs(3)).await;
             early.rollback();
         };
-        let (written, ()) = tokio::join!(system.write_bulk(&grant, BulkAction::Insert, many(200..300, 1)), give_up);
+        let (written, ()) =
+            tokio::join!(system.write_bulk(&grant, BulkAction::Insert, many(200..300, 1)), give_up);
         assert_eq!(written, Ok(100));
         loader.commit().await.unwrap();
         late.join().await.unwrap();
@@ -104,7 +106,8 @@ fn a_batch_outlives_a_worker_and_writes_each_row_once() {
             sleep(Duration::from_millis(system.world.roll(0..=150))).await;
             system.world.cut_power(WorkerId(2));
         };
-        let (written, ()) = tokio::join!(system.write_bulk(&grant, BulkAction::Insert, many(0..1_000, 1)), fault);
+        let (written, ()) =
+            tokio::join!(system.write_bulk(&grant, BulkAction::Insert, many(0..1_000, 1)), fault);
         assert_eq!(written, Ok(1_000));
         loader.commit().await.unwrap();
         assert_eq!(system.total().await, 1_000);

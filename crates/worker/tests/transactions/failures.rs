@@ -88,13 +88,19 @@ fn two_down_refuses_only_the_rows_on_both() {
     transcript(async |system| {
         system.open(0..40).await;
         let lost = system.slice_of(0);
-        let spared = (1..40).find(|id| ![lost.primary, lost.fallback].contains(&system.slice_of(*id).primary)).unwrap();
+        let spared = (1..40)
+            .find(|id| ![lost.primary, lost.fallback].contains(&system.slice_of(*id).primary))
+            .unwrap();
         system.world.kill(lost.primary);
         system.world.pause(lost.fallback);
         let reading = async { system.begin(0).await.balances(&[0]).await };
         let error = timeout(Duration::from_secs(10), reading).await.unwrap().unwrap_err();
         assert_eq!(error.sqlstate(), "58000");
-        assert!([lost.primary, lost.fallback].iter().all(|worker| error.to_string().contains(&worker.to_string())));
+        assert!(
+            [lost.primary, lost.fallback]
+                .iter()
+                .all(|worker| error.to_string().contains(&worker.to_string()))
+        );
         add_and_commit(system.begin(0).await, vec![(spared, 1)]).await.unwrap();
     });
 }
@@ -132,7 +138,8 @@ fn a_gateway_that_wakes_up_reports_what_really_happened() {
     transcript(async |system| {
         let mut committed = 0;
         for milliseconds in (0..40).step_by(3) {
-            let sleeper = system.spawn(0, |transaction| add_and_commit(transaction, vec![(1, 1), (2, 1), (3, 1)]));
+            let sleeper =
+                system.spawn(0, |transaction| add_and_commit(transaction, vec![(1, 1), (2, 1), (3, 1)]));
             sleep(Duration::from_millis(milliseconds)).await;
             system.world.pause(GatewayId(0));
             add_and_commit(system.begin(1).await, vec![(1, 0), (2, 0), (3, 0)]).await.unwrap();
@@ -165,7 +172,8 @@ fn a_reader_skips_a_transaction_that_is_stuck_half_prepared() {
     transcript(async |system| {
         system.open(0..40).await;
         let stuck_on = system.slice_of(0).primary;
-        let apart = |id: &i64| ![system.slice_of(*id).primary, system.slice_of(*id).fallback].contains(&stuck_on);
+        let apart =
+            |id: &i64| ![system.slice_of(*id).primary, system.slice_of(*id).fallback].contains(&stuck_on);
         let elsewhere = (1..40).find(apart).unwrap();
         let mut writer = system.begin(0).await;
         writer.add(&[(0, -1), (elsewhere, 1)]).await.unwrap();

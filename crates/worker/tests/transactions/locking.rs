@@ -49,7 +49,8 @@ fn a_deadlock_costs_one_transaction_and_never_the_heavy_one() {
         let (mut light, mut heavy) = (system.begin(0).await, system.begin(1).await);
         light.add(&[(1, 1)]).await.unwrap();
         heavy.lock_where(&accounts(), &in_branch(2), LockMode::Exclusive).await.unwrap();
-        let (light, heavy) = tokio::join!(add_and_commit(light, vec![(2, 1)]), add_and_commit(heavy, vec![(1, 5)]));
+        let (light, heavy) =
+            tokio::join!(add_and_commit(light, vec![(2, 1)]), add_and_commit(heavy, vec![(1, 5)]));
         assert_eq!([sqlstate(light), sqlstate(heavy)], ["40P01", "00000"]);
 
         let mut ring = Vec::new();
@@ -100,7 +101,9 @@ fn ranges_are_not_starved_by_the_feed_and_fail_nobody() {
         system.open(0..10).await;
         let tills = tills(&system, 8, 30);
         sleep(Duration::from_millis(100)).await;
-        for batch in [system.spawn(0, sweep_branch), system.spawn(1, sweep_branch), system.spawn(0, sweep_branch)] {
+        for batch in
+            [system.spawn(0, sweep_branch), system.spawn(1, sweep_branch), system.spawn(0, sweep_branch)]
+        {
             batch.join().await.unwrap();
         }
         assert!(system.balances(&[0]).await[0] > 100 - 8 * 30, "the ranges waited for the feed to end");
@@ -134,7 +137,9 @@ fn a_statement_can_be_cancelled_at_any_moment() {
             transaction.add(&[(0, 1)]).await.unwrap();
             let savepoint = transaction.savepoint();
             let statements = async {
-                transaction.add(&[(0, 1_000), (milliseconds + 10, 1_000), (milliseconds + 50, 1_000)]).await?;
+                transaction
+                    .add(&[(0, 1_000), (milliseconds + 10, 1_000), (milliseconds + 50, 1_000)])
+                    .await?;
                 transaction.total(&Filter::default()).await
             };
             _ = timeout(Duration::from_millis(milliseconds as u64), statements).await;

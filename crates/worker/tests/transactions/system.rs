@@ -11,7 +11,9 @@ use understudy_council::{Client, Config};
 use understudy_host::simulated::{self, World};
 use understudy_host::{Bug, Host};
 use understudy_placement::{CouncilId, GatewayId, Layout, Slice, WorkerId};
-use understudy_rows::{Column, ColumnId, ColumnType, Condition, Filter, Key, Row, TableId, TableShape, Test, Value, batch_of};
+use understudy_rows::{
+    Column, ColumnId, ColumnType, Condition, Filter, Key, Row, TableId, TableShape, Test, Value, batch_of,
+};
 use understudy_transaction::{BulkAction, BulkGrant, BulkWriter, Coordinator, Result, Transaction};
 use understudy_worker::{Settings, Worker};
 
@@ -158,7 +160,11 @@ impl System {
     }
 
     /// Runs a whole transaction as a task of a gateway.
-    pub fn spawn<T: Send + 'static, Run>(&self, gateway: u32, script: impl FnOnce(Transaction) -> Run) -> Task<T>
+    pub fn spawn<T: Send + 'static, Run>(
+        &self,
+        gateway: u32,
+        script: impl FnOnce(Transaction) -> Run,
+    ) -> Task<T>
     where
         Run: Future<Output = T> + Send + 'static,
     {
@@ -185,7 +191,8 @@ impl System {
     /// Writes rows in bulk from a worker, in several lots.
     pub async fn write_bulk(&self, grant: &BulkGrant, action: BulkAction, rows: Vec<Row>) -> Result<u64> {
         let (worker, grant) = (self.workers().remove(0), grant.clone());
-        let mut writer = BulkWriter::new(worker.host().clone(), worker.council().clone(), grant.clone(), 8 << 10);
+        let mut writer =
+            BulkWriter::new(worker.host().clone(), worker.council().clone(), grant.clone(), 8 << 10);
         let writing = async move {
             for rows in rows.chunks(50) {
                 let batch = batch_of(&grant.table, rows).unwrap();
@@ -214,7 +221,9 @@ pub fn account(id: i64, balance: i64) -> Row {
 }
 
 pub fn in_branch(branch: i64) -> Filter {
-    Filter { conditions: vec![Condition { column: ColumnId(1), test: Test::one_of(vec![Value::Integer(branch)]) }] }
+    Filter {
+        conditions: vec![Condition { column: ColumnId(1), test: Test::one_of(vec![Value::Integer(branch)]) }],
+    }
 }
 
 fn balance(row: &Row) -> i64 {
@@ -236,7 +245,8 @@ pub trait Statements {
 impl Statements for Transaction {
     async fn add(&mut self, amounts: &[(i64, i64)]) -> Result<()> {
         self.next_statement().await?;
-        let rows = self.lock(&accounts(), &amounts.iter().map(|(id, _)| key(*id)).collect::<Vec<_>>()).await?;
+        let rows =
+            self.lock(&accounts(), &amounts.iter().map(|(id, _)| key(*id)).collect::<Vec<_>>()).await?;
         for ((id, amount), row) in amounts.iter().zip(rows) {
             self.put(&accounts(), account(*id, row.as_ref().map_or(0, balance) + amount));
         }
