@@ -1,53 +1,84 @@
-//! The gateway's side.
+//! The gateway's side: what the SQL layer calls.
 
-use std::path::PathBuf;
+use std::collections::HashSet;
 use std::pin::Pin;
+use std::sync::Arc;
 use std::task::{Context, Poll};
 
 use datafusion::arrow::array::RecordBatch;
 use datafusion::execution::SessionState;
 use datafusion::logical_expr::LogicalPlan;
-use futures::Stream;
-use serde::{Deserialize, Serialize};
+use futures::stream::BoxStream;
+use futures::{FutureExt, Stream, StreamExt};
+use parking_lot::Mutex;
 use understudy_council::Client;
 use understudy_dialect::SqlError;
-use understudy_host::Host;
+use understudy_host::{Host, Service};
 use understudy_rows::TableId;
-use understudy_transaction::{BulkAction, BulkGrant, ReadView, Transaction, TransactionError};
+use understudy_transaction::{BulkGrant, ReadView, Transaction, TransactionError};
 
-/// What queries may use on one node, gateway or worker.
-#[derive(Clone, Debug)]
-pub struct Settings {
-    /// This node's share of `worker_memory` for queries.
-    pub memory_bytes: usize,
-    /// Where queries that outgrow it spill. Emptied at each start.
-    pub spill_directory: PathBuf,
-    /// Threads for each of the three lanes. None starts before it is needed.
-    pub threads: usize,
-}
+use crate::failure::Failure;
+use crate::lanes::Lane;
+use crate::node::{Node, Settings};
+use crate::operators::{Output, Sink};
+use crate::planning::Sizes;
+use crate::running::{Admission, Hedges, Query, Setbacks};
+use crate::transport::{QueryId, WhichEnded};
 
 /// Runs one gateway's queries. Clones share everything.
 #[derive(Clone)]
-pub struct Engine {}
+pub struct Engine(Arc<Gateway>);
 
-/// A query's result. Dropping it stops the work on every node.
-pub struct Rows {}
+pub(crate) struct Gateway {
+    pub node: Arc<Node>,
+    pub tuning: Tuning,
+    pub sizes: Sizes,
+    pub admission: Admission,
+    pub hedges: Hedges,
+    /// The attempts under way. A worker that asks is told that all others have ended.
+    pub live: Arc<Mutex<HashSet<QueryId>>>,
+}
 
-impl Stream for Rows {
-    type Item = Result<RecordBatch, SqlError>;
-    fn poll_next(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Option<Self::Item>> {
-        todo!()
+/// The sizes at which plans change their shape. They decide only speed, and tests lower them to reach every shape
+/// with few rows.
+#[derive(Clone, Debug)]
+pub struct Tuning {
+    /// Up to this many rows are grouped at the gateway, where that takes less time than to set up a shuffle.
+    pub gather_rows: f64,
+    /// A side of a join of up to this many bytes goes to the gateway, if the other side is there already.
+    pub gather_bytes: f64,
+    /// Up to this many bytes go to each task inside its plan.
+    pub relay_bytes: f64,
+    /// What it costs to set up an exchange, as if it were bytes moved.
+    pub exchange_bytes: f64,
+    /// A task that reads no slice is worth starting for this many rows.
+    pub rows_per_task: f64,
+    /// Runs even fragments without exchanges as stages, to measure what sending them straight saves.
+    pub always_staged: bool,
+}
+
+impl Default for Tuning {
+    fn default() -> Tuning {
+        Tuning {
+            gather_rows: 200e3,
+            gather_bytes: 256e3,
+            relay_bytes: 4e6,
+            exchange_bytes: 8e6,
+            rows_per_task: 50e3,
+            always_staged: false,
+        }
     }
 }
 
-/// One thing to do with each row of a writing query. Most statements have one; `MERGE` has several.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Output {
-    pub action: BulkAction,
-    /// The query's columns that make the row to write, or for a delete its key.
-    pub columns: Vec<usize>,
-    /// A boolean column of the query: rows for which it is not true are left out.
-    pub when: Option<usize>,
+/// A query's result. Dropping it stops the work on every node.
+pub struct Rows(BoxStream<'static, Result<RecordBatch, Failure>>);
+
+impl Stream for Rows {
+    type Item = Result<RecordBatch, SqlError>;
+
+    fn poll_next(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Option<Self::Item>> {
+        self.0.poll_next_unpin(context).map_err(SqlError::from)
+    }
 }
 
 #[derive(Clone, Debug, thiserror::Error)]
@@ -59,21 +90,51 @@ pub enum WriteError {
     Transaction(#[from] TransactionError),
 }
 
+impl From<Failure> for WriteError {
+    fn from(failure: Failure) -> WriteError {
+        match failure {
+            Failure::Transaction(error) => WriteError::Transaction(error),
+            other => WriteError::Query(other.into()),
+        }
+    }
+}
+
 impl Engine {
-    /// Serves [`Service::Query`](understudy_host::Service), on which workers ask whether queries still run.
+    /// Serves [`Service::Query`], on which workers ask whether queries still run.
     pub fn new(host: Host, council: Client, settings: Settings) -> Engine {
-        todo!()
+        let live = Arc::new(Mutex::new(HashSet::new()));
+        let running = live.clone();
+        host.serve(Service::Query, move |_, WhichEnded(mut queries)| {
+            let running = running.lock();
+            queries.retain(|query| !running.contains(query));
+            std::future::ready(queries)
+        });
+        Engine::assemble(Node::new(host, council, settings), live, Tuning::default())
+    }
+
+    /// Another engine on the same gateway, which plans by other sizes.
+    pub fn tuned(&self, tuning: Tuning) -> Engine {
+        Engine::assemble(self.0.node.clone(), self.0.live.clone(), tuning)
+    }
+
+    fn assemble(node: Arc<Node>, live: Arc<Mutex<HashSet<QueryId>>>, tuning: Tuning) -> Engine {
+        let (sizes, admission, hedges) = Default::default();
+        Engine(Arc::new(Gateway { node, tuning, sizes, admission, hedges, live }))
     }
 
     /// The functions and rules that every node has. Optimize plans with this, or with a copy that has more:
     /// other functions, and tables other than [`StoredTable`](crate::StoredTable), run on the gateway.
     pub fn state(&self) -> &SessionState {
-        todo!()
+        self.0.node.state()
     }
 
     /// Starts an optimized plan. Hold the view's snapshot until the rows are dropped.
     pub fn run(&self, plan: LogicalPlan, view: ReadView) -> Rows {
-        todo!()
+        let (sender, batches) = futures::channel::mpsc::channel(0);
+        let failure = self.query(plan, view).run(sender).into_stream().filter_map(async |ended| ended.err());
+        Rows(
+            self.0.node.lanes.stream(Lane::Quick, futures::stream::select(batches.map(Ok), failure.map(Err))),
+        )
     }
 
     /// Writes the rows of an optimized plan from the nodes that produce them, and counts the rows written.
@@ -83,10 +144,21 @@ impl Engine {
         plan: LogicalPlan,
         outputs: Vec<Output>,
         transaction: &mut Transaction,
-        grant: BulkGrant,
+        mut grant: BulkGrant,
         view: ReadView,
     ) -> Result<u64, WriteError> {
-        todo!()
+        let (mut query, mut setbacks) = (self.query(plan, view), Setbacks::default());
+        loop {
+            let sink = Sink { grant: grant.clone(), outputs: outputs.clone() };
+            match self.0.node.lanes.run(Lane::Quick, query.clone().write(sink, setbacks.clone())).await {
+                Ok(written) => {
+                    self.forget_size(grant.table.id);
+                    return Ok(written);
+                }
+                Err(failure) => query.recover(&mut setbacks, failure).await?,
+            }
+            (grant, query.view) = transaction.restart_statement(&grant, query.view).await?;
+        }
     }
 
     /// The lines of `EXPLAIN`: which workers run what. To `analyze` runs the plan, and adds how many rows moved.
@@ -96,11 +168,15 @@ impl Engine {
         view: ReadView,
         analyze: bool,
     ) -> Result<Vec<String>, SqlError> {
-        todo!()
+        Ok(self.0.node.lanes.run(Lane::Quick, self.query(plan, view).explain(analyze)).await?)
     }
 
     /// Forgets the table's cached size, as after `COPY` or `ANALYZE`.
     pub fn forget_size(&self, table: TableId) {
-        todo!()
+        self.0.sizes.forget(table);
+    }
+
+    fn query(&self, plan: LogicalPlan, view: ReadView) -> Query {
+        Query { gateway: self.0.clone(), plan, view }
     }
 }

@@ -1,10 +1,32 @@
 //! Queries: from an optimized logical plan to a stream of batches.
-#![allow(clippy::todo, unused)]
+//!
+//! A gateway's [`Engine`] takes a plan through these parts, and [`serve`] is the workers' half.
+//!
+//! - `planning` turns it into a tree of *fragments*. A fragment is a piece of the plan that several *tasks*
+//!   run at once, each on one worker and over slices of which that worker holds a copy.
+//! - `operators` are the nodes that this crate adds to DataFusion's: scans, the edges between fragments,
+//!   and the sink of a bulk write.
+//! - `running` routes the tasks and sees the query through failures. A fragment that needs nothing from other
+//!   workers is sent straight to them; one that does runs as stages of `datafusion-distributed`.
+//! - `transport` carries plans out and pages of rows back, and notices workers that have gone silent.
+//! - `serving` runs tasks on a worker.
+//!
+//! On both sides all computing happens in `lanes`, which keep short queries ahead of long ones, and within
+//! the pool of `memory`.
 
-mod conditions;
 mod engine;
-mod table;
+mod failure;
+mod lanes;
+mod memory;
+mod node;
+mod operators;
+mod planning;
+mod running;
+mod serving;
+mod transport;
 
-pub use conditions::filter_of;
-pub use engine::*;
-pub use table::{StoredTable, reads};
+pub use engine::{Engine, Rows, Tuning, WriteError};
+pub use node::Settings;
+pub use operators::Output;
+pub use planning::{StoredTable, filter_of, reads};
+pub use serving::serve;

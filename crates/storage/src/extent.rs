@@ -41,6 +41,13 @@ impl Passing {
 impl Extent {
     pub const UNKNOWN: Extent = Extent { span: Span::Unknown, has_nulls: true, ascending: false };
 
+    pub fn bounds(&self) -> Option<(&Value, &Value)> {
+        match &self.span {
+            Span::Between(least, greatest) => Some((least, greatest)),
+            Span::OnlyNulls | Span::Unknown => None,
+        }
+    }
+
     pub fn of(array: &dyn Array) -> Extent {
         let has_nulls = array.null_count() > 0;
         let (ends, ascending) = match Native::of(array) {

@@ -69,7 +69,7 @@ async fn start_worker(system: &System, seat: &Seat<'_>, host: &Host) -> Result<(
         threads: (2 * cores()).div_ceil(system.machine.workers as usize).min(cores()),
     };
     let worker = Worker::start(host.clone(), settings).await?;
-    drop(queries); // TODO: understudy_query::serve(worker.clone(), queries);
+    understudy_query::serve(worker.clone(), queries);
     admin::serve_worker(host, worker);
     Ok(())
 }

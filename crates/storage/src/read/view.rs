@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use roaring::RoaringBitmap;
 use understudy_placement::{Outcome, Statement, Timestamp, TransactionId};
-use understudy_rows::{Column, Filter, Row, TableShape, Test, Value, rows_of};
+use understudy_rows::{Column, ColumnId, Filter, Row, TableShape, Test, Value, rows_of};
 
 use super::{Query, Scan, Visible};
 use crate::journal::{Effect, UndoJournal};
@@ -194,6 +194,12 @@ impl PartView {
     /// An upper bound on the visible rows.
     pub fn stored_rows(&self) -> usize {
         self.part.rows() as usize
+    }
+
+    /// The least and greatest values stored in a column, if this is a segment and its summary has them.
+    pub fn bounds(&self, column: ColumnId) -> Option<(&Value, &Value)> {
+        let index = self.part.columns().iter().position(|stored| stored.id == column)?;
+        self.part.segment()?.extents[index].bounds()
     }
 
     /// Exactly the visible rows that pass `filter`, with the schema `shape.schema_of(projection)`. An empty

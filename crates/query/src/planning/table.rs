@@ -12,7 +12,8 @@ use datafusion::logical_expr::{Expr, LogicalPlan, TableProviderFilterPushDown, T
 use datafusion::physical_plan::ExecutionPlan;
 use understudy_rows::{Column, Filter, TableShape};
 
-use crate::conditions::{filter_of, translate};
+use super::conditions::{filter_of, translate};
+use crate::operators::{Operation, Scan};
 
 /// A table whose rows are on the workers. It holds no snapshot, so plans over it can be kept and run again.
 #[derive(Debug)]
@@ -71,11 +72,15 @@ impl TableProvider for StoredTable {
     async fn scan(
         &self,
         _session: &dyn Session,
-        _projection: Option<&Vec<usize>>,
-        _conditions: &[Expr],
+        projection: Option<&Vec<usize>>,
+        conditions: &[Expr],
         _limit: Option<usize>,
     ) -> Result<Arc<dyn ExecutionPlan>> {
-        todo!()
+        let projection = projection.cloned().unwrap_or_else(|| (0..self.shape.columns.len()).collect());
+        let schema = Arc::new(self.schema.project(&projection)?);
+        let names = Some((self.name.clone(), self.schema.clone()));
+        let scan = Scan { table: self.shape.clone(), projection, filter: filter_of(self, conditions), names };
+        Ok(scan.plan(schema, Vec::new()))
     }
 }
 

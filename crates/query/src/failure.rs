@@ -1,0 +1,69 @@
+//! Why a task failed, in a form that survives DataFusion's operators and the network.
+
+use std::error::Error;
+
+use datafusion::common::DataFusionError;
+use serde::{Deserialize, Serialize};
+use understudy_dialect::{SqlError, SqlState};
+use understudy_placement::WorkerId;
+use understudy_transaction::TransactionError;
+
+#[derive(Clone, Debug, thiserror::Error, Serialize, Deserialize)]
+pub(crate) enum Failure {
+    /// The worker is dead or silent, or has forgotten the task.
+    #[error("{0} does not answer")]
+    Lost(WorkerId),
+    /// The worker is alive, but its copy of a slice is stale or damaged.
+    #[error("{1}")]
+    Refused(WorkerId, TransactionError),
+    #[error(transparent)]
+    Transaction(TransactionError),
+    #[error(transparent)]
+    Sql(SqlError),
+}
+
+impl Failure {
+    /// The worker without which another try may succeed.
+    pub fn culprit(&self) -> Option<WorkerId> {
+        match self {
+            Failure::Lost(worker) | Failure::Refused(worker, _) => Some(*worker),
+            Failure::Transaction(_) | Failure::Sql(_) => None,
+        }
+    }
+
+    /// An error in reading `worker`'s own copy of a slice.
+    pub fn reading(worker: WorkerId, error: TransactionError) -> Failure {
+        if error.try_other_copy() { Failure::Refused(worker, error) } else { Failure::Transaction(error) }
+    }
+
+    pub fn internal(message: impl std::fmt::Display) -> Failure {
+        Failure::Sql(SqlError::internal(message))
+    }
+}
+
+impl From<Failure> for DataFusionError {
+    fn from(failure: Failure) -> DataFusionError {
+        DataFusionError::External(Box::new(failure))
+    }
+}
+
+impl From<DataFusionError> for Failure {
+    fn from(error: DataFusionError) -> Failure {
+        let outermost: &(dyn Error + 'static) = &error;
+        std::iter::successors(Some(outermost), |&error| error.source())
+            .find_map(|error| error.downcast_ref::<Failure>().cloned())
+            .unwrap_or_else(|| Failure::Sql(SqlError::from(&error)))
+    }
+}
+
+impl From<Failure> for SqlError {
+    fn from(failure: Failure) -> SqlError {
+        match failure {
+            Failure::Lost(_) => SqlState::SYSTEM_ERROR.error(failure.to_string()),
+            Failure::Refused(_, error) | Failure::Transaction(error) => {
+                SqlState::new(error.sqlstate()).error(error.to_string())
+            }
+            Failure::Sql(error) => error,
+        }
+    }
+}

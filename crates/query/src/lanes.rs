@@ -1,0 +1,234 @@
+//! Three pools of threads, so that short queries never wait behind long ones, and commits behind neither.
+//!
+//! Nobody labels a query and no estimate is trusted. Work starts in the quick lane, and when it has used its
+//! allowance of processor time there it moves down to threads of lower priority. The operating system does the
+//! rest, also between the workers of one machine: a lower lane gets only the cores that higher ones leave.
+//!
+//! A lane starts its threads when it is first used, so an idle worker has none.
+
+use std::cell::Cell;
+use std::panic::AssertUnwindSafe;
+use std::sync::{Arc, OnceLock};
+use std::task::Poll;
+use std::time::{Duration, Instant};
+
+use futures::future::{AbortHandle, Abortable, BoxFuture, poll_fn};
+use futures::stream::BoxStream;
+use futures::{FutureExt, Stream, StreamExt};
+use nix::time::ClockId;
+use serde::{Deserialize, Serialize};
+use tokio::runtime::{Builder, Runtime};
+use tokio::sync::mpsc;
+
+use crate::failure::Failure;
+
+/// How long work may keep a thread before it lets others in its lane have a turn.
+const TURN: Duration = Duration::from_micros(500);
+
+/// Plans are trees, and are walked by recursion.
+const STACK_BYTES: usize = 16 << 20;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum Lane {
+    Quick,
+    Steady,
+    Heavy,
+}
+
+impl Lane {
+    fn niceness(self) -> i32 {
+        match self {
+            Lane::Quick => 0,
+            Lane::Steady => 10,
+            Lane::Heavy => 19,
+        }
+    }
+
+    /// The processor time that work may use in this lane, and the lane to which it then moves.
+    fn allowance(self) -> Option<(Duration, Lane)> {
+        match self {
+            Lane::Quick => Some((Duration::from_millis(15), Lane::Steady)),
+            Lane::Steady => Some((Duration::from_millis(300), Lane::Heavy)),
+            Lane::Heavy => None,
+        }
+    }
+}
+
+thread_local! {
+    static CURRENT: Cell<Option<Lane>> = const { Cell::new(None) };
+}
+
+pub(crate) struct Lanes {
+    threads: usize,
+    runtimes: [OnceLock<Runtime>; 3],
+}
+
+/// Stops the work when dropped.
+#[must_use]
+pub(crate) struct Work(AbortHandle);
+
+impl Drop for Work {
+    fn drop(&mut self) {
+        self.0.abort();
+    }
+}
+
+impl Lanes {
+    pub fn new(threads: usize) -> Arc<Lanes> {
+        Arc::new(Lanes { threads: threads.max(1), runtimes: Default::default() })
+    }
+
+    pub fn spawn(self: &Arc<Self>, lane: Lane, work: impl Future<Output = ()> + Send + 'static) -> Work {
+        let (handle, registration) = AbortHandle::new_pair();
+        self.enter(lane, Abortable::new(work, registration).map(drop).boxed());
+        Work(handle)
+    }
+
+    /// Computes `items` in a lane, one ahead of the reader. A panic becomes the last item.
+    pub fn stream<T: Send + 'static>(
+        self: &Arc<Self>,
+        lane: Lane,
+        items: impl Stream<Item = Result<T, Failure>> + Send + 'static,
+    ) -> BoxStream<'static, Result<T, Failure>> {
+        let (sender, receiver) = mpsc::channel(1);
+        let work = self.spawn(lane, async move {
+            let mut items = AssertUnwindSafe(items).catch_unwind().boxed();
+            while let Ok(room) = sender.reserve().await {
+                let item = items.next().await.map(|item| item.unwrap_or_else(|panic| Err(panicked(&*panic))));
+                let more = matches!(item, Some(Ok(_)));
+                room.send(item);
+                if !more {
+                    break;
+                }
+            }
+        });
+        // The end is an item too, so that work which vanishes is never taken to have finished.
+        let items = futures::stream::unfold(Some((receiver, work)), |running| async move {
+            let (mut receiver, work) = running?;
+            let item =
+                receiver.recv().await.unwrap_or(Some(Err(Failure::internal("the node is stopping"))))?;
+            let running = item.is_ok().then_some((receiver, work));
+            Some((item, running))
+        });
+        items.fuse().boxed()
+    }
+
+    pub async fn run<T: Send + 'static>(
+        self: &Arc<Self>,
+        lane: Lane,
+        work: impl Future<Output = Result<T, Failure>> + Send + 'static,
+    ) -> Result<T, Failure> {
+        self.stream(lane, work.into_stream()).next().await.expect("a future gives one item")
+    }
+
+    /// For work that takes locks which commits need too: a thread of low priority might be left holding one.
+    pub async fn run_promptly<T: Send + 'static>(
+        self: &Arc<Self>,
+        work: impl Future<Output = Result<T, Failure>> + Send + 'static,
+    ) -> Result<T, Failure> {
+        if CURRENT.get() == Some(Lane::Quick) { work.await } else { self.run(Lane::Quick, work).await }
+    }
+
+    fn enter(self: &Arc<Self>, lane: Lane, mut work: BoxFuture<'static, ()>) {
+        let Some((allowance, lower)) = lane.allowance() else {
+            return drop(self.runtime(lane).spawn(work));
+        };
+        let lanes = Arc::downgrade(self);
+        self.runtime(lane).spawn(async move {
+            let mut used = Duration::ZERO;
+            let unfinished = poll_fn(|context| {
+                let before = processor_time();
+                if work.poll_unpin(context).is_ready() {
+                    return Poll::Ready(false);
+                }
+                used += processor_time().saturating_sub(before);
+                if used > allowance { Poll::Ready(true) } else { Poll::Pending }
+            });
+            if unfinished.await
+                && let Some(lanes) = lanes.upgrade()
+            {
+                lanes.enter(lower, work);
+            }
+        });
+    }
+
+    fn runtime(&self, lane: Lane) -> &Runtime {
+        self.runtimes[lane as usize].get_or_init(|| {
+            Builder::new_multi_thread()
+                .worker_threads(self.threads)
+                .thread_name(format!("{lane:?}-lane").to_lowercase())
+                .thread_stack_size(STACK_BYTES)
+                .on_thread_start(move || {
+                    CURRENT.set(Some(lane));
+                    understudy_host::real::lower_priority(lane.niceness());
+                })
+                // Work arrives from other threads, and must not wait while long work takes turn after turn.
+                .global_queue_interval(1)
+                .event_interval(4)
+                .enable_time()
+                .build()
+                .expect("the process can start threads")
+        })
+    }
+}
+
+impl Drop for Lanes {
+    fn drop(&mut self) {
+        self.runtimes.iter_mut().filter_map(OnceLock::take).for_each(Runtime::shutdown_background);
+    }
+}
+
+/// Makes a stream that is always ready give up its thread now and then. Only then can the work that reads it
+/// be stopped, or moved to another lane.
+pub(crate) fn taking_turns<S: Stream + Send + Unpin>(mut stream: S) -> impl Stream<Item = S::Item> + Send {
+    let mut turn_began = None;
+    futures::stream::poll_fn(move |context| {
+        if turn_began.get_or_insert_with(Instant::now).elapsed() > TURN {
+            turn_began = None;
+            // Unlike a plain wake, this puts the work behind all else that is ready.
+            let _ = std::pin::pin!(tokio::task::yield_now()).poll(context);
+            return Poll::Pending;
+        }
+        let polled = stream.poll_next_unpin(context);
+        if polled.is_pending() {
+            turn_began = None;
+        }
+        polled
+    })
+}
+
+/// Unlike the time on a clock, this does not grow while the thread waits for a core.
+fn processor_time() -> Duration {
+    ClockId::CLOCK_THREAD_CPUTIME_ID.now().map_or(Duration::ZERO, Duration::from)
+}
+
+fn panicked(panic: &(dyn std::any::Any + Send)) -> Failure {
+    let message = panic.downcast_ref::<String>().map(String::as_str).or(panic.downcast_ref().copied());
+    Failure::internal(format!("the query engine panicked: {}", message.unwrap_or("no reason given")))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn work_that_goes_on_and_on_sinks_to_the_heavy_lane() {
+        let lanes = Lanes::new(1);
+        let visited = lanes.run(Lane::Quick, async {
+            let mut visited = Vec::new();
+            let mut lanes = taking_turns(futures::stream::repeat_with(|| CURRENT.get())).boxed();
+            while visited.last() != Some(&Lane::Heavy) {
+                visited.extend(lanes.next().await.flatten());
+                visited.dedup();
+            }
+            Ok(visited)
+        });
+        assert_eq!(visited.await.unwrap(), [Lane::Quick, Lane::Steady, Lane::Heavy]);
+    }
+
+    #[tokio::test]
+    async fn a_panic_is_an_error() {
+        let outcome: Result<(), _> = Lanes::new(1).run(Lane::Quick, async { panic!("on purpose") }).await;
+        assert!(outcome.unwrap_err().to_string().contains("on purpose"));
+    }
+}

@@ -1,0 +1,78 @@
+//! A node's memory for queries, shared so that the large cannot starve the small.
+//!
+//! Operators that can spill are refused first, which leaves room for joins, which cannot. Joins are refused
+//! before the pool is empty, which leaves room for short queries.
+
+use std::fmt;
+use std::sync::atomic::{AtomicUsize, Ordering};
+
+use datafusion::common::{DataFusionError, Result};
+use datafusion::execution::memory_pool::{MemoryLimit, MemoryPool, MemoryReservation, human_readable_size};
+use understudy_placement::NodeId;
+
+#[derive(Debug)]
+pub(crate) struct Pool {
+    node: NodeId,
+    capacity: usize,
+    reserved: AtomicUsize,
+}
+
+impl Pool {
+    pub fn new(node: NodeId, capacity: usize) -> Pool {
+        Pool { node, capacity, reserved: AtomicUsize::new(0) }
+    }
+
+    /// How full the pool may get by giving this reservation more.
+    fn ceiling(&self, reservation: &MemoryReservation, additional: usize) -> usize {
+        let size = reservation.size().saturating_add(additional);
+        let percent = match reservation.consumer().can_spill() {
+            _ if size <= self.capacity / 128 => 100,
+            // An operator that has just spilled needs some room to go on at all.
+            true if size > self.capacity / 16 => 60,
+            _ => 90,
+        };
+        self.capacity / 100 * percent
+    }
+}
+
+impl MemoryPool for Pool {
+    fn name(&self) -> &str {
+        "worker_memory"
+    }
+
+    fn grow(&self, _: &MemoryReservation, additional: usize) {
+        self.reserved.fetch_add(additional, Ordering::Relaxed);
+    }
+
+    fn shrink(&self, _: &MemoryReservation, released: usize) {
+        self.reserved.fetch_sub(released, Ordering::Relaxed);
+    }
+
+    fn try_grow(&self, reservation: &MemoryReservation, additional: usize) -> Result<()> {
+        let ceiling = self.ceiling(reservation, additional);
+        let grown = |reserved: usize| {
+            reserved.checked_add(additional).filter(|&total| total <= ceiling || additional == 0)
+        };
+        self.reserved.try_update(Ordering::Relaxed, Ordering::Relaxed, grown).map(drop).map_err(|_| {
+            DataFusionError::ResourcesExhausted(format!(
+                "{} is out of memory for queries ({self}): raise worker_memory",
+                self.node
+            ))
+        })
+    }
+
+    fn reserved(&self) -> usize {
+        self.reserved.load(Ordering::Relaxed)
+    }
+
+    fn memory_limit(&self) -> MemoryLimit {
+        MemoryLimit::Finite(self.capacity)
+    }
+}
+
+impl fmt::Display for Pool {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let (reserved, capacity) = (human_readable_size(self.reserved()), human_readable_size(self.capacity));
+        write!(formatter, "{reserved} of {capacity} in use")
+    }
+}

@@ -1,0 +1,112 @@
+//! What gateways and workers both need to run their part of a query.
+
+use std::path::PathBuf;
+use std::sync::{Arc, OnceLock};
+
+use datafusion::common::{Result, internal_datafusion_err};
+use datafusion::execution::disk_manager::{DiskManagerBuilder, DiskManagerMode};
+use datafusion::execution::runtime_env::RuntimeEnvBuilder;
+use datafusion::execution::{SessionState, SessionStateBuilder, TaskContext};
+use datafusion::prelude::SessionConfig;
+use understudy_council::Client;
+use understudy_host::Host;
+
+use crate::lanes::Lanes;
+use crate::memory::Pool;
+use crate::planning::OnePartition;
+use crate::transport::Peers;
+
+/// What queries may use on one node, gateway or worker.
+#[derive(Clone, Debug)]
+pub struct Settings {
+    /// This node's share of `worker_memory` for queries.
+    pub memory_bytes: usize,
+    /// Where queries that outgrow it spill. Emptied at each start.
+    pub spill_directory: PathBuf,
+    /// Threads for each of the three lanes. None starts before it is needed.
+    pub threads: usize,
+}
+
+pub(crate) struct Node {
+    pub host: Host,
+    pub council: Client,
+    pub settings: Settings,
+    pub lanes: Arc<Lanes>,
+    pub peers: Arc<Peers>,
+    /// Built by the first query, so that an idle worker stays small.
+    session: OnceLock<(SessionState, Arc<TaskContext>)>,
+}
+
+impl Node {
+    pub fn new(host: Host, council: Client, settings: Settings) -> Arc<Node> {
+        // Usually there is no such directory, and if it cannot be emptied only space is lost.
+        let _ = std::fs::remove_dir_all(&settings.spill_directory);
+        let (lanes, peers) = (Lanes::new(settings.threads), Peers::new(host.clone()));
+        Arc::new(Node { host, council, settings, lanes, peers, session: OnceLock::new() })
+    }
+
+    pub fn state(&self) -> &SessionState {
+        &self.session().0
+    }
+
+    /// Knows every function by name, as encoding and decoding a plan need.
+    pub fn functions(&self) -> &Arc<TaskContext> {
+        &self.session().1
+    }
+
+    /// The settings that every plan runs with, to which a caller adds what its operators need.
+    pub fn config(self: &Arc<Self>) -> SessionConfig {
+        self.state().config().clone().with_extension(self.clone())
+    }
+
+    /// A context to run a plan in. It lists no functions, since copying them would take longer than a short
+    /// task does.
+    pub fn context(&self, config: SessionConfig) -> Arc<TaskContext> {
+        let runtime = self.state().runtime_env().clone();
+        let (scalar, higher_order, aggregate, window) = Default::default();
+        Arc::new(TaskContext::new(
+            None,
+            String::new(),
+            config,
+            scalar,
+            higher_order,
+            aggregate,
+            window,
+            runtime,
+        ))
+    }
+
+    fn session(&self) -> &(SessionState, Arc<TaskContext>) {
+        self.session.get_or_init(|| {
+            let Settings { memory_bytes, spill_directory, .. } = &self.settings;
+            let runtime = |mode| {
+                RuntimeEnvBuilder::new()
+                    .with_memory_pool(Arc::new(Pool::new(self.host.node, *memory_bytes)))
+                    .with_disk_manager_builder(DiskManagerBuilder::default().with_mode(mode))
+                    .build_arc()
+            };
+            let runtime = runtime(DiskManagerMode::Directories(vec![spill_directory.clone()]))
+                .inspect_err(|error| tracing::warn!(%error, "queries cannot spill to disk"))
+                .or_else(|_| runtime(DiskManagerMode::Disabled))
+                .expect("without a disk nothing can fail");
+
+            let mut config = SessionConfig::new().with_target_partitions(1);
+            let options = config.options_mut();
+            options.optimizer.enable_dynamic_filter_pushdown = false;
+            options.execution.sort_spill_reservation_bytes = (memory_bytes / 64).min(8 << 20);
+            let builder = SessionStateBuilder::new().with_config(config).with_runtime_env(runtime);
+            let state = understudy_dialect::install(builder.with_default_features())
+                .with_physical_optimizer_rules(vec![Arc::new(OnePartition)])
+                .build();
+            let functions = state.task_ctx();
+            (state, functions)
+        })
+    }
+}
+
+/// Something that whoever started the plan put in its context.
+pub(crate) fn provided<T: Send + Sync + 'static>(context: &TaskContext) -> Result<Arc<T>> {
+    let missing =
+        || internal_datafusion_err!("an operator that needs {} ran elsewhere", std::any::type_name::<T>());
+    context.session_config().get_extension().ok_or_else(missing)
+}

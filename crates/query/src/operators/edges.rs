@@ -1,0 +1,140 @@
+//! Fragments, and the three ways in which rows leave one: gathered at the gateway, exchanged between workers, or
+//! relayed through the gateway inside the next fragment's plan.
+//!
+//! An edge is a leaf of the fragment that reads it. It names no workers: tasks are routed when it runs.
+
+use std::collections::BTreeSet;
+use std::fmt;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use datafusion::arrow::datatypes::SchemaRef;
+use datafusion::common::{Result, internal_err};
+use datafusion::execution::TaskContext;
+use datafusion::physical_expr::LexOrdering;
+use futures::StreamExt;
+use serde::{Deserialize, Serialize};
+use understudy_placement::{Layout, SliceId};
+
+use super::{Batches, Expression, Operation, Plan, Scan, nodes_of, relabel};
+use crate::node::provided;
+use crate::running::Attempt;
+use crate::serving::Running;
+use crate::transport::{FragmentId, decode_batches};
+
+/// A piece of a plan that runs on workers.
+#[derive(Clone, Debug)]
+pub(crate) struct Fragment {
+    pub id: FragmentId,
+    pub plan: Plan,
+    /// About how many rows its tasks take in, all together.
+    pub rows: f64,
+}
+
+impl Fragment {
+    /// The slices that its scans must visit, in order. If it only reads from exchanges there are none.
+    pub fn slices(&self, layout: &Layout) -> Vec<SliceId> {
+        let scans = nodes_of(&self.plan).filter_map(Scan::of);
+        let slices = scans.flat_map(|scan| layout.slices_for_filter(&scan.table, &scan.filter));
+        slices.collect::<BTreeSet<_>>().into_iter().collect()
+    }
+
+    pub fn exchanges(&self) -> impl Iterator<Item = &Exchange> {
+        nodes_of(&self.plan).filter_map(Exchange::of)
+    }
+}
+
+/// The rows of all of a fragment's tasks, at the gateway.
+#[derive(Debug)]
+pub(crate) struct Gather {
+    pub fragment: Fragment,
+    /// If given, each task's rows come in this order, and are merged.
+    pub order: Option<LexOrdering>,
+}
+
+impl Operation for Gather {
+    const NAME: &str = "Gather";
+
+    fn ordering(&self) -> Option<&LexOrdering> {
+        self.order.as_ref()
+    }
+
+    fn run(self: Arc<Self>, _: &[Plan], schema: SchemaRef, context: Arc<TaskContext>) -> Result<Batches> {
+        let batches = provided::<Attempt>(&context)?.gather(&self, &context)?;
+        Ok(batches.map(move |batch| relabel(batch?, &schema)).boxed())
+    }
+}
+
+impl fmt::Display for Gather {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match &self.order {
+            Some(order) => write!(formatter, "Gather, merging by [{order}]"),
+            None => formatter.write_str("Gather"),
+        }
+    }
+}
+
+/// The rows of one fragment's tasks, dealt straight to another's.
+#[derive(Clone, Debug)]
+pub(crate) struct Exchange {
+    pub fragment: Fragment,
+    pub dealing: Dealing,
+}
+
+#[derive(Clone, Debug)]
+pub(crate) enum Dealing {
+    /// Every task gets every row.
+    Broadcast,
+    /// A row goes to the task that would hold it if it were stored with this distribution key.
+    Shuffle(Vec<Expression>),
+}
+
+impl Operation for Exchange {
+    const NAME: &str = "Exchange";
+
+    fn run(self: Arc<Self>, _: &[Plan], _: SchemaRef, _: Arc<TaskContext>) -> Result<Batches> {
+        internal_err!("an exchange becomes a boundary between stages before it runs")
+    }
+}
+
+impl fmt::Display for Exchange {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match &self.dealing {
+            Dealing::Broadcast => formatter.write_str("Broadcast"),
+            Dealing::Shuffle(keys) => {
+                let keys: Vec<_> = keys.iter().map(ToString::to_string).collect();
+                write!(formatter, "Shuffle by [{}]", keys.join(", "))
+            }
+        }
+    }
+}
+
+/// A few rows that the gateway has already computed. They cost one message a worker, where a broadcast costs one
+/// for each pair, and the tasks that use them stay independent of each other.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Relayed {
+    pub batches: Bytes,
+    /// Whether only the leading task produces them, so that they appear once in all.
+    pub once: bool,
+    /// Where they came from, for `EXPLAIN`.
+    #[serde(skip)]
+    pub source: Option<Plan>,
+}
+
+impl Operation for Relayed {
+    const NAME: &str = "Relayed";
+
+    fn run(self: Arc<Self>, _: &[Plan], schema: SchemaRef, context: Arc<TaskContext>) -> Result<Batches> {
+        if self.once && !provided::<Running>(&context)?.task.leads {
+            return Ok(futures::stream::empty().boxed());
+        }
+        let batches = decode_batches(&self.batches)?;
+        Ok(futures::stream::iter(batches).map(move |batch| relabel(batch, &schema)).boxed())
+    }
+}
+
+impl fmt::Display for Relayed {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "Relay from the gateway to {} task", if self.once { "one" } else { "every" })
+    }
+}

@@ -1,0 +1,141 @@
+//! The nodes that this crate adds to DataFusion's plans.
+//!
+//! Every node of every plan here has one partition: parallelism comes from tasks. A task is then a single
+//! future, which is cheap to start and can be moved between lanes.
+
+mod codec;
+mod concat;
+mod edges;
+mod per_part;
+mod scan;
+mod sink;
+mod stage_head;
+
+use std::fmt;
+use std::sync::Arc;
+
+use datafusion::arrow::array::RecordBatch;
+use datafusion::arrow::datatypes::SchemaRef;
+use datafusion::common::Result;
+use datafusion::common::tree_node::TreeNodeRecursion;
+use datafusion::execution::{SendableRecordBatchStream, TaskContext};
+use datafusion::physical_expr::{EquivalenceProperties, LexOrdering, PhysicalExpr};
+use datafusion::physical_plan::execution_plan::{Boundedness, EmissionType};
+use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
+use datafusion::physical_plan::{DisplayAs, DisplayFormatType, ExecutionPlan, Partitioning, PlanProperties};
+use futures::stream::BoxStream;
+
+pub(crate) use codec::Codec;
+pub(crate) use concat::Concat;
+pub(crate) use edges::{Dealing, Exchange, Fragment, Gather, Relayed};
+pub(crate) use per_part::{PartCache, PerPart};
+pub(crate) use scan::Scan;
+pub use sink::Output;
+pub(crate) use sink::Sink;
+pub(crate) use stage_head::{Routes, StageHead};
+
+use crate::lanes::taking_turns;
+
+pub(crate) type Plan = Arc<dyn ExecutionPlan>;
+pub(crate) type Expression = Arc<dyn PhysicalExpr>;
+pub(crate) type Batches = BoxStream<'static, Result<RecordBatch>>;
+
+/// All that differs between our nodes. `Display` gives the line of `EXPLAIN`.
+pub(crate) trait Operation: fmt::Debug + fmt::Display + Send + Sync + Sized + 'static {
+    const NAME: &str;
+
+    fn run(self: Arc<Self>, inputs: &[Plan], schema: SchemaRef, context: Arc<TaskContext>)
+    -> Result<Batches>;
+
+    /// The order in which the rows come, if any.
+    fn ordering(&self) -> Option<&LexOrdering> {
+        None
+    }
+
+    fn plan(self, schema: SchemaRef, inputs: Vec<Plan>) -> Plan {
+        let equivalences = EquivalenceProperties::new_with_orderings(schema, self.ordering().cloned());
+        let one = Partitioning::UnknownPartitioning(1);
+        let properties =
+            PlanProperties::new(equivalences, one, EmissionType::Incremental, Boundedness::Bounded);
+        Arc::new(Operator { operation: Arc::new(self), inputs, properties: Arc::new(properties) })
+    }
+
+    /// The operation of `plan`'s top node, if it is of this kind.
+    fn of(plan: &Plan) -> Option<&Self> {
+        plan.downcast_ref::<Operator<Self>>().map(|operator| &*operator.operation)
+    }
+}
+
+#[derive(Debug)]
+struct Operator<T> {
+    operation: Arc<T>,
+    inputs: Vec<Plan>,
+    properties: Arc<PlanProperties>,
+}
+
+impl<T: Operation> DisplayAs for Operator<T> {
+    fn fmt_as(&self, _: DisplayFormatType, formatter: &mut fmt::Formatter) -> fmt::Result {
+        fmt::Display::fmt(&self.operation, formatter)
+    }
+}
+
+impl<T: Operation> ExecutionPlan for Operator<T> {
+    fn name(&self) -> &str {
+        T::NAME
+    }
+
+    fn properties(&self) -> &Arc<PlanProperties> {
+        &self.properties
+    }
+
+    fn children(&self) -> Vec<&Plan> {
+        self.inputs.iter().collect()
+    }
+
+    fn apply_expressions(
+        &self,
+        _: &mut dyn FnMut(&Expression) -> Result<TreeNodeRecursion>,
+    ) -> Result<TreeNodeRecursion> {
+        Ok(TreeNodeRecursion::Continue)
+    }
+
+    fn with_new_children(self: Arc<Self>, inputs: Vec<Plan>) -> Result<Plan> {
+        Ok(Arc::new(Operator {
+            operation: self.operation.clone(),
+            inputs,
+            properties: self.properties.clone(),
+        }))
+    }
+
+    fn execute(&self, partition: usize, context: Arc<TaskContext>) -> Result<SendableRecordBatchStream> {
+        assert_eq!(partition, 0, "{} has one partition", T::NAME);
+        let batches = self.operation.clone().run(&self.inputs, self.schema(), context)?;
+        Ok(Box::pin(RecordBatchStreamAdapter::new(self.schema(), taking_turns(batches))))
+    }
+}
+
+/// The same columns under the names that `schema` gives them.
+fn relabel(batch: RecordBatch, schema: &SchemaRef) -> Result<RecordBatch> {
+    let (_, columns, rows) = batch.into_parts();
+    let options = datafusion::arrow::array::RecordBatchOptions::new().with_row_count(Some(rows));
+    Ok(RecordBatch::try_new_with_options(schema.clone(), columns, &options)?)
+}
+
+/// `plan`'s top node over other inputs.
+pub(crate) fn with_inputs(plan: &Plan, inputs: Vec<Plan>) -> Result<Plan> {
+    use datafusion::physical_plan::{ChildrenPropertiesMode, ReplaceChildrenOptions};
+    if plan.children().into_iter().zip(&inputs).all(|(old, new)| Arc::ptr_eq(old, new)) {
+        return Ok(plan.clone());
+    }
+    plan.clone().replace_children(inputs, ReplaceChildrenOptions::new(ChildrenPropertiesMode::Recompute))
+}
+
+/// Every node of one fragment, from the top down.
+pub(crate) fn nodes_of(plan: &Plan) -> impl Iterator<Item = &Plan> {
+    let mut unvisited = vec![plan];
+    std::iter::from_fn(move || {
+        let node = unvisited.pop()?;
+        unvisited.extend(node.children().into_iter().rev());
+        Some(node)
+    })
+}

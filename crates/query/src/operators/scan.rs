@@ -1,0 +1,121 @@
+//! Reading a stored table.
+//!
+//! A scan reads the slices that its task was given, and no others. It cannot run outside a task, and the worker
+//! refuses a slice of which it holds no current copy: a task in the wrong place fails, and never comes back short.
+
+use std::fmt;
+use std::ops::Bound;
+use std::sync::Arc;
+
+use datafusion::arrow::datatypes::SchemaRef;
+use datafusion::common::Result;
+use datafusion::execution::TaskContext;
+use futures::future::try_join_all;
+use futures::{StreamExt, TryFutureExt};
+use serde::{Deserialize, Serialize};
+use understudy_placement::SliceId;
+use understudy_rows::{ColumnType, Filter, TableShape, Test, Value, array_of};
+use understudy_storage::PartView;
+
+use super::{Batches, Operation, Plan, relabel};
+use crate::failure::Failure;
+use crate::node::provided;
+use crate::serving::Running;
+use crate::transport::Count;
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Scan {
+    pub table: Arc<TableShape>,
+    pub projection: Vec<usize>,
+    pub filter: Filter,
+    /// The table's name and schema, for `EXPLAIN`. Workers have no use for them.
+    #[serde(skip)]
+    pub names: Option<(String, SchemaRef)>,
+}
+
+/// When a context provides this, its scan reads only these parts.
+pub(super) struct ChosenParts(pub Vec<(SliceId, PartView)>);
+
+impl Scan {
+    /// The parts of the task's slices that may hold rows for this scan.
+    pub(super) async fn parts(&self, running: &Arc<Running>) -> Result<Vec<(SliceId, PartView)>, Failure> {
+        let (table, filter, running) = (self.table.clone(), self.filter.clone(), running.clone());
+        let lanes = running.node.lanes.clone();
+        let opening = async move {
+            let Running { worker, task, .. } = &*running;
+            let views = task.slices.iter().map(|&(slice, epoch)| {
+                worker
+                    .open_view(slice, epoch, task.view, table.clone(), &filter)
+                    .map_ok(move |view| (slice, view))
+            });
+            let views = try_join_all(views).await.map_err(|error| Failure::reading(worker.id(), error))?;
+            let parts = views
+                .iter()
+                .flat_map(|(slice, view)| view.parts(&filter).into_iter().map(|part| (*slice, part)));
+            Ok(parts.collect())
+        };
+        lanes.run_promptly(opening).await
+    }
+}
+
+impl Operation for Scan {
+    const NAME: &str = "Scan";
+
+    fn run(self: Arc<Self>, _: &[Plan], schema: SchemaRef, context: Arc<TaskContext>) -> Result<Batches> {
+        let running = provided::<Running>(&context)?;
+        let batches = async move {
+            let parts = match provided::<ChosenParts>(&context) {
+                Ok(chosen) => chosen.0.clone(),
+                Err(_) => self.parts(&running).await?,
+            };
+            let batches = parts.into_iter().flat_map(move |(slice, part)| {
+                part.scan(&self.projection, &self.filter).map(move |batch| (slice, batch))
+            });
+            Result::<_>::Ok(futures::stream::iter(batches).map(move |(slice, batch)| {
+                let worker = &running.worker;
+                let batch =
+                    batch.map_err(|error| Failure::reading(worker.id(), worker.scan_failed(slice, error)))?;
+                running.count(Count { rows_read: batch.num_rows() as u64, ..Count::default() });
+                relabel(batch, &schema)
+            }))
+        };
+        Ok(batches.try_flatten_stream().boxed())
+    }
+}
+
+impl fmt::Display for Scan {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let Some((table, schema)) = &self.names else { return write!(formatter, "Scan {}", self.table.id) };
+        let name = |position: usize| schema.field(position).name().as_str();
+        let columns: Vec<_> = self.projection.iter().map(|&position| name(position)).collect();
+        write!(formatter, "Scan {table} ({})", columns.join(", "))?;
+        for (nth, condition) in self.filter.conditions.iter().enumerate() {
+            let position = self.table.position_of(condition.column).ok_or(fmt::Error)?;
+            let test = describe(&condition.test, self.table.columns[position].column_type);
+            write!(formatter, " {} {} {test}", if nth == 0 { "where" } else { "and" }, name(position))?;
+        }
+        Ok(())
+    }
+}
+
+fn describe(test: &Test, column_type: ColumnType) -> String {
+    let show = |value: &Value| {
+        let array = array_of(column_type, [value]).ok();
+        let text =
+            array.and_then(|array| datafusion::arrow::util::display::array_value_to_string(&array, 0).ok());
+        text.unwrap_or_else(|| format!("{value:?}"))
+    };
+    let bound = |bound: &Bound<Value>, sign: &str| match bound {
+        Bound::Included(value) => Some(format!("{sign}= {}", show(value))),
+        Bound::Excluded(value) => Some(format!("{sign} {}", show(value))),
+        Bound::Unbounded => None,
+    };
+    match test {
+        Test::OneOf(values) if values.len() == 1 => format!("= {}", show(&values[0])),
+        Test::OneOf(values) if values.len() > 8 => format!("in ({} values)", values.len()),
+        Test::OneOf(values) => format!("in ({})", values.iter().map(show).collect::<Vec<_>>().join(", ")),
+        Test::Between(low, high) => {
+            [bound(low, ">"), bound(high, "<")].into_iter().flatten().collect::<Vec<_>>().join(" and ")
+        }
+    }
+}

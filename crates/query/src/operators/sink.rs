@@ -1,0 +1,87 @@
+//! Writing a query's rows to a table, from the node that produced them.
+
+use std::fmt;
+use std::sync::Arc;
+
+use datafusion::arrow::array::{AsArray, RecordBatch, UInt64Array};
+use datafusion::arrow::compute::filter_record_batch;
+use datafusion::arrow::datatypes::{DataType, Field, Schema, SchemaRef};
+use datafusion::common::Result;
+use datafusion::execution::TaskContext;
+use datafusion::execution::memory_pool::MemoryConsumer;
+use futures::{FutureExt, StreamExt, TryStreamExt};
+use serde::{Deserialize, Serialize};
+use understudy_transaction::{BulkAction, BulkGrant, BulkWriter};
+
+use super::{Batches, Operation, Plan};
+use crate::failure::Failure;
+use crate::node::{Node, provided};
+
+const MOST_BUFFERED_BYTES: usize = 64 << 20;
+
+/// One thing to do with each row of a writing query. Most statements have one; `MERGE` has several.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Output {
+    pub action: BulkAction,
+    /// The query's columns that make the row to write, or for a delete its key.
+    pub columns: Vec<usize>,
+    /// A boolean column of the query: rows for which it is not true are left out.
+    pub when: Option<usize>,
+}
+
+/// Gives one row: how many it wrote. A task with a sink must not run twice within one statement.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Sink {
+    pub grant: BulkGrant,
+    pub outputs: Vec<Output>,
+}
+
+impl Sink {
+    pub fn over(self, input: Plan) -> Plan {
+        self.plan(Arc::new(Schema::new(vec![Field::new("written", DataType::UInt64, false)])), vec![input])
+    }
+}
+
+impl Operation for Sink {
+    const NAME: &str = "Sink";
+
+    fn run(
+        self: Arc<Self>,
+        inputs: &[Plan],
+        schema: SchemaRef,
+        context: Arc<TaskContext>,
+    ) -> Result<Batches> {
+        let node = provided::<Node>(&context)?;
+        let mut batches = inputs[0].execute(0, context.clone())?;
+        let written = async move {
+            // With less memory the rows go in smaller batches, which is slower but as right.
+            let reservation = MemoryConsumer::new(Self::NAME).register(context.memory_pool());
+            let mut buffer_bytes = MOST_BUFFERED_BYTES.min(node.settings.memory_bytes / 8);
+            while reservation.try_grow(buffer_bytes).is_err() {
+                buffer_bytes /= 2;
+            }
+            let mut writer =
+                BulkWriter::new(node.host.clone(), node.council.clone(), self.grant.clone(), buffer_bytes);
+            while let Some(batch) = batches.try_next().await? {
+                for output in &self.outputs {
+                    let mut rows = batch.project(&output.columns)?;
+                    if let Some(when) = output.when {
+                        rows = filter_record_batch(&rows, batch.column(when).as_boolean())?;
+                    }
+                    if rows.num_rows() > 0 {
+                        writer.write(output.action, rows).await.map_err(Failure::Transaction)?;
+                    }
+                }
+            }
+            let written = writer.finish().await.map_err(Failure::Transaction)?;
+            Ok(RecordBatch::try_new(schema, vec![Arc::new(UInt64Array::from(vec![written]))])?)
+        };
+        Ok(written.into_stream().boxed())
+    }
+}
+
+impl fmt::Display for Sink {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "Write to {}", self.grant.table.id)
+    }
+}

@@ -1,0 +1,115 @@
+//! Aggregates and windows: nodes that need each group's rows in one place.
+//!
+//! If the groups already lie together nothing moves. Otherwise each task aggregates what it has, and the partial
+//! states meet at the gateway if they are few, and are shuffled among workers if they are many.
+
+use std::sync::Arc;
+
+use datafusion::common::Result;
+use datafusion::common::tree_node::TreeNodeRecursion;
+use datafusion::physical_expr_common::physical_expr::is_volatile;
+use datafusion::physical_plan::aggregates::{AggregateExec, AggregateMode};
+use datafusion::physical_plan::filter::FilterExec;
+use datafusion::physical_plan::projection::ProjectionExec;
+use datafusion::physical_plan::windows::{BoundedWindowAggExec, WindowAggExec};
+use xxhash_rust::xxh3::xxh3_128;
+
+use super::Distributor;
+use super::placement::{Place, Placed, is_hashable};
+use crate::operators::{Codec, Dealing, Expression, Operation, PerPart, Plan, Scan, nodes_of};
+use crate::planning::early_aggregate::{is_simple_partial, reduce};
+
+/// With more groups than this, a segment's partial aggregate is not much smaller than the segment.
+const MOST_CACHED_GROUPS: f64 = 10_000.0;
+
+impl Distributor<'_> {
+    pub(super) async fn aggregate(&self, node: &Plan, aggregate: &AggregateExec) -> Result<Placed> {
+        let below = aggregate.input();
+        if *aggregate.mode() != AggregateMode::Final {
+            let input = self.place(below).await?;
+            return match aggregate.mode() {
+                AggregateMode::Partial | AggregateMode::PartialReduce => self.partial(node, aggregate, input),
+                _ => self.gather(input, None).under(node),
+            };
+        }
+
+        let partial =
+            below.downcast_ref::<AggregateExec>().filter(|partial| *partial.mode() == AggregateMode::Partial);
+        let states = match partial.filter(|_| self.runs_on_workers(below)) {
+            None => self.place(below).await?,
+            Some(partial) => {
+                let input = self.place(partial.input()).await?;
+                let groups = partial.group_expr();
+                if groups.is_single() && !groups.is_empty() && input.keeps_together(&groups.input_exprs()) {
+                    self.attempt.expect_work(self.estimator.of(node).rows);
+                    return input.under(&in_one_step(partial)?);
+                }
+                self.partial(below, partial, input)?
+            }
+        };
+        let groups = aggregate.group_expr().input_exprs();
+        self.bring_together(states, &groups, self.estimator.of(below).rows).under(node)
+    }
+
+    fn partial(&self, node: &Plan, partial: &AggregateExec, input: Placed) -> Result<Placed> {
+        let groups = || self.estimator.of(partial.input()).combinations(&partial.group_expr().input_exprs());
+        let mut placed = input.under(node)?;
+        if is_simple_partial(partial) && reads_row_by_row(&placed.plan) && groups() <= MOST_CACHED_GROUPS {
+            let fingerprint = xxh3_128(&Codec::encode(&placed.plan)?);
+            placed.plan = reduce(partial, PerPart { fingerprint }.plan(node.schema(), vec![placed.plan]))?;
+        }
+        Ok(placed)
+    }
+
+    pub(super) async fn window(&self, node: &Plan, partition: Vec<Expression>) -> Result<Placed> {
+        let input = node.children()[0];
+        let rows = self.estimator.of(input).rows;
+        self.bring_together(self.place(input).await?, &partition, rows).under(node)
+    }
+
+    /// Moves about `rows` rows, if it must, so that those that agree on `keys` are in one place.
+    fn bring_together(&self, placed: Placed, keys: &[Expression], rows: f64) -> Placed {
+        self.attempt.expect_work(rows);
+        // With no keys there is one group, and a row for it even from a task that has no input.
+        if matches!(placed.place, Place::Gateway) || (!keys.is_empty() && placed.keeps_together(keys)) {
+            return placed;
+        }
+        let keys: Vec<_> = keys.iter().filter(|key| is_hashable(key, &placed.plan)).cloned().collect();
+        if keys.is_empty() || rows <= self.attempt.tuning().gather_rows {
+            return self.gather(placed, None);
+        }
+        self.exchange(placed, Dealing::Shuffle(keys), rows)
+    }
+}
+
+/// If the node computes windows, the expressions by which all of them are partitioned.
+pub(super) fn window_partition(node: &Plan) -> Option<Vec<Expression>> {
+    let windows = (node.downcast_ref::<WindowAggExec>().map(WindowAggExec::window_expr))
+        .or_else(|| node.downcast_ref::<BoundedWindowAggExec>().map(BoundedWindowAggExec::window_expr))?;
+    let shared = |key: &&Expression| windows.iter().all(|window| window.partition_by().contains(key));
+    Some(windows.first()?.partition_by().iter().filter(shared).cloned().collect())
+}
+
+fn in_one_step(partial: &AggregateExec) -> Result<Plan> {
+    Ok(Arc::new(AggregateExec::try_new(
+        AggregateMode::Single,
+        partial.group_expr().clone(),
+        partial.aggr_expr().to_vec(),
+        partial.filter_expr().to_vec(),
+        partial.input().clone(),
+        partial.input_schema(),
+    )?))
+}
+
+/// Whether an aggregate's input is one scan, of which each row is filtered and computed by itself, the same each time.
+fn reads_row_by_row(aggregate: &Plan) -> bool {
+    let is_steady = |node: &Plan| {
+        let stop_at_volatile = &mut |expression: &Expression| {
+            Ok(if is_volatile(expression) { TreeNodeRecursion::Stop } else { TreeNodeRecursion::Continue })
+        };
+        matches!(node.apply_expressions(stop_at_volatile), Ok(TreeNodeRecursion::Continue))
+    };
+    let is_row_wise =
+        |node: &Plan| node.is::<ProjectionExec>() || node.is::<FilterExec>() || Scan::of(node).is_some();
+    nodes_of(aggregate).skip(1).all(is_row_wise) && nodes_of(aggregate).all(is_steady)
+}

@@ -1,0 +1,163 @@
+//! Joins: matching rows must meet, and as few bytes as possible should move to make them.
+//!
+//! Sides that are placed by keys which the join equates have met already. Otherwise one side is copied to all of
+//! the other's tasks, or rows are shuffled by key; and a side that lies by a key stays, while the other is shuffled
+//! to it. Only what allows none of these, such as a full join without keys, is done at the gateway.
+
+use datafusion::common::{JoinType, NullEquality, Result};
+use datafusion::physical_plan::joins::HashJoinExec;
+
+use super::placement::{Key, KeyPart, Place, Placed, is_hashable};
+use super::{Distributor, narrowing, rebuild};
+use crate::Tuning;
+use crate::operators::{Dealing, Plan};
+use crate::planning::estimate::Estimate;
+use crate::planning::lineage::Join;
+
+#[derive(Clone)]
+enum Strategy {
+    /// Copies this side to every task of the other, through the gateway.
+    Relay(usize),
+    /// Copies this side to every task of the other, from worker to worker.
+    Broadcast(usize),
+    /// Shuffles these sides by these of the join's keys.
+    Shuffle { sides: Vec<usize>, keys: Vec<usize> },
+}
+
+impl Distributor<'_> {
+    pub(super) async fn join(&self, node: &Plan, join: Join<'_>) -> Result<Placed> {
+        let sides = [self.place(join.sides[0]).await?, self.place(join.sides[1]).await?];
+        let estimates = join.sides.map(|side| self.estimator.of(side));
+        self.attempt.expect_work(estimates[0].rows + estimates[1].rows);
+        if have_met(&join, &sides) {
+            return join_on_workers(node, &join, sides);
+        }
+        for strategy in self.strategies(&join, &sides, &estimates) {
+            if let Some(moved) = self.apply(strategy, node, &join, sides.clone(), &estimates).await? {
+                return join_on_workers(node, &join, moved);
+            }
+        }
+        Ok(Placed::at_gateway(rebuild(node, sides.map(|side| self.gather(side, None).plan).into())?))
+    }
+
+    /// The ways to join on workers, the cheapest first.
+    fn strategies(&self, join: &Join, sides: &[Placed; 2], estimates: &[Estimate; 2]) -> Vec<Strategy> {
+        let &Tuning { gather_bytes, exchange_bytes, .. } = self.attempt.tuning();
+        let bytes = [0, 1].map(|side| estimates[side].bytes(&join.sides[side].schema()));
+        let on_workers = [0, 1].map(|side| sides[side].is_on_workers());
+        if on_workers != [true, true] && (0..2).all(|side| !on_workers[side] || bytes[side] <= gather_bytes) {
+            return Vec::new();
+        }
+        let mut costed = Vec::new();
+        for side in (0..2).filter(|&side| !join.preserves(side) && on_workers[1 - side]) {
+            let copies = bytes[side] * self.estimator.workers as f64;
+            if bytes[side] <= self.relay_bytes() {
+                costed.push((copies, Strategy::Relay(side)));
+            }
+            if on_workers[side] {
+                costed.push((copies + exchange_bytes, Strategy::Broadcast(side)));
+            }
+        }
+        let movable = |side: usize| on_workers[side] || bytes[side] <= self.relay_bytes();
+        let mut shuffle = |sides: Vec<usize>, keys: Vec<usize>| {
+            if !join.null_aware && !keys.is_empty() && sides.iter().all(|&side| movable(side)) {
+                let cost: f64 = sides.iter().map(|&side| bytes[side] + exchange_bytes).sum();
+                costed.push((cost, Strategy::Shuffle { sides, keys }));
+            }
+        };
+        let hashable = |nth: &usize| {
+            is_hashable(&join.on[*nth].0, join.sides[0]) && is_hashable(&join.on[*nth].1, join.sides[1])
+        };
+        for (staying, side) in sides.iter().enumerate() {
+            let columns = join.key_columns(staying);
+            let equated = |part: &KeyPart| {
+                columns.iter().position(|key| key.is_some_and(|key| part.columns.contains(&key)))
+            };
+            let keys = side.key().and_then(|key| key.0.iter().map(equated).collect::<Option<Vec<_>>>());
+            shuffle(vec![1 - staying], keys.filter(|keys| keys.iter().all(hashable)).unwrap_or_default());
+        }
+        shuffle(vec![0, 1], (0..join.on.len()).filter(hashable).collect());
+        costed.sort_by(|(one, _), (other, _)| one.total_cmp(other));
+        costed.into_iter().map(|(_, strategy)| strategy).collect()
+    }
+
+    /// Gives `None` if a side turns out too large to relay.
+    async fn apply(
+        &self,
+        strategy: Strategy,
+        node: &Plan,
+        join: &Join<'_>,
+        mut sides: [Placed; 2],
+        estimates: &[Estimate; 2],
+    ) -> Result<Option<[Placed; 2]>> {
+        match strategy {
+            Strategy::Relay(side) => {
+                let Some((relayed, batches)) = self.relay(&sides[side], false).await? else {
+                    return Ok(None);
+                };
+                let hash_join = node.downcast_ref::<HashJoinExec>();
+                let nulls_differ =
+                    hash_join.is_some_and(|join| join.null_equality() == NullEquality::NullEqualsNothing);
+                if nulls_differ && join.drops_unmatched(1 - side) && self.attempt.executes() {
+                    let layout = self.attempt.layout();
+                    sides[1 - side].plan =
+                        narrowing::to_matches(&sides[1 - side].plan, join, side, &batches, layout)?;
+                }
+                sides[side] = relayed;
+            }
+            Strategy::Broadcast(side) => {
+                sides[side] = self.exchange(sides[side].clone(), Dealing::Broadcast, estimates[side].rows);
+            }
+            Strategy::Shuffle { sides: moving, keys } => {
+                for side in moving {
+                    let Some(spread) = self.spread(&sides[side]).await? else { return Ok(None) };
+                    let all: Vec<_> = join.keys(side).collect();
+                    let dealing = Dealing::Shuffle(keys.iter().map(|&nth| all[nth].clone()).collect());
+                    sides[side] = self.exchange(spread, dealing, estimates[side].rows);
+                }
+            }
+        }
+        Ok(Some(sides))
+    }
+}
+
+/// Whether rows that match are sure to have one bucket.
+fn have_met(join: &Join, sides: &[Placed; 2]) -> bool {
+    let (Some(Key(left)), Some(Key(right))) = (sides[0].key(), sides[1].key()) else { return false };
+    let pairs: Vec<_> =
+        join.key_columns(0).into_iter().zip(join.key_columns(1)).filter_map(|(l, r)| l.zip(r)).collect();
+    let equal = |(left, right): (&KeyPart, &KeyPart)| {
+        (left.constant.is_some() && left.constant == right.constant)
+            || pairs.iter().any(|(one, other)| left.columns.contains(one) && right.columns.contains(other))
+    };
+    !join.null_aware && left.len() == right.len() && left.iter().zip(right).all(equal)
+}
+
+fn join_on_workers(node: &Plan, join: &Join, sides: [Placed; 2]) -> Result<Placed> {
+    // A side that is padded with nulls no longer holds the values that placed its rows.
+    let intact = (0..2).filter(|&side| !join.preserves(1 - side));
+    let key = intact.filter_map(|side| Some(with_equals(node, join, side, sides[side].key()?))).reduce(
+        |mut key, other| {
+            key.0.iter_mut().zip(other.0).for_each(|(part, other)| part.columns.extend(other.columns));
+            key
+        },
+    );
+    let rows = sides[0].rows + sides[1].rows;
+    Ok(Placed { plan: rebuild(node, sides.map(|side| side.plan).into())?, place: Place::Workers(key), rows })
+}
+
+/// A side's key in terms of the join's columns, with those of the other side that an inner join makes equal to it.
+fn with_equals(node: &Plan, join: &Join, side: usize, key: &Key) -> Key {
+    let mut carried = key.through(node, side);
+    if join.kind == JoinType::Inner {
+        let pairs: Vec<_> = join.key_columns(side).into_iter().zip(join.key_columns(1 - side)).collect();
+        let equals = |part: &KeyPart| {
+            let equated =
+                pairs.iter().filter(|(ours, _)| ours.is_some_and(|ours| part.columns.contains(&ours)));
+            KeyPart { columns: equated.filter_map(|(_, theirs)| *theirs).collect(), constant: None }
+        };
+        let others = Key(key.0.iter().map(equals).collect()).through(node, 1 - side);
+        carried.0.iter_mut().zip(others.0).for_each(|(part, other)| part.columns.extend(other.columns));
+    }
+    carried
+}

@@ -1,0 +1,261 @@
+//! Where each node of a plan runs.
+//!
+//! Going up from the scans, rows stay on their workers for as long as that is known to be right, and move only
+//! when a node needs rows that lie apart to be together. A node that this module does not know runs at the
+//! gateway over all of its input, which is always right.
+//!
+//! One rule makes the rest simple: within a fragment, every hashed row is in the task that owns its *bucket*. That
+//! holds for stored rows and for shuffled ones, since both use the storage hash.
+
+mod aggregates;
+mod joins;
+mod narrowing;
+mod placement;
+
+use std::sync::Arc;
+
+use datafusion::arrow::array::RecordBatch;
+use datafusion::common::Result;
+use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
+use datafusion::physical_expr::{LexOrdering, ScalarFunctionExpr};
+use datafusion::physical_plan::ExecutionPlanProperties;
+use datafusion::physical_plan::aggregates::AggregateExec;
+use datafusion::physical_plan::coop::CooperativeExec;
+use datafusion::physical_plan::empty::EmptyExec;
+use datafusion::physical_plan::filter::FilterExec;
+use datafusion::physical_plan::limit::{GlobalLimitExec, LocalLimitExec};
+use datafusion::physical_plan::projection::ProjectionExec;
+use datafusion::physical_plan::sorts::sort::SortExec;
+use datafusion::physical_plan::unnest::UnnestExec;
+use datafusion::physical_plan::work_table::WorkTableExec;
+use futures::future::BoxFuture;
+use futures::{FutureExt, TryStreamExt};
+
+use super::Estimator;
+use super::lineage::Join;
+use crate::operators::{
+    Concat, Dealing, Exchange, Expression, Fragment, Gather, Operation, Plan, Relayed, Scan, Sink, nodes_of,
+    with_inputs,
+};
+use crate::running::Attempt;
+use crate::transport::encode_batches;
+use placement::{Key, Place, Placed};
+
+/// The most that a relay is expected to carry to all tasks together.
+const RELAY_TOTAL_BYTES: f64 = (256 << 20) as f64;
+
+/// A relay that turns out this many times as large as any is expected to be is abandoned.
+const RELAY_OVERRUN: f64 = 4.0;
+
+/// The plan for the gateway to run, with its fragments below its leaves.
+///
+/// This may take time: the small inputs that are relayed to workers are computed on the way, so that what they
+/// turn out to hold can shape the rest of the plan.
+pub(crate) async fn distribute(
+    plan: &Plan,
+    sink: Option<Sink>,
+    estimator: &Estimator,
+    attempt: &Arc<Attempt>,
+) -> Result<Plan> {
+    let distributor = Distributor { estimator, attempt, ordered: sink.is_none() };
+    let mut placed = distributor.place(plan).await?;
+    if let Some(sink) = sink {
+        placed.plan = sink.over(placed.plan);
+    }
+    Ok(distributor.gather(placed, None).plan)
+}
+
+#[derive(Clone, Copy)]
+struct Distributor<'d> {
+    estimator: &'d Estimator,
+    attempt: &'d Arc<Attempt>,
+    /// Whether anything above can observe the order of rows. A table that is being written cannot.
+    ordered: bool,
+}
+
+impl Distributor<'_> {
+    fn place<'p>(&'p self, node: &'p Plan) -> BoxFuture<'p, Result<Placed>> {
+        async move {
+            if let Some(scan) = Scan::of(node) {
+                return Ok(self.scan(node, scan));
+            }
+            if self.runs_on_workers(node) {
+                if let Some(join) = Join::of(node) {
+                    return self.ordering().join(node, join).await;
+                } else if let Some(aggregate) = node.downcast_ref::<AggregateExec>() {
+                    return self.ordering().aggregate(node, aggregate).await;
+                } else if let Some(keys) = aggregates::window_partition(node) {
+                    return self.ordering().window(node, keys).await;
+                } else if let Some(sort) = node.downcast_ref::<SortExec>() {
+                    return self.sort(node, sort).await;
+                } else if let Some(limit) = node.downcast_ref::<GlobalLimitExec>() {
+                    return self.ordering().limit(node, limit).await;
+                } else if Concat::of(node).is_some() {
+                    return self.concat(node).await;
+                } else if node.is::<ProjectionExec>() || node.is::<FilterExec>() || node.is::<UnnestExec>() {
+                    return self.place(node.children()[0]).await?.under(node);
+                }
+            }
+            let mut inputs = Vec::new();
+            for input in node.children() {
+                inputs.push(self.gather(self.ordering().place(input).await?, None).plan);
+            }
+            Ok(Placed::at_gateway(rebuild(node, inputs)?))
+        }
+        .boxed()
+    }
+
+    fn ordering(&self) -> Self {
+        Distributor { ordered: true, ..*self }
+    }
+
+    fn scan(&self, node: &Plan, scan: &Scan) -> Placed {
+        if self.attempt.layout().slices_for_filter(&scan.table, &scan.filter).is_empty() {
+            return Placed::at_gateway(Arc::new(EmptyExec::new(node.schema())));
+        }
+        Placed {
+            plan: node.clone(),
+            place: Place::Workers(Key::stored(scan)),
+            rows: self.estimator.of(node).rows,
+        }
+    }
+
+    /// Each task sorts, or keeps its top rows, and the gateway merges.
+    async fn sort(&self, node: &Plan, sort: &SortExec) -> Result<Placed> {
+        if !self.ordered && sort.fetch().is_none() {
+            return self.place(sort.input()).await;
+        }
+        let sorted = self.ordering().place(sort.input()).await?.under(node)?;
+        self.attempt.expect_work(if sort.fetch().is_none() { self.estimator.of(node).rows } else { 0.0 });
+        let mut merged = self.gather(sorted, Some(sort.expr().clone()));
+        if let Some(fetch) = sort.fetch() {
+            merged.plan = Arc::new(GlobalLimitExec::new(merged.plan, 0, Some(fetch)));
+        }
+        Ok(merged)
+    }
+
+    async fn limit(&self, node: &Plan, limit: &GlobalLimitExec) -> Result<Placed> {
+        let mut input = self.place(limit.input()).await?;
+        if let (Place::Workers(_), Some(fetch)) = (&input.place, limit.fetch()) {
+            input.plan = Arc::new(LocalLimitExec::new(input.plan, limit.skip().saturating_add(fetch)));
+        }
+        self.gather(input, None).under(node)
+    }
+
+    async fn concat(&self, node: &Plan) -> Result<Placed> {
+        let mut branches = Vec::new();
+        for branch in node.children() {
+            branches.push(self.place(branch).await?);
+        }
+        if branches.iter().any(Placed::is_on_workers) {
+            let mut spread = Vec::new();
+            for branch in &branches {
+                spread.extend(self.spread(branch).await?);
+            }
+            if spread.len() == branches.len() {
+                let rows = spread.iter().map(|branch| branch.rows).sum();
+                let plan = with_inputs(node, spread.into_iter().map(|branch| branch.plan).collect())?;
+                return Ok(Placed { plan, place: Place::Workers(None), rows });
+            }
+        }
+        let branches = branches.into_iter().map(|branch| self.gather(branch, None).plan).collect();
+        Ok(Placed::at_gateway(with_inputs(node, branches)?))
+    }
+
+    /// Whether workers know every function that the node calls. Those of a session are known only at its gateway.
+    fn runs_on_workers(&self, node: &Plan) -> bool {
+        let known = self.attempt.node().state().scalar_functions();
+        let is_unknown = |expression: &Expression| {
+            let call = expression.downcast_ref::<ScalarFunctionExpr>();
+            Ok(call.is_some_and(|call| known.get(call.name()).is_none_or(|known| **known != *call.fun())))
+        };
+        let stop_at_unknown = &mut |expression: &Expression| {
+            Ok(if expression.exists(is_unknown)? {
+                TreeNodeRecursion::Stop
+            } else {
+                TreeNodeRecursion::Continue
+            })
+        };
+        matches!(node.apply_expressions(stop_at_unknown), Ok(TreeNodeRecursion::Continue))
+    }
+
+    fn close(&self, placed: Placed) -> Fragment {
+        Fragment { id: self.attempt.next_fragment(), plan: placed.plan, rows: placed.rows }
+    }
+
+    fn gather(&self, placed: Placed, order: Option<LexOrdering>) -> Placed {
+        if !placed.is_on_workers() {
+            return placed;
+        }
+        let schema = placed.plan.schema();
+        Placed::at_gateway(Gather { fragment: self.close(placed), order }.plan(schema, Vec::new()))
+    }
+
+    /// Deals `rows` rows from workers to workers.
+    fn exchange(&self, placed: Placed, dealing: Dealing, rows: f64) -> Placed {
+        assert!(placed.is_on_workers());
+        self.attempt.expect_work(rows);
+        let key = match &dealing {
+            Dealing::Broadcast => None,
+            Dealing::Shuffle(keys) => Some(Key::shuffled(keys, &placed.plan)),
+        };
+        let schema = placed.plan.schema();
+        let plan = Exchange { fragment: self.close(placed), dealing }.plan(schema, Vec::new());
+        Placed { plan, place: Place::Workers(key), rows }
+    }
+
+    /// The same rows on workers, unless they are at the gateway and too many to send.
+    async fn spread(&self, placed: &Placed) -> Result<Option<Placed>> {
+        if placed.is_on_workers() {
+            return Ok(Some(placed.clone()));
+        }
+        Ok(self.relay(placed, true).await?.map(|(relayed, _)| relayed))
+    }
+
+    fn relay_bytes(&self) -> f64 {
+        self.attempt.tuning().relay_bytes.min(RELAY_TOTAL_BYTES / self.estimator.workers as f64)
+    }
+
+    /// Computes the rows now, to go out inside a plan. Gives up if they are too many, or if they differ with each
+    /// step of a recursive query.
+    async fn relay(&self, placed: &Placed, once: bool) -> Result<Option<(Placed, Vec<RecordBatch>)>> {
+        let source = self.gather(placed.clone(), None).plan;
+        if nodes_of(&source).any(|node| node.is::<WorkTableExec>()) {
+            return Ok(None);
+        }
+        let (mut batches, mut bytes) = (Vec::new(), 0);
+        let mut computing = self.attempt.execute(&source).await?;
+        while let Some(batch) = computing.try_next().await? {
+            let sizes = batch.columns().iter().map(|column| column.to_data().get_slice_memory_size());
+            bytes += batch.num_rows() + sizes.sum::<Result<usize, _>>()?;
+            if bytes as f64 > self.relay_bytes() * RELAY_OVERRUN {
+                return Ok(None);
+            }
+            batches.push(batch);
+        }
+        let (schema, rows) = (source.schema(), batches.iter().map(RecordBatch::num_rows).sum::<usize>());
+        let batches = vec![datafusion::arrow::compute::concat_batches(&schema, &batches)?];
+        let relayed = Relayed { batches: encode_batches(&batches)?, once, source: Some(source) };
+        let plan = relayed.plan(schema, Vec::new());
+        Ok(Some((Placed { plan, place: Place::Workers(None), rows: rows as f64 }, batches)))
+    }
+}
+
+/// `node` over other inputs, sorted if it needs them so.
+fn rebuild(node: &Plan, inputs: Vec<Plan>) -> Result<Plan> {
+    let node = with_inputs(node, inputs)?;
+    let mut sorted = Vec::new();
+    for (input, required) in node.children().into_iter().zip(node.required_input_ordering()) {
+        sorted.push(match required.map(|required| required.into_single()) {
+            Some(order) if !input.equivalence_properties().ordering_satisfy_requirement(order.clone())? => {
+                Arc::new(SortExec::new(order.into(), input.clone()))
+            }
+            _ => input.clone(),
+        });
+    }
+    let node = with_inputs(&node, sorted)?;
+    // These can make rows for ever without reading any, and must still give up their thread now and then.
+    let is_ours = Scan::of(&node).is_some() || node.is::<WorkTableExec>();
+    let productive = Join::of(&node).is_some() || (node.children().is_empty() && !is_ours);
+    Ok(if productive { Arc::new(CooperativeExec::new(node)) } else { node })
+}

@@ -1,0 +1,87 @@
+//! Once one side of a join has been computed, the other need only read rows that have one of its keys. That
+//! becomes a condition on the scan, which then skips segments, and perhaps whole workers.
+
+use std::ops::Bound;
+
+use datafusion::arrow::array::{ArrayRef, RecordBatch};
+use datafusion::common::{JoinType, Result};
+use datafusion::physical_plan::aggregates::AggregateExec;
+use datafusion::physical_plan::coop::CooperativeExec;
+use datafusion::physical_plan::filter::FilterExec;
+use datafusion::physical_plan::projection::ProjectionExec;
+use understudy_placement::Layout;
+use understudy_rows::{ColumnType, Condition, Test, Value, value_at};
+
+use crate::operators::{Exchange, Operation, Plan, Scan, with_inputs};
+use crate::planning::conditions::narrow;
+use crate::planning::lineage::{Join, origin};
+
+/// Longer lists cost storage more to test than they save the join, unless it can search for the values.
+const MOST_LISTED: usize = 32;
+const MOST_SEARCHED: usize = 1024;
+
+/// `plan` without some of the rows that match none of `batches`, which are the join's side `known`.
+pub(super) fn to_matches(
+    plan: &Plan,
+    join: &Join,
+    known: usize,
+    batches: &[RecordBatch],
+    layout: &Layout,
+) -> Result<Plan> {
+    let mut plan = plan.clone();
+    for (key, column) in join.keys(known).zip(join.key_columns(1 - known)) {
+        let Some(column) = column else { continue };
+        let keys = batches.iter().map(|batch| key.evaluate(batch)?.into_array(batch.num_rows()));
+        plan = restrict(&plan, column, &keys.collect::<Result<Vec<_>>>()?, layout)?;
+    }
+    Ok(plan)
+}
+
+/// Follows a column down to its scan, through nodes for which dropping a row below drops only rows with that value above.
+fn restrict(plan: &Plan, column: usize, keys: &[ArrayRef], layout: &Layout) -> Result<Plan> {
+    if let Some(scan) = Scan::of(plan) {
+        // A fragment that visits no slice would have no task to run the rest of it.
+        let narrowed = narrowed(scan, column, keys);
+        let narrowed =
+            narrowed.filter(|scan| !layout.slices_for_filter(&scan.table, &scan.filter).is_empty());
+        return Ok(narrowed.map_or_else(|| plan.clone(), |scan| scan.plan(plan.schema(), Vec::new())));
+    }
+    if let Some(exchange) = Exchange::of(plan) {
+        let mut exchange = exchange.clone();
+        exchange.fragment.plan = restrict(&exchange.fragment.plan, column, keys, layout)?;
+        return Ok(exchange.plan(plan.schema(), Vec::new()));
+    }
+    // This stops at a cached aggregate, whose fingerprint stands for its scan as it is.
+    let passes = plan.is::<ProjectionExec>()
+        || plan.is::<FilterExec>()
+        || plan.is::<CooperativeExec>()
+        || plan.is::<AggregateExec>()
+        || Join::of(plan).is_some_and(|join| join.kind == JoinType::Inner);
+    let Some((input, column)) = origin(plan, column).filter(|_| passes) else { return Ok(plan.clone()) };
+    let mut inputs: Vec<_> = plan.children().into_iter().cloned().collect();
+    inputs[input] = restrict(&inputs[input], column, keys, layout)?;
+    with_inputs(plan, inputs)
+}
+
+fn narrowed(scan: &Scan, column: usize, keys: &[ArrayRef]) -> Option<Scan> {
+    let position = scan.projection[column];
+    let stored = &scan.table.columns[position];
+    let same_type = keys.iter().all(|keys| keys.data_type() == &stored.column_type.arrow());
+    if !same_type || stored.column_type == ColumnType::Interval {
+        return None;
+    }
+    let values = keys.iter().flat_map(|keys| (0..keys.len()).map(|row| value_at(keys, row)));
+    let Test::OneOf(values) = Test::one_of(values.collect::<Result<Vec<Value>, _>>().ok()?) else {
+        return None;
+    };
+    let searchable = [scan.table.key.first(), scan.table.order.first()].contains(&Some(&position));
+    let test = match &values[..] {
+        [least, .., greatest] if values.len() > if searchable { MOST_SEARCHED } else { MOST_LISTED } => {
+            Test::Between(Bound::Included(least.clone()), Bound::Included(greatest.clone()))
+        }
+        _ => Test::OneOf(values),
+    };
+    let mut scan = scan.clone();
+    narrow(&mut scan.filter, Condition { column: stored.id, test });
+    Some(scan)
+}

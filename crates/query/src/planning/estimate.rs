@@ -1,0 +1,173 @@
+//! About how many rows each node of a plan gives.
+//!
+//! The model is the classic one. Values are uniform and columns independent, and the two sides of a join draw
+//! their keys from one domain, as a foreign key and its target do.
+
+use std::collections::HashMap;
+use std::ops::Bound;
+use std::sync::Arc;
+
+use datafusion::arrow::datatypes::Schema;
+use datafusion::common::JoinType;
+use datafusion::logical_expr::Operator;
+use datafusion::physical_expr::expressions::{BinaryExpr, Literal};
+use datafusion::physical_expr::split_conjunction;
+use datafusion::physical_plan::aggregates::{AggregateExec, AggregateOutputMode};
+use datafusion::physical_plan::filter::FilterExec;
+use datafusion::physical_plan::joins::CrossJoinExec;
+use datafusion::physical_plan::projection::ProjectionExec;
+use datafusion::physical_plan::{StatisticsArgs, StatisticsContext};
+use understudy_rows::{TableId, Test, Value};
+
+use super::lineage::{Join, columns_in, origin};
+use super::sizes::{ColumnSize, TableSize, magnitude};
+use crate::operators::{Expression, Operation, Plan, Scan};
+
+/// A stored table that could not be sampled is taken to be large, which is the cheaper mistake.
+const UNSAMPLED_ROWS: f64 = 1e7;
+const OTHER_TABLE_ROWS: f64 = 1e3;
+pub(super) const OPAQUE_CONDITION_PASSES: f64 = 0.3;
+
+pub(crate) struct Estimator {
+    pub tables: HashMap<TableId, Arc<TableSize>>,
+    pub workers: usize,
+}
+
+#[derive(Clone, Debug)]
+pub(super) struct Estimate {
+    pub rows: f64,
+    pub domains: Vec<Domain>,
+}
+
+/// The values from which a column's are drawn. Conditions on other columns do not shrink it.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Domain {
+    pub distinct: f64,
+    /// The rows of the table that the column came from, which bound the combinations of several of its columns.
+    pub table_rows: f64,
+}
+
+impl Estimate {
+    /// How many different combinations of values these expressions can take.
+    pub fn combinations<'e>(&self, expressions: impl IntoIterator<Item = &'e Expression>) -> f64 {
+        let mut columns: Vec<_> = expressions.into_iter().flat_map(columns_in).collect();
+        columns.sort_unstable();
+        columns.dedup();
+        let mut by_table = HashMap::new();
+        for Domain { distinct, table_rows } in columns.into_iter().map(|column| self.domains[column]) {
+            let product = by_table.entry(table_rows.to_bits()).or_insert(1.0);
+            *product = f64::min(*product * distinct, table_rows);
+        }
+        by_table.values().product::<f64>().max(1.0)
+    }
+
+    pub fn bytes(&self, schema: &Schema) -> f64 {
+        let widths = schema.fields().iter().map(|field| field.data_type().primitive_width().unwrap_or(32));
+        self.rows * widths.sum::<usize>().max(1) as f64
+    }
+}
+
+/// The rows of an inner join on these pairs of keys.
+pub(super) fn matches(left: &Estimate, right: &Estimate, on: &[(Expression, Expression)]) -> f64 {
+    // Each side's count is an upper bound on the one domain, so the smaller is the better.
+    let keys = f64::min(
+        left.combinations(on.iter().map(|(key, _)| key)),
+        right.combinations(on.iter().map(|(_, key)| key)),
+    );
+    (left.rows * right.rows / keys).max(1.0)
+}
+
+impl Estimator {
+    pub(super) fn of(&self, plan: &Plan) -> Estimate {
+        if let Some(scan) = Scan::of(plan) {
+            return self.scan(scan);
+        }
+        let inputs: Vec<_> = plan.children().into_iter().map(|input| self.of(input)).collect();
+        let rows = self.rows(plan, &inputs).min(plan.fetch().map_or(f64::MAX, |fetch| fetch as f64)).max(1.0);
+        let domain = |column: usize| match (origin(plan, column), plan.downcast_ref::<ProjectionExec>()) {
+            (Some((input, column)), _) => inputs[input].domains[column],
+            (None, Some(projection)) => Domain {
+                distinct: inputs[0].combinations([&projection.expr()[column].expr]),
+                table_rows: rows,
+            },
+            (None, None) => Domain { distinct: rows, table_rows: rows },
+        };
+        Estimate { rows, domains: (0..plan.schema().fields().len()).map(domain).collect() }
+    }
+
+    fn rows(&self, plan: &Plan, inputs: &[Estimate]) -> f64 {
+        if let (Some(join), [left, right]) = (Join::of(plan), inputs) {
+            let opaque = join.on.is_empty() && !plan.is::<CrossJoinExec>();
+            let pairs = matches(left, right, join.on) * if opaque { OPAQUE_CONDITION_PASSES } else { 1.0 };
+            let kept = |side: usize| if join.preserves(side) { inputs[side].rows } else { 0.0 };
+            match join.kind {
+                JoinType::Inner | JoinType::Left | JoinType::Right | JoinType::Full => {
+                    pairs.max(kept(0) + kept(1))
+                }
+                JoinType::LeftSemi | JoinType::RightSemi => pairs.min(kept(0) + kept(1)),
+                _ => kept(0) + kept(1),
+            }
+        } else if let Some(filter) = plan.downcast_ref::<FilterExec>() {
+            let conditions = split_conjunction(filter.predicate()).into_iter();
+            inputs[0].rows * conditions.map(|condition| passes(condition, &inputs[0])).product::<f64>()
+        } else if let Some(aggregate) = plan.downcast_ref::<AggregateExec>() {
+            let groups = inputs[0].combinations(&aggregate.group_expr().input_exprs());
+            let partial = aggregate.mode().output_mode() == AggregateOutputMode::Partial;
+            inputs[0].rows.min(groups * if partial { self.workers as f64 } else { 1.0 })
+        } else if inputs.is_empty() {
+            let statistics = StatisticsContext::new().compute(plan.as_ref(), &StatisticsArgs::new());
+            let rows = statistics.ok().and_then(|statistics| statistics.num_rows.get_value().copied());
+            rows.map_or(OTHER_TABLE_ROWS, |rows| rows as f64)
+        } else {
+            inputs.iter().map(|input| input.rows).sum()
+        }
+    }
+
+    fn scan(&self, scan: &Scan) -> Estimate {
+        let size = self.tables.get(&scan.table.id);
+        let table_rows = size.map_or(UNSAMPLED_ROWS, |size| size.rows).max(1.0);
+        let unknown = ColumnSize { distinct: table_rows, range: None };
+        let column = |id| size.and_then(|size| size.columns.get(&id)).unwrap_or(&unknown);
+        let passing = |id| {
+            let tests = scan.filter.conditions.iter().filter(|condition| condition.column == id);
+            tests.map(|condition| share(&condition.test, column(id))).product::<f64>()
+        };
+        let rows = table_rows * scan.table.columns.iter().map(|column| passing(column.id)).product::<f64>();
+        let domain = |&position: &usize| {
+            let id = scan.table.columns[position].id;
+            Domain { distinct: (column(id).distinct * passing(id)).max(1.0), table_rows }
+        };
+        Estimate { rows: rows.max(1.0), domains: scan.projection.iter().map(domain).collect() }
+    }
+}
+
+/// The share of a column's values that pass a test.
+fn share(test: &Test, column: &ColumnSize) -> f64 {
+    let end = |bound: &Bound<Value>, open: f64| match bound {
+        Bound::Included(value) | Bound::Excluded(value) => magnitude(value),
+        Bound::Unbounded => Some(open),
+    };
+    let share = match (test, column.range) {
+        (Test::OneOf(values), _) => values.len() as f64 / column.distinct,
+        (Test::Between(low, high), Some((least, greatest))) => match (end(low, least), end(high, greatest)) {
+            (Some(low), Some(high)) => {
+                let covered = (high.min(greatest) - low.max(least)).max(0.0);
+                covered / (greatest - least).max(f64::MIN_POSITIVE) + 1.0 / column.distinct
+            }
+            _ => OPAQUE_CONDITION_PASSES,
+        },
+        (Test::Between(..), None) => OPAQUE_CONDITION_PASSES,
+    };
+    share.min(1.0)
+}
+
+fn passes(condition: &Expression, input: &Estimate) -> f64 {
+    match condition.downcast_ref::<BinaryExpr>() {
+        Some(binary) if *binary.op() == Operator::NotEq => 1.0,
+        // A function of a column may have far fewer values than the column.
+        Some(binary) if *binary.op() == Operator::Eq && binary.right().is::<Literal>() => {
+            (1.0 / input.combinations([binary.left()])).max(0.05)
+        }
+        _ => OPAQUE_CONDITION_PASSES,
+    }
+}

@@ -1,0 +1,169 @@
+//! One try at a query: the fragments that it has planned, and the means to run them.
+
+use std::sync::Arc;
+
+use datafusion::common::Result;
+use datafusion::execution::TaskContext;
+use futures::StreamExt;
+use parking_lot::Mutex;
+use understudy_placement::{Layout, SliceId, WorkerId};
+use understudy_transaction::ReadView;
+
+use super::admission::Place;
+use super::routing::Share;
+use super::{Setbacks, direct, staged};
+use crate::engine::{Gateway, Tuning};
+use crate::lanes::Lane;
+use crate::node::Node;
+use crate::operators::{Batches, Fragment, Gather, Plan};
+use crate::transport::{FragmentId, Line, QueryId, Task};
+
+/// Rows for each worker to join, sort or group, from which a query counts as steady or as heavy.
+const STEADY_WORK: f64 = 30_000.0;
+const HEAVY_WORK: f64 = 2_000_000.0;
+
+/// A worker with this many rows to read gets a task for each slice, and so several threads.
+const ROWS_TO_SPLIT: f64 = 200_000.0;
+
+/// Streams between stages grow as the square of their tasks, so only small systems split theirs.
+const MOST_SPLIT_TASKS: usize = 64;
+const MOST_SPLIT_STAGE_TASKS: usize = 24;
+
+/// Workers stop their tasks once this is dropped, even if nothing tells them to.
+pub(crate) struct Attempt {
+    pub(super) gateway: Arc<Gateway>,
+    pub(super) line: Line,
+    pub(super) setbacks: Setbacks,
+    view: ReadView,
+    layout: Arc<Layout>,
+    /// False for a plain `EXPLAIN`.
+    executes: bool,
+    progress: Mutex<Progress>,
+}
+
+#[derive(Default)]
+struct Progress {
+    fragments: FragmentId,
+    work: f64,
+    admitted: Option<(Lane, Option<Place>)>,
+}
+
+impl Attempt {
+    pub(super) fn new(
+        gateway: Arc<Gateway>,
+        view: ReadView,
+        setbacks: Setbacks,
+        executes: bool,
+    ) -> Arc<Attempt> {
+        let node = gateway.node.clone();
+        let query = QueryId { gateway: node.host.node, number: node.host.random() };
+        gateway.live.lock().insert(query);
+        let (layout, progress) = (node.council.map().layout.clone(), Mutex::default());
+        let line = Line { node, query, tally: Arc::default() };
+        Arc::new(Attempt { gateway, line, setbacks, view, layout, executes, progress })
+    }
+
+    pub fn node(&self) -> &Arc<Node> {
+        &self.line.node
+    }
+
+    pub fn layout(&self) -> &Layout {
+        &self.layout
+    }
+
+    pub fn tuning(&self) -> &Tuning {
+        &self.gateway.tuning
+    }
+
+    pub fn executes(&self) -> bool {
+        self.executes
+    }
+
+    pub fn next_fragment(&self) -> FragmentId {
+        let mut progress = self.progress.lock();
+        progress.fragments += 1;
+        progress.fragments
+    }
+
+    /// Notes that the plan joins, sorts, groups or moves about this many more rows.
+    pub fn expect_work(&self, rows: f64) {
+        self.progress.lock().work += rows;
+    }
+
+    /// The lane for work that cannot find its own, because it is spread over tasks that the library spawns.
+    pub(super) fn expected_lane(&self) -> Lane {
+        match self.progress.lock().work / self.layout.worker_count() as f64 {
+            HEAVY_WORK.. => Lane::Heavy,
+            STEADY_WORK.. => Lane::Steady,
+            _ => Lane::Quick,
+        }
+    }
+
+    /// Starts a plan whose top runs at the gateway, once there is room for the work expected so far.
+    pub async fn execute(self: &Arc<Self>, plan: &Plan) -> Result<Batches> {
+        if !self.executes {
+            return Ok(futures::stream::empty().boxed());
+        }
+        let lane = self.expected_lane();
+        if self.progress.lock().admitted.as_ref().is_none_or(|(admitted, _)| *admitted < lane) {
+            self.leave_admission();
+            let place = self.gateway.admission.enter(&self.node().host, lane).await;
+            self.progress.lock().admitted = Some((lane, place));
+        }
+        let node = self.node();
+        Ok(plan.execute(0, node.context(node.config().with_extension(self.clone())))?.boxed())
+    }
+
+    pub(super) fn leave_admission(&self) {
+        self.progress.lock().admitted = None;
+    }
+
+    pub fn gather(self: Arc<Self>, gather: &Gather, context: &Arc<TaskContext>) -> Result<Batches> {
+        match gather.fragment.exchanges().next() {
+            None if !self.tuning().always_staged => direct::gather(self, gather, context),
+            _ => staged::gather(self, gather),
+        }
+    }
+
+    /// A fragment's tasks. Between them they hold each of its slices once.
+    pub(super) fn route(&self, fragment: &Fragment, staged: bool) -> Vec<Share> {
+        let (node, map) = (self.node(), self.node().council.map());
+        let workers = self.layout.worker_count();
+        let most_split = if staged { MOST_SPLIT_STAGE_TASKS } else { MOST_SPLIT_TASKS };
+        let splits =
+            fragment.rows / workers as f64 >= ROWS_TO_SPLIT && self.layout.slices().len() <= most_split;
+        let slices = fragment.slices(&self.layout);
+        if slices.is_empty() {
+            let most = if splits { self.layout.slices().len() } else { workers };
+            let count = ((fragment.rows / self.tuning().rows_per_task) as usize).clamp(1, most);
+            return self
+                .setbacks
+                .pick(node, &map, count)
+                .into_iter()
+                .map(|worker| (worker, Vec::new()))
+                .collect();
+        }
+        let shares = self.setbacks.share_out(node, &map, slices);
+        let split = |(worker, slices): Share| slices.into_iter().map(move |slice| (worker, vec![slice]));
+        if splits { shares.into_iter().flat_map(split).collect() } else { shares }
+    }
+
+    /// `leader` is the slice whose task produces the fragment's rows that belong to no slice.
+    pub(super) fn task(
+        &self,
+        fragment: FragmentId,
+        share: Share,
+        leader: Option<SliceId>,
+        lane: Lane,
+    ) -> (WorkerId, Task) {
+        let (worker, slices) = share;
+        let leads = slices.iter().any(|&(slice, _)| Some(slice) == leader);
+        (worker, Task { fragment, view: self.view, slices, leads, lane })
+    }
+}
+
+impl Drop for Attempt {
+    fn drop(&mut self) {
+        self.gateway.live.lock().remove(&self.line.query);
+    }
+}

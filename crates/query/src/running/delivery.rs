@@ -1,0 +1,180 @@
+//! Giving the client each row exactly once, although the query may be run several times.
+//!
+//! Another attempt gives the same rows in another order, so it cannot resume by counting. Instead the gateway keeps
+//! a *receipt* for each row that it has sent, a 128-bit hash, and a later attempt drops one row for each receipt.
+//! What is left of a sorted result is still sorted.
+//!
+//! That needs the rows to be the same each time. They are not if the plan has a `LIMIT` among ties, a sum of floats
+//! or `random()`, so such a result is held in a [`Spool`] until it is complete. So is whatever remains of a result
+//! whose receipts no longer fit in memory, and so are the first rows of any, which spares a short one all of this.
+
+use std::sync::Arc;
+
+use datafusion::arrow::array::{BooleanArray, RecordBatch};
+use datafusion::arrow::compute::filter_record_batch;
+use datafusion::arrow::row::{RowConverter, SortField};
+use datafusion::common::Result;
+use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
+use datafusion::execution::memory_pool::{MemoryConsumer, MemoryReservation};
+use datafusion::execution::runtime_env::RuntimeEnv;
+use datafusion::logical_expr::LogicalPlan;
+use futures::SinkExt;
+use futures::TryStreamExt;
+use futures::channel::mpsc::Sender;
+use xxhash_rust::xxh3::xxh3_128;
+
+use super::Attempt;
+use super::spool::Spool;
+use crate::StoredTable;
+use crate::failure::Failure;
+use crate::operators::Batches;
+
+const ROWS_HELD_FIRST: usize = 4096;
+const MOST_RECEIPTS: usize = 16 << 20;
+
+/// The hash, and the count that goes with it after a failure.
+const RECEIPT_BYTES: usize = size_of::<u128>() + size_of::<u32>();
+
+pub(super) struct Delivery {
+    client: Sender<RecordBatch>,
+    runtime: Arc<RuntimeEnv>,
+    policy: Policy,
+    receipts: Vec<u128>,
+    reservation: MemoryReservation,
+}
+
+enum Policy {
+    /// No worker takes part, so there is only ever one attempt.
+    Stream,
+    StreamWithReceipts(RowConverter),
+    Hold,
+}
+
+impl Delivery {
+    pub fn new(plan: &LogicalPlan, client: Sender<RecordBatch>, runtime: Arc<RuntimeEnv>) -> Delivery {
+        let fields: Vec<_> =
+            plan.schema().fields().iter().map(|field| SortField::new(field.data_type().clone())).collect();
+        let policy = match RowConverter::new(fields) {
+            _ if crate::reads(plan).is_empty() => Policy::Stream,
+            Ok(converter) if gives_the_same_rows(plan) => Policy::StreamWithReceipts(converter),
+            _ => Policy::Hold,
+        };
+        let reservation = MemoryConsumer::new("Receipts").with_can_spill(true).register(&runtime.memory_pool);
+        Delivery { client, runtime, policy, receipts: Vec::new(), reservation }
+    }
+
+    /// Sends on those of one attempt's rows that no earlier attempt has.
+    pub async fn deliver(&mut self, attempt: Arc<Attempt>, mut batches: Batches) -> Result<(), Failure> {
+        self.receipts.sort_unstable();
+        let mut sent_before =
+            SentBefore { redeemed: vec![0; self.receipts.len()], outstanding: self.receipts.len() };
+        let mut held = Spool::new(&self.runtime);
+        let mut streaming = !matches!(self.policy, Policy::Hold);
+        let mut unreserved_rows = 0;
+        while let Some(mut batch) = batches.try_next().await? {
+            if sent_before.outstanding > 0 {
+                batch = sent_before.remove_from(&batch, &self.hashes(&batch)?, &self.receipts)?;
+            }
+            unreserved_rows += batch.num_rows();
+            held.push(batch)?;
+            let flowing = !self.receipts.is_empty()
+                || held.rows > ROWS_HELD_FIRST
+                || matches!(self.policy, Policy::Stream);
+            if streaming && flowing {
+                streaming = self.make_room(std::mem::take(&mut unreserved_rows));
+                if streaming {
+                    attempt.leave_admission();
+                    for batch in std::mem::replace(&mut held, Spool::new(&self.runtime)).drain()? {
+                        let batch = batch?;
+                        self.receipts.extend(self.hashes(&batch)?);
+                        self.send(batch).await?;
+                    }
+                }
+            }
+        }
+        drop((attempt, batches));
+        if sent_before.outstanding > 0 {
+            return Err(Failure::internal(
+                "a query gave other rows when it was run again at the same snapshot",
+            ));
+        }
+        for batch in held.drain()? {
+            self.send(batch?).await?;
+        }
+        Ok(())
+    }
+
+    fn make_room(&self, rows: usize) -> bool {
+        matches!(self.policy, Policy::Stream)
+            || (self.receipts.len() + rows <= MOST_RECEIPTS
+                && self.reservation.try_grow(rows * RECEIPT_BYTES).is_ok())
+    }
+
+    fn hashes(&self, batch: &RecordBatch) -> Result<Vec<u128>> {
+        Ok(match &self.policy {
+            Policy::StreamWithReceipts(_) if batch.num_columns() == 0 => vec![0; batch.num_rows()],
+            Policy::StreamWithReceipts(converter) => {
+                converter.convert_columns(batch.columns())?.iter().map(|row| xxh3_128(row.as_ref())).collect()
+            }
+            Policy::Stream | Policy::Hold => Vec::new(),
+        })
+    }
+
+    async fn send(&mut self, batch: RecordBatch) -> Result<(), Failure> {
+        if batch.num_rows() == 0 {
+            return Ok(());
+        }
+        self.client.feed(batch).await.map_err(Failure::internal)
+    }
+}
+
+/// Which receipts of earlier attempts this one has met again. Those receipts are the first in the list, and sorted.
+struct SentBefore {
+    /// At the first of each run of equal receipts, how many of them have been met.
+    redeemed: Vec<u32>,
+    outstanding: usize,
+}
+
+impl SentBefore {
+    fn remove_from(
+        &mut self,
+        batch: &RecordBatch,
+        hashes: &[u128],
+        receipts: &[u128],
+    ) -> Result<RecordBatch> {
+        let receipts = &receipts[..self.redeemed.len()];
+        let is_new = |hash: &u128| {
+            let first = receipts.partition_point(|receipt| receipt < hash);
+            let Some(redeemed) = self.redeemed.get_mut(first) else { return true };
+            let was_sent = receipts.get(first + *redeemed as usize) == Some(hash);
+            *redeemed += u32::from(was_sent);
+            self.outstanding -= usize::from(was_sent);
+            !was_sent
+        };
+        Ok(filter_record_batch(batch, &BooleanArray::from(hashes.iter().map(is_new).collect::<Vec<_>>()))?)
+    }
+}
+
+/// Whether the plan's rows, apart from their order, depend on nothing but the snapshot.
+fn gives_the_same_rows(plan: &LogicalPlan) -> bool {
+    let varies = |node: &LogicalPlan| {
+        let steady = match node {
+            LogicalPlan::TableScan(scan) => StoredTable::scanned_by(scan).is_some(),
+            LogicalPlan::Sort(sort) => sort.fetch.is_none(),
+            LogicalPlan::Projection(_)
+            | LogicalPlan::Filter(_)
+            | LogicalPlan::Join(_)
+            | LogicalPlan::Union(_)
+            | LogicalPlan::Unnest(_)
+            | LogicalPlan::SubqueryAlias(_)
+            | LogicalPlan::Values(_)
+            | LogicalPlan::EmptyRelation(_) => true,
+            _ => false,
+        };
+        let stop_at_volatile = |expression: &datafusion::logical_expr::Expr| {
+            Ok(if expression.is_volatile() { TreeNodeRecursion::Stop } else { TreeNodeRecursion::Continue })
+        };
+        Ok(!steady || node.apply_expressions(stop_at_volatile)? == TreeNodeRecursion::Stop)
+    };
+    matches!(plan.exists(varies), Ok(false))
+}

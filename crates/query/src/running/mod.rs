@@ -1,0 +1,24 @@
+//! Seeing a query through, whatever happens to the workers.
+//!
+//! Every task reads one snapshot, which either copy of a slice can serve, so anything can be run again. There are
+//! two levels at which that happens:
+//!
+//! - A task that talks only to the gateway, and of whose rows none has been used, is replaced by itself (`direct`).
+//! - Otherwise the whole query starts a new `attempt`, which avoids the lost worker. `delivery` makes sure that the
+//!   client still gets each row once.
+
+mod admission;
+mod attempt;
+mod delivery;
+mod direct;
+mod explain;
+mod query;
+mod routing;
+mod spool;
+mod staged;
+
+pub(crate) use admission::Admission;
+pub(crate) use attempt::Attempt;
+pub(crate) use direct::Hedges;
+pub(crate) use query::Query;
+pub(crate) use routing::Setbacks;

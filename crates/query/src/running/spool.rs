@@ -1,0 +1,72 @@
+//! Rows that are held back from the client: in memory while they are few, and then in a file.
+
+use std::fs::File;
+use std::io::{BufReader, BufWriter};
+use std::sync::Arc;
+
+use datafusion::arrow::array::RecordBatch;
+use datafusion::arrow::ipc::reader::StreamReader;
+use datafusion::arrow::ipc::writer::StreamWriter;
+use datafusion::common::{Result, internal_datafusion_err};
+use datafusion::execution::memory_pool::{MemoryConsumer, MemoryReservation};
+use datafusion::execution::runtime_env::RuntimeEnv;
+use datafusion::execution::{SpillFile, SpillWriter};
+
+const MOST_BYTES_IN_MEMORY: usize = 16 << 20;
+
+pub(super) struct Spool {
+    runtime: Arc<RuntimeEnv>,
+    reservation: MemoryReservation,
+    first: Vec<RecordBatch>,
+    rest: Option<Overflow>,
+    pub rows: usize,
+}
+
+struct Overflow {
+    file: Arc<dyn SpillFile>,
+    writer: StreamWriter<BufWriter<Box<dyn SpillWriter>>>,
+}
+
+impl Spool {
+    pub fn new(runtime: &Arc<RuntimeEnv>) -> Spool {
+        let reservation = MemoryConsumer::new("Spool").with_can_spill(true).register(&runtime.memory_pool);
+        Spool { runtime: runtime.clone(), reservation, first: Vec::new(), rest: None, rows: 0 }
+    }
+
+    pub fn push(&mut self, batch: RecordBatch) -> Result<()> {
+        self.rows += batch.num_rows();
+        let bytes = datafusion::common::utils::memory::get_record_batch_memory_size(&batch);
+        let fits = self.reservation.size() + bytes <= MOST_BYTES_IN_MEMORY;
+        let overflow = match &mut self.rest {
+            Some(overflow) => overflow,
+            None if fits && self.reservation.try_grow(bytes).is_ok() => {
+                self.first.push(batch);
+                return Ok(());
+            }
+            none => {
+                let file = self.runtime.disk_manager.create_tmp_file("holding a result")?;
+                let writer = StreamWriter::try_new_buffered(file.open_writer()?, batch.schema_ref())?;
+                none.insert(Overflow { file, writer })
+            }
+        };
+        Ok(overflow.writer.write(&crate::transport::compact(&batch)?)?)
+    }
+
+    /// The rows, in the order in which they came.
+    pub fn drain(self) -> Result<impl Iterator<Item = Result<RecordBatch>> + Send> {
+        let read = |Overflow { file, mut writer }| -> Result<StreamReader<BufReader<File>>> {
+            writer.finish()?;
+            writer.flush()?;
+            // An open file can be read after its name has gone.
+            let path = file.path().ok_or_else(|| internal_datafusion_err!("a spill file has no path"))?;
+            Ok(StreamReader::try_new_buffered(File::open(path)?, None)?)
+        };
+        let rest = self.rest.map(read).transpose()?.into_iter().flatten();
+        let reservation = self.reservation;
+        let first = self.first.into_iter().map(Ok);
+        Ok(first.chain(rest.map(move |batch| {
+            reservation.free();
+            Ok(batch?)
+        })))
+    }
+}

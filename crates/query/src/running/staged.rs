@@ -1,0 +1,170 @@
+//! A fragment that reads from other workers, and everything below it, as stages of `datafusion-distributed`.
+//!
+//! The library's planner is not used, since it does not know where rows are stored. Each fragment becomes a stage
+//! with its tasks already routed, and each exchange one of the library's boundaries. The library hands out the
+//! plans, connects the stages and buffers between them.
+
+use std::collections::HashMap;
+use std::sync::{Arc, OnceLock};
+
+use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
+use datafusion::common::{Result, internal_err};
+use datafusion::physical_expr::expressions::Column;
+use datafusion::physical_plan::ExecutionPlan;
+use datafusion::physical_plan::Partitioning;
+use datafusion::physical_plan::coalesce_partitions::CoalescePartitionsExec;
+use datafusion::physical_plan::projection::ProjectionExec;
+use datafusion::physical_plan::repartition::RepartitionExec;
+use datafusion::physical_plan::sorts::sort_preserving_merge::SortPreservingMergeExec;
+use datafusion_distributed::{
+    BroadcastExec, DistributedExec, DistributedExt, NetworkBoundary, NetworkBroadcastExec,
+    NetworkCoalesceExec, NetworkShuffleExec, RouteTasksEvent, RouteTasksEventResponse, Stage,
+};
+use futures::{StreamExt, TryFutureExt, TryStreamExt};
+use tokio::sync::mpsc;
+use uuid::Uuid;
+
+use super::Attempt;
+use super::routing::Share;
+use crate::failure::Failure;
+use crate::lanes::Lane;
+use crate::operators::{
+    Batches, Codec, Dealing, Exchange, Expression, Fragment, Gather, Operation, Plan, Routes, StageHead,
+    nodes_of,
+};
+use crate::transport::{Channels, StageTasks, url_of};
+
+pub(super) fn gather(attempt: Arc<Attempt>, gather: &Gather) -> Result<Batches> {
+    let (node, lane) = (attempt.node().clone(), attempt.expected_lane());
+    let run = Uuid::from_u64_pair(attempt.line.query.number, node.host.random());
+    let mut lowering = Lowering { attempt: &attempt, run, lane, stages: HashMap::new() };
+    let (top, tasks) = lowering.stage(&gather.fragment, Vec::new(), None)?;
+    let gathered = lowering.numbered(&NetworkCoalesceExec::try_new(top, tasks, 1)?, &gather.fragment)?;
+    let plan = DistributedExec::new(match gather.order.clone() {
+        Some(order) => Arc::new(SortPreservingMergeExec::new(order, gathered)),
+        None => Arc::new(CoalescePartitionsExec::new(gathered)),
+    });
+
+    let stages = Arc::new(lowering.stages);
+    let (undelivered, mut failures) = mpsc::channel(1);
+    let channels = Channels::for_gateway(attempt.line.clone(), lane, stages.clone(), undelivered);
+    let route = move |event: RouteTasksEvent| {
+        let tasks = &stages.get(&(nodes_of(event.plan).find_map(StageHead::of)?.fragment as usize))?.tasks;
+        Some(Ok(RouteTasksEventResponse::new(tasks.iter().map(|(worker, _)| url_of(*worker)).collect())))
+    };
+    let config = (node.config().with_distributed_user_codec(Codec))
+        .with_distributed_channel_resolver(channels)
+        .with_distributed_route_tasks_handler(route);
+    let context = node.context(config);
+
+    let batches = async move {
+        let mut batches = plan.execute(0, context)?;
+        Result::<_>::Ok(futures::stream::poll_fn(move |context| match failures.poll_recv(context) {
+            std::task::Poll::Ready(Some(failure)) => Some(Err(failure.into())).into(),
+            _ => batches.poll_next_unpin(context),
+        }))
+    };
+    // What the library spawns stays in the lane in which it is started.
+    Ok(node.lanes.stream(lane, batches.try_flatten_stream().map_err(Failure::from)).err_into().boxed())
+}
+
+struct Lowering<'a> {
+    attempt: &'a Attempt,
+    run: Uuid,
+    lane: Lane,
+    stages: HashMap<usize, StageTasks>,
+}
+
+impl Lowering<'_> {
+    /// A fragment's stage, and how many tasks it has. With `routes`, it labels each row by the hash of `keys`.
+    fn stage(
+        &mut self,
+        fragment: &Fragment,
+        keys: Vec<Expression>,
+        routes: Option<Routes>,
+    ) -> Result<(Plan, usize)> {
+        let shares = self.attempt.route(fragment, true);
+        let lower = |node: Plan| match Exchange::of(&node) {
+            Some(exchange) => self.boundary(exchange, &shares).map(Transformed::yes),
+            None => Ok(Transformed::no(node)),
+        };
+        let mut plan = fragment.plan.clone().transform_up(lower).data()?;
+
+        let (width, mut computed) = (plan.schema().fields().len(), Vec::new());
+        let mut column_for = |key: Expression| match key.downcast_ref::<Column>() {
+            Some(column) => column.index(),
+            None => {
+                computed.push((key, format!("key_{}", computed.len())));
+                width + computed.len() - 1
+            }
+        };
+        let keys: Vec<_> = keys.into_iter().map(&mut column_for).collect();
+        if !computed.is_empty() {
+            plan = Arc::new(ProjectionExec::try_new(
+                first_columns(&plan, width).into_iter().chain(computed),
+                plan,
+            )?);
+        }
+
+        let count = shares.len();
+        let mut tasks: Vec<_> =
+            shares.into_iter().map(|share| self.attempt.task(fragment.id, share, None, self.lane)).collect();
+        tasks[0].1.leads = true;
+        let replaced =
+            self.stages.insert(fragment.id as usize, StageTasks { tasks, encoded: OnceLock::new() });
+        assert!(replaced.is_none(), "a fragment is read in one place");
+        let head = StageHead { fragment: fragment.id, shuffle: routes.map(|routes| (keys, routes)) };
+        Ok((head.over(plan, width), count))
+    }
+
+    fn boundary(&mut self, exchange: &Exchange, readers: &[Share]) -> Result<Plan> {
+        let Exchange { fragment, dealing } = exchange;
+        let Dealing::Shuffle(keys) = dealing else {
+            let (stage, tasks) = self.stage(fragment, Vec::new(), None)?;
+            let broadcast = Arc::new(BroadcastExec::new(stage, readers.len()));
+            return self.numbered(&NetworkBroadcastExec::try_new(broadcast, tasks)?, fragment);
+        };
+        let (stage, tasks) = self.stage(fragment, keys.clone(), Some(self.routes(readers)?))?;
+        let width = fragment.plan.schema().fields().len();
+        // The library multiplies these partitions by the number of readers.
+        let by_token = Partitioning::Hash(vec![Arc::new(Column::new(StageHead::TOKEN, width))], 1);
+        let dealt = Arc::new(RepartitionExec::try_new(stage, by_token)?);
+        let shuffled = self.numbered(&NetworkShuffleExec::try_new(dealt, tasks)?, fragment)?;
+        Ok(Arc::new(ProjectionExec::try_new(first_columns(&shuffled, width), shuffled)?))
+    }
+
+    /// A slice's buckets go to the task that scans it. Those of a slice that none scans may go to any, so long as
+    /// every exchange into the fragment agrees.
+    fn routes(&self, readers: &[Share]) -> Result<Routes> {
+        let scanning = readers
+            .iter()
+            .enumerate()
+            .flat_map(|(task, (_, slices))| slices.iter().map(move |&(slice, _)| (slice, task)));
+        let scanning: HashMap<_, _> = scanning.collect();
+        if scanning.is_empty() {
+            return Routes::even(readers.len());
+        }
+        let slices = self.attempt.layout().slices().iter().enumerate();
+        let ranges = slices.map(|(nth, slice)| {
+            (slice.first_bucket, scanning.get(&slice.id).copied().unwrap_or(nth % readers.len()))
+        });
+        Routes::new(readers.len(), ranges)
+    }
+
+    fn numbered(&self, boundary: &dyn NetworkBoundary, fragment: &Fragment) -> Result<Plan> {
+        let Stage::Local(mut stage) = boundary.input_stage().clone() else {
+            return internal_err!("a new stage has not been sent anywhere");
+        };
+        (stage.query_id, stage.num) = (self.run, fragment.id as usize);
+        Ok(boundary.with_input_stage(Stage::Local(stage))?)
+    }
+}
+
+fn first_columns(plan: &Plan, count: usize) -> Vec<(Expression, String)> {
+    let schema = plan.schema();
+    let column = |index: usize| {
+        let name = schema.field(index).name();
+        (Arc::new(Column::new(name, index)) as Expression, name.clone())
+    };
+    (0..count).map(column).collect()
+}

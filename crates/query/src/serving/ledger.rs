@@ -1,0 +1,143 @@
+//! The work that a worker keeps for its callers, and how it is sure to be rid of it.
+//!
+//! A caller closes its ticket when it loses interest, but that message may be lost and the caller may die. So
+//! while any work is kept, the worker asks its gateways which queries have ended. Closing by mistake is safe:
+//! whoever still wanted the rows is told that this worker lost them, and starts again.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::BoxStream;
+use parking_lot::Mutex;
+use tokio::sync::watch;
+use tokio::time::{sleep, timeout};
+use understudy_host::{Host, Service};
+use understudy_placement::{NodeId, WorkerId};
+
+use crate::failure::Failure;
+use crate::transport::{Answer, Page, QueryId, Reply, Tally, Ticket, WhichEnded};
+
+const INQUIRY_INTERVAL: Duration = Duration::from_millis(250);
+
+/// A dead gateway refuses the inquiry at once. This is for one that is paused or cut off.
+const SILENCE_LIMIT: Duration = Duration::from_secs(3);
+
+type Pages = BoxStream<'static, Result<Page, Failure>>;
+
+pub(super) struct Ledger {
+    host: Host,
+    /// A gateway is listed for exactly as long as a task is watching it.
+    gateways: Mutex<HashMap<NodeId, HashMap<QueryId, Query>>>,
+}
+
+#[derive(Default)]
+struct Query {
+    tally: Arc<Tally>,
+    tickets: HashMap<u64, Entry>,
+    /// Most queries end before anyone need ask about them.
+    outlived_an_interval: bool,
+}
+
+struct Entry {
+    /// Dropped to close the ticket.
+    open: watch::Sender<()>,
+    /// Away while a caller waits for the next page.
+    pages: Option<Pages>,
+}
+
+/// A ticket that has just been opened.
+pub(super) struct Held {
+    pub ticket: Ticket,
+    pub tally: Arc<Tally>,
+    pub open: watch::Receiver<()>,
+}
+
+impl Ledger {
+    pub fn new(host: Host) -> Arc<Ledger> {
+        Arc::new(Ledger { host, gateways: Mutex::default() })
+    }
+
+    pub fn hold(self: &Arc<Self>, ticket: Ticket) -> Held {
+        let mut gateways = self.gateways.lock();
+        let queries = gateways.entry(ticket.query.gateway).or_insert_with(|| {
+            self.host.spawn(self.clone().watch(ticket.query.gateway));
+            HashMap::new()
+        });
+        let query = queries.entry(ticket.query).or_default();
+        let (sender, open) = watch::channel(());
+        query.tickets.insert(ticket.number, Entry { open: sender, pages: None });
+        Held { ticket, tally: query.tally.clone(), open }
+    }
+
+    pub fn keep_pages(&self, ticket: Ticket, pages: Pages) {
+        self.with_entry(ticket, |entry| entry.pages = Some(pages));
+    }
+
+    pub fn next_page(self: &Arc<Self>, ticket: Ticket, me: WorkerId) -> impl Future<Output = Answer> + use<> {
+        let taken = self.with_entry(ticket, |entry| Some((entry.pages.take()?, entry.open.subscribe())));
+        let ledger = self.clone();
+        async move {
+            let (mut pages, mut open) = taken.flatten().ok_or(Failure::Lost(me))?;
+            let page = tokio::select! {
+                page = pages.next() => page,
+                _ = open.changed() => None,
+            };
+            match &page {
+                Some(Ok(Page { last: false, .. })) => ledger.keep_pages(ticket, pages),
+                _ => ledger.close(ticket),
+            }
+            page.unwrap_or(Err(Failure::Lost(me))).map(Reply::Page)
+        }
+    }
+
+    pub fn close(&self, ticket: Ticket) {
+        if let Some(queries) = self.gateways.lock().get_mut(&ticket.query.gateway)
+            && let Some(query) = queries.get_mut(&ticket.query)
+        {
+            query.tickets.remove(&ticket.number);
+            if query.tickets.is_empty() {
+                queries.remove(&ticket.query);
+            }
+        }
+    }
+
+    fn with_entry<T>(&self, ticket: Ticket, action: impl FnOnce(&mut Entry) -> T) -> Option<T> {
+        let mut gateways = self.gateways.lock();
+        let query = gateways.get_mut(&ticket.query.gateway)?.get_mut(&ticket.query)?;
+        query.tickets.get_mut(&ticket.number).map(action)
+    }
+
+    async fn watch(self: Arc<Self>, gateway: NodeId) {
+        loop {
+            sleep(INQUIRY_INTERVAL).await;
+            let Some(doubtful) = self.doubtful(gateway) else { return };
+            if doubtful.0.is_empty() {
+                continue;
+            }
+            let ended: Vec<QueryId> =
+                match timeout(SILENCE_LIMIT, self.host.call(gateway, Service::Query, &doubtful)).await {
+                    Ok(Ok(ended)) => ended,
+                    Ok(Err(_)) | Err(_) => doubtful.0,
+                };
+            if let Some(queries) = self.gateways.lock().get_mut(&gateway) {
+                ended.iter().for_each(|query| drop(queries.remove(query)));
+            }
+        }
+    }
+
+    /// The queries to ask about, or `None` if the gateway has none left here and need not be watched.
+    fn doubtful(&self, gateway: NodeId) -> Option<WhichEnded> {
+        let mut gateways = self.gateways.lock();
+        let queries = gateways.get_mut(&gateway)?;
+        if queries.is_empty() {
+            gateways.remove(&gateway);
+            return None;
+        }
+        let old = queries.iter_mut().filter_map(|(id, query)| {
+            std::mem::replace(&mut query.outlived_an_interval, true).then_some(*id)
+        });
+        Some(WhichEnded(old.collect()))
+    }
+}

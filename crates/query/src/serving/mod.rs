@@ -1,0 +1,142 @@
+//! The worker's side: running tasks, and handing out their pages.
+//!
+//! Handlers run on the protocol's threads, so they only start work in a lane and wait for it.
+
+mod ledger;
+mod sample;
+mod stages;
+
+use std::sync::{Arc, OnceLock};
+
+use bytes::Bytes;
+use futures::future::BoxFuture;
+use futures::{FutureExt, StreamExt, TryFutureExt};
+use tokio::sync::watch;
+use understudy_host::Service;
+use understudy_worker::Worker;
+
+use crate::failure::Failure;
+use crate::lanes::Lane;
+use crate::node::{Node, Settings};
+use crate::operators::{Batches, Codec, PartCache};
+use crate::transport::{
+    Answer, Count, FragmentId, PAGE_BYTES, Reply, Request, Tally, Task, Ticket, paginate,
+};
+use ledger::{Held, Ledger};
+use stages::Stages;
+
+/// The part of a worker's memory for queries that holds partial aggregates between them.
+const CACHE_SHARE: usize = 8;
+
+/// Answers queries from `worker`'s rows for as long as its host lives.
+pub fn serve(worker: Worker, mut settings: Settings) {
+    let host = worker.host().clone();
+    let cache_bytes = settings.memory_bytes / CACHE_SHARE;
+    settings.memory_bytes -= cache_bytes;
+    let server = Arc::new(Server {
+        ledger: Ledger::new(host.clone()),
+        node: Node::new(host.clone(), worker.council().clone(), settings),
+        worker,
+        cache_bytes,
+        cache: OnceLock::new(),
+        stages: OnceLock::new(),
+    });
+    host.serve(Service::Query, move |_, request| server.handle(request));
+}
+
+struct Server {
+    node: Arc<Node>,
+    worker: Worker,
+    ledger: Arc<Ledger>,
+    cache_bytes: usize,
+    cache: OnceLock<Arc<PartCache>>,
+    stages: OnceLock<Stages>,
+}
+
+/// A task on its worker, as its operators see it.
+pub(crate) struct Running {
+    pub node: Arc<Node>,
+    pub worker: Worker,
+    pub task: Task,
+    pub cache: Arc<PartCache>,
+    tally: Arc<Tally>,
+    open: watch::Receiver<()>,
+}
+
+impl Running {
+    pub fn count(&self, count: Count) {
+        self.tally.add([((self.task.fragment, self.worker.id()), count)]);
+    }
+
+    /// Ends when the task's ticket is closed, with the failure that anyone still reading it must get.
+    pub fn closed(&self) -> impl Future<Output = Failure> + use<> {
+        let (mut open, worker) = (self.open.clone(), self.worker.id());
+        async move {
+            while open.changed().await.is_ok() {}
+            Failure::Lost(worker)
+        }
+    }
+}
+
+impl Server {
+    /// Tickets are opened and closed before this returns, and so in the order in which the caller asked.
+    fn handle(self: &Arc<Self>, request: Request) -> BoxFuture<'static, Answer> {
+        match request {
+            Request::Run { ticket, task, plan } => self.run(ticket, task, plan),
+            Request::Install { ticket, task, key, task_count, plan } => {
+                self.install(ticket, task, key, task_count, plan)
+            }
+            Request::Open { ticket, key, head, partition, lane, page_bytes } => {
+                let server = self.clone();
+                let batches = async move { server.stages().open(key, head, partition).await };
+                let (held, batches) = (self.ledger.hold(ticket), batches.try_flatten_stream().boxed());
+                self.start(held, key.stage as FragmentId, lane, page_bytes, batches)
+            }
+            Request::Next(ticket) => self.ledger.next_page(ticket, self.worker.id()).boxed(),
+            Request::Close(ticket) => {
+                self.ledger.close(ticket);
+                futures::future::ok(Reply::Done).boxed()
+            }
+            Request::Sample { table, view, slices, with_columns } => {
+                let lanes = self.node.lanes.clone();
+                let sampling = sample::take(self.worker.clone(), table, view, slices, with_columns);
+                async move { lanes.run(Lane::Quick, sampling).await.map(Reply::Sample) }.boxed()
+            }
+            Request::Ping => futures::future::ok(Reply::Done).boxed(),
+        }
+    }
+
+    fn run(self: &Arc<Self>, ticket: Ticket, task: Task, plan: Bytes) -> BoxFuture<'static, Answer> {
+        let (held, fragment, lane) = (self.ledger.hold(ticket), task.fragment, task.lane);
+        let (server, tally, open) = (self.clone(), held.tally.clone(), held.open.clone());
+        let batches = async move {
+            let node = &server.node;
+            let context = node.context(node.config().with_extension(server.running(task, tally, open)));
+            Codec::decode(&plan, node.functions())?.execute(0, context)
+        };
+        self.start(held, fragment, lane, PAGE_BYTES, batches.try_flatten_stream().boxed())
+    }
+
+    /// Starts making pages of `batches`, and answers with the first.
+    fn start(
+        &self,
+        held: Held,
+        fragment: FragmentId,
+        lane: Lane,
+        page_bytes: usize,
+        batches: Batches,
+    ) -> BoxFuture<'static, Answer> {
+        let pages = paginate(batches, page_bytes, held.tally.clone(), (fragment, self.worker.id()));
+        self.ledger.keep_pages(held.ticket, self.node.lanes.stream(lane, pages));
+        self.ledger.next_page(held.ticket, self.worker.id()).boxed()
+    }
+
+    fn running(&self, task: Task, tally: Arc<Tally>, open: watch::Receiver<()>) -> Arc<Running> {
+        let cache = self.cache.get_or_init(|| Arc::new(PartCache::new(self.cache_bytes))).clone();
+        Arc::new(Running { node: self.node.clone(), worker: self.worker.clone(), task, cache, tally, open })
+    }
+
+    fn stages(&self) -> &Stages {
+        self.stages.get_or_init(|| Stages::new(&self.node))
+    }
+}

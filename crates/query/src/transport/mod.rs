@@ -1,0 +1,16 @@
+//! How plans reach workers and rows come back, over the nodes' ordinary network.
+//!
+//! Rows are *pulled*, a page at a time, so a slow reader holds back its producers and nothing queues without
+//! bound. The reply to a plan is its first page: for a short query that is the whole conversation.
+
+mod channel;
+mod cursor;
+mod pages;
+mod peers;
+mod protocol;
+
+pub(crate) use channel::{Channels, StageTasks, url_of};
+pub(crate) use cursor::{Cursor, Line};
+pub(crate) use pages::{PAGE_BYTES, compact, decode_batches, encode_batches, paginate};
+pub(crate) use peers::Peers;
+pub(crate) use protocol::*;

@@ -1,0 +1,114 @@
+//! Batches into pages, and back.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use datafusion::arrow::array::{ArrayRef, AsArray, RecordBatch};
+use datafusion::arrow::datatypes::DataType;
+use datafusion::arrow::ipc::reader::StreamReader;
+use datafusion::arrow::ipc::writer::StreamWriter;
+use datafusion::arrow::record_batch::RecordBatchOptions;
+use datafusion::common::Result;
+use futures::{Stream, StreamExt};
+use tokio::time::{Instant, timeout_at};
+use understudy_placement::WorkerId;
+
+use super::{Count, FragmentId, Page, Tally};
+use crate::failure::Failure;
+use crate::operators::Batches;
+
+pub(crate) const PAGE_BYTES: usize = 512 << 10;
+
+/// How long rows wait for a page to fill. A result that fits one page can be retried alone, so not too briefly.
+const LINGER: Duration = Duration::from_millis(100);
+
+/// Pages of about `page_bytes`, counted as sent by `sender`. The last says that it is.
+pub(crate) fn paginate(
+    batches: Batches,
+    page_bytes: usize,
+    tally: Arc<Tally>,
+    sender: (FragmentId, WorkerId),
+) -> impl Stream<Item = Result<Page, Failure>> + Send {
+    futures::stream::try_unfold(Some(batches), move |batches| {
+        let tally = tally.clone();
+        async move {
+            let Some(mut batches) = batches else { return Ok(None) };
+            let (mut page, mut rows_sent, mut deadline) = (Encoder::default(), 0, None);
+            let mut last = false;
+            while !last && page.len() < page_bytes {
+                let next = match deadline {
+                    None => batches.next().await,
+                    Some(deadline) => match timeout_at(deadline, batches.next()).await {
+                        Ok(next) => next,
+                        Err(_) => break,
+                    },
+                };
+                match next.transpose()? {
+                    None => last = true,
+                    Some(batch) if batch.num_rows() == 0 => {}
+                    Some(batch) => {
+                        page.push(&batch)?;
+                        rows_sent += batch.num_rows() as u64;
+                        // Batches without columns take no room, and would never fill the page.
+                        if *deadline.get_or_insert_with(|| Instant::now() + LINGER) < Instant::now() {
+                            break;
+                        }
+                    }
+                }
+            }
+            tally.add([(sender, Count { rows_sent, ..Count::default() })]);
+            let page = Page { batches: page.finish()?, last, counts: tally.take() };
+            Ok(Some((page, (!last).then_some(batches))))
+        }
+    })
+}
+
+pub(crate) fn encode_batches<'b>(batches: impl IntoIterator<Item = &'b RecordBatch>) -> Result<Bytes> {
+    let mut encoder = Encoder::default();
+    batches.into_iter().try_for_each(|batch| encoder.push(batch))?;
+    encoder.finish()
+}
+
+pub(crate) fn decode_batches(encoded: &[u8]) -> Result<Vec<RecordBatch>> {
+    if encoded.is_empty() {
+        return Ok(Vec::new());
+    }
+    Ok(StreamReader::try_new(encoded, None)?.collect::<Result<_, _>>()?)
+}
+
+#[derive(Default)]
+struct Encoder(Option<StreamWriter<Vec<u8>>>);
+
+impl Encoder {
+    fn push(&mut self, batch: &RecordBatch) -> Result<()> {
+        let writer = match &mut self.0 {
+            Some(writer) => writer,
+            none => none.insert(StreamWriter::try_new(Vec::new(), batch.schema_ref())?),
+        };
+        Ok(writer.write(&compact(batch)?)?)
+    }
+
+    fn len(&self) -> usize {
+        self.0.as_ref().map_or(0, |writer| writer.get_ref().len())
+    }
+
+    fn finish(self) -> Result<Bytes> {
+        Ok(self.0.map(StreamWriter::into_inner).transpose()?.unwrap_or_default().into())
+    }
+}
+
+/// A few views can pin the buffers of a whole segment, and Arrow would send them all.
+pub(crate) fn compact(batch: &RecordBatch) -> Result<RecordBatch> {
+    let compact = |column: &ArrayRef| match column.data_type() {
+        DataType::Utf8View => Arc::new(column.as_string_view().gc()) as ArrayRef,
+        DataType::BinaryView => Arc::new(column.as_binary_view().gc()),
+        _ => column.clone(),
+    };
+    let options = RecordBatchOptions::new().with_row_count(Some(batch.num_rows()));
+    Ok(RecordBatch::try_new_with_options(
+        batch.schema(),
+        batch.columns().iter().map(compact).collect(),
+        &options,
+    )?)
+}

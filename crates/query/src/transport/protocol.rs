@@ -1,0 +1,145 @@
+//! The messages of [`Service::Query`](understudy_host::Service).
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use understudy_placement::{Epoch, NodeId, SliceId, WorkerId};
+use understudy_rows::TableShape;
+use understudy_transaction::ReadView;
+
+use crate::failure::Failure;
+use crate::lanes::Lane;
+use crate::planning::Sample;
+
+/// Names one attempt at a query. The number is random, so a restarted gateway never takes it for its own.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct QueryId {
+    pub gateway: NodeId,
+    pub number: u64,
+}
+
+/// Names work that a worker keeps for a caller. The caller chooses it, and so can close it before any reply.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub(crate) struct Ticket {
+    pub query: QueryId,
+    pub number: u64,
+}
+
+/// Numbers the fragments of one plan.
+pub(crate) type FragmentId = u32;
+
+/// One task's share of a fragment.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Task {
+    pub fragment: FragmentId,
+    pub view: ReadView,
+    pub slices: Vec<(SliceId, Epoch)>,
+    /// True of exactly one task of the fragment, which produces the rows that belong to no slice.
+    pub leads: bool,
+    pub lane: Lane,
+}
+
+/// A task, as `datafusion-distributed` names it.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct StageTask {
+    pub run: u128,
+    pub stage: usize,
+    pub number: usize,
+}
+
+/// How a stage deals its rows to the next.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Head {
+    Whole,
+    Broadcast { partitions: usize },
+    Repartition { encoded: Bytes },
+}
+
+/// From a gateway or a worker, to a worker.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Request {
+    /// Runs a plan that needs nothing from other workers, and gives its first page.
+    Run {
+        ticket: Ticket,
+        task: Task,
+        plan: Bytes,
+    },
+    /// Keeps a stage's plan, for the next stage to `Open`, until the ticket is closed.
+    Install {
+        ticket: Ticket,
+        task: Task,
+        key: StageTask,
+        task_count: usize,
+        plan: Bytes,
+    },
+    /// Gives the first page of one partition of an installed plan.
+    Open {
+        ticket: Ticket,
+        key: StageTask,
+        head: Head,
+        partition: usize,
+        lane: Lane,
+        page_bytes: usize,
+    },
+    Next(Ticket),
+    Close(Ticket),
+    Sample {
+        table: Arc<TableShape>,
+        view: ReadView,
+        slices: Vec<(SliceId, Epoch)>,
+        with_columns: bool,
+    },
+    Ping,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Reply {
+    Page(Page),
+    Sample(Sample),
+    Done,
+}
+
+pub(crate) type Answer = Result<Reply, Failure>;
+
+/// From a worker to a gateway, which answers with those of the queries that have ended.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct WhichEnded(pub Vec<QueryId>);
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Page {
+    /// An Arrow stream, or nothing.
+    pub batches: Bytes,
+    pub last: bool,
+    pub counts: Counts,
+}
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Count {
+    pub rows_read: u64,
+    pub rows_sent: u64,
+}
+
+pub(crate) type Counts = BTreeMap<(FragmentId, WorkerId), Count>;
+
+/// The counts of one query that a node has made or received, and not yet passed on. Each page takes them
+/// along, so they reach the gateway with no messages of their own.
+#[derive(Default)]
+pub(crate) struct Tally(Mutex<Counts>);
+
+impl Tally {
+    pub fn add(&self, counts: impl IntoIterator<Item = ((FragmentId, WorkerId), Count)>) {
+        let mut totals = self.0.lock();
+        for (key, count) in counts {
+            let total = totals.entry(key).or_default();
+            total.rows_read += count.rows_read;
+            total.rows_sent += count.rows_sent;
+        }
+    }
+
+    pub fn take(&self) -> Counts {
+        std::mem::take(&mut self.0.lock())
+    }
+}
