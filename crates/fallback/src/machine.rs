@@ -39,7 +39,7 @@ pub trait Machine: Sized + Send + 'static {
     /// The state before the first entry.
     fn new(context: &Self::Context, slice: SliceId) -> Self;
 
-    /// Runs under the slice's lock, so it reads no file. The entry's files are already on this disk.
+    /// Runs under the slice's lock, and opens no file: a copy that is catching up fetches them afterwards.
     fn apply(&mut self, entry: Self::Entry);
 
     /// The files that `entry` adds to the state.
@@ -47,6 +47,11 @@ pub trait Machine: Sized + Send + 'static {
 
     /// The files that the state names, and any that it has dropped but that a reader may yet open.
     fn files_in_use(&self) -> Vec<FilePath>;
+
+    /// Another way to keep a file, for a machine whose context knows what its readers and writers hold.
+    fn is_in_use(_context: &Self::Context, _file: &str) -> bool {
+        false
+    }
 
     /// Runs under the slice's lock, so it must be cheap.
     fn snapshot(&self) -> Self::Snapshot;
@@ -56,7 +61,7 @@ pub trait Machine: Sized + Send + 'static {
     /// Runs off the lock, and may be slow.
     fn encode(snapshot: Self::Snapshot) -> Bytes;
 
-    /// The inverse of [`encode`](Self::encode). The snapshot's files are already on this disk.
+    /// The inverse of [`encode`](Self::encode). Like [`apply`](Self::apply), it opens no file.
     fn restore(context: &Self::Context, slice: SliceId, encoded: Bytes) -> Result<Self, MachineError>;
 
     /// A hash of everything in the snapshot, the contents of its files included. Runs off the lock.

@@ -1,0 +1,87 @@
+//! The acting primary's side of catch-up: admitting a returning copy, and handing out what it missed.
+
+use understudy_host::Disk;
+use understudy_placement::{Member, Position, SliceId};
+
+use crate::entry::Entry;
+use crate::log::{self, FileName, Record};
+use crate::messages::{Admission, Backlog, Session};
+use crate::missed_changes::MissedChanges;
+use crate::tenure::{Gate, Stage};
+use crate::{Machine, SliceCopy};
+
+impl<M: Machine> SliceCopy<M> {
+    /// Refuses while a promotion may be on its way, because a copy that is admitted may discard its state.
+    pub(crate) async fn admit(&self, joiner: Member, last: Option<Position>) -> Option<Admission> {
+        let (node, slice) = (&self.node, self.slice.id);
+        node.heard_of(joiner);
+        // The joiner may hold entries that are not yet durable here, and only durable ones can be replayed.
+        let record = self.state.lock().last_record();
+        node.log.sync(record).await;
+
+        let session = Session(node.host.random());
+        let (roles, joined_at, snapshot) = {
+            let state = &mut *self.state.lock();
+            let tenure = state.tenure.as_mut().filter(|it| it.gate == Gate::Open && it.is_established())?;
+            if state.roles.standby.is_some() || node.health.borrow().trouble(joiner).is_some() {
+                return None;
+            }
+            if let (Some(last), MissedChanges::Kept { after, bytes }) = (last, state.missed)
+                && (after..=tenure.secured.index).contains(&last.index)
+            {
+                tenure.admit(joiner, session, tenure.secured.index);
+                let backlog = Backlog::MissedChanges { bytes };
+                return Some(Admission { session, roles: state.roles, joined_at: tenure.secured, backlog });
+            }
+            tenure.admit(joiner, session, state.last.index);
+            (state.roles, state.last, state.machine.snapshot())
+        };
+        let backlog = Backlog::Snapshot(node.host.compute(move || M::encode(snapshot)).await);
+        tracing::info!(%slice, "{} catches up from a snapshot", joiner.worker);
+        Some(Admission { session, roles, joined_at, backlog })
+    }
+
+    /// False if the session no longer stands.
+    pub(crate) fn take_report(&self, session: Session, ready: bool) -> bool {
+        let state = &mut *self.state.lock();
+        let follower = state.tenure.as_mut().and_then(|tenure| tenure.follower.as_mut());
+        let Some((_, stage)) = follower.and_then(|it| it.joining.as_mut()).filter(|(it, _)| *it == session) else {
+            return false;
+        };
+        *stage = match *stage {
+            Stage::Backlog | Stage::Live if ready => Stage::Ready(state.last.index),
+            Stage::Backlog => Stage::Live,
+            unchanged => unchanged,
+        };
+        self.hurry(state);
+        self.settle(state);
+        true
+    }
+
+    /// The entries that follow `after` in one file of the log. None, if the record does not lead on from there.
+    pub(crate) async fn missed_changes(&self, after: Position, upto: u64) -> Vec<Entry> {
+        let (disk, slice) = (self.node.host.disk.clone(), self.slice.id);
+        let files = self.node.log.files.with_entries_after(slice, after.index);
+        let read = move || {
+            let mut stretches = files.into_iter().map(|file| entries_in(&*disk, file, slice, after, upto));
+            stretches.find(|entries| !entries.is_empty()).unwrap_or_default()
+        };
+        self.node.host.compute(read).await
+    }
+}
+
+fn entries_in(disk: &dyn Disk, file: FileName, wanted: SliceId, mut last: Position, upto: u64) -> Vec<Entry> {
+    let contents = disk.read(&file.path()).ok().flatten().unwrap_or_default();
+    let mut entries = Vec::new();
+    for (_, record) in log::batches(&contents, file).flat_map(|batch| batch.records()) {
+        if let Record::Entry { slice, entry, .. } = record
+            && slice == wanted
+            && entry.follows(last)
+            && entry.position.index <= upto
+        {
+            last = entry.position;
+            entries.push(entry);
+        }
+    }
+    entries
+}

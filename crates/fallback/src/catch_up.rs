@@ -1,0 +1,185 @@
+//! How a stale copy catches up from the acting primary.
+//!
+//! 1. It joins. From then on the primary keeps the live log for it and ships it every new file, so the
+//!    backlog is fixed, however fast the slice is written.
+//! 2. It brings its machine to the point where it joined: by replaying the missed-change record if its own log
+//!    leads into that, and otherwise from a snapshot. The positions in the entries tell which.
+//! 3. It follows the live log, and meanwhile fetches the files that its state names and its disk lacks.
+//! 4. It reports that it is ready, and waits for the primary to have it promoted.
+//!
+//! Any failure starts it over, and whatever it has logged or fetched by then is kept.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+use tokio::time::{sleep, timeout};
+use understudy_host::{Bug, NetworkError, probe};
+use understudy_placement::{Position, Roles};
+
+use crate::copy::Following;
+use crate::entry::Entry;
+use crate::messages::{Admission, Backlog, Request, Session};
+use crate::{FileError, FilePath, Machine, MachineError, Role, SliceCopy};
+
+const FIRST_RETRY: Duration = Duration::from_millis(5);
+const FILES_AT_ONCE: usize = 4;
+/// Replay lets go of the lock, and of the thread, this often.
+const ENTRIES_AT_ONCE: usize = 256;
+
+#[derive(Debug, thiserror::Error)]
+enum Setback {
+    #[error(transparent)]
+    Network(#[from] NetworkError),
+    #[error("the primary cannot take it on yet")]
+    NotAdmitted,
+    #[error("its own disk is full or has stalled")]
+    Unfit,
+    #[error("its log does not lead into the missed-change record")]
+    Diverged,
+    #[error("the primary gave up on it")]
+    Dropped,
+    #[error("cannot restore the snapshot: {0}")]
+    Restore(MachineError),
+    #[error(transparent)]
+    File(#[from] FileError),
+}
+
+impl<M: Machine> SliceCopy<M> {
+    /// Makes the copy current whenever it is not, for the life of the process.
+    pub(crate) async fn stay_current(self: Arc<Self>) {
+        let (mut role, mut standing) = (self.role(), self.standing.subscribe());
+        while role.wait_for(|role| *role == Role::Stale).await.is_ok() {
+            self.meter.lock().restart();
+            let (mut delay, mut diverged, mut reported) = (FIRST_RETRY, false, None);
+            while *role.borrow() == Role::Stale {
+                standing.mark_unchanged();
+                let roles = self.state.lock().roles;
+                let obstacle = if roles.copies().any(|member| member.worker == self.node.me.worker) {
+                    self.claim(roles).await.err().map(str::to_owned)
+                } else {
+                    let setback = self.catch_up(roles, diverged).await.err();
+                    if matches!(setback, Some(Setback::Diverged)) {
+                        (diverged, delay) = (true, Duration::ZERO);
+                    }
+                    setback.map(|setback| setback.to_string())
+                };
+                let longest_delay = self.node.settings.silence / 4;
+                if let Some(lasting) = obstacle.filter(|it| delay == longest_delay && Some(it) != reported.as_ref()) {
+                    tracing::warn!(slice = %self.slice.id, "the copy is not current: {lasting}");
+                    reported = Some(lasting);
+                }
+                _ = timeout(delay, standing.changed()).await;
+                delay = (delay * 2).clamp(FIRST_RETRY, longest_delay);
+            }
+        }
+    }
+
+    async fn catch_up(self: &Arc<Self>, roles: Roles, diverged: bool) -> Result<(), Setback> {
+        let node = &self.node;
+        if node.is_disk_full() || node.log.slowness() > node.settings.stall() {
+            return Err(Setback::Unfit);
+        }
+        let last = {
+            let mut state = self.state.lock();
+            if state.roles != roles {
+                return Ok(());
+            }
+            state.following = None;
+            state.last
+        };
+        let join = Request::Join { from: node.me, last: Some(last).filter(|_| !diverged) };
+        let admission: Option<Admission> = node.ask(self.peer, self.slice.id, join).await?;
+        let Admission { session, roles, joined_at, backlog } = admission.ok_or(Setback::NotAdmitted)?;
+        self.learn(roles);
+        match backlog {
+            _ if node.host.planted(Bug::ServeBeforeCatchUp) => self.state.lock().last = joined_at,
+            Backlog::MissedChanges { bytes } => self.replay(last, joined_at, bytes).await?,
+            Backlog::Snapshot(encoded) => self.restore(encoded, joined_at).await?,
+        }
+        self.state.lock().following = Some(Following { session, ready: false });
+        let mut role = self.role();
+        tokio::select! {
+            biased;
+            () = async { _ = role.wait_for(|role| *role != Role::Stale).await } => {
+                tracing::info!(slice = %self.slice.id, took = ?self.meter.lock().elapsed(), "caught up");
+                Ok(())
+            }
+            Err(setback) = self.keep_reporting(session) => Err(setback),
+            Err(setback) = self.become_ready(session) => Err(setback),
+        }
+    }
+
+    async fn replay(&self, mut last: Position, joined_at: Position, bytes: u64) -> Result<(), Setback> {
+        self.meter.lock().expect(bytes);
+        while last.index < joined_at.index {
+            let request = Request::Replay { after: last, upto: joined_at.index };
+            let entries: Vec<Entry> = self.node.ask(self.peer, self.slice.id, request).await?;
+            last = entries.last().ok_or(Setback::Diverged)?.position;
+            let mut record = 0;
+            for entries in entries.chunks(ENTRIES_AT_ONCE) {
+                {
+                    let state = &mut *self.state.lock();
+                    _ = self.follow(state, entries.iter().cloned(), false);
+                    record = state.last_record();
+                }
+                self.meter.lock().advance(entries.iter().map(Entry::bytes).sum());
+                tokio::task::yield_now().await;
+            }
+            self.node.log.sync(record).await;
+            probe!("the missed-change record is replayed");
+        }
+        if self.state.lock().last == joined_at { Ok(()) } else { Err(Setback::Diverged) }
+    }
+
+    async fn restore(&self, encoded: Bytes, position: Position) -> Result<(), Setback> {
+        probe!("a copy is replaced from a snapshot");
+        let bytes = encoded.len() as u64;
+        self.meter.lock().expect(bytes);
+        let (context, slice, snapshot) = (self.context.clone(), self.slice.id, encoded.clone());
+        let machine = self.node.host.compute(move || M::restore(&context, slice, snapshot)).await;
+        self.install(machine.map_err(Setback::Restore)?, encoded, position).await?;
+        self.meter.lock().advance(bytes);
+        Ok(())
+    }
+
+    /// The first report starts the live log. The later ones only ask whether the session still stands.
+    async fn keep_reporting(&self, session: Session) -> Result<(), Setback> {
+        loop {
+            self.report(session, false).await?;
+            sleep(self.node.settings.silence / 4).await;
+        }
+    }
+
+    async fn report(&self, session: Session, ready: bool) -> Result<(), Setback> {
+        let stands = self.node.ask(self.peer, self.slice.id, Request::Report { session, ready }).await?;
+        if stands { Ok(()) } else { Err(Setback::Dropped) }
+    }
+
+    async fn become_ready(&self, session: Session) -> Result<(), Setback> {
+        while let Some(lacking) = self.lacking_or_ready() {
+            let sizes = Request::Sizes(lacking.clone());
+            let sizes: Vec<u64> = self.node.ask(self.peer, self.slice.id, sizes).await?;
+            self.meter.lock().expect(sizes.iter().sum());
+            let fetch = |file: FilePath| async move {
+                match self.obtain(&file, true).await {
+                    // Most likely an entry that drops the file is on its way here.
+                    Err(FileError::Peer { .. }) => sleep(FIRST_RETRY * 10).await,
+                    outcome => outcome?,
+                }
+                Ok::<_, FileError>(())
+            };
+            stream::iter(lacking).map(fetch).buffer_unordered(FILES_AT_ONCE).try_collect::<()>().await?;
+        }
+        self.report(session, true).await
+    }
+
+    /// Under one lock, so that no entry can add a file in between.
+    fn lacking_or_ready(&self) -> Option<Vec<FilePath>> {
+        let state = &mut *self.state.lock();
+        let lacking = self.files.lock().lacking(M::files_of_snapshot(&state.machine.snapshot()));
+        state.following.as_mut()?.ready = lacking.is_empty();
+        Some(lacking).filter(|lacking| !lacking.is_empty())
+    }
+}

@@ -1,0 +1,219 @@
+//! How a restarted copy becomes current when no current copy is left to catch up from.
+//!
+//! The roles still name an earlier incarnation of this worker, but its disk may be any disk at all: a log with
+//! a torn end looks just like one that has lost entries which counted. So a copy never goes by its own word.
+//! It claims the slice only if it reaches the council's floor and everything that its peer and its witness
+//! know of, and only if at least one of those two vouches for its own disk. Either of them has, or has seen,
+//! every entry that counted. Once both named copies have restarted, or the witness has testified, nothing
+//! more can count in the epoch, and the council's compare-and-swap lets only one claim win.
+
+use std::sync::Arc;
+
+use tokio::time::timeout;
+use understudy_council::Change;
+use understudy_host::probe;
+use understudy_placement::{Epoch, Member, Position, Roles, Slice, Witness};
+
+use crate::messages::{Holding, PeerTestimony, Request, WitnessTestimony};
+use crate::witness::Page;
+use crate::{Machine, Role, SliceCopy};
+
+/// After a cold start the others are given this many silences to come up, and more in a new system, where
+/// thousands of workers may be starting and there is no hurry.
+const PATIENCE: u32 = 2;
+const PATIENCE_WHEN_NEW: u32 = 10;
+
+#[derive(Debug, PartialEq, Eq)]
+enum Finding {
+    /// Nobody else can say whether the disk is current.
+    Unconfirmed,
+    OldDisk,
+    PeerClaims,
+    Alone,
+    /// The logs are equal, so both copies can be current at once.
+    Together(Member),
+}
+
+fn judge(
+    slice: &Slice,
+    floor: Position,
+    own: Holding,
+    peer: Option<Holding>,
+    witness: Option<&WitnessTestimony>,
+) -> Finding {
+    // Of two equal copies, the one that cannot vouch claims, because the other can then vouch to it.
+    let rank = |it: Holding| (it.last, it.has_all_files, !it.vouched, it.member.worker == slice.primary);
+    if own.last < floor || witness.is_some_and(|witness| own.last < witness.page.last()) {
+        return Finding::OldDisk;
+    }
+    if peer.is_some_and(|peer| rank(peer) > rank(own)) {
+        return Finding::PeerClaims;
+    }
+    if !peer.is_some_and(|peer| peer.vouched) && !witness.is_some_and(|witness| witness.vouched) {
+        return Finding::Unconfirmed;
+    }
+    match peer {
+        Some(peer) if peer.last == own.last && peer.has_all_files => Finding::Together(peer.member),
+        _ => Finding::Alone,
+    }
+}
+
+impl<M: Machine> SliceCopy<M> {
+    /// One attempt. Gives why it made no claim, if an operator might want to know.
+    pub(crate) async fn claim(self: &Arc<Self>, roles: Roles) -> Result<(), &'static str> {
+        let (node, slice) = (&self.node, self.slice.id);
+        let is_new = roles.epoch == Epoch::default();
+        let patience = node.settings.silence * if is_new { PATIENCE_WHEN_NEW } else { PATIENCE };
+        let is_patient = node.started.elapsed() < patience;
+
+        let peer_is_named = roles.copies().any(|member| member.worker == self.peer);
+        let mut peer = None;
+        if peer_is_named {
+            match node.ask(self.peer, slice, Request::AskPeer { from: node.me, roles }).await {
+                Ok(PeerTestimony::Restarted(holding)) => peer = Some(holding),
+                Ok(PeerTestimony::Roles(roles)) => {
+                    self.learn(roles);
+                    return Ok(());
+                }
+                Err(_) if is_patient => return Ok(()),
+                Err(_) => {}
+            }
+        }
+        let witness = self.ask_witness(&roles).await;
+        self.watch_outsiders_if_needed(&node.health.borrow().clone());
+        let appointed = self.candidates.best(&node.health.borrow(), None);
+        let lacks_witness = appointed == Witness::Council && !self.candidates.is_empty();
+        if is_patient && (witness.is_none() || is_new && lacks_witness) {
+            return Ok(());
+        }
+        if let Some(witness) = &witness {
+            self.complete_from(&witness.page, roles.epoch).await;
+        }
+        let Some(own) = self.holding(&roles) else { return Ok(()) };
+        let (acting, standby) = match judge(&self.slice, roles.floor, own, peer, witness.as_ref()) {
+            Finding::Unconfirmed => return Err("neither its peer nor its witness can confirm its disk"),
+            Finding::OldDisk => {
+                probe!("an old disk is not believed");
+                return Err("its disk is older than what has been committed");
+            }
+            Finding::PeerClaims => return Ok(()),
+            Finding::Alone => (node.me, None),
+            Finding::Together(peer) if peer.worker == self.slice.primary => (peer, Some(node.me)),
+            Finding::Together(peer) => (node.me, Some(peer)),
+        };
+        let claimed = Roles { acting, standby, witness: appointed, floor: own.last, ..roles };
+        let change = Change { slice, from_epoch: roles.epoch, roles: claimed };
+        let accused = (peer_is_named && peer.is_none()).then_some(self.peer);
+        let verdicts = node.council.reconfigure(node.me, vec![change], accused).await;
+        for verdict in verdicts.map_err(|_| "the council is unavailable")? {
+            if verdict.refusal.is_none() && standby.is_none() {
+                probe!("a restarted copy serves alone");
+                tracing::info!(%slice, last = ?own.last, "restarted, confirmed, and serving alone");
+            }
+            self.learn(verdict.roles);
+        }
+        Ok(())
+    }
+
+    async fn ask_witness(&self, roles: &Roles) -> Option<WitnessTestimony> {
+        let (node, slice) = (&self.node, self.slice.id);
+        let mut page = Page::default();
+        match roles.witness {
+            Witness::Worker(Member { worker, incarnation }) => {
+                let request = Request::AskWitness { epoch: roles.epoch, appointed: incarnation };
+                return timeout(node.settings.silence, node.ask(worker, slice, request)).await.ok()?.ok();
+            }
+            // Nobody has ever acted in the first epoch.
+            Witness::Council if roles.epoch == Epoch::default() => {}
+            Witness::Council => page.secured = node.council.witnessed(slice).await.ok()?,
+        }
+        Some(WitnessTestimony { page, vouched: true })
+    }
+
+    /// Takes the entries that reached the witness but not this disk. Nobody can tell whether they counted.
+    async fn complete_from(&self, page: &Page, epoch: Epoch) {
+        let synced = {
+            let state = &mut *self.state.lock();
+            if state.roles.epoch == epoch && state.last < page.last() && state.last >= page.secured {
+                probe!("a copy completes its log from the witness");
+                _ = self.follow(state, page.tail.iter().cloned(), true);
+            }
+            self.node.log.sync(state.last_record())
+        };
+        synced.await;
+    }
+
+    /// `None` if the epoch of `roles` is over, if this copy is current in it, or if its log is on the move.
+    fn holding(&self, roles: &Roles) -> Option<Holding> {
+        let named = roles.copies().find(|member| member.worker == self.node.me.worker)?;
+        let (snapshot, last) = {
+            let state = self.state.lock();
+            if state.roles.epoch != roles.epoch || state.role != Role::Stale || state.durable != state.last {
+                return None;
+            }
+            (state.machine.snapshot(), state.last)
+        };
+        let has_all_files = self.files.lock().lacking(M::files_of_snapshot(&snapshot)).is_empty();
+        let vouched = self.node.book.lock().vouches_for(named.incarnation);
+        Some(Holding { member: self.node.me, last, has_all_files, vouched })
+    }
+
+    pub(crate) fn testify(&self, from: Member, roles: Roles) -> PeerTestimony {
+        self.node.heard_of(from);
+        self.learn(roles);
+        match self.holding(&roles) {
+            Some(holding) => PeerTestimony::Restarted(holding),
+            None => PeerTestimony::Roles(self.state.lock().roles),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use understudy_placement::{Incarnation, Layout, WorkerId};
+
+    use super::*;
+
+    fn at(index: u64) -> Position {
+        Position { epoch: Epoch(1), index }
+    }
+
+    fn holding(worker: u32, index: u64, vouched: bool) -> Holding {
+        let member = Member { worker: WorkerId(worker), incarnation: Incarnation(2) };
+        Holding { member, last: at(index), has_all_files: true, vouched }
+    }
+
+    fn finding(own: Holding, peer: Option<Holding>, witness: Option<(u64, bool)>) -> Finding {
+        let witness = witness.map(|(index, vouched)| {
+            let mut page = Page::default();
+            page.secured = at(index);
+            WitnessTestimony { page, vouched }
+        });
+        judge(&Layout::even(2, 2).unwrap().slices()[0], at(5), own, peer, witness.as_ref())
+    }
+
+    #[test]
+    fn a_copy_never_goes_by_its_own_word() {
+        let own = holding(0, 9, true);
+        assert_eq!(finding(own, None, None), Finding::Unconfirmed);
+        assert_eq!(finding(own, Some(holding(1, 0, false)), Some((0, false))), Finding::Unconfirmed);
+        assert_eq!(finding(own, None, Some((9, true))), Finding::Alone);
+        assert_eq!(finding(own, Some(holding(1, 8, true)), None), Finding::Alone);
+    }
+
+    #[test]
+    fn an_old_disk_is_not_believed_even_if_its_peer_agrees() {
+        assert_eq!(finding(holding(0, 4, true), None, Some((0, true))), Finding::OldDisk);
+        assert_eq!(finding(holding(0, 7, true), Some(holding(1, 7, true)), Some((9, true))), Finding::OldDisk);
+    }
+
+    #[test]
+    fn of_two_equal_copies_exactly_one_claims_for_both() {
+        for (first_vouches, second_vouches) in [(true, true), (true, false), (false, true)] {
+            let (first, second) = (holding(0, 7, first_vouches), holding(1, 7, second_vouches));
+            let findings = [finding(first, Some(second), None), finding(second, Some(first), None)];
+            assert!(findings.contains(&Finding::PeerClaims));
+            assert!(findings.iter().any(|finding| matches!(finding, Finding::Together(_))));
+        }
+    }
+}

@@ -1,0 +1,93 @@
+//! Compares the two copies of a slice while it is being written.
+//!
+//! The primary logs an entry at which each copy sets a snapshot aside, and each then digests its own.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
+use understudy_placement::{Epoch, Position, SliceId};
+
+use crate::copy::State;
+use crate::entry::Body;
+use crate::messages::Request;
+use crate::{CompareError, Machine, Pinned, SliceCopy};
+
+const MAX_KEPT: usize = 4;
+const KEPT_FOR: Duration = Duration::from_secs(30);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Comparison {
+    pub slice: SliceId,
+    pub position: Position,
+    pub acting_digest: u64,
+    pub standby_digest: u64,
+}
+
+impl Comparison {
+    pub fn agrees(&self) -> bool {
+        self.acting_digest == self.standby_digest
+    }
+}
+
+/// A snapshot set aside, with its files.
+pub struct Kept<M: Machine> {
+    position: Position,
+    snapshot: M::Snapshot,
+    since: Instant,
+    pinned: Pinned,
+}
+
+impl<M: Machine> SliceCopy<M> {
+    /// On the acting primary: digests both copies at one position of the log.
+    pub async fn compare(&self) -> Result<Comparison, CompareError> {
+        let slice = self.slice.id;
+        self.reach(Epoch::default()).await;
+        let (ticket, kept) = {
+            let mut primary = self.primary(Epoch::default())?;
+            if !self.standing.borrow().has_standby {
+                return Err(CompareError::OneCopy(slice));
+            }
+            (primary.append_own(Body::Compare), self.keep(&primary, primary.position()))
+        };
+        self.received(ticket).await?;
+        let position = kept.position;
+        let theirs = self.node.ask::<Result<u64, String>>(self.peer, slice, Request::Digest(position));
+        let (ours, theirs) = futures::join!(self.digest(kept), theirs);
+        let theirs = theirs.unwrap_or_else(|error| Err(error.to_string()));
+        let unreadable = |worker| move |reason| CompareError::Unreadable { worker, reason };
+        let acting_digest = ours.map_err(unreadable(self.node.me.worker))?;
+        Ok(Comparison { slice, position, acting_digest, standby_digest: theirs.map_err(unreadable(self.peer))? })
+    }
+
+    fn keep(&self, machine: &M, position: Position) -> Kept<M> {
+        let snapshot = machine.snapshot();
+        Kept { position, pinned: self.pin(M::files_of_snapshot(&snapshot)), snapshot, since: Instant::now() }
+    }
+
+    pub(crate) fn keep_for_comparison(&self, state: &mut State<M>, position: Position) {
+        if state.kept_for_comparison.len() == MAX_KEPT {
+            state.kept_for_comparison.pop_front();
+        }
+        state.kept_for_comparison.push_back(self.keep(&state.machine, position));
+    }
+
+    pub(crate) fn forget_old_comparisons(&self) {
+        self.state.lock().kept_for_comparison.retain(|kept| kept.since.elapsed() < KEPT_FOR);
+    }
+
+    pub(crate) async fn digest_kept(&self, position: Position) -> Result<u64, String> {
+        let kept = {
+            let all = &mut self.state.lock().kept_for_comparison;
+            all.iter().position(|kept| kept.position == position).and_then(|found| all.remove(found))
+        };
+        self.digest(kept.ok_or("it did not keep its state at that position")?).await
+    }
+
+    async fn digest(&self, Kept { snapshot, pinned, .. }: Kept<M>) -> Result<u64, String> {
+        let context = self.context.clone();
+        let digest = self.node.host.compute(move || M::digest(&context, snapshot)).await;
+        drop(pinned);
+        digest.map_err(|error| error.to_string())
+    }
+}

@@ -1,0 +1,243 @@
+//! One worker's copy of one slice: its machine and its log, under one lock.
+//!
+//! An entry is logged and applied in one step, on the acting primary when it is appended and on the other copy
+//! when it arrives. So a machine may hold entries that do not count yet, and some that never will. A copy that
+//! is left holding those is replaced from a snapshot, and no entry is ever taken back.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use parking_lot::Mutex;
+use tokio::sync::watch;
+use understudy_host::{Bug, probe};
+use understudy_placement::{Epoch, Position, Roles, Slice, SliceId, Witness, WorkerId};
+
+use crate::compare::Kept;
+use crate::entry::{Body, Entry};
+use crate::failover::Candidates;
+use crate::files::Files;
+use crate::log::{Record, Serial};
+use crate::messages::Session;
+use crate::missed_changes::MissedChanges;
+use crate::node::Node;
+use crate::recovery::RecoveredCopy;
+use crate::status::Meter;
+use crate::tenure::{Gate, Stage, Tenure};
+use crate::{Machine, Role};
+
+/// This worker's copy of one slice.
+pub struct SliceCopy<M: Machine> {
+    pub(crate) node: Arc<Node>,
+    pub(crate) context: Arc<M::Context>,
+    pub(crate) slice: Slice,
+    pub(crate) peer: WorkerId,
+    pub(crate) candidates: Candidates,
+    pub(crate) state: Mutex<State<M>>,
+    pub(crate) files: Arc<Mutex<Files>>,
+    /// The checkpoint on disk covers the records below this. Held while another is written.
+    pub(crate) checkpointed: tokio::sync::Mutex<Serial>,
+    pub(crate) standing: watch::Sender<Standing>,
+    pub(crate) role: watch::Sender<Role>,
+    pub(crate) meter: Mutex<Meter>,
+}
+
+pub struct State<M: Machine> {
+    pub machine: M,
+    pub roles: Roles,
+    pub role: Role,
+    pub last: Position,
+    pub durable: Position,
+    /// The entries after `durable`, with the numbers of their records in the physical log.
+    unsynced: VecDeque<(u64, Position)>,
+    pub missed: MissedChanges,
+    /// Present exactly while the role is `Acting`.
+    pub tenure: Option<Tenure>,
+    pub following: Option<Following>,
+    pub kept_for_comparison: VecDeque<Kept<M>>,
+    published: Standing,
+}
+
+/// A stale copy's place on the live log.
+#[derive(Clone, Copy, Debug)]
+pub struct Following {
+    pub session: Session,
+    /// It has every file, and like a standby takes no entry before that entry's files.
+    pub ready: bool,
+}
+
+/// What requests wait on, readable without the lock.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Standing {
+    pub epoch: Epoch,
+    pub handing_back: bool,
+    pub crowded: bool,
+    pub has_standby: bool,
+}
+
+impl<M: Machine> State<M> {
+    /// The record that must be durable for every entry to be.
+    pub fn last_record(&self) -> u64 {
+        self.unsynced.back().map_or(0, |(record, _)| *record)
+    }
+
+    /// Takes up a state that a checkpoint has made durable.
+    pub fn install(&mut self, machine: M, position: Position) -> M {
+        assert_eq!(self.role, Role::Stale, "only a stale copy is replaced");
+        (self.last, self.durable) = (position, position);
+        self.unsynced.clear();
+        std::mem::replace(&mut self.machine, machine)
+    }
+}
+
+impl<M: Machine> SliceCopy<M> {
+    pub(crate) fn new(
+        node: Arc<Node>,
+        context: Arc<M::Context>,
+        candidates: Candidates,
+        recovered: RecoveredCopy<M>,
+    ) -> SliceCopy<M> {
+        let RecoveredCopy { slice, machine, last, missed, checkpointed, files } = recovered;
+        let state = State {
+            machine,
+            roles: Roles::initial(&slice),
+            role: Role::Stale,
+            last,
+            durable: last,
+            unsynced: VecDeque::new(),
+            missed,
+            tenure: None,
+            following: None,
+            kept_for_comparison: VecDeque::new(),
+            published: Standing::default(),
+        };
+        SliceCopy {
+            peer: slice.peer_of(node.me.worker),
+            node,
+            context,
+            slice,
+            candidates,
+            state: Mutex::new(state),
+            files: Arc::new(Mutex::new(Files::holding(files))),
+            checkpointed: tokio::sync::Mutex::new(checkpointed),
+            standing: watch::Sender::default(),
+            role: watch::Sender::new(Role::Stale),
+            meter: Mutex::default(),
+        }
+    }
+
+    pub fn slice(&self) -> SliceId {
+        self.slice.id
+    }
+
+    pub(crate) fn learn(&self, roles: Roles) {
+        self.learn_locked(&mut self.state.lock(), roles);
+    }
+
+    /// Takes up the role that `roles` give this process, unless newer ones are known.
+    pub(crate) fn learn_locked(&self, state: &mut State<M>, roles: Roles) {
+        if roles.epoch <= state.roles.epoch {
+            return;
+        }
+        let role = match self.node.me {
+            me if roles.acting == me => Role::Acting,
+            me if roles.standby == Some(me) => Role::Standby,
+            _ => Role::Stale,
+        };
+        let before = std::mem::replace(&mut state.roles, roles);
+        let was = std::mem::replace(&mut state.role, role);
+        if was != Role::Stale && before.standby.is_some() && role == Role::Acting && roles.standby.is_none() {
+            self.node.failovers.fetch_add(1, Relaxed);
+        }
+        roles.copies().for_each(|member| self.node.heard_of(member));
+        if let (Role::Acting, Witness::Worker(witness)) = (role, roles.witness) {
+            self.node.watch(witness.worker);
+            self.node.heard_of(witness);
+        }
+        match (&mut state.tenure, role) {
+            (Some(tenure), Role::Acting) => tenure.continue_under(&roles),
+            (None, Role::Acting) => {
+                state.tenure = Some(Tenure::begin(&roles, state.last, state.durable));
+                self.append(state, Body::Blank);
+                self.hurry(state);
+            }
+            _ => state.tenure = None,
+        }
+        if role != was {
+            if role == Role::Stale {
+                probe!("a live copy is evicted");
+                tracing::warn!(slice = %self.slice.id, epoch = %roles.epoch, "evicted by {}", self.peer);
+            }
+            state.following = None;
+            state.machine.role_changed(role);
+            self.role.send_replace(role);
+        }
+        self.settle(state);
+        self.node.review_roles.notify_one();
+    }
+
+    /// Logs the next entry. The caller applies it.
+    pub(crate) fn log(&self, state: &mut State<M>, entry: Entry) {
+        assert!(entry.follows(state.last), "{:?} does not follow {:?}", entry.position, state.last);
+        state.last = entry.position;
+        let record = self.node.log.append(&Record::Entry { slice: self.slice.id, entry, missed: state.missed });
+        state.unsynced.push_back((record, state.last));
+    }
+
+    /// Writes the next entry, as the acting primary. The caller applies it, and then settles.
+    pub(crate) fn append(&self, state: &mut State<M>, body: Body) {
+        let entry = Entry::after(state.last, state.roles.epoch, body);
+        if state.roles.standby.is_none() {
+            state.missed.add(entry.bytes(), &self.node.missed_change_budget);
+        }
+        state.tenure.as_mut().expect("only the acting primary appends").push(entry.clone());
+        self.log(state, entry);
+    }
+
+    /// Has every entry so far synced without delay, here and elsewhere. The caller then settles.
+    pub(crate) fn hurry(&self, state: &mut State<M>) {
+        self.node.log.hurry(state.last_record());
+        if let Some(tenure) = &mut state.tenure {
+            tenure.urgent = state.last.index;
+        }
+    }
+
+    /// The physical log is durable up to this record.
+    pub(crate) fn log_synced(&self, record: u64) {
+        let state = &mut *self.state.lock();
+        while let Some((_, position)) = state.unsynced.pop_front_if(|(number, _)| *number <= record) {
+            state.durable = position;
+        }
+        self.settle(state);
+    }
+
+    /// Draws the consequences of any change to the state: wakes whoever can now go on.
+    pub(crate) fn settle(&self, state: &mut State<M>) {
+        let node = &self.node;
+        let mut standing = Standing { epoch: state.roles.epoch, ..Standing::default() };
+        if let Some(tenure) = &mut state.tenure {
+            tenure.advance(state.durable.index);
+            if node.host.planted(Bug::AcknowledgeBeforeFallbackSyncs) {
+                tenure.count_too_soon(state.durable.index);
+            }
+            if state.roles.standby.is_some() {
+                state.missed.clear(tenure.secured.index, &node.missed_change_budget);
+            }
+            if tenure.has_messages(&state.roles, node.settings.witness_in_parallel)
+                && node.outbox.lock().insert(self.slice.id)
+            {
+                node.outbox_filled.notify_one();
+            }
+            let joining = tenure.follower.as_ref().and_then(|follower| follower.joining);
+            if tenure.gate == Gate::HandingBack || matches!(joining, Some((_, Stage::Ready(_)))) {
+                node.review_roles.notify_one();
+            }
+            standing.handing_back = !tenure.takes_entries();
+            standing.crowded = tenure.is_crowded();
+            standing.has_standby = state.roles.standby.is_some();
+        }
+        if std::mem::replace(&mut state.published, standing) != standing {
+            self.standing.send_replace(standing);
+        }
+    }
+}

@@ -1,0 +1,45 @@
+//! One entry of a slice's log.
+//!
+//! One primary writes each epoch, and each entry names the position before it. So two logs that hold the same
+//! position are equal up to there, and a copy that only ever takes an entry which follows its last can be
+//! given entries from anywhere (a peer, a witness, a damaged log) without ever holding a mixture.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use understudy_placement::{Epoch, Position};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Entry {
+    pub position: Position,
+    previous_epoch: Epoch,
+    pub body: Body,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Body {
+    /// Changes nothing. That it counts proves that its writer was the acting primary.
+    Blank,
+    /// Each copy keeps its state at this entry, for the two to be compared.
+    Compare,
+    Machine(Bytes),
+}
+
+/// About what an entry costs beyond its body, in memory or on disk.
+const OVERHEAD_BYTES: u64 = 32;
+
+impl Entry {
+    pub fn after(previous: Position, epoch: Epoch, body: Body) -> Entry {
+        Entry { position: Position { epoch, index: previous.index + 1 }, previous_epoch: previous.epoch, body }
+    }
+
+    pub fn follows(&self, last: Position) -> bool {
+        self.position.index == last.index + 1 && self.previous_epoch == last.epoch
+    }
+
+    pub fn bytes(&self) -> u64 {
+        match &self.body {
+            Body::Machine(encoded) => OVERHEAD_BYTES + encoded.len() as u64,
+            Body::Blank | Body::Compare => OVERHEAD_BYTES,
+        }
+    }
+}

@@ -1,0 +1,205 @@
+//! What a worker believes about the few others that it depends on, and how it finds out.
+//!
+//! It keeps one heartbeat outstanding to each, which the other holds for a while before it answers. So a
+//! killed process is noticed as soon as its connection breaks, at the cost of four messages a second.
+//! Silence takes longer to notice. Either is only a suspicion: the council decides.
+
+use std::collections::BTreeMap;
+use std::fmt;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::FutureExt;
+use tokio::sync::watch;
+use tokio::time::{sleep, timeout};
+use understudy_host::{NetworkError, Service, codec};
+use understudy_placement::{Incarnation, Member, WorkerId};
+
+use crate::messages::{Heartbeat, Pulse};
+use crate::node::Node;
+
+/// Silence is measured in this many short waits, and an answer is held for one of them.
+const WAITS_PER_SILENCE: u32 = 4;
+
+/// Why a member cannot be relied on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Trouble {
+    Dead,
+    Silent,
+    Restarted,
+    /// By its own account.
+    SlowDisk,
+    Stalled,
+    Refusing,
+}
+
+impl Trouble {
+    /// Whether the fault could as well be the observer's, so that the council must look for itself.
+    pub fn needs_corroboration(self) -> bool {
+        matches!(self, Trouble::Dead | Trouble::Silent)
+    }
+}
+
+impl fmt::Display for Trouble {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(match self {
+            Trouble::Dead => "refuses connections",
+            Trouble::Silent => "does not answer heartbeats",
+            Trouble::Restarted => "has restarted",
+            Trouble::SlowDisk => "reports that its disk has stalled",
+            Trouble::Stalled => "answers heartbeats but makes nothing durable",
+            Trouble::Refusing => "refuses the log",
+        })
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Condition {
+    /// The latest heard of.
+    pub incarnation: Incarnation,
+    pub trouble: Option<Trouble>,
+    pub disk_full: bool,
+}
+
+/// The condition of each watched worker.
+#[derive(Clone, Debug, Default)]
+pub struct Health(pub BTreeMap<WorkerId, Condition>);
+
+impl Health {
+    /// A member is given the benefit of the doubt until something is known against it.
+    pub fn trouble(&self, member: Member) -> Option<Trouble> {
+        let condition = self.0.get(&member.worker)?;
+        match condition.incarnation.cmp(&member.incarnation) {
+            std::cmp::Ordering::Greater => Some(Trouble::Restarted),
+            std::cmp::Ordering::Equal => condition.trouble,
+            std::cmp::Ordering::Less => None,
+        }
+    }
+
+    /// The worker's running incarnation, if it is known to be well.
+    pub fn fit(&self, worker: WorkerId) -> Option<Member> {
+        let Condition { incarnation, trouble, disk_full } = *self.0.get(&worker)?;
+        (incarnation != Incarnation::default() && trouble.is_none() && !disk_full)
+            .then_some(Member { worker, incarnation })
+    }
+
+    pub fn is_unreachable(&self, worker: WorkerId) -> bool {
+        self.0.get(&worker).and_then(|condition| condition.trouble).is_some_and(Trouble::needs_corroboration)
+    }
+
+    pub fn is_full(&self, worker: WorkerId) -> bool {
+        self.0.get(&worker).is_some_and(|condition| condition.disk_full)
+    }
+}
+
+impl Node {
+    /// Starts heartbeats to `worker`, unless they are running.
+    pub fn watch(self: &Arc<Node>, worker: WorkerId) {
+        let add = |health: &mut Health| {
+            let new = !health.0.contains_key(&worker);
+            health.0.entry(worker).or_default();
+            new
+        };
+        if self.health.send_if_modified(add) {
+            self.host.spawn(self.clone().send_heartbeats(worker));
+        }
+    }
+
+    /// A new incarnation starts with a clean record.
+    pub fn heard_of(&self, Member { worker, incarnation }: Member) {
+        self.revise(worker, |known| {
+            if incarnation > known.incarnation { Condition { incarnation, ..Condition::default() } } else { known }
+        });
+    }
+
+    fn revise(&self, worker: WorkerId, revised: impl FnOnce(Condition) -> Condition) {
+        self.health.send_if_modified(|health| {
+            health.0.get_mut(&worker).is_some_and(|known| std::mem::replace(known, revised(*known)) != *known)
+        });
+    }
+
+    async fn send_heartbeats(self: Arc<Node>, worker: WorkerId) {
+        let wait = self.settings.silence / WAITS_PER_SILENCE;
+        let mut health = self.health.subscribe();
+        let mut failures = 0;
+        let mut linger = false;
+        loop {
+            let called = health.borrow().0[&worker].incarnation;
+            // What befalls a call to one incarnation says nothing of its successor.
+            let suspect = |trouble| {
+                let blamed = |known| Condition { trouble: Some(trouble), ..known };
+                self.revise(worker, |known| if known.incarnation == called { blamed(known) } else { known });
+            };
+            let heartbeat = Heartbeat { from: self.me, linger };
+            let mut call = Box::pin(self.host.call::<_, Pulse>(worker.into(), Service::Ping, &heartbeat));
+            let mut waits = 0;
+            let answer = loop {
+                match timeout(wait, &mut call).await {
+                    Ok(answer) => break answer,
+                    Err(_) => waits += 1,
+                }
+                if waits % WAITS_PER_SILENCE == 0 {
+                    suspect(Trouble::Silent);
+                    if health.borrow().0[&worker].incarnation != called {
+                        break Err(NetworkError::Broken(worker.into()));
+                    }
+                }
+            };
+            linger = answer.is_ok();
+            match answer {
+                Ok(pulse) => {
+                    failures = 0;
+                    self.take_pulse(worker, pulse);
+                    continue;
+                }
+                // A broken connection proves nothing, so the next call is made at once.
+                Err(NetworkError::Broken(_)) if failures < 2 => {}
+                Err(_) => {
+                    suspect(Trouble::Dead);
+                    let pause = (Duration::from_millis(10) * failures).min(self.settings.tick());
+                    _ = timeout(pause, health.wait_for(|health| health.0[&worker].incarnation != called)).await;
+                }
+            }
+            failures = failures.saturating_add(1);
+        }
+    }
+
+    fn take_pulse(&self, worker: WorkerId, Pulse { incarnation, slowness, disk_full }: Pulse) {
+        let trouble = (slowness > self.settings.stall() && self.is_brisk()).then_some(Trouble::SlowDisk);
+        let reported = Condition { incarnation, trouble, disk_full };
+        self.revise(worker, |known| if incarnation >= known.incarnation { reported } else { known });
+    }
+
+    /// Whether this worker's own disk is doing well enough for it to blame another's. When all the disks are
+    /// saturated, evicting a copy helps nobody.
+    pub fn is_brisk(&self) -> bool {
+        self.log.slowness() < self.settings.stall() / 4
+    }
+
+    pub fn serve_heartbeats(self: &Arc<Node>) {
+        let node = self.clone();
+        let handler = move |_, request: Bytes| {
+            let node = node.clone();
+            let answering = async move {
+                if request.is_empty() {
+                    return Some(request);
+                }
+                let Heartbeat { from, linger } = codec::decode(&request).ok()?;
+                node.heard_of(from);
+                if linger {
+                    sleep(node.settings.silence / WAITS_PER_SILENCE).await;
+                }
+                let (slowness, disk_full) = (node.log.slowness(), node.is_disk_full());
+                Some(codec::encode(&Pulse { incarnation: node.me.incarnation, slowness, disk_full }))
+            };
+            answering.boxed()
+        };
+        self.host.network.serve(Service::Ping, Arc::new(handler));
+    }
+}
+
+/// Resolves once `worker` seems dead or silent.
+pub async fn unreachable(health: &watch::Sender<Health>, worker: WorkerId) {
+    _ = health.subscribe().wait_for(|health| health.is_unreachable(worker)).await;
+}

@@ -1,0 +1,110 @@
+//! Keeps the disk from filling: checkpoints, trimming the log, and sweeping files.
+//!
+//! The log is trimmed from its old end only. A file there stays while recovery would replay any of it, or
+//! while it holds part of a missed-change record and what is kept for such records fits the budget.
+
+use std::collections::BTreeMap;
+
+use tokio::time::sleep;
+use understudy_host::probe;
+use understudy_placement::SliceId;
+
+use crate::log::{LogFile, Serial};
+use crate::missed_changes::MissedChanges;
+use crate::{Fallback, Machine, Role, SliceCopy};
+
+/// Every start adds a file, however little is written.
+const MAX_REPLAYED_FILES: usize = 24;
+
+fn bytes(files: &[LogFile]) -> u64 {
+    files.iter().map(|file| file.bytes).sum()
+}
+
+impl<M: Machine> Fallback<M> {
+    pub(crate) async fn sweep_files(self) {
+        loop {
+            sleep(self.node.settings.silence * 2).await;
+            for copy in self.copies() {
+                copy.forget_old_comparisons();
+                copy.sweep().await;
+            }
+        }
+    }
+
+    /// If recovery found damage, everything is written afresh once the copies are current again.
+    pub(crate) async fn trim_log(self, mut damaged: bool) {
+        loop {
+            sleep(self.node.settings.silence).await;
+            let sealed = self.node.log.files.sealed();
+            let rewrite = damaged && self.status().serving;
+            if sealed.is_empty() && !rewrite {
+                continue;
+            }
+            let replayed = &sealed[self.checkpointed_files(&sealed).await..];
+            if rewrite || bytes(replayed) > self.node.settings.log_bytes || replayed.len() > MAX_REPLAYED_FILES {
+                let complete = self.checkpoint(replayed, rewrite).await;
+                damaged &= !(rewrite && complete);
+            }
+            // The newest is spared, for a peer that has just failed and whose record is yet to begin.
+            let spared = usize::from(!rewrite).min(sealed.len());
+            let checkpointed = self.checkpointed_files(&sealed[..sealed.len() - spared]).await;
+            let unneeded = self.before_missed_changes(&sealed[..checkpointed]);
+            if let Some(last) = sealed[..unneeded].last() {
+                probe!("the log is trimmed");
+                self.node.log_summary(last.name.number + 1).await;
+                if let Err(error) = self.node.log.files.trim(last.name.number + 1).await {
+                    tracing::warn!(%error, "cannot trim the log");
+                }
+            }
+        }
+    }
+
+    /// How many of the oldest files recovery no longer needs.
+    async fn checkpointed_files(&self, files: &[LogFile]) -> usize {
+        let mut replay_from: BTreeMap<SliceId, Serial> = BTreeMap::new();
+        for copy in self.copies() {
+            replay_from.insert(copy.slice(), *copy.checkpointed.lock().await);
+        }
+        let is_replayed =
+            |file: &LogFile| replay_from.iter().any(|(slice, from)| file.contents.has_record_from(*slice, *from));
+        files.iter().position(is_replayed).unwrap_or(files.len())
+    }
+
+    /// Checkpoints the slices that need `files`, or all. False if any could not be written.
+    async fn checkpoint(&self, files: &[LogFile], all: bool) -> bool {
+        let mut complete = true;
+        for copy in self.copies() {
+            let from = *copy.checkpointed.lock().await;
+            if (all || files.iter().any(|file| file.contents.has_record_from(copy.slice(), from)))
+                && let Err(error) = copy.checkpoint().await
+            {
+                tracing::warn!(slice = %copy.slice(), %error, "cannot write a checkpoint");
+                complete = false;
+            }
+        }
+        complete
+    }
+
+    /// How many of the oldest files no missed-change record needs.
+    fn before_missed_changes(&self, files: &[LogFile]) -> usize {
+        self.copies().map(|copy| copy.before_missed_changes(files)).min().unwrap_or(files.len())
+    }
+}
+
+impl<M: Machine> SliceCopy<M> {
+    /// The files hold other slices' entries too, and all of that is disk spent on the record.
+    fn before_missed_changes(&self, files: &[LogFile]) -> usize {
+        let state = &mut *self.state.lock();
+        let is_alone = state.role == Role::Acting && state.roles.standby.is_none();
+        if is_alone
+            && let MissedChanges::Kept { after, .. } = state.missed
+            && let Some(first) = files.iter().position(|it| it.contents.has_entry_after(self.slice.id, after))
+        {
+            if bytes(&files[first..]) <= self.node.missed_change_budget.limit {
+                return first;
+            }
+            state.missed.abandon(&self.node.missed_change_budget);
+        }
+        files.len()
+    }
+}

@@ -1,0 +1,213 @@
+//! The files of the physical log, and what each holds.
+//!
+//! Syncing bytes that overwrite others is several times cheaper than syncing bytes that grow a file, so a spare
+//! is filled with zeros ahead of need, and trimmed files become spares again. Files start tiny and grow only
+//! while they fill quickly, so an idle worker costs no disk. The writer never waits for a spare: without one
+//! it grows the file that it has.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+use tokio::time::{Instant, sleep};
+use understudy_host::{File, Host, probe};
+use understudy_placement::SliceId;
+
+use super::format::{DIRECTORY, FileName, Record, Serial};
+use crate::durable::Durably;
+
+const SMALLEST_FILE_BYTES: u64 = 64 << 10;
+const FILES_PER_LOG: u64 = 8;
+const GROWTH: u64 = 4;
+/// A file that is half full this soon is followed by a larger one.
+const QUICKLY: Duration = Duration::from_secs(10);
+/// Zeros are synced in pieces, so that no commit waits for the device behind a whole file of them.
+const ZEROS_BYTES: u64 = 512 << 10;
+
+/// For each slice with entries in a stretch of the log, the last record and the highest index.
+#[derive(Clone, Debug, Default)]
+pub struct Contents(BTreeMap<SliceId, (Serial, u64)>);
+
+impl Contents {
+    pub fn add(&mut self, serial: Serial, record: &Record) {
+        if let Record::Entry { slice, entry, .. } = record {
+            self.extend_to(*slice, serial, entry.position.index);
+        }
+    }
+
+    fn extend_to(&mut self, slice: SliceId, serial: Serial, index: u64) {
+        let known = self.0.entry(slice).or_default();
+        *known = (serial, index.max(known.1));
+    }
+
+    pub fn slices(&self) -> impl Iterator<Item = SliceId> {
+        self.0.keys().copied()
+    }
+
+    pub fn has_record_from(&self, slice: SliceId, serial: Serial) -> bool {
+        self.0.get(&slice).is_some_and(|(last, _)| *last >= serial)
+    }
+
+    pub fn has_entry_after(&self, slice: SliceId, index: u64) -> bool {
+        self.0.get(&slice).is_some_and(|(_, highest)| *highest > index)
+    }
+}
+
+#[derive(Clone, Debug)]
+pub struct LogFile {
+    pub name: FileName,
+    pub bytes: u64,
+    pub contents: Contents,
+}
+
+struct Writable {
+    described: LogFile,
+    file: Arc<dyn File>,
+}
+
+pub struct LogFiles {
+    host: Host,
+    largest_bytes: u64,
+    /// Only files that this incarnation made are reused: a crash may have left an older one with two names.
+    first_own: u64,
+    state: Mutex<State>,
+    /// The next file's number. Held while a spare is made, so that spares queue in the order of their numbers.
+    numbering: tokio::sync::Mutex<u64>,
+    spare_wanted: Notify,
+}
+
+struct State {
+    sealed: VecDeque<LogFile>,
+    active: Writable,
+    written: u64,
+    active_since: Instant,
+    spares: VecDeque<Writable>,
+}
+
+impl LogFiles {
+    /// Starts file `number` after the `sealed` ones: nothing is ever written behind a torn batch.
+    pub async fn open(host: Host, log_bytes: u64, sealed: Vec<LogFile>, number: u64) -> io::Result<LogFiles> {
+        let largest_bytes = log_bytes / FILES_PER_LOG;
+        let active = prewrite(&host, number, SMALLEST_FILE_BYTES.min(largest_bytes)).await?;
+        let (sealed, spares) = (sealed.into(), VecDeque::new());
+        Ok(LogFiles {
+            host,
+            largest_bytes,
+            first_own: number,
+            state: Mutex::new(State { sealed, active, written: 0, active_since: Instant::now(), spares }),
+            numbering: tokio::sync::Mutex::new(number + 1),
+            spare_wanted: Notify::new(),
+        })
+    }
+
+    /// Where the next batch goes.
+    pub(super) fn allocate(&self, bytes: u64, contents: &Contents) -> (FileName, Arc<dyn File>, u64) {
+        let state = &mut *self.state.lock();
+        if state.written + bytes > state.active.described.bytes
+            && let Some(spare) = state.spares.pop_front()
+        {
+            state.sealed.push_back(std::mem::replace(&mut state.active, spare).described);
+            (state.written, state.active_since) = (0, Instant::now());
+        }
+        let (offset, active) = (state.written, &mut state.active.described);
+        state.written += bytes;
+        active.bytes = active.bytes.max(state.written);
+        contents.0.iter().for_each(|(slice, (serial, index))| active.contents.extend_to(*slice, *serial, *index));
+        if state.written > active.bytes / 2 && state.spares.is_empty() {
+            self.spare_wanted.notify_one();
+        }
+        (active.name, state.active.file.clone(), offset)
+    }
+
+    /// Runs for the life of the process.
+    pub async fn make_spares(&self) {
+        loop {
+            self.spare_wanted.notified().await;
+            let mut number = self.numbering.lock().await;
+            let Some(bytes) = self.spare_bytes() else { continue };
+            *number += 1;
+            match prewrite(&self.host, *number - 1, bytes).await {
+                Ok(spare) => self.state.lock().spares.push_back(spare),
+                Err(error) => {
+                    tracing::warn!(%error, "cannot make a new log file");
+                    drop(number);
+                    sleep(Duration::from_secs(1)).await;
+                }
+            }
+        }
+    }
+
+    fn spare_bytes(&self) -> Option<u64> {
+        let state = self.state.lock();
+        let bytes = state.active.described.bytes;
+        let growth = if state.active_since.elapsed() < QUICKLY { GROWTH } else { 1 };
+        (state.spares.is_empty() && state.written > bytes / 2).then(|| (bytes * growth).min(self.largest_bytes))
+    }
+
+    /// The files that are no longer written, oldest first.
+    pub fn sealed(&self) -> Vec<LogFile> {
+        self.state.lock().sealed.iter().cloned().collect()
+    }
+
+    pub fn with_entries_after(&self, slice: SliceId, index: u64) -> Vec<FileName> {
+        let state = self.state.lock();
+        let files = state.sealed.iter().chain([&state.active.described]);
+        files.filter(|file| file.contents.has_entry_after(slice, index)).map(|file| file.name).collect()
+    }
+
+    pub fn bytes(&self) -> u64 {
+        let state = self.state.lock();
+        state.sealed.iter().map(|file| file.bytes).sum::<u64>() + state.written
+    }
+
+    /// Lets go of the sealed files numbered below `first_kept`.
+    pub async fn trim(&self, first_kept: u64) -> io::Result<()> {
+        let mut number = self.numbering.lock().await;
+        let (trimmed, room): (Vec<_>, _) = {
+            let state = &mut *self.state.lock();
+            let count = state.sealed.partition_point(|file| file.name.number < first_kept);
+            (state.sealed.drain(..count).collect(), (FILES_PER_LOG as usize).saturating_sub(state.spares.len()))
+        };
+        let mut reused = Vec::new();
+        for old in trimmed {
+            if old.name.number >= self.first_own && old.bytes == self.largest_bytes && reused.len() < room {
+                probe!("a log file is reused");
+                let name = new_name(&self.host, *number);
+                *number += 1;
+                self.host.disk.rename(&old.name.path(), &name.path())?;
+                let described = LogFile { name, bytes: old.bytes, contents: Contents::default() };
+                reused.push(Writable { described, file: self.host.disk.open(&name.path())? });
+            } else {
+                let disk = self.host.disk.clone();
+                self.host.compute(move || disk.remove(&old.name.path())).await?;
+            }
+        }
+        self.host.durably(self.host.disk.sync_directory(DIRECTORY)).await?;
+        self.state.lock().spares.extend(reused);
+        Ok(())
+    }
+}
+
+fn new_name(host: &Host, number: u64) -> FileName {
+    // Never zero, which is what a prewritten file is full of.
+    FileName { number, marker: host.random() | 1 }
+}
+
+async fn prewrite(host: &Host, number: u64, bytes: u64) -> io::Result<Writable> {
+    let name = new_name(host, number);
+    let file = host.disk.create(&name.path())?;
+    let zeros = Bytes::from(vec![0; bytes.min(ZEROS_BYTES) as usize]);
+    for offset in (0..bytes).step_by(ZEROS_BYTES as usize) {
+        let piece = zeros.slice(..zeros.len().min((bytes - offset) as usize));
+        // On a full disk the file is merely not prewritten.
+        if host.durably(file.write_and_sync(offset, piece)).await.is_err() {
+            break;
+        }
+    }
+    host.durably(host.disk.sync_directory(DIRECTORY)).await?;
+    Ok(Writable { described: LogFile { name, bytes, contents: Contents::default() }, file })
+}

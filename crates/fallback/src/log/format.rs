@@ -1,0 +1,149 @@
+//! The bytes of a log file: batches of records, one batch for each sync.
+//!
+//! Files are prewritten and reused, so whatever follows the last batch is zeros or the batches of an earlier
+//! use. Every batch therefore starts with a marker that is random for each use and is part of the file's name.
+//! The marker also lets a reader find the next batch after a damaged one.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use understudy_placement::{Incarnation, SliceId, WorkerId};
+
+use crate::entry::Entry;
+use crate::missed_changes::MissedChanges;
+use crate::witness::{Book, Note};
+
+pub const DIRECTORY: &str = "log";
+
+/// Marker, checksum of the rest, length of the records, incarnation, number of the first record.
+pub const HEADER_BYTES: usize = 8 + 4 + 4 + 8 + 8;
+const CHECKED_FROM: usize = 8 + 4;
+
+/// Orders all the records that a worker ever writes. Each incarnation numbers its own from 1.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Serial {
+    pub incarnation: Incarnation,
+    pub number: u64,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Record {
+    /// Comes first in each incarnation and before each trim, and stands for every earlier note.
+    Summary(Summary),
+    Entry { slice: SliceId, entry: Entry, missed: MissedChanges },
+    Note(Note),
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Summary {
+    pub format_version: u32,
+    pub worker: WorkerId,
+    /// Files with lower numbers have been trimmed, though a power cut may bring some back.
+    pub first_file: u64,
+    pub book: Book,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct FileName {
+    pub number: u64,
+    pub marker: u64,
+}
+
+impl FileName {
+    pub fn path(self) -> String {
+        format!("{DIRECTORY}/{:010}-{:016x}", self.number, self.marker)
+    }
+
+    pub fn parse(name: &str) -> Option<FileName> {
+        let (number, marker) = name.split_once('-')?;
+        Some(FileName { number: number.parse().ok()?, marker: u64::from_str_radix(marker, 16).ok()? })
+    }
+}
+
+/// Fills in the header of `batch`, which is room for one and then the records.
+pub fn frame(mut batch: Vec<u8>, file: FileName, first: Serial) -> Bytes {
+    let length = u32::try_from(batch.len() - HEADER_BYTES).expect("back pressure keeps a batch small");
+    batch[..8].copy_from_slice(&file.marker.to_le_bytes());
+    batch[12..16].copy_from_slice(&length.to_le_bytes());
+    batch[16..24].copy_from_slice(&first.incarnation.0.to_le_bytes());
+    batch[24..32].copy_from_slice(&first.number.to_le_bytes());
+    let checksum = crc32fast::hash(&batch[CHECKED_FROM..]);
+    batch[8..12].copy_from_slice(&checksum.to_le_bytes());
+    batch.into()
+}
+
+/// A batch whose checksum matched.
+pub struct Batch<'f> {
+    pub offset: usize,
+    pub first: Serial,
+    pub framed: &'f [u8],
+}
+
+impl<'f> Batch<'f> {
+    fn at(contents: &'f [u8], offset: usize) -> Option<Batch<'f>> {
+        let header = contents.get(offset..offset + HEADER_BYTES)?;
+        let half = |at: usize| u32::from_le_bytes(header[at..at + 4].try_into().expect("four bytes"));
+        let word = |at: usize| u64::from_le_bytes(header[at..at + 8].try_into().expect("eight bytes"));
+        let framed = contents.get(offset..offset + HEADER_BYTES + half(12) as usize)?;
+        let first = Serial { incarnation: Incarnation(word(16)), number: word(24) };
+        (crc32fast::hash(&framed[CHECKED_FROM..]) == half(8)).then_some(Batch { offset, first, framed })
+    }
+
+    pub fn records(&self) -> impl Iterator<Item = (Serial, Record)> + use<'f> {
+        let (mut rest, mut next) = (&self.framed[HEADER_BYTES..], self.first);
+        std::iter::from_fn(move || {
+            let (record, serial);
+            ((record, rest), serial) = (postcard::take_from_bytes(rest).ok()?, next);
+            next.number += 1;
+            Some((serial, record))
+        })
+    }
+}
+
+/// The intact batches of a file, in order, whatever lies between them.
+pub fn batches(contents: &[u8], file: FileName) -> impl Iterator<Item = Batch<'_>> {
+    let finder = memchr::memmem::Finder::new(&file.marker.to_le_bytes()).into_owned();
+    let mut from = 0;
+    std::iter::from_fn(move || {
+        loop {
+            let offset = from + finder.find(&contents[from..])?;
+            let batch = Batch::at(contents, offset);
+            from = offset + batch.as_ref().map_or(1, |batch| batch.framed.len());
+            if batch.is_some() {
+                return batch;
+            }
+        }
+    })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const FILE: FileName = FileName { number: 7, marker: 0x0123_4567_89ab_cdef };
+
+    fn three_batches(file: FileName) -> Vec<u8> {
+        let batch = |number| frame(vec![9; HEADER_BYTES + 20], file, Serial { number, ..Serial::default() });
+        [batch(1), batch(2), batch(3)].concat()
+    }
+
+    fn numbers(contents: &[u8]) -> Vec<u64> {
+        batches(contents, FILE).map(|batch| batch.first.number).collect()
+    }
+
+    #[test]
+    fn any_flipped_bit_loses_its_own_batch_and_no_other() {
+        let intact = three_batches(FILE);
+        let middle = intact.len() / 3..intact.len() / 3 * 2;
+        for bit in middle.start * 8..middle.end * 8 {
+            let mut contents = intact.clone();
+            contents[bit / 8] ^= 1 << (bit % 8);
+            assert_eq!(numbers(&contents), [1, 3]);
+        }
+    }
+
+    #[test]
+    fn batches_from_an_earlier_use_of_the_file_are_not_seen() {
+        assert_eq!(numbers(&three_batches(FileName { marker: 5, ..FILE })), [0; 0]);
+        assert_eq!(FileName::parse(&FILE.path()[DIRECTORY.len() + 1..]), Some(FILE));
+    }
+}

@@ -1,0 +1,151 @@
+//! The physical log: one for each worker, shared by all its slices and by its work as a witness.
+//!
+//! Appending only fills a buffer. One task writes and syncs the buffer whenever somebody is in a hurry, so
+//! whatever arrives during one sync shares the next. At most one batch is ever unsynced.
+
+mod files;
+mod format;
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use tokio::sync::{Notify, watch};
+use tokio::time::{Instant, sleep};
+use understudy_host::{Host, probe};
+use understudy_placement::{Incarnation, SliceId};
+
+use crate::durable::is_full;
+pub use files::{Contents, LogFile, LogFiles};
+pub use format::{Batch, DIRECTORY, FileName, Record, Serial, Summary, batches};
+
+/// How long a slow sync is held against the disk.
+const SLOWNESS_REMEMBERED: Duration = Duration::from_secs(10);
+const FULL_DISK_RETRY: Duration = Duration::from_millis(100);
+
+pub struct Log {
+    host: Host,
+    pub files: LogFiles,
+    buffer: Mutex<Buffer>,
+    hurried: Notify,
+    /// The number of the last record that is durable.
+    durable: watch::Sender<u64>,
+    pace: Mutex<Pace>,
+}
+
+struct Buffer {
+    bytes: Vec<u8>,
+    contents: Contents,
+    first: Serial,
+    next: Serial,
+}
+
+impl Buffer {
+    fn starting_at(first: Serial) -> Buffer {
+        Buffer { bytes: vec![0; format::HEADER_BYTES], contents: Contents::default(), first, next: first }
+    }
+}
+
+#[derive(Default)]
+struct Pace {
+    syncing_since: Option<Instant>,
+    /// The longest recent sync, and when it ended.
+    slowest: Option<(Duration, Instant)>,
+}
+
+impl Pace {
+    fn slowest_lately(&self) -> Duration {
+        let recent = self.slowest.filter(|(_, ended)| ended.elapsed() < SLOWNESS_REMEMBERED);
+        recent.map_or(Duration::ZERO, |(took, _)| took)
+    }
+}
+
+impl Log {
+    pub fn new(host: Host, incarnation: Incarnation, files: LogFiles) -> Log {
+        Log {
+            host,
+            files,
+            buffer: Mutex::new(Buffer::starting_at(Serial { incarnation, number: 1 })),
+            hurried: Notify::new(),
+            durable: watch::Sender::new(0),
+            pace: Mutex::default(),
+        }
+    }
+
+    /// Gives the record's number.
+    pub fn append(&self, record: &Record) -> u64 {
+        let buffer = &mut *self.buffer.lock();
+        let serial = buffer.next;
+        postcard::to_io(record, &mut buffer.bytes).expect("writing to memory cannot fail");
+        buffer.contents.add(serial, record);
+        buffer.next.number += 1;
+        serial.number
+    }
+
+    /// Above every record appended so far, and at or below every later one.
+    pub fn next_serial(&self) -> Serial {
+        self.buffer.lock().next
+    }
+
+    /// Starts to make the records up to this one durable.
+    pub fn hurry(&self, record: u64) {
+        if record >= self.buffer.lock().first.number {
+            self.hurried.notify_one();
+        }
+    }
+
+    /// Hurries at once, whether or not the result is awaited.
+    pub fn sync(&self, record: u64) -> impl Future<Output = ()> + Send + use<> {
+        self.hurry(record);
+        let mut durable = self.durable.subscribe();
+        async move {
+            if durable.wait_for(|durable| *durable >= record).await.is_err() {
+                std::future::pending().await
+            }
+        }
+    }
+
+    /// The longest that a sync has lately taken, or is taking.
+    pub fn slowness(&self) -> Duration {
+        let pace = self.pace.lock();
+        pace.slowest_lately().max(pace.syncing_since.map_or(Duration::ZERO, |since| since.elapsed()))
+    }
+
+    /// Runs for the life of the process. Each slice with entries in a batch is told the number of the batch's
+    /// last record before anyone who waits in [`Log::sync`] is.
+    pub async fn write_batches(&self, synced: impl Fn(SliceId, u64)) {
+        loop {
+            self.hurried.notified().await;
+            let Some(batch) = self.take_batch() else { continue };
+            let (name, file, offset) = self.files.allocate(batch.bytes.len() as u64, &batch.contents);
+            self.write(&*file, offset, format::frame(batch.bytes, name, batch.first)).await;
+            let last = batch.next.number - 1;
+            batch.contents.slices().for_each(|slice| synced(slice, last));
+            self.durable.send_replace(last);
+        }
+    }
+
+    fn take_batch(&self) -> Option<Buffer> {
+        let buffer = &mut *self.buffer.lock();
+        (buffer.next > buffer.first).then(|| std::mem::replace(buffer, Buffer::starting_at(buffer.next)))
+    }
+
+    async fn write(&self, file: &dyn understudy_host::File, offset: u64, batch: Bytes) {
+        let began = Instant::now();
+        self.pace.lock().syncing_since = Some(began);
+        while let Err(error) = file.write_and_sync(offset, batch.clone()).await {
+            if !is_full(&error) {
+                return self.host.halt(format!("cannot sync the log: {error}")).await;
+            }
+            // The whole batch is written again, so this does not lean on a sync that failed. Meanwhile the
+            // disk looks slow, and the peers carry on without it.
+            probe!("the log waits for disk space");
+            sleep(FULL_DISK_RETRY).await;
+        }
+        let (mut pace, took) = (self.pace.lock(), began.elapsed());
+        pace.syncing_since = None;
+        if took >= pace.slowest_lately() {
+            pace.slowest = Some((took, began + took));
+        }
+    }
+}

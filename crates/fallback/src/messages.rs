@@ -1,0 +1,145 @@
+//! What workers say to each other about their slices.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use understudy_placement::{Epoch, Incarnation, Member, Position, Roles, SliceId};
+
+use crate::FilePath;
+use crate::entry::Entry;
+use crate::witness::{Note, Page};
+
+/// On the `Ping` service. The answer is a [`Pulse`].
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Heartbeat {
+    pub from: Member,
+    /// Hold the answer for a while.
+    pub linger: bool,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Pulse {
+    pub incarnation: Incarnation,
+    /// The longest that a sync of the log has lately taken.
+    pub slowness: Duration,
+    pub disk_full: bool,
+}
+
+/// On the `Replication` service: what one worker has for another. The answer is a [`Receipt`] for each item,
+/// given once all that must be durable are.
+pub type Shipment = Vec<Item>;
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Item {
+    Append(Append),
+    Note { to: Incarnation, note: Note },
+}
+
+/// Entries for the other copy.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Append {
+    pub slice: SliceId,
+    /// Whole, so that news of a new epoch travels with its first entry.
+    pub roles: Roles,
+    /// Present while the other copy is catching up.
+    pub session: Option<Session>,
+    pub entries: Vec<Entry>,
+    /// How far this message and the earlier ones reach.
+    pub upto: Position,
+    pub secured: u64,
+    /// Whether the receipt stands for durability, or only for memory.
+    pub sync: bool,
+}
+
+pub type Receipt = Result<(), Refusal>;
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum Refusal {
+    /// Something earlier is missing: send it all again.
+    Gap,
+    /// The sender's epoch is over.
+    Outdated(Roles),
+    /// Sending again will not help: the roles must change.
+    Unwilling,
+}
+
+/// Names one attempt to catch up.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Session(pub u64);
+
+/// On the `Transfer` service, each about one slice.
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Request {
+    /// To the peer of a restarted copy. Gives [`PeerTestimony`].
+    AskPeer { from: Member, roles: Roles },
+    /// To the witness. Gives [`WitnessTestimony`].
+    AskWitness { epoch: Epoch, appointed: Incarnation },
+    /// Gives an optional [`Admission`]. Without a `last` position, the backlog is a snapshot.
+    Join { from: Member, last: Option<Position> },
+    /// Gives the next stretch of the missed-change record, as entries.
+    Replay { after: Position, upto: u64 },
+    /// Gives whether the session still stands.
+    Report { session: Session, ready: bool },
+    /// Gives the sizes of those of the files that are there.
+    Sizes(Vec<FilePath>),
+    /// Gives the file's checksum, if it is whole here.
+    Checksum(FilePath),
+    /// Gives a [`Chunk`], or why there is none.
+    Read { file: FilePath, offset: u64 },
+    /// Asks the other copy to fetch these files. Gives a result with [`PullFailure`].
+    Pull(Vec<FilePath>),
+    /// Gives the digest of the state kept at this position, or why there is none.
+    Digest(Position),
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum PeerTestimony {
+    /// It is current, or has heard of a later epoch: there is nothing to claim.
+    Roles(Roles),
+    /// It has restarted too.
+    Restarted(Holding),
+}
+
+/// What a restarted worker has of a slice.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Holding {
+    pub member: Member,
+    pub last: Position,
+    pub has_all_files: bool,
+    /// Its disk holds an intact log of the incarnation that the roles name.
+    pub vouched: bool,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct WitnessTestimony {
+    pub page: Page,
+    pub vouched: bool,
+}
+
+/// The acting primary keeps the live log after `joined_at` for this session.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Admission {
+    pub session: Session,
+    pub roles: Roles,
+    pub joined_at: Position,
+    pub backlog: Backlog,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum Backlog {
+    MissedChanges { bytes: u64 },
+    Snapshot(Bytes),
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Chunk {
+    pub file_bytes: u64,
+    pub bytes: Bytes,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub enum PullFailure {
+    DiskFull,
+    Other(String),
+}

@@ -1,0 +1,78 @@
+//! What all the copies on one worker share.
+
+use std::collections::BTreeSet;
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+
+use parking_lot::Mutex;
+use serde::de::DeserializeOwned;
+use tokio::sync::{Notify, watch};
+use tokio::time::Instant;
+use understudy_council::Client;
+use understudy_host::codec::FORMAT_VERSION;
+use understudy_host::{Host, NetworkError, Service};
+use understudy_placement::{Member, SliceId, WorkerId};
+
+use crate::Settings;
+use crate::health::{self, Health};
+use crate::log::{Log, Record, Summary};
+use crate::messages::Request;
+use crate::missed_changes::Budget;
+use crate::witness::Book;
+
+/// Locks are taken in this order: a copy, its files or the book, the log.
+pub struct Node {
+    pub host: Host,
+    pub me: Member,
+    pub settings: Settings,
+    pub council: Client,
+    pub log: Log,
+    pub book: Mutex<Book>,
+    pub health: watch::Sender<Health>,
+    pub missed_change_budget: Budget,
+    pub started: Instant,
+    /// The slices that have something to send.
+    pub outbox: Mutex<BTreeSet<SliceId>>,
+    pub outbox_filled: Notify,
+    pub appended_lazily: Notify,
+    /// Some slice's roles may need to change.
+    pub review_roles: Notify,
+    pub disk_full: AtomicBool,
+    pub failovers: AtomicU64,
+}
+
+impl Node {
+    /// Asks another worker about a slice. Fails rather than waits if that worker seems dead or silent.
+    pub async fn ask<Reply: DeserializeOwned>(
+        &self,
+        worker: WorkerId,
+        slice: SliceId,
+        request: Request,
+    ) -> Result<Reply, NetworkError> {
+        tokio::select! {
+            biased;
+            () = health::unreachable(&self.health, worker) => Err(NetworkError::Broken(worker.into())),
+            reply = async { self.host.call(worker.into(), Service::Transfer, &(slice, request)).await } => reply,
+        }
+    }
+
+    pub fn is_disk_full(&self) -> bool {
+        self.disk_full.load(Relaxed)
+    }
+
+    pub fn measure_disk(&self) {
+        let full = self.host.disk.free_bytes().is_ok_and(|free| free < self.settings.disk_reserve);
+        if self.disk_full.swap(full, Relaxed) != full && full {
+            tracing::warn!(worker = %self.me.worker, "the disk is nearly full: new writes are refused");
+        }
+    }
+
+    /// Logs all that the files below `first_file` hold besides entries.
+    pub async fn log_summary(&self, first_file: u64) {
+        let record = {
+            let book = self.book.lock();
+            let (format_version, worker, book) = (FORMAT_VERSION, self.me.worker, book.clone());
+            self.log.append(&Record::Summary(Summary { format_version, worker, first_file, book }))
+        };
+        self.log.sync(record).await;
+    }
+}

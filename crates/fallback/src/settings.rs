@@ -1,0 +1,48 @@
+//! Sizes and patience. None of them bears on safety.
+
+use std::time::Duration;
+
+#[derive(Clone, Debug)]
+pub struct Settings {
+    /// Disk that one worker may spend on what its absent peers have missed.
+    pub missed_change_budget: u64,
+    /// The log is trimmed by checkpoints once it holds about this much.
+    pub log_bytes: u64,
+    /// With less disk than this free, new writes are refused, so that old ones can still finish.
+    pub disk_reserve: u64,
+    /// A peer that answers nothing for this long is reported to the council.
+    pub silence: Duration,
+    /// The machine of each worker, by any numbering. A witness from outside the cluster is sought on a
+    /// third machine. Empty if all share one.
+    pub machines: Vec<u32>,
+    /// Whether the witness is sent the entries while the copies sync them, or only their position afterwards.
+    pub witness_in_parallel: bool,
+}
+
+impl Default for Settings {
+    fn default() -> Settings {
+        Settings {
+            missed_change_budget: 1 << 30,
+            log_bytes: 128 << 20,
+            disk_reserve: 64 << 20,
+            silence: Duration::from_secs(1),
+            machines: Vec::new(),
+            witness_in_parallel: true,
+        }
+    }
+}
+
+/// A peer that answers, but makes nothing durable for this many ticks, is given up.
+pub const STALL_TICKS: u32 = 8;
+
+impl Settings {
+    /// Patience is counted in ticks, not read from a clock, so that a worker which was itself paused or
+    /// starved does not wake up and blame its peers.
+    pub(crate) fn tick(&self) -> Duration {
+        self.silence / 2
+    }
+
+    pub(crate) fn stall(&self) -> Duration {
+        self.tick() * STALL_TICKS
+    }
+}

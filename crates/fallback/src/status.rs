@@ -1,0 +1,89 @@
+//! What a worker says about itself.
+
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
+
+use crate::{Fallback, Machine, Role};
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Status {
+    /// Every copy on this worker is current, so any peer may now die.
+    pub serving: bool,
+    pub copies: usize,
+    pub current_copies: usize,
+    pub acting_copies: usize,
+    pub missed_change_bytes: u64,
+    pub log_bytes: u64,
+    /// How often one of its copies has been left alone by a failover.
+    pub failovers: u64,
+    /// Present until the worker is serving.
+    pub catch_up: Option<Progress>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Progress {
+    pub copied_bytes: u64,
+    pub total_bytes: u64,
+    pub time_left: Option<Duration>,
+}
+
+/// Measures one copy's catch-up.
+#[derive(Clone, Copy, Default)]
+pub struct Meter {
+    /// When there was first something to copy.
+    began: Option<Instant>,
+    copied_bytes: u64,
+    bytes_left: u64,
+}
+
+impl Meter {
+    pub fn restart(&mut self) {
+        *self = Meter::default();
+    }
+
+    pub fn expect(&mut self, bytes_left: u64) {
+        self.began.get_or_insert_with(Instant::now);
+        self.bytes_left = bytes_left;
+    }
+
+    pub fn advance(&mut self, bytes: u64) {
+        self.copied_bytes += bytes;
+        self.bytes_left = self.bytes_left.saturating_sub(bytes);
+    }
+
+    pub fn elapsed(&self) -> Duration {
+        self.began.map_or(Duration::ZERO, |began| began.elapsed())
+    }
+}
+
+impl<M: Machine> Fallback<M> {
+    /// Takes no slice's lock.
+    pub fn status(&self) -> Status {
+        let copies: Vec<_> = self.copies().map(|copy| (*copy.role.borrow(), *copy.meter.lock())).collect();
+        let count = |role| copies.iter().filter(|(held, _)| *held == role).count();
+        let serving = count(Role::Stale) == 0;
+        Status {
+            serving,
+            copies: copies.len(),
+            current_copies: copies.len() - count(Role::Stale),
+            acting_copies: count(Role::Acting),
+            missed_change_bytes: self.node.missed_change_budget.used(),
+            log_bytes: self.node.log.files.bytes(),
+            failovers: self.node.failovers.load(Relaxed),
+            catch_up: (!serving).then(|| progress(&copies)),
+        }
+    }
+}
+
+fn progress(copies: &[(Role, Meter)]) -> Progress {
+    let stale = || copies.iter().filter(|(role, _)| *role == Role::Stale).map(|(_, meter)| meter);
+    let copied_bytes: u64 = copies.iter().map(|(_, meter)| meter.copied_bytes).sum();
+    let bytes_left: u64 = stale().map(|meter| meter.bytes_left).sum();
+    let elapsed = stale().map(Meter::elapsed).max().unwrap_or_default();
+    let is_known = copied_bytes > 0 && stale().all(|meter| meter.began.is_some());
+    let time_left = is_known.then(|| elapsed.mul_f64(bytes_left as f64 / copied_bytes as f64));
+    Progress { copied_bytes, total_bytes: copied_bytes + bytes_left, time_left }
+}

@@ -1,0 +1,139 @@
+//! Takes the proposals of a worker's copies to the council, and the council's news to the copies.
+//!
+//! When a peer fails, all the slices shared with it are in one request.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use tokio::time::{MissedTickBehavior, interval, sleep};
+use understudy_council::Change;
+use understudy_host::probe;
+use understudy_placement::{SliceId, WorkerId};
+
+use crate::failover::{Outlook, Proposal, Reason};
+use crate::health::Health;
+use crate::tenure::Gate;
+use crate::{Fallback, Machine, Role, SliceCopy};
+
+const RETRY_DELAY: Duration = Duration::from_millis(50);
+
+impl<M: Machine> Fallback<M> {
+    pub(crate) async fn follow_council(self) {
+        let mut maps = self.node.council.watch_map();
+        loop {
+            let map = maps.borrow_and_update().clone();
+            self.copies().for_each(|copy| copy.learn(*map.roles(copy.slice())));
+            drop(map);
+            if maps.changed().await.is_err() {
+                return;
+            }
+        }
+    }
+
+    pub(crate) async fn review_roles(self) {
+        let mut health = self.node.health.subscribe();
+        let mut ticks = interval(self.node.settings.tick());
+        ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let mut requests = FuturesUnordered::new();
+        let mut asking = BTreeSet::new();
+        loop {
+            tokio::select! {
+                biased;
+                Some(answered) = requests.next() => asking = &asking - &answered,
+                _ = health.changed() => {}
+                _ = ticks.tick() => {
+                    self.node.measure_disk();
+                    self.copies().for_each(|copy| copy.tick());
+                }
+                () = self.node.review_roles.notified() => {}
+            }
+            let health = health.borrow_and_update().clone();
+            let mut by_accused: BTreeMap<_, Vec<_>> = BTreeMap::new();
+            for copy in self.copies() {
+                if !asking.contains(&copy.slice())
+                    && let Some(proposal) = copy.propose(&health)
+                {
+                    asking.insert(copy.slice());
+                    by_accused.entry(proposal.reason.accused()).or_default().push((copy.slice(), proposal));
+                }
+            }
+            requests.extend(by_accused.into_iter().map(|(accused, proposals)| self.request(accused, proposals)));
+        }
+    }
+
+    /// Gives the slices that may be asked about again.
+    async fn request(&self, accused: Option<WorkerId>, proposals: Vec<(SliceId, Proposal)>) -> BTreeSet<SliceId> {
+        let change = |&(slice, Proposal { roles, .. }): &_| Change { slice, from_epoch: roles.epoch, roles };
+        let changes = proposals.iter().map(change).collect();
+        let verdicts = self.node.council.reconfigure(self.node.me, changes, accused).await;
+        let mut moved = 0;
+        for ((slice, proposal), verdict) in proposals.iter().zip(verdicts.iter().flatten()) {
+            self.copies[slice].learn(verdict.roles);
+            moved += usize::from(verdict.roles.epoch > proposal.roles.epoch);
+            match verdict.refusal {
+                None => announce(*slice, verdict.roles.epoch, proposal.reason),
+                Some(refusal) => tracing::debug!(%slice, ?refusal, "refused: {}", proposal.reason),
+            }
+        }
+        if let Err(error) = verdicts {
+            tracing::warn!(%error, "cannot change the roles of {} slices", proposals.len());
+        }
+        if moved < proposals.len() {
+            sleep(RETRY_DELAY).await;
+        }
+        proposals.into_iter().map(|(slice, _)| slice).collect()
+    }
+}
+
+fn announce(slice: SliceId, epoch: understudy_placement::Epoch, reason: Reason) {
+    match reason {
+        Reason::TakeOver(..) => probe!("a standby takes over"),
+        Reason::Evict(..) => probe!("a standby is evicted"),
+        Reason::ReplaceWitness(..) | Reason::BetterWitness => probe!("a witness is replaced"),
+        Reason::Promote(_) => probe!("a returned copy is promoted"),
+        Reason::HandBack(_) => probe!("a slice is handed back"),
+        Reason::Withdraw => probe!("a request to the council is withdrawn"),
+    }
+    match reason {
+        Reason::TakeOver(..) | Reason::Evict(..) => tracing::warn!(%slice, %epoch, "failover: {reason}"),
+        _ => tracing::info!(%slice, %epoch, "new roles: {reason}"),
+    }
+}
+
+impl<M: Machine> SliceCopy<M> {
+    fn tick(&self) {
+        if let Some(tenure) = &mut self.state.lock().tenure {
+            tenure.tick();
+        }
+    }
+
+    fn propose(&self, health: &Health) -> Option<Proposal> {
+        let state = &mut *self.state.lock();
+        let (me, brisk) = (self.node.me, self.node.is_brisk());
+        let outlook =
+            Outlook { me, slice: &self.slice, roles: state.roles, health, candidates: &self.candidates, brisk };
+        let Some(tenure) = &mut state.tenure else {
+            return outlook.as_standby().filter(|_| state.role == Role::Standby);
+        };
+        self.watch_outsiders_if_needed(health);
+        let before = (tenure.gate, tenure.follower.is_some());
+        let proposal = outlook.as_acting(tenure);
+        if before != (tenure.gate, tenure.follower.is_some()) {
+            if tenure.gate != Gate::Open {
+                self.hurry(state);
+            }
+            self.settle(state);
+        }
+        proposal
+    }
+
+    /// Heartbeats leave the cluster only once it has been short of a witness.
+    pub(crate) fn watch_outsiders_if_needed(&self, health: &Health) {
+        let in_trouble = |insider: &WorkerId| health.0.get(insider).is_some_and(|it| it.trouble.is_some());
+        if self.candidates.insiders.iter().all(in_trouble) {
+            self.candidates.outsiders.iter().for_each(|outsider| self.node.watch(*outsider));
+        }
+    }
+}

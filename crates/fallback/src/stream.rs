@@ -1,0 +1,88 @@
+//! How far the log has got towards one listener: the other copy, or the witness.
+//!
+//! Messages are pipelined. When one fails, everything after the last receipt is sent again, and the receipts
+//! of the earlier attempt are ignored.
+
+use crate::settings::STALL_TICKS;
+
+const MAX_IN_FLIGHT: u32 = 64;
+
+#[derive(Debug)]
+pub struct Stream {
+    /// Tells this attempt's receipts from those of any other attempt or stream of the copy.
+    attempt: u64,
+    in_flight: u32,
+    pub sent: u64,
+    pub sync_requested: u64,
+    pub received: u64,
+    pub durable: u64,
+    /// The listener will take no more in this epoch.
+    pub refused: bool,
+    ticks_without_progress: u32,
+}
+
+/// A message on its way.
+#[derive(Clone, Copy, Debug)]
+pub struct Dispatch {
+    attempt: u64,
+    upto: u64,
+    sync: bool,
+}
+
+impl Stream {
+    /// To a listener that has everything up to `index`.
+    pub fn after(index: u64, attempt: u64) -> Stream {
+        Stream {
+            attempt,
+            in_flight: 0,
+            sent: index,
+            sync_requested: index,
+            received: index,
+            durable: index,
+            refused: false,
+            ticks_without_progress: 0,
+        }
+    }
+
+    pub fn has_room(&self) -> bool {
+        !self.refused && self.in_flight < MAX_IN_FLIGHT
+    }
+
+    pub fn is_idle(&self) -> bool {
+        !self.refused && self.in_flight == 0
+    }
+
+    pub fn dispatch(&mut self, upto: u64, sync: bool) -> Dispatch {
+        self.in_flight += 1;
+        self.sent = upto;
+        if sync {
+            self.sync_requested = upto;
+        }
+        Dispatch { attempt: self.attempt, upto, sync }
+    }
+
+    pub fn owns(&self, dispatch: Dispatch) -> bool {
+        dispatch.attempt == self.attempt
+    }
+
+    pub fn acknowledge(&mut self, dispatch: Dispatch) {
+        self.in_flight -= 1;
+        self.received = self.received.max(dispatch.upto);
+        if dispatch.sync && dispatch.upto > self.durable {
+            (self.durable, self.ticks_without_progress) = (dispatch.upto, 0);
+        }
+    }
+
+    pub fn rewind(&mut self, attempt: u64) {
+        (self.attempt, self.in_flight, self.refused) = (attempt, 0, false);
+        (self.sent, self.sync_requested) = (self.received, self.durable);
+    }
+
+    pub fn tick(&mut self, awaited: bool) {
+        self.ticks_without_progress = if awaited { self.ticks_without_progress + 1 } else { 0 };
+    }
+
+    pub fn is_stalled(&self) -> bool {
+        self.ticks_without_progress > STALL_TICKS
+    }
+}

@@ -1,0 +1,285 @@
+//! What a copy knows for as long as it is the acting primary: which entries have got how far.
+//!
+//! An entry is *received* once the standby holds it in memory, *secured* once it is durable on every current
+//! copy, and *counted* once it is also witnessed. A tenure opens with a blank entry, and nothing is secured or
+//! counted before that is. Hence every position that a witness or a floor ever names is above whatever a
+//! deposed primary went on writing, and "is this disk new enough" is a comparison of two positions.
+//!
+//! A request to the council may take effect at any later time, even after an error. So from the moment it
+//! asks for roles under which the present marks would be wrong, the primary stops moving them, until it hears
+//! of a new epoch.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use tokio::sync::oneshot;
+use understudy_placement::{Member, Position, Roles, SliceId, Witness};
+
+use crate::entry::Entry;
+use crate::messages::{Append, Receipt, Refusal, Session};
+use crate::stream::{Dispatch, Stream};
+use crate::witness::Note;
+
+const MESSAGE_BYTES: u64 = 1 << 20;
+/// New writes wait while the entries that some copy still needs come to more than this.
+const CROWDED_BYTES: u64 = 32 << 20;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Gate {
+    Open,
+    /// The marks stand still until the joiner has passed them.
+    Promoting,
+    /// Nothing is appended, and what has been is left to count.
+    HandingBack,
+    /// The marks stand still until the epoch changes.
+    Asked,
+    /// As `Asked`, and nothing is appended.
+    AskedToHandBack,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Stage {
+    /// The live log is kept for it while it takes the backlog.
+    Backlog,
+    /// It follows the live log, and fetches files.
+    Live,
+    /// It has every file, and can be promoted once it has synced up to here.
+    Ready(u64),
+}
+
+/// The other copy.
+#[derive(Debug)]
+pub struct Follower {
+    pub member: Member,
+    /// `None` for the standby.
+    pub joining: Option<(Session, Stage)>,
+    pub stream: Stream,
+}
+
+/// An index that only rises, and those who wait for it to. Dropping it fails them.
+#[derive(Debug, Default)]
+pub struct Mark {
+    pub index: u64,
+    waiting: BTreeMap<u64, Vec<oneshot::Sender<()>>>,
+}
+
+impl Mark {
+    /// `None` if the mark is there already.
+    pub fn wait_for(&mut self, index: u64) -> Option<oneshot::Receiver<()>> {
+        (index > self.index).then(|| {
+            let (sender, receiver) = oneshot::channel();
+            let waiting = self.waiting.entry(index).or_default();
+            waiting.retain(|sender| !sender.is_closed());
+            waiting.push(sender);
+            receiver
+        })
+    }
+
+    fn raise(&mut self, index: u64) {
+        self.index = self.index.max(index);
+        while let Some(first) = self.waiting.first_entry().filter(|first| *first.key() <= index) {
+            first.remove().into_iter().for_each(|sender| _ = sender.send(()));
+        }
+    }
+}
+
+#[derive(Debug)]
+pub struct Tenure {
+    /// The position of the blank entry, which also names the tenure.
+    pub opening: Position,
+    pub gate: Gate,
+    pub follower: Option<Follower>,
+    pub witness: Stream,
+    pub received: Mark,
+    pub secured: Position,
+    pub counted: Mark,
+    /// The entries up to here are to be synced without delay.
+    pub urgent: u64,
+    last: Position,
+    /// The entries that are not yet secured, or that the follower has not yet received.
+    tail: VecDeque<Entry>,
+    tail_bytes: u64,
+    attempts: u64,
+}
+
+impl Tenure {
+    /// A standby named in `roles` has the same log as this copy, durably. The opening entry must come next.
+    pub fn begin(roles: &Roles, last: Position, durable: Position) -> Tenure {
+        // Attempts are numbered from the epoch, so that no receipt for an earlier tenure is taken for this one.
+        let attempts = roles.epoch.0 << 32;
+        let standby = |member| Follower { member, joining: None, stream: Stream::after(last.index, attempts) };
+        Tenure {
+            opening: Position { epoch: roles.epoch, index: last.index + 1 },
+            gate: Gate::Open,
+            follower: roles.standby.map(standby),
+            witness: Stream::after(0, attempts + 1),
+            received: Mark::default(),
+            secured: durable,
+            counted: Mark::default(),
+            urgent: last.index + 1,
+            last,
+            tail: VecDeque::new(),
+            tail_bytes: 0,
+            attempts: attempts + 1,
+        }
+    }
+
+    /// Carries the tenure into a new epoch.
+    pub fn continue_under(&mut self, roles: &Roles) {
+        self.gate = Gate::Open;
+        self.witness = Stream::after(self.counted.index, self.new_attempt());
+        let attempt = self.new_attempt();
+        self.follower.take_if(|follower| follower.joining.is_none() && roles.standby.is_none());
+        if let Some(follower) = &mut self.follower {
+            follower.joining.take_if(|_| roles.standby == Some(follower.member));
+            follower.stream.rewind(attempt);
+        }
+        assert_eq!(self.standby().map(|standby| standby.member), roles.standby, "only the primary promotes");
+    }
+
+    fn new_attempt(&mut self) -> u64 {
+        self.attempts += 1;
+        self.attempts
+    }
+
+    pub fn standby(&self) -> Option<&Follower> {
+        self.follower.as_ref().filter(|follower| follower.joining.is_none())
+    }
+
+    /// Keeps the live log after `joined_at`, which is not below the secured position, for a returning copy.
+    pub fn admit(&mut self, member: Member, session: Session, joined_at: u64) {
+        let mut stream = Stream::after(joined_at, self.new_attempt());
+        // It promises nothing about its disk until it is asked to.
+        (stream.durable, stream.sync_requested) = (0, 0);
+        self.follower = Some(Follower { member, joining: Some((session, Stage::Backlog)), stream });
+    }
+
+    pub fn push(&mut self, entry: Entry) {
+        self.last = entry.position;
+        self.tail_bytes += entry.bytes();
+        self.tail.push_back(entry);
+    }
+
+    pub fn is_established(&self) -> bool {
+        self.secured >= self.opening
+    }
+
+    pub fn takes_entries(&self) -> bool {
+        !matches!(self.gate, Gate::HandingBack | Gate::AskedToHandBack)
+    }
+
+    pub fn is_crowded(&self) -> bool {
+        self.tail_bytes > CROWDED_BYTES
+    }
+
+    pub fn has_drained(&self) -> bool {
+        self.counted.index == self.last.index
+    }
+
+    /// No copy will ask again for an entry up to here, or for a file because such an entry names it.
+    pub fn released(&self) -> u64 {
+        self.secured.index.min(self.follower.as_ref().map_or(u64::MAX, |follower| follower.stream.received))
+    }
+
+    /// Moves the marks, given how far this copy's own log is durable.
+    pub fn advance(&mut self, durable: u64) {
+        if !matches!(self.gate, Gate::Open | Gate::HandingBack) {
+            return;
+        }
+        let standby = self.standby().map(|standby| &standby.stream);
+        let secured = durable.min(standby.map_or(u64::MAX, |stream| stream.durable));
+        self.received.raise(standby.map_or(self.last.index, |stream| stream.received));
+        if secured > self.secured.index && secured >= self.opening.index {
+            self.secured = self.position_at(secured);
+        }
+        if self.is_established() {
+            self.counted.raise(self.secured.index.min(self.witness.durable));
+        }
+        let released = self.released();
+        while let Some(entry) = self.tail.pop_front_if(|entry| entry.position.index <= released) {
+            self.tail_bytes -= entry.bytes();
+        }
+    }
+
+    /// The planted bug: counts what the standby has in memory only.
+    pub fn count_too_soon(&mut self, durable: u64) {
+        self.counted.raise(durable.min(self.received.index));
+    }
+
+    fn position_at(&self, index: u64) -> Position {
+        self.tail[self.tail.len() - 1 - (self.last.index - index) as usize].position
+    }
+
+    fn entries_after(&self, index: u64) -> Vec<Entry> {
+        let mut bytes = 0;
+        let entries = self.tail.range(self.tail.len() - (self.last.index - index) as usize..);
+        let fitting = entries.take_while(|entry| {
+            let before = bytes;
+            bytes += entry.bytes();
+            before < MESSAGE_BYTES
+        });
+        fitting.cloned().collect()
+    }
+
+    fn owes_follower(&self) -> bool {
+        self.follower.as_ref().is_some_and(|Follower { joining, stream, .. }| {
+            !matches!(joining, Some((_, Stage::Backlog)))
+                && stream.has_room()
+                && (stream.sent < self.last.index || stream.sync_requested < self.urgent)
+        })
+    }
+
+    fn owes_witness(&self, with_entries: bool) -> bool {
+        let stream = &self.witness;
+        self.is_established()
+            && stream.sent < self.urgent
+            && if with_entries { stream.has_room() } else { stream.is_idle() && stream.sent < self.secured.index }
+    }
+
+    pub fn has_messages(&self, roles: &Roles, parallel: bool) -> bool {
+        self.owes_follower() || self.owes_witness(parallel && roles.witness != Witness::Council)
+    }
+
+    pub fn next_append(&mut self, slice: SliceId, roles: Roles) -> Option<(Member, Append, Dispatch)> {
+        let sent = self.follower.as_ref().filter(|_| self.owes_follower())?.stream.sent;
+        let entries = self.entries_after(sent);
+        let upto = entries.last().map_or(self.last, |entry| entry.position);
+        let Follower { member, joining, stream } = self.follower.as_mut()?;
+        let (session, sync) = (joining.map(|(session, _)| session), stream.sync_requested < self.urgent);
+        let append = Append { slice, roles, session, entries, upto, secured: self.secured.index, sync };
+        Some((*member, append, stream.dispatch(upto.index, sync)))
+    }
+
+    /// The council, as a witness, is told only positions, and so only once they are secured.
+    pub fn next_note(&mut self, slice: SliceId, roles: &Roles, parallel: bool) -> Option<(Note, Dispatch)> {
+        let with_entries = parallel && roles.witness != Witness::Council;
+        self.owes_witness(with_entries).then(|| {
+            let known = self.witness.sent.max(self.secured.index);
+            let entries = if with_entries { self.entries_after(known) } else { Vec::new() };
+            let upto = entries.last().map_or(known, |entry| entry.position.index);
+            let note = Note { slice, epoch: roles.epoch, secured: self.secured, entries, upto };
+            (note, self.witness.dispatch(upto, true))
+        })
+    }
+
+    pub fn take_receipt(&mut self, dispatch: Dispatch, receipt: Receipt) {
+        let streams = self.follower.iter_mut().map(|follower| &mut follower.stream).chain([&mut self.witness]);
+        let Some(stream) = streams.into_iter().find(|stream| stream.owns(dispatch)) else { return };
+        match receipt {
+            Ok(()) => stream.acknowledge(dispatch),
+            Err(Refusal::Unwilling) => stream.refused = true,
+            Err(Refusal::Gap | Refusal::Outdated(_)) => {
+                self.attempts += 1;
+                stream.rewind(self.attempts);
+            }
+        }
+    }
+
+    pub fn tick(&mut self) {
+        let (crowded, established) = (self.is_crowded(), self.is_established());
+        if let Some(Follower { joining, stream, .. }) = &mut self.follower {
+            let in_backlog = matches!(joining, Some((_, Stage::Backlog)));
+            stream.tick(if in_backlog { crowded } else { stream.durable < self.urgent });
+        }
+        self.witness.tick(established && self.witness.durable < self.urgent.min(self.secured.index));
+    }
+}

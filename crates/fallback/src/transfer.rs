@@ -1,0 +1,262 @@
+//! Moves a slice's files from one copy to the other: ahead of the entry that names them, in catch-up, and to
+//! repair damage.
+//!
+//! The copy that wants a file always fetches it. Shipping only asks it to do so early. What keeps a standby
+//! whole is that it takes no entry before it has that entry's files, so a change of roles between shipping and
+//! appending costs a delay and nothing more. A file gets its name only once it is complete and synced.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::try_join_all;
+use futures::{StreamExt, stream};
+use parking_lot::Mutex;
+use tokio::time::sleep;
+use understudy_host::{Disk, probe};
+use understudy_placement::Member;
+
+use crate::durable::{Durably, is_full};
+use crate::files::Files;
+use crate::messages::{Chunk, PullFailure, Request};
+use crate::{DiskFull, FileError, FilePath, Machine, SliceCopy, directory_of};
+
+const CHUNK_BYTES: u64 = 1 << 20;
+const CHUNKS_AT_ONCE: usize = 3;
+/// A large file is synced as it grows, so that no commit waits for the device behind all of it.
+const SYNC_EVERY_BYTES: u64 = 8 * CHUNK_BYTES;
+const RETRY_DELAY: Duration = Duration::from_millis(20);
+/// A standby that is well and yet cannot fetch a file this many times in a row fails the shipment.
+const SHIPPING_ATTEMPTS: u32 = 50;
+
+/// Only one task at a time writes or deletes a file of a given name.
+struct Busy<'f>(&'f Mutex<Files>, &'f str);
+
+impl Drop for Busy<'_> {
+    fn drop(&mut self) {
+        self.0.lock().busy.remove(self.1);
+    }
+}
+
+impl<M: Machine> SliceCopy<M> {
+    /// Makes pinned, fully written files durable here and on the standby, so that an entry may name them.
+    pub async fn ship(&self, files: &[FilePath]) -> Result<(), FileError> {
+        if files.is_empty() {
+            return Ok(());
+        }
+        assert!(files.iter().all(|file| self.owns(file)), "{files:?} are not all in the slice's directory");
+        self.files.lock().whole.extend(files.iter().cloned());
+        let (here, there) = futures::join!(self.sync_files(files), self.offer(files));
+        here.and(there)
+    }
+
+    /// Replaces a damaged or missing file with the other copy's. It must then be opened anew.
+    pub async fn repair(&self, file: &str) -> Result<(), FileError> {
+        let _busy = self.monopolise(file).await;
+        self.fetch(file, false).await?;
+        probe!("a file is repaired from the other copy");
+        tracing::warn!("repaired {file} from {}", self.peer);
+        Ok(())
+    }
+
+    fn owns(&self, file: &str) -> bool {
+        let inside = |(directory, name): (&str, &str)| {
+            directory == directory_of(self.slice.id) && !name.contains('/') && !name.starts_with('.')
+        };
+        file.split_once('/').is_some_and(inside)
+    }
+
+    pub(crate) fn disk_error(&self, path: &str, source: io::Error) -> FileError {
+        match is_full(&source) {
+            true => DiskFull(self.node.me.worker).into(),
+            false => FileError::Disk { path: path.to_owned(), source },
+        }
+    }
+
+    fn peer_error(&self, path: &str, reason: impl ToString) -> FileError {
+        FileError::Peer { path: path.to_owned(), peer: self.peer, reason: reason.to_string() }
+    }
+
+    async fn sync_files(&self, files: &[FilePath]) -> Result<(), FileError> {
+        let (host, directory) = (&self.node.host, directory_of(self.slice.id));
+        let sync = async |path: &FilePath| {
+            let file = host.disk.open(path).map_err(|error| self.disk_error(path, error))?;
+            host.durably(file.sync()).await.map_err(|error| self.disk_error(path, error))
+        };
+        let named = async {
+            let synced = host.durably(host.disk.sync_directory(&directory)).await;
+            synced.map_err(|error| self.disk_error(&directory, error))
+        };
+        futures::try_join!(try_join_all(files.iter().map(|path| sync(path))), named).map(drop)
+    }
+
+    /// The other copy, if it follows this one, and whether it is the standby.
+    fn follower(&self) -> Option<(Member, bool)> {
+        let state = self.state.lock();
+        state.tenure.as_ref()?.follower.as_ref().map(|it| (it.member, it.joining.is_none()))
+    }
+
+    /// A copy that is catching up is waited for too, which is what keeps its backlog from growing.
+    async fn offer(&self, files: &[FilePath]) -> Result<(), FileError> {
+        let mut failures = 0;
+        while let Some((follower, is_standby)) = self.follower() {
+            let gone = async {
+                while self.follower().is_some_and(|(member, _)| member == follower) {
+                    sleep(RETRY_DELAY).await;
+                }
+            };
+            let pulled = tokio::select! {
+                biased;
+                pulled = self.node.ask(self.peer, self.slice.id, Request::Pull(files.to_vec())) => pulled,
+                () = gone => continue,
+            };
+            match pulled {
+                Ok(Ok(())) => break,
+                _ if !is_standby => break,
+                Ok(Err(PullFailure::DiskFull)) => return Err(DiskFull(self.peer).into()),
+                Ok(Err(PullFailure::Other(reason))) if failures == SHIPPING_ATTEMPTS => {
+                    return Err(self.peer_error(&files[0], reason));
+                }
+                Ok(Err(PullFailure::Other(_))) => failures += 1,
+                Err(_) => {}
+            }
+            sleep(RETRY_DELAY).await;
+        }
+        Ok(())
+    }
+
+    /// Fetches files that an entry is about to name.
+    pub(crate) async fn pull(&self, files: Vec<FilePath>) -> Result<(), PullFailure> {
+        files.iter().for_each(|file| self.files.lock().lease(file));
+        let fetch = |file: FilePath| async move { self.obtain(&file, false).await };
+        let mut fetching = stream::iter(files).map(fetch).buffer_unordered(CHUNKS_AT_ONCE);
+        while let Some(outcome) = fetching.next().await {
+            outcome.map_err(|error| match error {
+                FileError::DiskFull(_) => PullFailure::DiskFull,
+                other => PullFailure::Other(other.to_string()),
+            })?;
+        }
+        Ok(())
+    }
+
+    /// A failure needs no handling: the entry that wants the files is sent again and again.
+    pub(crate) fn fetch_soon(self: &Arc<Self>, mut files: Vec<FilePath>) {
+        files.retain(|file| !self.files.lock().busy.contains(file));
+        if !files.is_empty() {
+            let copy = self.clone();
+            self.node.host.spawn(async move { _ = copy.pull(files).await });
+        }
+    }
+
+    async fn monopolise<'f>(&'f self, file: &'f str) -> Busy<'f> {
+        while !self.files.lock().busy.insert(file.to_owned()) {
+            sleep(RETRY_DELAY).await;
+        }
+        Busy(&self.files, file)
+    }
+
+    /// Makes the file whole on this disk, unless it is. `metered` counts it as progress in catching up.
+    pub(crate) async fn obtain(&self, file: &str, metered: bool) -> Result<(), FileError> {
+        let _busy = self.monopolise(file).await;
+        if self.files.lock().whole.contains(file) || self.adopt(file, metered).await? {
+            return Ok(());
+        }
+        self.fetch(file, metered).await
+    }
+
+    /// Takes a file that was already on the disk, but that the recovered state did not name, if it is right.
+    async fn adopt(&self, file: &str, metered: bool) -> Result<bool, FileError> {
+        let Ok(Ok(bytes)) = self.node.host.disk.open(file).map(|found| found.size()) else { return Ok(false) };
+        let theirs = self.node.ask::<Option<u32>>(self.peer, self.slice.id, Request::Checksum(file.to_owned()));
+        let (theirs, ours) = futures::join!(theirs, self.checksum(file.to_owned()));
+        if ours.is_none() || theirs.map_err(|error| self.peer_error(file, error))? != ours {
+            return Ok(false);
+        }
+        probe!("a file found on the disk is kept");
+        self.sync_files(&[file.to_owned()]).await?;
+        self.files.lock().whole.insert(file.to_owned());
+        if metered {
+            self.meter.lock().advance(bytes);
+        }
+        Ok(true)
+    }
+
+    async fn fetch(&self, file: &str, metered: bool) -> Result<(), FileError> {
+        if !self.owns(file) {
+            return Err(self.peer_error(file, "it is not in the slice's directory"));
+        }
+        let (host, partial) = (&self.node.host, format!("{file}.partial"));
+        let failed = |error| self.disk_error(file, error);
+        let read = |offset| async move {
+            let request = Request::Read { file: file.to_owned(), offset };
+            let chunk = self.node.ask::<Result<Chunk, String>>(self.peer, self.slice.id, request).await;
+            let chunk = chunk.map_err(|error| self.peer_error(file, error))?;
+            chunk.map(|chunk| (offset, chunk)).map_err(|reason| self.peer_error(file, reason))
+        };
+        let first = read(0).await?;
+        let offsets = (CHUNK_BYTES..first.1.file_bytes).step_by(CHUNK_BYTES as usize);
+        let mut chunks = stream::iter([Ok(first)]).chain(stream::iter(offsets).map(read).buffered(CHUNKS_AT_ONCE));
+
+        let _pinned = self.pin(vec![partial.clone()]);
+        let target = host.disk.create(&partial).map_err(failed)?;
+        while let Some(chunk) = chunks.next().await {
+            let (offset, Chunk { file_bytes, bytes }) = chunk?;
+            let (length, end) = (bytes.len() as u64, offset + bytes.len() as u64);
+            if end == file_bytes || end % SYNC_EVERY_BYTES == 0 {
+                host.durably(target.write_and_sync(offset, bytes)).await.map_err(failed)?;
+            } else {
+                let target = target.clone();
+                host.compute(move || target.write_at(offset, &bytes)).await.map_err(failed)?;
+            }
+            if metered {
+                self.meter.lock().advance(length);
+            }
+        }
+        host.disk.rename(&partial, file).map_err(failed)?;
+        host.durably(host.disk.sync_directory(&directory_of(self.slice.id))).await.map_err(failed)?;
+        self.files.lock().whole.insert(file.to_owned());
+        Ok(())
+    }
+
+    pub(crate) fn is_whole(&self, file: &str) -> bool {
+        self.files.lock().whole.contains(file)
+    }
+
+    pub(crate) async fn read_chunk(&self, file: FilePath, offset: u64) -> Result<Chunk, String> {
+        if !self.is_whole(&file) {
+            return Err("it has no such file".to_owned());
+        }
+        let disk = self.node.host.disk.clone();
+        self.node.host.compute(move || chunk_of(&*disk, &file, offset).map_err(|error| error.to_string())).await
+    }
+
+    pub(crate) async fn checksum(&self, file: FilePath) -> Option<u32> {
+        let disk = self.node.host.disk.clone();
+        let sum = move || {
+            let (mut hasher, mut offset) = (crc32fast::Hasher::new(), 0);
+            loop {
+                let chunk = chunk_of(&*disk, &file, offset).ok()?;
+                hasher.update(&chunk.bytes);
+                offset += CHUNK_BYTES;
+                if offset >= chunk.file_bytes {
+                    return Some(hasher.finalize());
+                }
+            }
+        };
+        self.node.host.compute(sum).await
+    }
+
+    pub(crate) async fn sizes(&self, mut files: Vec<FilePath>) -> Vec<u64> {
+        files.retain(|file| self.is_whole(file));
+        let disk = self.node.host.disk.clone();
+        let size = move |file: &FilePath| disk.open(file).and_then(|file| file.size()).ok();
+        self.node.host.compute(move || files.iter().filter_map(size).collect()).await
+    }
+}
+
+fn chunk_of(disk: &dyn Disk, path: &str, offset: u64) -> io::Result<Chunk> {
+    let file = disk.open(path)?;
+    let file_bytes = file.size()?;
+    let bytes = file.read_at(offset, file_bytes.saturating_sub(offset).min(CHUNK_BYTES) as usize)?;
+    Ok(Chunk { file_bytes, bytes })
+}
