@@ -87,7 +87,7 @@ impl<M: Machine> SliceCopy<M> {
             let synced = host.durably(host.disk.sync_directory(&directory)).await;
             synced.map_err(|error| self.disk_error(&directory, error))
         };
-        futures::try_join!(try_join_all(files.iter().map(|path| sync(path))), named).map(drop)
+        futures::try_join!(try_join_all(files.iter().map(sync)), named).map(drop)
     }
 
     /// The other copy, if it follows this one, and whether it is the standby.

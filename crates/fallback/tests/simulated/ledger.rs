@@ -1,0 +1,80 @@
+//! A small machine: a list of numbers, and a few files.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+use understudy_fallback::{FilePath, Machine, MachineError};
+use understudy_host::{Disk, codec};
+use understudy_placement::SliceId;
+
+/// A new file pushes the oldest out, as a compaction would.
+pub const FILES_KEPT: usize = 3;
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Ledger {
+    pub numbers: Vec<u64>,
+    pub files: Vec<FilePath>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Line {
+    pub number: u64,
+    pub file: Option<FilePath>,
+    pub padding: Bytes,
+}
+
+pub fn contents_of(file: &str) -> Vec<u8> {
+    file.repeat(100).into_bytes()
+}
+
+impl Machine for Ledger {
+    type Context = Arc<dyn Disk>;
+    type Entry = Line;
+    type Snapshot = Ledger;
+
+    fn new(_: &Self::Context, _: SliceId) -> Ledger {
+        Ledger::default()
+    }
+
+    fn apply(&mut self, line: Line) {
+        self.numbers.push(line.number);
+        self.files.extend(line.file);
+        if self.files.len() > FILES_KEPT {
+            self.files.remove(0);
+        }
+    }
+
+    fn files_of_entry(line: &Line) -> Vec<FilePath> {
+        line.file.iter().cloned().collect()
+    }
+
+    fn files_in_use(&self) -> Vec<FilePath> {
+        self.files.clone()
+    }
+
+    fn snapshot(&self) -> Ledger {
+        self.clone()
+    }
+
+    fn files_of_snapshot(snapshot: &Ledger) -> Vec<FilePath> {
+        snapshot.files.clone()
+    }
+
+    fn encode(snapshot: Ledger) -> Bytes {
+        codec::encode(&snapshot)
+    }
+
+    fn restore(_: &Self::Context, _: SliceId, encoded: Bytes) -> Result<Ledger, MachineError> {
+        Ok(codec::decode(&encoded)?)
+    }
+
+    fn digest(disk: &Self::Context, snapshot: Ledger) -> Result<u64, MachineError> {
+        let mut hasher = crc32fast::Hasher::new();
+        hasher.update(&codec::encode(&snapshot));
+        for file in &snapshot.files {
+            hasher.update(&disk.read(file)?.ok_or_else(|| format!("{file} is missing"))?);
+        }
+        Ok(hasher.finalize().into())
+    }
+}

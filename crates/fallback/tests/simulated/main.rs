@@ -1,0 +1,6 @@
+//! Replication under faults, with the real council, on the simulated host. All times are simulated.
+
+mod ledger;
+mod random_faults;
+mod scenarios;
+mod system;

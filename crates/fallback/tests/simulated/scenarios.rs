@@ -1,0 +1,266 @@
+//! One test for each fault that has a promise of its own.
+
+use std::collections::BTreeSet;
+
+use tokio::time::sleep;
+use understudy_fallback::{DiskFull, Role};
+use understudy_host::simulated::{DiskFaults, DiskImage};
+use understudy_placement::{Epoch, SliceId, WorkerId};
+
+use crate::ledger::FILES_KEPT;
+use crate::system::{System, milliseconds, run, seconds};
+
+const A: WorkerId = WorkerId(0);
+const B: WorkerId = WorkerId(1);
+const C: WorkerId = WorkerId(2);
+
+/// Workers, and the size of their clusters. The witness is in the cluster, outside it, or the council.
+const SHAPES: [(usize, usize); 4] = [(4, 4), (6, 3), (4, 2), (2, 2)];
+
+fn in_every_shape<Scenario: Future<Output = ()>>(scenario: impl Fn(System) -> Scenario) {
+    for (seed, shape) in (0..).zip(SHAPES.repeat(2)) {
+        println!("seed {seed}, shape {shape:?}");
+        run(seed, shape, &scenario);
+    }
+}
+
+async fn assert_all_slices_work(system: &System) {
+    assert_eq!(system.stopped_slices().await, BTreeSet::new());
+}
+
+#[test]
+fn a_new_system_takes_one_change_of_roles_for_each_slice_and_then_none() {
+    in_every_shape(async |system| {
+        sleep(seconds(20)).await;
+        let epochs = system.known_epochs();
+        assert!(epochs.values().all(|epoch| *epoch == Epoch(1)), "{epochs:?}");
+        system.verify().await;
+    });
+}
+
+#[test]
+fn a_killed_worker_is_failed_over_at_once_and_catches_up() {
+    in_every_shape(async |system| {
+        system.world.kill(A);
+        assert_all_slices_work(&system).await;
+        assert!(system.worker(B).unwrap().status().missed_change_bytes > 0);
+        system.boot(A);
+        system.until_serving().await;
+        let stall = system.longest_stall();
+        assert!(stall < milliseconds(300), "{stall:?}");
+        system.verify().await;
+    });
+}
+
+#[test]
+fn a_paused_or_isolated_worker_is_failed_over_and_returns() {
+    in_every_shape(async |system| {
+        system.world.pause(A);
+        sleep(seconds(5)).await;
+        system.world.resume(A);
+        system.until_serving().await;
+        system.world.isolate(B);
+        sleep(seconds(7)).await;
+        system.world.heal();
+        system.until_serving().await;
+        let stall = system.longest_stall();
+        assert!(stall < milliseconds(2200), "{stall:?}");
+        system.verify().await;
+    });
+}
+
+#[test]
+fn when_two_peers_cannot_hear_each_other_one_of_them_carries_on() {
+    in_every_shape(async |system| {
+        system.world.cut_one_way(A, B);
+        sleep(seconds(3)).await;
+        assert_all_slices_work(&system).await;
+        system.world.heal();
+        system.verify().await;
+    });
+}
+
+#[test]
+fn one_worker_of_every_cluster_can_die_at_once() {
+    in_every_shape(async |system| {
+        system.layout.clusters().iter().for_each(|cluster| system.world.kill(cluster[1]));
+        assert_all_slices_work(&system).await;
+        system.layout.clusters().iter().for_each(|cluster| system.boot(cluster[1]));
+        system.verify().await;
+    });
+}
+
+#[test]
+fn with_two_down_only_the_slices_on_both_stop() {
+    run(1, (4, 4), async |system| {
+        [A, B].into_iter().for_each(|worker| system.world.cut_power(worker));
+        sleep(seconds(1)).await;
+        assert_eq!(system.stopped_slices().await, system.slices_between(A, B));
+        system.boot(A);
+        sleep(seconds(4)).await;
+        assert_all_slices_work(&system).await;
+        system.boot(B);
+        system.verify().await;
+    });
+}
+
+#[test]
+fn everything_loses_power_and_one_worker_never_returns() {
+    in_every_shape(async |system| {
+        system.nodes().into_iter().for_each(|node| system.world.cut_power(node));
+        system.nodes().into_iter().filter(|node| *node != A.into()).for_each(|node| system.boot(node));
+        sleep(seconds(8)).await;
+        assert_all_slices_work(&system).await;
+        system.world.disk(A).restore(DiskImage::default());
+        system.boot(A);
+        system.verify().await;
+    });
+}
+
+#[test]
+fn a_copy_that_missed_writes_does_not_serve_when_the_survivor_dies() {
+    in_every_shape(async |system| {
+        system.world.kill(A);
+        sleep(seconds(2)).await;
+        system.world.kill(B);
+        system.boot(A);
+        sleep(seconds(10)).await;
+        assert_eq!(system.stopped_slices().await, system.slices_between(A, B));
+        assert!(!system.worker(A).unwrap().status().serving);
+        system.boot(B);
+        system.verify().await;
+    });
+}
+
+#[test]
+fn an_old_disk_is_not_believed_even_if_it_is_the_last() {
+    in_every_shape(async |system| {
+        let old = system.world.disk(A).image();
+        sleep(milliseconds(500)).await;
+        [A, B].into_iter().for_each(|worker| system.world.kill(worker));
+        system.world.disk(A).restore(old);
+        system.boot(A);
+        sleep(seconds(10)).await;
+        assert_eq!(system.stopped_slices().await, system.slices_between(A, B));
+        system.boot(B);
+        system.verify().await;
+    });
+}
+
+#[test]
+fn a_witness_with_an_empty_disk_confirms_nothing() {
+    run(1, (3, 3), async |system| {
+        let old = system.world.disk(A).image();
+        sleep(seconds(1)).await;
+        [A, B, C].into_iter().for_each(|worker| system.world.kill(worker));
+        system.world.disk(A).restore(old);
+        system.world.disk(C).restore(DiskImage::default());
+        [A, C].into_iter().for_each(|worker| system.boot(worker));
+        sleep(seconds(10)).await;
+        assert_eq!(system.worker(A).unwrap().status().current_copies, 0);
+    });
+}
+
+#[test]
+fn a_worker_that_is_away_past_the_budget_fails_nothing() {
+    run(1, (4, 4), async |system| {
+        system.world.kill(A);
+        for _ in 0..20 {
+            assert_all_slices_work(&system).await;
+            let status = system.worker(B).unwrap().status();
+            assert!(status.missed_change_bytes <= 48 << 10 && status.log_bytes < 256 << 10, "{status:?}");
+        }
+        system.boot(A);
+        system.verify().await;
+    });
+}
+
+#[test]
+fn a_failed_sync_halts_the_worker() {
+    in_every_shape(async |system| {
+        system.world.disk(A).set_faults(DiskFaults { syncs_fail: true, ..DiskFaults::default() });
+        assert_all_slices_work(&system).await;
+        assert!(!system.world.is_running(A));
+        system.world.disk(A).set_faults(DiskFaults::default());
+        system.boot(A);
+        system.verify().await;
+    });
+}
+
+#[test]
+fn a_stalled_disk_is_left_behind() {
+    in_every_shape(async |system| {
+        system.world.disk(A).set_faults(DiskFaults { sync_ms: 20_000..=20_000, ..DiskFaults::default() });
+        sleep(seconds(6)).await;
+        for _ in 0..20 {
+            assert_all_slices_work(&system).await;
+        }
+        system.world.disk(A).set_faults(DiskFaults::default());
+        system.verify().await;
+    });
+}
+
+#[test]
+fn nobody_is_evicted_when_all_disks_are_slow() {
+    in_every_shape(async |system| {
+        let slow = DiskFaults { sync_ms: 1_500..=6_000, ..DiskFaults::default() };
+        system.layout.workers().for_each(|worker| system.world.disk(worker).set_faults(slow.clone()));
+        sleep(seconds(120)).await;
+        assert!(system.layout.workers().all(|worker| system.worker(worker).unwrap().status().failovers == 0));
+    });
+}
+
+#[test]
+fn a_full_disk_refuses_new_writes_by_name_until_it_has_room() {
+    run(1, (4, 4), async |system| {
+        system.world.disk(B).set_faults(DiskFaults { capacity_bytes: 0, ..DiskFaults::default() });
+        sleep(seconds(1)).await;
+        assert_eq!(system.copies(SliceId(0))[0].room().await, Err(DiskFull(B)));
+        system.world.disk(B).set_faults(DiskFaults::default());
+        sleep(seconds(1)).await;
+        system.verify().await;
+    });
+}
+
+#[test]
+fn a_damaged_file_is_found_by_comparison_and_repaired() {
+    run(1, (2, 2), async |system| {
+        sleep(seconds(5)).await;
+        system.stop_writing();
+        sleep(seconds(1)).await;
+        let copies = system.copies(SliceId(0));
+        let file = copies[1].inspect().files[0].clone();
+        system.world.disk(B).flip_bit(&file, 10);
+        assert!(!copies[0].compare().await.unwrap().agrees());
+        copies[1].repair(&file).await.unwrap();
+        assert!(copies[0].compare().await.unwrap().agrees());
+    });
+}
+
+#[test]
+fn files_that_nothing_names_are_deleted() {
+    run(1, (2, 2), async |system| {
+        sleep(seconds(20)).await;
+        system.stop_writing();
+        sleep(seconds(8)).await;
+        for worker in [A, B] {
+            let image = system.world.disk(worker).image();
+            assert_eq!(image.0.keys().filter(|path| path.starts_with("slice-")).count(), 2 * FILES_KEPT);
+        }
+    });
+}
+
+#[test]
+fn a_deposed_primary_cannot_confirm() {
+    in_every_shape(async |system| {
+        let deposed = system.copies(SliceId(0))[0].clone();
+        system.world.isolate(A);
+        sleep(seconds(3)).await;
+        assert_eq!(*deposed.role().borrow(), Role::Acting, "it has heard nothing");
+        let confirming = tokio::spawn(async move { deposed.confirm().await });
+        sleep(seconds(1)).await;
+        system.world.heal();
+        assert!(confirming.await.unwrap().is_err());
+        system.verify().await;
+    });
+}
