@@ -86,7 +86,8 @@ impl<M: Machine> SliceCopy<M> {
         let deposed = NotPrimary(self.slice.id);
         let waiting = {
             let state = &mut *self.state.lock();
-            let tenure = state.tenure.as_mut().filter(|it| it.opening.epoch == ticket.tenure).ok_or(deposed)?;
+            let tenure =
+                state.tenure.as_mut().filter(|it| it.opening.epoch == ticket.tenure).ok_or(deposed)?;
             let mark = if awaited == Awaited::Received { &mut tenure.received } else { &mut tenure.counted };
             let Some(waiting) = mark.wait_for(ticket.index) else { return Ok(()) };
             if awaited == Awaited::Counted && tenure.urgent < ticket.index {

@@ -45,7 +45,8 @@ impl<M: Machine> SliceCopy<M> {
     pub(crate) fn take_report(&self, session: Session, ready: bool) -> bool {
         let state = &mut *self.state.lock();
         let follower = state.tenure.as_mut().and_then(|tenure| tenure.follower.as_mut());
-        let Some((_, stage)) = follower.and_then(|it| it.joining.as_mut()).filter(|(it, _)| *it == session) else {
+        let Some((_, stage)) = follower.and_then(|it| it.joining.as_mut()).filter(|(it, _)| *it == session)
+        else {
             return false;
         };
         *stage = match *stage {

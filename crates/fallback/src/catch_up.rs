@@ -66,7 +66,9 @@ impl<M: Machine> SliceCopy<M> {
                     setback.map(|setback| setback.to_string())
                 };
                 let longest_delay = self.node.settings.silence / 4;
-                if let Some(lasting) = obstacle.filter(|it| delay == longest_delay && Some(it) != reported.as_ref()) {
+                if let Some(lasting) =
+                    obstacle.filter(|it| delay == longest_delay && Some(it) != reported.as_ref())
+                {
                     tracing::warn!(slice = %self.slice.id, "the copy is not current: {lasting}");
                     reported = Some(lasting);
                 }

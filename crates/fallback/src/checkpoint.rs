@@ -46,7 +46,12 @@ impl<M: Machine> SliceCopy<M> {
     }
 
     /// Replaces this stale copy with the other's snapshot, on disk first. Nothing is logged for it meanwhile.
-    pub(crate) async fn install(&self, machine: M, encoded: Bytes, position: Position) -> Result<(), FileError> {
+    pub(crate) async fn install(
+        &self,
+        machine: M,
+        encoded: Bytes,
+        position: Position,
+    ) -> Result<(), FileError> {
         let mut checkpointed = self.checkpointed.lock().await;
         let replay_from = self.node.log.next_serial();
         self.write_checkpoint(position, replay_from, move || encoded).await?;

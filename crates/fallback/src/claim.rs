@@ -80,8 +80,9 @@ impl<M: Machine> SliceCopy<M> {
             }
         }
         let witness = self.ask_witness(&roles).await;
-        self.watch_outsiders_if_needed(&node.health.borrow().clone());
-        let appointed = self.candidates.best(&node.health.borrow(), None);
+        let health = node.health.borrow().clone();
+        self.watch_outsiders_if_needed(&health);
+        let appointed = self.candidates.best(&health, None);
         let lacks_witness = appointed == Witness::Council && !self.candidates.is_empty();
         if is_patient && (witness.is_none() || is_new && lacks_witness) {
             return Ok(());
@@ -204,7 +205,10 @@ mod tests {
     #[test]
     fn an_old_disk_is_not_believed_even_if_its_peer_agrees() {
         assert_eq!(finding(holding(0, 4, true), None, Some((0, true))), Finding::OldDisk);
-        assert_eq!(finding(holding(0, 7, true), Some(holding(1, 7, true)), Some((9, true))), Finding::OldDisk);
+        assert_eq!(
+            finding(holding(0, 7, true), Some(holding(1, 7, true)), Some((9, true))),
+            Finding::OldDisk
+        );
     }
 
     #[test]

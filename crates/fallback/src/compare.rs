@@ -57,7 +57,12 @@ impl<M: Machine> SliceCopy<M> {
         let theirs = theirs.unwrap_or_else(|error| Err(error.to_string()));
         let unreadable = |worker| move |reason| CompareError::Unreadable { worker, reason };
         let acting_digest = ours.map_err(unreadable(self.node.me.worker))?;
-        Ok(Comparison { slice, position, acting_digest, standby_digest: theirs.map_err(unreadable(self.peer))? })
+        Ok(Comparison {
+            slice,
+            position,
+            acting_digest,
+            standby_digest: theirs.map_err(unreadable(self.peer))?,
+        })
     }
 
     fn keep(&self, machine: &M, position: Position) -> Kept<M> {

@@ -180,7 +180,8 @@ impl<M: Machine> SliceCopy<M> {
     pub(crate) fn log(&self, state: &mut State<M>, entry: Entry) {
         assert!(entry.follows(state.last), "{:?} does not follow {:?}", entry.position, state.last);
         state.last = entry.position;
-        let record = self.node.log.append(&Record::Entry { slice: self.slice.id, entry, missed: state.missed });
+        let record =
+            self.node.log.append(&Record::Entry { slice: self.slice.id, entry, missed: state.missed });
         state.unsynced.push_back((record, state.last));
     }
 

@@ -29,7 +29,11 @@ const OVERHEAD_BYTES: u64 = 32;
 
 impl Entry {
     pub fn after(previous: Position, epoch: Epoch, body: Body) -> Entry {
-        Entry { position: Position { epoch, index: previous.index + 1 }, previous_epoch: previous.epoch, body }
+        Entry {
+            position: Position { epoch, index: previous.index + 1 },
+            previous_epoch: previous.epoch,
+            body,
+        }
     }
 
     pub fn follows(&self, last: Position) -> bool {

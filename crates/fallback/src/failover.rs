@@ -68,7 +68,8 @@ impl Candidates {
     pub fn of(layout: &Layout, slice: &Slice, machines: &[u32]) -> Candidates {
         let members = layout.members(slice.cluster);
         let holders = [slice.primary, slice.fallback];
-        let mut insiders: Vec<_> = members.iter().copied().filter(|member| !holders.contains(member)).collect();
+        let mut insiders: Vec<_> =
+            members.iter().copied().filter(|member| !holders.contains(member)).collect();
         // The next member after the fallback, which spreads the work evenly.
         insiders.sort_by_key(|insider| insider.0.wrapping_sub(slice.fallback.0));
 
@@ -156,7 +157,10 @@ impl Outlook<'_> {
             && let Some(trouble) = self.trouble(member, &tenure.witness)
         {
             let except = (trouble == Trouble::Stalled).then_some(member.worker);
-            return Some((self.candidates.best(self.health, except), Reason::ReplaceWitness(member.worker, trouble)));
+            return Some((
+                self.candidates.best(self.health, except),
+                Reason::ReplaceWitness(member.worker, trouble),
+            ));
         }
         let best = self.candidates.best(self.health, None);
         let nearer = self.candidates.distance(best) < self.candidates.distance(self.roles.witness);

@@ -138,8 +138,9 @@ impl<M: Machine> SliceCopy<M> {
         let files = &mut *self.files.lock();
         let now = Instant::now();
         files.leases.retain(|_, expiry| *expiry > now);
-        let unwanted = listed
-            .filter(|file| !in_use.contains(file) && !files.is_held(file) && !M::is_in_use(&self.context, file));
+        let unwanted = listed.filter(|file| {
+            !in_use.contains(file) && !files.is_held(file) && !M::is_in_use(&self.context, file)
+        });
         let (condemned, doomed): (Vec<_>, Vec<_>) = unwanted.partition(|file| files.doomed.contains(file));
         (files.doomed, files.swept) = (doomed.into_iter().collect(), Some((state.last, now)));
         for file in &condemned {

@@ -109,7 +109,11 @@ impl Node {
     /// A new incarnation starts with a clean record.
     pub fn heard_of(&self, Member { worker, incarnation }: Member) {
         self.revise(worker, |known| {
-            if incarnation > known.incarnation { Condition { incarnation, ..Condition::default() } } else { known }
+            if incarnation > known.incarnation {
+                Condition { incarnation, ..Condition::default() }
+            } else {
+                known
+            }
         });
     }
 
@@ -158,7 +162,8 @@ impl Node {
                 Err(_) => {
                     suspect(Trouble::Dead);
                     let pause = (Duration::from_millis(10) * failures).min(self.settings.tick());
-                    _ = timeout(pause, health.wait_for(|health| health.0[&worker].incarnation != called)).await;
+                    _ = timeout(pause, health.wait_for(|health| health.0[&worker].incarnation != called))
+                        .await;
                 }
             }
             failures = failures.saturating_add(1);

@@ -41,7 +41,10 @@ impl<M: Machine> Fallback<M> {
                 continue;
             }
             let replayed = &sealed[self.checkpointed_files(&sealed).await..];
-            if rewrite || bytes(replayed) > self.node.settings.log_bytes || replayed.len() > MAX_REPLAYED_FILES {
+            if rewrite
+                || bytes(replayed) > self.node.settings.log_bytes
+                || replayed.len() > MAX_REPLAYED_FILES
+            {
                 let complete = self.checkpoint(replayed, rewrite).await;
                 damaged &= !(rewrite && complete);
             }
@@ -65,8 +68,9 @@ impl<M: Machine> Fallback<M> {
         for copy in self.copies() {
             replay_from.insert(copy.slice(), *copy.checkpointed.lock().await);
         }
-        let is_replayed =
-            |file: &LogFile| replay_from.iter().any(|(slice, from)| file.contents.has_record_from(*slice, *from));
+        let is_replayed = |file: &LogFile| {
+            replay_from.iter().any(|(slice, from)| file.contents.has_record_from(*slice, *from))
+        };
         files.iter().position(is_replayed).unwrap_or(files.len())
     }
 

@@ -16,7 +16,10 @@ use understudy_host::probe;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum MissedChanges {
     /// The peer has the entries up to `after`. The later ones that were written alone come to `bytes`.
-    Kept { after: u64, bytes: u64 },
+    Kept {
+        after: u64,
+        bytes: u64,
+    },
     Abandoned,
 }
 

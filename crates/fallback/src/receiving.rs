@@ -80,7 +80,8 @@ impl<M: Machine> SliceCopy<M> {
             _ => return Err(Refusal::Unwilling),
         };
         state.missed.clear(append.secured, &self.node.missed_change_budget);
-        let is_contiguous = append.entries.first().is_some_and(|it| it.position.index <= state.last.index + 1);
+        let is_contiguous =
+            append.entries.first().is_some_and(|it| it.position.index <= state.last.index + 1);
         if let Err(lacking) = self.follow(state, append.entries, needs_files) {
             probe!("an entry arrives before its files");
             self.fetch_soon(lacking);
@@ -119,7 +120,9 @@ impl<M: Machine> SliceCopy<M> {
                     }
                     state.machine.apply(change);
                 }
-                Body::Compare if state.role == Role::Standby => self.keep_for_comparison(state, entry.position),
+                Body::Compare if state.role == Role::Standby => {
+                    self.keep_for_comparison(state, entry.position)
+                }
                 Body::Compare | Body::Blank => {}
             }
             self.log(state, entry);

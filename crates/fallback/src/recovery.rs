@@ -68,7 +68,12 @@ pub async fn recover<M: Machine>(
 }
 
 impl<M: Machine> Recovered<M> {
-    fn read(disk: &dyn Disk, me: Member, slices: Vec<Slice>, context: &M::Context) -> Result<Self, StartError> {
+    fn read(
+        disk: &dyn Disk,
+        me: Member,
+        slices: Vec<Slice>,
+        context: &M::Context,
+    ) -> Result<Self, StartError> {
         let mut recovered = Recovered {
             me,
             copies: BTreeMap::new(),
@@ -97,10 +102,16 @@ impl<M: Machine> Recovered<M> {
         self.damaged = true;
     }
 
-    fn read_checkpoint(&mut self, disk: &dyn Disk, slice: Slice, context: &M::Context) -> Result<(), StartError> {
+    fn read_checkpoint(
+        &mut self,
+        disk: &dyn Disk,
+        slice: Slice,
+        context: &M::Context,
+    ) -> Result<(), StartError> {
         let path = checkpoint::path_of(slice.id);
         let restore = |found: Checkpoint| {
-            let machine = M::restore(context, slice.id, found.snapshot).ok().filter(|_| found.slice == slice.id)?;
+            let machine =
+                M::restore(context, slice.id, found.snapshot).ok().filter(|_| found.slice == slice.id)?;
             Some((machine, found.position, found.replay_from))
         };
         let restored = match disk.read(&path)?.map(|sealed| codec::unseal(&sealed)) {
@@ -139,8 +150,14 @@ impl<M: Machine> Recovered<M> {
         Ok(())
     }
 
-    fn read_batch(&mut self, file: FileName, batch: &Batch, contents: &mut Contents) -> Result<(), StartError> {
-        let is_new_incarnation = batch.first.incarnation > self.expected.incarnation && batch.first.number == 1;
+    fn read_batch(
+        &mut self,
+        file: FileName,
+        batch: &Batch,
+        contents: &mut Contents,
+    ) -> Result<(), StartError> {
+        let is_new_incarnation =
+            batch.first.incarnation > self.expected.incarnation && batch.first.number == 1;
         if batch.first != self.expected && !is_new_incarnation {
             let is_first = self.log_files.is_empty() && batch.offset == 0;
             self.last_gap = if is_first { self.last_gap } else { (file.number, batch.offset) };
@@ -189,7 +206,10 @@ impl<M: Machine> Recovered<M> {
         if entry.position == copy.last {
             copy.missed = missed;
         } else if serial >= copy.checkpointed && !self.damaged {
-            self.report_damage(format_args!("the log of {slice} has a gap before entry {}", entry.position.index));
+            self.report_damage(format_args!(
+                "the log of {slice} has a gap before entry {}",
+                entry.position.index
+            ));
         }
         Ok(())
     }
@@ -208,7 +228,8 @@ impl<M: Machine> Recovered<M> {
         }
         for copy in self.copies.values_mut() {
             let directory = directory_of(copy.slice.id);
-            let found: BTreeSet<_> = disk.list(&directory)?.iter().map(|name| format!("{directory}/{name}")).collect();
+            let found: BTreeSet<_> =
+                disk.list(&directory)?.iter().map(|name| format!("{directory}/{name}")).collect();
             let named = M::files_of_snapshot(&copy.machine.snapshot());
             copy.files = named.into_iter().filter(|file| found.contains(file)).collect();
         }

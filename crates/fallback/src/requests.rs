@@ -24,7 +24,10 @@ impl<M: Machine> Fallback<M> {
         Some(match request {
             Request::AskWitness { epoch, appointed } => {
                 let mut book = self.node.book.lock();
-                encode(&WitnessTestimony { page: book.testify(slice, epoch), vouched: book.vouches_for(appointed) })
+                encode(&WitnessTestimony {
+                    page: book.testify(slice, epoch),
+                    vouched: book.vouches_for(appointed),
+                })
             }
             Request::AskPeer { from, roles } => encode(&copy?.testify(from, roles)),
             Request::Join { from, last } => encode(&copy?.admit(from, last).await),

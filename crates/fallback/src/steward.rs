@@ -59,12 +59,17 @@ impl<M: Machine> Fallback<M> {
                     by_accused.entry(proposal.reason.accused()).or_default().push((copy.slice(), proposal));
                 }
             }
-            requests.extend(by_accused.into_iter().map(|(accused, proposals)| self.request(accused, proposals)));
+            requests
+                .extend(by_accused.into_iter().map(|(accused, proposals)| self.request(accused, proposals)));
         }
     }
 
     /// Gives the slices that may be asked about again.
-    async fn request(&self, accused: Option<WorkerId>, proposals: Vec<(SliceId, Proposal)>) -> BTreeSet<SliceId> {
+    async fn request(
+        &self,
+        accused: Option<WorkerId>,
+        proposals: Vec<(SliceId, Proposal)>,
+    ) -> BTreeSet<SliceId> {
         let change = |&(slice, Proposal { roles, .. }): &_| Change { slice, from_epoch: roles.epoch, roles };
         let changes = proposals.iter().map(change).collect();
         let verdicts = self.node.council.reconfigure(self.node.me, changes, accused).await;
@@ -112,8 +117,14 @@ impl<M: Machine> SliceCopy<M> {
     fn propose(&self, health: &Health) -> Option<Proposal> {
         let state = &mut *self.state.lock();
         let (me, brisk) = (self.node.me, self.node.is_brisk());
-        let outlook =
-            Outlook { me, slice: &self.slice, roles: state.roles, health, candidates: &self.candidates, brisk };
+        let outlook = Outlook {
+            me,
+            slice: &self.slice,
+            roles: state.roles,
+            health,
+            candidates: &self.candidates,
+            brisk,
+        };
         let Some(tenure) = &mut state.tenure else {
             return outlook.as_standby().filter(|_| state.role == Role::Standby);
         };

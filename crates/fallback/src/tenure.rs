@@ -106,7 +106,8 @@ impl Tenure {
     pub fn begin(roles: &Roles, last: Position, durable: Position) -> Tenure {
         // Attempts are numbered from the epoch, so that no receipt for an earlier tenure is taken for this one.
         let attempts = roles.epoch.0 << 32;
-        let standby = |member| Follower { member, joining: None, stream: Stream::after(last.index, attempts) };
+        let standby =
+            |member| Follower { member, joining: None, stream: Stream::after(last.index, attempts) };
         Tenure {
             opening: Position { epoch: roles.epoch, index: last.index + 1 },
             gate: Gate::Open,
@@ -232,7 +233,11 @@ impl Tenure {
         let stream = &self.witness;
         self.is_established()
             && stream.sent < self.urgent
-            && if with_entries { stream.has_room() } else { stream.is_idle() && stream.sent < self.secured.index }
+            && if with_entries {
+                stream.has_room()
+            } else {
+                stream.is_idle() && stream.sent < self.secured.index
+            }
     }
 
     pub fn has_messages(&self, roles: &Roles, parallel: bool) -> bool {
@@ -262,7 +267,8 @@ impl Tenure {
     }
 
     pub fn take_receipt(&mut self, dispatch: Dispatch, receipt: Receipt) {
-        let streams = self.follower.iter_mut().map(|follower| &mut follower.stream).chain([&mut self.witness]);
+        let streams =
+            self.follower.iter_mut().map(|follower| &mut follower.stream).chain([&mut self.witness]);
         let Some(stream) = streams.into_iter().find(|stream| stream.owns(dispatch)) else { return };
         match receipt {
             Ok(()) => stream.acknowledge(dispatch),

@@ -166,8 +166,11 @@ impl<M: Machine> SliceCopy<M> {
 
     /// Takes a file that was already on the disk, but that the recovered state did not name, if it is right.
     async fn adopt(&self, file: &str, metered: bool) -> Result<bool, FileError> {
-        let Ok(Ok(bytes)) = self.node.host.disk.open(file).map(|found| found.size()) else { return Ok(false) };
-        let theirs = self.node.ask::<Option<u32>>(self.peer, self.slice.id, Request::Checksum(file.to_owned()));
+        let Ok(Ok(bytes)) = self.node.host.disk.open(file).map(|found| found.size()) else {
+            return Ok(false);
+        };
+        let theirs =
+            self.node.ask::<Option<u32>>(self.peer, self.slice.id, Request::Checksum(file.to_owned()));
         let (theirs, ours) = futures::join!(theirs, self.checksum(file.to_owned()));
         if ours.is_none() || theirs.map_err(|error| self.peer_error(file, error))? != ours {
             return Ok(false);
@@ -195,7 +198,8 @@ impl<M: Machine> SliceCopy<M> {
         };
         let first = read(0).await?;
         let offsets = (CHUNK_BYTES..first.1.file_bytes).step_by(CHUNK_BYTES as usize);
-        let mut chunks = stream::iter([Ok(first)]).chain(stream::iter(offsets).map(read).buffered(CHUNKS_AT_ONCE));
+        let mut chunks =
+            stream::iter([Ok(first)]).chain(stream::iter(offsets).map(read).buffered(CHUNKS_AT_ONCE));
 
         let _pinned = self.pin(vec![partial.clone()]);
         let target = host.disk.create(&partial).map_err(failed)?;
@@ -227,7 +231,10 @@ impl<M: Machine> SliceCopy<M> {
             return Err("it has no such file".to_owned());
         }
         let disk = self.node.host.disk.clone();
-        self.node.host.compute(move || chunk_of(&*disk, &file, offset).map_err(|error| error.to_string())).await
+        self.node
+            .host
+            .compute(move || chunk_of(&*disk, &file, offset).map_err(|error| error.to_string()))
+            .await
     }
 
     pub(crate) async fn checksum(&self, file: FilePath) -> Option<u32> {

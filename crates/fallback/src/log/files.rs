@@ -116,7 +116,10 @@ impl LogFiles {
         let (offset, active) = (state.written, &mut state.active.described);
         state.written += bytes;
         active.bytes = active.bytes.max(state.written);
-        contents.0.iter().for_each(|(slice, (serial, index))| active.contents.extend_to(*slice, *serial, *index));
+        contents
+            .0
+            .iter()
+            .for_each(|(slice, (serial, index))| active.contents.extend_to(*slice, *serial, *index));
         if state.written > active.bytes / 2 && state.spares.is_empty() {
             self.spare_wanted.notify_one();
         }
@@ -145,7 +148,8 @@ impl LogFiles {
         let state = self.state.lock();
         let bytes = state.active.described.bytes;
         let growth = if state.active_since.elapsed() < QUICKLY { GROWTH } else { 1 };
-        (state.spares.is_empty() && state.written > bytes / 2).then(|| (bytes * growth).min(self.largest_bytes))
+        (state.spares.is_empty() && state.written > bytes / 2)
+            .then(|| (bytes * growth).min(self.largest_bytes))
     }
 
     /// The files that are no longer written, oldest first.
@@ -170,7 +174,10 @@ impl LogFiles {
         let (trimmed, room): (Vec<_>, _) = {
             let state = &mut *self.state.lock();
             let count = state.sealed.partition_point(|file| file.name.number < first_kept);
-            (state.sealed.drain(..count).collect(), (FILES_PER_LOG as usize).saturating_sub(state.spares.len()))
+            (
+                state.sealed.drain(..count).collect(),
+                (FILES_PER_LOG as usize).saturating_sub(state.spares.len()),
+            )
         };
         let mut reused = Vec::new();
         for old in trimmed {

@@ -29,7 +29,11 @@ pub struct Serial {
 pub enum Record {
     /// Comes first in each incarnation and before each trim, and stands for every earlier note.
     Summary(Summary),
-    Entry { slice: SliceId, entry: Entry, missed: MissedChanges },
+    Entry {
+        slice: SliceId,
+        entry: Entry,
+        missed: MissedChanges,
+    },
     Note(Note),
 }
 

@@ -19,6 +19,7 @@ use crate::durable::is_full;
 pub use files::{Contents, LogFile, LogFiles};
 pub use format::{Batch, DIRECTORY, FileName, Record, Serial, Summary, batches};
 
+const SLOW: Duration = Duration::from_millis(100);
 /// How long a slow sync is held against the disk.
 const SLOWNESS_REMEMBERED: Duration = Duration::from_secs(10);
 const FULL_DISK_RETRY: Duration = Duration::from_millis(100);
@@ -49,14 +50,14 @@ impl Buffer {
 #[derive(Default)]
 struct Pace {
     syncing_since: Option<Instant>,
-    /// The longest recent sync, and when it ended.
-    slowest: Option<(Duration, Instant)>,
+    /// How long each of the recent slow syncs took, and when it ended.
+    slow: Vec<(Duration, Instant)>,
 }
 
 impl Pace {
     fn slowest_lately(&self) -> Duration {
-        let recent = self.slowest.filter(|(_, ended)| ended.elapsed() < SLOWNESS_REMEMBERED);
-        recent.map_or(Duration::ZERO, |(took, _)| took)
+        let recent = self.slow.iter().filter(|(_, ended)| ended.elapsed() < SLOWNESS_REMEMBERED);
+        recent.map(|(took, _)| *took).max().unwrap_or_default()
     }
 }
 
@@ -144,8 +145,9 @@ impl Log {
         }
         let (mut pace, took) = (self.pace.lock(), began.elapsed());
         pace.syncing_since = None;
-        if took >= pace.slowest_lately() {
-            pace.slowest = Some((took, began + took));
+        if took >= SLOW {
+            pace.slow.retain(|(_, ended)| ended.elapsed() < SLOWNESS_REMEMBERED);
+            pace.slow.push((took, began + took));
         }
     }
 }

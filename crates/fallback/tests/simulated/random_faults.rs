@@ -63,9 +63,13 @@ impl Storm {
             }
             13 => disk_faults(DiskFaults { sync_ms: 50..=world.roll(50..=6_000), ..DiskFaults::default() }),
             14 => disk_faults(DiskFaults { syncs_fail: true, ..DiskFaults::default() }),
-            15 => disk_faults(DiskFaults { capacity_bytes: world.roll(0..=200_000), ..DiskFaults::default() }),
+            15 => {
+                disk_faults(DiskFaults { capacity_bytes: world.roll(0..=200_000), ..DiskFaults::default() })
+            }
             16 => _ = self.images.insert(worker, world.disk(worker).image()),
-            17 => self.system.layout.workers().for_each(|it| world.disk(it).set_faults(DiskFaults::default())),
+            17 => {
+                self.system.layout.workers().for_each(|it| world.disk(it).set_faults(DiskFaults::default()))
+            }
             _ if std::mem::take(&mut self.may_lose_disk) => self.lose_disk(worker),
             _ => self.boot_the_dead(),
         }
@@ -118,7 +122,8 @@ fn storm(seed: u64, planted: Option<Bug>) {
     simulated::run(seed, async |world| {
         let (workers, cluster_size) = SHAPES[seed as usize % SHAPES.len()];
         planted.inspect(|bug| world.plant(*bug));
-        let system = System::new(world.clone(), Layout::even(workers, cluster_size).unwrap(), small_settings());
+        let system =
+            System::new(world.clone(), Layout::even(workers, cluster_size).unwrap(), small_settings());
         system.start().await;
         let mut storm = Storm { system, images: BTreeMap::new(), may_lose_disk: false };
         for _ in 0..ROUNDS {
@@ -141,7 +146,8 @@ fn seeds() -> Range<u64> {
 
 #[test]
 fn nothing_that_counted_is_lost_and_the_system_heals() {
-    let failed: Vec<_> = seeds().filter(|seed| std::panic::catch_unwind(|| storm(*seed, None)).is_err()).collect();
+    let failed: Vec<_> =
+        seeds().filter(|seed| std::panic::catch_unwind(|| storm(*seed, None)).is_err()).collect();
     assert_eq!(failed, [0; 0], "these seeds failed");
 }
 

@@ -40,7 +40,12 @@ pub fn run<Scenario: Future>(
 
 /// Sizes at which a few seconds of writing bring checkpoints, trimming and an exhausted budget.
 pub fn small_settings() -> Settings {
-    Settings { missed_change_budget: 48 << 10, log_bytes: 64 << 10, disk_reserve: 32 << 10, ..Settings::default() }
+    Settings {
+        missed_change_budget: 48 << 10,
+        log_bytes: 64 << 10,
+        disk_reserve: 32 << 10,
+        ..Settings::default()
+    }
 }
 
 #[derive(Clone)]
@@ -89,7 +94,9 @@ impl System {
 
     pub fn boot(&self, node: impl Into<NodeId>) {
         let host = self.world.boot(node);
-        let NodeId::Worker(worker) = host.node else { return understudy_council::serve(&host, self.config()) };
+        let NodeId::Worker(worker) = host.node else {
+            return understudy_council::serve(&host, self.config());
+        };
         self.workers.lock().remove(&worker);
         host.spawn(self.clone().work(host.clone(), worker));
     }
@@ -101,8 +108,10 @@ impl System {
                 break incarnation;
             }
         };
-        let (layout, settings, disk) = (self.layout.clone(), self.settings.clone(), Arc::new(host.disk.clone()));
-        let fallback = match Fallback::start(host.clone(), council, incarnation, layout, settings, disk).await {
+        let (layout, settings, disk) =
+            (self.layout.clone(), self.settings.clone(), Arc::new(host.disk.clone()));
+        let fallback = match Fallback::start(host.clone(), council, incarnation, layout, settings, disk).await
+        {
             Ok(fallback) => fallback,
             Err(error) => return host.halt(error).await,
         };
@@ -161,7 +170,11 @@ impl System {
                 for copy in self.copies(slice) {
                     let Ok(ledger) = copy.current(map.roles(slice).epoch) else { continue };
                     for (place, number) in &places {
-                        assert_eq!(ledger.numbers.get(*place), Some(number), "{slice} lost an entry that counted");
+                        assert_eq!(
+                            ledger.numbers.get(*place),
+                            Some(number),
+                            "{slice} lost an entry that counted"
+                        );
                     }
                 }
             }
@@ -195,7 +208,8 @@ impl System {
 
     /// In simulated time, since the last call. It includes up to 150 ms in which the writers are idle.
     pub fn longest_stall(&self) -> Duration {
-        let stall = |it: &mut Counted| std::mem::take(&mut it.longest_stall).max(it.latest.unwrap().elapsed());
+        let stall =
+            |it: &mut Counted| std::mem::take(&mut it.longest_stall).max(it.latest.unwrap().elapsed());
         self.counted.lock().values_mut().map(stall).max().unwrap()
     }
 
