@@ -9,20 +9,22 @@ mod process;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
+use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::FutureExt;
 use parking_lot::Mutex;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use tokio::sync::watch;
+use tokio::sync::{mpsc, watch};
 use understudy_placement::NodeId;
 
 pub use disk::{DiskFaults, DiskImage, SimulatedDisk};
 
 use crate::{Bug, Host};
 use network::SimulatedNetwork;
-use process::Process;
+use process::{Panics, Process};
 
 /// Runs `scenario` to its end in a new world. A panic in any task fails the run.
 pub fn run<Scenario: Future>(seed: u64, scenario: impl FnOnce(World) -> Scenario) -> Scenario::Output {
@@ -33,12 +35,19 @@ pub fn run<Scenario: Future>(seed: u64, scenario: impl FnOnce(World) -> Scenario
         .unhandled_panic(tokio::runtime::UnhandledPanic::ShutdownRuntime);
     let runtime =
         builder.enable_time().start_paused(true).build().expect("a runtime without I/O always builds");
-    let world = World::new(seed);
-    let output = runtime.block_on(async { scenario(world.clone()).await });
+    let (panics, mut panicked) = mpsc::channel(1);
+    let world = World::new(seed, panics);
+    let output = runtime.block_on(async {
+        tokio::select! {
+            biased;
+            Some(panic) = panicked.recv() => Err(panic),
+            output = AssertUnwindSafe(scenario(world.clone())).catch_unwind() => output,
+        }
+    });
     // Handlers hold their hosts and hosts hold the world, so a world whose nodes live is never freed.
     let _context = runtime.enter();
     world.running().into_iter().for_each(|node| world.kill(node));
-    output
+    output.unwrap_or_else(|panic| std::panic::resume_unwind(panic))
 }
 
 /// The machines and the wires between them. Clones share everything.
@@ -46,6 +55,7 @@ pub fn run<Scenario: Future>(seed: u64, scenario: impl FnOnce(World) -> Scenario
 pub struct World {
     state: Arc<Mutex<State>>,
     dice: Dice,
+    panics: Panics,
     /// The pairs for which what the first sends does not reach the second.
     cuts: watch::Sender<BTreeSet<(NodeId, NodeId)>>,
 }
@@ -71,11 +81,11 @@ impl Dice {
 }
 
 impl World {
-    fn new(seed: u64) -> World {
+    fn new(seed: u64, panics: Panics) -> World {
         let state =
             State { disks: BTreeMap::new(), processes: BTreeMap::new(), latency_ms: 0..=2, planted: None };
         let dice = Dice(Arc::new(Mutex::new(ChaCha8Rng::seed_from_u64(seed))));
-        World { state: Arc::new(Mutex::new(state)), dice, cuts: watch::Sender::default() }
+        World { state: Arc::new(Mutex::new(state)), dice, panics, cuts: watch::Sender::default() }
     }
 
     /// Starts a process for `node` on whatever its disk holds, killing any that was running. Start the
@@ -83,7 +93,7 @@ impl World {
     pub fn boot(&self, node: impl Into<NodeId>) -> Host {
         let node = node.into();
         self.kill(node);
-        let process = Process::new();
+        let process = Process::new(self.panics.clone());
         let disk = self.disk(node).mount(process.clone());
         let network = SimulatedNetwork::new(self.clone(), node, process.clone());
         let mut host = Host::new(node, disk, network, Arc::new(process.clone()), self.roll(0..=u64::MAX));

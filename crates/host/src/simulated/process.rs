@@ -1,19 +1,26 @@
 //! One run of a simulated node: a set of tasks that stop and die together.
 
+use std::any::Any;
 use std::collections::BTreeMap;
 use std::future::poll_fn;
+use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
 use std::task::{Poll, Waker};
 use std::time::Duration;
 
 use futures::future::BoxFuture;
+use futures::{FutureExt, TryFutureExt};
 use parking_lot::Mutex;
+use tokio::sync::mpsc;
 use tokio::task::AbortHandle;
 
 use crate::{Handler, Service, Tasks};
 
-#[derive(Default)]
-pub struct Process(Mutex<State>);
+/// Where a task's panic goes, to be raised again by the run. The runtime's own way of stopping at a panic
+/// aborts the whole process if a task's destructor then wakes another.
+pub type Panics = mpsc::Sender<Box<dyn Any + Send>>;
+
+pub struct Process(Mutex<State>, Panics);
 
 #[derive(Default)]
 struct State {
@@ -25,8 +32,8 @@ struct State {
 }
 
 impl Process {
-    pub fn new() -> Arc<Process> {
-        Arc::default()
+    pub fn new(panics: Panics) -> Arc<Process> {
+        Arc::new(Process(Mutex::default(), panics))
     }
 
     pub fn is_alive(&self) -> bool {
@@ -81,7 +88,10 @@ impl Tasks for Arc<Process> {
             true if process.freezes(context.waker()) => Poll::Pending,
             true => task.as_mut().poll(context),
         });
-        let handle = tokio::spawn(gated).abort_handle();
+        let panics = self.1.clone();
+        let reported =
+            AssertUnwindSafe(gated).catch_unwind().unwrap_or_else(move |it| _ = panics.try_send(it));
+        let handle = tokio::spawn(reported).abort_handle();
         let mut state = self.0.lock();
         if state.tasks.len() == state.tasks.capacity() {
             state.tasks.retain(|task| !task.is_finished());
