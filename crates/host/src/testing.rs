@@ -10,6 +10,16 @@ pub enum Bug {
     AcceptOldEpoch,
 }
 
+impl Bug {
+    pub const ALL: [Bug; 5] = [
+        Bug::AcknowledgeBeforeFallbackSyncs,
+        Bug::ServeBeforeCatchUp,
+        Bug::SkipReadCheck,
+        Bug::SkipOneUndo,
+        Bug::AcceptOldEpoch,
+    ];
+}
+
 /// Marks a rare path, so that the simulator can show that it ran.
 #[macro_export]
 macro_rules! probe {

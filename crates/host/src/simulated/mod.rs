@@ -21,6 +21,7 @@ use tokio::sync::{mpsc, watch};
 use understudy_placement::NodeId;
 
 pub use disk::{DiskFaults, DiskImage, SimulatedDisk};
+pub use process::current_node;
 
 use crate::{Bug, Host};
 use network::SimulatedNetwork;
@@ -64,6 +65,7 @@ struct State {
     disks: BTreeMap<NodeId, SimulatedDisk>,
     processes: BTreeMap<NodeId, Arc<Process>>,
     latency_ms: RangeInclusive<u64>,
+    loss_percent: u64,
     planted: Option<Bug>,
 }
 
@@ -82,8 +84,13 @@ impl Dice {
 
 impl World {
     fn new(seed: u64, panics: Panics) -> World {
-        let state =
-            State { disks: BTreeMap::new(), processes: BTreeMap::new(), latency_ms: 0..=2, planted: None };
+        let state = State {
+            disks: BTreeMap::new(),
+            processes: BTreeMap::new(),
+            latency_ms: 0..=2,
+            loss_percent: 0,
+            planted: None,
+        };
         let dice = Dice(Arc::new(Mutex::new(ChaCha8Rng::seed_from_u64(seed))));
         World { state: Arc::new(Mutex::new(state)), dice, panics, cuts: watch::Sender::default() }
     }
@@ -93,7 +100,7 @@ impl World {
     pub fn boot(&self, node: impl Into<NodeId>) -> Host {
         let node = node.into();
         self.kill(node);
-        let process = Process::new(self.panics.clone());
+        let process = Process::new(node, self.panics.clone());
         let disk = self.disk(node).mount(process.clone());
         let network = SimulatedNetwork::new(self.clone(), node, process.clone());
         let mut host = Host::new(node, disk, network, Arc::new(process.clone()), self.roll(0..=u64::MAX));
@@ -160,6 +167,11 @@ impl World {
         self.state.lock().latency_ms = one_way;
     }
 
+    /// Loses this share of requests and of replies, as connections that keep breaking would.
+    pub fn set_loss_percent(&self, percent: u64) {
+        self.state.lock().loss_percent = percent;
+    }
+
     pub fn disk(&self, node: impl Into<NodeId>) -> SimulatedDisk {
         self.state
             .lock()
@@ -180,6 +192,11 @@ impl World {
 
     fn process(&self, node: NodeId) -> Option<Arc<Process>> {
         self.state.lock().processes.get(&node).filter(|process| process.is_alive()).cloned()
+    }
+
+    fn loses_message(&self) -> bool {
+        let percent = self.state.lock().loss_percent;
+        percent > 0 && self.roll(1..=100) <= percent
     }
 
     fn latency(&self) -> Duration {

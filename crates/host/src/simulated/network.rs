@@ -75,6 +75,9 @@ impl Network for SimulatedNetwork {
 }
 
 async fn passes(world: &World, from: NodeId, to: NodeId, since: Instant) -> bool {
+    if !world.cuts.borrow().contains(&(from, to)) {
+        return !world.loses_message();
+    }
     let mut cuts = world.cuts.subscribe();
     timeout_at(since + CUT_LIMIT, cuts.wait_for(|cuts| !cuts.contains(&(from, to)))).await.is_ok()
 }
@@ -92,7 +95,7 @@ async fn carry(world: World, from: NodeId, to: NodeId, service: Service, mut cal
         listener.unpaused().await;
         match listener.handler(service) {
             Some(handler) => {
-                let replying = handler(from, request);
+                let replying = listener.enter(|| handler(from, request));
                 listener.spawn(Box::pin(async move {
                     drop(caller.send(replying.await.ok_or(NetworkError::Garbled(to))));
                 }));

@@ -1,6 +1,7 @@
 //! One run of a simulated node: a set of tasks that stop and die together.
 
 use std::any::Any;
+use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::future::poll_fn;
 use std::panic::AssertUnwindSafe;
@@ -13,6 +14,7 @@ use futures::{FutureExt, TryFutureExt};
 use parking_lot::Mutex;
 use tokio::sync::mpsc;
 use tokio::task::AbortHandle;
+use understudy_placement::NodeId;
 
 use crate::{Handler, Service, Tasks};
 
@@ -20,7 +22,20 @@ use crate::{Handler, Service, Tasks};
 /// aborts the whole process if a task's destructor then wakes another.
 pub type Panics = mpsc::Sender<Box<dyn Any + Send>>;
 
-pub struct Process(Mutex<State>, Panics);
+thread_local! {
+    static RUNNING: Cell<Option<NodeId>> = const { Cell::new(None) };
+}
+
+/// The node whose code is running on this thread, so that a log shared by all can say who wrote each line.
+pub fn current_node() -> Option<NodeId> {
+    RUNNING.get()
+}
+
+pub struct Process {
+    node: NodeId,
+    state: Mutex<State>,
+    panics: Panics,
+}
 
 #[derive(Default)]
 struct State {
@@ -32,26 +47,33 @@ struct State {
 }
 
 impl Process {
-    pub fn new(panics: Panics) -> Arc<Process> {
-        Arc::new(Process(Mutex::default(), panics))
+    pub fn new(node: NodeId, panics: Panics) -> Arc<Process> {
+        Arc::new(Process { node, state: Mutex::default(), panics })
+    }
+
+    pub fn enter<T>(&self, code: impl FnOnce() -> T) -> T {
+        let outer = RUNNING.replace(Some(self.node));
+        let result = code();
+        RUNNING.set(outer);
+        result
     }
 
     pub fn is_alive(&self) -> bool {
-        !self.0.lock().dead
+        !self.state.lock().dead
     }
 
     pub fn kill(&self) {
-        let last = std::mem::replace(&mut *self.0.lock(), State { dead: true, ..State::default() });
+        let last = std::mem::replace(&mut *self.state.lock(), State { dead: true, ..State::default() });
         last.tasks.iter().for_each(AbortHandle::abort);
         last.frozen.into_iter().for_each(Waker::wake);
     }
 
     pub fn pause(&self) {
-        self.0.lock().paused = true;
+        self.state.lock().paused = true;
     }
 
     pub fn resume(&self) {
-        let mut state = self.0.lock();
+        let mut state = self.state.lock();
         state.paused = false;
         state.frozen.drain(..).for_each(Waker::wake);
     }
@@ -61,7 +83,7 @@ impl Process {
     }
 
     fn freezes(&self, waker: &Waker) -> bool {
-        let mut state = self.0.lock();
+        let mut state = self.state.lock();
         if state.paused {
             state.frozen.push(waker.clone());
         }
@@ -69,11 +91,11 @@ impl Process {
     }
 
     pub fn handler(&self, service: Service) -> Option<Handler> {
-        self.0.lock().handlers.get(&service).cloned()
+        self.state.lock().handlers.get(&service).cloned()
     }
 
     pub fn serve(&self, service: Service, handler: Handler) {
-        let mut state = self.0.lock();
+        let mut state = self.state.lock();
         if !state.dead {
             state.handlers.insert(service, handler);
         }
@@ -86,13 +108,13 @@ impl Tasks for Arc<Process> {
         let gated = poll_fn(move |context| match process.is_alive() {
             false => Poll::Ready(()),
             true if process.freezes(context.waker()) => Poll::Pending,
-            true => task.as_mut().poll(context),
+            true => process.enter(|| task.as_mut().poll(context)),
         });
-        let panics = self.1.clone();
+        let panics = self.panics.clone();
         let reported =
             AssertUnwindSafe(gated).catch_unwind().unwrap_or_else(move |it| _ = panics.try_send(it));
         let handle = tokio::spawn(reported).abort_handle();
-        let mut state = self.0.lock();
+        let mut state = self.state.lock();
         if state.tasks.len() == state.tasks.capacity() {
             state.tasks.retain(|task| !task.is_finished());
             let live = state.tasks.len();

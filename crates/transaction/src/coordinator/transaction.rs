@@ -117,6 +117,11 @@ impl Transaction {
         Ok(())
     }
 
+    /// `None` until the transaction first locks or writes.
+    pub fn id(&self) -> Option<TransactionId> {
+        self.id
+    }
+
     pub fn catalog(&self) -> &Catalog {
         &self.catalog
     }

@@ -129,6 +129,10 @@ impl SliceState {
             Step::Commit(commit) => _ = self.ledger.commits.insert(transaction, commit),
             Step::Doom(reason) => _ = self.ledger.doomed.entry(transaction).or_insert(reason),
             Step::Resolve { outcome, low_water } => {
+                if let Outcome::Committed(timestamp) = outcome {
+                    // The simulator learns from this line what became of a commit whose client was not told.
+                    tracing::trace!(%transaction, committed_at = timestamp.0);
+                }
                 self.rows.apply(&Change::Resolve { transaction, outcome });
                 self.locks.release(transaction, None);
                 self.ledger.finish(transaction, low_water);

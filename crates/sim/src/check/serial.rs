@@ -1,0 +1,119 @@
+//! Replays the commits one at a time on a plain map, and demands that this explains every read.
+//!
+//! The system supplies the order, as commit timestamps. They are a hint and are not trusted: whatever order
+//! explains all reads and agrees with real time proves that the history is strictly serializable, and a
+//! wrong hint can only fail the check.
+//!
+//! A transaction that committed writes must have read the state just before its own. Any other, even one
+//! that failed, must have read some one state, no older than what was known to anybody before it began.
+
+use std::collections::BTreeMap;
+
+use imbl::OrdMap;
+use understudy_placement::{Timestamp, TransactionId};
+use understudy_rows::TableId;
+
+use super::Violation;
+use crate::history::{Ending, Kind, Moment, Record, Step};
+use crate::tables::{Item, Selection};
+
+type State = OrdMap<(TableId, i64), Item>;
+
+/// `commit_of` tells the outcomes that clients did not hear.
+pub fn check(
+    history: &[Record],
+    commit_of: impl Fn(TransactionId) -> Option<Timestamp>,
+) -> Result<(), Violation> {
+    let timestamp = |record: &Record| match record.ending {
+        Ending::Committed(timestamp) => timestamp,
+        _ => record.id.filter(|_| record.is_in_doubt()).and_then(&commit_of),
+    };
+    let mut commits: Vec<_> = history.iter().filter(|record| timestamp(record).is_some()).collect();
+    commits.sort_by_key(|record| timestamp(record));
+
+    // `states[n]` follows the first n commits, and a commit's place is the state that it made.
+    let mut states = vec![State::new()];
+    let mut places = BTreeMap::new();
+    for record in &commits {
+        let (after, misread) = replay(record, &states[states.len() - 1], true);
+        if let Some(misread) = misread.filter(|_| record.kind != Kind::Creating) {
+            return Err(wrong(record, &format!("where it committed, {misread}")));
+        }
+        places.insert(record.number, states.len());
+        states.push(after);
+    }
+
+    // The place of each transaction that has ended, by the moment at which it did.
+    let mut ended: BTreeMap<Moment, usize> = BTreeMap::new();
+    let mut floor = 0;
+    for record in history {
+        while let Some(earlier) = ended.first_entry().filter(|earlier| *earlier.key() < record.began) {
+            floor = floor.max(earlier.remove());
+        }
+        let place = match places.get(&record.number) {
+            Some(&place) if place <= floor => {
+                return Err(wrong(record, "it is ordered before something that ended before it began"));
+            }
+            Some(&place) if record.kind == Kind::Creating => {
+                snapshot(record, &states[..place], floor).map(|_| place)?
+            }
+            Some(&place) => place,
+            None => snapshot(record, &states, floor)?,
+        };
+        // A commit in doubt may take effect after its client has given up.
+        ended.extend(record.ended.filter(|_| !record.is_in_doubt()).map(|moment| (moment, place)));
+    }
+    Ok(())
+}
+
+/// The earliest state, from `floor` on, that explains all of the transaction's reads.
+fn snapshot(record: &Record, states: &[State], floor: usize) -> Result<usize, Violation> {
+    let explains = |&place: &usize| replay(record, &states[place], false).1.is_none();
+    (floor..states.len()).find(explains).ok_or_else(|| match (0..floor).rfind(explains) {
+        Some(place) => {
+            wrong(record, &format!("it missed the last {} commits before it began", floor - place))
+        }
+        None => {
+            let misread = replay(record, &states[floor], false).1.unwrap_or_default();
+            wrong(record, &format!("no one state explains its reads; when it began, {misread}"))
+        }
+    })
+}
+
+/// The state after the transaction, and the first of its reads that this state would not have given.
+fn replay(record: &Record, before: &State, committed: bool) -> (State, Option<String>) {
+    let (mut state, mut savepoint, mut misread) = (before.clone(), before.clone(), None);
+    for (nth, step) in record.steps.iter().enumerate() {
+        let (table, selection, items) = match step {
+            Step::Read { table, selection, items } => (table, selection, items.as_slice()),
+            Step::Vacant { table, keys } if committed => (table, keys, [].as_slice()),
+            _ => {
+                match step {
+                    Step::Put { table, item } => drop(state.insert((*table, item.key), item.clone())),
+                    Step::Delete { table, key } => drop(state.remove(&(*table, *key))),
+                    Step::Savepoint => savepoint = state.clone(),
+                    Step::RollBack => state = savepoint.clone(),
+                    Step::Read { .. } | Step::Vacant { .. } => {}
+                }
+                continue;
+            }
+        };
+        let expected = select(&state, *table, selection);
+        if misread.is_none() && !expected.iter().copied().eq(items) {
+            let missing: Vec<_> = expected.iter().filter(|item| !items.contains(item)).take(3).collect();
+            let extra: Vec<_> = items.iter().filter(|item| !expected.contains(item)).take(3).collect();
+            misread =
+                Some(format!("step {nth} on {table} lacked {missing:?} and should not have seen {extra:?}"));
+        }
+    }
+    (state, misread)
+}
+
+fn select<'s>(state: &'s State, table: TableId, selection: &Selection) -> Vec<&'s Item> {
+    let rows = state.range((table, i64::MIN)..=(table, i64::MAX)).map(|(_, item)| item);
+    rows.filter(|item| selection.selects(item)).collect()
+}
+
+fn wrong(record: &Record, problem: &str) -> Violation {
+    Violation::WrongAnswer(format!("transaction {} ({:?}): {problem}", record.number, record.ending))
+}

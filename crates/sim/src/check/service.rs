@@ -1,0 +1,57 @@
+//! Promise 3: while the faults are ones that the system tolerates, clients get no error that they would not
+//! have got anyway, and small requests stall only briefly.
+
+use std::time::Duration;
+
+use tokio::time::Instant;
+use understudy_council::CouncilError;
+use understudy_transaction::TransactionError;
+
+use super::Violation;
+use crate::history::{Ending, Kind, Record, Wait};
+use crate::plan::{Plan, Regime};
+use crate::system::System;
+
+/// What a small request may take when nothing is wrong.
+const HEALTHY_LIMIT: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub struct Stalls {
+    pub waits: Vec<Wait>,
+    /// Each spell of trouble, with the longest stall that it may cause.
+    pub allowances: Vec<(Instant, Instant, Duration)>,
+}
+
+pub fn service(history: &[Record], system: &System) -> Result<(), Violation> {
+    for record in history {
+        if let Ending::Failed(error) = &record.ending
+            && !is_fair(error, record.kind, &system.plan)
+        {
+            return Err(Violation::Refused(format!("transaction {} got {error:?}", record.number)));
+        }
+    }
+    let Stalls { waits, allowances } = &*system.stalls.lock();
+    for Wait { from, to } in waits.iter().filter(|_| system.plan.regime == Regime::Tolerated) {
+        let during = allowances.iter().filter(|(start, end, _)| start <= to && from <= end);
+        let (wait, limit) = (*to - *from, during.map(|(.., limit)| *limit).max().unwrap_or(HEALTHY_LIMIT));
+        if wait >= limit {
+            return Err(Violation::Stalled(format!(
+                "a small request took {wait:?}, and the limit was {limit:?}"
+            )));
+        }
+    }
+    Ok(())
+}
+
+fn is_fair(error: &TransactionError, kind: Kind, plan: &Plan) -> bool {
+    use TransactionError::*;
+    match error {
+        Conflict { .. } | Deadlock => kind == Kind::Contended,
+        Council(CouncilError::Conflict { .. }) => kind != Kind::Uncontended,
+        // A correction may take a key that a batch was about to insert.
+        DuplicateKey { .. } => kind == Kind::Contended,
+        Misuse(_) | ChangedTwice { .. } | TryOtherCopy { .. } | Cancelled => false,
+        UndoBudget(_) => plan.undo_budget < Plan::AMPLE_BYTES,
+        _ => plan.regime == Regime::Wild,
+    }
+}

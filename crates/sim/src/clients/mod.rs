@@ -1,0 +1,145 @@
+//! The clients: their pace, the first rows, and the last look at all of them.
+//!
+//! Work costs real time and waiting does not. So clients run flat out around each fault, where the bugs
+//! are, and only tick over in between.
+
+mod session;
+mod workloads;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::sync::watch;
+use tokio::time::{Instant, timeout};
+use understudy_placement::SliceId;
+use understudy_rows::{TableId, Value};
+use understudy_transaction::{Coordinator, Result};
+
+use crate::check::Violation;
+use crate::history::{Kind, Wait};
+use crate::query::Copies;
+use crate::system::{PATIENCE, System, eventually, run_on};
+use crate::tables::{ACCOUNT_COUNT, ACCOUNTS, CANARIES, FIXED, Item, OPENING_BALANCE, Selection, shape};
+use session::Session;
+pub use workloads::Workload;
+
+#[derive(Clone, Copy, Default, PartialEq)]
+enum Pace {
+    #[default]
+    NotYet,
+    BusyUntil(Instant),
+    Stopped,
+}
+
+/// Every running client holds a receiver.
+#[derive(Default)]
+pub struct Tempo(watch::Sender<Pace>);
+
+impl Tempo {
+    pub fn stir(&self, duration: Duration) {
+        self.0.send_replace(Pace::BusyUntil(Instant::now() + duration));
+    }
+}
+
+/// Waits until the client's next transaction is due. False if there is to be none.
+async fn next_turn(system: &System, pace: &mut watch::Receiver<Pace>, idle_ms: u64) -> bool {
+    let now = pace.wait_for(|pace| *pace != Pace::NotYet).await.map_or(Pace::Stopped, |pace| *pace);
+    if matches!(now, Pace::BusyUntil(end) if end < Instant::now()) {
+        _ = timeout(system.dice.milliseconds(0..=idle_ms), pace.changed()).await;
+    }
+    system.dice.sleep_ms(1..=idle_ms / 200).await;
+    *pace.borrow() != Pace::Stopped
+}
+
+/// Starts the clients of a gateway that has just started.
+pub fn start(system: &Arc<System>, gateway: &Coordinator) {
+    for _ in 0..system.plan.clients_per_gateway {
+        gateway.host().spawn(work(system.clone(), gateway.clone()));
+    }
+    gateway.host().spawn(time_small_requests(system.clone(), gateway.clone()));
+}
+
+async fn work(system: Arc<System>, gateway: Coordinator) {
+    let mut pace = system.tempo.0.subscribe();
+    while next_turn(&system, &mut pace, 3_000).await {
+        let program = system.dice.pick(system.dice.pick(&system.plan.workloads).programs());
+        let mut session = Session::begin(&system, &gateway, program.kind());
+        let statements = program.run(&mut session).await;
+        session.finish_carelessly(statements).await;
+    }
+}
+
+/// Small reads and writes that wait for no lock, so that all their waiting is the system's.
+async fn time_small_requests(system: Arc<System>, gateway: Coordinator) {
+    let mut pace = system.tempo.0.subscribe();
+    while next_turn(&system, &mut pace, 2_000).await {
+        let (from, keys) = (Instant::now(), vec![system.unique(), system.unique()]);
+        let mut session = Session::begin(&system, &gateway, Kind::Uncontended);
+        let statements = match system.dice.percent(30) {
+            true => session.get(CANARIES, &keys).await.map(drop),
+            false => workloads::write_canaries(&mut session, keys).await,
+        };
+        _ = session.finish(statements).await;
+        system.stalls.lock().waits.push(Wait { from, to: Instant::now() });
+    }
+}
+
+/// Writes one new row to the slice, and to no other.
+pub async fn touch(system: &Arc<System>, slice: SliceId) -> Result<Result<()>, Violation> {
+    let is_there =
+        |&key: &i64| system.layout.slice_for_key(&shape(CANARIES), &[Value::Integer(key)]) == slice;
+    let key = std::iter::repeat_with(|| system.unique()).find(is_there).expect("keys are endless");
+    let gateway = system.gateway().await?;
+    let mut session = Session::begin(system, &gateway, Kind::Uncontended);
+    let write = async move {
+        let statements = workloads::write_canaries(&mut session, vec![key]).await;
+        session.finish(statements).await
+    };
+    run_on(gateway.host(), write).await.map_err(Violation::NoConvergence)
+}
+
+pub async fn load(system: &Arc<System>) -> Result<(), Violation> {
+    let gateway = system.gateway().await?;
+    let mut session = Session::begin(system, &gateway, Kind::Uncontended);
+    let load = async move {
+        let keys: Vec<_> = (0..ACCOUNT_COUNT).collect();
+        session.lock(ACCOUNTS, &keys).await?;
+        keys.into_iter().for_each(|key| session.put(ACCOUNTS, Item::new(key, key % 3, OPENING_BALANCE)));
+        session.finish(Ok(())).await
+    };
+    let loaded = run_on(gateway.host(), load).await.map_err(Violation::NoConvergence)?;
+    loaded.map_err(|error| Violation::Refused(format!("the first rows were refused: {error}")))
+}
+
+/// Lets every client finish its transaction.
+pub async fn stop(system: &System) -> Result<(), Violation> {
+    system.tempo.0.send_replace(Pace::Stopped);
+    let stopped = timeout(PATIENCE, system.tempo.0.closed()).await;
+    stopped.map_err(|_| Violation::NoConvergence("a client's request hangs".to_owned()))
+}
+
+/// Reads every row from both copies, for the checkers to compare with all that was acknowledged.
+pub async fn audit(system: &Arc<System>) -> Result<(), Violation> {
+    eventually(async || {
+        let gateway = system.gateway().await.map_err(|violation| violation.to_string())?;
+        let mut session = Session::begin(system, &gateway, Kind::Uncontended);
+        let audit = async move {
+            let statements = read_everything(&mut session).await;
+            session.finish(statements).await
+        };
+        run_on(gateway.host(), audit).await?.map_err(|error| format!("the rows cannot be read: {error}"))
+    })
+    .await
+}
+
+async fn read_everything(session: &mut Session) -> Result<()> {
+    let mut tables: Vec<TableId> = FIXED.to_vec();
+    for name in 0..workloads::TABLE_NAMES {
+        tables.extend(session.look_up(name).await?);
+    }
+    for table in tables {
+        session.query(table, Selection::All, Copies::Primary).await?;
+        session.query(table, Selection::All, Copies::Fallback).await?;
+    }
+    Ok(())
+}

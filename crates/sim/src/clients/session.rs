@@ -1,0 +1,210 @@
+//! One transaction, as statements whose every result goes into the history.
+
+use std::sync::Arc;
+
+use tokio::time::timeout;
+use understudy_placement::WorkerId;
+use understudy_rows::{Key, Row, TableId, Value};
+use understudy_transaction::{
+    BulkAction, CatalogEntry, Coordinator, LockMode, Result, Savepoint, Transaction,
+};
+
+use crate::dice::Dice;
+use crate::history::{Ending, Kind, Step};
+use crate::observer;
+use crate::query::{self, Batch, Copies, Scan};
+use crate::system::System;
+use crate::tables::{CATALOG, Item, Selection, shape};
+
+pub struct Session {
+    pub system: Arc<System>,
+    pub dice: Dice,
+    gateway: Coordinator,
+    transaction: Transaction,
+    number: usize,
+    savepoint: Option<Savepoint>,
+}
+
+fn keys_of(keys: &[i64]) -> Vec<Key> {
+    keys.iter().map(|&key| vec![Value::Integer(key)]).collect()
+}
+
+impl Session {
+    pub fn begin(system: &Arc<System>, gateway: &Coordinator, kind: Kind) -> Session {
+        Session {
+            system: system.clone(),
+            dice: system.dice.clone(),
+            gateway: gateway.clone(),
+            transaction: gateway.begin(),
+            number: system.history.begin(kind),
+            savepoint: None,
+        }
+    }
+
+    pub fn expect_contention(&self) {
+        self.system.history.set_kind(self.number, Kind::Contended);
+    }
+
+    fn note(&self, step: Step) {
+        self.system.history.step(self.number, step);
+    }
+
+    fn note_read(&self, table: TableId, selection: Selection, mut items: Vec<Item>) -> Vec<Item> {
+        items.sort();
+        self.note(Step::Read { table, selection, items: items.clone() });
+        items
+    }
+
+    fn note_keyed(&self, table: TableId, keys: &[i64], rows: Vec<Option<Row>>) -> Vec<Option<Item>> {
+        let items: Vec<_> = rows.into_iter().map(|row| row.map(Item::from_row)).collect();
+        let mut found: Vec<_> = items.iter().flatten().cloned().collect();
+        found.sort();
+        found.dedup();
+        self.note_read(table, Selection::Keys(keys.to_vec()), found);
+        items
+    }
+
+    pub async fn get(&mut self, table: TableId, keys: &[i64]) -> Result<Vec<Option<Item>>> {
+        self.transaction.next_statement().await?;
+        let rows = self.transaction.get(&shape(table), &keys_of(keys)).await?;
+        Ok(self.note_keyed(table, keys, rows))
+    }
+
+    pub async fn lock(&mut self, table: TableId, keys: &[i64]) -> Result<Vec<Option<Item>>> {
+        self.transaction.next_statement().await?;
+        let rows = self.transaction.lock(&shape(table), &keys_of(keys)).await?;
+        Ok(self.note_keyed(table, keys, rows))
+    }
+
+    pub async fn lock_where(&mut self, table: TableId, selection: &Selection, mode: LockMode) -> Result<()> {
+        self.transaction.next_statement().await?;
+        self.transaction.lock_where(&shape(table), &selection.filter(), mode).await
+    }
+
+    pub fn put(&mut self, table: TableId, item: Item) {
+        self.transaction.put(&shape(table), item.to_row());
+        self.note(Step::Put { table, item });
+    }
+
+    pub fn delete(&mut self, table: TableId, key: i64) {
+        self.transaction.delete(&shape(table), vec![Value::Integer(key)]);
+        self.note(Step::Delete { table, key });
+    }
+
+    /// Reads by the coordinator's own path or as a query would, at random.
+    pub async fn select(&mut self, table: TableId, selection: Selection) -> Result<Vec<Item>> {
+        if self.dice.percent(70) {
+            return self.query(table, selection, Copies::Either).await;
+        }
+        self.transaction.next_statement().await?;
+        let rows = self.transaction.scan(&shape(table), &selection.filter(), 1 << 20).await?;
+        let items = rows.expect("no table is that large").into_iter().map(Item::from_row);
+        Ok(self.note_read(table, selection, items.collect()))
+    }
+
+    pub async fn query(&mut self, table: TableId, selection: Selection, copies: Copies) -> Result<Vec<Item>> {
+        self.transaction.next_statement().await?;
+        let view = self.transaction.view(&[(shape(table), selection.filter())]).await?;
+        let scan = Scan {
+            gateway: &self.gateway,
+            dice: &self.dice,
+            view,
+            table,
+            filter: selection.filter(),
+            copies,
+        };
+        let items = scan.run().await?;
+        Ok(self.note_read(table, selection, items))
+    }
+
+    /// One bulk statement. If the worker that produces its rows is lost, the gateway runs it again.
+    pub async fn bulk(&mut self, table: TableId, action: BulkAction, items: Vec<Item>) -> Result<()> {
+        self.transaction.next_statement().await?;
+        let grant = self.transaction.bulk_grant(&shape(table)).await?;
+        let view = self.transaction.view(&[]).await?;
+        let mut batch = Batch { grant, action, items: items.clone() };
+        let producer = WorkerId(self.dice.below(self.system.plan.workers as i64) as u32);
+        let written = match query::produce_on(producer, &self.gateway, batch.clone()).await {
+            Some(written) => written?,
+            None => {
+                observer::count("clients: a bulk statement was run again");
+                (batch.grant, _) = self.transaction.restart_statement(&batch.grant, view).await?;
+                query::produce(self.gateway.host(), self.gateway.council(), batch).await?
+            }
+        };
+        if action == BulkAction::Insert {
+            let keys = Selection::Keys(items.iter().map(|item| item.key).collect());
+            self.note(Step::Vacant { table, keys });
+        }
+        assert_eq!(written, items.len() as u64, "transaction {} got a wrong row count", self.number);
+        for item in items {
+            let key = item.key;
+            self.note(if action == BulkAction::Delete {
+                Step::Delete { table, key }
+            } else {
+                Step::Put { table, item }
+            });
+        }
+        Ok(())
+    }
+
+    pub async fn savepoint(&mut self) -> Result<()> {
+        self.transaction.next_statement().await?;
+        self.savepoint = Some(self.transaction.savepoint());
+        self.note(Step::Savepoint);
+        Ok(())
+    }
+
+    pub async fn roll_back_to_savepoint(&mut self) -> Result<()> {
+        self.transaction.rollback_to(self.savepoint.as_ref().expect("a savepoint was set")).await?;
+        self.note(Step::RollBack);
+        Ok(())
+    }
+
+    /// The table that the catalog has under this name.
+    pub async fn look_up(&mut self, name: i64) -> Result<Option<TableId>> {
+        self.transaction.next_statement().await?;
+        let table = self.transaction.catalog().get(&name.to_string()).and_then(|entry| entry.table);
+        let items = table.map(|table| Item::new(name, 0, table.0 as i64));
+        self.note_read(CATALOG, Selection::Keys(vec![name]), items.into_iter().collect());
+        Ok(table)
+    }
+
+    pub async fn create_table(&mut self, name: i64) -> Result<TableId> {
+        self.transaction.next_statement().await?;
+        let table = self.transaction.create_table().await?;
+        let entry = CatalogEntry { value: table.to_string().into(), table: Some(table) };
+        self.transaction.change_catalog(name.to_string(), Some(entry));
+        self.note(Step::Put { table: CATALOG, item: Item::new(name, 0, table.0 as i64) });
+        Ok(table)
+    }
+
+    pub fn drop_table(&mut self, name: i64) {
+        self.transaction.change_catalog(name.to_string(), None);
+        self.note(Step::Delete { table: CATALOG, key: name });
+    }
+
+    /// Commits if the statements succeeded, and otherwise rolls back.
+    pub async fn finish<T>(self, statements: Result<T>) -> Result<()> {
+        let Session { system, transaction, number, .. } = self;
+        let outcome = match statements {
+            Ok(_) => {
+                system.history.ask_to_commit(number, transaction.id());
+                transaction.commit().await
+            }
+            Err(error) => Err(error),
+        };
+        system.history.end(number, outcome.clone().map_or_else(Ending::Failed, Ending::Committed));
+        outcome.map(drop)
+    }
+
+    /// Ends as a careless client might: it may roll back, or vanish before or during the commit.
+    pub async fn finish_carelessly(self, statements: Result<()>) {
+        match self.dice.roll(0..=24) {
+            0 if statements.is_ok() => self.transaction.rollback(),
+            1 if statements.is_ok() => drop(self),
+            2 => _ = timeout(self.dice.milliseconds(0..=20), self.finish(statements)).await,
+            _ => _ = self.finish(statements).await,
+        }
+    }
+}

@@ -1,0 +1,203 @@
+//! The faults: single blows, and the order in which a run deals them.
+//!
+//! A run has a few rounds. Each starts with a whole system and ends by undoing what it did and waiting for
+//! the system to be whole again. A disk is destroyed only at the start of a round, and then only one in a
+//! cluster or a minority of the council's: so no round ever takes the last copy of anything.
+
+mod races;
+mod storm;
+mod tolerated;
+
+use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::time::timeout;
+use understudy_host::simulated::{DiskFaults, DiskImage, World};
+use understudy_placement::NodeId;
+
+use crate::check::Violation;
+use crate::dice::Dice;
+use crate::observer;
+use crate::plan::Regime;
+use crate::system::System;
+
+pub async fn inject(system: &Arc<System>) -> Result<(), Violation> {
+    let (world, dice) = (system.world.clone(), system.dice.clone());
+    let mut faults = Faults { system: system.clone(), world, dice, backups: BTreeMap::new() };
+    for _ in 0..faults.dice.roll(1..=3) {
+        faults.work(20..=200).await;
+        faults.back_up();
+        faults.work(20..=200).await;
+        match system.plan.regime {
+            Regime::Tolerated => faults.tolerated().await?,
+            Regime::Wild if faults.dice.percent(50) => faults.storm().await,
+            Regime::Wild => faults.race().await?,
+        }
+        faults.mend().await?;
+    }
+    Ok(())
+}
+
+struct Faults {
+    system: Arc<System>,
+    world: World,
+    dice: Dice,
+    /// Each node's disk at some earlier time.
+    backups: BTreeMap<NodeId, DiskImage>,
+}
+
+fn note(fault: &str, node: Option<NodeId>) {
+    tracing::info!(node = node.map(tracing::field::display), "FAULT: {fault}");
+    observer::count(&format!("faults: {fault}"));
+}
+
+impl Faults {
+    /// Lets the clients run flat out for a while, and a little longer, into whatever comes next.
+    async fn work(&self, milliseconds: RangeInclusive<u64>) {
+        let duration = self.dice.milliseconds(milliseconds);
+        self.system.tempo.stir(duration + Duration::from_millis(40));
+        tokio::time::sleep(duration).await;
+    }
+
+    /// Lets time pass. It ends in work, so that the next blow finds transactions in flight.
+    async fn wait(&self, milliseconds: RangeInclusive<u64>) {
+        self.dice.sleep_ms(milliseconds).await;
+        self.work(0..=50).await;
+    }
+
+    /// Long enough, or not, for each of the system's timeouts.
+    async fn wait_any_time(&self) {
+        self.wait(0..=self.dice.pick(&[0, 100, 100, 1_500, 1_500, 3_000, 7_000])).await;
+    }
+
+    /// Waits for some node to take a rare path, as in recovery, undo or catch-up, and names it.
+    async fn ambush(&self) -> Option<NodeId> {
+        let mut node = None;
+        for _ in 0..self.dice.pick(&[1, 2, 4, 8, 16]) {
+            let Ok(Ok(next)) = timeout(Duration::from_millis(500), observer::next_probe()).await else {
+                break;
+            };
+            node = Some(next);
+        }
+        self.dice.sleep_ms(0..=self.dice.pick(&[0, 3, 10])).await;
+        node
+    }
+
+    fn back_up(&mut self) {
+        for node in self.system.nodes() {
+            if !self.backups.contains_key(&node) || self.dice.percent(50) {
+                self.backups.insert(node, self.world.disk(node).image());
+            }
+        }
+    }
+
+    fn crash(&self, node: NodeId) {
+        if self.dice.percent(50) {
+            note("kill", Some(node));
+            self.world.kill(node);
+        } else {
+            note("power cut", Some(node));
+            self.world.cut_power(node);
+        }
+    }
+
+    fn pause(&self, node: NodeId) {
+        note("pause", Some(node));
+        self.world.pause(node);
+    }
+
+    fn revive(&self, node: NodeId) {
+        self.world.resume(node);
+        if !self.world.is_running(node) {
+            self.system.boot(node);
+        }
+    }
+
+    /// Kills the node and gives it an old or an empty disk.
+    fn swap_disk(&self, node: NodeId) {
+        let old = self.dice.percent(60);
+        note(if old { "old disk" } else { "empty disk" }, Some(node));
+        self.world.kill(node);
+        self.world.disk(node).restore(if old { self.backups[&node].clone() } else { DiskImage::default() });
+    }
+
+    /// Flips a bit in a few of the node's files, avoiding the zeros with which a log is prewritten.
+    fn flip_bits(&self, node: NodeId) {
+        observer::excuse(node);
+        let disk = self.world.disk(node);
+        for (path, bytes) in self.dice.shuffled(disk.image().0).into_iter().take(self.dice.pick(&[1, 1, 4])) {
+            if let Some(last) = bytes.iter().rposition(|&byte| byte != 0) {
+                note("flipped bit", Some(node));
+                tracing::info!(path);
+                disk.flip_bit(&path, self.dice.roll(0..=last as u64) as usize);
+            }
+        }
+    }
+
+    fn slow_disk(&self, node: NodeId, longest_sync_ms: u64) {
+        note("slow disk", Some(node));
+        let sync_ms = longest_sync_ms / 4..=longest_sync_ms;
+        self.world.disk(node).set_faults(DiskFaults { sync_ms, ..DiskFaults::default() });
+    }
+
+    fn fail_syncs(&self, node: NodeId) {
+        note("failing fsync", Some(node));
+        observer::excuse(node);
+        self.world.disk(node).set_faults(DiskFaults { syncs_fail: true, ..DiskFaults::default() });
+    }
+
+    fn fill_disk(&self, node: NodeId) {
+        note("full disk", Some(node));
+        observer::excuse(node);
+        let disk = self.world.disk(node);
+        let used: usize = disk.image().0.values().map(Vec::len).sum();
+        disk.set_faults(DiskFaults {
+            capacity_bytes: used as u64 + self.dice.roll(0..=4_000),
+            ..DiskFaults::default()
+        });
+    }
+
+    /// Cuts the node off from `others`: both ways, or only in what it sends, or only in what it hears.
+    fn cut_off(&self, node: NodeId, others: &[NodeId]) {
+        let (mute, deaf) = self.dice.pick(&[(true, true), (true, true), (true, false), (false, true)]);
+        let whole = others.len() >= self.system.nodes().len();
+        let kind = if whole { "partition" } else { "partial partition" };
+        note(if mute && deaf { kind } else { "one-way partition" }, Some(node));
+        tracing::info!(mute, deaf, ?others);
+        for &other in others.iter().filter(|&&other| other != node) {
+            if mute {
+                self.world.cut_one_way(node, other);
+            }
+            if deaf {
+                self.world.cut_one_way(other, node);
+            }
+        }
+    }
+
+    /// The workers of some cluster, in any order.
+    fn some_cluster(&self) -> Vec<NodeId> {
+        self.dice.shuffled(self.dice.pick(self.system.layout.clusters()).into_iter().map(NodeId::from))
+    }
+
+    fn heal_network(&self) {
+        tracing::info!("the network heals");
+        self.world.heal();
+        self.world.set_latency_ms(0..=2);
+        self.world.set_loss_percent(0);
+    }
+
+    /// Ends every fault, and waits for the system to be whole.
+    async fn mend(&self) -> Result<(), Violation> {
+        self.heal_network();
+        for node in self.system.nodes() {
+            self.world.disk(node).set_faults(DiskFaults::default());
+            self.revive(node);
+        }
+        self.work(50..=200).await;
+        // A node may halt over a disk's fault a moment after the fault has ended.
+        self.system.nodes().into_iter().for_each(|node| self.revive(node));
+        self.system.until_whole().await
+    }
+}

@@ -1,0 +1,75 @@
+//! A round of blows dealt at random, with no regard for what the system can bear.
+
+use super::{Faults, note};
+use understudy_host::simulated::DiskFaults;
+
+impl Faults {
+    pub(super) async fn storm(&self) {
+        if self.dice.percent(25) {
+            self.swap_disk(self.some_cluster()[0]);
+        }
+        if self.dice.percent(15) {
+            self.swap_disk(self.dice.pick(&self.system.council_nodes()));
+        }
+        for _ in 0..self.dice.roll(3..=14) {
+            self.blow().await;
+            if self.dice.percent(70) {
+                self.wait_any_time().await;
+            }
+        }
+    }
+
+    async fn blow(&self) {
+        let everyone = self.system.nodes();
+        let node = self.dice.pick(&[&everyone[..], &self.system.worker_nodes()].concat());
+        match self.dice.roll(0..=23) {
+            0..=2 => self.crash(node),
+            3 | 4 => {
+                self.crash(node);
+                self.revive(node);
+            }
+            5 => self.pause(node),
+            6 => self.cut_off(node, &everyone),
+            7 | 8 => self.cut_off(node, &self.dice.shuffled(everyone)[..self.dice.roll(1..=4) as usize]),
+            9 => {
+                let sides = self.dice.shuffled(everyone);
+                let (left, right) = sides.split_at(sides.len() / 2);
+                left.iter().for_each(|&node| self.cut_off(node, right));
+            }
+            10 => self.slow_disk(node, self.dice.pick(&[30, 300, 3_000])),
+            11 => self.fail_syncs(node),
+            12 => self.fill_disk(node),
+            13 => {
+                note("slow network", None);
+                self.world.set_latency_ms(0..=self.dice.pick(&[20, 200, 900]));
+            }
+            14 => {
+                note("broken connections", None);
+                self.world.set_loss_percent(self.dice.pick(&[1, 5, 30]));
+            }
+            15 => {
+                note("clock jump", None);
+                tokio::time::advance(self.dice.milliseconds(1_000..=60_000)).await;
+            }
+            16 => {
+                note("every process at once", None);
+                everyone.iter().for_each(|&node| self.crash(node));
+                everyone.iter().filter(|_| self.dice.percent(90)).for_each(|&node| self.revive(node));
+            }
+            17..=19 => {
+                everyone.iter().for_each(|&node| self.revive(node));
+                if let Some(caught) = self.ambush().await {
+                    note("second crash", Some(caught));
+                    self.crash(self.dice.pick(&[caught, caught, node]));
+                }
+            }
+            20 | 21 => self.heal_network(),
+            _ => {
+                for &node in everyone.iter().filter(|_| self.dice.percent(70)) {
+                    self.world.disk(node).set_faults(DiskFaults::default());
+                    self.revive(node);
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,140 @@
+//! All that the clients sent and got back. It is written step by step, so it outlives a client's gateway.
+
+use parking_lot::Mutex;
+use tokio::time::Instant;
+use understudy_placement::{Timestamp, TransactionId};
+use understudy_rows::TableId;
+use understudy_transaction::TransactionError;
+
+use crate::observer;
+use crate::tables::{Item, Selection};
+
+/// Orders the beginnings and ends of transactions, also within one millisecond.
+pub type Moment = u64;
+
+#[derive(Clone, Debug)]
+pub enum Step {
+    Read {
+        table: TableId,
+        selection: Selection,
+        items: Vec<Item>,
+    },
+    /// A bulk insert found none of these keys. That must hold where it commits, but it read no snapshot.
+    Vacant {
+        table: TableId,
+        keys: Selection,
+    },
+    Put {
+        table: TableId,
+        item: Item,
+    },
+    Delete {
+        table: TableId,
+        key: i64,
+    },
+    Savepoint,
+    /// Back to the latest savepoint.
+    RollBack,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Ending {
+    /// The client rolled back or vanished without asking to commit.
+    Abandoned,
+    /// The client asked to commit and heard nothing.
+    InDoubt,
+    /// With its timestamp, if it wrote.
+    Committed(Option<Timestamp>),
+    Failed(TransactionError),
+}
+
+#[derive(Clone, Debug)]
+pub struct Record {
+    pub number: usize,
+    pub kind: Kind,
+    pub id: Option<TransactionId>,
+    pub began: Moment,
+    pub ended: Option<Moment>,
+    pub steps: Vec<Step>,
+    pub ending: Ending,
+}
+
+/// What a transaction may expect of the system.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Kind {
+    /// Reads only, or writes rows that nobody else touches: it never conflicts.
+    Uncontended,
+    Contended,
+    /// Writes only a table that it creates. Its reads take their place in the order at its snapshot.
+    Creating,
+}
+
+impl Record {
+    pub fn is_in_doubt(&self) -> bool {
+        matches!(self.ending, Ending::InDoubt | Ending::Failed(TransactionError::OutcomeUnknown(_)))
+    }
+}
+
+/// One small uncontended request, from start to finish.
+#[derive(Clone, Copy, Debug)]
+pub struct Wait {
+    pub from: Instant,
+    pub to: Instant,
+}
+
+#[derive(Default)]
+pub struct History(Mutex<(Vec<Record>, Moment)>);
+
+impl History {
+    pub fn begin(&self, kind: Kind) -> usize {
+        let (records, moment) = &mut *self.0.lock();
+        *moment += 1;
+        let (number, ending) = (records.len(), Ending::Abandoned);
+        records.push(Record {
+            number,
+            kind,
+            id: None,
+            began: *moment,
+            ended: None,
+            steps: Vec::new(),
+            ending,
+        });
+        number
+    }
+
+    pub fn set_kind(&self, number: usize, kind: Kind) {
+        self.0.lock().0[number].kind = kind;
+    }
+
+    pub fn step(&self, number: usize, step: Step) {
+        tracing::debug!(number, ?step);
+        self.0.lock().0[number].steps.push(step);
+    }
+
+    pub fn ask_to_commit(&self, number: usize, id: Option<TransactionId>) {
+        tracing::debug!(number, id = id.map(tracing::field::display), "committing");
+        let record = &mut self.0.lock().0[number];
+        (record.id, record.ending) = (id, Ending::InDoubt);
+    }
+
+    pub fn end(&self, number: usize, ending: Ending) {
+        tracing::debug!(number, ?ending);
+        let (records, moment) = &mut *self.0.lock();
+        *moment += 1;
+        (records[number].ended, records[number].ending) = (Some(*moment), ending);
+    }
+
+    pub fn finish(&self) -> Vec<Record> {
+        let records = std::mem::take(&mut self.0.lock().0);
+        for record in &records {
+            observer::count(&match &record.ending {
+                Ending::Abandoned => "transactions: abandoned".to_owned(),
+                Ending::InDoubt => "transactions: in doubt".to_owned(),
+                Ending::Committed(None) => "transactions: read only".to_owned(),
+                Ending::Committed(Some(_)) => "transactions: committed".to_owned(),
+                Ending::Failed(error) => format!("transactions: failed with {}", error.sqlstate()),
+            });
+        }
+        records
+    }
+}

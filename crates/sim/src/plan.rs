@@ -1,0 +1,68 @@
+//! The shape of one run. Each seed leaves out some workloads, so that the rest meet each other more often.
+
+use std::sync::Arc;
+
+use understudy_placement::Layout;
+
+use crate::clients::Workload;
+use crate::dice::Dice;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Regime {
+    /// At most one worker is down in each cluster and the council keeps its majority, so clients must
+    /// notice nothing but a short stall.
+    Tolerated,
+    /// Anything, short of destroying both copies of a row. Answers must be right, and order must return.
+    Wild,
+}
+
+#[derive(Debug)]
+pub struct Plan {
+    pub regime: Regime,
+    pub workers: usize,
+    pub cluster_size: usize,
+    pub council_members: u32,
+    pub gateways: u32,
+    pub clients_per_gateway: u64,
+    pub workloads: Vec<Workload>,
+    pub log_bytes: u64,
+    pub missed_change_budget: u64,
+    pub undo_budget: u64,
+}
+
+impl Plan {
+    pub const AMPLE_BYTES: u64 = 1 << 30;
+
+    pub fn draw(dice: &Dice) -> Plan {
+        let regime = dice.pick(&[Regime::Tolerated, Regime::Wild, Regime::Wild]);
+        let mut workloads = dice.shuffled(Workload::ALL);
+        workloads.truncate(dice.roll(1..=Workload::ALL.len() as u64) as usize);
+        Plan {
+            regime,
+            workers: dice.pick(&[2, 2, 3, 3, 3, 4, 4, 4, 5, 6, 7, 8]),
+            cluster_size: dice.pick(&[2, 3, 3, 4, 4]),
+            council_members: dice.pick(&[3, 3, 3, 5]),
+            gateways: dice.pick(&[1, 2]),
+            clients_per_gateway: dice.roll(2..=4),
+            workloads,
+            log_bytes: dice.pick(&[8 << 10, 32 << 10, 256 << 10]),
+            missed_change_budget: dice.pick(&[1 << 10, 16 << 10, Plan::AMPLE_BYTES]),
+            undo_budget: if regime == Regime::Wild && dice.percent(10) { 8 << 10 } else { Plan::AMPLE_BYTES },
+        }
+    }
+
+    pub fn council(&self) -> understudy_council::Config {
+        let layout = Layout::even(self.workers, self.cluster_size).expect("every drawn shape is valid");
+        understudy_council::Config { members: self.council_members, layout: Arc::new(layout) }
+    }
+
+    pub fn worker_settings(&self) -> understudy_worker::Settings {
+        let mut settings = understudy_worker::Settings::new(self.council());
+        settings.storage = understudy_storage::Settings::tiny();
+        settings.fallback.log_bytes = self.log_bytes;
+        settings.fallback.missed_change_budget = self.missed_change_budget;
+        settings.fallback.disk_reserve = 2 << 10;
+        settings.undo_budget = self.undo_budget;
+        settings
+    }
+}

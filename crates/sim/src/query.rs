@@ -1,0 +1,137 @@
+//! A stand-in for the query engine: it scans slices on workers, and writes batches from them.
+//!
+//! It is more trusting than the real one. It asks either of a slice's two workers, whatever the map says of
+//! them, so a copy that answers when it should not is soon found out.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::try_join_all;
+use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, sleep, timeout};
+use understudy_council::Client;
+use understudy_host::{Host, Service};
+use understudy_placement::{Epoch, Slice, SliceId, WorkerId};
+use understudy_rows::{Filter, TableId, batch_of};
+use understudy_transaction::{
+    BulkAction, BulkGrant, BulkWriter, Coordinator, ReadView, Result, TransactionError,
+};
+use understudy_worker::Worker;
+
+use crate::dice::Dice;
+use crate::tables::{Item, shape};
+
+const HEDGE_AFTER: Duration = Duration::from_millis(500);
+const GIVE_UP_AFTER: Duration = Duration::from_secs(9);
+const PRODUCER_SILENCE: Duration = Duration::from_secs(2);
+
+#[derive(Serialize, Deserialize)]
+enum Request {
+    Scan { slice: SliceId, epoch: Epoch, view: ReadView, table: TableId, filter: Filter },
+    Produce(Batch),
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Batch {
+    pub grant: BulkGrant,
+    pub action: BulkAction,
+    pub items: Vec<Item>,
+}
+
+#[derive(Serialize, Deserialize)]
+enum Reply {
+    Scanned(Result<Vec<Item>>),
+    Produced(Result<u64>),
+}
+
+pub fn serve(worker: &Worker) {
+    let served = worker.clone();
+    worker.host().serve(Service::Query, move |_, request| answer(served.clone(), request));
+}
+
+async fn answer(worker: Worker, request: Request) -> Reply {
+    match request {
+        Request::Produce(batch) => Reply::Produced(produce(worker.host(), worker.council(), batch).await),
+        Request::Scan { slice, epoch, view, table, filter } => {
+            let opened = worker.open_view(slice, epoch, view, shape(table), &filter).await;
+            // A real scan takes time, in which its segments may be compacted away.
+            sleep(Duration::from_millis(worker.host().random() % 4)).await;
+            let rows =
+                opened.and_then(|view| view.rows(&filter).map_err(|error| worker.scan_failed(slice, error)));
+            Reply::Scanned(rows.map(|rows| rows.into_iter().map(Item::from_row).collect()))
+        }
+    }
+}
+
+pub async fn produce(host: &Host, council: &Client, Batch { grant, action, items }: Batch) -> Result<u64> {
+    let table = Arc::clone(&grant.table);
+    let memory_bytes = if host.random().is_multiple_of(3) { 256 } else { 1 << 20 };
+    let mut writer = BulkWriter::new(host.clone(), council.clone(), grant, memory_bytes);
+    for items in items.chunks(32) {
+        let mut rows = batch_of(&table, &items.iter().map(Item::to_row).collect::<Vec<_>>())?;
+        if action == BulkAction::Delete {
+            rows = rows.project(&table.key).expect("the key is among the columns");
+        }
+        writer.write(action, rows).await?;
+    }
+    writer.finish().await
+}
+
+/// Writes the batch from a worker. `None` if that worker is lost, though it may yet go on writing.
+pub async fn produce_on(worker: WorkerId, gateway: &Coordinator, batch: Batch) -> Option<Result<u64>> {
+    let call = gateway.host().call(worker.into(), Service::Query, &Request::Produce(batch));
+    match timeout(PRODUCER_SILENCE, call).await {
+        Ok(Ok(Reply::Produced(written))) => Some(written),
+        _ => None,
+    }
+}
+
+/// Which of each slice's workers a scan asks.
+#[derive(Clone, Copy)]
+pub enum Copies {
+    Either,
+    Primary,
+    Fallback,
+}
+
+pub struct Scan<'s> {
+    pub gateway: &'s Coordinator,
+    pub dice: &'s Dice,
+    pub view: ReadView,
+    pub table: TableId,
+    pub filter: Filter,
+    pub copies: Copies,
+}
+
+impl Scan<'_> {
+    pub async fn run(self) -> Result<Vec<Item>> {
+        let layout = self.gateway.council().map().layout.clone();
+        let slices = layout.slices_for_filter(&shape(self.table), &self.filter);
+        Ok(try_join_all(slices.into_iter().map(|slice| self.slice(*layout.slice(slice)))).await?.concat())
+    }
+
+    async fn slice(&self, Slice { id: slice, primary, fallback, .. }: Slice) -> Result<Vec<Item>> {
+        let workers = match self.copies {
+            Copies::Either => self.dice.shuffled([primary, fallback]),
+            Copies::Primary => vec![primary],
+            Copies::Fallback => vec![fallback],
+        };
+        let (start, mut patience) = (Instant::now(), HEDGE_AFTER);
+        while start.elapsed() < GIVE_UP_AFTER {
+            for &worker in &workers {
+                let epoch = self.gateway.council().map().roles(slice).epoch;
+                let (view, table, filter) = (self.view, self.table, self.filter.clone());
+                let request = Request::Scan { slice, epoch, view, table, filter };
+                let call = self.gateway.host().call(worker.into(), Service::Query, &request);
+                match timeout(patience, call).await {
+                    Ok(Ok(Reply::Scanned(Err(error)))) if error.try_other_copy() => {}
+                    Ok(Ok(Reply::Scanned(items))) => return items,
+                    _ => {}
+                }
+            }
+            patience += HEDGE_AFTER;
+            sleep(patience / 16).await;
+        }
+        Err(TransactionError::Unavailable { slice, primary, fallback })
+    }
+}

@@ -1,0 +1,63 @@
+//! The simulator's own runs: a few hundred seeds, the planted bugs, and replay.
+
+use understudy_sim::{Bug, Violation, simulate, sweep};
+
+const SEEDS: u64 = 400;
+
+fn cores() -> usize {
+    std::thread::available_parallelism().map_or(1, usize::from)
+}
+
+#[test]
+fn every_seed_keeps_every_promise_and_the_rare_paths_run() {
+    let totals = sweep(0..SEEDS, cores(), None, |_| true);
+    assert!(totals.failures.is_empty(), "replay each with --seed: {:#?}", totals.failures);
+    let missed: Vec<_> =
+        include_str!("rare_paths.txt").lines().filter(|name| !totals.counts.contains_key(*name)).collect();
+    assert!(missed.is_empty(), "no seed reached {missed:#?}");
+}
+
+#[test]
+fn a_seed_replays_exactly() {
+    for seed in 0..8 {
+        // On another thread, whose hash maps are seeded differently.
+        let again = std::thread::spawn(move || simulate(seed, None));
+        let (first, again) = (simulate(seed, None), again.join().unwrap());
+        assert_eq!((first.trace, first.counts), (again.trace, again.counts), "seed {seed}");
+    }
+}
+
+/// A planted bug must be caught by what clients saw. An assertion or a stall that it sets off does not count.
+fn catches(bug: Bug) {
+    let is_wrong =
+        |violation: &Violation| matches!(violation, Violation::WrongAnswer(_) | Violation::Cycle(_));
+    let totals = sweep(0..5 * SEEDS, cores() / 4 + 1, Some(bug), |report| {
+        !report.verdict.as_ref().is_err_and(is_wrong)
+    });
+    assert!(totals.failures.values().any(is_wrong), "{bug:?} gave no wrong answer: {:#?}", totals.failures);
+}
+
+#[test]
+fn catches_acknowledging_before_the_fallback_syncs() {
+    catches(Bug::AcknowledgeBeforeFallbackSyncs);
+}
+
+#[test]
+fn catches_serving_before_catch_up() {
+    catches(Bug::ServeBeforeCatchUp);
+}
+
+#[test]
+fn catches_skipping_the_read_check() {
+    catches(Bug::SkipReadCheck);
+}
+
+#[test]
+fn catches_skipping_one_undo() {
+    catches(Bug::SkipOneUndo);
+}
+
+#[test]
+fn catches_accepting_an_old_epoch() {
+    catches(Bug::AcceptOldEpoch);
+}
