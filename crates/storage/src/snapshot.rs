@@ -50,10 +50,6 @@ impl Snapshot {
         paths(self.state.segments())
     }
 
-    pub fn files_in(encoded: &[u8]) -> Result<Vec<String>> {
-        Ok(paths(postcard::from_bytes::<State>(encoded)?.segments()))
-    }
-
     /// Reads every row committed by `at`. Tables without any are left out.
     pub fn digests(&self, at: Timestamp) -> Result<BTreeMap<TableId, Digest>> {
         let mut digests = BTreeMap::<_, Digest>::new();

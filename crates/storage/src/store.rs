@@ -160,10 +160,6 @@ impl Store {
         }
     }
 
-    pub fn cached_bytes(&self) -> u64 {
-        self.cache.weight()
-    }
-
     pub(crate) fn note_user(&self, segment: &Arc<Segment>) {
         self.users.lock().entry(segment.file.slice).or_default().push(Arc::downgrade(segment));
     }

@@ -44,7 +44,9 @@ pub fn check(history: &[Record]) -> Result<(), Violation> {
                 committed.insert(writer.number)
             }
             _ => {
-                return Err(Violation::WrongAnswer(format!("element {element} was read and never committed")));
+                return Err(Violation::WrongAnswer(format!(
+                    "element {element} was read and never committed"
+                )));
             }
         };
     }

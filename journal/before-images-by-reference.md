@@ -1,0 +1,43 @@
+# Before-images by reference, for every change
+
+**The problem.** The undo journal has three jobs: rollback, snapshot reads, and checking reads at commit. It must do them
+for a basket of twenty changes and for a night's batch that changes every stock row, while analysts scan the same tables.
+
+**Options.**
+
+1. *Update in place, and copy the old row into the journal; by reference only for bulk changes.* This was the starting
+   design. But a segment is immutable, so the old row stays where it is anyway and the copy is a second one. It also
+   means two kinds of before-image for every reader and every check to understand, and physical undo to pace.
+2. *Two stamps on every version, as in PostgreSQL.* One mechanism, but every scan reads stamps, and a bulk commit must
+   either visit every row or leave readers to look transactions up.
+3. *Never overwrite, and journal addresses.* Each part keeps one set of hidden positions for the newest committed state.
+   A transaction's journal is two sets for each part: what it created and what it replaced.
+
+We took the third, for small and bulk changes alike. The sets are Roaring bitmaps, so one row and a million are the same
+type. Commit is a few set operations a part. Rollback forgets the sets, so there is no physical undo for a writer to
+meet. A fresh snapshot uses the hidden set as it is, and an older one undoes the commits after it. Stamps, the second
+option, are used only when a part is rewritten, to move history that a snapshot still needs from memory into the file.
+
+**The price** is that addresses move in a flush or a compaction. A job records where each version went, and when it ends
+the journals and hidden sets are translated under the slice's lock. Since no file says whether a version is committed,
+undecided rows are flushed and compacted like any others; a large transaction needs no spill of its own.
+
+**Measured** with `examples/measure.rs`: one thread, one slice of the `box` profile, no log, on a shared 32-core machine.
+The median of three runs.
+
+| work | result |
+| --- | --- |
+| commit a load of 2,100,000 rows | 32 µs, with 273 KB of journal |
+| commit the replacement of all 416,000 stock rows | 64 µs, pinning 3.9 MB of old segments and journal |
+| a basket: 10 lookups, 20 puts and the commit | 58 µs |
+| the longest that finishing a job held the lock, in 62,400 baskets | 1.7 ms |
+| scan two columns of 2,724,000 sale lines, none hidden | 0.11 ms, since nothing is copied |
+| scan two columns of 416,000 stock rows, after Zipf updates | 1.4 ms, to gather around the hidden ones |
+
+**What failed.** The first policy left alone any segment whose rows were all replaced, expecting the horizon to remove
+it. Under a held snapshot, every flush of a hot row is such a segment, so none of them would ever have been merged. They
+are merged now; the test that holds a snapshot over 3,000 commits ends with four segments.
+
+The model test passed 1,200 random histories of 600 steps. To see whether that meant anything we broke the code in five
+ways, such as dropping uncommitted rows in a job and losing one commit that arrived during it. Each was caught within the
+40 histories that run by default.
