@@ -8,15 +8,17 @@
 //! more can count in the epoch, and the council's compare-and-swap lets only one claim win.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use tokio::time::timeout;
 use understudy_council::Change;
 use understudy_host::probe;
 use understudy_placement::{Epoch, Member, Position, Roles, Slice, Witness};
 
+use crate::entry::Entry;
 use crate::messages::{Holding, PeerTestimony, Request, WitnessTestimony};
 use crate::witness::Page;
-use crate::{Machine, Role, SliceCopy};
+use crate::{Fallback, Machine, Role, SliceCopy};
 
 /// After a cold start the others are given this many silences to come up, and more in a new system, where
 /// thousands of workers may be starting and there is no hurry.
@@ -58,6 +60,14 @@ fn judge(
     }
 }
 
+impl<M: Machine> Fallback<M> {
+    /// The operator's word that this process started on its worker's latest disk. It is for a last copy whose
+    /// witness is lost for good, and does not help a disk that is known to be old.
+    pub fn vouch_for_disk(&self) {
+        self.node.operator_vouches.store(true, Relaxed);
+    }
+}
+
 impl<M: Machine> SliceCopy<M> {
     /// One attempt. Gives why it made no claim, if an operator might want to know.
     pub(crate) async fn claim(self: &Arc<Self>, roles: Roles) -> Result<(), &'static str> {
@@ -79,7 +89,7 @@ impl<M: Machine> SliceCopy<M> {
                 Err(_) => {}
             }
         }
-        let witness = self.ask_witness(&roles).await;
+        let mut witness = self.ask_witness(&roles).await;
         let health = node.health.borrow().clone();
         self.watch_outsiders_if_needed(&health);
         let appointed = self.candidates.best(&health, None);
@@ -91,6 +101,9 @@ impl<M: Machine> SliceCopy<M> {
             self.complete_from(&witness.page, roles.epoch).await;
         }
         let Some(own) = self.holding(&roles) else { return Ok(()) };
+        if node.operator_vouches.load(Relaxed) {
+            witness.get_or_insert_default().vouched = true;
+        }
         let (acting, standby) = match judge(&self.slice, roles.floor, own, peer, witness.as_ref()) {
             Finding::Unconfirmed => return Err("neither its peer nor its witness can confirm its disk"),
             Finding::OldDisk => {
@@ -133,6 +146,10 @@ impl<M: Machine> SliceCopy<M> {
 
     /// Takes the entries that reached the witness but not this disk. Nobody can tell whether they counted.
     async fn complete_from(&self, page: &Page, epoch: Epoch) {
+        // They were synced before any entry named them, though this disk's log does not name them yet.
+        let mut files: Vec<_> = page.tail.iter().flat_map(Entry::files::<M>).collect();
+        files.retain(|file| self.node.host.disk.open(file).is_ok());
+        self.files.lock().whole.extend(files);
         let synced = {
             let state = &mut *self.state.lock();
             if state.roles.epoch == epoch && state.last < page.last() && state.last >= page.secured {
@@ -155,7 +172,7 @@ impl<M: Machine> SliceCopy<M> {
             (state.machine.snapshot(), state.last)
         };
         let has_all_files = self.files.lock().lacking(M::files_of_snapshot(&snapshot)).is_empty();
-        let vouched = self.node.book.lock().vouches_for(named.incarnation);
+        let vouched = self.node.book.lock().vouches_as_copy(named.incarnation);
         Some(Holding { member: self.node.me, last, has_all_files, vouched })
     }
 

@@ -6,7 +6,10 @@
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use understudy_host::codec;
 use understudy_placement::{Epoch, Position};
+
+use crate::{FilePath, Machine};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Entry {
@@ -38,6 +41,11 @@ impl Entry {
 
     pub fn follows(&self, last: Position) -> bool {
         self.position.index == last.index + 1 && self.previous_epoch == last.epoch
+    }
+
+    pub fn files<M: Machine>(&self) -> Vec<FilePath> {
+        let Body::Machine(encoded) = &self.body else { return Vec::new() };
+        codec::decode(encoded).map(|entry| M::files_of_entry(&entry)).unwrap_or_default()
     }
 
     pub fn bytes(&self) -> u64 {

@@ -111,7 +111,7 @@ pub struct Holding {
     pub vouched: bool,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct WitnessTestimony {
     pub page: Page,
     pub vouched: bool,

@@ -37,6 +37,7 @@ pub struct Node {
     /// Some slice's roles may need to change.
     pub review_roles: Notify,
     pub disk_full: AtomicBool,
+    pub operator_vouches: AtomicBool,
     pub failovers: AtomicU64,
 }
 

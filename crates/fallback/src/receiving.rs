@@ -53,7 +53,7 @@ impl<M: Machine> Fallback<M> {
             let planted = self.node.host.planted(Bug::AcceptOldEpoch);
             return if planted { Ok(Taken::default()) } else { Err(Refusal::Unwilling) };
         }
-        let complete = book.take(&note);
+        let complete = book.take(&note, to);
         let record = self.node.log.append(&Record::Note(note));
         if complete { Ok(Taken { record, valid_in: None }) } else { Err(Refusal::Gap) }
     }

@@ -3,7 +3,7 @@
 //! Recovery never fails because of damage, and never decides that a copy is current. Each copy comes back as
 //! some true earlier state of its slice: its checkpoint, and the entries that follow on from it without a gap.
 //! A torn last batch is normal. A gap before an intact batch, or a bad checkpoint, is damage, and the worker
-//! then vouches to nobody for what its earlier incarnations knew.
+//! then vouches to nobody for what that may have swallowed.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
@@ -161,13 +161,14 @@ impl<M: Machine> Recovered<M> {
         if batch.first != self.expected && !is_new_incarnation {
             let is_first = self.log_files.is_empty() && batch.offset == 0;
             self.last_gap = if is_first { self.last_gap } else { (file.number, batch.offset) };
+            self.book.notes_were_lost();
         }
         for (serial, record) in batch.records() {
             self.expected = Serial { number: serial.number + 1, ..serial };
             contents.add(serial, &record);
             match record {
                 Record::Summary(summary) => self.read_summary(summary)?,
-                Record::Note(note) => _ = self.book.take(&note),
+                Record::Note(note) => _ = self.book.take(&note, serial.incarnation),
                 Record::Entry { slice, entry, missed } => self.read_entry(serial, slice, entry, missed)?,
             }
         }
@@ -220,7 +221,7 @@ impl<M: Machine> Recovered<M> {
             self.report_damage(format_args!("log file {gap_file} is damaged before byte {gap_offset}"));
         }
         if self.damaged {
-            self.book.vouch_for_nothing();
+            self.book.copies_were_damaged(self.me.incarnation);
         }
         let first_file = self.first_file;
         for trimmed in self.log_files.extract_if(.., |file| file.name.number < first_file) {

@@ -26,7 +26,7 @@ impl<M: Machine> Fallback<M> {
                 let mut book = self.node.book.lock();
                 encode(&WitnessTestimony {
                     page: book.testify(slice, epoch),
-                    vouched: book.vouches_for(appointed),
+                    vouched: book.vouches_as_witness(slice, appointed),
                 })
             }
             Request::AskPeer { from, roles } => encode(&copy?.testify(from, roles)),

@@ -37,6 +37,8 @@ pub struct Page {
     pub secured: Position,
     /// The entries that follow `secured`.
     pub tail: VecDeque<Entry>,
+    /// The incarnation that took the last note, unless damage may have swallowed a later one.
+    kept_by: Option<Incarnation>,
 }
 
 impl Page {
@@ -49,8 +51,10 @@ impl Page {
 /// Everything that a worker can testify to.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Book {
-    /// The incarnations whose logs this disk holds intact, oldest first.
+    /// The incarnations whose notes this disk holds intact, oldest first.
     incarnations: VecDeque<Incarnation>,
+    /// The last incarnation to find damage. The copies of earlier ones may have had more than the disk shows.
+    found_damage: Incarnation,
     pages: BTreeMap<SliceId, Page>,
     /// For each slice, the last epoch in which testimony was given. A restart closes those epochs anyway,
     /// because a note is addressed to one incarnation.
@@ -70,14 +74,24 @@ impl Book {
         self.incarnations.back().copied().unwrap_or_default()
     }
 
-    /// The disk is damaged, so earlier incarnations may have known more than it shows.
-    pub fn vouch_for_nothing(&mut self) {
+    /// Recovery has skipped part of the log. A later note makes up for that, for its own slice.
+    pub fn notes_were_lost(&mut self) {
         self.incarnations.clear();
+        self.pages.values_mut().for_each(|page| page.kept_by = None);
+    }
+
+    pub fn copies_were_damaged(&mut self, found_by: Incarnation) {
+        self.found_damage = found_by;
+    }
+
+    pub fn vouches_as_witness(&self, slice: SliceId, appointed: Incarnation) -> bool {
+        self.incarnations.contains(&appointed)
+            || self.pages.get(&slice).is_some_and(|page| page.kept_by == Some(appointed))
     }
 
     /// An incarnation that never ran has nothing to forget.
-    pub fn vouches_for(&self, incarnation: Incarnation) -> bool {
-        incarnation == Incarnation::default() || self.incarnations.contains(&incarnation)
+    pub fn vouches_as_copy(&self, named: Incarnation) -> bool {
+        named == Incarnation::default() || (named >= self.found_damage && self.incarnations.contains(&named))
     }
 
     pub fn is_open(&self, slice: SliceId, epoch: Epoch) -> bool {
@@ -86,10 +100,10 @@ impl Book {
     }
 
     /// False if an earlier note is missing.
-    pub fn take(&mut self, note: &Note) -> bool {
+    pub fn take(&mut self, note: &Note, taken_by: Incarnation) -> bool {
         let page = self.pages.entry(note.slice).or_default();
         if note.epoch > page.epoch {
-            *page = Page { epoch: note.epoch, secured: note.secured, tail: VecDeque::new() };
+            *page = Page { epoch: note.epoch, secured: note.secured, ..Page::default() };
         }
         page.secured = page.secured.max(note.secured);
         while page.tail.front().is_some_and(|entry| entry.position.index <= page.secured.index) {
@@ -100,7 +114,9 @@ impl Book {
                 page.tail.push_back(entry.clone());
             }
         }
-        page.last().index >= note.upto
+        let complete = page.last().index >= note.upto;
+        page.kept_by = if complete { Some(taken_by) } else { page.kept_by };
+        complete
     }
 
     /// Also closes the epoch. Otherwise a primary that is alive but out of the asker's reach could go on to
@@ -118,6 +134,7 @@ mod tests {
     use crate::entry::Body;
 
     const SLICE: SliceId = SliceId(3);
+    const ME: Incarnation = Incarnation(1);
 
     fn note(epoch: u64, secured: u64, entries: std::ops::RangeInclusive<u64>) -> Note {
         let epoch = Epoch(epoch);
@@ -130,17 +147,28 @@ mod tests {
     #[test]
     fn keeps_only_what_the_copies_may_lack() {
         let mut book = Book::default();
-        assert!(book.take(&note(1, 4, 5..=7)));
-        assert!(book.take(&note(1, 6, 8..=9)));
-        assert!(!book.take(&note(1, 6, 12..=12)), "entries 10 and 11 were lost on the way");
+        assert!(book.take(&note(1, 4, 5..=7), ME));
+        assert!(book.take(&note(1, 6, 8..=9), ME));
+        assert!(!book.take(&note(1, 6, 12..=12), ME), "entries 10 and 11 were lost on the way");
         let page = book.testify(SLICE, Epoch(1));
         assert_eq!((page.secured.index, page.tail.len(), page.last().index), (6, 3, 9));
     }
 
     #[test]
+    fn after_damage_it_vouches_only_for_slices_with_a_later_note() {
+        let mut book = Book::default();
+        book.begin(ME);
+        book.take(&note(1, 4, 5..=7), ME);
+        book.notes_were_lost();
+        assert!(!book.vouches_as_witness(SLICE, ME));
+        book.take(&note(1, 8, 9..=9), ME);
+        assert!(book.vouches_as_witness(SLICE, ME) && !book.vouches_as_witness(SLICE.next(), ME));
+    }
+
+    #[test]
     fn nothing_more_counts_in_an_epoch_once_testimony_is_given() {
         let mut book = Book::default();
-        book.take(&note(2, 4, 5..=5));
+        book.take(&note(2, 4, 5..=5), ME);
         assert!(!book.is_open(SLICE, Epoch(1)) && book.is_open(SLICE, Epoch(2)));
         book.testify(SLICE, Epoch(2));
         assert!(!book.is_open(SLICE, Epoch(2)) && book.is_open(SLICE, Epoch(3)));

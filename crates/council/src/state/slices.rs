@@ -20,7 +20,7 @@ pub(crate) struct Slices {
     last_changed: BTreeMap<SliceId, MapVersion>,
     /// The same pairs by version, so that news costs what changed and not what exists.
     by_version: BTreeSet<(MapVersion, SliceId)>,
-    /// Where the council stands in as witness: the highest position of the slice's present epoch.
+    /// Where the council stands in as witness: the highest position that it has been told, in any epoch.
     witnessed: BTreeMap<SliceId, Position>,
 }
 
@@ -77,8 +77,6 @@ impl Slices {
             self.by_version.remove(&(before, slice));
         }
         self.by_version.insert((self.map.version, slice));
-        // The new floor covers it.
-        self.witnessed.remove(&slice);
         Some(Verdict { roles: new, refusal: None })
     }
 
