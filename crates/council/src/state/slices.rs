@@ -20,7 +20,8 @@ pub(crate) struct Slices {
     last_changed: BTreeMap<SliceId, MapVersion>,
     /// The same pairs by version, so that news costs what changed and not what exists.
     by_version: BTreeSet<(MapVersion, SliceId)>,
-    /// Where the council stands in as witness: the highest position that it has been told, in any epoch.
+    /// Where the council stands in as witness: the highest position that it was told. It outlasts its epoch,
+    /// because entries may go on counting between the choice of a new floor and the swap.
     witnessed: BTreeMap<SliceId, Position>,
 }
 

@@ -1,0 +1,87 @@
+//! Changes of roles: a copy asks, the council compares and swaps, and each copy hears of it when it does.
+
+use crate::log::Record;
+use crate::state::{Gate, Request, Role, Roles, Side, State, Tenure};
+use crate::{Design, Rule, Taken, require};
+
+impl Design {
+    /// The witness stays, so the floor can too. This is also how a primary withdraws any other request:
+    /// whichever is swapped first ends the epoch.
+    pub(crate) fn ask_to_serve_alone(&self, state: &mut State, side: Side) -> Taken {
+        let copy = state[side];
+        let sealed = copy.roles.epoch < state.witness.sealed_below;
+        require(copy.is_current() && (copy.roles.standby.is_some() || copy.tenure.gate != Gate::Open || sealed))?;
+        self.ask(state, side, Roles { acting: copy.member, standby: None, ..copy.roles })
+    }
+
+    pub(crate) fn ask_to_hand_back(&self, state: &mut State, side: Side) -> Taken {
+        let copy = state[side];
+        require(side == Side::Fallback && copy.role == Role::Acting && copy.tenure.gate == Gate::Open)?;
+        require(copy.tenure.secured == copy.length() && state.counted == copy.log)?;
+        state[side].tenure.gate = Gate::AskedToHandBack;
+        let (acting, standby) = (copy.roles.standby?, Some(copy.member));
+        self.ask(state, side, Roles { acting, standby, floor: copy.secured(), ..copy.roles })
+    }
+
+    /// A witness may be replaced although it lives, so the old one is lost only once this is swapped.
+    pub(crate) fn ask_for_new_witness(&self, state: &mut State, side: Side) -> Taken {
+        let copy = state[side];
+        require(copy.role == Role::Acting && copy.tenure.gate == Gate::Open)?;
+        require(copy.roles.witness < self.bounds.witness_losses)?;
+        if self.keeps(Rule::PauseForNewWitness) {
+            state[side].tenure.gate = Gate::Asked;
+        }
+        let floor = if self.keeps(Rule::FloorsAreDurable) { copy.secured() } else { copy.log.end() };
+        self.ask(state, side, Roles { witness: copy.roles.witness + 1, floor, ..copy.roles })
+    }
+
+    /// Asks for `roles` in the epoch after theirs.
+    pub(crate) fn ask(&self, state: &mut State, from: Side, roles: Roles) -> Taken {
+        let request = Request { from, roles: Roles { epoch: roles.epoch + 1, ..roles } };
+        if let Err(place) = state.requests.binary_search(&request) {
+            let (before, after) = state.requests.split_at(place);
+            state.requests = before.iter().chain([&request]).chain(after).copied().collect();
+        }
+        self.drop_hopeless_requests(state);
+        Some(())
+    }
+
+    pub(crate) fn swap(&self, state: &mut State, nth: usize) -> Taken {
+        let request = *state.requests.get(nth)?;
+        state.requests = state.requests.iter().copied().filter(|other| *other != request).collect();
+        state.roles = Roles { epoch: state.roles.epoch + 1, ..request.roles };
+        if state.roles.witness > state.witness.number {
+            state.replace_witness();
+        }
+        self.drop_hopeless_requests(state);
+        Some(())
+    }
+
+    /// The council's comparisons. A request that fails one fails it for ever, so it need not wait its turn.
+    pub(crate) fn drop_hopeless_requests(&self, state: &mut State) {
+        let may_succeed = |Request { from, roles }: &Request| {
+            let current = roles.epoch == state.roles.epoch + 1 && state.roles.names(*from);
+            (current || !self.keeps(Rule::CompareEpochs)) && roles.copies().all(|copy| copy == state[copy.side].member)
+        };
+        state.requests = state.requests.iter().copied().filter(may_succeed).collect();
+    }
+
+    pub(crate) fn hear_from_council(&self, state: &mut State, side: Side) -> Taken {
+        let (roles, copy) = (state.roles, &mut state[side]);
+        require(roles.epoch > copy.roles.epoch)?;
+        copy.roles = roles;
+        if roles.acting != copy.member {
+            copy.role = if roles.standby == Some(copy.member) { Role::Standby } else { Role::Stale };
+            copy.tenure = Tenure::default();
+        } else if copy.role == Role::Acting {
+            let acknowledged = roles.standby.map_or(0, |_| copy.tenure.acknowledged);
+            copy.tenure = Tenure { gate: Gate::Open, follower: roles.standby, acknowledged, ..copy.tenure };
+        } else {
+            copy.role = Role::Acting;
+            copy.append(Record::Blank);
+            let (secured, opening) = (copy.synced, copy.length());
+            copy.tenure = Tenure { follower: roles.standby, secured, opening, ..Tenure::default() };
+        }
+        Some(())
+    }
+}

@@ -1,0 +1,88 @@
+//! The four promises, as things that are true of every state.
+
+use stateright::Property;
+
+use crate::log::Record;
+use crate::state::{Role, Side, State, Writer};
+use crate::{Bounds, Design, Step};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Promise {
+    Durable,
+    Serializable,
+    Available,
+    CaughtUp,
+}
+
+impl Promise {
+    pub const ALL: [Promise; 4] = [Promise::Durable, Promise::Serializable, Promise::Available, Promise::CaughtUp];
+
+    pub fn name(self) -> &'static str {
+        match self {
+            Promise::Durable => "an acknowledged commit is durable on every current copy",
+            Promise::Serializable => "transactions are atomic, and reads see exactly the commits below them",
+            Promise::Available => "either current copy can carry on without the other",
+            Promise::CaughtUp => "a copy serves only once it holds all that has counted",
+        }
+    }
+}
+
+/// The last is no promise: it shows that the bounds leave room for a restart to matter.
+pub(crate) fn properties() -> Vec<Property<Design>> {
+    vec![
+        Property::always(Promise::Durable.name(), |_, state| is_durable(state)),
+        Property::always(Promise::Serializable.name(), |_, state| is_serializable(state)),
+        Property::always(Promise::Available.name(), is_available),
+        Property::always(Promise::CaughtUp.name(), |_, state| is_caught_up(state)),
+        Property::sometimes("a restarted copy serves a commit", |_, state: &State| {
+            let mut restarted = state.copies.iter().filter(|copy| copy.member.incarnation > 0 && copy.is_current());
+            restarted.any(|copy| copy.log.holds(Record::Committed(Writer::First)))
+        }),
+    ]
+}
+
+fn is_durable(state: &State) -> bool {
+    let on_disk = |side: Side, record| state[side].log.first(state[side].synced).holds(record);
+    let everywhere = |record| Side::BOTH.into_iter().all(|side| !state.is_named(side) || on_disk(side, record));
+    let mut acknowledged = Writer::BOTH.into_iter().filter(|&writer| state.counted.holds(Record::Committed(writer)));
+    acknowledged.all(|writer| everywhere(Record::Prepared(writer)) && everywhere(Record::Committed(writer)))
+}
+
+/// A read that misses a transaction with a lower timestamp has seen it aborted.
+fn is_serializable(state: &State) -> bool {
+    let atomic = state.transactions.iter().all(|each| !(each.seen_committed && each.seen_aborted));
+    let write_skew = state.transactions.iter().all(|each| each.seen_committed);
+    atomic && !write_skew
+}
+
+fn is_caught_up(state: &State) -> bool {
+    let serving = |side: &Side| state[*side].is_current() && state[*side].roles.epoch == state.roles.epoch;
+    Side::BOTH.into_iter().filter(serving).all(|side| state[side].log.starts_with(&state.counted))
+}
+
+/// Whichever worker dies now, if the other holds a current copy then that one can settle the first transaction.
+/// A copy that has restarted is excused if its disk is bad, or if there is no witness left to vouch for it.
+fn is_available(design: &Design, state: &State) -> bool {
+    let vouched_for = |side| state.bad_disk != Some(side) && state.witness.number == state.roles.witness;
+    let must_survive = |&side: &Side| state.is_named(side) || (state.roles.names(side) && vouched_for(side));
+    Side::BOTH.into_iter().filter(must_survive).all(|side| carries_on_alone(design, *state, side))
+}
+
+fn carries_on_alone(design: &Design, mut state: State, side: Side) -> bool {
+    use Step::*;
+    let design = Design { bounds: Bounds { witness_losses: state.witness.number, ..design.bounds }, ..*design };
+    let round = [HearFromCouncil(side), Abort(side), Count(side)];
+    let appeals = [AskToServeAlone(side), ReclaimByWitness(side), AskForNewWitness(side)];
+    for _ in 0..4 {
+        round.into_iter().for_each(|step| _ = design.take(&mut state, step));
+        let copy = state[side];
+        if copy.role == Role::Acting && copy.roles == state.roles && state.counted == copy.log && copy.log.has_decided(Writer::First) && state.roles.standby.is_none() {
+            return true;
+        }
+        appeals.into_iter().for_each(|step| _ = design.take(&mut state, step));
+        if let Some(own) = state.requests.iter().position(|request| request.from == side) {
+            design.take(&mut state, Swap(own));
+        }
+    }
+    false
+}

@@ -1,0 +1,123 @@
+//! Crashes, and the two ways back from one: catching up with a survivor, or proving that one's disk is current.
+
+use crate::log::{Entry, Log, Record};
+use crate::state::{Gate, Member, Role, Roles, Side, SliceCopy, State, Witness};
+use crate::{Design, Rule, Taken, require};
+
+impl State {
+    pub(crate) fn replace_witness(&mut self) {
+        self.witness = Witness { number: self.witness.number + 1, ..Witness::default() };
+    }
+}
+
+impl Design {
+    /// Keeping fewer entries than were synced is an old disk, and keeping none an empty one.
+    pub(crate) fn crash(&self, state: &mut State, side: Side, kept: usize) -> Taken {
+        let copy = state[side];
+        self.restart(state, side, copy.log.first(kept as u8), kept < usize::from(copy.synced))
+    }
+
+    pub(crate) fn restore_diverged_disk(&self, state: &mut State, side: Side) -> Taken {
+        let log = state[side].diverged;
+        require(!log.is_empty())?;
+        self.restart(state, side, log, true)
+    }
+
+    fn restart(&self, state: &mut State, side: Side, log: Log, bad_disk: bool) -> Taken {
+        require(state.crashes < self.bounds.crashes && !(bad_disk && state.bad_disk.is_some()))?;
+        state.crashes += 1;
+        state.bad_disk = state.bad_disk.or(bad_disk.then_some(side));
+        let (old, roles) = (state[side], state.roles);
+        let member = Member { side, incarnation: old.member.incarnation + 1 };
+        state[side] = match self.keeps(Rule::RestartsAreStale) {
+            true => SliceCopy { member, roles, log, diverged: old.diverged, ..SliceCopy::default() },
+            false => SliceCopy { log, ..old },
+        };
+        state[side].sync();
+        if state.crashes == self.bounds.crashes || state.bad_disk.is_some() {
+            // No disk can be restored any more, and states that differ only in this are one.
+            state.copies.iter_mut().for_each(|copy| copy.diverged = Log::default());
+        }
+        self.drop_hopeless_requests(state);
+        Some(())
+    }
+
+    pub(crate) fn lose_witness(&self, state: &mut State) -> Taken {
+        require(state.witness.number < self.bounds.witness_losses)?;
+        state.replace_witness();
+        Some(())
+    }
+
+    /// A copy that was current before it restarted asks the witness whether its disk is.
+    pub(crate) fn reclaim_by_witness(&self, state: &mut State, side: Side) -> Taken {
+        let copy = state[side];
+        require(copy.role == Role::Stale && copy.roles.names(side) && copy.roles.witness == state.witness.number)?;
+        if self.keeps(Rule::SealTheWitness) {
+            state.witness.sealed_below = state.witness.sealed_below.max(copy.roles.epoch + 1);
+        }
+        let witness = state.witness;
+        let lacks_only_the_tail = copy.log.end() >= witness.secured && witness.log.continues(&copy.log);
+        if lacks_only_the_tail && self.keeps(Rule::CompleteFromTheWitness) {
+            state[side].log = witness.log;
+            state[side].sync();
+        }
+        if state[side].log.end() >= witness.log.end() || !self.keeps(Rule::AskTheWitness) {
+            self.reclaim(state, side, None);
+        }
+        Some(())
+    }
+
+    /// Both were current, and both restarted. At most one disk is bad, so the longer log holds all that counted.
+    pub(crate) fn reclaim_by_peer(&self, state: &mut State, side: Side) -> Taken {
+        let (copy, peer) = (state[side], state[side.peer()]);
+        require(copy.role == Role::Stale && peer.role == Role::Stale && copy.roles == peer.roles)?;
+        require(copy.roles.standby.is_some() && copy.log.end() >= peer.log.end())?;
+        self.reclaim(state, side, (copy.log.end() == peer.log.end()).then_some(peer.member))
+    }
+
+    /// With an equal peer, both become current at once.
+    fn reclaim(&self, state: &mut State, side: Side, equal: Option<Member>) -> Taken {
+        let copy = state[side];
+        require(copy.log.end() >= copy.roles.floor)?;
+        let (acting, standby) = match equal {
+            Some(peer) if peer.side == Side::Primary => (peer, Some(copy.member)),
+            _ => (copy.member, equal),
+        };
+        self.ask(state, side, Roles { acting, standby, floor: copy.log.end(), ..copy.roles })
+    }
+
+    /// A returner whose log is a prefix of the survivor's is shipped the rest, from the missed-change record.
+    /// Any other takes a snapshot.
+    pub(crate) fn join(&self, state: &mut State, side: Side) -> Taken {
+        let may_be_restored = state.crashes < self.bounds.crashes && state.bad_disk.is_none();
+        let [returner, survivor] = state.pair(side);
+        require(returner.role == Role::Stale && survivor.role == Role::Acting && survivor.roles.standby.is_none())?;
+        let tenure = survivor.tenure;
+        require(tenure.gate == Gate::Open && tenure.secured >= tenure.opening && returner.roles == survivor.roles)?;
+        if !survivor.log.continues(&returner.log) && self.keeps(Rule::DropDivergedTails) {
+            returner.diverged = if may_be_restored { returner.log } else { Log::default() };
+            returner.log = survivor.log.iter().map(|&entry| self.as_caught_up(entry)).collect();
+            returner.sync();
+        }
+        returner.role = Role::Joining;
+        (survivor.tenure.follower, survivor.tenure.acknowledged) = (Some(returner.member), 0);
+        Some(())
+    }
+
+    fn as_caught_up(&self, entry: Entry) -> Entry {
+        match entry.record {
+            Record::Prepared(_) if !self.keeps(Rule::CatchUpCarriesPrepares) => Entry { record: Record::Blank, ..entry },
+            _ => entry,
+        }
+    }
+
+    pub(crate) fn ask_to_promote(&self, state: &mut State, side: Side) -> Taken {
+        let copy = state[side];
+        require(copy.role == Role::Acting && copy.roles.standby.is_none() && copy.tenure.gate == Gate::Open)?;
+        require(copy.tenure.acknowledged >= copy.tenure.secured || !self.keeps(Rule::CatchUpBeforePromotion))?;
+        if self.keeps(Rule::WaitOnceAsked) {
+            state[side].tenure.gate = Gate::Asked;
+        }
+        self.ask(state, side, Roles { standby: Some(copy.tenure.follower?), floor: copy.secured(), ..copy.roles })
+    }
+}

@@ -1,0 +1,68 @@
+//! The log's way from the acting primary to counting: shipped, synced on both copies, and witnessed.
+
+use crate::log::{Log, Record};
+use crate::state::{Gate, Role, Side, SliceCopy, State, Writer};
+use crate::{Design, Rule, Taken, require};
+
+impl Design {
+    fn follows(&self, follower: &SliceCopy, acting: &SliceCopy) -> bool {
+        let in_epoch = matches!(follower.role, Role::Standby | Role::Joining) && follower.roles.epoch == acting.roles.epoch;
+        let in_step = acting.log.continues(&follower.log) || !self.keeps(Rule::DropDivergedTails);
+        acting.tenure.follower == Some(follower.member) && ((in_epoch && in_step) || !self.keeps(Rule::RejectOldEpochs))
+    }
+
+    pub(crate) fn ship(&self, state: &mut State, side: Side) -> Taken {
+        let [acting, follower] = state.pair(side);
+        require(self.follows(follower, acting))?;
+        follower.log.push(*acting.log.get(follower.log.len())?);
+        Some(())
+    }
+
+    pub(crate) fn collect_acknowledgement(&self, state: &mut State, side: Side) -> Taken {
+        let [acting, follower] = state.pair(side);
+        require(self.follows(follower, acting))?;
+        if self.keeps(Rule::StandbySyncsFirst) {
+            follower.sync();
+        }
+        acting.tenure.acknowledged = follower.length().min(acting.length());
+        Some(())
+    }
+
+    /// Entries go to the witness at the same moment as to the standby, so it may be ahead of both disks.
+    pub(crate) fn tell_witness_early(&self, state: &mut State, side: Side) -> Taken {
+        let log = state[side].log;
+        tell_witness(state, side, log)
+    }
+
+    /// The primary syncs, and what is then durable on every current copy counts if the witness takes it.
+    pub(crate) fn count(&self, state: &mut State, side: Side) -> Taken {
+        let accusing = state.requests.iter().any(|request| request.from == side && request.roles.standby.is_none());
+        let copy = &mut state[side];
+        require(copy.role == Role::Acting && copy.tenure.gate == Gate::Open)?;
+        let alone = copy.roles.standby.is_none() || (accusing && !self.keeps(Rule::RemovalComesFirst));
+        let secured = if alone { copy.length() } else { copy.tenure.acknowledged };
+        require(secured >= copy.tenure.opening.max(copy.tenure.secured))?;
+        copy.sync();
+        copy.tenure.secured = secured;
+        let log = copy.log.first(secured);
+        if tell_witness(state, side, log).is_some() {
+            for writer in Writer::BOTH {
+                state[writer].seen_committed |= log.holds(Record::Committed(writer));
+                state[writer].seen_aborted |= log.holds(Record::Aborted(writer));
+            }
+            state.counted = if log.len() > state.counted.len() { log } else { state.counted };
+        }
+        Some(())
+    }
+}
+
+fn tell_witness(state: &mut State, side: Side, log: Log) -> Taken {
+    let (copy, witness) = (state[side], &mut state.witness);
+    require(copy.role == Role::Acting && copy.tenure.secured >= copy.tenure.opening)?;
+    require(witness.number == copy.roles.witness && copy.roles.epoch >= witness.sealed_below.max(witness.epoch))?;
+    if copy.roles.epoch > witness.epoch || log.len() > witness.log.len() {
+        witness.log = log;
+    }
+    (witness.epoch, witness.secured) = (copy.roles.epoch, copy.secured());
+    Some(())
+}

@@ -1,0 +1,235 @@
+//! Everything that can differ between two moments.
+
+use std::ops::{Index, IndexMut};
+
+use crate::log::{Entry, Few, Log, Position, Record};
+
+/// One of the slice's two workers.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub enum Side {
+    #[default]
+    Primary,
+    Fallback,
+}
+
+impl Side {
+    pub const BOTH: [Side; 2] = [Side::Primary, Side::Fallback];
+
+    pub fn peer(self) -> Side {
+        Side::BOTH[1 - self as usize]
+    }
+}
+
+/// One of the two transactions.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Writer {
+    First,
+    Second,
+}
+
+impl Writer {
+    pub const BOTH: [Writer; 2] = [Writer::First, Writer::Second];
+
+    pub fn other(self) -> Writer {
+        Writer::BOTH[1 - self as usize]
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Member {
+    pub side: Side,
+    pub incarnation: u8,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Roles {
+    pub epoch: u8,
+    pub acting: Member,
+    pub standby: Option<Member>,
+    /// Which witness: each one that is lost is followed by another.
+    pub witness: u8,
+    pub floor: Position,
+}
+
+impl Roles {
+    pub fn copies(&self) -> impl Iterator<Item = Member> + use<> {
+        [self.acting].into_iter().chain(self.standby)
+    }
+
+    pub fn names(&self, side: Side) -> bool {
+        self.copies().any(|copy| copy.side == side)
+    }
+}
+
+/// On its way to the council.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Request {
+    pub from: Side,
+    pub roles: Roles,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub enum Role {
+    #[default]
+    Stale,
+    Joining,
+    Standby,
+    Acting,
+}
+
+/// What an acting primary has stopped doing, until the epoch changes, because of what it asked the council.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub enum Gate {
+    #[default]
+    Open,
+    /// Nothing more counts.
+    Asked,
+    /// Nothing more is appended either.
+    AskedToHandBack,
+}
+
+/// What a copy knows for as long as it is the acting primary. The numbers are lengths of its log.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Tenure {
+    pub gate: Gate,
+    /// The standby or joiner that it ships to, and how much that has synced.
+    pub follower: Option<Member>,
+    pub acknowledged: u8,
+    /// Durable on every current copy.
+    pub secured: u8,
+    /// Up to and including the blank entry that opened the tenure.
+    pub opening: u8,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct SliceCopy {
+    pub member: Member,
+    pub role: Role,
+    /// As this copy last heard them.
+    pub roles: Roles,
+    pub log: Log,
+    pub synced: u8,
+    pub tenure: Tenure,
+    /// A log that this copy gave up, and that an old disk might bring back.
+    pub diverged: Log,
+}
+
+impl SliceCopy {
+    pub fn is_current(&self) -> bool {
+        matches!(self.role, Role::Acting | Role::Standby)
+    }
+
+    pub fn length(&self) -> u8 {
+        self.log.len() as u8
+    }
+
+    pub fn sync(&mut self) {
+        self.synced = self.length();
+    }
+
+    pub fn secured(&self) -> Position {
+        self.log.first(self.tenure.secured).end()
+    }
+
+    pub fn append(&mut self, record: Record) {
+        self.log.push(Entry { epoch: self.roles.epoch, record });
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Witness {
+    pub number: u8,
+    pub epoch: u8,
+    /// It can give a copy the entries of `log` that come after `secured`, and no others.
+    pub secured: Position,
+    pub log: Log,
+    /// It hears nothing more from the epochs below this.
+    pub sealed_below: u8,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub enum Phase {
+    #[default]
+    Preparing,
+    /// It has its timestamp, which came with the map of this epoch.
+    Stamped { epoch: u8 },
+    Deciding,
+    Failed,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Transaction {
+    pub phase: Phase,
+    /// Whether anyone has acted on its being committed, or aborted. Never both.
+    pub seen_committed: bool,
+    pub seen_aborted: bool,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct State {
+    pub copies: [SliceCopy; 2],
+    pub witness: Witness,
+    /// The council's word.
+    pub roles: Roles,
+    pub requests: Few<Request, 8>,
+    pub transactions: [Transaction; 2],
+    /// Only the order of the timestamps matters.
+    pub lower_timestamp: Option<Writer>,
+    /// Whether the first transaction's other participant has logged its outcome.
+    pub resolved_elsewhere: bool,
+    /// The longest log that has counted. Replies that say so may arrive at any later time.
+    pub counted: Log,
+    pub crashes: u8,
+    pub bad_disk: Option<Side>,
+}
+
+impl State {
+    pub fn initial() -> State {
+        let [acting, standby] = Side::BOTH.map(|side| Member { side, incarnation: 0 });
+        let roles = Roles { acting, standby: Some(standby), ..Roles::default() };
+        let tenure = Tenure { follower: Some(standby), ..Tenure::default() };
+        let copies = [
+            SliceCopy { member: acting, role: Role::Acting, roles, tenure, ..SliceCopy::default() },
+            SliceCopy { member: standby, role: Role::Standby, roles, ..SliceCopy::default() },
+        ];
+        State { copies, roles, ..State::default() }
+    }
+
+    /// The copy on `side`, and its peer.
+    pub fn pair(&mut self, side: Side) -> [&mut SliceCopy; 2] {
+        self.copies.get_disjoint_mut([side as usize, side.peer() as usize]).expect("the sides differ")
+    }
+
+    /// Whether the council names this very incarnation as a current copy.
+    pub fn is_named(&self, side: Side) -> bool {
+        self.roles.copies().any(|copy| copy == self[side].member)
+    }
+}
+
+impl Index<Side> for State {
+    type Output = SliceCopy;
+
+    fn index(&self, side: Side) -> &SliceCopy {
+        &self.copies[side as usize]
+    }
+}
+
+impl IndexMut<Side> for State {
+    fn index_mut(&mut self, side: Side) -> &mut SliceCopy {
+        &mut self.copies[side as usize]
+    }
+}
+
+impl Index<Writer> for State {
+    type Output = Transaction;
+
+    fn index(&self, writer: Writer) -> &Transaction {
+        &self.transactions[writer as usize]
+    }
+}
+
+impl IndexMut<Writer> for State {
+    fn index_mut(&mut self, writer: Writer) -> &mut Transaction {
+        &mut self.transactions[writer as usize]
+    }
+}

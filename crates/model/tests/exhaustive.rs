@@ -1,0 +1,91 @@
+//! The design keeps its promises in every state within the bounds, and breaks one without any of its rules.
+//!
+//! With `--nocapture` the tests print the sizes of the searches, and the steps of each race.
+
+use std::collections::BTreeSet;
+
+use stateright::{Checker, HasDiscoveries, Model};
+use understudy_model::{Bounds, Design, Promise, Rule, Second};
+
+const THREADS: usize = 4;
+
+const REJOIN: Bounds = Bounds { second: Second::Reader, epochs: 3, crashes: 1, witness_losses: 0 };
+const COLD_START: Bounds = Bounds { second: Second::Reader, epochs: 2, crashes: 2, witness_losses: 0 };
+const WITNESS: Bounds = Bounds { second: Second::Reader, epochs: 2, crashes: 1, witness_losses: 1 };
+const RIVALS: Bounds = Bounds { second: Second::Rival, epochs: 1, crashes: 1, witness_losses: 0 };
+
+fn keeps_every_promise(bounds: Bounds) {
+    let checker = Design { bounds, without: None }.checker().threads(THREADS);
+    let checker = checker.finish_when(HasDiscoveries::AnyFailures).spawn_dfs().join();
+    println!("{bounds:?}: {} states", checker.unique_state_count());
+    for promise in Promise::ALL {
+        assert_eq!(checker.discovery(promise.name()).map(|path| path.into_actions()), None, "{promise:?}");
+    }
+    checker.assert_properties();
+}
+
+#[test]
+fn a_crash_a_failover_a_rejoin_and_a_handback() {
+    keeps_every_promise(REJOIN);
+}
+
+#[test]
+fn both_copies_restart() {
+    keeps_every_promise(COLD_START);
+}
+
+#[test]
+fn a_copy_restarts_and_the_witness_changes() {
+    keeps_every_promise(WITNESS);
+}
+
+#[test]
+fn two_rivals_race_through_a_failover() {
+    keeps_every_promise(RIVALS);
+}
+
+#[test]
+#[ignore = "takes minutes and gigabytes"]
+fn wider_bounds() {
+    keeps_every_promise(Bounds { crashes: 2, ..REJOIN });
+    keeps_every_promise(Bounds { epochs: 4, ..REJOIN });
+    keeps_every_promise(Bounds { epochs: 3, ..WITNESS });
+    keeps_every_promise(Bounds { crashes: 2, ..WITNESS });
+    keeps_every_promise(Bounds { epochs: 2, ..RIVALS });
+}
+
+#[test]
+fn every_rule_is_needed() {
+    use Promise::*;
+    use Rule::*;
+    let races = [
+        (StandbySyncsFirst, REJOIN, Durable),
+        (RejectOldEpochs, REJOIN, Serializable),
+        (RemovalComesFirst, REJOIN, Durable),
+        (PrepareBeforeTimestamp, REJOIN, Serializable),
+        (CheckReads, RIVALS, Serializable),
+        (ReadInTheStampsEpoch, RIVALS, Serializable),
+        (DecisionsShowOnceCounted, REJOIN, Serializable),
+        (CommitByCompareAndSwap, REJOIN, Serializable),
+        (LogEveryAbort, REJOIN, Serializable),
+        (ForgetLast, REJOIN, Serializable),
+        (RestartsAreStale, REJOIN, CaughtUp),
+        (AskTheWitness, REJOIN, CaughtUp),
+        (SealTheWitness, REJOIN, CaughtUp),
+        (CompleteFromTheWitness, REJOIN, Available),
+        (FloorsAreDurable, WITNESS, Available),
+        (PauseForNewWitness, WITNESS, CaughtUp),
+        (DropDivergedTails, REJOIN, CaughtUp),
+        (CatchUpCarriesPrepares, REJOIN, Serializable),
+        (CatchUpBeforePromotion, REJOIN, CaughtUp),
+        (WaitOnceAsked, REJOIN, Durable),
+        (CompareEpochs, REJOIN, Serializable),
+    ];
+    for (rule, bounds, promise) in races {
+        let broken = HasDiscoveries::AnyOf(BTreeSet::from([promise.name()]));
+        let checker = Design { bounds, without: Some(rule) }.checker().finish_when(broken).spawn_bfs().join();
+        let race = checker.discovery(promise.name()).unwrap_or_else(|| panic!("{rule:?} is not needed"));
+        let steps = race.into_actions();
+        println!("without {rule:?}, not {promise:?} after {} steps: {steps:?}", steps.len());
+    }
+}
