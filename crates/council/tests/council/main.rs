@@ -4,6 +4,7 @@ mod catalog;
 mod faults;
 mod map;
 mod recovery;
+mod scale;
 mod stalls;
 
 use std::sync::Arc;
