@@ -37,7 +37,8 @@ fn main() -> anyhow::Result<()> {
                 clients.extend(std::iter::repeat_n(client, callers));
             }
             let end = Instant::now() + RUN;
-            let callers: Vec<_> = clients.into_iter().map(|client| tokio::spawn(call_until(end, client))).collect();
+            let callers: Vec<_> =
+                clients.into_iter().map(|client| tokio::spawn(call_until(end, client))).collect();
             let mut latencies = Histogram::<u64>::new(2)?;
             for caller in callers {
                 latencies.add(caller.await??)?;
@@ -59,7 +60,8 @@ fn start_council(directory: &Path, config: &Config) -> anyhow::Result<Peers> {
     let peers = Peers { system: 1, addresses: Arc::new(addresses.clone()), tls: None };
     for (node, address) in addresses {
         let runtime = Builder::new_current_thread().enable_all().build()?;
-        let host = runtime.block_on(real::open(node, &directory.join(node.to_string()), &address, peers.clone()))?;
+        let host =
+            runtime.block_on(real::open(node, &directory.join(node.to_string()), &address, peers.clone()))?;
         let config = config.clone();
         std::thread::spawn(move || {
             runtime.block_on(async {

@@ -7,7 +7,8 @@ use crate::{Design, Rule, Second, Taken, require};
 
 /// The copy, if it believes that it may write the log.
 fn acting(state: &mut State, side: Side) -> Option<&mut SliceCopy> {
-    Some(&mut state[side]).filter(|copy| copy.role == Role::Acting && copy.tenure.gate != Gate::AskedToHandBack)
+    Some(&mut state[side])
+        .filter(|copy| copy.role == Role::Acting && copy.tenure.gate != Gate::AskedToHandBack)
 }
 
 impl Design {

@@ -10,7 +10,9 @@ impl Design {
     pub(crate) fn ask_to_serve_alone(&self, state: &mut State, side: Side) -> Taken {
         let copy = state[side];
         let sealed = copy.roles.epoch < state.witness.sealed_below;
-        require(copy.is_current() && (copy.roles.standby.is_some() || copy.tenure.gate != Gate::Open || sealed))?;
+        require(
+            copy.is_current() && (copy.roles.standby.is_some() || copy.tenure.gate != Gate::Open || sealed),
+        )?;
         self.ask(state, side, Roles { acting: copy.member, standby: None, ..copy.roles })
     }
 
@@ -61,7 +63,8 @@ impl Design {
     pub(crate) fn drop_hopeless_requests(&self, state: &mut State) {
         let may_succeed = |Request { from, roles }: &Request| {
             let current = roles.epoch == state.roles.epoch + 1 && state.roles.names(*from);
-            (current || !self.keeps(Rule::CompareEpochs)) && roles.copies().all(|copy| copy == state[copy.side].member)
+            (current || !self.keeps(Rule::CompareEpochs))
+                && roles.copies().all(|copy| copy == state[copy.side].member)
         };
         state.requests = state.requests.iter().copied().filter(may_succeed).collect();
     }

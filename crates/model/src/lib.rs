@@ -143,8 +143,12 @@ impl Model for Design {
             for writer in Writer::BOTH {
                 steps.extend([Prepare, Read, Commit].map(|step| step(writer, side)));
             }
-            steps.extend([Abort, Forget, Ship, CollectAcknowledgement, TellWitnessEarly, Count].map(|step| step(side)));
-            steps.extend([AskToServeAlone, AskToHandBack, AskForNewWitness, HearFromCouncil].map(|step| step(side)));
+            steps.extend(
+                [Abort, Forget, Ship, CollectAcknowledgement, TellWitnessEarly, Count].map(|step| step(side)),
+            );
+            steps.extend(
+                [AskToServeAlone, AskToHandBack, AskForNewWitness, HearFromCouncil].map(|step| step(side)),
+            );
             steps.extend([ReclaimByWitness, ReclaimByPeer, Join, AskToPromote].map(|step| step(side)));
             steps.extend((0..=state[side].log.len()).map(|kept| Crash(side, kept)));
             steps.push(RestoreDivergedDisk(side));
@@ -157,7 +161,8 @@ impl Model for Design {
     fn next_state(&self, state: &State, step: Step) -> Option<State> {
         let mut next = *state;
         self.take(&mut next, step)?;
-        (next != *state && next.requests.iter().all(|request| request.roles.epoch <= self.bounds.epochs)).then_some(next)
+        (next != *state && next.requests.iter().all(|request| request.roles.epoch <= self.bounds.epochs))
+            .then_some(next)
     }
 
     fn properties(&self) -> Vec<Property<Design>> {

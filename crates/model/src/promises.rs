@@ -15,7 +15,8 @@ pub enum Promise {
 }
 
 impl Promise {
-    pub const ALL: [Promise; 4] = [Promise::Durable, Promise::Serializable, Promise::Available, Promise::CaughtUp];
+    pub const ALL: [Promise; 4] =
+        [Promise::Durable, Promise::Serializable, Promise::Available, Promise::CaughtUp];
 
     pub fn name(self) -> &'static str {
         match self {
@@ -35,7 +36,8 @@ pub(crate) fn properties() -> Vec<Property<Design>> {
         Property::always(Promise::Available.name(), is_available),
         Property::always(Promise::CaughtUp.name(), |_, state| is_caught_up(state)),
         Property::sometimes("a restarted copy serves a commit", |_, state: &State| {
-            let mut restarted = state.copies.iter().filter(|copy| copy.member.incarnation > 0 && copy.is_current());
+            let mut restarted =
+                state.copies.iter().filter(|copy| copy.member.incarnation > 0 && copy.is_current());
             restarted.any(|copy| copy.log.holds(Record::Committed(Writer::First)))
         }),
     ]
@@ -43,8 +45,10 @@ pub(crate) fn properties() -> Vec<Property<Design>> {
 
 fn is_durable(state: &State) -> bool {
     let on_disk = |side: Side, record| state[side].log.first(state[side].synced).holds(record);
-    let everywhere = |record| Side::BOTH.into_iter().all(|side| !state.is_named(side) || on_disk(side, record));
-    let mut acknowledged = Writer::BOTH.into_iter().filter(|&writer| state.counted.holds(Record::Committed(writer)));
+    let everywhere =
+        |record| Side::BOTH.into_iter().all(|side| !state.is_named(side) || on_disk(side, record));
+    let mut acknowledged =
+        Writer::BOTH.into_iter().filter(|&writer| state.counted.holds(Record::Committed(writer)));
     acknowledged.all(|writer| everywhere(Record::Prepared(writer)) && everywhere(Record::Committed(writer)))
 }
 
@@ -70,13 +74,19 @@ fn is_available(design: &Design, state: &State) -> bool {
 
 fn carries_on_alone(design: &Design, mut state: State, side: Side) -> bool {
     use Step::*;
-    let design = Design { bounds: Bounds { witness_losses: state.witness.number, ..design.bounds }, ..*design };
+    let design =
+        Design { bounds: Bounds { witness_losses: state.witness.number, ..design.bounds }, ..*design };
     let round = [HearFromCouncil(side), Abort(side), Count(side)];
     let appeals = [AskToServeAlone(side), ReclaimByWitness(side), AskForNewWitness(side)];
     for _ in 0..4 {
         round.into_iter().for_each(|step| _ = design.take(&mut state, step));
         let copy = state[side];
-        if copy.role == Role::Acting && copy.roles == state.roles && state.counted == copy.log && copy.log.has_decided(Writer::First) && state.roles.standby.is_none() {
+        if copy.role == Role::Acting
+            && copy.roles == state.roles
+            && state.counted == copy.log
+            && copy.log.has_decided(Writer::First)
+            && state.roles.standby.is_none()
+        {
             return true;
         }
         appeals.into_iter().for_each(|step| _ = design.take(&mut state, step));

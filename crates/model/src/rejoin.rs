@@ -51,7 +51,9 @@ impl Design {
     /// A copy that was current before it restarted asks the witness whether its disk is.
     pub(crate) fn reclaim_by_witness(&self, state: &mut State, side: Side) -> Taken {
         let copy = state[side];
-        require(copy.role == Role::Stale && copy.roles.names(side) && copy.roles.witness == state.witness.number)?;
+        require(
+            copy.role == Role::Stale && copy.roles.names(side) && copy.roles.witness == state.witness.number,
+        )?;
         if self.keeps(Rule::SealTheWitness) {
             state.witness.sealed_below = state.witness.sealed_below.max(copy.roles.epoch + 1);
         }
@@ -91,9 +93,13 @@ impl Design {
     pub(crate) fn join(&self, state: &mut State, side: Side) -> Taken {
         let may_be_restored = state.crashes < self.bounds.crashes && state.bad_disk.is_none();
         let [returner, survivor] = state.pair(side);
-        require(returner.role == Role::Stale && survivor.role == Role::Acting && survivor.roles.standby.is_none())?;
+        require(
+            returner.role == Role::Stale && survivor.role == Role::Acting && survivor.roles.standby.is_none(),
+        )?;
         let tenure = survivor.tenure;
-        require(tenure.gate == Gate::Open && tenure.secured >= tenure.opening && returner.roles == survivor.roles)?;
+        require(
+            tenure.gate == Gate::Open && tenure.secured >= tenure.opening && returner.roles == survivor.roles,
+        )?;
         if !survivor.log.continues(&returner.log) && self.keeps(Rule::DropDivergedTails) {
             returner.diverged = if may_be_restored { returner.log } else { Log::default() };
             returner.log = survivor.log.iter().map(|&entry| self.as_caught_up(entry)).collect();
@@ -106,7 +112,9 @@ impl Design {
 
     fn as_caught_up(&self, entry: Entry) -> Entry {
         match entry.record {
-            Record::Prepared(_) if !self.keeps(Rule::CatchUpCarriesPrepares) => Entry { record: Record::Blank, ..entry },
+            Record::Prepared(_) if !self.keeps(Rule::CatchUpCarriesPrepares) => {
+                Entry { record: Record::Blank, ..entry }
+            }
             _ => entry,
         }
     }
@@ -114,10 +122,16 @@ impl Design {
     pub(crate) fn ask_to_promote(&self, state: &mut State, side: Side) -> Taken {
         let copy = state[side];
         require(copy.role == Role::Acting && copy.roles.standby.is_none() && copy.tenure.gate == Gate::Open)?;
-        require(copy.tenure.acknowledged >= copy.tenure.secured || !self.keeps(Rule::CatchUpBeforePromotion))?;
+        require(
+            copy.tenure.acknowledged >= copy.tenure.secured || !self.keeps(Rule::CatchUpBeforePromotion),
+        )?;
         if self.keeps(Rule::WaitOnceAsked) {
             state[side].tenure.gate = Gate::Asked;
         }
-        self.ask(state, side, Roles { standby: Some(copy.tenure.follower?), floor: copy.secured(), ..copy.roles })
+        self.ask(
+            state,
+            side,
+            Roles { standby: Some(copy.tenure.follower?), floor: copy.secured(), ..copy.roles },
+        )
     }
 }

@@ -6,9 +6,11 @@ use crate::{Design, Rule, Taken, require};
 
 impl Design {
     fn follows(&self, follower: &SliceCopy, acting: &SliceCopy) -> bool {
-        let in_epoch = matches!(follower.role, Role::Standby | Role::Joining) && follower.roles.epoch == acting.roles.epoch;
+        let in_epoch = matches!(follower.role, Role::Standby | Role::Joining)
+            && follower.roles.epoch == acting.roles.epoch;
         let in_step = acting.log.continues(&follower.log) || !self.keeps(Rule::DropDivergedTails);
-        acting.tenure.follower == Some(follower.member) && ((in_epoch && in_step) || !self.keeps(Rule::RejectOldEpochs))
+        acting.tenure.follower == Some(follower.member)
+            && ((in_epoch && in_step) || !self.keeps(Rule::RejectOldEpochs))
     }
 
     pub(crate) fn ship(&self, state: &mut State, side: Side) -> Taken {
@@ -36,7 +38,8 @@ impl Design {
 
     /// The primary syncs, and what is then durable on every current copy counts if the witness takes it.
     pub(crate) fn count(&self, state: &mut State, side: Side) -> Taken {
-        let accusing = state.requests.iter().any(|request| request.from == side && request.roles.standby.is_none());
+        let accusing =
+            state.requests.iter().any(|request| request.from == side && request.roles.standby.is_none());
         let copy = &mut state[side];
         require(copy.role == Role::Acting && copy.tenure.gate == Gate::Open)?;
         let alone = copy.roles.standby.is_none() || (accusing && !self.keeps(Rule::RemovalComesFirst));
@@ -59,7 +62,9 @@ impl Design {
 fn tell_witness(state: &mut State, side: Side, log: Log) -> Taken {
     let (copy, witness) = (state[side], &mut state.witness);
     require(copy.role == Role::Acting && copy.tenure.secured >= copy.tenure.opening)?;
-    require(witness.number == copy.roles.witness && copy.roles.epoch >= witness.sealed_below.max(witness.epoch))?;
+    require(
+        witness.number == copy.roles.witness && copy.roles.epoch >= witness.sealed_below.max(witness.epoch),
+    )?;
     if copy.roles.epoch > witness.epoch || log.len() > witness.log.len() {
         witness.log = log;
     }

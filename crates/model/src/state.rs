@@ -152,7 +152,9 @@ pub enum Phase {
     #[default]
     Preparing,
     /// It has its timestamp, which came with the map of this epoch.
-    Stamped { epoch: u8 },
+    Stamped {
+        epoch: u8,
+    },
     Deciding,
     Failed,
 }

@@ -27,13 +27,15 @@ fn a_whole_system_registering_and_800_failovers_take_few_entries() {
                 let roles = Roles { acting: *me, standby: None, ..Roles::initial(slice) };
                 Change { slice: slice.id, from_epoch: roles.epoch, roles }
             };
-            let shared = config.layout.slices_on(me.worker).filter(|slice| slice.peer_of(me.worker) == accused);
+            let shared =
+                config.layout.slices_on(me.worker).filter(|slice| slice.peer_of(me.worker) == accused);
             client.reconfigure(*me, shared.map(alone).collect(), Some(accused)).await.unwrap();
         }))
         .await;
 
         assert_eq!(operator.refresh_map().await.unwrap().version.0, 800 * 6);
-        let entries = operator.status().await.into_iter().flatten().map(|status| status.applied).max().unwrap();
+        let entries =
+            operator.status().await.into_iter().flatten().map(|status| status.applied).max().unwrap();
         println!("{entries} entries");
         assert!(entries < 50);
     });

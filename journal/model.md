@@ -1,0 +1,55 @@
+# One model of commit, failover and rejoin together
+
+Each of the three protocols is easy to believe alone. The races are where they meet: a prepare that one copy has, a
+promotion that lands late, a restarted copy that asks the witness a moment too soon. `crates/model` puts them in one
+`stateright` model, and checks the four promises in every reachable state.
+
+## What is in it
+
+One slice with two copies and a witness, the council's epochs, and two transactions: a writer with a second
+participant, and either a reader or a rival in a write skew. A copy may accuse its peer at any time, and crash with
+any part of its unsynced log. One disk may be old, empty, or an earlier diverged log.
+
+A call is one step at its receiver, and the reply is used in a later step or never. That gives delay, loss and
+repetition without a queue of messages. Only requests to the council are queued, since they outlive their senders.
+
+Availability is checked as an invariant. From every state, for each current copy, the checker runs that copy, the
+witness and the council with the peer dead, and demands that an open transaction gets settled.
+
+## Results
+
+No promise is broken within these bounds. The first four are in the tests, and take 8 s side by side, on four threads
+each. The others took 2 minutes (`cargo test -p understudy-model -- --ignored`).
+
+| second transaction | changes of roles | crashes | witnesses lost | states |
+| --- | --- | --- | --- | --- |
+| reader | 3 | 1 | 0 | 2,731,110 |
+| reader | 2 | 2 | 0 | 1,677,663 |
+| reader | 2 | 1 | 1 | 2,085,820 |
+| rival | 1 | 1 | 0 | 2,884,281 |
+| reader | 3 | 2 | 0 | 14,432,749 |
+| reader | 4 | 1 | 0 | 12,616,980 |
+| reader | 3 | 1 | 1 | 14,551,764 |
+| reader | 2 | 2 | 1 | 8,111,461 |
+| rival | 2 | 1 | 0 | 16,377,066 |
+
+`rules.rs` lists 21 rules. Without any one of them the checker finds a broken promise, in 5 to 16 steps, and the test
+prints them. For example, unless asking the witness also ends the epoch there:
+
+1. The standby acknowledges an entry, and restarts on an empty disk.
+2. It asks the witness, which has not heard of the entry yet, so the empty disk seems current.
+3. The primary tells the witness, and the entry counts.
+4. The council makes the empty copy the only one.
+
+## What it taught
+
+- A floor has two duties. It must cover all that counts until the new roles take effect, or an old disk is believed. It
+  must also be durable on every copy named, or a good disk is refused.
+- The council first discarded the position that it had witnessed at each change of epoch, trusting the new floor. That is
+  right only if nothing counts while the change is on its way. It now keeps the position.
+- The blank entry that opens a tenure is in the model, but no race within 3 changes of roles and 2 crashes needs it.
+
+## What it leaves out
+
+Locks, the horizon, files and compaction, the missed-change record's budget, the council as a witness or as a home, and
+Raft itself. It is a model of the design, written by hand: that the code does the same is for the simulator to show.
