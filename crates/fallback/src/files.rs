@@ -89,7 +89,7 @@ impl Drop for Pinned {
 
 impl<M: Machine> SliceCopy<M> {
     /// Keeps files from being deleted. Pin a file before creating it, and until an entry has named it, unless
-    /// [`Machine::is_in_use`] covers that time.
+    /// [`Machine::files_in_use`] covers that time.
     pub fn pin(&self, files: Vec<FilePath>) -> Pinned {
         let pins = &mut self.files.lock().pins;
         files.iter().for_each(|file| *pins.entry(file.clone()).or_default() += 1);
@@ -138,9 +138,7 @@ impl<M: Machine> SliceCopy<M> {
         let files = &mut *self.files.lock();
         let now = Instant::now();
         files.leases.retain(|_, expiry| *expiry > now);
-        let unwanted = listed.filter(|file| {
-            !in_use.contains(file) && !files.is_held(file) && !M::is_in_use(&self.context, file)
-        });
+        let unwanted = listed.filter(|file| !in_use.contains(file) && !files.is_held(file));
         let (condemned, doomed): (Vec<_>, Vec<_>) = unwanted.partition(|file| files.doomed.contains(file));
         (files.doomed, files.swept) = (doomed.into_iter().collect(), Some((state.last, now)));
         for file in &condemned {

@@ -45,13 +45,8 @@ pub trait Machine: Sized + Send + 'static {
     /// The files that `entry` adds to the state.
     fn files_of_entry(entry: &Self::Entry) -> Vec<FilePath>;
 
-    /// The files that the state names, and any that it has dropped but that a reader may yet open.
+    /// The files that the state names, any that a reader may yet open, and any being written without a pin.
     fn files_in_use(&self) -> Vec<FilePath>;
-
-    /// Another way to keep a file, for a machine whose context knows what its readers and writers hold.
-    fn is_in_use(_context: &Self::Context, _file: &str) -> bool {
-        false
-    }
 
     /// Runs under the slice's lock, so it must be cheap.
     fn snapshot(&self) -> Self::Snapshot;

@@ -5,10 +5,10 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 use understudy_host::Bug;
 use understudy_host::simulated::{self, DiskFaults, DiskImage};
-use understudy_placement::{Layout, NodeId, WorkerId};
+use understudy_placement::{Layout, NodeId, Witness, WorkerId};
 
 use crate::system::{System, milliseconds, seconds, small_settings};
 
@@ -21,6 +21,7 @@ struct Storm {
     images: BTreeMap<WorkerId, DiskImage>,
     /// Two lost disks can lose data for good, so only one is lost between one recovery and the next.
     may_lose_disk: bool,
+    lost_disk: Option<WorkerId>,
 }
 
 impl Storm {
@@ -41,7 +42,7 @@ impl Storm {
         dead.for_each(|node| self.system.boot(node));
     }
 
-    fn strike(&mut self) {
+    async fn strike(&mut self) {
         let (world, worker, node) = (self.system.world.clone(), self.worker(), self.node());
         let fault = world.roll(0..=19);
         tracing::info!(fault, %worker, %node, "strike");
@@ -70,22 +71,23 @@ impl Storm {
             17 => {
                 self.system.layout.workers().for_each(|it| world.disk(it).set_faults(DiskFaults::default()))
             }
-            _ if std::mem::take(&mut self.may_lose_disk) => self.lose_disk(worker),
+            _ if std::mem::take(&mut self.may_lose_disk) => self.lose_disk(worker).await,
             _ => self.boot_the_dead(),
         }
     }
 
     /// Only a worker whose every slice has a current copy elsewhere can lose its disk without losing data.
-    fn lose_disk(&mut self, worker: WorkerId) {
+    async fn lose_disk(&mut self, worker: WorkerId) {
         let (system, disk) = (&self.system, self.system.world.disk(worker));
-        let epochs = system.known_epochs();
+        let Ok(Ok(map)) = timeout(seconds(1), system.council().refresh_map()).await else { return };
         let is_covered = system.layout.slices_on(worker).all(|slice| {
             let peer = system.worker(slice.peer_of(worker));
-            peer.is_some_and(|peer| peer.copy(slice.id).unwrap().current(epochs[&slice.id]).is_ok())
+            peer.is_some_and(|peer| peer.copy(slice.id).unwrap().current(map.roles(slice.id).epoch).is_ok())
         });
         if !is_covered {
             return;
         }
+        self.lost_disk = Some(worker);
         system.world.cut_power(worker);
         match system.world.roll(0..=2) {
             0 => disk.restore(DiskImage::default()),
@@ -100,7 +102,20 @@ impl Storm {
         system.boot(worker);
     }
 
-    async fn calm(&self) {
+    /// A last copy that restarted before its wiped witness was replaced rightly waits for an operator.
+    async fn vouch_in_place_of(&self, wiped: WorkerId) {
+        let map = self.system.council().refresh_map().await.unwrap();
+        for roles in self.system.slices().map(|slice| map.roles(slice)) {
+            if matches!(roles.witness, Witness::Worker(witness) if witness.worker == wiped)
+                && roles.standby.is_none()
+                && let Some(last) = self.system.worker(roles.acting.worker)
+            {
+                last.vouch_for_disk();
+            }
+        }
+    }
+
+    async fn calm(&mut self) {
         let (system, world) = (&self.system, &self.system.world);
         tracing::info!("calm");
         world.heal();
@@ -112,6 +127,9 @@ impl Storm {
         for _ in 0..4 {
             self.boot_the_dead();
             sleep(seconds(2)).await;
+        }
+        if let Some(wiped) = self.lost_disk.take() {
+            self.vouch_in_place_of(wiped).await;
         }
         system.verify().await;
     }
@@ -125,12 +143,12 @@ fn storm(seed: u64, planted: Option<Bug>) {
         let system =
             System::new(world.clone(), Layout::even(workers, cluster_size).unwrap(), small_settings());
         system.start().await;
-        let mut storm = Storm { system, images: BTreeMap::new(), may_lose_disk: false };
+        let mut storm = Storm { system, images: BTreeMap::new(), may_lose_disk: false, lost_disk: None };
         for _ in 0..ROUNDS {
             world.set_latency_ms(0..=storm.pick(&[1, 2, 30]));
             storm.may_lose_disk = true;
             for _ in 0..FAULTS_PER_ROUND {
-                storm.strike();
+                storm.strike().await;
                 sleep(milliseconds(world.roll(0..=storm.pick(&[10, 100, 1_500, 5_000])))).await;
             }
             storm.calm().await;

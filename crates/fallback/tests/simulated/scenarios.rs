@@ -162,6 +162,37 @@ fn a_witness_with_an_empty_disk_confirms_nothing() {
 }
 
 #[test]
+fn a_last_copy_whose_witness_is_wiped_waits_for_the_operator() {
+    run(1, (3, 3), async |system| {
+        system.world.kill(B);
+        sleep(seconds(1)).await;
+        [A, C].into_iter().for_each(|worker| system.world.cut_power(worker));
+        system.world.disk(C).restore(DiskImage::default());
+        [A, B, C].into_iter().for_each(|worker| system.boot(worker));
+        sleep(seconds(10)).await;
+        assert!(system.stopped_slices().await.is_superset(&system.slices_between(A, B)));
+        system.worker(A).unwrap().vouch_for_disk();
+        sleep(seconds(2)).await;
+        // C was the last copy of these, and no word can bring its disk back.
+        system.worker(C).unwrap().vouch_for_disk();
+        assert_eq!(system.stopped_slices().await, system.slices_between(B, C));
+    });
+}
+
+#[test]
+fn a_last_copy_that_comes_back_empty_is_refused() {
+    in_every_shape(async |system| {
+        system.world.kill(B);
+        sleep(seconds(1)).await;
+        system.world.kill(A);
+        system.world.disk(A).restore(DiskImage::default());
+        [A, B].into_iter().for_each(|worker| system.boot(worker));
+        sleep(seconds(10)).await;
+        assert_eq!(system.stopped_slices().await, system.slices_between(A, B));
+    });
+}
+
+#[test]
 fn a_worker_that_is_away_past_the_budget_fails_nothing() {
     run(1, (4, 4), async |system| {
         system.world.kill(A);

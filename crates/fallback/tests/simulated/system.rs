@@ -1,8 +1,8 @@
 //! A council and some workers in a simulated world, with writers on every slice and a record of what counted.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -56,6 +56,7 @@ pub struct System {
     workers: Arc<Mutex<BTreeMap<WorkerId, Fallback<Ledger>>>>,
     counted: Arc<Mutex<BTreeMap<SliceId, Counted>>>,
     writing: Arc<AtomicBool>,
+    council: Arc<OnceLock<Client>>,
 }
 
 #[derive(Clone, Default)]
@@ -73,8 +74,16 @@ impl System {
             .with_timer(SimulatedTime(Instant::now()))
             .with_test_writer()
             .try_init();
-        let (workers, counted) = Default::default();
-        System { world, layout: Arc::new(layout), settings, workers, counted, writing: Arc::new(true.into()) }
+        let (workers, counted, council) = Default::default();
+        System {
+            world,
+            layout: Arc::new(layout),
+            settings,
+            workers,
+            counted,
+            council,
+            writing: Arc::new(true.into()),
+        }
     }
 
     fn config(&self) -> Config {
@@ -89,7 +98,12 @@ impl System {
         self.nodes().into_iter().for_each(|node| self.boot(node));
         self.until_serving().await;
         let reader = self.world.boot(GatewayId(0));
-        reader.spawn(self.clone().read(Client::new(&reader, self.config())));
+        self.council.get_or_init(|| Client::new(&reader, self.config()));
+        reader.spawn(self.clone().read());
+    }
+
+    pub fn council(&self) -> &Client {
+        self.council.get().expect("the system has started")
     }
 
     pub fn boot(&self, node: impl Into<NodeId>) {
@@ -161,11 +175,11 @@ impl System {
     }
 
     /// As a gateway would: whatever counted before the map was read is on every copy that answers under it.
-    async fn read(self, council: Client) {
+    async fn read(self) {
         loop {
             sleep(milliseconds(self.world.roll(20..=400))).await;
             let counted = self.counted.lock().clone();
-            let Ok(map) = council.refresh_map().await else { continue };
+            let Ok(map) = self.council().refresh_map().await else { continue };
             for (slice, Counted { places, .. }) in counted {
                 for copy in self.copies(slice) {
                     let Ok(ledger) = copy.current(map.roles(slice).epoch) else { continue };
