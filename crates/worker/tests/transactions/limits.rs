@@ -1,8 +1,10 @@
-//! Running out of undo budget, and getting space back.
+//! Running out of undo budget or of disk, damage on the disk, and getting space back.
 
 use std::time::Duration;
 
 use tokio::time::sleep;
+use understudy_host::simulated::DiskFaults;
+use understudy_placement::WorkerId;
 use understudy_rows::{Filter, TableShape};
 use understudy_transaction::BulkAction;
 
@@ -70,5 +72,40 @@ fn a_few_slices_give_a_fair_estimate_of_size() {
         load(&system, 1_200).await;
         sleep(Duration::from_secs(1)).await;
         assert!((900..1_500).contains(&system.gateway(1).estimate(accounts().id).await.rows));
+    });
+}
+
+#[test]
+fn a_nearly_full_disk_refuses_writes_and_still_serves_reads() {
+    transcript(async |system| {
+        system.open(0..10).await;
+        let full = system.slice_of(1).primary;
+        system.world.disk(full).set_faults(DiskFaults { capacity_bytes: 32 << 20, ..DiskFaults::default() });
+        sleep(Duration::from_secs(3)).await;
+        let error = add_and_commit(system.begin(0).await, vec![(1, 1), (2, 1)]).await.unwrap_err();
+        assert_eq!(error.sqlstate(), "53100");
+        assert_eq!(system.total().await, 1_000);
+
+        system.world.disk(full).set_faults(DiskFaults::default());
+        sleep(Duration::from_secs(3)).await;
+        add_and_commit(system.begin(0).await, vec![(1, 1), (2, 1)]).await.unwrap();
+    });
+}
+
+#[test]
+fn damaged_segments_are_read_from_the_other_copy_and_replaced() {
+    transcript(async |system| {
+        load(&system, 600).await;
+        sleep(Duration::from_secs(30)).await;
+        // A restart empties the cache.
+        system.start_worker(WorkerId(1)).await;
+        system.await_serving().await;
+        let disk = system.world.disk(WorkerId(1));
+        for (path, bytes) in disk.image().0.iter().filter(|(path, _)| path.ends_with(".parquet")) {
+            disk.flip_bit(path, system.world.roll(0..=bytes.len() as u64 - 1) as usize);
+        }
+        assert_eq!(system.total().await, 60_000);
+        add_and_commit(system.begin(0).await, (0..600).map(|id| (id, 1)).collect()).await.unwrap();
+        assert_eq!(system.total().await, 60_600);
     });
 }
