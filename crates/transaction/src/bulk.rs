@@ -232,7 +232,7 @@ impl Courier {
                     return Ok(count);
                 }
                 Answer::Waiting(blockers) => match self.ask_gateway(&blocked(blockers)).await? {
-                    Advice::Wait => waited = true,
+                    Advice::Wait | Advice::AskAgainSoon => waited = true,
                     Advice::PassBarriers => birth = Turn::default(),
                     Advice::GiveUp => return Err(TransactionError::Deadlock),
                 },

@@ -4,6 +4,7 @@
 //! blocks for long: one that must wait for another transaction says for whom, and is asked again.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -60,6 +61,8 @@ pub struct Caller {
     pub after: RequestNumber,
     /// The turn of the transaction's first lock. It passes the barriers that went up later.
     pub birth: Turn,
+    /// How long to wait for other transactions before saying so.
+    pub patience: Duration,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -275,11 +278,15 @@ pub struct Waiter {
     pub heavy: bool,
     pub birth: Turn,
     pub blockers: Vec<Blocker>,
+    /// How long ago it last said so.
+    pub age: Duration,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Advice {
     Wait,
+    /// It may be in a deadlock.
+    AskAgainSoon,
     PassBarriers,
     GiveUp,
 }

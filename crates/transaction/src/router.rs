@@ -25,8 +25,11 @@ use crate::{Result, TransactionError};
 /// How long a slice may be without a current copy before its requests fail.
 pub const GIVE_UP_AFTER: Duration = Duration::from_secs(8);
 
-/// How often an unanswered request looks for new routes, and so also the delay before a read is hedged.
-const LOOK_EVERY: Duration = Duration::from_millis(20);
+/// The delay before a read is hedged, and before a request that was refused or lost is sent again.
+const SHORT_PAUSE: Duration = Duration::from_millis(20);
+
+/// How often a request that is still under way looks for new routes.
+const LONG_PAUSE: Duration = Duration::from_millis(125);
 
 /// A worker that cannot make progress says so sooner than this. One that is alive and says nothing is busy.
 const BUSY_AFTER: Duration = Duration::from_secs(4);
@@ -143,7 +146,8 @@ impl Router {
             }
             answered => answered,
         };
-        match timeout_at(started + LOOK_EVERY, &mut first).await {
+        let pause = if request.is_read() { SHORT_PAUSE } else { LONG_PAUSE };
+        match timeout_at(started + pause, &mut first).await {
             Ok((_, result)) => {
                 if let Some(answered) = judge(result) {
                     return answered;
@@ -171,12 +175,13 @@ impl Router {
                     Instant::now()
                 });
             }
-            let next_look = Instant::now() + LOOK_EVERY.max(started.elapsed() / 20).min(5 * LOOK_EVERY);
+            let mut next_look = Instant::now() + LONG_PAUSE;
             while let Ok(Some((route, result))) = timeout_at(next_look, attempts.next()).await {
                 under_way.remove(&route);
                 if let Some(answered) = judge(result) {
                     return answered;
                 }
+                next_look = next_look.min(Instant::now() + SHORT_PAUSE.max(started.elapsed() / 20));
             }
             sleep_until(next_look).await;
         }

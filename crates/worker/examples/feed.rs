@@ -51,7 +51,8 @@ async fn basket(coordinator: Coordinator, receipt: i64) -> Result<()> {
         let keys: Vec<Key> = keys.into_iter().map(|key| key.map(Value::Integer).to_vec()).collect();
         transaction.next_statement().await?;
         transaction.lock(&table, &keys).await?;
-        keys.into_iter().for_each(|key| transaction.put(&table, [key, vec![Value::Integer(receipt)]].concat()));
+        keys.into_iter()
+            .for_each(|key| transaction.put(&table, [key, vec![Value::Integer(receipt)]].concat()));
     }
     transaction.commit().await.map(drop)
 }
@@ -65,8 +66,12 @@ async fn dashboard(coordinator: Coordinator) -> Result<()> {
 }
 
 /// Starts work on a schedule, and reports the time from each start to its end.
-async fn time<Work>(name: &str, rate: u32, gateways: &[(Coordinator, &Runtime)], work: impl Fn(Coordinator, i64) -> Work)
-where
+async fn time<Work>(
+    name: &str,
+    rate: u32,
+    gateways: &[(Coordinator, &Runtime)],
+    work: impl Fn(Coordinator, i64) -> Work,
+) where
     Work: Future<Output = Result<()>> + Send + 'static,
 {
     let (started, mut runs) = (Instant::now(), Vec::new());
@@ -91,7 +96,8 @@ fn boot(node: NodeId, root: &Path, peers: &Peers) -> (&'static Runtime, Host) {
 }
 
 fn main() {
-    let argument = |nth, default| std::env::args().nth(nth).map_or(default, |text| text.parse().expect("a number"));
+    let argument =
+        |nth, default| std::env::args().nth(nth).map_or(default, |text| text.parse().expect("a number"));
     let (rate, gateways, workers): (u32, u32, u32) = (argument(1, 2_500), argument(2, 1), argument(3, 16));
     let root = tempfile::tempdir_in(".").expect("a directory");
     let layout = Arc::new(Layout::even(workers as usize, 4).expect("a layout"));
@@ -108,7 +114,9 @@ fn main() {
         runtime.block_on(async {
             match node {
                 NodeId::Council(_) => understudy_council::serve(&host, config.clone()),
-                NodeId::Worker(_) => workers.push(Worker::start(host, Settings::new(config.clone())).await.expect("a worker")),
+                NodeId::Worker(_) => {
+                    workers.push(Worker::start(host, Settings::new(config.clone())).await.expect("a worker"))
+                }
                 NodeId::Gateway(_) | NodeId::Operator => {
                     let council = Client::new(&host, config.clone());
                     let incarnation = council.register().await.expect("a council");

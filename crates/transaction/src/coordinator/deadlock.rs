@@ -3,7 +3,7 @@
 //! A request that has waited a while learns whom it waits for. Its gateway then follows the waits from
 //! transaction to transaction, asking other gateways about theirs. Each waiter judges only itself, by a rule
 //! under which every cycle has one member that gives way. The waits are not gathered at one instant, so nobody
-//! is rolled back until it has been found in a cycle twice running.
+//! is rolled back until every wait in its cycle has been reported again since the cycle was first found.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -36,26 +36,26 @@ impl Coordinator {
             return Advice::Wait;
         }
         let noted = self.registry().update(waiter, |standing| {
-            let suspected = standing.waits.get(&writer).is_some_and(|wait| wait.suspected);
-            let wait = Wait { blockers: blockers.clone(), reported: Instant::now(), suspected: false };
-            standing.waits.insert(writer, wait);
-            suspected
+            let wait = Wait { blockers: blockers.clone(), reported: Instant::now(), suspected_since: None };
+            standing.waits.insert(writer, wait).and_then(|earlier| earlier.suspected_since)
         });
-        let Some(suspected) = noted else { return Advice::GiveUp };
-        match judge(&self.follow_waits(waiter).await, waiter, &blockers) {
-            Advice::GiveUp if !suspected => {
-                self.registry().update(waiter, |standing| {
-                    standing.waits.entry(writer).and_modify(|wait| wait.suspected = true);
-                });
-                Advice::Wait
-            }
-            Advice::Wait => Advice::Wait,
-            advice => {
-                probe!("transaction: a deadlock is broken");
-                self.stop_waiting(waiter, writer);
-                advice
-            }
+        let Some(suspected_since) = noted else { return Advice::GiveUp };
+        let mut graph = self.follow_waits(waiter).await;
+        let advice = judge(&graph, waiter, &blockers);
+        if advice == Advice::Wait {
+            return advice;
         }
+        let since = suspected_since.unwrap_or_else(Instant::now);
+        graph.retain(|_, waiter| waiter.age < since.elapsed());
+        if advice == Advice::GiveUp && judge(&graph, waiter, &blockers) != advice {
+            self.registry().update(waiter, |standing| {
+                standing.waits.entry(writer).and_modify(|wait| wait.suspected_since = Some(since));
+            });
+            return Advice::AskAgainSoon;
+        }
+        probe!("transaction: a deadlock is broken");
+        self.stop_waiting(waiter, writer);
+        advice
     }
 
     pub(super) fn stop_waiting(&self, waiter: TransactionId, writer: Option<u64>) {
@@ -136,7 +136,7 @@ mod tests {
         let id = |sequence| TransactionId { gateway: GatewayId(0), incarnation: Incarnation(1), sequence };
         let waiter = |(sequence, &(heavy, on, barrier))| {
             let blockers = vec![Blocker { transaction: id(on), barrier }];
-            (id(sequence), Waiter { heavy, birth: Turn(sequence), blockers })
+            (id(sequence), Waiter { heavy, birth: Turn(sequence), blockers, age: Duration::ZERO })
         };
         let graph: Graph = (0..).zip(waits).map(waiter).collect();
         graph.iter().map(|(&id, waiter)| judge(&graph, id, &waiter.blockers)).collect()

@@ -34,8 +34,8 @@ pub struct Standing {
 pub struct Wait {
     pub blockers: Vec<Blocker>,
     pub reported: Instant,
-    /// The last search found it in a deadlock.
-    pub suspected: bool,
+    /// Since when every search has found it in a cycle.
+    pub suspected_since: Option<Instant>,
 }
 
 /// The statement whose bulk writers may be running.
@@ -104,8 +104,9 @@ impl Registry {
         let waiter = |&transaction: &TransactionId| {
             let standing = self.get(transaction)?;
             let waits = standing.waits.values().filter(|wait| wait.reported.elapsed() < WAIT_LAPSES_AFTER);
+            let age = waits.clone().map(|wait| wait.reported.elapsed()).max().unwrap_or_default();
             let blockers = waits.flat_map(|wait| wait.blockers.iter().copied()).collect();
-            Some(Waiter { heavy: standing.heavy, birth: standing.birth, blockers })
+            Some(Waiter { heavy: standing.heavy, birth: standing.birth, blockers, age })
         };
         transactions.iter().map(waiter).collect()
     }

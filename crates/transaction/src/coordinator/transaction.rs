@@ -5,6 +5,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::StreamExt;
 use understudy_council::{CatalogEntry, Hold};
@@ -16,6 +17,11 @@ use super::reading::Reads;
 use super::{Catalog, Coordinator};
 use crate::protocol::{Advice, Answer, Caller, LockMode, Request, RequestNumber, Turn};
 use crate::{Result, TransactionError};
+
+/// A request that is kept waiting reports back, which starts a search for deadlock. It does so less and less
+/// often, or a long queue would spend more on reporting than on moving.
+const FIRST_PATIENCE: Duration = Duration::from_millis(100);
+const LONGEST_PATIENCE: Duration = Duration::from_secs(1);
 
 /// One transaction, rolled back if dropped. Any of its futures may be dropped half way; after that, or after
 /// an error, roll back: wholly, or to a savepoint.
@@ -182,7 +188,13 @@ impl Transaction {
         let (transaction, number) = (self.identify(), self.next_request());
         let addressed = |(slice, part)| {
             let after = self.slices.entry(slice).or_default().acknowledged;
-            (slice, request(Caller { transaction, number, after, birth: self.birth }, part))
+            (
+                slice,
+                request(
+                    Caller { transaction, number, after, birth: self.birth, patience: FIRST_PATIENCE },
+                    part,
+                ),
+            )
         };
         parts.into_iter().map(addressed).collect()
     }
@@ -195,7 +207,7 @@ impl Transaction {
     ) -> Result<Vec<(SliceId, Answer)>> {
         let (id, coordinator) = (self.identify(), self.coordinator.clone());
         let mut answered = Vec::with_capacity(requests.len());
-        let mut waiting = None;
+        let (mut waiting, mut patience) = (None, FIRST_PATIENCE);
         loop {
             let (round_began, mut blockers, mut gives_way) = (answered.len(), Vec::new(), false);
             let mut answers = coordinator.router().ask_all(&requests);
@@ -220,15 +232,13 @@ impl Transaction {
             }
             waiting.get_or_insert_with(|| Waiting(&coordinator, id));
             match coordinator.advise(id, None, blockers).await {
-                Advice::Wait => {}
+                Advice::Wait => patience = LONGEST_PATIENCE.min(2 * patience),
+                Advice::AskAgainSoon => patience = FIRST_PATIENCE,
                 Advice::GiveUp => return Err(TransactionError::Deadlock),
-                Advice::PassBarriers => {
-                    self.birth = Turn::default();
-                    requests
-                        .values_mut()
-                        .filter_map(Request::caller)
-                        .for_each(|caller| caller.birth = self.birth);
-                }
+                Advice::PassBarriers => self.birth = Turn::default(),
+            }
+            for caller in requests.values_mut().filter_map(Request::caller) {
+                (caller.birth, caller.patience) = (self.birth, patience);
             }
         }
     }

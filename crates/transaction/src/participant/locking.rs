@@ -14,7 +14,7 @@ use understudy_storage::{Attempt, Current, Lookup, TableView};
 use super::SliceState;
 use super::locks::{Place, covers};
 use super::state::{END_OF_TIME, Step};
-use super::visit::{Blocked, FEW_KEYS, LOCK_PATIENCE, Tried, Visit};
+use super::visit::{Blocked, FEW_KEYS, Tried, Visit};
 use crate::protocol::{Answer, Blocker, Caller, KeyLock, Range, RangeRequest, RequestNumber};
 use crate::{Result, TransactionError};
 
@@ -27,7 +27,7 @@ struct Survey {
 
 impl Visit<'_> {
     pub async fn lock_keys(&self, request: &KeyLock) -> Result<Answer> {
-        let until = Instant::now() + LOCK_PATIENCE;
+        let until = Instant::now() + request.caller.patience;
         let mut lookup = Lookup::new(request.table.clone(), &request.keys);
         let ticket = loop {
             match self.join_queues(request, &mut lookup)? {
@@ -132,7 +132,7 @@ impl Visit<'_> {
     }
 
     pub async fn await_keys(&self, request: &KeyLock) -> Result<Answer> {
-        let until = Instant::now() + LOCK_PATIENCE;
+        let until = Instant::now() + request.caller.patience;
         let mut lookup = Lookup::new(request.table.clone(), &request.keys);
         loop {
             let tried = {
@@ -161,7 +161,7 @@ impl Visit<'_> {
     /// nobody is found there, it is the caller's. A request for a firm range does not wait.
     pub async fn lock_range(&self, request: &RangeRequest) -> Result<Answer> {
         let RangeRequest { caller, table, range } = request;
-        let until = Instant::now() + LOCK_PATIENCE;
+        let until = Instant::now() + request.caller.patience;
         let (ticket, as_asked) = {
             let mut state = self.primary()?;
             if state.ledger.is_new(self.slice, caller)? {

@@ -166,7 +166,7 @@ impl Participant {
     }
 
     /// Answers the requests in their order. No answers at all means that they should be sent again.
-    async fn open(self, service: Service, envelope: Envelope<Request>) -> Vec<Result<Answer>> {
+    async fn open(self, service: Service, mut envelope: Envelope<Request>) -> Vec<Result<Answer>> {
         if envelope.to.worker != self.0.member.worker {
             probe!("transaction: a request goes through a peer");
             let relayed = self.host().call(envelope.to.worker.into(), service, &envelope);
@@ -174,6 +174,11 @@ impl Participant {
         }
         if envelope.to != self.0.member {
             return Vec::new();
+        }
+        if envelope.requests.len() == 1
+            && let Some((slice, epoch, request)) = envelope.requests.pop()
+        {
+            return vec![self.answer(slice, epoch, request).await];
         }
         let mut answers = vec![Ok(Answer::Waiting(Vec::new())); envelope.requests.len()];
         let participant = &self;

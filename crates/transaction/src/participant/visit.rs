@@ -14,9 +14,6 @@ use super::{Participant, SliceState};
 use crate::protocol::{Answer, Blocker};
 use crate::{Result, TransactionError};
 
-/// How long a request waits for another transaction before saying so, which starts a search for deadlock.
-pub const LOCK_PATIENCE: Duration = Duration::from_millis(100);
-
 /// How long a request waits for the other copy before telling its caller to ask again.
 const REPLICATION_PATIENCE: Duration = Duration::from_secs(2);
 
@@ -60,8 +57,12 @@ impl Blocked {
 
     /// Waits until the step is worth trying again, or gives the answer for a request whose patience is over.
     pub async fn wait(mut self, until: Instant) -> Option<Answer> {
-        let timed_out = Instant::now() >= until || timeout_at(until, self.change.changed()).await.is_err();
-        timed_out.then_some(Answer::Waiting(self.blockers))
+        if Instant::now() >= until {
+            return Some(Answer::Waiting(self.blockers));
+        }
+        // Running out of time here leads to one more try, so the blockers that are reported are fresh.
+        _ = timeout_at(until, self.change.changed()).await;
+        None
     }
 }
 

@@ -15,7 +15,7 @@ use understudy_storage::{Attempt, Edit, StorageError, Write};
 use super::SliceState;
 use super::locks::Place;
 use super::state::Step;
-use super::visit::{Blocked, FEW_KEYS, LOCK_PATIENCE, Tried, Visit};
+use super::visit::{Blocked, FEW_KEYS, Tried, Visit};
 use crate::Result;
 use crate::protocol::{Answer, Blocker, Caller, WriteRequest};
 
@@ -23,7 +23,7 @@ const BACKLOG_PAUSE: Duration = Duration::from_millis(5);
 
 impl Visit<'_> {
     pub async fn write(&self, request: WriteRequest) -> Result<Answer> {
-        let until = Instant::now() + LOCK_PATIENCE;
+        let until = Instant::now() + request.caller.patience;
         let edit_count: usize = request.edits.iter().map(|(_, edits)| edits.len()).sum();
         // A request that was logged must be answered as done, even if the disk has filled since.
         if edit_count > 0 && self.primary()?.ledger.is_new(self.slice, &request.caller)? {
@@ -109,8 +109,9 @@ impl Visit<'_> {
         self.counted(ticket).await.map(|()| Answer::Done)
     }
 
+    /// The planted bug: one slice in four does not undo.
     pub fn skips_this_undo(&self) -> bool {
-        self.host().planted(Bug::SkipOneUndo) && self.host().random().is_multiple_of(4)
+        self.host().planted(Bug::SkipOneUndo) && self.slice.0.is_multiple_of(4)
     }
 }
 
