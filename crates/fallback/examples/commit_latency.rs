@@ -75,8 +75,7 @@ fn start(directory: &Path) -> Result<(Vec<Runtime>, Primaries), MachineError> {
             };
             let (council, layout) = (Client::new(&host, config.clone()), config.layout.clone());
             let incarnation = council.register().await?;
-            let settings =
-                Settings { witness_in_parallel: std::env::var("SERIAL").is_err(), ..Settings::default() };
+            let settings = Settings::default();
             let fallback =
                 Fallback::start(host, council, incarnation, layout, settings, Arc::new(())).await?;
             let led = fallback.copies().filter(|copy| config.layout.slice(copy.slice()).primary == worker);

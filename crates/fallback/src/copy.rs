@@ -224,9 +224,7 @@ impl<M: Machine> SliceCopy<M> {
             if state.roles.standby.is_some() {
                 state.missed.clear(tenure.secured.index, &node.missed_change_budget);
             }
-            if tenure.has_messages(&state.roles, node.settings.witness_in_parallel)
-                && node.outbox.lock().insert(self.slice.id)
-            {
+            if tenure.has_messages(&state.roles) && node.outbox.lock().insert(self.slice.id) {
                 node.outbox_filled.notify_one();
             }
             let joining = tenure.follower.as_ref().and_then(|follower| follower.joining);

@@ -53,8 +53,7 @@ impl<M: Machine> Fallback<M> {
             while let Some((to, append, dispatch)) = tenure.next_append(slice, state.roles) {
                 add(append.sync, to.worker, Item::Append(append), (slice, dispatch));
             }
-            let parallel = self.node.settings.witness_in_parallel;
-            while let Some((note, dispatch)) = tenure.next_note(slice, &state.roles, parallel) {
+            while let Some((note, dispatch)) = tenure.next_note(slice, &state.roles) {
                 match state.roles.witness {
                     Witness::Worker(to) => {
                         add(true, to.worker, Item::Note { to: to.incarnation, note }, (slice, dispatch));

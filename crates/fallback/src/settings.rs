@@ -15,8 +15,6 @@ pub struct Settings {
     /// The machine of each worker, by any numbering. A witness from outside the cluster is sought on a
     /// third machine. Empty if all share one.
     pub machines: Vec<u32>,
-    /// Whether the witness is sent the entries while the copies sync them, or only their position afterwards.
-    pub witness_in_parallel: bool,
 }
 
 impl Default for Settings {
@@ -27,7 +25,6 @@ impl Default for Settings {
             disk_reserve: 64 << 20,
             silence: Duration::from_secs(1),
             machines: Vec::new(),
-            witness_in_parallel: true,
         }
     }
 }

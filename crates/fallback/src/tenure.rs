@@ -229,19 +229,17 @@ impl Tenure {
         })
     }
 
-    fn owes_witness(&self, with_entries: bool) -> bool {
+    fn owes_witness(&self, witness: Witness) -> bool {
         let stream = &self.witness;
-        self.is_established()
-            && stream.sent < self.urgent
-            && if with_entries {
-                stream.has_room()
-            } else {
-                stream.is_idle() && stream.sent < self.secured.index
-            }
+        let may_send = match witness {
+            Witness::Worker(_) => stream.has_room(),
+            Witness::Council => stream.is_idle() && stream.sent < self.secured.index,
+        };
+        may_send && self.is_established() && stream.sent < self.urgent
     }
 
-    pub fn has_messages(&self, roles: &Roles, parallel: bool) -> bool {
-        self.owes_follower() || self.owes_witness(parallel && roles.witness != Witness::Council)
+    pub fn has_messages(&self, roles: &Roles) -> bool {
+        self.owes_follower() || self.owes_witness(roles.witness)
     }
 
     pub fn next_append(&mut self, slice: SliceId, roles: Roles) -> Option<(Member, Append, Dispatch)> {
@@ -255,11 +253,11 @@ impl Tenure {
     }
 
     /// The council, as a witness, is told only positions, and so only once they are secured.
-    pub fn next_note(&mut self, slice: SliceId, roles: &Roles, parallel: bool) -> Option<(Note, Dispatch)> {
-        let with_entries = parallel && roles.witness != Witness::Council;
-        self.owes_witness(with_entries).then(|| {
+    pub fn next_note(&mut self, slice: SliceId, roles: &Roles) -> Option<(Note, Dispatch)> {
+        self.owes_witness(roles.witness).then(|| {
             let known = self.witness.sent.max(self.secured.index);
-            let entries = if with_entries { self.entries_after(known) } else { Vec::new() };
+            let entries =
+                if roles.witness == Witness::Council { Vec::new() } else { self.entries_after(known) };
             let upto = entries.last().map_or(known, |entry| entry.position.index);
             let note = Note { slice, epoch: roles.epoch, secured: self.secured, entries, upto };
             (note, self.witness.dispatch(upto, true))
