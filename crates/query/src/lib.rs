@@ -29,4 +29,4 @@ pub use engine::{Engine, Rows, Tuning, WriteError};
 pub use node::Settings;
 pub use operators::Output;
 pub use planning::{StoredTable, filter_of, reads};
-pub use serving::serve;
+pub use serving::{Serving, serve};

@@ -49,6 +49,10 @@ impl Node {
         &self.session().0
     }
 
+    pub fn memory_in_use(&self) -> usize {
+        self.session.get().map_or(0, |(state, _)| state.runtime_env().memory_pool.reserved())
+    }
+
     /// Knows every function by name, as encoding and decoding a plan need.
     pub fn functions(&self) -> &Arc<TaskContext> {
         &self.session().1

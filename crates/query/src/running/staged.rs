@@ -10,12 +10,12 @@ use std::sync::{Arc, OnceLock};
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion::common::{Result, internal_err};
 use datafusion::physical_expr::expressions::Column;
-use datafusion::physical_plan::ExecutionPlan;
 use datafusion::physical_plan::Partitioning;
 use datafusion::physical_plan::coalesce_partitions::CoalescePartitionsExec;
 use datafusion::physical_plan::projection::ProjectionExec;
 use datafusion::physical_plan::repartition::RepartitionExec;
 use datafusion::physical_plan::sorts::sort_preserving_merge::SortPreservingMergeExec;
+use datafusion::physical_plan::{ExecutionPlan, ExecutionPlanProperties};
 use datafusion_distributed::{
     BroadcastExec, DistributedExec, DistributedExt, NetworkBoundary, NetworkBroadcastExec,
     NetworkCoalesceExec, NetworkShuffleExec, RouteTasksEvent, RouteTasksEventResponse, Stage,
@@ -90,6 +90,8 @@ impl Lowering<'_> {
         };
         let mut plan = fragment.plan.clone().transform_up(lower).data()?;
 
+        assert!(nodes_of(&plan).all(|node| node.output_partitioning().partition_count() == 1));
+
         let (width, mut computed) = (plan.schema().fields().len(), Vec::new());
         let mut column_for = |key: Expression| match key.downcast_ref::<Column>() {
             Some(column) => column.index(),
@@ -117,16 +119,16 @@ impl Lowering<'_> {
         Ok((head.over(plan, width), count))
     }
 
+    /// Each boundary is made for one reader. The library multiplies its partitions by the number that there are.
     fn boundary(&mut self, exchange: &Exchange, readers: &[Share]) -> Result<Plan> {
         let Exchange { fragment, dealing } = exchange;
         let Dealing::Shuffle(keys) = dealing else {
             let (stage, tasks) = self.stage(fragment, Vec::new(), None)?;
-            let broadcast = Arc::new(BroadcastExec::new(stage, readers.len()));
+            let broadcast = Arc::new(BroadcastExec::new(stage, 1));
             return self.numbered(&NetworkBroadcastExec::try_new(broadcast, tasks)?, fragment);
         };
         let (stage, tasks) = self.stage(fragment, keys.clone(), Some(self.routes(readers)?))?;
         let width = fragment.plan.schema().fields().len();
-        // The library multiplies these partitions by the number of readers.
         let by_token = Partitioning::Hash(vec![Arc::new(Column::new(StageHead::TOKEN, width))], 1);
         let dealt = Arc::new(RepartitionExec::try_new(stage, by_token)?);
         let shuffled = self.numbered(&NetworkShuffleExec::try_new(dealt, tasks)?, fragment)?;

@@ -29,7 +29,7 @@ use stages::Stages;
 const CACHE_SHARE: usize = 8;
 
 /// Answers queries from `worker`'s rows for as long as its host lives.
-pub fn serve(worker: Worker, mut settings: Settings) {
+pub fn serve(worker: Worker, mut settings: Settings) -> Serving {
     let host = worker.host().clone();
     let cache_bytes = settings.memory_bytes / CACHE_SHARE;
     settings.memory_bytes -= cache_bytes;
@@ -41,7 +41,20 @@ pub fn serve(worker: Worker, mut settings: Settings) {
         cache: OnceLock::new(),
         stages: OnceLock::new(),
     });
+    let serving = Serving(server.node.clone());
     host.serve(Service::Query, move |_, request| server.handle(request));
+    serving
+}
+
+/// A view of a worker's queries. Dropping it stops nothing.
+#[derive(Clone)]
+pub struct Serving(Arc<Node>);
+
+impl Serving {
+    /// The bytes that running queries have reserved.
+    pub fn memory_in_use(&self) -> usize {
+        self.0.memory_in_use()
+    }
 }
 
 struct Server {

@@ -1,0 +1,132 @@
+//! The loss of a worker costs time, and never a row.
+
+use std::time::Duration;
+
+use futures::{StreamExt, TryStreamExt};
+use understudy_placement::WorkerId;
+use understudy_query::Tuning;
+
+use crate::shop;
+use crate::system::{System, exchanging, text_of};
+
+#[derive(Clone, Copy)]
+enum Fault {
+    Kill,
+    Pause,
+}
+
+/// The results are far larger than all that can be in flight, so the worker is lost with most of its rows unsent.
+async fn survives_midway(fault: Fault, tuning: Tuning, sql: &str) {
+    let mut system = System::start(3, 3).await;
+    shop::stock(&mut system, 400_000).await;
+    let (mut rows, _transaction) = system.open(&system.engine.tuned(tuning), sql).await;
+    let mut batches = vec![rows.next().await.unwrap().unwrap()];
+    let _paused = match fault {
+        Fault::Kill => {
+            system.kill(WorkerId(1));
+            None
+        }
+        Fault::Pause => Some(system.pause(WorkerId(1))),
+    };
+    batches.extend(rows.try_collect::<Vec<_>>().await.unwrap());
+    let (mut found, mut expected) = (text_of(&batches), system.expected(sql).await);
+    if !sql.contains("ORDER BY") {
+        found.sort();
+        expected.sort();
+    }
+    assert!(found == expected, "{} rows for {}", found.len(), expected.len());
+}
+
+const REPEATED_ROWS: &str = "SELECT note, sku, day FROM line";
+const SORTED: &str = "SELECT note, receipt FROM line ORDER BY amount, receipt, number";
+const SHUFFLED: &str = "SELECT note, customer FROM line JOIN receipt ON line.receipt = receipt.receipt";
+
+#[tokio::test]
+async fn a_scan_survives_after_rows_were_sent() {
+    survives_midway(Fault::Kill, Tuning::default(), REPEATED_ROWS).await;
+    survives_midway(Fault::Pause, Tuning::default(), REPEATED_ROWS).await;
+}
+
+#[tokio::test]
+async fn a_sort_survives_after_rows_were_sent() {
+    survives_midway(Fault::Kill, Tuning::default(), SORTED).await;
+}
+
+#[tokio::test]
+async fn a_shuffle_survives_after_rows_were_sent() {
+    survives_midway(Fault::Kill, exchanging(), SHUFFLED).await;
+    survives_midway(Fault::Pause, exchanging(), SHUFFLED).await;
+}
+
+#[tokio::test]
+async fn rows_that_would_differ_are_not_sent_early() {
+    let mut system = System::start(3, 3).await;
+    shop::stock(&mut system, 400_000).await;
+    let (mut rows, _transaction) =
+        system.open(&system.engine, "SELECT receipt, number, note, random() FROM line").await;
+    let mut batches = vec![rows.next().await.unwrap().unwrap()];
+    system.kill(WorkerId(0));
+    batches.extend(rows.try_collect::<Vec<_>>().await.unwrap());
+    let keys: Vec<_> = batches.iter().map(|batch| batch.project(&[0, 1]).unwrap()).collect();
+    let keys = text_of(&keys);
+    assert_eq!((keys.len(), keys.iter().collect::<std::collections::HashSet<_>>().len()), (400_000, 400_000));
+}
+
+#[tokio::test]
+async fn queries_go_on_while_a_worker_in_each_cluster_is_lost() {
+    let mut system = System::start(6, 3).await;
+    shop::stock(&mut system, 8_000).await;
+    let engines = [system.engine.clone(), system.engine.tuned(exchanging())];
+    let _paused = system.pause(WorkerId(0));
+    system.kill(WorkerId(4));
+    for engine in engines.iter().cycle().take(20) {
+        system
+            .check(engine, "SELECT sku, count(*) FROM (SELECT sku FROM line UNION ALL SELECT 7) GROUP BY sku")
+            .await;
+        system
+            .check(engine, "SELECT category, sum(amount) FROM line JOIN product USING (sku) GROUP BY 1")
+            .await;
+    }
+}
+
+#[tokio::test]
+async fn with_both_copies_lost_the_error_names_them() {
+    let mut system = System::start(4, 2).await;
+    shop::stock(&mut system, 2_000).await;
+    let _paused = system.pause(WorkerId(2));
+    system.kill(WorkerId(3));
+    let (sql, exchanging) =
+        ("SELECT note, count(*) FROM line GROUP BY note", system.engine.tuned(exchanging()));
+    let (direct, staged) = tokio::join!(system.ask(&system.engine, sql), system.ask(&exchanging, sql));
+    for error in [direct.unwrap_err(), staged.unwrap_err()] {
+        assert_eq!(error.state.code(), "58000");
+        assert!(error.message.contains("worker-2") && error.message.contains("worker-3"), "{error}");
+    }
+    let is_up = |sku: &i64| {
+        let bucket = understudy_placement::bucket_of([&understudy_rows::Value::Integer(*sku)]);
+        system.layout.slice(system.layout.slice_for(bucket)).primary < WorkerId(2)
+    };
+    system
+        .check(&system.engine, &format!("SELECT * FROM product WHERE sku = {}", (2..).find(is_up).unwrap()))
+        .await;
+}
+
+#[tokio::test]
+async fn a_write_survives_a_worker() {
+    let mut system = System::start(3, 3).await;
+    shop::stock(&mut system, 200_000).await;
+    let sql = "SELECT receipt * 4 + number AS id, note FROM line";
+    system.create_as("copy", 1, &[0], &format!("{sql} WHERE receipt < 0")).await;
+    // Frozen before it starts, the worker fails the write only after the others have sent their rows.
+    let paused = system.pause(WorkerId(2));
+    let resume = async {
+        tokio::time::sleep(Duration::from_secs(2)).await;
+        drop(paused);
+    };
+    let (written, ()) = tokio::join!(system.insert(&system.engine, "copy", sql), resume);
+    assert_eq!(written.unwrap(), 200_000);
+    let summary =
+        |table: &str| format!("SELECT count(*), count(DISTINCT id), sum(length(note)) FROM ({table})");
+    let found = system.ask(&system.engine, &summary("SELECT * FROM copy")).await.unwrap();
+    assert_eq!(found, system.expected(&summary(sql)).await);
+}

@@ -1,0 +1,82 @@
+//! Work is done where the rows are, and what must move goes between workers.
+
+use crate::shop;
+use crate::system::{System, exchanging};
+
+/// The rows that each edge of this kind moved.
+fn moved(plan: &str, edge: &str) -> Vec<u64> {
+    let lines = plan.lines().filter(|line| line.trim_start().starts_with(edge));
+    lines
+        .map(|line| line.trim_end_matches(" rows moved").rsplit(' ').next().unwrap().parse().unwrap())
+        .collect()
+}
+
+#[tokio::test]
+async fn few_rows_move() {
+    let mut system = System::start(4, 4).await;
+    shop::stock(&mut system, 8_000).await;
+    let (usual, exchanging) = (&system.engine, &system.engine.tuned(exchanging()));
+
+    let sql = "SELECT max(total) FROM (SELECT sum(amount) AS total FROM line JOIN receipt USING (store, receipt) GROUP BY store, receipt)";
+    let plan = system.explain(exchanging, sql, true).await;
+    assert_eq!(moved(&plan, "Gather"), [4], "{plan}");
+    assert!(!["Shuffle", "Broadcast", "Relay"].iter().any(|edge| plan.contains(edge)), "{plan}");
+
+    let plan = system.explain(usual, "SELECT * FROM line ORDER BY amount LIMIT 5", true).await;
+    assert_eq!(moved(&plan, "Gather"), [4 * 5], "{plan}");
+
+    let plan =
+        system.explain(usual, "SELECT sum(amount) FROM line WHERE store = 3 AND receipt = 26", true).await;
+    assert!(plan.contains("from 1 worker") && plan.contains("4 rows read"), "{plan}");
+
+    let plan = system
+        .explain(usual, "SELECT note FROM line JOIN store USING (store) WHERE region = 'region 1'", true)
+        .await;
+    assert!(plan.contains("Relay") && plan.contains("where store in (1, 5, 9, 13, 17)"), "{plan}");
+}
+
+/// Shuffled by DataFusion's hash, the receipts would miss most of the lines that are stored by ours.
+#[tokio::test]
+async fn a_shuffle_meets_stored_rows_by_the_storage_hash() {
+    let mut system = System::start(6, 3).await;
+    shop::stock(&mut system, 8_000).await;
+    let engine = &system.engine.tuned(exchanging());
+    let sql = "SELECT count(*) FROM line a JOIN line b ON a.store = b.receipt % 23 AND a.receipt = b.receipt AND a.number = b.number";
+    assert_eq!(system.ask(engine, sql).await.unwrap(), ["8000"]);
+    let plan = system.explain(engine, sql, true).await;
+    assert_eq!((moved(&plan, "Shuffle").len(), moved(&plan, "Gather")), (1, vec![6]), "{plan}");
+}
+
+/// Left to itself, the library would run these in one task, or give each branch only some of the workers.
+#[tokio::test]
+async fn every_scan_visits_all_of_its_slices() {
+    let mut system = System::start(4, 2).await;
+    shop::stock(&mut system, 2_000).await;
+    let engine = &system.engine.tuned(exchanging());
+    for sql in [
+        "SELECT count(*) FROM line WHERE sku NOT IN (SELECT price FROM product)",
+        "SELECT count(*) FROM product a FULL JOIN store b ON a.sku < b.store",
+        "SELECT sku, count(*) FROM (SELECT sku FROM line UNION ALL SELECT sku FROM product) GROUP BY sku",
+    ] {
+        system.check(engine, sql).await;
+        let plan = system.explain(engine, sql, false).await;
+        assert!(
+            plan.lines().filter(|line| line.contains(" from ")).all(|line| line.contains("from 4 workers")),
+            "{plan}"
+        );
+    }
+}
+
+#[tokio::test]
+async fn an_error_keeps_its_code_from_any_stage() {
+    let mut system = System::start(3, 3).await;
+    shop::stock(&mut system, 2_000).await;
+    let engine = &system.engine.tuned(exchanging());
+    for (sql, code) in [
+        ("SELECT 1 / (sku - 7) FROM line", "22012"),
+        ("SELECT note, sum(1 / (sku - 7)) FROM line GROUP BY note", "22012"),
+        ("SELECT sku FROM product WHERE sku = (SELECT store FROM store)", "21000"),
+    ] {
+        assert_eq!(system.ask(engine, sql).await.unwrap_err().state.code(), code, "{sql}");
+    }
+}
