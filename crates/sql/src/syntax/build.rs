@@ -1,0 +1,209 @@
+//! Syntax trees for the queries that other statements are lowered to, and questions about such trees.
+
+use std::ops::ControlFlow;
+use std::sync::LazyLock;
+
+use understudy_dialect::ast::helpers::attached_token::AttachedToken;
+use understudy_dialect::ast::{self, BinaryOperator, Expr, Ident, SelectItem, TableFactor, TableWithJoins};
+use understudy_dialect::identifier;
+
+/// `SELECT * FROM t`, whose parts are copied because sqlparser's have dozens of fields and no defaults.
+static TEMPLATE: LazyLock<(ast::Query, ast::Select)> = LazyLock::new(|| {
+    let query = super::parse_query("SELECT * FROM t").expect("the template is valid");
+    let select = query.body.as_select().expect("the template is a SELECT").clone();
+    (*query, select)
+});
+
+pub fn ident(name: &str) -> Ident {
+    Ident::with_quote('"', name)
+}
+
+pub fn column(table: &str, name: &str) -> Expr {
+    Expr::CompoundIdentifier(vec![ident(table), ident(name)])
+}
+
+pub fn null() -> Expr {
+    Expr::value(ast::Value::Null)
+}
+
+pub fn number(number: usize) -> Expr {
+    Expr::value(ast::Value::Number(number.to_string(), false))
+}
+
+pub fn binary(left: Expr, op: BinaryOperator, right: Expr) -> Expr {
+    Expr::BinaryOp { left: Box::new(left), op, right: Box::new(right) }
+}
+
+pub fn all(conditions: impl IntoIterator<Item = Expr>) -> Option<Expr> {
+    conditions.into_iter().reduce(|left, right| binary(left, BinaryOperator::And, right))
+}
+
+pub fn case(branches: impl IntoIterator<Item = (Expr, Expr)>) -> Expr {
+    Expr::Case {
+        case_token: AttachedToken::empty(),
+        end_token: AttachedToken::empty(),
+        operand: None,
+        conditions: branches.into_iter().map(|(condition, result)| ast::CaseWhen { condition, result }).collect(),
+        else_result: None,
+    }
+}
+
+pub fn with(recursive: bool, cte_tables: Vec<ast::Cte>) -> ast::With {
+    ast::With { with_token: AttachedToken::empty(), recursive, cte_tables }
+}
+
+pub fn table(parts: &[String], called: Option<&str>) -> TableWithJoins {
+    let mut table = TEMPLATE.1.from[0].clone();
+    if let TableFactor::Table { name, alias, .. } = &mut table.relation {
+        *name = parts.iter().map(|part| ident(part)).collect::<Vec<_>>().into();
+        *alias = called.map(|name| ast::TableAlias { explicit: true, name: ident(name), columns: vec![], at: None });
+    }
+    table
+}
+
+pub fn join(mut left: TableWithJoins, right: TableWithJoins, on: Expr, keep_left: bool) -> TableWithJoins {
+    let operator = if keep_left { ast::JoinOperator::LeftOuter } else { ast::JoinOperator::Inner };
+    let join_operator = operator(ast::JoinConstraint::On(on));
+    left.joins.push(ast::Join { relation: right.relation, global: false, join_operator });
+    left
+}
+
+pub fn select(items: Vec<Expr>, from: Vec<TableWithJoins>, selection: Option<Expr>) -> Box<ast::Query> {
+    let (query, select) = TEMPLATE.clone();
+    let projection = match items.is_empty() {
+        true => select.projection.clone(),
+        false => items.into_iter().map(SelectItem::UnnamedExpr).collect(),
+    };
+    let body = ast::SetExpr::Select(Box::new(ast::Select { projection, from, selection, ..select }));
+    Box::new(ast::Query { body: Box::new(body), ..query })
+}
+
+/// No `columns` selects all of them.
+pub fn select_from(name: &[String], columns: &[String]) -> Box<ast::Query> {
+    let items = columns.iter().map(|name| Expr::Identifier(ident(name))).collect();
+    select(items, vec![table(name, None)], None)
+}
+
+/// Puts `query` in the scope of a statement's `WITH`.
+pub fn within(with: Option<&ast::With>, mut query: Box<ast::Query>) -> Box<ast::Query> {
+    if with.is_some() && query.with.is_some() {
+        query = Box::new(ast::Query { body: Box::new(ast::SetExpr::Query(query)), ..TEMPLATE.0.clone() });
+    }
+    query.with = with.cloned().or(query.with);
+    query
+}
+
+/// The body of a query that has no clause around it, other than perhaps `ORDER BY`.
+pub fn bare_body(query: &ast::Query) -> Option<&ast::SetExpr> {
+    let is_bare = query.with.is_none()
+        && query.limit_clause.is_none()
+        && query.fetch.is_none()
+        && query.locks.is_empty()
+        && query.for_clause.is_none()
+        && query.pipe_operators.is_empty();
+    is_bare.then_some(&query.body)
+}
+
+/// The rows of a query that is `VALUES` and nothing more.
+pub fn rows_of_values(query: &ast::Query) -> Option<Vec<&[Expr]>> {
+    match bare_body(query)? {
+        ast::SetExpr::Values(values) if query.order_by.is_none() => {
+            Some(values.rows.iter().map(|row| row.content.as_slice()).collect())
+        }
+        _ => None,
+    }
+}
+
+/// Whether a `SELECT` has no clause but its list, `FROM` and `WHERE`.
+pub fn is_plain(select: &ast::Select) -> bool {
+    let expected = ast::Select {
+        projection: select.projection.clone(),
+        from: select.from.clone(),
+        selection: select.selection.clone(),
+        ..TEMPLATE.1.clone()
+    };
+    *select == expected
+}
+
+/// The name and alias of a table that is in `FROM` by itself, with no clause of its own.
+pub fn plain_table(from: &TableWithJoins) -> Option<(Vec<String>, String)> {
+    let TableFactor::Table { name, alias, args: None, sample: None, with_ordinality: false, .. } = &from.relation
+    else {
+        return None;
+    };
+    let parts = understudy_dialect::name_parts(name);
+    let called = match alias {
+        Some(alias) if !alias.columns.is_empty() => return None,
+        Some(alias) => identifier(&alias.name),
+        None => parts.last()?.clone(),
+    };
+    from.joins.is_empty().then_some((parts, called))
+}
+
+pub fn is_default(expr: &Expr) -> bool {
+    matches!(expr, Expr::Identifier(word) if word.quote_style.is_none() && word.value.eq_ignore_ascii_case("default"))
+}
+
+pub fn unnested(mut expr: &Expr) -> &Expr {
+    while let Expr::Nested(inner) = expr {
+        expr = inner;
+    }
+    expr
+}
+
+/// The qualifier and name, if `expr` only names a column.
+pub fn column_reference(expr: &Expr) -> Option<(Option<String>, String)> {
+    match unnested(expr) {
+        Expr::Identifier(name) => Some((None, identifier(name))),
+        Expr::CompoundIdentifier(parts) if parts.len() == 2 => {
+            Some((Some(identifier(&parts[0])), identifier(&parts[1])))
+        }
+        _ => None,
+    }
+}
+
+/// The conditions that `AND` joins.
+pub fn conjuncts(condition: Option<&Expr>) -> Vec<&Expr> {
+    let (mut pending, mut found) = (Vec::from_iter(condition), Vec::new());
+    while let Some(next) = pending.pop() {
+        match unnested(next) {
+            Expr::BinaryOp { left, op: BinaryOperator::And, right } => pending.extend([&**right, &**left]),
+            other => found.push(other),
+        }
+    }
+    found
+}
+
+/// Replaces columns by what `replacement` gives for their qualifier and name. Subqueries have scopes of
+/// their own, and are left alone.
+pub fn replace_columns(expr: &mut Expr, replacement: impl FnMut(Option<&str>, &str) -> Option<Expr>) {
+    struct Replacer<F> {
+        replacement: F,
+        depth: usize,
+    }
+    impl<F: FnMut(Option<&str>, &str) -> Option<Expr>> ast::VisitorMut for Replacer<F> {
+        type Break = ();
+
+        fn pre_visit_query(&mut self, _: &mut ast::Query) -> ControlFlow<()> {
+            self.depth += 1;
+            ControlFlow::Continue(())
+        }
+
+        fn post_visit_query(&mut self, _: &mut ast::Query) -> ControlFlow<()> {
+            self.depth -= 1;
+            ControlFlow::Continue(())
+        }
+
+        fn post_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<()> {
+            if self.depth == 0
+                && !matches!(expr, Expr::Nested(_))
+                && let Some((qualifier, name)) = column_reference(expr)
+                && let Some(replaced) = (self.replacement)(qualifier.as_deref(), &name)
+            {
+                *expr = replaced;
+            }
+            ControlFlow::Continue(())
+        }
+    }
+    let _ = ast::VisitMut::visit(expr, &mut Replacer { replacement, depth: 0 });
+}

@@ -1,0 +1,297 @@
+//! Which statement comes next, and the grammar of those that concern only the session.
+
+use std::sync::Arc;
+
+use datafusion::sql::sqlparser::tokenizer::Token;
+use understudy_dialect::{Result, SqlError, ast, name_parts};
+use understudy_transaction::LockMode;
+
+use super::{Command, Control, Definition, Discard, NewTable, Parsed, Reader};
+
+/// First words of PostgreSQL's other statements, which deserve `0A000` and not a syntax error.
+const OTHER_STATEMENTS: &str =
+    "CALL CHECKPOINT CLUSTER COMMENT DO GRANT IMPORT LISTEN LOAD NOTIFY REASSIGN REFRESH REINDEX REVOKE \
+     SECURITY UNLISTEN";
+
+impl Reader<'_> {
+    pub(super) fn statement(&mut self) -> Result<Parsed> {
+        self.parsed(Self::command)
+    }
+
+    pub(super) fn parsed(&mut self, step: impl FnOnce(&mut Self) -> Result<Command>) -> Result<Parsed> {
+        let (command, text) = self.with_text(step)?;
+        Ok(Parsed { text: text.into(), command: Arc::new(command) })
+    }
+
+    fn command(&mut self) -> Result<Command> {
+        let first = match self.token() {
+            Token::Word(word) if word.quote_style.is_none() => word.value.to_ascii_uppercase(),
+            _ => return self.data_command(),
+        };
+        let rest: fn(&mut Self) -> Result<Command> = match first.as_str() {
+            "BEGIN" => |reader| reader.begin("BEGIN"),
+            "START" => |reader| reader.begin("START TRANSACTION"),
+            "COMMIT" | "END" => |reader| Ok(Command::Control(Control::Commit { chain: reader.chain()? })),
+            "ROLLBACK" | "ABORT" => Self::rollback,
+            "SAVEPOINT" => |reader| Ok(Command::Control(Control::Savepoint(reader.identifier()?))),
+            "RELEASE" => |reader| Ok(Command::Control(Control::Release(reader.savepoint_name()?))),
+            "CREATE" => |reader| Ok(Command::Define(Box::new(reader.create()?))),
+            "ALTER" => |reader| Ok(Command::Define(Box::new(reader.alter()?))),
+            "DROP" => |reader| Ok(Command::Define(Box::new(reader.drop()?))),
+            "TRUNCATE" => |reader| Ok(Command::Define(Box::new(reader.truncate()?))),
+            "COPY" => Self::copy,
+            "EXPLAIN" => Self::explain,
+            "LOCK" => Self::lock,
+            "ANALYZE" | "ANALYSE" => |reader| reader.maintain("ANALYZE"),
+            "VACUUM" => |reader| reader.maintain("VACUUM"),
+            "SET" => Self::set,
+            "RESET" => |reader| Ok(Command::Reset(reader.unless_all(Self::variable)?)),
+            "SHOW" => |reader| Ok(Command::Show(reader.unless_all(Self::variable)?)),
+            "PREPARE" => Self::prepare,
+            "EXECUTE" => Self::execute,
+            "DEALLOCATE" => Self::deallocate,
+            "DISCARD" => Self::discard,
+            "DECLARE" => Self::declare,
+            "FETCH" => |reader| reader.fetch(true),
+            "MOVE" => |reader| reader.fetch(false),
+            "CLOSE" => |reader| Ok(Command::Close(reader.unless_all(Self::identifier)?)),
+            other if OTHER_STATEMENTS.split(' ').any(|word| word == other) => {
+                return Err(SqlError::unsupported(first));
+            }
+            _ => return self.data_command(),
+        };
+        self.parser.advance_token();
+        rest(self)
+    }
+
+    /// A query or a change, either of which may begin with `WITH`.
+    pub(super) fn data_command(&mut self) -> Result<Command> {
+        let with = self.after("WITH", |reader| {
+            let recursive = reader.take("RECURSIVE");
+            let cte_tables = reader.list(|reader| Ok(reader.parser.parse_cte()?))?;
+            Ok(super::build::with(recursive, cte_tables))
+        })?;
+        if let Some(verb) = self.take_any(&["INSERT", "UPDATE", "DELETE", "MERGE"]) {
+            return Ok(Command::Change(Box::new(self.change(verb, with)?)));
+        }
+        let mut query = if self.take("TABLE") {
+            super::build::select_from(&self.table_name()?, &[])
+        } else if self.sees("SELECT") || self.sees("VALUES") || *self.token() == Token::LParen {
+            self.query()?
+        } else {
+            return Err(self.unexpected());
+        };
+        query.with = with;
+        if let ast::SetExpr::Select(select) = query.body.as_mut()
+            && let Some(into) = select.into.take()
+        {
+            let table = NewTable { query: Some(query), ..NewTable::named(name_parts(&into.name), into.temporary) };
+            return match into.unlogged {
+                true => Err(SqlError::unsupported("UNLOGGED")),
+                false => Ok(Command::Define(Box::new(Definition::CreateTable(table)))),
+            };
+        }
+        // `OF` would let fewer rows be locked; locking the others too is never wrong.
+        let locks = std::mem::take(&mut query.locks);
+        if let Some(nonblock) = locks.iter().find_map(|lock| lock.nonblock) {
+            return Err(SqlError::unsupported(nonblock));
+        }
+        let exclusive = locks.iter().any(|lock| lock.lock_type == ast::LockType::Update);
+        let lock = (!locks.is_empty()).then_some(if exclusive { LockMode::Exclusive } else { LockMode::Shared });
+        Ok(Command::Select { query, lock })
+    }
+
+    fn begin(&mut self, tag: &'static str) -> Result<Command> {
+        self.take_any(&["WORK", "TRANSACTION"]);
+        Ok(Command::Control(Control::Begin { tag, read_only: self.transaction_modes()? }))
+    }
+
+    /// Whether the modes ask for a read-only transaction, if they say. A reader never has to wait for a safe
+    /// snapshot, so `DEFERRABLE` holds without asking.
+    fn transaction_modes(&mut self) -> Result<Option<bool>> {
+        let mut read_only = None;
+        while !self.is_at_end() {
+            if self.take("ISOLATION LEVEL") {
+                let levels = ["SERIALIZABLE", "REPEATABLE READ", "READ COMMITTED", "READ UNCOMMITTED"];
+                self.take_any(&levels).ok_or_else(|| self.unexpected())?;
+            } else if let Some(access) = self.take_any(&["READ ONLY", "READ WRITE"]) {
+                read_only = Some(access == "READ ONLY");
+            } else {
+                self.take("NOT");
+                self.expect("DEFERRABLE")?;
+            }
+            self.take_token(Token::Comma);
+        }
+        Ok(read_only)
+    }
+
+    fn chain(&mut self) -> Result<bool> {
+        self.refuse(&["PREPARED"], "COMMIT and ROLLBACK")?;
+        self.take_any(&["WORK", "TRANSACTION"]);
+        Ok(self.take_any(&["AND CHAIN", "AND NO CHAIN"]) == Some("AND CHAIN"))
+    }
+
+    fn rollback(&mut self) -> Result<Command> {
+        let chain = self.chain()?;
+        Ok(Command::Control(match !chain && self.take("TO") {
+            true => Control::RollbackTo(self.savepoint_name()?),
+            false => Control::Rollback { chain },
+        }))
+    }
+
+    fn savepoint_name(&mut self) -> Result<String> {
+        self.take("SAVEPOINT");
+        self.identifier()
+    }
+
+    fn unless_all(&mut self, one: fn(&mut Self) -> Result<String>) -> Result<Option<String>> {
+        (!self.take("ALL")).then(|| one(self)).transpose()
+    }
+
+    fn variable(&mut self) -> Result<String> {
+        let spelled_out = [
+            ("TIME ZONE", "timezone"),
+            ("TRANSACTION ISOLATION LEVEL", "transaction_isolation"),
+            ("SESSION AUTHORIZATION", "session_authorization"),
+            ("NAMES", "client_encoding"),
+            ("SCHEMA", "search_path"),
+        ];
+        match spelled_out.into_iter().find(|(phrase, _)| self.take(phrase)) {
+            Some((_, name)) => Ok(name.to_owned()),
+            None => Ok(self.name()?.join(".").to_ascii_lowercase()),
+        }
+    }
+
+    fn set(&mut self) -> Result<Command> {
+        self.refuse(&["ROLE", "SESSION AUTHORIZATION", "CONSTRAINTS", "TRANSACTION SNAPSHOT"], "SET")?;
+        let for_session = self.take("SESSION CHARACTERISTICS AS");
+        let local = self.take_any(&["SESSION", "LOCAL"]) == Some("LOCAL");
+        if self.take("TRANSACTION") {
+            let read_only = self.transaction_modes()?;
+            return Ok(Command::Control(Control::SetTransaction { read_only, for_session }));
+        }
+        let name = self.variable()?;
+        if !self.take("TO") {
+            self.take_token(Token::Eq);
+        }
+        self.refuse(&["INTERVAL"], "SET")?;
+        let is_default = self.take("DEFAULT") || (name == "timezone" && self.take("LOCAL"));
+        let value = (!is_default).then(|| self.list(Self::value)).transpose()?;
+        Ok(Command::Set { name, value, local })
+    }
+
+    fn explain(&mut self) -> Result<Command> {
+        let mut analyze = self.take_any(&["ANALYZE", "ANALYSE"]).is_some();
+        self.refuse(&["VERBOSE"], "EXPLAIN")?;
+        if !self.sees_ahead(1, "SELECT") {
+            self.optional_list(|reader| {
+                match reader.identifier()?.as_str() {
+                    "analyze" | "analyse" => analyze = reader.switch("analyze")?,
+                    "format" if reader.value()? == "text" => {}
+                    // Nothing else is ever shown, so only turning it off can be honoured.
+                    other if other != "format" && !reader.switch(other)? => {}
+                    other => return Err(SqlError::unsupported(format!("EXPLAIN option \"{other}\""))),
+                }
+                Ok(())
+            })?;
+        }
+        self.refuse(&["CREATE", "DECLARE", "EXECUTE"], "EXPLAIN")?;
+        Ok(Command::Explain { statement: self.parsed(Self::data_command)?, analyze })
+    }
+
+    /// Readers are never blocked, so each mode comes down to what it denies to writers.
+    fn lock(&mut self) -> Result<Command> {
+        self.take("TABLE");
+        let tables = self.list(Self::table_name)?;
+        let modes = [
+            ("ACCESS SHARE", None),
+            ("ROW SHARE", None),
+            ("ROW EXCLUSIVE", None),
+            ("SHARE UPDATE EXCLUSIVE", None),
+            ("SHARE ROW EXCLUSIVE", Some(LockMode::Exclusive)),
+            ("SHARE", Some(LockMode::Shared)),
+            ("EXCLUSIVE", Some(LockMode::Exclusive)),
+            ("ACCESS EXCLUSIVE", Some(LockMode::Exclusive)),
+        ];
+        let mode = self.after("IN", |reader| {
+            let found = modes.into_iter().find(|(phrase, _)| reader.take(phrase));
+            let (_, mode) = found.ok_or_else(|| reader.unexpected())?;
+            reader.expect("MODE").map(|()| mode)
+        })?;
+        self.refuse(&["NOWAIT"], "LOCK TABLE")?;
+        Ok(Command::Lock { tables, mode: mode.unwrap_or(Some(LockMode::Exclusive)) })
+    }
+
+    fn maintain(&mut self, tag: &'static str) -> Result<Command> {
+        self.optional_list(|reader| match reader.take_any(&["FREEZE", "ANALYZE"]) {
+            Some(option) => reader.switch(option),
+            None => Err(reader.unsupported(tag)),
+        })?;
+        self.refuse(&["FULL"], tag)?;
+        self.take("FREEZE");
+        self.refuse(&["VERBOSE"], tag)?;
+        self.take("ANALYZE");
+        let table = |reader: &mut Self| {
+            let name = reader.name()?;
+            match reader.token() {
+                Token::LParen => Err(SqlError::unsupported(format!("a list of columns in {tag}"))),
+                _ => Ok(name),
+            }
+        };
+        Ok(Command::Maintain { tag, tables: if self.is_at_end() { Vec::new() } else { self.list(table)? } })
+    }
+
+    fn prepare(&mut self) -> Result<Command> {
+        self.refuse(&["TRANSACTION"], "PREPARE")?;
+        let name = self.identifier()?;
+        let types = self.optional_list(|reader| Ok(reader.sql_type()?.unconstrained()))?;
+        self.expect("AS")?;
+        Ok(Command::Prepare { name, types, statement: self.parsed(Self::data_command)? })
+    }
+
+    fn execute(&mut self) -> Result<Command> {
+        Ok(Command::Execute { name: self.identifier()?, arguments: self.optional_list(Self::expression)? })
+    }
+
+    fn deallocate(&mut self) -> Result<Command> {
+        self.take("PREPARE");
+        Ok(Command::Deallocate(self.unless_all(Self::identifier)?))
+    }
+
+    fn discard(&mut self) -> Result<Command> {
+        Ok(Command::Discard(match self.take_any(&["ALL", "PLANS", "TEMP", "TEMPORARY"]) {
+            Some("ALL") => Discard::All,
+            Some("PLANS") => Discard::Plans,
+            Some(_) => Discard::Temporary,
+            None => return Err(self.unsupported("DISCARD")),
+        }))
+    }
+
+    fn declare(&mut self) -> Result<Command> {
+        let name = self.identifier()?;
+        while self.take_any(&["INSENSITIVE", "ASENSITIVE", "NO SCROLL"]).is_some() {}
+        self.refuse(&["BINARY", "SCROLL"], "DECLARE")?;
+        self.expect("CURSOR")?;
+        self.refuse(&["WITH HOLD"], "DECLARE")?;
+        self.take("WITHOUT HOLD");
+        self.expect("FOR")?;
+        let query = self.parsed(Self::data_command)?;
+        match *query.command {
+            Command::Select { .. } => Ok(Command::Declare { name, query }),
+            _ => Err(SqlError::syntax("a cursor must be declared for a query")),
+        }
+    }
+
+    fn fetch(&mut self, send: bool) -> Result<Command> {
+        self.refuse(&["PRIOR", "FIRST", "LAST", "ABSOLUTE", "RELATIVE", "BACKWARD"], "FETCH and MOVE")?;
+        self.take_any(&["NEXT", "FORWARD"]);
+        let count = match self.token() {
+            Token::Number(..) | Token::Minus => (self.value()?.parse().ok().filter(|&count| count > 0))
+                .ok_or_else(|| SqlError::unsupported("a count that is not positive in FETCH and MOVE"))?,
+            _ if self.sees("ALL") => self.expect("ALL").map(|()| u64::MAX)?,
+            _ => 1,
+        };
+        self.take_any(&["FROM", "IN"]);
+        Ok(Command::Fetch { name: self.identifier()?, count, send })
+    }
+}

@@ -1,0 +1,326 @@
+//! The grammar of `CREATE`, `ALTER`, `DROP` and `TRUNCATE`.
+
+use std::fmt;
+
+use datafusion::sql::sqlparser::dialect::{Dialect, PostgreSqlDialect, Precedence};
+use datafusion::sql::sqlparser::tokenizer::Token;
+use understudy_dialect::{Result, SqlError, SqlState, SqlType, ast};
+
+use super::{Name, Reader};
+
+/// A statement that changes the catalog.
+#[derive(Debug)]
+pub enum Definition {
+    CreateTable(NewTable),
+    CreateView(NewView),
+    CreateSchema { name: String, if_not_exists: bool },
+    Alter { kind: Kind, name: Name, if_exists: bool, alterations: Vec<Alteration> },
+    Drop { kind: Kind, names: Vec<Name>, if_exists: bool, cascade: bool },
+    Truncate(Vec<Name>),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Kind {
+    Table,
+    View,
+    Schema,
+}
+
+#[derive(Debug, Default)]
+pub struct NewTable {
+    pub name: Name,
+    pub temporary: bool,
+    pub if_not_exists: bool,
+    pub columns: Vec<ColumnSpec>,
+    pub constraints: Vec<Constraint>,
+    /// Empty for the default, as is `order_by`.
+    pub distributed_by: Vec<String>,
+    pub order_by: Vec<String>,
+    pub has_fill_factor: bool,
+    /// What gives the table its columns and rows, in place of `columns`.
+    pub query: Option<Box<ast::Query>>,
+    /// Renames the first columns of `query`.
+    pub column_names: Vec<String>,
+    pub with_no_data: bool,
+}
+
+#[derive(Debug)]
+pub struct NewView {
+    pub name: Name,
+    pub temporary: bool,
+    pub or_replace: bool,
+    pub column_names: Vec<String>,
+    pub query: String,
+}
+
+/// Expressions are kept as they were written, since that is how the catalog holds them.
+#[derive(Debug)]
+pub struct ColumnSpec {
+    pub name: String,
+    pub sql_type: SqlType,
+    pub not_null: bool,
+    pub default: Option<String>,
+}
+
+#[derive(Debug)]
+pub enum Constraint {
+    PrimaryKey { name: Option<String>, columns: Vec<String> },
+    Check { name: Option<String>, condition: String },
+}
+
+#[derive(Debug)]
+pub enum Alteration {
+    AddColumn { column: ColumnSpec, constraints: Vec<Constraint>, if_not_exists: bool },
+    DropColumn { name: String, if_exists: bool, cascade: bool },
+    RenameColumn { from: String, to: String },
+    SetDefault { column: String, default: Option<String> },
+    SetNotNull { column: String, not_null: bool },
+    AddConstraint(Constraint),
+    DropConstraint { name: String, if_exists: bool },
+    Rename(String),
+    SetSchema(String),
+}
+
+impl fmt::Display for Kind {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(match self {
+            Kind::Table => "table",
+            Kind::View => "view",
+            Kind::Schema => "schema",
+        })
+    }
+}
+
+impl NewTable {
+    pub fn named(name: Name, temporary: bool) -> NewTable {
+        NewTable { name, temporary, ..NewTable::default() }
+    }
+}
+
+impl Definition {
+    pub fn tag(&self) -> String {
+        match self {
+            Definition::CreateTable(NewTable { query: Some(_), .. }) => "CREATE TABLE AS".to_owned(),
+            Definition::CreateTable(_) => "CREATE TABLE".to_owned(),
+            Definition::CreateView(_) => "CREATE VIEW".to_owned(),
+            Definition::CreateSchema { .. } => "CREATE SCHEMA".to_owned(),
+            Definition::Alter { kind, .. } => format!("alter {kind}").to_uppercase(),
+            Definition::Drop { kind, .. } => format!("drop {kind}").to_uppercase(),
+            Definition::Truncate(_) => "TRUNCATE TABLE".to_owned(),
+        }
+    }
+}
+
+const TABLE_CONSTRAINTS: [&str; 6] = ["CONSTRAINT", "PRIMARY KEY", "CHECK", "UNIQUE", "FOREIGN KEY", "EXCLUDE USING"];
+
+impl Reader<'_> {
+    pub(super) fn create(&mut self) -> Result<Definition> {
+        let or_replace = self.take("OR REPLACE");
+        self.take_any(&["GLOBAL", "LOCAL"]);
+        let temporary = self.take_any(&["TEMPORARY", "TEMP"]).is_some();
+        if self.take("VIEW") {
+            let name = self.name()?;
+            let column_names = self.optional_list(Self::identifier)?;
+            self.refuse(&["WITH"], "CREATE VIEW")?;
+            self.expect("AS")?;
+            let query = self.with_text(Self::query)?.1.to_owned();
+            self.refuse(&["WITH"], "CREATE VIEW")?;
+            Ok(Definition::CreateView(NewView { name, temporary, or_replace, column_names, query }))
+        } else if !or_replace && self.take("TABLE") {
+            self.create_table(temporary).map(Definition::CreateTable)
+        } else if !or_replace && !temporary && self.take("SCHEMA") {
+            let if_not_exists = self.take("IF NOT EXISTS");
+            self.refuse(&["AUTHORIZATION"], "CREATE SCHEMA")?;
+            let name = self.identifier()?;
+            self.refuse(&["AUTHORIZATION", "CREATE", "GRANT"], "CREATE SCHEMA")?;
+            Ok(Definition::CreateSchema { name, if_not_exists })
+        } else if self.sees("INDEX") || self.sees("UNIQUE INDEX") {
+            Err(SqlError::unsupported("CREATE INDEX")
+                .with_hint("Scans skip data by the table's PRIMARY KEY, DISTRIBUTED BY and ORDER BY."))
+        } else {
+            Err(self.unsupported(if or_replace { "CREATE OR REPLACE" } else { "CREATE" }))
+        }
+    }
+
+    fn create_table(&mut self, temporary: bool) -> Result<NewTable> {
+        let if_not_exists = self.take("IF NOT EXISTS");
+        let mut table = NewTable { if_not_exists, ..NewTable::named(self.name()?, temporary) };
+        self.refuse(&["OF", "PARTITION OF"], "CREATE TABLE")?;
+        if matches!(self.parser.peek_nth_token_ref(2).token, Token::Comma | Token::RParen) {
+            table.column_names = self.optional_list(Self::identifier)?;
+        } else {
+            self.optional_list(|reader| reader.table_element(&mut table))?;
+        }
+        self.layout(&mut table)?;
+        if table.columns.is_empty() && table.constraints.is_empty() {
+            self.expect("AS")?;
+            table.query = Some(match self.take("TABLE") {
+                true => super::build::select_from(&self.table_name()?, &[]),
+                false => self.query()?,
+            });
+            table.with_no_data = self.take_any(&["WITH DATA", "WITH NO DATA"]) == Some("WITH NO DATA");
+            self.layout(&mut table)?;
+        }
+        Ok(table)
+    }
+
+    fn table_element(&mut self, table: &mut NewTable) -> Result<()> {
+        self.refuse(&["LIKE"], "CREATE TABLE")?;
+        if TABLE_CONSTRAINTS.iter().any(|phrase| self.sees(phrase)) {
+            table.constraints.push(self.table_constraint()?);
+        } else {
+            table.columns.push(self.column_spec(&mut table.constraints)?);
+        }
+        Ok(())
+    }
+
+    fn layout(&mut self, table: &mut NewTable) -> Result<()> {
+        loop {
+            let others = ["INHERITS", "PARTITION BY", "USING", "TABLESPACE", "ON COMMIT DROP", "ON COMMIT DELETE"];
+            self.refuse(&others, "CREATE TABLE")?;
+            if self.take("DISTRIBUTED BY") {
+                table.distributed_by = self.columns()?;
+            } else if self.take("ORDER BY") {
+                table.order_by = self.columns()?;
+            } else if self.take("WITH") {
+                self.parenthesized(|reader| reader.list(Self::fill_factor))?;
+                table.has_fill_factor = true;
+            } else if self.take_any(&["ON COMMIT PRESERVE ROWS", "WITHOUT OIDS"]).is_none() {
+                return Ok(());
+            }
+        }
+    }
+
+    /// `pgbench -i` cannot be told to leave this one storage parameter out.
+    fn fill_factor(&mut self) -> Result<String> {
+        if !self.take("FILLFACTOR") {
+            return Err(self.unsupported("storage parameter"));
+        }
+        self.expect_token(Token::Eq)?;
+        self.value()
+    }
+
+    fn column_spec(&mut self, constraints: &mut Vec<Constraint>) -> Result<ColumnSpec> {
+        let name = self.identifier()?;
+        self.refuse(&["SERIAL", "BIGSERIAL", "SMALLSERIAL", "SERIAL4", "SERIAL8"], "a column definition")?;
+        let mut column = ColumnSpec { name, sql_type: self.sql_type()?, not_null: false, default: None };
+        let mut nullable = false;
+        loop {
+            let name = self.after("CONSTRAINT", Self::identifier)?;
+            let others = ["UNIQUE", "REFERENCES", "GENERATED", "COLLATE", "COMPRESSION", "DEFERRABLE", "INITIALLY"];
+            self.refuse(&others, "a column definition")?;
+            match self.take_any(&["NOT NULL", "NULL", "DEFAULT", "PRIMARY KEY", "CHECK"]) {
+                Some("NOT NULL") => column.not_null = true,
+                Some("NULL") => nullable = true,
+                Some("DEFAULT") => column.default = Some(self.default_value()?),
+                Some("CHECK") => constraints.push(self.check(name)?),
+                Some(_) => constraints.push(Constraint::PrimaryKey { name, columns: vec![column.name.clone()] }),
+                None if name.is_some() => return Err(self.unexpected()),
+                None if nullable && column.not_null => {
+                    let message = format!("conflicting NULL/NOT NULL declarations for column \"{}\"", column.name);
+                    return Err(SqlState::SYNTAX_ERROR.error(message));
+                }
+                None => return Ok(column),
+            }
+        }
+    }
+
+    /// Stops before `NOT NULL`, which elsewhere would continue the expression.
+    fn default_value(&mut self) -> Result<String> {
+        let precedence = PostgreSqlDialect {}.prec_value(Precedence::Like);
+        Ok(self.with_text(|reader| Ok(reader.parser.parse_subexpr(precedence)?))?.1.to_owned())
+    }
+
+    fn check(&mut self, name: Option<String>) -> Result<Constraint> {
+        let (_, condition) = self.parenthesized(|reader| reader.with_text(Self::expression))?;
+        Ok(Constraint::Check { name, condition: condition.to_owned() })
+    }
+
+    fn table_constraint(&mut self) -> Result<Constraint> {
+        let name = self.after("CONSTRAINT", Self::identifier)?;
+        self.refuse(&["UNIQUE", "FOREIGN KEY", "EXCLUDE", "PRIMARY KEY USING"], "a table's constraints")?;
+        let constraint = if self.take("PRIMARY KEY") {
+            Constraint::PrimaryKey { name, columns: self.columns()? }
+        } else {
+            self.expect("CHECK").and_then(|()| self.check(name))?
+        };
+        let others = ["DEFERRABLE", "INITIALLY", "INCLUDE", "WITH", "USING", "NOT VALID", "NO INHERIT"];
+        self.refuse(&others, "a constraint").map(|()| constraint)
+    }
+
+    pub(super) fn alter(&mut self) -> Result<Definition> {
+        let kind = match self.take_any(&["TABLE", "VIEW"]) {
+            Some("TABLE") => Kind::Table,
+            Some(_) => Kind::View,
+            None => return Err(self.unsupported("ALTER")),
+        };
+        let if_exists = self.take("IF EXISTS");
+        let name = self.table_name()?;
+        Ok(Definition::Alter { kind, name, if_exists, alterations: self.list(Self::alteration)? })
+    }
+
+    fn alteration(&mut self) -> Result<Alteration> {
+        self.refuse(&["RENAME CONSTRAINT", "ALTER CONSTRAINT"], "ALTER TABLE")?;
+        let verbs = ["RENAME TO", "SET SCHEMA", "DROP CONSTRAINT", "RENAME", "ADD", "DROP", "ALTER"];
+        let verb = self.take_any(&verbs).ok_or_else(|| self.unsupported("ALTER TABLE .."))?;
+        if verb == "ADD" && TABLE_CONSTRAINTS.iter().any(|phrase| self.sees(phrase)) {
+            return self.table_constraint().map(Alteration::AddConstraint);
+        }
+        self.take("COLUMN");
+        Ok(match verb {
+            "RENAME TO" => Alteration::Rename(self.identifier()?),
+            "SET SCHEMA" => Alteration::SetSchema(self.identifier()?),
+            "RENAME" => {
+                let from = self.identifier()?;
+                self.expect("TO")?;
+                Alteration::RenameColumn { from, to: self.identifier()? }
+            }
+            "ADD" => {
+                let (if_not_exists, mut constraints) = (self.take("IF NOT EXISTS"), Vec::new());
+                Alteration::AddColumn { column: self.column_spec(&mut constraints)?, constraints, if_not_exists }
+            }
+            "ALTER" => self.column_alteration()?,
+            _ => {
+                let (if_exists, name, cascade) = (self.take("IF EXISTS"), self.identifier()?, self.cascade());
+                match verb {
+                    "DROP" => Alteration::DropColumn { name, if_exists, cascade },
+                    _ => Alteration::DropConstraint { name, if_exists },
+                }
+            }
+        })
+    }
+
+    fn column_alteration(&mut self) -> Result<Alteration> {
+        let column = self.identifier()?;
+        Ok(match self.take_any(&["SET DEFAULT", "DROP DEFAULT", "SET NOT NULL", "DROP NOT NULL"]) {
+            Some("SET DEFAULT") => Alteration::SetDefault { column, default: Some(self.default_value()?) },
+            Some("DROP DEFAULT") => Alteration::SetDefault { column, default: None },
+            Some(phrase) => Alteration::SetNotNull { column, not_null: phrase == "SET NOT NULL" },
+            None => return Err(self.unsupported("ALTER COLUMN ..")),
+        })
+    }
+
+    pub(super) fn drop(&mut self) -> Result<Definition> {
+        let kind = match self.take_any(&["TABLE", "VIEW", "SCHEMA"]) {
+            Some("TABLE") => Kind::Table,
+            Some("VIEW") => Kind::View,
+            Some(_) => Kind::Schema,
+            None => return Err(self.unsupported("DROP")),
+        };
+        let if_exists = self.take("IF EXISTS");
+        Ok(Definition::Drop { kind, if_exists, names: self.list(Self::name)?, cascade: self.cascade() })
+    }
+
+    /// With no sequences to restart and no foreign keys to follow, every option holds without asking.
+    pub(super) fn truncate(&mut self) -> Result<Definition> {
+        self.take("TABLE");
+        let names = self.list(Self::table_name)?;
+        self.take_any(&["RESTART IDENTITY", "CONTINUE IDENTITY"]);
+        self.cascade();
+        Ok(Definition::Truncate(names))
+    }
+
+    fn cascade(&mut self) -> bool {
+        self.take_any(&["CASCADE", "RESTRICT"]) == Some("CASCADE")
+    }
+}

@@ -1,0 +1,114 @@
+//! The grammar of statements.
+//!
+//! Queries and expressions are read by the dialect's parser. Everything around them is read here, into types
+//! that have a field only for what is honoured. A general parser accepts the clauses of a dozen databases,
+//! and each one that a caller forgets to look at is silently ignored; here a clause that is not read is an
+//! error by construction.
+
+pub mod build;
+mod changes;
+mod commands;
+mod copy;
+mod definitions;
+mod reader;
+
+use std::sync::Arc;
+
+use understudy_dialect::{Result, SqlType, ast};
+use understudy_transaction::LockMode;
+
+pub use changes::{Action, Arm, Assignment, Change, Conflict, ConflictTarget, Effect};
+pub use copy::{CopyFormat, CopyOptions};
+pub use definitions::{Alteration, ColumnSpec, Constraint, Definition, Kind, NewTable, NewView};
+use reader::Reader;
+
+/// The parts of a possibly qualified name.
+pub type Name = Vec<String>;
+
+/// One statement, parsed. Cheap to clone.
+#[derive(Clone, Debug)]
+pub struct Parsed {
+    pub(crate) text: Arc<str>,
+    pub(crate) command: Arc<Command>,
+}
+
+#[derive(Debug)]
+pub enum Command {
+    Empty,
+    Select { query: Box<ast::Query>, lock: Option<LockMode> },
+    Change(Box<Change>),
+    Define(Box<Definition>),
+    Control(Control),
+    CopyFrom { table: Name, columns: Vec<String>, options: CopyOptions },
+    CopyTo { source: Parsed, options: CopyOptions },
+    Explain { statement: Parsed, analyze: bool },
+    Lock { tables: Vec<Name>, mode: Option<LockMode> },
+    /// `ANALYZE` or `VACUUM`, by its tag. No tables means all.
+    Maintain { tag: &'static str, tables: Vec<Name> },
+    /// `None` restores the default.
+    Set { name: String, value: Option<Vec<String>>, local: bool },
+    /// `None` stands for `ALL`, here and below.
+    Reset(Option<String>),
+    Show(Option<String>),
+    Prepare { name: String, types: Vec<SqlType>, statement: Parsed },
+    Execute { name: String, arguments: Vec<ast::Expr> },
+    Deallocate(Option<String>),
+    Discard(Discard),
+    Declare { name: String, query: Parsed },
+    /// `MOVE` is a fetch that does not `send`.
+    Fetch { name: String, count: u64, send: bool },
+    Close(Option<String>),
+}
+
+/// Isolation levels are accepted and not kept, since every transaction gets the strongest.
+#[derive(Debug)]
+pub enum Control {
+    Begin { tag: &'static str, read_only: Option<bool> },
+    SetTransaction { read_only: Option<bool>, for_session: bool },
+    Commit { chain: bool },
+    Rollback { chain: bool },
+    Savepoint(String),
+    Release(String),
+    RollbackTo(String),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Discard {
+    All,
+    Plans,
+    Temporary,
+}
+
+/// Gives at least one statement, which may be the empty one.
+pub fn parse(sql: &str) -> Result<Vec<Parsed>> {
+    let mut reader = Reader::new(sql)?;
+    let mut statements = Vec::new();
+    while reader.start_statement() {
+        statements.push(reader.statement()?);
+        reader.end_statement()?;
+    }
+    if statements.is_empty() {
+        statements.push(Parsed { text: "".into(), command: Arc::new(Command::Empty) });
+    }
+    Ok(statements)
+}
+
+/// Reads back a default or a check from the catalog.
+pub fn parse_expression(sql: &str) -> Result<ast::Expr> {
+    Reader::new(sql)?.expression()
+}
+
+/// Reads back a view from the catalog.
+pub fn parse_query(sql: &str) -> Result<Box<ast::Query>> {
+    Reader::new(sql)?.query()
+}
+
+/// An identifier as it must be written to mean itself.
+pub fn quote(name: &str) -> String {
+    let is_plain = |byte: u8| byte.is_ascii_lowercase() || byte.is_ascii_digit() || byte == b'_';
+    if name.bytes().all(is_plain) && name.starts_with(|first: char| !first.is_ascii_digit()) {
+        name.to_owned()
+    } else {
+        format!("\"{}\"", name.replace('"', "\"\""))
+    }
+}

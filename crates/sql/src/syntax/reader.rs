@@ -1,0 +1,218 @@
+//! The steps from which the grammar is written: words, names, lists, and the text that a step covered.
+
+use datafusion::sql::sqlparser::parser::Parser;
+use datafusion::sql::sqlparser::tokenizer::{Location, Token};
+use understudy_dialect::{Result, SqlError, SqlType, ast, identifier};
+
+use super::Name;
+
+pub struct Reader<'t> {
+    pub parser: Parser<'static>,
+    text: &'t str,
+    /// The last location that was turned into an offset. The next is usually just after it.
+    bookmark: (Location, usize),
+}
+
+const START: (Location, usize) = (Location { line: 1, column: 1 }, 0);
+
+impl<'t> Reader<'t> {
+    pub fn new(text: &'t str) -> Result<Reader<'t>> {
+        Ok(Reader { parser: understudy_dialect::parser(text)?, text, bookmark: START })
+    }
+
+    /// Skips empty statements. False at the end of the text.
+    pub fn start_statement(&mut self) -> bool {
+        while self.take_token(Token::SemiColon) {}
+        *self.token() != Token::EOF
+    }
+
+    pub fn end_statement(&mut self) -> Result<()> {
+        if self.is_at_end() { Ok(()) } else { Err(self.unexpected()) }
+    }
+
+    pub fn is_at_end(&self) -> bool {
+        matches!(self.token(), Token::SemiColon | Token::EOF)
+    }
+
+    pub fn token(&self) -> &Token {
+        &self.parser.peek_token_ref().token
+    }
+
+    pub fn take_token(&mut self, token: Token) -> bool {
+        self.parser.consume_token(&token)
+    }
+
+    pub fn expect_token(&mut self, token: Token) -> Result<()> {
+        if self.take_token(token) { Ok(()) } else { Err(self.unexpected()) }
+    }
+
+    /// Whether these words, separated by spaces, come next.
+    pub fn sees(&self, phrase: &str) -> bool {
+        phrase.split(' ').enumerate().all(|(ahead, word)| self.sees_ahead(ahead, word))
+    }
+
+    pub fn sees_ahead(&self, ahead: usize, expected: &str) -> bool {
+        matches!(&self.parser.peek_nth_token_ref(ahead).token,
+            Token::Word(word) if word.quote_style.is_none() && word.value.eq_ignore_ascii_case(expected))
+    }
+
+    pub fn take(&mut self, phrase: &str) -> bool {
+        let seen = self.sees(phrase);
+        if seen {
+            phrase.split(' ').for_each(|_| self.parser.advance_token());
+        }
+        seen
+    }
+
+    pub fn take_any(&mut self, phrases: &[&'static str]) -> Option<&'static str> {
+        phrases.iter().copied().find(|phrase| self.take(phrase))
+    }
+
+    pub fn expect(&mut self, phrase: &str) -> Result<()> {
+        if self.take(phrase) { Ok(()) } else { Err(self.unexpected()) }
+    }
+
+    /// Gives `0A000` if one of these phrases, which PostgreSQL would understand, comes next.
+    pub fn refuse(&self, phrases: &[&str], within: &str) -> Result<()> {
+        match phrases.iter().find(|phrase| self.sees(phrase)) {
+            Some(phrase) => Err(SqlError::unsupported(format!("{phrase} in {within}"))),
+            None => Ok(()),
+        }
+    }
+
+    /// Gives `0A000` for a statement that goes on with a word, after `start`.
+    pub fn unsupported(&mut self, start: &str) -> SqlError {
+        match self.token() {
+            Token::Word(word) => SqlError::unsupported(format!("{start} {}", word.value.to_uppercase())),
+            _ => self.unexpected(),
+        }
+    }
+
+    pub fn unexpected(&mut self) -> SqlError {
+        let offset = self.offset();
+        let message = match self.token() {
+            Token::EOF => "syntax error at end of input".to_owned(),
+            token => format!("syntax error at or near \"{token}\""),
+        };
+        let position = self.text[..offset].chars().count() as u32 + 1;
+        SqlError { position: Some(position), ..SqlError::syntax(message) }
+    }
+
+    pub fn identifier(&mut self) -> Result<String> {
+        match self.token() {
+            Token::Word(_) => Ok(identifier(&self.parser.parse_identifier()?)),
+            _ => Err(self.unexpected()),
+        }
+    }
+
+    pub fn name(&mut self) -> Result<Name> {
+        let mut parts = vec![self.identifier()?];
+        while self.take_token(Token::Period) {
+            parts.push(self.identifier()?);
+        }
+        Ok(parts)
+    }
+
+    /// No table inherits from another, so `ONLY` changes nothing.
+    pub fn table_name(&mut self) -> Result<Name> {
+        self.take("ONLY");
+        self.name()
+    }
+
+    /// A word, a number or a string, as the value of an option.
+    pub fn value(&mut self) -> Result<String> {
+        let sign = if self.take_token(Token::Minus) { "-" } else { "" };
+        let value = match self.token() {
+            Token::Word(_) if sign.is_empty() => return self.identifier(),
+            Token::Number(digits, _) => format!("{sign}{digits}"),
+            Token::SingleQuotedString(text) | Token::EscapedStringLiteral(text) if sign.is_empty() => {
+                text.clone()
+            }
+            _ => return Err(self.unexpected()),
+        };
+        self.parser.advance_token();
+        Ok(value)
+    }
+
+    /// The value after an option's name, which by itself means true.
+    pub fn switch(&mut self, option: &str) -> Result<bool> {
+        if matches!(self.token(), Token::Comma | Token::RParen) {
+            return Ok(true);
+        }
+        crate::variables::boolean(&self.value()?)
+            .ok_or_else(|| SqlError::syntax(format!("{option} requires a Boolean value")))
+    }
+
+    pub fn list<T>(&mut self, mut item: impl FnMut(&mut Self) -> Result<T>) -> Result<Vec<T>> {
+        let mut items = vec![item(self)?];
+        while self.take_token(Token::Comma) {
+            items.push(item(self)?);
+        }
+        Ok(items)
+    }
+
+    pub fn parenthesized<T>(&mut self, inner: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
+        self.expect_token(Token::LParen)?;
+        let inner = inner(self)?;
+        self.expect_token(Token::RParen)?;
+        Ok(inner)
+    }
+
+    /// A list in parentheses, or nothing if none comes next.
+    pub fn optional_list<T>(&mut self, item: impl FnMut(&mut Self) -> Result<T>) -> Result<Vec<T>> {
+        match self.token() {
+            Token::LParen => self.parenthesized(|reader| reader.list(item)),
+            _ => Ok(Vec::new()),
+        }
+    }
+
+    pub fn columns(&mut self) -> Result<Vec<String>> {
+        self.parenthesized(|reader| reader.list(Self::identifier))
+    }
+
+    pub fn after<T>(&mut self, phrase: &str, then: impl FnOnce(&mut Self) -> Result<T>) -> Result<Option<T>> {
+        self.take(phrase).then(|| then(self)).transpose()
+    }
+
+    pub fn expression(&mut self) -> Result<ast::Expr> {
+        Ok(self.parser.parse_expr()?)
+    }
+
+    pub fn query(&mut self) -> Result<Box<ast::Query>> {
+        Ok(self.parser.parse_query()?)
+    }
+
+    pub fn sql_type(&mut self) -> Result<SqlType> {
+        SqlType::from_ast(&self.parser.parse_data_type()?)
+    }
+
+    /// What `step` reads, with its text as it was written. Printing a syntax tree is not as faithful.
+    pub fn with_text<T>(&mut self, step: impl FnOnce(&mut Self) -> Result<T>) -> Result<(T, &'t str)> {
+        let start = self.offset();
+        let read = step(self)?;
+        let end = self.offset().max(start);
+        Ok((read, self.text[start..end].trim_end()))
+    }
+
+    /// Where the next token starts, in bytes.
+    fn offset(&mut self) -> usize {
+        let next = self.parser.peek_token_ref();
+        if next.token == Token::EOF {
+            return self.text.len();
+        }
+        let wanted = next.span.start;
+        let (mut location, mut offset) = if self.bookmark.0 <= wanted { self.bookmark } else { START };
+        for character in self.text[offset..].chars() {
+            if location >= wanted {
+                break;
+            }
+            offset += character.len_utf8();
+            location = match character {
+                '\n' => Location { line: location.line + 1, column: 1 },
+                _ => Location { column: location.column + 1, ..location },
+            };
+        }
+        self.bookmark = (location, offset);
+        offset
+    }
+}

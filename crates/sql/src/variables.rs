@@ -1,0 +1,224 @@
+//! A session's variables: `SET`, `SHOW` and the parameters of a login.
+//!
+//! A variable is listed only if its value is honoured. Many that drivers set have one behaviour here, and
+//! accept just the spellings that ask for it.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use understudy_dialect::{Result, SqlError, SqlState, TimeZone};
+
+use crate::syntax::quote;
+
+pub const SERVER_VERSION: &str = "15.0";
+
+/// Which values a variable takes.
+#[derive(Clone, Copy)]
+enum Rule {
+    Any,
+    Fixed,
+    OneOf(&'static [&'static str]),
+    /// Each of these spellings is satisfied by the default, which stays.
+    SatisfiedBy(&'static [&'static str]),
+    Boolean,
+    Milliseconds,
+    TimeZone,
+}
+
+/// The name, the default, whether the client is told of changes, and the rule.
+struct Variable(&'static str, &'static str, bool, Rule);
+
+const LEVELS: Rule = Rule::SatisfiedBy(&["serializable", "repeatable read", "read committed", "read uncommitted"]);
+const ONLY_OFF: Rule = Rule::SatisfiedBy(&["off", "false", "0"]);
+const ONLY_ON: Rule = Rule::SatisfiedBy(&["on", "true", "1"]);
+const NO_TIMEOUT: Rule = Rule::SatisfiedBy(&["0"]);
+const UTF8: &[&str] = &["utf8", "utf-8", "'utf-8'", "utf_8", "unicode", "sql_ascii"];
+const MESSAGE_LEVELS: &[&str] = &["debug", "log", "notice", "warning", "error"];
+
+const VARIABLES: &[Variable] = &[
+    Variable("application_name", "", true, Rule::Any),
+    Variable("bytea_output", "hex", false, Rule::SatisfiedBy(&["hex"])),
+    Variable("client_encoding", "UTF8", true, Rule::SatisfiedBy(UTF8)),
+    Variable("client_min_messages", "notice", false, Rule::OneOf(MESSAGE_LEVELS)),
+    Variable("DateStyle", "ISO, MDY", true, Rule::SatisfiedBy(&["iso", "iso, mdy", "iso,mdy", "mdy"])),
+    Variable("default_transaction_deferrable", "off", false, Rule::Boolean),
+    Variable("default_transaction_isolation", "serializable", false, LEVELS),
+    Variable("default_transaction_read_only", "off", true, Rule::Boolean),
+    // Any positive number asks for the shortest text that reads back exactly.
+    Variable("extra_float_digits", "1", false, Rule::OneOf(&["1", "2", "3"])),
+    Variable("idle_in_transaction_session_timeout", "0", false, NO_TIMEOUT),
+    Variable("in_hot_standby", "off", true, Rule::Fixed),
+    Variable("integer_datetimes", "on", true, Rule::Fixed),
+    Variable("IntervalStyle", "postgres", true, Rule::SatisfiedBy(&["postgres"])),
+    Variable("is_superuser", "on", true, Rule::Fixed),
+    Variable("jit", "off", false, ONLY_OFF),
+    Variable("lc_collate", "C", false, Rule::Fixed),
+    Variable("lc_ctype", "C", false, Rule::Fixed),
+    Variable("lock_timeout", "0", false, NO_TIMEOUT),
+    Variable("max_identifier_length", "63", false, Rule::Fixed),
+    Variable("max_index_keys", "32", false, Rule::Fixed),
+    Variable("search_path", "\"$user\", public", false, Rule::Any),
+    Variable("server_encoding", "UTF8", true, Rule::Fixed),
+    Variable("server_version", SERVER_VERSION, true, Rule::Fixed),
+    Variable("server_version_num", "150000", false, Rule::Fixed),
+    Variable("session_authorization", "", true, Rule::Fixed),
+    Variable("standard_conforming_strings", "on", true, ONLY_ON),
+    Variable("statement_timeout", "0", false, Rule::Milliseconds),
+    Variable("synchronous_commit", "on", false, Rule::SatisfiedBy(&["on", "off", "local", "remote_write"])),
+    Variable("TimeZone", "UTC", true, Rule::TimeZone),
+    Variable("transaction_isolation", "serializable", false, LEVELS),
+    Variable("transaction_read_only", "off", false, Rule::Boolean),
+];
+
+/// Cheap to clone, so that a transaction or a savepoint can remember the values to go back to.
+#[derive(Clone, Debug)]
+pub struct Variables {
+    /// By lower-case name; those that are absent have their defaults.
+    changed: Arc<BTreeMap<String, String>>,
+    pub search_path: Arc<[String]>,
+    pub time_zone: TimeZone,
+    pub statement_timeout: Option<Duration>,
+}
+
+impl Variables {
+    pub fn new(user: &str) -> Variables {
+        Variables {
+            changed: Arc::new([("session_authorization".to_owned(), user.to_owned())].into()),
+            search_path: ["$user".to_owned(), "public".to_owned()].into(),
+            time_zone: TimeZone::default(),
+            statement_timeout: None,
+        }
+    }
+
+    /// The variable's own spelling of its name, and its value.
+    pub fn get<'v>(&'v self, name: &'v str) -> Result<(&'v str, &'v str)> {
+        let changed = self.changed.get(&name.to_ascii_lowercase()).map(String::as_str);
+        match (find(name), changed) {
+            (Some(&Variable(name, default, ..)), _) => Ok((name, changed.unwrap_or(default))),
+            (None, Some(value)) => Ok((name, value)),
+            (None, None) => Err(unrecognized(name)),
+        }
+    }
+
+    /// For a boolean variable, by its lower-case name.
+    pub fn is_on(&self, name: &str) -> bool {
+        self.changed.get(name).is_some_and(|value| value == "on")
+    }
+
+    pub fn all(&self) -> impl Iterator<Item = (&'static str, &str)> {
+        VARIABLES.iter().filter_map(|variable| Some((variable.0, self.get(variable.0).ok()?.1)))
+    }
+
+    /// The variables that clients are told of, where they differ from `told`.
+    pub fn reported_since(&self, told: Option<&Variables>) -> Vec<(&'static str, String)> {
+        if told.is_some_and(|told| Arc::ptr_eq(&told.changed, &self.changed)) {
+            return Vec::new();
+        }
+        let is_news = |&(name, value): &(&'static str, &str)| {
+            find(name).is_some_and(|variable| variable.2)
+                && told.is_none_or(|told| told.get(name).is_ok_and(|(_, old)| old != value))
+        };
+        self.all().filter(is_news).map(|(name, value)| (name, value.to_owned())).collect()
+    }
+
+    /// Sets a variable from the list of values that `SET` gives.
+    pub fn set_list(&mut self, name: &str, values: &[String]) -> Result<()> {
+        match (name, values) {
+            ("search_path", _) => self.set(name, &values.iter().map(|name| quote(name)).collect::<Vec<_>>().join(", ")),
+            ("datestyle", _) | (_, [_]) => self.set(name, &values.join(", ")),
+            _ => Err(SqlState::INVALID_PARAMETER_VALUE.error(format!("SET {name} takes only one argument"))),
+        }
+    }
+
+    pub fn set(&mut self, name: &str, value: &str) -> Result<()> {
+        let name = name.to_ascii_lowercase();
+        let lower = value.to_ascii_lowercase();
+        let invalid =
+            || SqlState::INVALID_PARAMETER_VALUE.error(format!("invalid value for parameter \"{name}\": \"{value}\""));
+        // As in PostgreSQL, a name with a dot is the application's own.
+        let rule = find(&name).map(|variable| variable.3).or(name.contains('.').then_some(Rule::Any));
+        let value = match rule.ok_or_else(|| unrecognized(&name))? {
+            Rule::Any => value.to_owned(),
+            Rule::Fixed => {
+                return Err(SqlState::new("55P02").error(format!("parameter \"{name}\" cannot be changed")));
+            }
+            Rule::OneOf(values) if values.contains(&lower.as_str()) => lower,
+            Rule::SatisfiedBy(values) if values.contains(&lower.as_str()) => return Ok(()),
+            Rule::OneOf(_) | Rule::SatisfiedBy(_) => {
+                return Err(SqlError::unsupported(format!("setting {name} to \"{value}\"")));
+            }
+            Rule::Boolean => if boolean(value).ok_or_else(invalid)? { "on" } else { "off" }.to_owned(),
+            Rule::Milliseconds => {
+                let milliseconds = milliseconds(value).ok_or_else(invalid)?;
+                self.statement_timeout = (milliseconds > 0).then(|| Duration::from_millis(milliseconds));
+                show_milliseconds(milliseconds)
+            }
+            Rule::TimeZone => {
+                self.time_zone = TimeZone::parse(value)?;
+                if lower == "utc" { "UTC".to_owned() } else { value.to_owned() }
+            }
+        };
+        if name == "search_path" {
+            self.search_path = identifiers(&value).into();
+        }
+        Arc::make_mut(&mut self.changed).insert(name, value);
+        Ok(())
+    }
+
+    /// Gives a variable the value that it has in `defaults`.
+    pub fn reset(&mut self, name: &str, defaults: &Variables) -> Result<()> {
+        self.set(name, defaults.get(name).map_or("", |(_, value)| value))
+    }
+}
+
+fn find(name: &str) -> Option<&'static Variable> {
+    VARIABLES.iter().find(|variable| variable.0.eq_ignore_ascii_case(name))
+}
+
+fn unrecognized(name: &str) -> SqlError {
+    SqlState::UNDEFINED_OBJECT.error(format!("unrecognized configuration parameter \"{name}\""))
+}
+
+pub fn boolean(text: &str) -> Option<bool> {
+    match text.to_ascii_lowercase().as_str() {
+        "on" | "true" | "t" | "yes" | "1" => Some(true),
+        "off" | "false" | "f" | "no" | "0" => Some(false),
+        _ => None,
+    }
+}
+
+pub fn is_utf8(encoding: &str) -> bool {
+    UTF8.contains(&encoding.to_ascii_lowercase().as_str())
+}
+
+const UNITS: [(&str, u64); 5] = [("d", 86_400_000), ("h", 3_600_000), ("min", 60_000), ("s", 1000), ("ms", 1)];
+
+fn milliseconds(text: &str) -> Option<u64> {
+    let number = text.trim().trim_end_matches(char::is_alphabetic);
+    let unit = match &text.trim()[number.len()..] {
+        "" => 1,
+        written => UNITS.iter().find(|(unit, _)| *unit == written)?.1,
+    };
+    let milliseconds = number.trim().parse::<f64>().ok()? * unit as f64;
+    (0.0..=f64::from(i32::MAX)).contains(&milliseconds).then(|| milliseconds.round() as u64)
+}
+
+fn show_milliseconds(milliseconds: u64) -> String {
+    let exact = UNITS.iter().find(|(_, size)| milliseconds > 0 && milliseconds.is_multiple_of(*size));
+    exact.map_or("0".to_owned(), |(unit, size)| format!("{}{unit}", milliseconds / size))
+}
+
+/// Splits a list of identifiers at the commas that are outside quotes.
+fn identifiers(list: &str) -> Vec<String> {
+    let mut quoted = false;
+    let parts = list.split(|character| {
+        quoted ^= character == '"';
+        character == ',' && !quoted
+    });
+    let unquote = |part: &str| match part.strip_prefix('"').and_then(|part| part.strip_suffix('"')) {
+        Some(inner) => inner.replace("\"\"", "\""),
+        None => part.to_ascii_lowercase(),
+    };
+    parts.map(|part| unquote(part.trim())).collect()
+}
