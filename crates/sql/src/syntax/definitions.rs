@@ -54,7 +54,7 @@ pub struct NewView {
 }
 
 /// Expressions are kept as they were written, since that is how the catalog holds them.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct ColumnSpec {
     pub name: String,
     pub sql_type: SqlType,

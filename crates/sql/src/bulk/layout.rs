@@ -1,0 +1,240 @@
+//! From the result of a lowered query to the rows that are written.
+//!
+//! The plans here end in the same columns: the new row, checked against the table's constraints; then, as
+//! needed, the old key, a flag for each kind of write, and what `RETURNING` carries from other tables.
+
+use std::sync::Arc;
+
+use datafusion::common::tree_node::{Transformed, TreeNode};
+use datafusion::execution::SessionState;
+use datafusion::logical_expr::expr::{Case, WindowFunction};
+use datafusion::logical_expr::{Expr, ExprFunctionExt, LogicalPlan, LogicalPlanBuilder, ident, lit};
+use understudy_dialect::{Result, ResultColumn, SqlError, SqlType};
+use understudy_query::{Output, new_row_id, require};
+use understudy_transaction::BulkAction;
+
+use crate::catalog::Table;
+use crate::keyed::{Compiler, Projection};
+use crate::plan::targets::RowPattern;
+
+/// A change as a plan that is not yet optimized, and what to do with its rows.
+#[derive(Debug)]
+pub struct Lowered {
+    pub table: Arc<Table>,
+    pub plan: LogicalPlan,
+    /// Deletes come first.
+    pub outputs: Vec<Output>,
+    pub twice: Twice,
+    /// The same plan, keeping one row for each key, where `twice` calls for that.
+    pub once: Option<LogicalPlan>,
+    /// Whether some keys are deleted and others inserted, which may be the same keys.
+    pub moves_keys: bool,
+    pub returning: Option<Projection>,
+    /// The plan's columns that `returning` reads.
+    pub returned: Vec<usize>,
+}
+
+/// What it means when a statement gives two rows for one key.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Twice {
+    /// A plain `INSERT`, which neither reads nor locks its table.
+    Duplicate,
+    ChangeOnce,
+    InsertOne,
+    FailUpsert,
+    FailMerge,
+}
+
+/// A lowered query, whose first columns are the old row.
+pub struct Selected {
+    pub plan: LogicalPlan,
+    pub arms: Vec<SelectedArm>,
+    pub arm_number: Option<usize>,
+    pub first_carried: usize,
+}
+
+/// The lists pair a position in the table with the query's column that holds its new value.
+pub enum SelectedArm {
+    Insert(Vec<(usize, usize)>),
+    Update(Vec<(usize, usize)>),
+    Delete,
+    Nothing,
+}
+
+impl Lowered {
+    /// `rows` is from [`whole_rows`].
+    pub fn inserting(
+        compiler: &mut Compiler,
+        table: Arc<Table>,
+        rows: LogicalPlan,
+        returning: Option<Projection>,
+    ) -> Result<Lowered> {
+        let row: Vec<usize> = (0..table.columns.len()).collect();
+        Ok(Lowered {
+            plan: checked(compiler, &table, rows, &row)?,
+            table,
+            outputs: vec![Output { action: BulkAction::Insert, columns: row.clone(), when: None }],
+            twice: Twice::Duplicate,
+            once: None,
+            moves_keys: false,
+            returning,
+            returned: row,
+        })
+    }
+
+    pub fn changing(
+        compiler: &mut Compiler,
+        table: Arc<Table>,
+        selected: Selected,
+        twice: Twice,
+        returning: Option<Projection>,
+    ) -> Result<Lowered> {
+        let key = &table.shape.key;
+        let old = columns_of(&selected.plan);
+        let moves = |arm: &SelectedArm| matches!(arm, SelectedArm::Update(set) if set.iter().any(|(at, _)| key.contains(at)));
+        let needs_row = returning.is_some() || selected.arms.iter().any(|arm| !arm.values().is_empty());
+        let width = if needs_row { table.columns.len() } else { 0 };
+        let mut columns: Vec<Expr> = (0..width).map(|position| selected.new_value(&table, &old, position)).collect();
+        let row: Vec<usize> = (0..width).collect();
+        let old_key = append(&mut columns, key.iter().map(|&position| old[position].clone()));
+        let carried = append(&mut columns, old[selected.first_carried..].iter().cloned());
+
+        let mut outputs = Vec::new();
+        for action in [BulkAction::Delete, BulkAction::Replace, BulkAction::Insert] {
+            let takes = |arm: &SelectedArm| match arm {
+                SelectedArm::Update(_) => moves(arm) != (action == BulkAction::Replace),
+                SelectedArm::Insert(_) => action == BulkAction::Insert,
+                SelectedArm::Delete => action == BulkAction::Delete,
+                SelectedArm::Nothing => false,
+            };
+            if selected.arms.iter().any(takes) {
+                let when = selected.is_in(&old, takes).map(|flag| append(&mut columns, [flag])[0]);
+                let columns = if action == BulkAction::Delete { old_key.clone() } else { row.clone() };
+                outputs.push(Output { action, columns, when });
+            }
+        }
+
+        let mut plan = LogicalPlanBuilder::new(selected.plan.clone());
+        if let Some(acts) = selected.is_in(&old, |arm| !matches!(arm, SelectedArm::Nothing)) {
+            plan = plan.filter(acts)?;
+        }
+        let plan = project(plan.build()?, columns)?;
+        let state = compiler.scope.database.engine().state();
+        let once = match twice {
+            Twice::ChangeOnce => Some(one_for_each(state, plan.clone(), &old_key)?),
+            Twice::InsertOne => Some(one_for_each(state, plan.clone(), key)?),
+            _ => None,
+        };
+        let assigned: Vec<_> = selected.arms.iter().flat_map(SelectedArm::values).map(|&(at, _)| at).collect();
+        let does = |action| outputs.iter().any(|output| output.action == action);
+        Ok(Lowered {
+            plan: checked(compiler, &table, plan, &assigned)?,
+            once: once.map(|plan| checked(compiler, &table, plan, &assigned)).transpose()?,
+            moves_keys: does(BulkAction::Delete) && does(BulkAction::Insert),
+            returned: [carried, row].concat(),
+            table,
+            outputs,
+            twice,
+            returning,
+        })
+    }
+}
+
+impl SelectedArm {
+    fn values(&self) -> &[(usize, usize)] {
+        match self {
+            SelectedArm::Insert(values) | SelectedArm::Update(values) => values,
+            SelectedArm::Delete | SelectedArm::Nothing => &[],
+        }
+    }
+}
+
+impl Selected {
+    /// Whether a row's arm is one of those wanted; `None` where there is only one arm.
+    fn is_in(&self, columns: &[Expr], wanted: impl Fn(&SelectedArm) -> bool) -> Option<Expr> {
+        let number = &columns[self.arm_number?];
+        let numbers = (0..).zip(&self.arms).filter(|(_, arm)| wanted(arm));
+        Some(numbers.map(|(wanted, _): (i32, _)| number.clone().eq(lit(wanted))).reduce(Expr::or).unwrap_or(lit(false)))
+    }
+
+    fn new_value(&self, table: &Table, columns: &[Expr], position: usize) -> Expr {
+        let value_in = |arm: &SelectedArm| match arm {
+            SelectedArm::Insert(_) if table.row_id() == Some(position) => Some(new_row_id()),
+            _ => arm.values().iter().find(|(at, _)| *at == position).map(|&(_, column)| columns[column].clone()),
+        };
+        let old = columns[position].clone();
+        let Some(number) = self.arm_number else { return value_in(&self.arms[0]).unwrap_or(old) };
+        let branch = |(own, arm): (i32, _)| Some((Box::new(columns[number].clone().eq(lit(own))), Box::new(value_in(arm)?)));
+        match (0..).zip(&self.arms).filter_map(branch).collect::<Vec<_>>() {
+            branches if branches.is_empty() => old,
+            branches => Expr::Case(Case::new(None, branches, Some(Box::new(old)))),
+        }
+    }
+}
+
+/// Makes whole rows of the table from `given`, whose columns already have their targets' types.
+pub fn whole_rows(compiler: &mut Compiler, table: &Table, given: LogicalPlan, pattern: &RowPattern) -> Result<LogicalPlan> {
+    let values = columns_of(&given);
+    let column = |position: usize| match pattern.given.iter().position(|&given| given == position) {
+        Some(index) => Ok(values[index].clone()),
+        None if table.row_id() == Some(position) => Ok(new_row_id()),
+        None => Ok(compiler.planner.expression(&pattern.defaults[position], &[], Some(&table.target(position)))?.expr),
+    };
+    project(given, (0..table.columns.len()).map(column).collect::<Result<_>>()?)
+}
+
+/// Makes a plan that starts with a row of the table fail where the values at `assigned` break a constraint.
+///
+/// The tests wrap a column instead of being a filter, which the optimizer could move below a join, to rows
+/// that would never have been written.
+pub fn checked(compiler: &mut Compiler, table: &Table, rows: LogicalPlan, assigned: &[usize]) -> Result<LogicalPlan> {
+    if assigned.is_empty() {
+        return Ok(rows);
+    }
+    let mut columns = columns_of(&rows);
+    let not_null = (0..table.columns.len()).filter(|at| table.definition.columns[*at].not_null && assigned.contains(at));
+    let mut tests: Vec<(Expr, SqlError)> =
+        not_null.map(|position| (columns[position].clone().is_not_null(), table.null_violation(position))).collect();
+    for check in &table.definition.checks {
+        let (condition, named) = table.condition_of(check)?;
+        let boolean = ResultColumn { name: check.name.clone(), sql_type: SqlType::Bool };
+        let bound = compiler.planner.expression(&condition, &[(&table.name, &named)], Some(&boolean))?;
+        let over_rows = bound.expr.transform_up(|expr| {
+            let position = expr.try_as_col().and_then(|used| named.iter().position(|column| column.name == used.name));
+            Ok(position.map_or(Transformed::no(expr), |position| Transformed::yes(columns[position].clone())))
+        })?;
+        tests.push((over_rows.data, table.check_violation(check)));
+    }
+    // A table without a key has no better way to name a row than by all of it.
+    let naming = if table.row_id().is_some() { Vec::from_iter(0..table.columns.len()) } else { table.shape.key.clone() };
+    let naming = naming.into_iter().filter(|&at| !table.columns[at].hidden && table.columns[at].sql_type.can_be_key());
+    let naming: Vec<_> = naming.map(|at| (&*table.columns[at].name, columns[at].clone())).collect();
+    columns[0] = require(columns[0].clone(), tests, naming);
+    project(rows, columns)
+}
+
+fn one_for_each(state: &SessionState, rows: LogicalPlan, key: &[usize]) -> Result<LogicalPlan> {
+    let columns = columns_of(&rows);
+    let row_number = state.window_functions().get("row_number").ok_or_else(|| SqlError::internal("no row_number"))?;
+    let place = Expr::from(WindowFunction::new(row_number.clone(), Vec::new()))
+        .partition_by(key.iter().map(|&position| columns[position].clone()).collect())
+        .build()?;
+    let first = LogicalPlanBuilder::new(rows).window([place.alias("place")])?.filter(ident("place").eq(lit(1)))?;
+    Ok(first.project(columns)?.build()?)
+}
+
+fn columns_of(plan: &LogicalPlan) -> Vec<Expr> {
+    plan.schema().columns().into_iter().map(Expr::Column).collect()
+}
+
+/// Gives the positions of what was appended.
+fn append(columns: &mut Vec<Expr>, more: impl IntoIterator<Item = Expr>) -> Vec<usize> {
+    let start = columns.len();
+    columns.extend(more);
+    (start..columns.len()).collect()
+}
+
+fn project(input: LogicalPlan, columns: Vec<Expr>) -> Result<LogicalPlan> {
+    let named = columns.into_iter().enumerate().map(|(position, column)| column.alias(format!("w{position}")));
+    Ok(LogicalPlanBuilder::new(input).project(named)?.build()?)
+}

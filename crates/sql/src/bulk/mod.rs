@@ -1,0 +1,12 @@
+//! The bulk path: a change is lowered to a query, whose rows the workers write where they belong.
+//!
+//! DataFusion's own `UPDATE` and `DELETE` are not used, since they lose conditions with subqueries.
+//! [`lower`] makes the query, [`layout`] turns its result into checked rows, and [`BulkWrite`] runs it.
+
+mod layout;
+mod lower;
+mod write;
+
+pub use layout::{Lowered, checked, whole_rows};
+pub use lower::lower;
+pub use write::BulkWrite;

@@ -1,0 +1,73 @@
+//! Schemas, tables and views, as entries of the council's catalog.
+//!
+//! | key | value |
+//! | --- | --- |
+//! | `schema/S` | its [`Oid`] |
+//! | `name/S.R` | the [`Oid`] of the relation with that name |
+//! | `relation/OID` | the [`Relation`]; a table's entry owns its stored rows |
+//!
+//! A name is an entry of its own so that a view can follow a table through a rename, and so that two
+//! transactions that take one name conflict. Temporary relations are here too, in a schema for each session,
+//! which makes them transactional like any other.
+
+mod functions;
+mod objects;
+mod scope;
+mod table;
+mod views;
+
+use understudy_dialect::{Result, SqlError};
+use understudy_host::codec;
+use understudy_transaction::{Catalog, CatalogEntry, Transaction};
+
+pub use objects::{Binding, Body, Check, ColumnDefinition, Oid, Relation, TableDefinition, ViewDefinition};
+pub use scope::{Dependencies, Environment, Identity, Scope};
+pub use table::Table;
+
+use crate::syntax::quote;
+
+pub const TEMPORARY_PREFIX: &str = "pg_temp_";
+
+/// These exist without an entry, and cannot be dropped.
+pub const BUILT_IN_SCHEMAS: [&str; 4] = ["public", "pg_catalog", "information_schema", "understudy"];
+
+pub fn schema_key(schema: &str) -> String {
+    format!("schema/{}", quote(schema))
+}
+
+fn name_key(schema: &str, name: &str) -> String {
+    format!("name/{}.{}", quote(schema), quote(name))
+}
+
+fn relation_key(oid: Oid) -> String {
+    format!("relation/{}", oid.0)
+}
+
+fn decode<T: serde::de::DeserializeOwned>(bytes: &[u8]) -> Result<T> {
+    codec::decode(bytes).map_err(|error| SqlError::internal(format!("a catalog entry is unreadable: {error}")))
+}
+
+/// Every table and view. The transaction is not taken to rely on them.
+pub fn relations(catalog: &Catalog) -> Result<Vec<Relation>> {
+    catalog.scan("relation/").map(|(_, entry)| decode(&entry.value)).collect()
+}
+
+pub fn add_schema(transaction: &mut Transaction, schema: &str, oid: Oid) {
+    transaction.change_catalog(schema_key(schema), Some(CatalogEntry { value: codec::encode(&oid), table: None }));
+}
+
+/// Adds a relation, or changes one that keeps its name.
+pub fn store(transaction: &mut Transaction, relation: &Relation) {
+    let name = CatalogEntry { value: codec::encode(&relation.oid), table: None };
+    transaction.change_catalog(name_key(&relation.schema, &relation.name), Some(name));
+    let table = match &relation.body {
+        Body::Table(table) => Some(table.id),
+        Body::View(_) => None,
+    };
+    transaction.change_catalog(relation_key(relation.oid), Some(CatalogEntry { value: codec::encode(relation), table }));
+}
+
+pub fn remove(transaction: &mut Transaction, relation: &Relation) {
+    transaction.change_catalog(name_key(&relation.schema, &relation.name), None);
+    transaction.change_catalog(relation_key(relation.oid), None);
+}

@@ -1,0 +1,220 @@
+//! What names mean to one statement. Every name of a table or view is resolved by [`Scope::find`].
+//!
+//! A scope notes each catalog entry that it looks at, present or absent. A plan made in it stays right for as
+//! long as those entries and the [`Environment`] are the same, whatever else has changed: one analyst's
+//! scratch table does not throw away everybody's plans.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use datafusion::common::ScalarValue;
+use datafusion::datasource::{ViewTable, provider_as_source};
+use datafusion::logical_expr::LogicalPlan;
+use parking_lot::Mutex;
+use understudy_dialect::{self as dialect, Context, RelationColumn, Result, SqlError, SqlState, SqlType, TimeZone};
+use understudy_rows::TableId;
+use understudy_transaction::{Catalog, Transaction};
+
+use super::{BUILT_IN_SCHEMAS, Binding, Body, Oid, Relation, TEMPORARY_PREFIX, Table, decode};
+use crate::Database;
+use crate::variables::Variables;
+
+/// What stays the same throughout a session.
+#[derive(Debug)]
+pub struct Identity {
+    pub user: Arc<str>,
+    pub database: String,
+    pub process_id: i32,
+    pub temporary_schema: Arc<str>,
+}
+
+/// The state of a session that decides what a statement's text means. Sessions that agree on it share plans.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Environment {
+    pub user: Arc<str>,
+    pub search_path: Arc<[String]>,
+    /// Present once the session has put something in it.
+    pub temporary_schema: Option<Arc<str>>,
+    pub time_zone: TimeZone,
+}
+
+/// What a plan was made from.
+#[derive(Clone, Debug, Default)]
+pub struct Dependencies {
+    entries: Vec<(String, Option<Bytes>)>,
+    temporary_tables: Vec<TableId>,
+    /// Whether it holds the time, or a fact about the session, as a constant.
+    pub is_momentary: bool,
+}
+
+impl Dependencies {
+    /// Whether the transaction sees the same entries, on which it then relies.
+    pub fn hold_in(&self, transaction: &Transaction) -> bool {
+        let catalog = transaction.catalog();
+        !self.is_momentary
+            && self.entries.iter().all(|(key, value)| catalog.get(key).map(|entry| &entry.value) == value.as_ref())
+    }
+
+    pub fn declare_private(&self, transaction: &mut Transaction) {
+        self.temporary_tables.iter().for_each(|&table| transaction.mark_private(table));
+    }
+}
+
+/// Owns all that it needs, so that planning can move to another thread.
+pub struct Scope {
+    pub database: Database,
+    pub catalog: Catalog,
+    pub identity: Arc<Identity>,
+    pub environment: Environment,
+    pub variables: Variables,
+    pub context: Context,
+    pub notes: Mutex<Notes>,
+}
+
+#[derive(Default)]
+pub struct Notes {
+    pub dependencies: Dependencies,
+    /// The relations that the statement itself names.
+    pub bindings: Vec<Binding>,
+    /// What [`Scope::PROPOSED`] names.
+    proposed: Option<(LogicalPlan, Vec<RelationColumn>)>,
+}
+
+impl Scope {
+    /// The name by which a lowered `ON CONFLICT` joins the rows proposed for insertion. No identifier is empty.
+    pub const PROPOSED: &str = "";
+
+    pub fn propose(&self, rows: LogicalPlan, columns: Vec<RelationColumn>) {
+        self.notes.lock().proposed = Some((rows, columns));
+    }
+
+    pub fn find(&self, name: &[String]) -> Result<Option<Relation>> {
+        let (schema, name) = self.split(name)?;
+        let searched = self.environment.temporary_schema.as_deref().into_iter().chain(self.search_path());
+        for schema in schema.map_or_else(|| searched.collect(), |schema| vec![schema]) {
+            if let Some(relation) = self.find_in(schema, name)? {
+                return Ok(Some(relation));
+            }
+        }
+        Ok(None)
+    }
+
+    pub fn find_in(&self, schema: &str, name: &str) -> Result<Option<Relation>> {
+        self.entry(super::name_key(schema, name)).map_or(Ok(None), |oid| self.find_oid(decode(&oid)?))
+    }
+
+    pub fn find_oid(&self, oid: Oid) -> Result<Option<Relation>> {
+        let relation = self.entry(super::relation_key(oid)).map(|value| decode::<Relation>(&value)).transpose()?;
+        if let Some(relation @ Relation { body: Body::Table(table), .. }) = &relation
+            && relation.is_temporary()
+        {
+            self.notes.lock().dependencies.temporary_tables.push(table.id);
+        }
+        Ok(relation)
+    }
+
+    pub fn require(&self, name: &[String]) -> Result<Relation> {
+        self.find(name)?
+            .ok_or_else(|| SqlState::UNDEFINED_TABLE.error(format!("relation \"{}\" does not exist", name.join("."))))
+    }
+
+    /// A table whose rows are to be changed.
+    pub fn writable_table(&self, name: &[String]) -> Result<Arc<Table>> {
+        match self.require(name)? {
+            Relation { body: Body::View(_), .. } => Err(SqlError::unsupported("changing rows through a view")),
+            table => Table::new(table),
+        }
+    }
+
+    pub fn has_schema(&self, schema: &str) -> bool {
+        BUILT_IN_SCHEMAS.contains(&schema) || self.entry(super::schema_key(schema)).is_some()
+    }
+
+    /// The schema and name that a new relation gets.
+    pub fn place(&self, name: &[String], temporary: bool) -> Result<(String, String)> {
+        let own = &*self.identity.temporary_schema;
+        let (schema, name) = self.split(name)?;
+        let schema = match schema {
+            None if temporary => own,
+            None => (self.search_path().find(|schema| self.has_schema(schema)))
+                .ok_or_else(|| SqlState::INVALID_SCHEMA_NAME.error("no schema has been selected to create in"))?,
+            Some(schema) if schema == own => own,
+            Some(_) if temporary => {
+                let message = "cannot create temporary relation in non-temporary schema";
+                return Err(SqlState::INVALID_TABLE_DEFINITION.error(message));
+            }
+            Some(schema) if self.has_schema(schema) => schema,
+            Some(schema) => {
+                return Err(SqlState::INVALID_SCHEMA_NAME.error(format!("schema \"{schema}\" does not exist")));
+            }
+        };
+        if schema != "public" && BUILT_IN_SCHEMAS.contains(&schema) {
+            return Err(SqlState::INSUFFICIENT_PRIVILEGE.error(format!("permission denied for schema {schema}")));
+        }
+        Ok((schema.to_owned(), name.to_owned()))
+    }
+
+    pub(super) fn search_path(&self) -> impl Iterator<Item = &str> {
+        let user = &*self.environment.user;
+        let listed = self.environment.search_path.iter().filter(|schema| !schema.starts_with(TEMPORARY_PREFIX));
+        listed.map(move |schema| if schema == "$user" { user } else { schema })
+    }
+
+    fn split<'n>(&'n self, name: &'n [String]) -> Result<(Option<&'n str>, &'n str)> {
+        let own = &*self.identity.temporary_schema;
+        match name {
+            [name] => Ok((None, name)),
+            [schema, name] if schema == "pg_temp" || schema == own => {
+                // Until the session has such a schema, its environment does not tell it from other sessions.
+                self.notes.lock().dependencies.is_momentary |= self.environment.temporary_schema.is_none();
+                Ok((Some(own), name))
+            }
+            [schema, _] if schema.starts_with(TEMPORARY_PREFIX) => {
+                Err(SqlError::unsupported("access to the temporary tables of another session"))
+            }
+            [schema, name] => Ok((Some(schema), name)),
+            [database, rest @ ..] if rest.len() == 2 && *database == self.identity.database => self.split(rest),
+            _ => Err(SqlError::unsupported(format!("the cross-database reference {}", name.join(".")))),
+        }
+    }
+
+    fn entry(&self, key: String) -> Option<Bytes> {
+        let value = self.catalog.get(&key).map(|entry| entry.value.clone());
+        let entries = &mut self.notes.lock().dependencies.entries;
+        if entries.iter().all(|(noted, _)| *noted != key) {
+            entries.push((key, value.clone()));
+        }
+        value
+    }
+}
+
+/// A relation whose rows a plan computes.
+pub(super) fn computed(plan: LogicalPlan, columns: Vec<RelationColumn>) -> dialect::Relation {
+    let source = provider_as_source(Arc::new(ViewTable::new(plan, None)));
+    dialect::Relation::Table { source, columns, primary_key: Vec::new() }
+}
+
+impl dialect::Catalog for Scope {
+    fn relation(&self, name: &[String]) -> Result<Option<dialect::Relation>> {
+        if name == [Scope::PROPOSED] {
+            return Ok(self.notes.lock().proposed.clone().map(|(rows, columns)| computed(rows, columns)));
+        }
+        let Some(relation) = self.find(name)? else { return Ok(None) };
+        let binding = Binding { written: name.to_vec(), oid: relation.oid, columns: relation.column_names() };
+        let described = self.describe(relation, &binding.columns, 0)?;
+        self.notes.lock().bindings.push(binding);
+        Ok(Some(described))
+    }
+
+    fn table_function(
+        &self,
+        name: &[String],
+        arguments: &[(ScalarValue, SqlType)],
+    ) -> Result<Option<dialect::Relation>> {
+        (name == ["understudy", "locate"]).then(|| self.locate(arguments)).transpose()
+    }
+
+    fn session_function(&self, name: &str, arguments: &[ScalarValue]) -> Result<Option<(ScalarValue, SqlType)>> {
+        self.about_session(name, arguments)
+    }
+}

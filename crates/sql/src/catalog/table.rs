@@ -1,0 +1,169 @@
+//! A table, in the forms that planning and writing need.
+
+use std::sync::Arc;
+
+use arrow::datatypes::{Field, Schema};
+use datafusion::datasource::provider_as_source;
+use datafusion::logical_expr::TableSource;
+use understudy_dialect::{
+    RelationColumn, Result, ResultColumn, SqlError, SqlState, TimeZone, ast, display_value,
+};
+use understudy_query::StoredTable;
+use understudy_rows::{Column, ColumnId, TableShape, Value};
+use understudy_transaction::TransactionError;
+
+use super::{Body, Check, ColumnDefinition, Relation, TableDefinition};
+use crate::syntax::{self, Kind, build};
+
+/// `definition.columns`, `shape.columns` and `columns` list the same columns in the same order.
+#[derive(Debug)]
+pub struct Table {
+    pub schema: String,
+    pub name: String,
+    pub is_temporary: bool,
+    pub definition: TableDefinition,
+    pub shape: Arc<TableShape>,
+    pub columns: Vec<RelationColumn>,
+}
+
+impl Table {
+    pub fn new(relation: Relation) -> Result<Arc<Table>> {
+        relation.expect_kind(Kind::Table)?;
+        let is_temporary = relation.is_temporary();
+        let Relation { schema, name, body: Body::Table(definition), .. } = relation else {
+            unreachable!("the kind was checked");
+        };
+        let stored = |column: &ColumnDefinition| {
+            Ok(Column { id: column.id, column_type: column.sql_type.column_type()?, missing: column.missing.clone() })
+        };
+        let positions = |ids: &[ColumnId]| {
+            ids.iter().filter_map(|id| definition.columns.iter().position(|column| column.id == *id)).collect()
+        };
+        let shape = Arc::new(TableShape {
+            id: definition.id,
+            columns: definition.columns.iter().map(stored).collect::<Result<_>>()?,
+            key: positions(&definition.key),
+            distribution: positions(&definition.distribution),
+            order: positions(&definition.order),
+        });
+        let described = |column: &ColumnDefinition| RelationColumn {
+            name: column.name.clone(),
+            sql_type: column.sql_type,
+            hidden: column.is_hidden(),
+        };
+        let columns = definition.columns.iter().map(described).collect();
+        Ok(Arc::new(Table { schema, name, is_temporary, definition, shape, columns }))
+    }
+
+    pub fn source(&self) -> Arc<dyn TableSource> {
+        let field = |column: &RelationColumn| Field::new(&column.name, column.sql_type.arrow(), true);
+        let schema = Arc::new(Schema::new(self.columns.iter().map(field).collect::<Vec<_>>()));
+        provider_as_source(Arc::new(StoredTable::new(&self.name, self.shape.clone(), schema)))
+    }
+
+    /// The position of the hidden column, in a table without a primary key.
+    pub fn row_id(&self) -> Option<usize> {
+        self.columns.iter().position(|column| column.hidden)
+    }
+
+    pub fn find(&self, name: &str) -> Option<usize> {
+        self.columns.iter().position(|column| column.name == name && !column.hidden)
+    }
+
+    pub fn position(&self, name: &str) -> Result<usize> {
+        self.find(name).ok_or_else(|| {
+            SqlState::UNDEFINED_COLUMN.error(format!("column \"{name}\" of relation \"{}\" does not exist", self.name))
+        })
+    }
+
+    /// The positions of a list of columns, in which none may repeat. An empty list is every visible column.
+    pub fn positions(&self, names: &[String]) -> Result<Vec<usize>> {
+        if names.is_empty() {
+            return Ok((0..self.columns.len()).filter(|&position| !self.columns[position].hidden).collect());
+        }
+        let position = |(index, name): (usize, &String)| match names[..index].contains(name) {
+            true => Err(SqlState::DUPLICATE_COLUMN.error(format!("column \"{name}\" specified more than once"))),
+            false => self.position(name),
+        };
+        names.iter().enumerate().map(position).collect()
+    }
+
+    /// A column as the target of an assignment.
+    pub fn target(&self, position: usize) -> ResultColumn {
+        ResultColumn { name: self.columns[position].name.clone(), sql_type: self.columns[position].sql_type }
+    }
+
+    pub fn default_of(&self, position: usize) -> Result<ast::Expr> {
+        self.definition.columns[position].default.as_deref().map_or(Ok(build::null()), syntax::parse_expression)
+    }
+
+    /// A check's condition, and the table's columns by the names that it knows them by.
+    pub fn condition_of(&self, check: &Check) -> Result<(ast::Expr, Vec<RelationColumn>)> {
+        let mut condition = syntax::parse_expression(&check.condition)?;
+        // The table's own name may have changed too.
+        build::replace_columns(&mut condition, |qualifier, name| {
+            qualifier.map(|_| ast::Expr::Identifier(build::ident(name)))
+        });
+        let ids = self.definition.columns.iter().map(|column| column.id);
+        Ok((condition, as_known(self.columns.clone(), ids, &check.columns)))
+    }
+
+    pub fn duplicate_key(&self, key: &[Value], time_zone: TimeZone) -> SqlError {
+        let constraint = self.definition.key_name.as_deref().unwrap_or(ColumnDefinition::ROW_ID);
+        let values = self.display(self.shape.key.iter().copied().zip(key), time_zone);
+        SqlState::UNIQUE_VIOLATION
+            .error(format!("duplicate key value violates unique constraint \"{constraint}\""))
+            .with_detail(format!("Key ({})=({values}) already exists.", self.key_names()))
+    }
+
+    /// An error in writing this table, with names put to its key.
+    pub fn failure(&self, error: TransactionError, time_zone: TimeZone) -> SqlError {
+        match error {
+            TransactionError::DuplicateKey { table, key } | TransactionError::ChangedTwice { table, key }
+                if table == self.shape.id =>
+            {
+                self.duplicate_key(&key, time_zone)
+            }
+            other => crate::error::failed(other),
+        }
+    }
+
+    fn key_names(&self) -> String {
+        let columns = self.shape.key.iter().map(|&position| &self.columns[position]);
+        columns.filter(|column| !column.hidden).map(|column| &*column.name).collect::<Vec<_>>().join(", ")
+    }
+
+    pub fn null_violation(&self, position: usize) -> SqlError {
+        SqlState::NOT_NULL_VIOLATION.error(format!(
+            "null value in column \"{}\" of relation \"{}\" violates not-null constraint",
+            self.columns[position].name, self.name
+        ))
+    }
+
+    pub fn check_violation(&self, check: &Check) -> SqlError {
+        SqlState::CHECK_VIOLATION
+            .error(format!("new row for relation \"{}\" violates check constraint \"{}\"", self.name, check.name))
+    }
+
+    /// Values of the visible columns at some positions, as an error shows them.
+    pub fn display<'v>(&self, values: impl Iterator<Item = (usize, &'v Value)>, time_zone: TimeZone) -> String {
+        let visible = values.filter(|&(position, _)| !self.columns[position].hidden);
+        let shown = visible.map(|(position, value)| display_value(value, self.columns[position].sql_type, time_zone));
+        shown.collect::<Vec<_>>().join(", ")
+    }
+}
+
+/// Gives columns the names that a stored text knows them by, and hides those that it does not know.
+pub(super) fn as_known(
+    mut columns: Vec<RelationColumn>,
+    ids: impl Iterator<Item = ColumnId>,
+    known: &[(ColumnId, String)],
+) -> Vec<RelationColumn> {
+    for (column, id) in columns.iter_mut().zip(ids) {
+        match known.iter().find(|(known, _)| *known == id) {
+            Some((_, name)) => column.name.clone_from(name),
+            None => (column.name, column.hidden) = (format!("unknown column {}", id.0), true),
+        }
+    }
+    columns
+}

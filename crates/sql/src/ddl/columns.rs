@@ -1,0 +1,141 @@
+//! Building up a table's definition, a column and a constraint at a time, for `CREATE` and `ALTER` alike.
+
+use understudy_dialect::{RelationColumn, Result, ResultColumn, SqlError, SqlState, SqlType, ast};
+use understudy_rows::{ColumnId, TableId, Value};
+
+use crate::catalog::{Check, ColumnDefinition, Scope, TableDefinition};
+use crate::keyed::{Compiler, Formula};
+use crate::syntax::{self, ColumnSpec};
+
+const MOST_COLUMNS: usize = 1600;
+
+impl TableDefinition {
+    pub(super) fn empty(id: TableId) -> TableDefinition {
+        TableDefinition {
+            id,
+            columns: Vec::new(),
+            next_column: ColumnId(0),
+            key_name: None,
+            key: Vec::new(),
+            distribution: Vec::new(),
+            order: Vec::new(),
+            checks: Vec::new(),
+        }
+    }
+
+    pub(super) fn column_mut(&mut self, name: &str) -> Result<&mut ColumnDefinition> {
+        (self.columns.iter_mut().find(|column| column.name == name && !column.is_hidden()))
+            .ok_or_else(|| SqlState::UNDEFINED_COLUMN.error(format!("column \"{name}\" does not exist")))
+    }
+
+    pub(super) fn ensure_unused(&self, name: &str) -> Result<()> {
+        if name == ColumnDefinition::ROW_ID || self.columns.iter().any(|column| column.name == name) {
+            return Err(SqlState::DUPLICATE_COLUMN.error(format!("column \"{name}\" already exists")));
+        }
+        Ok(())
+    }
+
+    pub(super) fn add_column(&mut self, spec: &ColumnSpec, missing: Value) -> Result<()> {
+        self.ensure_unused(&spec.name)?;
+        spec.sql_type.column_type()?;
+        if self.columns.len() >= MOST_COLUMNS {
+            return Err(SqlState::new("54011").error(format!("tables can have at most {MOST_COLUMNS} columns")));
+        }
+        self.push(spec, missing);
+        Ok(())
+    }
+
+    fn push(&mut self, spec: &ColumnSpec, missing: Value) -> ColumnId {
+        let (id, ColumnSpec { name, sql_type, not_null, default }) = (self.next_column, spec.clone());
+        self.columns.push(ColumnDefinition { id, name, sql_type, not_null, default, missing });
+        self.next_column = ColumnId(id.0 + 1);
+        id
+    }
+
+    /// Gives the table its key and its physical arrangement. An empty list asks for the default.
+    pub(super) fn arrange(
+        &mut self,
+        primary_key: Option<(String, &[String])>,
+        distributed_by: &[String],
+        order_by: &[String],
+    ) -> Result<()> {
+        self.distribution = self.arranging(distributed_by, "DISTRIBUTED BY")?;
+        self.order = self.arranging(order_by, "ORDER BY")?;
+        if let Some((name, columns)) = primary_key {
+            (self.key_name, self.key) = (Some(name), self.arranging(columns, "PRIMARY KEY")?);
+            self.columns.iter_mut().for_each(|column| column.not_null |= self.key.contains(&column.id));
+            if !self.distribution.iter().all(|id| self.key.contains(id)) {
+                return Err(SqlState::INVALID_TABLE_DEFINITION
+                    .error("the columns of DISTRIBUTED BY must all be in the primary key")
+                    .with_detail("A key must find its row on a single worker."));
+            }
+        } else {
+            let name = ColumnDefinition::ROW_ID.to_owned();
+            let row_id = self.push(&ColumnSpec { name, sql_type: SqlType::Bytea, not_null: false, default: None }, Value::Null);
+            self.key = self.distribution.iter().copied().chain([row_id]).collect();
+        }
+        for list in [&mut self.distribution, &mut self.order].into_iter().filter(|list| list.is_empty()) {
+            list.clone_from(&self.key);
+        }
+        Ok(())
+    }
+
+    fn arranging(&mut self, names: &[String], clause: &str) -> Result<Vec<ColumnId>> {
+        let id = |(index, name): (usize, &String)| {
+            let column = self.column_mut(name)?;
+            if names[..index].contains(name) {
+                Err(SqlState::DUPLICATE_COLUMN.error(format!("column \"{name}\" appears twice in {clause}")))
+            } else if !column.sql_type.can_be_key() {
+                Err(SqlError::unsupported(format!("a column of type {} in {clause}", column.sql_type))
+                    .with_hint("Equal values of this type can be stored differently. Those of numeric(p, s) cannot."))
+            } else {
+                Ok(column.id)
+            }
+        };
+        names.iter().enumerate().map(id).collect()
+    }
+
+    pub(super) fn has_constraint(&self, name: &str) -> bool {
+        self.key_name.as_deref() == Some(name) || self.checks.iter().any(|check| check.name == name)
+    }
+
+    pub(super) fn add_check(&mut self, scope: &Scope, table: &str, name: Option<&str>, condition: &str) -> Result<()> {
+        let described = |column: &ColumnDefinition| RelationColumn { name: column.name.clone(), sql_type: column.sql_type, hidden: false };
+        let all: Vec<_> = self.columns.iter().map(described).collect();
+        let formula = stored_formula(scope, condition, |compiler, expr| compiler.condition(expr, &[(table, &all)]))?;
+        let used = formula.columns().into_iter().map(|position| &self.columns[position]);
+        let columns: Vec<_> = used.map(|column| (column.id, column.name.clone())).collect();
+        let stem = match &columns[..] {
+            [(_, column)] => format!("{table}_{column}_check"),
+            _ => format!("{table}_check"),
+        };
+        let mut invented = [stem.clone()].into_iter().chain((1..).map(|number| format!("{stem}{number}")));
+        let name = match name {
+            Some(name) if self.has_constraint(name) => {
+                let message = format!("constraint \"{name}\" for relation \"{table}\" already exists");
+                return Err(SqlState::DUPLICATE_OBJECT.error(message));
+            }
+            Some(name) => name.to_owned(),
+            None => invented.find(|name| !self.has_constraint(name)).expect("there is no end of numbers"),
+        };
+        self.checks.push(Check { name, condition: condition.to_owned(), columns });
+        Ok(())
+    }
+}
+
+/// Compiles a column's default, which shows that it can be assigned to the column.
+pub(super) fn default_formula(scope: &Scope, column: &str, sql_type: SqlType, default: &str) -> Result<Formula> {
+    let target = ResultColumn { name: column.to_owned(), sql_type };
+    stored_formula(scope, default, |compiler, expr| compiler.formula(expr, &[], Some(&target)))
+}
+
+/// An expression in the catalog is bound among the parameters of other statements, so it must have none.
+fn stored_formula(
+    scope: &Scope,
+    text: &str,
+    compile: impl FnOnce(&mut Compiler, &ast::Expr) -> Result<Formula>,
+) -> Result<Formula> {
+    let mut compiler = Compiler::new(scope, &[]);
+    let formula = compile(&mut compiler, &syntax::parse_expression(text)?)?;
+    super::create::without_parameters(&compiler.planner).map(|()| formula)
+}

@@ -1,0 +1,163 @@
+//! `CREATE TABLE`, `CREATE VIEW` and `CREATE SCHEMA`.
+
+use std::sync::Arc;
+
+use datafusion::logical_expr::LogicalPlan;
+use understudy_dialect::{PlannedQuery, Planner, Result, SqlError, SqlState, SqlType, ast};
+use understudy_rows::Value;
+
+use super::columns::default_formula;
+use crate::bulk::{BulkWrite, Lowered, whole_rows};
+use crate::catalog::{self, Body, Oid, Relation, Scope, Table, TableDefinition, ViewDefinition};
+use crate::error::{failed, no_parameter};
+use crate::keyed::Compiler;
+use crate::plan::targets::RowPattern;
+use crate::syntax::{self, ColumnSpec, Constraint, Kind, NewTable, NewView};
+use crate::work::Work;
+
+impl Work<'_> {
+    /// Gives the number of rows, if a query filled the table.
+    pub(super) async fn create_table(&mut self, new: &NewTable) -> Result<Option<u64>> {
+        let (schema, name) = self.scope().place(&new.name, new.temporary)?;
+        if let Err(taken) = self.ensure_free(&schema, &name) {
+            return self.client.excuse(taken, new.if_not_exists).map(|()| None);
+        }
+        if new.has_fill_factor {
+            self.client.notice("fillfactor has no effect, since rows are not stored in pages".to_owned());
+        }
+        let planned = match &new.query {
+            Some(query) => Some(self.bind_query(query.clone()).await?.0),
+            None => None,
+        };
+        let selected = planned.as_ref().map(|planned| result_columns(planned, &new.column_names)).transpose()?;
+        let selected = selected.into_iter().flatten().map(|(name, sql_type)| ColumnSpec { name, sql_type, not_null: false, default: None });
+        let columns: Vec<_> = new.columns.iter().cloned().chain(selected).collect();
+
+        let mut definition = TableDefinition::empty(self.transaction.create_table().await.map_err(failed)?);
+        fill_in(&mut definition, &self.scope(), &name, &columns, new)?;
+        let relation = Relation { oid: Oid::numbered(definition.id.0), schema, name, body: Body::Table(definition) };
+        self.store(&relation);
+        match planned.filter(|_| !new.with_no_data) {
+            Some(planned) => self.fill(Table::new(relation)?, planned.plan).await.map(Some),
+            None => Ok(None),
+        }
+    }
+
+    /// Inserts the rows of a plan that has exactly the table's visible columns.
+    pub(super) async fn fill(&mut self, table: Arc<Table>, rows: LogicalPlan) -> Result<u64> {
+        let scope = self.scope();
+        let write = self.database.plan_aside(move || {
+            let compiler = &mut Compiler::new(&scope, &[]);
+            let pattern = RowPattern::new(&table, &[], rows.schema().fields().len())?;
+            let rows = whole_rows(compiler, &table, rows, &pattern)?;
+            BulkWrite::new(scope.database.engine().state(), Lowered::inserting(compiler, table, rows, None)?)
+        });
+        Ok(write.await?.run(self).await?.0)
+    }
+
+    /// Also gives the scope, whose notes say what the query named.
+    pub(super) async fn bind_query(&mut self, query: Box<ast::Query>) -> Result<(PlannedQuery, Scope)> {
+        let scope = self.scope();
+        let (planned, scope) = (self.database.plan_aside(move || {
+            let planned = {
+                let mut planner = Planner::new(&scope, scope.context, &[]);
+                planner.query(&query).and_then(|planned| without_parameters(&planner).map(|()| planned))?
+            };
+            Ok((planned, scope))
+        }))
+        .await?;
+        scope.notes.lock().dependencies.declare_private(self.transaction);
+        Ok((planned, scope))
+    }
+
+    pub(super) async fn create_view(&mut self, new: &NewView) -> Result<()> {
+        let (planned, scope) = self.bind_query(syntax::parse_query(&new.query)?).await?;
+        let bindings = std::mem::take(&mut scope.notes.lock().bindings);
+        let mut temporary = new.temporary;
+        for binding in &bindings {
+            temporary |= scope.find_oid(binding.oid)?.is_some_and(|relation| relation.is_temporary());
+        }
+        let (schema, name) = scope.place(&new.name, temporary)?;
+        let view = ViewDefinition { query: new.query.clone(), columns: result_columns(&planned, &new.column_names)?, bindings };
+        let oid = match scope.find_in(&schema, &name)?.filter(|_| new.or_replace) {
+            Some(old) => ensure_replaceable(&old, &view).map(|()| old.oid)?,
+            None => {
+                self.ensure_free(&schema, &name)?;
+                self.new_oid().await?
+            }
+        };
+        self.store(&Relation { oid, schema, name: name.clone(), body: Body::View(view.clone()) });
+        // A replacement may have closed a circle of views.
+        self.scope().bind_view(&name, &view, 0).map(drop)
+    }
+
+    pub(super) async fn create_schema(&mut self, name: &str, if_not_exists: bool) -> Result<()> {
+        if self.scope().has_schema(name) {
+            let taken = SqlState::DUPLICATE_SCHEMA.error(format!("schema \"{name}\" already exists"));
+            return self.client.excuse(taken, if_not_exists);
+        } else if name.starts_with("pg_") {
+            return Err(SqlState::new("42939").error(format!("unacceptable schema name \"{name}\"")));
+        }
+        let oid = self.new_oid().await?;
+        catalog::add_schema(self.transaction, name, oid);
+        Ok(())
+    }
+}
+
+fn fill_in(definition: &mut TableDefinition, scope: &Scope, table: &str, columns: &[ColumnSpec], new: &NewTable) -> Result<()> {
+    for column in columns {
+        definition.add_column(column, Value::Null)?;
+        if let Some(default) = &column.default {
+            default_formula(scope, &column.name, column.sql_type, default)?;
+        }
+    }
+    let mut primary_key = None;
+    for constraint in &new.constraints {
+        match constraint {
+            Constraint::Check { name, condition } => definition.add_check(scope, table, name.as_deref(), condition)?,
+            Constraint::PrimaryKey { .. } if primary_key.is_some() => return Err(second_primary_key(table)),
+            Constraint::PrimaryKey { name, columns } => primary_key = Some((key_name(table, name), &columns[..])),
+        }
+    }
+    definition.arrange(primary_key, &new.distributed_by, &new.order_by)
+}
+
+pub(super) fn key_name(table: &str, written: &Option<String>) -> String {
+    written.clone().unwrap_or_else(|| format!("{table}_pkey"))
+}
+
+pub(super) fn second_primary_key(table: &str) -> SqlError {
+    SqlState::INVALID_TABLE_DEFINITION.error(format!("multiple primary keys for table \"{table}\" are not allowed"))
+}
+
+pub(super) fn without_parameters(planner: &Planner) -> Result<()> {
+    match planner.parameter_types() {
+        Ok(types) if types.is_empty() => Ok(()),
+        _ => Err(no_parameter(1)),
+    }
+}
+
+/// A query's columns as those of a relation, the first of them renamed.
+fn result_columns(planned: &PlannedQuery, names: &[String]) -> Result<Vec<(String, SqlType)>> {
+    if names.len() > planned.columns.len() {
+        return Err(SqlError::syntax("more column names were given than the query has columns"));
+    }
+    let mut columns: Vec<(String, SqlType)> = Vec::new();
+    for (index, column) in planned.columns.iter().enumerate() {
+        let name = names.get(index).unwrap_or(&column.name);
+        if columns.iter().any(|(earlier, _)| earlier == name) {
+            return Err(SqlState::DUPLICATE_COLUMN.error(format!("column \"{name}\" specified more than once")));
+        }
+        columns.push((name.clone(), column.sql_type));
+    }
+    Ok(columns)
+}
+
+fn ensure_replaceable(old: &Relation, new: &ViewDefinition) -> Result<()> {
+    match &old.body {
+        Body::View(old) if new.columns.starts_with(&old.columns) => Ok(()),
+        Body::View(_) => Err(SqlState::INVALID_TABLE_DEFINITION
+            .error(format!("cannot drop, rename or change the type of a column of view \"{}\"", old.name))),
+        Body::Table(_) => old.expect_kind(Kind::View),
+    }
+}

@@ -1,0 +1,58 @@
+//! Statements that change the catalog.
+//!
+//! They are transactional: nobody else sees a change before it commits, and whoever wrote while relying on the
+//! old entry, and commits later, gets `40001`. Where a statement also depends on a table's rows, or throws them
+//! away, it first locks the table, so that it waits for writers in progress instead of losing their work.
+
+mod alter;
+mod columns;
+mod create;
+mod drop;
+
+use understudy_dialect::{Result, SqlState};
+
+pub use drop::sweep_schemas;
+
+use crate::catalog::{self, Oid, Relation};
+use crate::error::failed;
+use crate::syntax::Definition;
+use crate::work::Work;
+
+impl Work<'_> {
+    /// Gives the command tag.
+    pub async fn define(&mut self, definition: &Definition) -> Result<String> {
+        let tag = definition.tag();
+        self.may_write(&tag, None)?;
+        match definition {
+            Definition::CreateTable(table) => {
+                if let Some(count) = self.create_table(table).await? {
+                    return Ok(format!("SELECT {count}"));
+                }
+            }
+            Definition::CreateView(view) => self.create_view(view).await?,
+            Definition::CreateSchema { name, if_not_exists } => self.create_schema(name, *if_not_exists).await?,
+            Definition::Alter { kind, name, if_exists, alterations } => {
+                self.alter(*kind, name, *if_exists, alterations).await?;
+            }
+            Definition::Drop { kind, names, if_exists, cascade } => self.drop(*kind, names, *if_exists, *cascade).await?,
+            Definition::Truncate(names) => self.truncate(names).await?,
+        }
+        Ok(tag)
+    }
+
+    async fn new_oid(&self) -> Result<Oid> {
+        Ok(Oid::numbered(self.database.council().allocate_ids(1).await.map_err(failed)?.start))
+    }
+
+    fn ensure_free(&self, schema: &str, name: &str) -> Result<()> {
+        match self.scope().find_in(schema, name)? {
+            Some(_) => Err(SqlState::DUPLICATE_TABLE.error(format!("relation \"{name}\" already exists"))),
+            None => Ok(()),
+        }
+    }
+
+    fn store(&mut self, relation: &Relation) {
+        self.client.has_temporary_schema |= relation.is_temporary();
+        catalog::store(self.transaction, relation);
+    }
+}

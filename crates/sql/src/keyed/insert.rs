@@ -1,0 +1,111 @@
+//! `INSERT .. VALUES`, with or without `ON CONFLICT`. Locking a key also tells whether it is taken.
+
+use foldhash::HashSet;
+use understudy_dialect::Result;
+use understudy_query::row_ids;
+use understudy_rows::{Key, Row, value_at};
+use understudy_transaction::Transaction;
+
+use super::source::rows_of;
+use super::update::Assignments;
+use super::{Arguments, Compiler, Effected, Formula, Inputs, Projection, Rules};
+use crate::error::{affected_twice, failed};
+use crate::plan::targets;
+use crate::syntax::{Action, Change, Effect, build};
+
+#[derive(Debug)]
+pub struct Insert {
+    pub rules: Rules,
+    /// A formula for every column, but for a hidden one, which is null here.
+    pub rows: Vec<Vec<Formula>>,
+    on_conflict: OnConflict,
+    pub returning: Option<Projection>,
+}
+
+#[derive(Debug)]
+enum OnConflict {
+    Fail,
+    Skip,
+    /// Evaluated over the proposed row followed by the one that is there.
+    Update { condition: Option<Formula>, assignments: Assignments },
+}
+
+impl Insert {
+    pub fn compile(compiler: &mut Compiler, change: &Change) -> Result<Option<Insert>> {
+        let Action::Insert { columns, source, conflict } = &change.action else { return Ok(None) };
+        let Some(written) = source.as_deref().map_or(Some(vec![&[][..]]), build::rows_of_values) else {
+            return Ok(None);
+        };
+        let table = compiler.scope.writable_table(&change.table)?;
+        let row = targets::RowPattern::new(&table, columns, written[0].len())?;
+        let assigned: Vec<_> = (0..table.columns.len()).map(|position| table.target(position)).collect();
+        let mut compile = |cells| -> Result<Vec<Formula>> {
+            row.complete(cells)?.zip(&assigned).map(|(cell, target)| compiler.formula(cell, &[], Some(target))).collect()
+        };
+        let rows = written.into_iter().map(&mut compile).collect::<Result<_>>()?;
+        let both = [("excluded", &*table.columns), (&*change.alias, &*table.columns)];
+        let on_conflict = match targets::conflict_arm(&table, conflict.as_ref())? {
+            None => OnConflict::Fail,
+            Some(arm) => match &arm.effect {
+                Effect::Update(written) => OnConflict::Update {
+                    assignments: Assignments::compile(compiler, &table, written, &both)?,
+                    condition: arm.condition.as_ref().map(|condition| compiler.condition(condition, &both)).transpose()?,
+                },
+                _ => OnConflict::Skip,
+            },
+        };
+        let returning = Projection::compile(compiler, &change.returning, &both[1..])?;
+        Ok(Some(Insert { rules: Rules::compile(compiler, table.clone())?, rows, on_conflict, returning }))
+    }
+
+    pub async fn run(&self, transaction: &mut Transaction, arguments: Arguments<'_>) -> Result<Effected> {
+        let (table, shape) = (&self.rules.table, &self.rules.table.shape);
+        let proposed = self.proposed(arguments)?;
+        let keys: Vec<Key> = proposed.iter().map(|row| shape.key_of(row)).collect();
+        let present = transaction.lock(shape, &keys).await.map_err(failed)?;
+        let (mut taken, mut count, mut shown, mut conflicts) = (HashSet::default(), 0, Vec::new(), Vec::new());
+        for ((row, key), present) in proposed.into_iter().zip(&keys).zip(present) {
+            match (&self.on_conflict, present, taken.insert(key)) {
+                (_, None, true) => {
+                    count += 1;
+                    shown.extend(self.returning.is_some().then(|| row.clone()));
+                    transaction.put(shape, row);
+                }
+                (OnConflict::Fail, ..) => return Err(table.duplicate_key(key, arguments.context.time_zone)),
+                (OnConflict::Skip, ..) => {}
+                (OnConflict::Update { .. }, None, false) => return Err(affected_twice("ON CONFLICT DO UPDATE")),
+                (OnConflict::Update { .. }, Some(present), _) => conflicts.push([row, present].concat()),
+            }
+        }
+        if let OnConflict::Update { condition, assignments } = &self.on_conflict {
+            condition.iter().try_for_each(|condition| condition.retain(&mut conflicts, arguments))?;
+            let mut updated = HashSet::default();
+            if !conflicts.iter().all(|pair| updated.insert(shape.key_of(pair))) {
+                return Err(affected_twice("ON CONFLICT DO UPDATE"));
+            }
+            assignments.apply(transaction, &self.rules, &mut conflicts, arguments).await?;
+            count += conflicts.len() as u64;
+            if self.returning.is_some() {
+                // Clients match what is returned to what they sent by its order.
+                let inserted = shown.into_iter().map(|row| (shape.key_of(&row), row));
+                let updated = conflicts.into_iter().map(|pair| (shape.key_of(&pair), pair[shape.columns.len()..].to_vec()));
+                let mut by_key: foldhash::HashMap<Key, Row> = inserted.chain(updated).collect();
+                shown = keys.iter().filter_map(|key| by_key.remove(key)).collect();
+            }
+        }
+        let rows = self.returning.as_ref().map(|list| list.batch(Inputs::Rows(&shown), arguments));
+        Ok(Effected { count, rows: rows.transpose()? })
+    }
+
+    fn proposed(&self, arguments: Arguments) -> Result<Vec<Row>> {
+        let mut rows = rows_of(&self.rows, arguments)?;
+        if let Some(position) = self.rules.table.row_id() {
+            let ids = row_ids(rows.len());
+            for (index, row) in rows.iter_mut().enumerate() {
+                row[position] = value_at(&ids, index)?;
+            }
+        }
+        self.rules.enforce(&rows, arguments)?;
+        Ok(rows)
+    }
+}

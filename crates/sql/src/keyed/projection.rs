@@ -1,0 +1,66 @@
+//! A list of results computed from rows at the gateway: a keyed `SELECT`'s, or any `RETURNING`.
+
+use std::sync::Arc;
+
+use arrow::array::RecordBatch;
+use understudy_dialect::ast::{SelectItem, SelectItemQualifiedWildcardKind};
+use understudy_dialect::{Result, ResultColumn, SqlError, SqlState, column_name, identifier, name_parts};
+
+use super::formula::Tables;
+use super::{Arguments, Compiler, Formula, Inputs};
+use crate::syntax::build;
+
+#[derive(Debug)]
+pub struct Projection {
+    pub columns: Arc<[ResultColumn]>,
+    pub formulas: Vec<Formula>,
+}
+
+impl Projection {
+    /// `None` for an empty list. The target is the last of `tables`, and the first that `*` shows.
+    pub fn compile(compiler: &mut Compiler, items: &[SelectItem], tables: &Tables) -> Result<Option<Projection>> {
+        let (mut columns, mut formulas) = (Vec::new(), Vec::new());
+        for item in items {
+            let named = match item {
+                SelectItem::UnnamedExpr(expr) => vec![(column_name(expr), expr.clone())],
+                SelectItem::ExprWithAlias { expr, alias } => vec![(identifier(alias), expr.clone())],
+                _ => expand(item, tables)?,
+            };
+            for (name, expr) in named {
+                let formula = compiler.formula(&expr, tables, None)?;
+                columns.push(ResultColumn { name, sql_type: formula.sql_type });
+                formulas.push(formula);
+            }
+        }
+        Ok((!formulas.is_empty()).then(|| Projection { columns: columns.into(), formulas }))
+    }
+
+    pub fn batch(&self, inputs: Inputs, arguments: Arguments) -> Result<RecordBatch> {
+        let array = |(formula, column): (&Formula, &ResultColumn)| Ok((column.name.clone(), formula.array(inputs, arguments)?));
+        let arrays: Vec<_> = self.formulas.iter().zip(&*self.columns).map(array).collect::<Result<_>>()?;
+        Ok(RecordBatch::try_from_iter(arrays)?)
+    }
+}
+
+fn expand(wildcard: &SelectItem, tables: &Tables) -> Result<Vec<(String, understudy_dialect::ast::Expr)>> {
+    let only = match wildcard {
+        SelectItem::Wildcard(options) if options.to_string().is_empty() => None,
+        SelectItem::QualifiedWildcard(SelectItemQualifiedWildcardKind::ObjectName(name), options)
+            if options.to_string().is_empty() =>
+        {
+            Some(name_parts(name).join("."))
+        }
+        other => return Err(SqlError::unsupported(other)),
+    };
+    let shown = tables.iter().rev().filter(|(table, _)| only.as_ref().is_none_or(|only| only == table));
+    let columns = shown.flat_map(|(table, columns)| {
+        let visible = columns.iter().filter(|column| !column.hidden);
+        visible.map(|column| (column.name.clone(), build::column(table, &column.name)))
+    });
+    match (columns.collect::<Vec<_>>(), only.as_ref()) {
+        (columns, Some(table)) if columns.is_empty() => {
+            Err(SqlState::UNDEFINED_TABLE.error(format!("missing FROM-clause entry for table \"{table}\"")))
+        }
+        (columns, _) => Ok(columns),
+    }
+}

@@ -1,0 +1,299 @@
+//! Finding a table's rows from a condition that names them.
+//!
+//! Each part of the condition that equates columns with values not taken from the table is a [`Term`]. Terms
+//! that cover the primary key give a list of keys; failing that, terms that cover the distribution columns
+//! give a filter for a few slices. The rows so found always include all that the condition passes. Every
+//! part of the condition that did not go *exactly* into finding them is evaluated on them afterwards.
+
+use std::sync::Arc;
+
+use foldhash::HashSet;
+use understudy_dialect::ast::{self, BinaryOperator, Expr};
+use understudy_dialect::{RelationColumn, Result, ResultColumn, SqlType, assign_value};
+use understudy_rows::{Condition, Filter, Key, Row, Test, Value};
+use understudy_transaction::{LockMode, Transaction};
+
+use super::formula::{Tables, parameter_index};
+use super::source::{Source, elements};
+use super::{Arguments, Compiler, Formula};
+use crate::catalog::Table;
+use crate::error::failed;
+use crate::syntax::build;
+
+/// Beyond these a query on the workers is cheaper, and holds less at the gateway.
+const MOST_KEYS: usize = 50_000;
+const MOST_BUCKETS: usize = 32;
+const MOST_ROWS_OF_SLICE: usize = 4_000;
+
+/// Its rows hold the source's columns, if there is one, and then the table's.
+#[derive(Debug)]
+pub struct Search {
+    pub table: Arc<Table>,
+    alias: String,
+    source: Option<Source>,
+    terms: Vec<Term>,
+    has_whole_key: bool,
+    residue: Vec<Formula>,
+}
+
+/// `a = x`, `a IN (x, y)`, `(a, b) IN ((x, y), ..)` or `a = ANY (array)`.
+#[derive(Debug)]
+struct Term {
+    positions: Vec<usize>,
+    choices: Choices,
+    /// Whether the values convert to the columns' types without rounding.
+    is_exact: bool,
+}
+
+#[derive(Debug)]
+enum Choices {
+    /// Each choice has a formula for each position.
+    Listed(Vec<Vec<Formula>>),
+    Array(Formula),
+}
+
+impl Search {
+    pub fn compile(
+        compiler: &mut Compiler,
+        (table, alias): (Arc<Table>, &str),
+        source: Option<Source>,
+        condition: Option<&Expr>,
+    ) -> Result<Option<Search>> {
+        let alias = alias.to_owned();
+        let mut search = Search { table, alias, source, terms: Vec::new(), has_whole_key: false, residue: Vec::new() };
+        let parts = build::conjuncts(condition);
+        let mut terms = parts.iter().map(|part| search.term(compiler, part)).collect::<Result<Vec<_>>>()?;
+        let shape = search.table.shape.clone();
+        let (mut chosen, covered) = choose(&terms, |term| term.positions.iter().all(|at| shape.key.contains(at)));
+        search.has_whole_key = covered.len() == shape.key.len();
+        if !search.has_whole_key {
+            let covered;
+            (chosen, covered) = choose(&terms, |term| term.positions.len() == 1);
+            if search.source.is_some() || !shape.distribution.iter().all(|position| covered.contains(position)) {
+                return Ok(None);
+            }
+        }
+        for (index, part) in parts.into_iter().enumerate() {
+            let term = terms[index].take().filter(|_| chosen.contains(&index));
+            if !term.as_ref().is_some_and(|term| term.is_exact) {
+                let formula = compiler.condition(part, &search.tables())?;
+                search.residue.push(formula);
+            }
+            search.terms.extend(term);
+        }
+        Ok(Some(search))
+    }
+
+    pub fn tables(&self) -> Vec<(&str, &[RelationColumn])> {
+        let source = self.source.iter().map(|source| (&*source.name, &*source.columns));
+        source.chain([(&*self.alias, &*self.table.columns)]).collect()
+    }
+
+    /// Where the table's columns start in a row that was found.
+    pub fn offset(&self) -> usize {
+        self.source.as_ref().map_or(0, |source| source.columns.len())
+    }
+
+    /// The position in the table of the column that `expr` names, if it is only that.
+    pub fn column(&self, expr: &Expr) -> Option<usize> {
+        match build::column_reference(expr)? {
+            (Some(table), _) if table != self.alias => None,
+            (None, name) if self.source.iter().flat_map(|source| &source.columns).any(|own| own.name == name) => None,
+            (_, name) => self.table.find(&name),
+        }
+    }
+
+    fn term(&self, compiler: &mut Compiler, part: &Expr) -> Result<Option<Term>> {
+        let (columns, choices) = match part {
+            Expr::BinaryOp { left, op: BinaryOperator::Eq, right } if self.column(right).is_some() => {
+                (right, std::slice::from_ref(&**left))
+            }
+            Expr::BinaryOp { left, op: BinaryOperator::Eq, right }
+            | Expr::AnyOp { left, compare_op: BinaryOperator::Eq, right, .. } => {
+                (left, std::slice::from_ref(&**right))
+            }
+            Expr::InList { expr, list, negated: false } => (expr, list.as_slice()),
+            _ => return Ok(None),
+        };
+        let positions: Option<Vec<_>> = members(columns).iter().map(|column| self.column(column)).collect();
+        let Some(positions) = positions else { return Ok(None) };
+        let is_array = matches!(part, Expr::AnyOp { .. });
+        let (tables, mut is_exact, mut listed) = (self.tables(), true, Vec::new());
+        for choice in choices {
+            let mut formulas = Vec::new();
+            for (value, &position) in members(choice).iter().zip(&positions) {
+                let Some((formula, exact)) = self.comparand(compiler, &tables, value, position, is_array)? else {
+                    return Ok(None);
+                };
+                is_exact &= exact;
+                formulas.push(formula);
+            }
+            if members(choice).len() != positions.len() {
+                return Ok(None);
+            }
+            listed.push(formulas);
+        }
+        let choices = if is_array { Choices::Array(listed.remove(0).remove(0)) } else { Choices::Listed(listed) };
+        Ok(Some(Term { positions, choices, is_exact }))
+    }
+
+    /// A value that the column at `position` is compared with, if a row can equal it only by holding it,
+    /// converted to the column's type; and whether holding that is enough.
+    fn comparand(
+        &self,
+        compiler: &mut Compiler,
+        tables: &Tables,
+        value: &Expr,
+        position: usize,
+        is_array: bool,
+    ) -> Result<Option<(Formula, bool)>> {
+        let column = self.table.columns[position].sql_type;
+        let compared_as = if matches!(column, SqlType::Varchar(_)) { SqlType::Text } else { column.unconstrained() };
+        let sql_type = if is_array { compared_as.array() } else { compared_as };
+        let inferred = ResultColumn { name: self.table.columns[position].name.clone(), sql_type };
+        if parameter_index(value).is_some() {
+            compiler.planner.expression(value, &[], Some(&inferred))?;
+        }
+        let is_string = matches!(value, Expr::Value(literal) if matches!(literal.value, ast::Value::SingleQuotedString(_)));
+        let formula = compiler.formula(value, tables, is_string.then_some(&inferred))?;
+        let Some(from) = (if is_array { formula.sql_type.element() } else { Some(formula.sql_type) }) else {
+            return Ok(None);
+        };
+        let readable = if is_array { 0 } else { self.offset() };
+        if !column.can_be_key() || formula.is_volatile() || formula.columns().iter().any(|&read| read >= readable) {
+            return Ok(None);
+        }
+        let is_exact_number = |sql_type: SqlType| sql_type.is_number() && !sql_type.is_float();
+        let is_padded = |sql_type| matches!(sql_type, SqlType::Char(_));
+        let exact = from == column || (from.is_integer() && column.is_integer());
+        let converts = (is_exact_number(from) && is_exact_number(column))
+            || (from.is_text() && column.is_text() && (is_padded(column) || !is_padded(from)));
+        Ok((exact || converts).then_some((formula, exact)))
+    }
+
+    /// Each row that passes, once, however many rows of the source match it. `None` if they are too many.
+    pub async fn run(
+        &self,
+        transaction: &mut Transaction,
+        lock: Option<LockMode>,
+        arguments: Arguments<'_>,
+    ) -> Result<Option<Vec<Row>>> {
+        let shape = &self.table.shape;
+        let mut rows = if self.has_whole_key {
+            let sources = self.source.as_ref().map_or(Ok(vec![Row::new()]), |source| source.rows(arguments))?;
+            let Some((origins, keys)) = self.keys(&sources, arguments)? else { return Ok(None) };
+            let found = match lock {
+                Some(_) => transaction.lock(shape, &keys).await,
+                None => transaction.get(shape, &keys).await,
+            };
+            let joined = |(origin, row): (usize, Option<Row>)| Some(sources[origin].iter().cloned().chain(row?).collect());
+            origins.into_iter().zip(found.map_err(failed)?).filter_map(joined).collect()
+        } else {
+            let filter = self.filter(arguments)?;
+            if filter.combinations(shape, &shape.distribution, MOST_BUCKETS).is_none() {
+                return Ok(None);
+            }
+            if let Some(mode) = lock {
+                transaction.lock_where(shape, &filter, mode).await.map_err(failed)?;
+            }
+            match transaction.scan(shape, &filter, MOST_ROWS_OF_SLICE).await.map_err(failed)? {
+                Some(rows) => rows,
+                None => return Ok(None),
+            }
+        };
+        self.residue.iter().try_for_each(|condition| condition.retain(&mut rows, arguments))?;
+        if self.has_whole_key && rows.len() > 1 {
+            let mut seen = HashSet::default();
+            rows.retain(|row| seen.insert(shape.key_of(&row[self.offset()..])));
+        }
+        Ok(Some(rows))
+    }
+
+    /// Whether [`Search::run`] locks the keys themselves, as changing their rows requires.
+    pub fn locks_keys(&self) -> bool {
+        self.has_whole_key
+    }
+
+    /// Every key that the terms allow, and for each the index of the source's row that it came from.
+    fn keys(&self, sources: &[Row], arguments: Arguments) -> Result<Option<(Vec<usize>, Vec<Key>)>> {
+        let key = &self.table.shape.key;
+        let mut keys: Vec<_> = (0..sources.len()).map(|origin| (origin, vec![Value::Null; key.len()])).collect();
+        for term in &self.terms {
+            let choices = term.evaluate(&self.table, sources, arguments)?;
+            if keys.len().saturating_mul(choices.len()) > MOST_KEYS {
+                return Ok(None);
+            }
+            let slots: Vec<_> = term.positions.iter().filter_map(|at| key.iter().position(|part| part == at)).collect();
+            let mut extended = Vec::with_capacity(keys.len() * choices.len());
+            for (origin, start) in keys {
+                for (choice, mut key) in choices.iter().zip(std::iter::repeat_n(start, choices.len())) {
+                    slots.iter().zip(choice).for_each(|(&slot, values)| key[slot] = values[origin].clone());
+                    if slots.iter().all(|&slot| !key[slot].is_null()) {
+                        extended.push((origin, key));
+                    }
+                }
+            }
+            keys = extended;
+        }
+        Ok(Some(keys.into_iter().unzip()))
+    }
+
+    fn filter(&self, arguments: Arguments) -> Result<Filter> {
+        let condition = |term: &Term| {
+            let values = term.evaluate(&self.table, &[Row::new()], arguments)?.into_iter().flatten().flatten();
+            Ok(Condition { column: self.table.shape.columns[term.positions[0]].id, test: Test::one_of(values.collect()) })
+        };
+        Ok(Filter { conditions: self.terms.iter().map(condition).collect::<Result<_>>()? })
+    }
+
+    pub fn explain(&self) -> String {
+        let positions = self.terms.iter().flat_map(|term| &term.positions);
+        let names: Vec<_> = positions.map(|&position| &*self.table.columns[position].name).collect();
+        format!("By {}: {}", if self.has_whole_key { "primary key" } else { "distribution" }, names.join(", "))
+    }
+}
+
+impl Term {
+    /// By choice, position and row of the source. What a column cannot hold becomes null, which no row equals.
+    fn evaluate(&self, table: &Table, sources: &[Row], arguments: Arguments) -> Result<Vec<Vec<Vec<Value>>>> {
+        let stored = |value, from: SqlType, position: usize| match table.columns[position].sql_type {
+            to if to == from => value,
+            to => assign_value(value, from, to, arguments.context).unwrap_or(Value::Null),
+        };
+        match &self.choices {
+            Choices::Listed(choices) => {
+                let column = |(formula, &position): (&Formula, &usize)| {
+                    let values = formula.values(sources, arguments)?.into_iter();
+                    Ok(values.map(|value| stored(value, formula.sql_type, position)).collect())
+                };
+                choices.iter().map(|choice| choice.iter().zip(&self.positions).map(column).collect()).collect()
+            }
+            Choices::Array(array) => {
+                let from = array.sql_type.element().unwrap_or(array.sql_type);
+                let choice = |value| vec![vec![stored(value, from, self.positions[0]); sources.len()]];
+                Ok(elements(array, arguments)?.into_iter().map(choice).collect())
+            }
+        }
+    }
+}
+
+/// The indexes of the first suitable terms that share no column, and the columns that they cover.
+fn choose(terms: &[Option<Term>], suits: impl Fn(&Term) -> bool) -> (Vec<usize>, Vec<usize>) {
+    let (mut chosen, mut covered) = (Vec::new(), Vec::new());
+    for (index, term) in terms.iter().enumerate() {
+        let Some(term) = term.as_ref().filter(|term| suits(term)) else { continue };
+        let is_new = |(at, position): (usize, &usize)| !covered.contains(position) && !term.positions[..at].contains(position);
+        if term.positions.iter().enumerate().all(is_new) {
+            covered.extend(&term.positions);
+            chosen.push(index);
+        }
+    }
+    (chosen, covered)
+}
+
+fn members(expr: &Expr) -> &[Expr] {
+    match build::unnested(expr) {
+        Expr::Tuple(members) => members,
+        single => std::slice::from_ref(single),
+    }
+}

@@ -1,0 +1,116 @@
+//! Choosing how a query or a change is run, and remembering the choice.
+//!
+//! A keyed statement is compiled once, whatever its parameters' values. Any other is optimized only when the
+//! values are known, since they decide which workers and segments it touches; until then its plan is
+//! [`Route::Unbound`], and only describes it.
+
+mod cache;
+pub mod targets;
+
+use std::sync::Arc;
+
+use datafusion::common::ScalarValue;
+use datafusion::logical_expr::LogicalPlan;
+use understudy_dialect::{Result, ResultColumn, SqlError, SqlType};
+use understudy_rows::{Filter, TableShape};
+use understudy_transaction::LockMode;
+
+pub use cache::{PlanCache, PlanKey};
+
+use crate::bulk::{self, BulkWrite};
+use crate::catalog::{Dependencies, Environment, Scope, Table};
+use crate::keyed::{Compiler, Keyed};
+use crate::syntax::Command;
+
+#[derive(Debug)]
+pub struct Plan {
+    pub environment: Environment,
+    pub dependencies: Dependencies,
+    pub parameter_types: Arc<[SqlType]>,
+    /// `None` if it gives no rows.
+    pub columns: Option<Arc<[ResultColumn]>>,
+    pub route: Route,
+}
+
+#[derive(Debug)]
+pub enum Route {
+    Keyed(Box<Keyed>),
+    Query(Query),
+    Bulk(Box<BulkWrite>),
+    Unbound,
+}
+
+/// An optimized plan, and the rows that its result depends on.
+#[derive(Clone, Debug)]
+pub struct Query {
+    pub plan: LogicalPlan,
+    pub reads: Vec<(Arc<TableShape>, Filter)>,
+}
+
+impl Query {
+    pub fn optimize(state: &datafusion::execution::SessionState, plan: &LogicalPlan) -> Result<Query> {
+        let plan = state.optimize(plan)?;
+        Ok(Query { reads: understudy_query::reads(&plan), plan })
+    }
+}
+
+impl Plan {
+    /// `None` unless the statement can take the keyed path. Cheap enough to try on any thread.
+    pub fn keyed(scope: &Scope, command: &Command, declared: &[Option<SqlType>]) -> Option<Plan> {
+        let mut compiler = Compiler::new(scope, declared);
+        let keyed = Keyed::compile(&mut compiler, command).ok()??;
+        let columns = keyed.shown().map(|list| list.columns.clone());
+        Plan::new(&compiler, columns, Route::Keyed(Box::new(keyed))).ok()
+    }
+
+    /// A plan for the workers. With `values`, every parameter's type must be declared.
+    pub fn general(
+        scope: &Scope,
+        command: &Command,
+        declared: &[Option<SqlType>],
+        values: Option<&[ScalarValue]>,
+    ) -> Result<Plan> {
+        let mut compiler = Compiler::new(scope, declared);
+        if let Some(values) = values {
+            compiler.planner = compiler.planner.with_values(values);
+        }
+        let is_bound = |compiler: &Compiler| Ok::<_, SqlError>(values.is_some() || compiler.planner.parameter_types()?.is_empty());
+        let state = scope.database.engine().state();
+        let (columns, route) = match command {
+            Command::Select { query, .. } => {
+                let planned = compiler.planner.query(query)?;
+                let query = is_bound(&compiler)?.then(|| Query::optimize(state, &planned.plan)).transpose()?;
+                (Some(planned.columns.into()), query.map(Route::Query))
+            }
+            Command::Change(change) => {
+                let lowered = bulk::lower(&mut compiler, change)?;
+                let columns = lowered.returning.as_ref().map(|list| list.columns.clone());
+                let write = is_bound(&compiler)?.then(|| BulkWrite::new(state, lowered)).transpose()?;
+                (columns, write.map(|write| Route::Bulk(Box::new(write))))
+            }
+            _ => return Err(SqlError::internal("only queries and changes have plans")),
+        };
+        Plan::new(&compiler, columns, route.unwrap_or(Route::Unbound))
+    }
+
+    fn new(compiler: &Compiler, columns: Option<Arc<[ResultColumn]>>, route: Route) -> Result<Plan> {
+        let mut dependencies = compiler.scope.notes.lock().dependencies.clone();
+        dependencies.is_momentary |= compiler.planner.is_momentary();
+        let parameter_types = compiler.planner.parameter_types()?.into();
+        Ok(Plan { environment: compiler.scope.environment.clone(), dependencies, parameter_types, columns, route })
+    }
+
+    /// The table that it changes, or finds rows of by key.
+    pub fn table(&self) -> Option<&Table> {
+        match &self.route {
+            Route::Keyed(keyed) => Some(keyed.table()),
+            Route::Bulk(write) => Some(write.table()),
+            Route::Query(_) | Route::Unbound => None,
+        }
+    }
+}
+
+/// The lock that a statement takes on the rows that it only reads.
+pub fn lock_of(command: &Command) -> Option<LockMode> {
+    if let Command::Select { lock, .. } = command { *lock } else { None }
+}

@@ -1,0 +1,78 @@
+//! The part of a session that a running statement may see and change.
+
+use std::sync::Arc;
+
+use understudy_dialect::{Result, SqlError, SqlState};
+
+use crate::catalog::{Environment, Identity};
+use crate::interrupt::Interrupt;
+use crate::response::Notice;
+use crate::variables::Variables;
+
+pub struct Client {
+    pub identity: Arc<Identity>,
+    pub variables: Variables,
+    /// Never unset: an empty schema changes the meaning of no name.
+    pub has_temporary_schema: bool,
+    pub notices: Vec<Notice>,
+    pub interrupt: Arc<Interrupt>,
+}
+
+impl Client {
+    pub(super) fn new(identity: Identity, parameters: &[(String, String)], interrupt: Arc<Interrupt>) -> Result<Client> {
+        let mut variables = Variables::new(&identity.user);
+        for (name, value) in parameters {
+            match name.as_str() {
+                "options" => options(value)?.iter().try_for_each(|(name, value)| variables.set(name, value))?,
+                "replication" => return Err(SqlError::unsupported("the replication protocol")),
+                _ => variables.set(name, value)?,
+            }
+        }
+        Ok(Client { identity: Arc::new(identity), variables, has_temporary_schema: false, notices: Vec::new(), interrupt })
+    }
+
+    pub fn environment(&self) -> Environment {
+        Environment {
+            user: self.identity.user.clone(),
+            search_path: self.variables.search_path.clone(),
+            temporary_schema: self.has_temporary_schema.then(|| self.identity.temporary_schema.clone()),
+            time_zone: self.variables.time_zone,
+        }
+    }
+
+    pub fn notice(&mut self, message: String) {
+        self.tell("NOTICE", &["warning", "error"], SqlState::SUCCESSFUL_COMPLETION.error(message));
+    }
+
+    pub fn warn(&mut self, report: SqlError) {
+        self.tell("WARNING", &["error"], report);
+    }
+
+    /// For `IF EXISTS` and `IF NOT EXISTS`: with one, what would have been an error is only mentioned.
+    pub fn excuse(&mut self, error: SqlError, is_excused: bool) -> Result<()> {
+        if !is_excused {
+            return Err(error);
+        }
+        self.notice(format!("{}, skipping", error.message));
+        Ok(())
+    }
+
+    fn tell(&mut self, severity: &'static str, silenced_by: &[&str], report: SqlError) {
+        if !self.variables.get("client_min_messages").is_ok_and(|(_, least)| silenced_by.contains(&least)) {
+            self.notices.push(Notice { severity, report });
+        }
+    }
+}
+
+/// The settings in a login's `options`: words of the form `-c name=value` or `--name=value`, in which a
+/// backslash protects a space.
+fn options(text: &str) -> Result<Vec<(String, String)>> {
+    let protected = text.replace("\\\\", "\u{1}").replace("\\ ", "\u{2}");
+    let setting = |word: &str| {
+        let word = word.replace('\u{1}', "\\").replace('\u{2}', " ");
+        let (name, value) = (word.trim_start_matches("--").trim_start_matches("-c").split_once('='))
+            .ok_or_else(|| SqlError::unsupported(format!("the start-up option \"{word}\"")))?;
+        Ok((name.replace('-', "_"), value.to_owned()))
+    };
+    protected.split_ascii_whitespace().filter(|word| *word != "-c").map(setting).collect()
+}

@@ -1,0 +1,185 @@
+//! Describing each kind of statement, and handing it to what runs it.
+
+use std::sync::Arc;
+
+use datafusion::common::ScalarValue;
+use understudy_dialect::{Result, ResultColumn, SqlError, SqlState, SqlType, ast};
+
+use super::{Prepared, Session, TransactionStatus};
+use crate::copy::{CopyIn, CopyOut};
+use crate::keyed::{Arguments, Compiler, Inputs};
+use crate::plan::Plan;
+use crate::response::{Response, Rows};
+use crate::syntax::{Command, Discard, Parsed};
+use crate::work::{Work, explain_columns, text_columns};
+
+impl Session {
+    pub(super) async fn describe(&mut self, parsed: &Parsed, declared: &[Option<SqlType>]) -> Result<Prepared> {
+        let planned = match &*parsed.command {
+            Command::Select { .. } | Command::Change(_) => Some(parsed),
+            Command::Explain { statement: inner, .. } | Command::Declare { query: inner, .. } => Some(inner),
+            _ => None,
+        };
+        let plan = match planned {
+            Some(statement) => Some(self.work().await?.plan(statement, declared.to_vec(), None).await?),
+            None => None,
+        };
+        let columns = match &*parsed.command {
+            Command::Select { .. } | Command::Change(_) => plan.as_ref().and_then(|plan| plan.columns.clone()),
+            Command::Explain { .. } => Some(explain_columns()),
+            Command::Show(name) => Some(self.show(name.as_deref())?.0),
+            Command::Fetch { name, send: true, .. } => self.cursor_columns(name),
+            Command::Execute { name, .. } => self.named_statement(name)?.columns,
+            _ => None,
+        };
+        let parameter_types = plan.as_ref().map_or_else(Arc::default, |plan| plan.parameter_types.clone());
+        if plan.is_none() && !declared.is_empty() {
+            return Err(SqlError::unsupported("a parameter in this kind of statement"));
+        }
+        Ok(Prepared { statement: parsed.clone(), parameter_types, columns, plan })
+    }
+
+    /// `plan` is the one that the statement was prepared with.
+    pub(super) async fn dispatch(&mut self, parsed: &Parsed, plan: Option<&Arc<Plan>>, values: &[ScalarValue]) -> Result<Response> {
+        match &*parsed.command {
+            Command::Select { .. } | Command::Change(_) => {
+                let mut work = self.work().await?;
+                let plan = current_plan(&mut work, parsed, plan).await?;
+                work.follow(parsed, &plan, values).await
+            }
+            // Boxed, so that the futures of the common statements stay small.
+            other => Box::pin(self.utility(other, plan, values)).await,
+        }
+    }
+
+    async fn utility(&mut self, command: &Command, plan: Option<&Arc<Plan>>, values: &[ScalarValue]) -> Result<Response> {
+        let tag = match command {
+            Command::Select { .. } | Command::Change(_) | Command::Control(_) => unreachable!("these are run apart"),
+            Command::Empty => return Ok(Response::Empty),
+            Command::Define(definition) => return self.work().await?.define(definition).await.map(Response::Done),
+            Command::CopyFrom { table, columns, options } => {
+                let copy = CopyIn::start(&mut self.work().await?, table, columns, options).await?;
+                return Ok(self.copy.insert(copy).response());
+            }
+            Command::CopyTo { source, options } => {
+                let rows = self.rows_of(source, None, &[]).await?;
+                let time_zone = self.client.variables.time_zone;
+                return CopyOut::new(self.database.clone(), rows, options, time_zone).map(Response::CopyOut);
+            }
+            Command::Explain { statement, analyze } => {
+                let mut work = self.work().await?;
+                let plan = current_plan(&mut work, statement, plan).await?;
+                return work.explain(statement, &plan, values, *analyze).await;
+            }
+            Command::Show(name) => {
+                let (columns, texts) = self.show(name.as_deref())?;
+                return self.client.text_rows(columns, texts, "SHOW");
+            }
+            Command::Execute { name, arguments } => {
+                let prepared = self.named_statement(name)?;
+                let values = self.arguments(name, arguments, &prepared.parameter_types).await?;
+                if let Command::Control(_) | Command::Execute { .. } = *prepared.statement.command {
+                    return Err(SqlError::unsupported("EXECUTE of this kind of statement"));
+                }
+                return self.dispatch(&prepared.statement, prepared.plan.as_ref(), &values).await;
+            }
+            Command::Fetch { name, count, send: true } => return self.fetch(name, *count, "FETCH"),
+            Command::Fetch { name, count, .. } => return self.fetch(name, *count, "MOVE")?.drain().await.map(Response::Done),
+            Command::Declare { name, query } => {
+                self.block("DECLARE CURSOR")?;
+                let rows = self.rows_of(query, plan, values).await?;
+                self.declare(name, rows).map(|()| "DECLARE CURSOR")?
+            }
+            Command::Close(name) => {
+                self.close(name.as_deref())?;
+                if name.is_some() { "CLOSE CURSOR" } else { "CLOSE CURSOR ALL" }
+            }
+            Command::Lock { tables, mode } => {
+                self.block("LOCK TABLE")?;
+                self.work().await?.lock_tables(tables, *mode).await.map(|()| "LOCK TABLE")?
+            }
+            Command::Maintain { tag, tables } => self.work().await?.maintain(tables).map(|()| *tag)?,
+            Command::Set { name, value, local } => self.set(name, value.as_deref(), *local).map(|()| "SET")?,
+            Command::Reset(Some(name)) => self.set(name, None, false).map(|()| "RESET")?,
+            Command::Reset(None) => self.reset_all().map(|()| "RESET")?,
+            Command::Prepare { name, types, statement } => {
+                let prepared = self.describe(statement, &types.iter().copied().map(Some).collect::<Vec<_>>()).await?;
+                self.name_statement(name, prepared).map(|()| "PREPARE")?
+            }
+            Command::Deallocate(Some(name)) => {
+                self.named_statement(name)?;
+                self.close_statement(name);
+                "DEALLOCATE"
+            }
+            Command::Deallocate(None) => {
+                self.statements.retain(|name, _| name.is_empty());
+                "DEALLOCATE ALL"
+            }
+            Command::Discard(what) => self.discard(*what).await?,
+        };
+        Ok(Response::Done(tag.to_owned()))
+    }
+
+    async fn rows_of(&mut self, statement: &Parsed, plan: Option<&Arc<Plan>>, values: &[ScalarValue]) -> Result<Rows> {
+        match self.dispatch(statement, plan, values).await? {
+            Response::Rows(rows) => Ok(rows),
+            _ => Err(SqlError::unsupported("COPY of a statement that returns no rows")),
+        }
+    }
+
+    /// The result's columns, and the texts in each.
+    fn show(&self, name: Option<&str>) -> Result<(Arc<[ResultColumn]>, Vec<Vec<String>>)> {
+        let variables = &self.client.variables;
+        let Some(name) = name else {
+            let (names, values): (Vec<_>, _) = variables.all().map(|(name, value)| (name.to_owned(), value.to_owned())).unzip();
+            let descriptions = vec![String::new(); names.len()];
+            return Ok((text_columns(&["name", "setting", "description"]), vec![names, values, descriptions]));
+        };
+        let (name, value) = variables.get(name)?;
+        Ok((text_columns(&[name]), vec![vec![value.to_owned()]]))
+    }
+
+    async fn arguments(&mut self, name: &str, written: &[ast::Expr], types: &[SqlType]) -> Result<Vec<ScalarValue>> {
+        if written.len() != types.len() {
+            return Err(SqlError::syntax(format!("wrong number of parameters for prepared statement \"{name}\""))
+                .with_detail(format!("Expected {} parameters but got {}.", types.len(), written.len())));
+        }
+        let scope = self.work().await?.scope();
+        let mut compiler = Compiler::new(&scope, &[]);
+        let value = |((number, expr), &sql_type): ((usize, _), _)| {
+            let formula = compiler.formula(expr, &[], Some(&ResultColumn { name: format!("${number}"), sql_type }))?;
+            Ok(ScalarValue::try_from_array(&formula.array(Inputs::Arrays(&[], 1), Arguments::none(scope.context))?, 0)?)
+        };
+        (1..).zip(written).zip(types).map(value).collect()
+    }
+
+    async fn discard(&mut self, what: Discard) -> Result<&'static str> {
+        if what == Discard::All {
+            if self.status() != TransactionStatus::Idle {
+                return Err(SqlState::ACTIVE_SQL_TRANSACTION.error("DISCARD ALL cannot run inside a transaction block"));
+            }
+            self.statements.retain(|name, _| name.is_empty());
+            self.reset_all()?;
+        }
+        if what != Discard::Plans && self.client.has_temporary_schema {
+            self.work().await?.drop_temporary_relations()?;
+        }
+        Ok(match what {
+            Discard::All => "DISCARD ALL",
+            Discard::Temporary => "DISCARD TEMP",
+            // A plan is checked against the catalog each time that it is used, so none is ever stale.
+            Discard::Plans => "DISCARD PLANS",
+        })
+    }
+}
+
+/// The plan that a statement was prepared with if that still holds, or else one with the same parameter types.
+async fn current_plan(work: &mut Work<'_>, statement: &Parsed, prepared: Option<&Arc<Plan>>) -> Result<Arc<Plan>> {
+    match prepared {
+        Some(plan) if work.can_use(plan) => Ok(plan.clone()),
+        _ => {
+            let declared = prepared.iter().flat_map(|plan| plan.parameter_types.iter().copied().map(Some));
+            work.plan(statement, declared.collect(), None).await
+        }
+    }
+}

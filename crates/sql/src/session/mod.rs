@@ -1,0 +1,190 @@
+//! One client's connection: its statements, its variables and the state of its transaction.
+
+mod client;
+mod cursors;
+mod dispatch;
+mod transactions;
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use datafusion::common::ScalarValue;
+use foldhash::HashMap;
+use understudy_dialect::{Context, Result, ResultColumn, SqlError, SqlState, SqlType};
+
+pub(crate) use client::Client;
+pub use transactions::TransactionStatus;
+use transactions::Open;
+
+use crate::catalog::Identity;
+use crate::copy::CopyIn;
+use crate::interrupt::Interrupt;
+use crate::plan::Plan;
+use crate::response::{Notice, Response};
+use crate::syntax::{Command, Parsed};
+use crate::variables::Variables;
+use crate::{CancelKey, Database};
+
+/// Bounds what a client can make the gateway hold by never closing its statements.
+const MOST_STATEMENTS: usize = 100_000;
+
+/// Dropping a session, even in the middle of a call, rolls back its transaction.
+pub struct Session {
+    database: Database,
+    cancel_key: CancelKey,
+    client: Client,
+    /// What `RESET` goes back to: the defaults, under the parameters of the login.
+    initial_variables: Variables,
+    reported_variables: Option<Variables>,
+    statements: HashMap<String, Prepared>,
+    copy: Option<CopyIn>,
+    open: Option<Open>,
+}
+
+/// A statement whose parameters and results are known. Cheap to clone; planned again when the catalog changes.
+#[derive(Clone, Debug)]
+pub struct Prepared {
+    statement: Parsed,
+    parameter_types: Arc<[SqlType]>,
+    columns: Option<Arc<[ResultColumn]>>,
+    /// Of the query or change that it is, or that it wraps.
+    plan: Option<Arc<Plan>>,
+}
+
+impl Prepared {
+    pub fn parameter_types(&self) -> &[SqlType] {
+        &self.parameter_types
+    }
+
+    /// `None` for a statement that gives no rows.
+    pub fn columns(&self) -> Option<&[ResultColumn]> {
+        self.columns.as_deref()
+    }
+}
+
+impl Session {
+    pub(crate) fn new(
+        database: Database,
+        identity: Identity,
+        parameters: &[(String, String)],
+        cancel_key: CancelKey,
+        interrupt: Arc<Interrupt>,
+    ) -> Result<Session> {
+        let client = Client::new(identity, parameters, interrupt)?;
+        Ok(Session {
+            database,
+            cancel_key,
+            initial_variables: client.variables.clone(),
+            client,
+            reported_variables: None,
+            statements: HashMap::default(),
+            copy: None,
+            open: None,
+        })
+    }
+
+    pub fn cancel_key(&self) -> CancelKey {
+        self.cancel_key
+    }
+
+    /// The reported parameters that changed since the last call; all of them at the first.
+    pub fn take_parameter_changes(&mut self) -> Vec<(&'static str, String)> {
+        let told = self.reported_variables.replace(self.client.variables.clone());
+        self.client.variables.reported_since(told.as_ref())
+    }
+
+    pub fn take_notices(&mut self) -> Vec<Notice> {
+        std::mem::take(&mut self.client.notices)
+    }
+
+    /// What decoding parameters and encoding results depend on.
+    pub fn context(&self) -> Context {
+        let now = self.open.as_ref().map_or_else(transactions::now, |open| open.started);
+        Context { time_zone: self.client.variables.time_zone, now }
+    }
+
+    /// Splits and parses a query string. Gives at least one statement, which may be the empty one.
+    pub fn parse(&self, sql: &str) -> Result<Vec<Parsed>> {
+        self.database.plans().parse(sql)
+    }
+
+    /// Infers the parameter types that the client left open, and the result's columns.
+    pub async fn prepare(&mut self, parsed: &Parsed, declared: &[Option<SqlType>]) -> Result<Prepared> {
+        let interrupt = self.start_statement(parsed)?;
+        interrupt.guard(self.describe(parsed, declared)).await
+    }
+
+    /// Runs a statement of a simple query: `prepare` and `execute` in one, and cheaper.
+    pub async fn run(&mut self, parsed: &Parsed) -> Result<Response> {
+        self.answer(parsed, None, &[]).await
+    }
+
+    /// Outside `BEGIN`, this opens an implicit transaction that lasts until [`Session::sync`].
+    pub async fn execute(&mut self, prepared: &Prepared, values: &[ScalarValue]) -> Result<Response> {
+        self.answer(&prepared.statement, prepared.plan.as_ref(), values).await
+    }
+
+    async fn answer(&mut self, parsed: &Parsed, plan: Option<&Arc<Plan>>, values: &[ScalarValue]) -> Result<Response> {
+        let interrupt = self.start_statement(parsed)?;
+        match &*parsed.command {
+            Command::Control(control) => self.control(control).await.map(|tag| Response::Done(tag.to_owned())),
+            _ => interrupt.guard(self.dispatch(parsed, plan, values)).await,
+        }
+    }
+
+    fn start_statement(&mut self, parsed: &Parsed) -> Result<Arc<Interrupt>> {
+        self.admit(&parsed.command)?;
+        self.client.interrupt.start_statement(self.client.variables.statement_timeout);
+        Ok(self.client.interrupt.clone())
+    }
+
+    pub async fn copy_data(&mut self, chunk: Bytes) -> Result<()> {
+        let copy = self.copy.as_mut().ok_or_else(no_copy)?;
+        self.client.interrupt.guard(copy.feed(chunk)).await
+    }
+
+    /// Gives the command tag.
+    pub async fn copy_done(&mut self) -> Result<String> {
+        let copy = self.copy.take().ok_or_else(no_copy)?;
+        self.client.interrupt.guard(copy.finish()).await.map(|count| format!("COPY {count}"))
+    }
+
+    /// Names a statement. The protocol and `PREPARE` share these names; only the empty one may be reused.
+    pub fn name_statement(&mut self, name: &str, prepared: Prepared) -> Result<()> {
+        if !name.is_empty() && self.statements.contains_key(name) {
+            let message = format!("prepared statement \"{name}\" already exists");
+            return Err(SqlState::DUPLICATE_PREPARED_STATEMENT.error(message));
+        } else if !name.is_empty() && self.statements.len() >= MOST_STATEMENTS {
+            let message = format!("a session can have at most {MOST_STATEMENTS} prepared statements");
+            return Err(SqlState::PROGRAM_LIMIT_EXCEEDED.error(message));
+        }
+        self.statements.insert(name.to_owned(), prepared);
+        Ok(())
+    }
+
+    /// `26000` if there is none.
+    pub fn named_statement(&self, name: &str) -> Result<Prepared> {
+        self.statements.get(name).cloned().ok_or_else(|| {
+            SqlState::INVALID_SQL_STATEMENT_NAME.error(format!("prepared statement \"{name}\" does not exist"))
+        })
+    }
+
+    pub fn close_statement(&mut self, name: &str) {
+        self.statements.remove(name);
+    }
+}
+
+impl Drop for Session {
+    fn drop(&mut self) {
+        self.database.disconnect(self.cancel_key);
+        (self.copy, self.open) = (None, None);
+        if self.client.has_temporary_schema {
+            let own = self.client.identity.temporary_schema.clone();
+            crate::ddl::sweep_schemas(&self.database, move |schema| *schema == *own);
+        }
+    }
+}
+
+fn no_copy() -> SqlError {
+    SqlState::PROTOCOL_VIOLATION.error("no COPY is in progress")
+}

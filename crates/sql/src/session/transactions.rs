@@ -1,0 +1,274 @@
+//! Transaction blocks, savepoints, and what an error does to them.
+//!
+//! Every statement runs in an [`Open`] transaction. One that `BEGIN` did not start is implicit, and commits at
+//! the next [`Session::sync`]. An error ends an implicit transaction and *fails* a block, which then takes only
+//! `ROLLBACK`, in whole or to a savepoint. Variables and cursors go back with the rows.
+
+use std::time::{SystemTime, UNIX_EPOCH};
+
+use understudy_dialect::{Result, SqlError, SqlState};
+use understudy_transaction::{Savepoint, Transaction};
+
+use super::Session;
+use super::cursors::Cursor;
+use crate::error::failed;
+use crate::syntax::{Command, Control};
+use crate::variables::Variables;
+use crate::work::Work;
+
+const READ_ONLY: &str = "transaction_read_only";
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum TransactionStatus {
+    Idle,
+    InTransaction,
+    Failed,
+}
+
+pub(super) struct Open {
+    pub cursors: Vec<Cursor>,
+    transaction: Transaction,
+    /// The value of `now()`.
+    pub started: i64,
+    is_block: bool,
+    has_failed: bool,
+    has_snapshot: bool,
+    savepoints: Vec<Saved>,
+    variables_before: Variables,
+    /// The session's variables, but for what `SET LOCAL` did.
+    variables_to_keep: Variables,
+}
+
+struct Saved {
+    name: String,
+    savepoint: Savepoint,
+    variables: Variables,
+    variables_to_keep: Variables,
+}
+
+impl Open {
+    pub fn depth(&self) -> usize {
+        self.savepoints.len()
+    }
+
+    fn find(&self, name: &str) -> Result<usize> {
+        (self.savepoints.iter().rposition(|saved| saved.name == name)).ok_or_else(|| {
+            SqlState::INVALID_SAVEPOINT_SPECIFICATION.error(format!("savepoint \"{name}\" does not exist"))
+        })
+    }
+}
+
+pub(super) fn now() -> i64 {
+    SystemTime::now().duration_since(UNIX_EPOCH).map_or(0, |since| since.as_micros() as i64)
+}
+
+impl Session {
+    pub fn status(&self) -> TransactionStatus {
+        match &self.open {
+            Some(open) if open.has_failed => TransactionStatus::Failed,
+            Some(open) if open.is_block => TransactionStatus::InTransaction,
+            _ => TransactionStatus::Idle,
+        }
+    }
+
+    /// Commits the implicit transaction, if there is one. Call it at `Sync`, and in a simple query before
+    /// sending the last statement's tag. An error here has already rolled back.
+    pub async fn sync(&mut self) -> Result<()> {
+        self.client.interrupt.go_idle();
+        match self.status() {
+            TransactionStatus::Idle => self.commit().await,
+            _ => Ok(()),
+        }
+    }
+
+    /// The client is being told of an error: rolls back an implicit transaction, or fails an explicit one.
+    pub async fn fail(&mut self) {
+        self.client.interrupt.go_idle();
+        self.copy = None;
+        match &mut self.open {
+            Some(open) if open.is_block => {
+                open.has_failed = true;
+                // Nothing can save it, so others need not wait for its client to say so.
+                if open.savepoints.is_empty() {
+                    open.cursors.clear();
+                    std::mem::replace(&mut open.transaction, self.database.coordinator().begin()).rollback();
+                }
+            }
+            _ => self.roll_back(),
+        }
+    }
+
+    pub(super) fn admit(&self, command: &Command) -> Result<()> {
+        use Control::{Commit, Rollback, RollbackTo};
+        let is_way_out = matches!(command, Command::Empty | Command::Control(Commit { .. } | Rollback { .. } | RollbackTo(_)));
+        if self.status() == TransactionStatus::Failed && !is_way_out {
+            let message = "current transaction is aborted, commands ignored until end of transaction block";
+            return Err(SqlState::IN_FAILED_SQL_TRANSACTION.error(message));
+        }
+        Ok(())
+    }
+
+    pub(super) fn open(&mut self) -> Result<&mut Open> {
+        let open = match self.open.take() {
+            Some(open) => open,
+            None => self.begin()?,
+        };
+        Ok(self.open.insert(open))
+    }
+
+    fn begin(&mut self) -> Result<Open> {
+        let variables = self.client.variables.clone();
+        if variables.is_on("default_transaction_read_only") {
+            self.client.variables.set(READ_ONLY, "on")?;
+        }
+        Ok(Open {
+            cursors: Vec::new(),
+            transaction: self.database.coordinator().begin(),
+            started: now(),
+            is_block: false,
+            has_failed: false,
+            has_snapshot: false,
+            savepoints: Vec::new(),
+            variables_before: variables.clone(),
+            variables_to_keep: variables,
+        })
+    }
+
+    /// The open transaction, for a statement that makes no sense outside `BEGIN`.
+    pub(super) fn block(&mut self, what: &str) -> Result<&mut Open> {
+        self.open.as_mut().filter(|open| open.is_block).ok_or_else(|| {
+            SqlState::NO_ACTIVE_SQL_TRANSACTION.error(format!("{what} can only be used in transaction blocks"))
+        })
+    }
+
+    /// Starts a statement that needs the catalog or the rows.
+    pub(super) async fn work(&mut self) -> Result<Work<'_>> {
+        self.open()?.has_snapshot = true;
+        let context = self.context();
+        let Session { database, client, open: Some(open), .. } = self else { unreachable!("it was just opened") };
+        let mut work = Work { database, transaction: &mut open.transaction, client, context };
+        work.next_statement().await?;
+        Ok(work)
+    }
+
+    pub(super) async fn control(&mut self, control: &Control) -> Result<&'static str> {
+        Ok(match control {
+            Control::Begin { tag, read_only } => {
+                if std::mem::replace(&mut self.open()?.is_block, true) {
+                    self.client.warn(SqlState::ACTIVE_SQL_TRANSACTION.error("there is already a transaction in progress"));
+                }
+                read_only.map_or(Ok(()), |read_only| self.set_read_only(read_only))?;
+                tag
+            }
+            Control::SetTransaction { read_only: Some(read_only), for_session: true } => {
+                self.change_variables(false, |variables| variables.set("default_transaction_read_only", &read_only.to_string()))?;
+                "SET"
+            }
+            Control::SetTransaction { read_only, .. } => {
+                read_only.map_or(Ok(()), |read_only| self.set_read_only(read_only))?;
+                "SET"
+            }
+            Control::Commit { chain } => self.end(self.status() != TransactionStatus::Failed, *chain).await?,
+            Control::Rollback { chain } => self.end(false, *chain).await?,
+            Control::Savepoint(name) => {
+                let variables = self.client.variables.clone();
+                let open = self.block("SAVEPOINT")?;
+                let (savepoint, variables_to_keep) = (open.transaction.savepoint(), open.variables_to_keep.clone());
+                open.savepoints.push(Saved { name: name.clone(), savepoint, variables, variables_to_keep });
+                "SAVEPOINT"
+            }
+            Control::Release(name) => {
+                let open = self.block("RELEASE SAVEPOINT")?;
+                let depth = open.find(name)?;
+                open.savepoints.truncate(depth);
+                open.cursors.iter_mut().for_each(|cursor| cursor.depth = cursor.depth.min(depth));
+                "RELEASE"
+            }
+            Control::RollbackTo(name) => self.roll_back_to(name).await.map(|()| "ROLLBACK")?,
+        })
+    }
+
+    async fn end(&mut self, commit: bool, chain: bool) -> Result<&'static str> {
+        let read_only = self.client.variables.is_on(READ_ONLY);
+        if chain {
+            self.block("AND CHAIN")?;
+        } else if self.status() == TransactionStatus::Idle {
+            self.client.warn(SqlState::NO_ACTIVE_SQL_TRANSACTION.error("there is no transaction in progress"));
+        }
+        if commit {
+            self.commit().await?;
+        } else {
+            self.roll_back();
+        }
+        if chain {
+            self.open()?.is_block = true;
+            self.set_read_only(read_only)?;
+        }
+        Ok(if commit { "COMMIT" } else { "ROLLBACK" })
+    }
+
+    async fn commit(&mut self) -> Result<()> {
+        let Some(Open { cursors, transaction, variables_before, variables_to_keep, .. }) = self.open.take() else {
+            return Ok(());
+        };
+        drop(cursors);
+        let outcome = transaction.commit().await;
+        self.client.variables = if outcome.is_ok() { variables_to_keep } else { variables_before };
+        outcome.map(drop).map_err(failed)
+    }
+
+    fn roll_back(&mut self) {
+        if let Some(Open { transaction, variables_before, .. }) = self.open.take() {
+            self.client.variables = variables_before;
+            transaction.rollback();
+        }
+    }
+
+    async fn roll_back_to(&mut self, name: &str) -> Result<()> {
+        let open = self.block("ROLLBACK TO SAVEPOINT")?;
+        let index = open.find(name)?;
+        open.savepoints.truncate(index + 1);
+        open.cursors.retain(|cursor| cursor.depth <= index);
+        let saved = &open.savepoints[index];
+        open.transaction.rollback_to(&saved.savepoint).await.map_err(failed)?;
+        (open.has_failed, open.variables_to_keep) = (false, saved.variables_to_keep.clone());
+        self.client.variables = saved.variables.clone();
+        Ok(())
+    }
+
+    fn set_read_only(&mut self, read_only: bool) -> Result<()> {
+        if self.open()?.has_snapshot && !read_only && self.client.variables.is_on(READ_ONLY) {
+            let message = "transaction read-write mode must be set before any query";
+            return Err(SqlState::ACTIVE_SQL_TRANSACTION.error(message));
+        }
+        self.client.variables.set(READ_ONLY, &read_only.to_string())
+    }
+
+    /// `None` resets the variable.
+    pub(super) fn set(&mut self, name: &str, value: Option<&[String]>, local: bool) -> Result<()> {
+        if name == READ_ONLY {
+            let read_only = value.map_or(Some(false), |value| crate::variables::boolean(&value.concat()));
+            return self.set_read_only(read_only.ok_or_else(|| SqlError::syntax(format!("{name} requires a Boolean value")))?);
+        }
+        let initial = self.initial_variables.clone();
+        self.change_variables(local, |variables| match value {
+            Some(values) => variables.set_list(name, values),
+            None => variables.reset(name, &initial),
+        })
+    }
+
+    pub(super) fn reset_all(&mut self) -> Result<()> {
+        let (initial, read_only) = (self.initial_variables.clone(), self.client.variables.is_on(READ_ONLY));
+        self.open()?.variables_to_keep = initial.clone();
+        self.client.variables = initial;
+        if read_only { self.set_read_only(true) } else { Ok(()) }
+    }
+
+    fn change_variables(&mut self, local: bool, change: impl Fn(&mut Variables) -> Result<()>) -> Result<()> {
+        let open = self.open()?;
+        if !local {
+            change(&mut open.variables_to_keep)?;
+        }
+        change(&mut self.client.variables)
+    }
+}
