@@ -19,7 +19,7 @@ pub use api::*;
 pub use datafusion::sql::sqlparser::ast;
 pub use error::{Result, SqlError, SqlState};
 pub use parse::{
-    CopySource, CopyStatement, Statement, identifier, name_parts, parse, parse_tokens, tokenize,
+    CopySource, CopyStatement, Statement, Tokens, identifier, name_parts, parse, parse_tokens, tokenize,
 };
 pub use types::{Element, SqlType};
 pub use values::numeric::Numeric;

@@ -94,10 +94,13 @@ impl Connection<'_> {
                 let formats = vec![Format::Text; statement.columns().map_or(0, <[_]>::len)];
                 describe_rows(self.outbox, statement.columns(), &formats)
             }
-            TARGET_TYPE_BYTE_PORTAL => {
-                let portal = self.portals.get(&name).ok_or_else(|| no_portal(&name))?;
-                describe_rows(self.outbox, portal.statement.columns(), &portal.formats)
-            }
+            TARGET_TYPE_BYTE_PORTAL => match self.portals.get(&name) {
+                Some(portal) => describe_rows(self.outbox, portal.statement.columns(), &portal.formats),
+                None => {
+                    let columns = self.session.cursor_columns(&name).ok_or_else(|| no_portal(&name))?;
+                    describe_rows(self.outbox, Some(&columns), &vec![Format::Text; columns.len()])
+                }
+            },
             _ => Err(violation("invalid DESCRIBE message subtype")),
         }
     }

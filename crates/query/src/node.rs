@@ -99,7 +99,9 @@ impl Node {
             options.optimizer.enable_dynamic_filter_pushdown = false;
             options.execution.sort_spill_reservation_bytes = (memory_bytes / 64).min(8 << 20);
             let builder = SessionStateBuilder::new().with_config(config).with_runtime_env(runtime);
-            let state = understudy_dialect::install(builder.with_default_features())
+            let mut builder = builder.with_default_features();
+            builder.scalar_functions().get_or_insert_default().extend(crate::row_functions::all());
+            let state = understudy_dialect::install(builder)
                 .with_physical_optimizer_rules(vec![Arc::new(OnePartition)])
                 .build();
             let functions = state.task_ctx();

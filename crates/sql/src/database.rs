@@ -75,7 +75,11 @@ impl Database {
         let of_process = format!("{of_gateway}{incarnation}_");
         let database = Database(Arc::new(Shared {
             coordinator: Coordinator::start(host.clone(), council.clone(), incarnation),
-            engine: Engine::new(host.clone(), council, understudy_query::Settings { memory_bytes, spill_directory, threads }),
+            engine: Engine::new(
+                host.clone(),
+                council,
+                understudy_query::Settings { memory_bytes, spill_directory, threads },
+            ),
             plans: PlanCache::new(),
             planners: Arc::new(Semaphore::new(threads.div_ceil(2))),
             temporary_prefix: of_process.clone(),
@@ -83,19 +87,24 @@ impl Database {
             sessions: Mutex::default(),
         }));
         // The sessions of this gateway's earlier processes had no chance to clear up.
-        ddl::sweep_schemas(&database, move |schema| schema.starts_with(&of_gateway) && !schema.starts_with(&of_process));
+        ddl::sweep_schemas(&database, move |schema| {
+            schema.starts_with(&of_gateway) && !schema.starts_with(&of_process)
+        });
         Ok(database)
     }
 
     pub fn connect(&self, login: Login) -> Result<Session> {
         if login.database != DATABASE_NAME {
             let message = format!("database \"{}\" does not exist", login.database);
-            return Err(SqlState::INVALID_CATALOG_NAME.error(message).with_hint(format!("Connect to \"{DATABASE_NAME}\".")));
+            return Err(SqlState::INVALID_CATALOG_NAME
+                .error(message)
+                .with_hint(format!("Connect to \"{DATABASE_NAME}\".")));
         }
         let process_id = self.0.last_process_id.fetch_add(1, Ordering::Relaxed).wrapping_add(1) & i32::MAX;
         let key = CancelKey { process_id, secret: self.host().random() as i32 };
         let temporary_schema = format!("{}{process_id}", self.0.temporary_prefix).into();
-        let identity = Identity { user: login.user.into(), database: login.database, process_id, temporary_schema };
+        let identity =
+            Identity { user: login.user.into(), database: login.database, process_id, temporary_schema };
         let interrupt = Arc::new(Interrupt::default());
         let session = Session::new(self.clone(), identity, &login.parameters, key, interrupt.clone())?;
         self.0.sessions.lock().insert(key, interrupt);
@@ -135,7 +144,10 @@ impl Database {
 
     /// Plans away from the threads that carry commits, and on at most half the cores. The host's pool would not
     /// do: its threads yield to every query, and a dashboard is waiting for this.
-    pub(crate) async fn plan_aside<T: Send + 'static>(&self, work: impl FnOnce() -> Result<T> + Send + 'static) -> Result<T> {
+    pub(crate) async fn plan_aside<T: Send + 'static>(
+        &self,
+        work: impl FnOnce() -> Result<T> + Send + 'static,
+    ) -> Result<T> {
         let permit = self.0.planners.clone().acquire_owned().await.map_err(SqlError::internal)?;
         let planned = tokio::task::spawn_blocking(move || (work(), permit).0);
         planned.await.map_err(|panic| SqlError::internal(format!("planning failed: {panic}")))?
@@ -147,8 +159,12 @@ impl Database {
     }
 
     /// Works through a client's data at low priority. A panic fails the statement and not the gateway.
-    pub(crate) async fn compute<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> Result<T> {
-        let outcome = self.host().compute(|| std::panic::catch_unwind(std::panic::AssertUnwindSafe(work))).await;
+    pub(crate) async fn compute<T: Send + 'static>(
+        &self,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> Result<T> {
+        let outcome =
+            self.host().compute(|| std::panic::catch_unwind(std::panic::AssertUnwindSafe(work))).await;
         outcome.map_err(|_| SqlError::internal("converting the data failed"))
     }
 }

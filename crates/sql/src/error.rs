@@ -3,6 +3,8 @@
 use understudy_dialect::{SqlError, SqlState};
 use understudy_transaction::TransactionError;
 
+pub const UPSERT: &str = "ON CONFLICT DO UPDATE";
+
 /// An error of the layers below, as the client sees it.
 pub fn failed(error: impl Into<TransactionError>) -> SqlError {
     let error = error.into();

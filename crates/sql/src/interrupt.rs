@@ -77,6 +77,9 @@ impl Interrupt {
     /// A suspended portal that is read again starts anew.
     fn running(&self) -> Running {
         let State { timeout, running } = &mut *self.state.lock();
-        *running.get_or_insert_with(|| Running { deadline: timeout.map(|timeout| Instant::now() + timeout), is_cancelled: false })
+        *running.get_or_insert_with(|| Running {
+            deadline: timeout.map(|timeout| Instant::now() + timeout),
+            is_cancelled: false,
+        })
     }
 }

@@ -17,7 +17,10 @@ pub enum Response {
     /// With its command tag, such as `UPDATE 3`.
     Done(String),
     /// Feed it with [`Session::copy_data`](crate::Session::copy_data), and end it with `copy_done` or `fail`.
-    CopyIn { format: Format, columns: usize },
+    CopyIn {
+        format: Format,
+        columns: usize,
+    },
     CopyOut(CopyOut),
     /// The statement was empty.
     Empty,

@@ -29,7 +29,8 @@ enum Rule {
 /// The name, the default, whether the client is told of changes, and the rule.
 struct Variable(&'static str, &'static str, bool, Rule);
 
-const LEVELS: Rule = Rule::SatisfiedBy(&["serializable", "repeatable read", "read committed", "read uncommitted"]);
+const LEVELS: Rule =
+    Rule::SatisfiedBy(&["serializable", "repeatable read", "read committed", "read uncommitted"]);
 const ONLY_OFF: Rule = Rule::SatisfiedBy(&["off", "false", "0"]);
 const ONLY_ON: Rule = Rule::SatisfiedBy(&["on", "true", "1"]);
 const NO_TIMEOUT: Rule = Rule::SatisfiedBy(&["0"]);
@@ -125,7 +126,9 @@ impl Variables {
     /// Sets a variable from the list of values that `SET` gives.
     pub fn set_list(&mut self, name: &str, values: &[String]) -> Result<()> {
         match (name, values) {
-            ("search_path", _) => self.set(name, &values.iter().map(|name| quote(name)).collect::<Vec<_>>().join(", ")),
+            ("search_path", _) => {
+                self.set(name, &values.iter().map(|name| quote(name)).collect::<Vec<_>>().join(", "))
+            }
             ("datestyle", _) | (_, [_]) => self.set(name, &values.join(", ")),
             _ => Err(SqlState::INVALID_PARAMETER_VALUE.error(format!("SET {name} takes only one argument"))),
         }
@@ -134,8 +137,10 @@ impl Variables {
     pub fn set(&mut self, name: &str, value: &str) -> Result<()> {
         let name = name.to_ascii_lowercase();
         let lower = value.to_ascii_lowercase();
-        let invalid =
-            || SqlState::INVALID_PARAMETER_VALUE.error(format!("invalid value for parameter \"{name}\": \"{value}\""));
+        let invalid = || {
+            SqlState::INVALID_PARAMETER_VALUE
+                .error(format!("invalid value for parameter \"{name}\": \"{value}\""))
+        };
         // As in PostgreSQL, a name with a dot is the application's own.
         let rule = find(&name).map(|variable| variable.3).or(name.contains('.').then_some(Rule::Any));
         let value = match rule.ok_or_else(|| unrecognized(&name))? {
@@ -192,7 +197,8 @@ pub fn is_utf8(encoding: &str) -> bool {
     UTF8.contains(&encoding.to_ascii_lowercase().as_str())
 }
 
-const UNITS: [(&str, u64); 5] = [("d", 86_400_000), ("h", 3_600_000), ("min", 60_000), ("s", 1000), ("ms", 1)];
+const UNITS: [(&str, u64); 5] =
+    [("d", 86_400_000), ("h", 3_600_000), ("min", 60_000), ("s", 1000), ("ms", 1)];
 
 fn milliseconds(text: &str) -> Option<u64> {
     let number = text.trim().trim_end_matches(char::is_alphabetic);

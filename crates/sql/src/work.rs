@@ -9,6 +9,7 @@ use understudy_dialect::{Context, Result, ResultColumn, SqlError, SqlState, SqlT
 use understudy_rows::Filter;
 use understudy_transaction::{LockMode, Transaction};
 
+use crate::Database;
 use crate::catalog::{Body, Scope, Table};
 use crate::error::{failed, no_parameter};
 use crate::keyed::Arguments;
@@ -16,7 +17,6 @@ use crate::plan::{self, Plan, PlanKey, Query, Route};
 use crate::response::{Batches, Response, Rows, Tag, one_batch};
 use crate::session::Client;
 use crate::syntax::{Command, Name, Parsed};
-use crate::Database;
 
 /// Up to this length, trying the keyed path costs less than moving to another thread would.
 const LONGEST_INLINE_TEXT: usize = 1024;
@@ -58,17 +58,26 @@ impl Work<'_> {
         values: Option<&[ScalarValue]>,
     ) -> Result<Arc<Plan>> {
         let environment = self.client.environment();
-        let key = PlanKey { text: statement.text.clone(), environment, declared, values: values.map(<[_]>::to_vec) };
+        let key = PlanKey {
+            text: statement.text.clone(),
+            environment,
+            declared,
+            values: values.map(<[_]>::to_vec),
+        };
         if let Some(plan) = self.database.plans().get(&key).filter(|plan| self.can_use(plan)) {
             return Ok(plan);
         }
         let (scope, command) = (self.scope(), statement.command.clone());
         let (may_be_keyed, is_short) = (values.is_none(), statement.text.len() <= LONGEST_INLINE_TEXT);
-        let (plan, key) = match (may_be_keyed && is_short).then(|| Plan::keyed(&scope, &command, &key.declared)).flatten() {
+        let (plan, key) = match (may_be_keyed && is_short)
+            .then(|| Plan::keyed(&scope, &command, &key.declared))
+            .flatten()
+        {
             Some(plan) => (plan, key),
             None => {
                 let planning = move || {
-                    let keyed = (may_be_keyed && !is_short).then(|| Plan::keyed(&scope, &command, &key.declared));
+                    let keyed =
+                        (may_be_keyed && !is_short).then(|| Plan::keyed(&scope, &command, &key.declared));
                     let general = || Plan::general(&scope, &command, &key.declared, key.values.as_deref());
                     Ok((keyed.flatten().map_or_else(general, Ok)?, key))
                 };
@@ -85,7 +94,12 @@ impl Work<'_> {
         self.plan(statement, declared, Some(values)).await
     }
 
-    pub async fn follow(&mut self, statement: &Parsed, plan: &Plan, values: &[ScalarValue]) -> Result<Response> {
+    pub async fn follow(
+        &mut self,
+        statement: &Parsed,
+        plan: &Plan,
+        values: &[ScalarValue],
+    ) -> Result<Response> {
         if plan.parameter_types.len() > values.len() {
             return Err(no_parameter(plan.parameter_types.len()));
         }
@@ -102,10 +116,13 @@ impl Work<'_> {
         }
         let done = match &plan.route {
             Route::Keyed(keyed) => {
-                let effected = keyed.run(self.transaction, Arguments { values, context: self.context }).await?;
+                let effected =
+                    keyed.run(self.transaction, Arguments { values, context: self.context }).await?;
                 effected.map(|effected| (effected.count, effected.rows.map(one_batch)))
             }
-            Route::Query(query) => Some((0, Some(Box::pin(self.select(query, plan::lock_of(command))).await?))),
+            Route::Query(query) => {
+                Some((0, Some(Box::pin(self.select(query, plan::lock_of(command))).await?)))
+            }
             Route::Bulk(write) => Some(Box::pin(write.run(self)).await?),
             Route::Unbound => None,
         };
@@ -116,14 +133,20 @@ impl Work<'_> {
         // The zero is where PostgreSQL once gave the new row's oid.
         let tag = verb.map(|verb| format!("{verb} {}{count}", if verb == "INSERT" { "0 " } else { "" }));
         Ok(match batches.zip(plan.columns.clone()) {
-            Some((batches, columns)) => self.client.rows(columns, batches, tag.map_or(Tag::Counting("SELECT"), Tag::Fixed)),
+            Some((batches, columns)) => Response::Rows(self.client.rows(
+                columns,
+                batches,
+                tag.map_or(Tag::Counting("SELECT"), Tag::Fixed),
+            )),
             None => Response::Done(tag.unwrap_or_default()),
         })
     }
 
     /// A read-only transaction may still change the rows of a temporary table.
     pub fn may_write(&self, what: &str, table: Option<&Table>) -> Result<()> {
-        if self.client.variables.is_on("transaction_read_only") && !table.is_some_and(|table| table.is_temporary) {
+        if self.client.variables.is_on("transaction_read_only")
+            && !table.is_some_and(|table| table.is_temporary)
+        {
             let message = format!("cannot execute {what} in a read-only transaction");
             return Err(SqlState::READ_ONLY_SQL_TRANSACTION.error(message));
         }
@@ -179,18 +202,32 @@ impl Work<'_> {
         Ok(())
     }
 
-    pub async fn explain(&mut self, statement: &Parsed, plan: &Plan, values: &[ScalarValue], analyze: bool) -> Result<Response> {
+    pub async fn explain(
+        &mut self,
+        statement: &Parsed,
+        plan: &Plan,
+        values: &[ScalarValue],
+        analyze: bool,
+    ) -> Result<Response> {
         let verb = if let Command::Change(change) = &*statement.command { change.verb() } else { "SELECT" };
         let heading = |path| plan.table().map(|table| format!("{path} {verb} on {}", table.name));
         let mut lines = match &plan.route {
-            Route::Unbound if plan.parameter_types.len() > values.len() => return Err(no_parameter(values.len() + 1)),
+            Route::Unbound if plan.parameter_types.len() > values.len() => {
+                return Err(no_parameter(values.len() + 1));
+            }
             Route::Unbound => {
                 let bound = self.bind(statement, plan, values).await?;
                 return Box::pin(self.explain(statement, &bound, values, analyze)).await;
             }
-            Route::Keyed(keyed) => heading("Keyed").into_iter().chain([format!("  {}", keyed.explain())]).collect(),
+            Route::Keyed(keyed) => {
+                heading("Keyed").into_iter().chain([format!("  {}", keyed.explain())]).collect()
+            }
             Route::Bulk(write) => {
-                let below = self.explain_query(&write.query, false).await?.into_iter().map(|line| format!("  {line}"));
+                let below = self
+                    .explain_query(&write.query, false)
+                    .await?
+                    .into_iter()
+                    .map(|line| format!("  {line}"));
                 heading("Bulk").into_iter().chain(below).collect()
             }
             Route::Query(query) => self.explain_query(query, analyze).await?,
@@ -201,7 +238,7 @@ impl Work<'_> {
             lines.push(format!("Result: {tag}"));
             lines.push(format!("Execution Time: {:.3} ms", started.elapsed().as_secs_f64() * 1e3));
         }
-        self.client.text_rows(explain_columns(), vec![lines], "EXPLAIN")
+        self.client.text_rows(explain_columns(), vec![lines], "EXPLAIN").map(Response::Rows)
     }
 
     async fn explain_query(&mut self, query: &Query, analyze: bool) -> Result<Vec<String>> {
@@ -219,13 +256,19 @@ pub fn text_columns(names: &[&str]) -> Arc<[ResultColumn]> {
 }
 
 impl Client {
-    pub fn rows(&self, columns: Arc<[ResultColumn]>, batches: Batches, tag: Tag) -> Response {
-        Response::Rows(Rows { columns, batches, tag, interrupt: self.interrupt.clone() })
+    pub fn rows(&self, columns: Arc<[ResultColumn]>, batches: Batches, tag: Tag) -> Rows {
+        Rows { columns, batches, tag, interrupt: self.interrupt.clone() }
     }
 
     /// An answer that is given as the texts of each column.
-    pub fn text_rows(&self, columns: Arc<[ResultColumn]>, texts: Vec<Vec<String>>, tag: &str) -> Result<Response> {
-        let arrays = texts.into_iter().map(|texts| Arc::new(StringViewArray::from_iter_values(texts)) as ArrayRef);
+    pub fn text_rows(
+        &self,
+        columns: Arc<[ResultColumn]>,
+        texts: Vec<Vec<String>>,
+        tag: &str,
+    ) -> Result<Rows> {
+        let arrays =
+            texts.into_iter().map(|texts| Arc::new(StringViewArray::from_iter_values(texts)) as ArrayRef);
         let batch = RecordBatch::try_from_iter(columns.iter().map(|column| &column.name).zip(arrays))?;
         Ok(self.rows(columns, one_batch(batch), Tag::Fixed(tag.to_owned())))
     }

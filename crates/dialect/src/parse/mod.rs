@@ -6,6 +6,7 @@
 mod depth;
 mod precedence;
 mod statements;
+mod tokens;
 
 use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
 use datafusion::sql::sqlparser::parser::{Parser, ParserError};
@@ -14,6 +15,7 @@ use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan, Tokenizer, Tok
 use crate::{Result, SqlError, ast};
 
 pub(crate) use depth::too_deep;
+pub use tokens::Tokens;
 
 #[derive(Clone, Debug, PartialEq)]
 pub enum Statement {

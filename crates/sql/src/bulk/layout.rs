@@ -22,12 +22,10 @@ use crate::plan::targets::RowPattern;
 pub struct Lowered {
     pub table: Arc<Table>,
     pub plan: LogicalPlan,
-    /// Deletes come first.
+    /// Inserts come last.
     pub outputs: Vec<Output>,
     pub twice: Twice,
-    /// The same plan, keeping one row for each key, where `twice` calls for that.
-    pub once: Option<LogicalPlan>,
-    /// Whether some keys are deleted and others inserted, which may be the same keys.
+    /// Whether rows change their keys, and so are deleted and inserted again.
     pub moves_keys: bool,
     pub returning: Option<Projection>,
     /// The plan's columns that `returning` reads.
@@ -39,10 +37,12 @@ pub struct Lowered {
 pub enum Twice {
     /// A plain `INSERT`, which neither reads nor locks its table.
     Duplicate,
+    /// `UPDATE` and `DELETE` of a table that is joined to no other.
+    Impossible,
     ChangeOnce,
     InsertOne,
-    FailUpsert,
-    FailMerge,
+    /// With the name of the command.
+    Fail(&'static str),
 }
 
 /// A lowered query, whose first columns are the old row.
@@ -75,7 +75,6 @@ impl Lowered {
             table,
             outputs: vec![Output { action: BulkAction::Insert, columns: row.clone(), when: None }],
             twice: Twice::Duplicate,
-            once: None,
             moves_keys: false,
             returning,
             returned: row,
@@ -94,7 +93,8 @@ impl Lowered {
         let moves = |arm: &SelectedArm| matches!(arm, SelectedArm::Update(set) if set.iter().any(|(at, _)| key.contains(at)));
         let needs_row = returning.is_some() || selected.arms.iter().any(|arm| !arm.values().is_empty());
         let width = if needs_row { table.columns.len() } else { 0 };
-        let mut columns: Vec<Expr> = (0..width).map(|position| selected.new_value(&table, &old, position)).collect();
+        let mut columns: Vec<Expr> =
+            (0..width).map(|position| selected.new_value(&table, &old, position)).collect();
         let row: Vec<usize> = (0..width).collect();
         let old_key = append(&mut columns, key.iter().map(|&position| old[position].clone()));
         let carried = append(&mut columns, old[selected.first_carried..].iter().cloned());
@@ -120,17 +120,18 @@ impl Lowered {
         }
         let plan = project(plan.build()?, columns)?;
         let state = compiler.scope.database.engine().state();
-        let once = match twice {
-            Twice::ChangeOnce => Some(one_for_each(state, plan.clone(), &old_key)?),
-            Twice::InsertOne => Some(one_for_each(state, plan.clone(), key)?),
-            _ => None,
+        let moves_keys = selected.arms.iter().any(moves);
+        let plan = match twice {
+            // A slice ignores a second change of a row, which is enough unless the rows are used for more.
+            Twice::ChangeOnce if moves_keys || returning.is_some() => one_for_each(state, plan, &old_key)?,
+            Twice::InsertOne => one_for_each(state, plan, key)?,
+            _ => plan,
         };
-        let assigned: Vec<_> = selected.arms.iter().flat_map(SelectedArm::values).map(|&(at, _)| at).collect();
-        let does = |action| outputs.iter().any(|output| output.action == action);
+        let assigned: Vec<_> =
+            selected.arms.iter().flat_map(SelectedArm::values).map(|&(at, _)| at).collect();
         Ok(Lowered {
             plan: checked(compiler, &table, plan, &assigned)?,
-            once: once.map(|plan| checked(compiler, &table, plan, &assigned)).transpose()?,
-            moves_keys: does(BulkAction::Delete) && does(BulkAction::Insert),
+            moves_keys,
             returned: [carried, row].concat(),
             table,
             outputs,
@@ -154,17 +155,28 @@ impl Selected {
     fn is_in(&self, columns: &[Expr], wanted: impl Fn(&SelectedArm) -> bool) -> Option<Expr> {
         let number = &columns[self.arm_number?];
         let numbers = (0..).zip(&self.arms).filter(|(_, arm)| wanted(arm));
-        Some(numbers.map(|(wanted, _): (i32, _)| number.clone().eq(lit(wanted))).reduce(Expr::or).unwrap_or(lit(false)))
+        Some(
+            numbers
+                .map(|(wanted, _): (i32, _)| number.clone().eq(lit(wanted)))
+                .reduce(Expr::or)
+                .unwrap_or(lit(false)),
+        )
     }
 
     fn new_value(&self, table: &Table, columns: &[Expr], position: usize) -> Expr {
         let value_in = |arm: &SelectedArm| match arm {
             SelectedArm::Insert(_) if table.row_id() == Some(position) => Some(new_row_id()),
-            _ => arm.values().iter().find(|(at, _)| *at == position).map(|&(_, column)| columns[column].clone()),
+            _ => arm
+                .values()
+                .iter()
+                .find(|(at, _)| *at == position)
+                .map(|&(_, column)| columns[column].clone()),
         };
         let old = columns[position].clone();
         let Some(number) = self.arm_number else { return value_in(&self.arms[0]).unwrap_or(old) };
-        let branch = |(own, arm): (i32, _)| Some((Box::new(columns[number].clone().eq(lit(own))), Box::new(value_in(arm)?)));
+        let branch = |(own, arm): (i32, _)| {
+            Some((Box::new(columns[number].clone().eq(lit(own))), Box::new(value_in(arm)?)))
+        };
         match (0..).zip(&self.arms).filter_map(branch).collect::<Vec<_>>() {
             branches if branches.is_empty() => old,
             branches => Expr::Case(Case::new(None, branches, Some(Box::new(old)))),
@@ -173,12 +185,20 @@ impl Selected {
 }
 
 /// Makes whole rows of the table from `given`, whose columns already have their targets' types.
-pub fn whole_rows(compiler: &mut Compiler, table: &Table, given: LogicalPlan, pattern: &RowPattern) -> Result<LogicalPlan> {
+pub fn whole_rows(
+    compiler: &mut Compiler,
+    table: &Table,
+    given: LogicalPlan,
+    pattern: &RowPattern,
+) -> Result<LogicalPlan> {
     let values = columns_of(&given);
     let column = |position: usize| match pattern.given.iter().position(|&given| given == position) {
         Some(index) => Ok(values[index].clone()),
         None if table.row_id() == Some(position) => Ok(new_row_id()),
-        None => Ok(compiler.planner.expression(&pattern.defaults[position], &[], Some(&table.target(position)))?.expr),
+        None => Ok(compiler
+            .planner
+            .expression(&pattern.defaults[position], &[], Some(&table.target(position)))?
+            .expr),
     };
     project(given, (0..table.columns.len()).map(column).collect::<Result<_>>()?)
 }
@@ -187,27 +207,40 @@ pub fn whole_rows(compiler: &mut Compiler, table: &Table, given: LogicalPlan, pa
 ///
 /// The tests wrap a column instead of being a filter, which the optimizer could move below a join, to rows
 /// that would never have been written.
-pub fn checked(compiler: &mut Compiler, table: &Table, rows: LogicalPlan, assigned: &[usize]) -> Result<LogicalPlan> {
+pub fn checked(
+    compiler: &mut Compiler,
+    table: &Table,
+    rows: LogicalPlan,
+    assigned: &[usize],
+) -> Result<LogicalPlan> {
     if assigned.is_empty() {
         return Ok(rows);
     }
     let mut columns = columns_of(&rows);
-    let not_null = (0..table.columns.len()).filter(|at| table.definition.columns[*at].not_null && assigned.contains(at));
-    let mut tests: Vec<(Expr, SqlError)> =
-        not_null.map(|position| (columns[position].clone().is_not_null(), table.null_violation(position))).collect();
+    let not_null =
+        (0..table.columns.len()).filter(|at| table.definition.columns[*at].not_null && assigned.contains(at));
+    let mut tests: Vec<(Expr, SqlError)> = not_null
+        .map(|position| (columns[position].clone().is_not_null(), table.null_violation(position)))
+        .collect();
     for check in &table.definition.checks {
         let (condition, named) = table.condition_of(check)?;
         let boolean = ResultColumn { name: check.name.clone(), sql_type: SqlType::Bool };
         let bound = compiler.planner.expression(&condition, &[(&table.name, &named)], Some(&boolean))?;
         let over_rows = bound.expr.transform_up(|expr| {
-            let position = expr.try_as_col().and_then(|used| named.iter().position(|column| column.name == used.name));
+            let position =
+                expr.try_as_col().and_then(|used| named.iter().position(|column| column.name == used.name));
             Ok(position.map_or(Transformed::no(expr), |position| Transformed::yes(columns[position].clone())))
         })?;
         tests.push((over_rows.data, table.check_violation(check)));
     }
     // A table without a key has no better way to name a row than by all of it.
-    let naming = if table.row_id().is_some() { Vec::from_iter(0..table.columns.len()) } else { table.shape.key.clone() };
-    let naming = naming.into_iter().filter(|&at| !table.columns[at].hidden && table.columns[at].sql_type.can_be_key());
+    let naming = if table.row_id().is_some() {
+        Vec::from_iter(0..table.columns.len())
+    } else {
+        table.shape.key.clone()
+    };
+    let naming =
+        naming.into_iter().filter(|&at| !table.columns[at].hidden && table.columns[at].sql_type.can_be_key());
     let naming: Vec<_> = naming.map(|at| (&*table.columns[at].name, columns[at].clone())).collect();
     columns[0] = require(columns[0].clone(), tests, naming);
     project(rows, columns)
@@ -215,11 +248,13 @@ pub fn checked(compiler: &mut Compiler, table: &Table, rows: LogicalPlan, assign
 
 fn one_for_each(state: &SessionState, rows: LogicalPlan, key: &[usize]) -> Result<LogicalPlan> {
     let columns = columns_of(&rows);
-    let row_number = state.window_functions().get("row_number").ok_or_else(|| SqlError::internal("no row_number"))?;
+    let row_number =
+        state.window_functions().get("row_number").ok_or_else(|| SqlError::internal("no row_number"))?;
     let place = Expr::from(WindowFunction::new(row_number.clone(), Vec::new()))
         .partition_by(key.iter().map(|&position| columns[position].clone()).collect())
         .build()?;
-    let first = LogicalPlanBuilder::new(rows).window([place.alias("place")])?.filter(ident("place").eq(lit(1)))?;
+    let first =
+        LogicalPlanBuilder::new(rows).window([place.alias("place")])?.filter(ident("place").eq(lit(1)))?;
     Ok(first.project(columns)?.build()?)
 }
 
@@ -235,6 +270,7 @@ fn append(columns: &mut Vec<Expr>, more: impl IntoIterator<Item = Expr>) -> Vec<
 }
 
 fn project(input: LogicalPlan, columns: Vec<Expr>) -> Result<LogicalPlan> {
-    let named = columns.into_iter().enumerate().map(|(position, column)| column.alias(format!("w{position}")));
+    let named =
+        columns.into_iter().enumerate().map(|(position, column)| column.alias(format!("w{position}")));
     Ok(LogicalPlanBuilder::new(input).project(named)?.build()?)
 }

@@ -9,10 +9,11 @@ use std::sync::Arc;
 
 use datafusion::logical_expr::LogicalPlan;
 use understudy_dialect::ast::{self, BinaryOperator, Expr, SelectItem};
-use understudy_dialect::{RelationColumn, Result, ResultColumn, SqlError, column_name};
+use understudy_dialect::{RelationColumn, Result, ResultColumn, SqlError};
 
 use super::layout::{Lowered, Selected, SelectedArm, Twice, whole_rows};
 use crate::catalog::{Scope, Table};
+use crate::error::UPSERT;
 use crate::keyed::{Compiler, Projection};
 use crate::plan::targets::{self, RowPattern};
 use crate::syntax::{Action, Arm, Change, Effect, build};
@@ -24,33 +25,55 @@ pub fn lower(compiler: &mut Compiler, change: &Change) -> Result<Lowered> {
     let table = compiler.scope.writable_table(&change.table)?;
     // By its full name, which no query in `WITH` can hide.
     let target = build::table(&[table.schema.clone(), table.name.clone()], Some(&change.alias));
-    let lowering = |from, condition, arms, twice| Lowering { change, table: table.clone(), from, condition, arms, twice };
+    let lowering = |from, condition, arms, twice| Lowering {
+        change,
+        table: table.clone(),
+        from,
+        condition,
+        arms,
+        twice,
+    };
     match &change.action {
         Action::Insert { columns, source, conflict } => {
             let rows = proposed_rows(compiler, change, &table, columns, source.as_deref())?;
             let Some(arm) = targets::conflict_arm(&table, conflict.as_ref())? else {
-                let returning = Projection::compile(compiler, &change.returning, &[(&change.alias, &table.columns)])?;
+                let returning =
+                    Projection::compile(compiler, &change.returning, &[(&change.alias, &table.columns)])?;
                 return Lowered::inserting(compiler, table, rows, returning);
             };
             compiler.scope.propose(rows, table.columns.clone());
             let excluded = |column: &RelationColumn| build::column("excluded", &column.name);
             let same_key = table.shape.key.iter().map(|&position| &table.columns[position]).map(|column| {
-                build::binary(excluded(column), BinaryOperator::Eq, build::column(&change.alias, &column.name))
+                build::binary(
+                    excluded(column),
+                    BinaryOperator::Eq,
+                    build::column(&change.alias, &column.name),
+                )
             });
             let on = build::all(same_key).expect("a key has columns");
-            let from = build::join(build::table(&[Scope::PROPOSED.to_owned()], Some("excluded")), target, on, true);
-            let effect = Effect::Insert { columns: Vec::new(), values: table.columns.iter().map(excluded).collect() };
-            let twice = if matches!(arm.effect, Effect::Nothing) { Twice::InsertOne } else { Twice::FailUpsert };
-            lowering(vec![from], None, vec![arm.clone(), Arm { matched: false, condition: None, effect }], twice)
+            let from =
+                build::join(build::table(&[Scope::PROPOSED.to_owned()], Some("excluded")), target, on, true);
+            let effect =
+                Effect::Insert { columns: Vec::new(), values: table.columns.iter().map(excluded).collect() };
+            let twice =
+                if matches!(arm.effect, Effect::Nothing) { Twice::InsertOne } else { Twice::Fail(UPSERT) };
+            lowering(
+                vec![from],
+                None,
+                vec![arm.clone(), Arm { matched: false, condition: None, effect }],
+                twice,
+            )
         }
         Action::Search { effect, from, condition } => {
             let arm = Arm { matched: true, condition: None, effect: effect.clone() };
-            lowering([target].into_iter().chain(from.clone()).collect(), condition.clone(), vec![arm], Twice::ChangeOnce)
+            let twice = if from.is_empty() { Twice::Impossible } else { Twice::ChangeOnce };
+            lowering([target].into_iter().chain(from.clone()).collect(), condition.clone(), vec![arm], twice)
         }
         Action::Merge { source, on, arms } => {
-            let from = build::join(source.clone(), target, on.clone(), arms.iter().any(|arm| !arm.matched));
+            let from =
+                build::join((**source).clone(), target, on.clone(), arms.iter().any(|arm| !arm.matched));
             let arms = arms.iter().map(|arm| without_target(arm.clone(), &table, source)).collect();
-            lowering(vec![from], None, arms, Twice::FailMerge)
+            lowering(vec![from], None, arms, Twice::Fail("MERGE"))
         }
     }
     .finish(compiler)
@@ -84,13 +107,15 @@ fn proposed_rows(
 /// An arm for rows with no match cannot see the target, so a name that both tables have is the source's.
 fn without_target(mut arm: Arm, table: &Table, source: &ast::TableWithJoins) -> Arm {
     let source_name = match &source.relation {
-        ast::TableFactor::Derived { alias: Some(alias), .. } | ast::TableFactor::UNNEST { alias: Some(alias), .. } => {
+        ast::TableFactor::Derived { alias: Some(alias), .. }
+        | ast::TableFactor::UNNEST { alias: Some(alias), .. } => {
             Some(understudy_dialect::identifier(&alias.name))
         }
         _ => build::plain_table(source).map(|(_, alias)| alias),
     };
     if let (false, Some(source_name)) = (arm.matched, source_name.filter(|_| source.joins.is_empty())) {
-        let values = if let Effect::Insert { values, .. } = &mut arm.effect { &mut values[..] } else { &mut [] };
+        let values =
+            if let Effect::Insert { values, .. } = &mut arm.effect { &mut values[..] } else { &mut [] };
         for expr in values.iter_mut().chain(&mut arm.condition) {
             build::replace_columns(expr, |qualifier, name| {
                 (qualifier.is_none() && table.find(name).is_some()).then(|| build::column(&source_name, name))
@@ -132,34 +157,46 @@ impl Lowering<'_> {
         }
         let arm_number = self.arm_number();
         let arms = (self.arms.iter().enumerate())
-            .map(|(number, arm)| self.select_arm(arm, arm_number.as_ref().map(|chosen| (chosen, number)), &mut list))
+            .map(|(number, arm)| {
+                self.select_arm(arm, arm_number.as_ref().map(|chosen| (chosen, number)), &mut list)
+            })
             .collect::<Result<_>>()?;
         let arm_number = arm_number.map(|number| list.push(number, None));
         let first_carried = list.items.len();
         let returning = self.change.returning.iter().map(|item| self.carry(item, first_carried, &mut list));
         let returning: Vec<_> = returning.collect::<Result<_>>()?;
 
-        let query = build::within(self.change.with.as_ref(), build::select(list.items, self.from, self.condition));
+        let query =
+            build::within(self.change.with.as_ref(), build::select(list.items, self.from, self.condition));
         let planned = compiler.planner.query_into(&query, &list.targets)?;
         let carried = planned.columns[first_carried..].iter().enumerate();
         let carried: Vec<_> = carried
-            .map(|(index, column)| RelationColumn { name: index.to_string(), sql_type: column.sql_type, hidden: true })
+            .map(|(index, column)| RelationColumn {
+                name: index.to_string(),
+                sql_type: column.sql_type,
+                hidden: true,
+            })
             .collect();
-        let returning = Projection::compile(compiler, &returning, &[(CARRIED, &carried), (alias, &table.columns)])?;
+        let returning =
+            Projection::compile(compiler, &returning, &[(CARRIED, &carried), (alias, &table.columns)])?;
         let selected = Selected { plan: planned.plan, arms, arm_number, first_carried };
         Lowered::changing(compiler, self.table, selected, self.twice, returning)
     }
 
     /// Null for a row that no arm takes. Not needed where one arm takes all.
     fn arm_number(&self) -> Option<Expr> {
-        if let [Arm { matched: true, condition: None, effect: Effect::Update(_) | Effect::Delete }] = self.arms[..] {
+        if let [Arm { matched: true, condition: None, effect: Effect::Update(_) | Effect::Delete }] =
+            self.arms[..]
+        {
             return None;
         }
         let never_null = *self.table.shape.key.last().expect("a key has columns");
         let witness = Box::new(build::column(&self.change.alias, &self.table.columns[never_null].name));
         let branch = |(number, arm): (usize, &Arm)| {
-            let side = if arm.matched { Expr::IsNotNull(witness.clone()) } else { Expr::IsNull(witness.clone()) };
-            let applies = arm.condition.clone().map_or(side.clone(), |condition| build::case([(side, condition)]));
+            let side =
+                if arm.matched { Expr::IsNotNull(witness.clone()) } else { Expr::IsNull(witness.clone()) };
+            let applies =
+                arm.condition.clone().map_or(side.clone(), |condition| build::case([(side, condition)]));
             (applies, build::number(number))
         };
         Some(build::case(self.arms.iter().enumerate().map(branch)))
@@ -169,11 +206,13 @@ impl Lowering<'_> {
         let table = &self.table;
         let mut select = |(position, value): (usize, Expr)| {
             // A literal or parameter must stay bare to take the column's type, and a column cannot fail.
-            let is_bare = matches!(build::unnested(&value), Expr::Value(_)) || build::column_reference(&value).is_some();
+            let is_bare = matches!(build::unnested(&value), Expr::Value(_))
+                || build::column_reference(&value).is_some();
             let guarded = match number.filter(|_| !is_bare) {
-                Some((chosen, number)) => {
-                    build::case([(build::binary(chosen.clone(), BinaryOperator::Eq, build::number(number)), value)])
-                }
+                Some((chosen, number)) => build::case([(
+                    build::binary(chosen.clone(), BinaryOperator::Eq, build::number(number)),
+                    value,
+                )]),
                 None => value,
             };
             (position, list.push(guarded, Some(table.target(position))))
@@ -187,7 +226,9 @@ impl Lowering<'_> {
             Effect::Insert { columns, values } => {
                 let pattern = RowPattern::new(table, columns, values.len())?;
                 let row = pattern.complete(values)?.cloned().enumerate();
-                SelectedArm::Insert(row.filter(|(position, _)| Some(*position) != table.row_id()).map(&mut select).collect())
+                SelectedArm::Insert(
+                    row.filter(|(position, _)| Some(*position) != table.row_id()).map(&mut select).collect(),
+                )
             }
         })
     }
@@ -202,7 +243,7 @@ impl Lowering<'_> {
         };
         let (mut expr, alias) = match item.clone() {
             item if !has_others => return Ok(item),
-            SelectItem::UnnamedExpr(expr) => (expr.clone(), build::ident(&column_name(&expr))),
+            SelectItem::UnnamedExpr(expr) => (expr.clone(), build::ident(&build::column_name(&expr))),
             SelectItem::ExprWithAlias { expr, alias } => (expr, alias),
             SelectItem::QualifiedWildcard(ast::SelectItemQualifiedWildcardKind::ObjectName(name), _)
                 if understudy_dialect::name_parts(&name) == [&*self.change.alias] =>

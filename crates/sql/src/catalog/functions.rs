@@ -15,23 +15,34 @@ use crate::syntax;
 use crate::variables::SERVER_VERSION;
 
 impl Scope {
-    pub(super) fn about_session(&self, name: &str, arguments: &[ScalarValue]) -> Result<Option<(ScalarValue, SqlType)>> {
+    pub(super) fn about_session(
+        &self,
+        name: &str,
+        arguments: &[ScalarValue],
+    ) -> Result<Option<(ScalarValue, SqlType)>> {
         let text = |text: Option<&str>| ScalarValue::Utf8View(text.map(str::to_owned));
         let mut schemas = self.search_path().filter(|schema| self.has_schema(schema));
         Ok(Some(match (name.trim_start_matches("pg_catalog."), arguments) {
             ("version", []) => {
-                let version = format!("PostgreSQL {SERVER_VERSION} (Understudy {})", env!("CARGO_PKG_VERSION"));
+                let version =
+                    format!("PostgreSQL {SERVER_VERSION} (Understudy {})", env!("CARGO_PKG_VERSION"));
                 (text(Some(&version)), SqlType::Text)
             }
             ("current_user" | "session_user" | "current_role" | "user", []) => {
                 (text(Some(&self.identity.user)), SqlType::Name)
             }
-            ("current_database" | "current_catalog", []) => (text(Some(&self.identity.database)), SqlType::Name),
+            ("current_database" | "current_catalog", []) => {
+                (text(Some(&self.identity.database)), SqlType::Name)
+            }
             ("current_schema", []) => (text(schemas.next()), SqlType::Name),
             ("current_schemas", [implicit]) => {
                 let implicit = (*implicit == ScalarValue::from(true)).then_some("pg_catalog");
-                let names: Vec<_> = implicit.into_iter().chain(schemas).map(|name| text(Some(name))).collect();
-                (ScalarValue::List(ScalarValue::new_list_nullable(&names, &SqlType::Name.arrow())), SqlType::Name.array())
+                let names: Vec<_> =
+                    implicit.into_iter().chain(schemas).map(|name| text(Some(name))).collect();
+                (
+                    ScalarValue::List(ScalarValue::new_list_nullable(&names, &SqlType::Name.arrow())),
+                    SqlType::Name.array(),
+                )
             }
             ("pg_backend_pid", []) => (self.identity.process_id.into(), SqlType::Int4),
             ("current_setting", [name, missing_ok @ ..]) => {
@@ -48,14 +59,23 @@ impl Scope {
     /// `understudy.locate(table, values of its distribution columns..)`: the two workers that hold such rows.
     pub(super) fn locate(&self, arguments: &[(ScalarValue, SqlType)]) -> Result<dialect::Relation> {
         let (table, values) = arguments.split_first().ok_or_else(|| {
-            SqlState::UNDEFINED_FUNCTION.error("understudy.locate needs a table's name and its distribution values")
+            SqlState::UNDEFINED_FUNCTION
+                .error("understudy.locate needs a table's name and its distribution values")
         })?;
         let slice = table.0.try_as_str().flatten().map(|table| self.slice_of(table, values)).transpose()?;
-        let workers = [("primary_worker", slice.map(|slice| slice.primary)), ("fallback_worker", slice.map(|slice| slice.fallback))];
+        let workers = [
+            ("primary_worker", slice.map(|slice| slice.primary)),
+            ("fallback_worker", slice.map(|slice| slice.fallback)),
+        ];
         let batch = RecordBatch::try_from_iter(workers.map(|(name, worker)| {
-            (name, Arc::new(StringViewArray::from_iter_values(worker.map(|worker| worker.to_string()))) as ArrayRef)
+            (
+                name,
+                Arc::new(StringViewArray::from_iter_values(worker.map(|worker| worker.to_string())))
+                    as ArrayRef,
+            )
         }))?;
-        let column = |(name, _)| RelationColumn { name: String::from(name), sql_type: SqlType::Text, hidden: false };
+        let column =
+            |(name, _)| RelationColumn { name: String::from(name), sql_type: SqlType::Text, hidden: false };
         Ok(dialect::Relation::Table {
             source: provider_as_source(Arc::new(MemTable::try_new(batch.schema(), vec![vec![batch]])?)),
             columns: workers.map(column).into(),
@@ -65,7 +85,8 @@ impl Scope {
 
     fn slice_of(&self, table: &str, values: &[(ScalarValue, SqlType)]) -> Result<Slice> {
         let table = Table::new(self.require(&syntax::parse_name(table)?)?)?;
-        let columns: Vec<_> = table.shape.distribution.iter().map(|&position| &table.columns[position]).collect();
+        let columns: Vec<_> =
+            table.shape.distribution.iter().map(|&position| &table.columns[position]).collect();
         if columns.iter().any(|column| column.hidden) {
             let message = format!("the rows of \"{}\" are spread evenly, by none of its columns", table.name);
             return Err(SqlState::INVALID_PARAMETER_VALUE.error(message));
@@ -75,8 +96,12 @@ impl Scope {
             let message = format!("\"{}\" is distributed by ({names}): give one value for each", table.name);
             return Err(SqlState::INVALID_PARAMETER_VALUE.error(message));
         }
-        let stored = |(column, (value, from)): (&&RelationColumn, &(ScalarValue, SqlType))| match value.try_as_str() {
-            Some(text) => dialect::decode_value(text.map(str::as_bytes), column.sql_type, Format::Text, self.context),
+        let stored = |(column, (value, from)): (&&RelationColumn, &(ScalarValue, SqlType))| match value
+            .try_as_str()
+        {
+            Some(text) => {
+                dialect::decode_value(text.map(str::as_bytes), column.sql_type, Format::Text, self.context)
+            }
             None => dialect::assign_value(stored_value(value)?, *from, column.sql_type, self.context),
         };
         let values: Vec<Value> = columns.iter().zip(values).map(stored).collect::<Result<_>>()?;

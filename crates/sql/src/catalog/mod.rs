@@ -44,7 +44,8 @@ fn relation_key(oid: Oid) -> String {
 }
 
 fn decode<T: serde::de::DeserializeOwned>(bytes: &[u8]) -> Result<T> {
-    codec::decode(bytes).map_err(|error| SqlError::internal(format!("a catalog entry is unreadable: {error}")))
+    codec::decode(bytes)
+        .map_err(|error| SqlError::internal(format!("a catalog entry is unreadable: {error}")))
 }
 
 /// Every table and view. The transaction is not taken to rely on them.
@@ -53,7 +54,8 @@ pub fn relations(catalog: &Catalog) -> Result<Vec<Relation>> {
 }
 
 pub fn add_schema(transaction: &mut Transaction, schema: &str, oid: Oid) {
-    transaction.change_catalog(schema_key(schema), Some(CatalogEntry { value: codec::encode(&oid), table: None }));
+    transaction
+        .change_catalog(schema_key(schema), Some(CatalogEntry { value: codec::encode(&oid), table: None }));
 }
 
 /// Adds a relation, or changes one that keeps its name.
@@ -64,7 +66,10 @@ pub fn store(transaction: &mut Transaction, relation: &Relation) {
         Body::Table(table) => Some(table.id),
         Body::View(_) => None,
     };
-    transaction.change_catalog(relation_key(relation.oid), Some(CatalogEntry { value: codec::encode(relation), table }));
+    transaction.change_catalog(
+        relation_key(relation.oid),
+        Some(CatalogEntry { value: codec::encode(relation), table }),
+    );
 }
 
 pub fn remove(transaction: &mut Transaction, relation: &Relation) {

@@ -108,8 +108,12 @@ impl Relation {
     /// A view's columns can only be added to, so their positions serve as ids.
     pub fn column_names(&self) -> Vec<(ColumnId, String)> {
         match &self.body {
-            Body::Table(table) => table.columns.iter().map(|column| (column.id, column.name.clone())).collect(),
-            Body::View(view) => (0..).map(ColumnId).zip(view.columns.iter().map(|(name, _)| name.clone())).collect(),
+            Body::Table(table) => {
+                table.columns.iter().map(|column| (column.id, column.name.clone())).collect()
+            }
+            Body::View(view) => {
+                (0..).map(ColumnId).zip(view.columns.iter().map(|(name, _)| name.clone())).collect()
+            }
         }
     }
 

@@ -11,7 +11,9 @@ use datafusion::common::ScalarValue;
 use datafusion::datasource::{ViewTable, provider_as_source};
 use datafusion::logical_expr::LogicalPlan;
 use parking_lot::Mutex;
-use understudy_dialect::{self as dialect, Context, RelationColumn, Result, SqlError, SqlState, SqlType, TimeZone};
+use understudy_dialect::{
+    self as dialect, Context, RelationColumn, Result, SqlError, SqlState, SqlType, TimeZone,
+};
 use understudy_rows::TableId;
 use understudy_transaction::{Catalog, Transaction};
 
@@ -52,7 +54,10 @@ impl Dependencies {
     pub fn hold_in(&self, transaction: &Transaction) -> bool {
         let catalog = transaction.catalog();
         !self.is_momentary
-            && self.entries.iter().all(|(key, value)| catalog.get(key).map(|entry| &entry.value) == value.as_ref())
+            && self
+                .entries
+                .iter()
+                .all(|(key, value)| catalog.get(key).map(|entry| &entry.value) == value.as_ref())
     }
 
     pub fn declare_private(&self, transaction: &mut Transaction) {
@@ -104,7 +109,8 @@ impl Scope {
     }
 
     pub fn find_oid(&self, oid: Oid) -> Result<Option<Relation>> {
-        let relation = self.entry(super::relation_key(oid)).map(|value| decode::<Relation>(&value)).transpose()?;
+        let relation =
+            self.entry(super::relation_key(oid)).map(|value| decode::<Relation>(&value)).transpose()?;
         if let Some(relation @ Relation { body: Body::Table(table), .. }) = &relation
             && relation.is_temporary()
         {
@@ -114,14 +120,17 @@ impl Scope {
     }
 
     pub fn require(&self, name: &[String]) -> Result<Relation> {
-        self.find(name)?
-            .ok_or_else(|| SqlState::UNDEFINED_TABLE.error(format!("relation \"{}\" does not exist", name.join("."))))
+        self.find(name)?.ok_or_else(|| {
+            SqlState::UNDEFINED_TABLE.error(format!("relation \"{}\" does not exist", name.join(".")))
+        })
     }
 
     /// A table whose rows are to be changed.
     pub fn writable_table(&self, name: &[String]) -> Result<Arc<Table>> {
         match self.require(name)? {
-            Relation { body: Body::View(_), .. } => Err(SqlError::unsupported("changing rows through a view")),
+            Relation { body: Body::View(_), .. } => {
+                Err(SqlError::unsupported("changing rows through a view"))
+            }
             table => Table::new(table),
         }
     }
@@ -136,8 +145,9 @@ impl Scope {
         let (schema, name) = self.split(name)?;
         let schema = match schema {
             None if temporary => own,
-            None => (self.search_path().find(|schema| self.has_schema(schema)))
-                .ok_or_else(|| SqlState::INVALID_SCHEMA_NAME.error("no schema has been selected to create in"))?,
+            None => (self.search_path().find(|schema| self.has_schema(schema))).ok_or_else(|| {
+                SqlState::INVALID_SCHEMA_NAME.error("no schema has been selected to create in")
+            })?,
             Some(schema) if schema == own => own,
             Some(_) if temporary => {
                 let message = "cannot create temporary relation in non-temporary schema";
@@ -145,18 +155,23 @@ impl Scope {
             }
             Some(schema) if self.has_schema(schema) => schema,
             Some(schema) => {
-                return Err(SqlState::INVALID_SCHEMA_NAME.error(format!("schema \"{schema}\" does not exist")));
+                return Err(
+                    SqlState::INVALID_SCHEMA_NAME.error(format!("schema \"{schema}\" does not exist"))
+                );
             }
         };
         if schema != "public" && BUILT_IN_SCHEMAS.contains(&schema) {
-            return Err(SqlState::INSUFFICIENT_PRIVILEGE.error(format!("permission denied for schema {schema}")));
+            return Err(
+                SqlState::INSUFFICIENT_PRIVILEGE.error(format!("permission denied for schema {schema}"))
+            );
         }
         Ok((schema.to_owned(), name.to_owned()))
     }
 
     pub(super) fn search_path(&self) -> impl Iterator<Item = &str> {
         let user = &*self.environment.user;
-        let listed = self.environment.search_path.iter().filter(|schema| !schema.starts_with(TEMPORARY_PREFIX));
+        let listed =
+            self.environment.search_path.iter().filter(|schema| !schema.starts_with(TEMPORARY_PREFIX));
         listed.map(move |schema| if schema == "$user" { user } else { schema })
     }
 
@@ -173,7 +188,9 @@ impl Scope {
                 Err(SqlError::unsupported("access to the temporary tables of another session"))
             }
             [schema, name] => Ok((Some(schema), name)),
-            [database, rest @ ..] if rest.len() == 2 && *database == self.identity.database => self.split(rest),
+            [database, rest @ ..] if rest.len() == 2 && *database == self.identity.database => {
+                self.split(rest)
+            }
             _ => Err(SqlError::unsupported(format!("the cross-database reference {}", name.join(".")))),
         }
     }
@@ -214,7 +231,11 @@ impl dialect::Catalog for Scope {
         (name == ["understudy", "locate"]).then(|| self.locate(arguments)).transpose()
     }
 
-    fn session_function(&self, name: &str, arguments: &[ScalarValue]) -> Result<Option<(ScalarValue, SqlType)>> {
+    fn session_function(
+        &self,
+        name: &str,
+        arguments: &[ScalarValue],
+    ) -> Result<Option<(ScalarValue, SqlType)>> {
         self.about_session(name, arguments)
     }
 }

@@ -34,10 +34,16 @@ impl Table {
             unreachable!("the kind was checked");
         };
         let stored = |column: &ColumnDefinition| {
-            Ok(Column { id: column.id, column_type: column.sql_type.column_type()?, missing: column.missing.clone() })
+            Ok(Column {
+                id: column.id,
+                column_type: column.sql_type.column_type()?,
+                missing: column.missing.clone(),
+            })
         };
         let positions = |ids: &[ColumnId]| {
-            ids.iter().filter_map(|id| definition.columns.iter().position(|column| column.id == *id)).collect()
+            ids.iter()
+                .filter_map(|id| definition.columns.iter().position(|column| column.id == *id))
+                .collect()
         };
         let shape = Arc::new(TableShape {
             id: definition.id,
@@ -72,7 +78,8 @@ impl Table {
 
     pub fn position(&self, name: &str) -> Result<usize> {
         self.find(name).ok_or_else(|| {
-            SqlState::UNDEFINED_COLUMN.error(format!("column \"{name}\" of relation \"{}\" does not exist", self.name))
+            SqlState::UNDEFINED_COLUMN
+                .error(format!("column \"{name}\" of relation \"{}\" does not exist", self.name))
         })
     }
 
@@ -82,7 +89,9 @@ impl Table {
             return Ok((0..self.columns.len()).filter(|&position| !self.columns[position].hidden).collect());
         }
         let position = |(index, name): (usize, &String)| match names[..index].contains(name) {
-            true => Err(SqlState::DUPLICATE_COLUMN.error(format!("column \"{name}\" specified more than once"))),
+            true => {
+                Err(SqlState::DUPLICATE_COLUMN.error(format!("column \"{name}\" specified more than once")))
+            }
             false => self.position(name),
         };
         names.iter().enumerate().map(position).collect()
@@ -94,7 +103,10 @@ impl Table {
     }
 
     pub fn default_of(&self, position: usize) -> Result<ast::Expr> {
-        self.definition.columns[position].default.as_deref().map_or(Ok(build::null()), syntax::parse_expression)
+        self.definition.columns[position]
+            .default
+            .as_deref()
+            .map_or(Ok(build::null()), syntax::parse_expression)
     }
 
     /// A check's condition, and the table's columns by the names that it knows them by.
@@ -119,9 +131,7 @@ impl Table {
     /// An error in writing this table, with names put to its key.
     pub fn failure(&self, error: TransactionError, time_zone: TimeZone) -> SqlError {
         match error {
-            TransactionError::DuplicateKey { table, key } | TransactionError::ChangedTwice { table, key }
-                if table == self.shape.id =>
-            {
+            TransactionError::DuplicateKey { table, key } if table == self.shape.id => {
                 self.duplicate_key(&key, time_zone)
             }
             other => crate::error::failed(other),
@@ -141,14 +151,21 @@ impl Table {
     }
 
     pub fn check_violation(&self, check: &Check) -> SqlError {
-        SqlState::CHECK_VIOLATION
-            .error(format!("new row for relation \"{}\" violates check constraint \"{}\"", self.name, check.name))
+        SqlState::CHECK_VIOLATION.error(format!(
+            "new row for relation \"{}\" violates check constraint \"{}\"",
+            self.name, check.name
+        ))
     }
 
     /// Values of the visible columns at some positions, as an error shows them.
-    pub fn display<'v>(&self, values: impl Iterator<Item = (usize, &'v Value)>, time_zone: TimeZone) -> String {
+    pub fn display<'v>(
+        &self,
+        values: impl Iterator<Item = (usize, &'v Value)>,
+        time_zone: TimeZone,
+    ) -> String {
         let visible = values.filter(|&(position, _)| !self.columns[position].hidden);
-        let shown = visible.map(|(position, value)| display_value(value, self.columns[position].sql_type, time_zone));
+        let shown =
+            visible.map(|(position, value)| display_value(value, self.columns[position].sql_type, time_zone));
         shown.collect::<Vec<_>>().join(", ")
     }
 }

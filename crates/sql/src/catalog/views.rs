@@ -45,14 +45,23 @@ impl Scope {
         depth: usize,
     ) -> Result<(datafusion::logical_expr::LogicalPlan, Vec<RelationColumn>)> {
         if depth > DEEPEST_VIEW {
-            return Err(SqlState::new("42P17").error(format!("view \"{name}\" is recursive, or nested too deeply")));
+            return Err(
+                SqlState::new("42P17").error(format!("view \"{name}\" is recursive, or nested too deeply"))
+            );
         }
         let names = ViewScope { scope: self, bindings: &view.bindings, depth };
         let mut planner = Planner::new(&names, self.context, &[]);
         let planned = planner.query(&*syntax::parse_query(&view.query)?)?;
         self.notes.lock().dependencies.is_momentary |= planner.is_momentary();
-        if !planned.columns.iter().map(|column| column.sql_type).eq(view.columns.iter().map(|column| column.1)) {
-            return Err(SqlState::UNDEFINED_COLUMN.error(format!("a column of view \"{name}\" no longer exists")));
+        if !planned
+            .columns
+            .iter()
+            .map(|column| column.sql_type)
+            .eq(view.columns.iter().map(|column| column.1))
+        {
+            return Err(
+                SqlState::UNDEFINED_COLUMN.error(format!("a column of view \"{name}\" no longer exists"))
+            );
         }
         let fields = planned.plan.schema().columns().into_iter().zip(&view.columns);
         let named: Vec<_> = fields.map(|(field, (name, _))| Expr::Column(field).alias(name)).collect();
@@ -75,7 +84,9 @@ struct ViewScope<'s> {
 
 impl dialect::Catalog for ViewScope<'_> {
     fn relation(&self, name: &[String]) -> Result<Option<dialect::Relation>> {
-        let Some(binding) = self.bindings.iter().find(|binding| binding.written == name) else { return Ok(None) };
+        let Some(binding) = self.bindings.iter().find(|binding| binding.written == name) else {
+            return Ok(None);
+        };
         let relation = self.scope.find_oid(binding.oid)?;
         relation.map(|relation| self.scope.describe(relation, &binding.columns, self.depth + 1)).transpose()
     }
@@ -88,7 +99,11 @@ impl dialect::Catalog for ViewScope<'_> {
         self.scope.table_function(name, arguments)
     }
 
-    fn session_function(&self, name: &str, arguments: &[ScalarValue]) -> Result<Option<(ScalarValue, SqlType)>> {
+    fn session_function(
+        &self,
+        name: &str,
+        arguments: &[ScalarValue],
+    ) -> Result<Option<(ScalarValue, SqlType)>> {
         self.scope.session_function(name, arguments)
     }
 }

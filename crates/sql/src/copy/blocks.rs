@@ -1,7 +1,7 @@
 //! Cutting a client's stream, whose chunks end anywhere, into blocks that hold whole rows.
 
 use bytes::{Buf, Bytes, BytesMut};
-use memchr::{memchr2_iter, memchr_iter, memrchr_iter};
+use memchr::{memchr_iter, memchr2_iter, memrchr_iter};
 use understudy_dialect::{Result, SqlError, SqlState};
 
 use super::{SIGNATURE, malformed};
@@ -54,10 +54,15 @@ impl Cutter {
         if !std::mem::take(&mut self.awaits_signature) {
             return Ok(());
         }
-        let mut rest = self.pending.strip_prefix(SIGNATURE).ok_or_else(|| malformed("COPY file signature not recognized"))?;
+        let mut rest = self
+            .pending
+            .strip_prefix(SIGNATURE)
+            .ok_or_else(|| malformed("COPY file signature not recognized"))?;
         let header = rest.try_get_u32().and_then(|flags| Ok((flags, rest.try_get_u32()? as usize)));
         match header {
-            Ok((flags, _)) if flags >> 16 != 0 => Err(SqlError::unsupported("a flag in the header of binary COPY data")),
+            Ok((flags, _)) if flags >> 16 != 0 => {
+                Err(SqlError::unsupported("a flag in the header of binary COPY data"))
+            }
             Ok((_, extension)) if extension <= rest.len() => {
                 self.pending.advance(SIGNATURE.len() + 8 + extension);
                 Ok(())

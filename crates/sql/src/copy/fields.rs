@@ -28,7 +28,8 @@ pub struct Field<'f> {
 impl<'b> Fields<'b> {
     pub fn new(block: &'b [u8], options: &'b CopyOptions) -> Fields<'b> {
         let escaping = if options.format == CopyFormat::Csv { options.quote } else { b'\\' };
-        let is_special = std::array::from_fn(|byte| [options.delimiter, escaping, b'\n', b'\r'].contains(&(byte as u8)));
+        let is_special =
+            std::array::from_fn(|byte| [options.delimiter, escaping, b'\n', b'\r'].contains(&(byte as u8)));
         Fields { rest: block, options, is_special, unescaped: Vec::new(), remaining: 0, has_ended: false }
     }
 
@@ -44,7 +45,10 @@ impl<'b> Fields<'b> {
             }
             (self.remaining, self.has_ended) = (count as usize, count == -1);
         } else {
-            self.has_ended = matches!(self.rest, [b'\\', b'.'] | [b'\\', b'.', b'\n', ..] | [b'\\', b'.', b'\r', b'\n', ..]);
+            self.has_ended = matches!(
+                self.rest,
+                [b'\\', b'.'] | [b'\\', b'.', b'\n', ..] | [b'\\', b'.', b'\r', b'\n', ..]
+            );
         }
         Ok(!self.has_ended)
     }
@@ -66,7 +70,9 @@ impl<'b> Fields<'b> {
             [] => (true, 0),
             [b'\n', ..] => (true, 1),
             [b'\r', b'\n', ..] => (true, 2),
-            [b'\r', ..] => return Err(malformed("carriage return found in data, neither quoted nor escaped")),
+            [b'\r', ..] => {
+                return Err(malformed("carriage return found in data, neither quoted nor escaped"));
+            }
             _ => (false, 1),
         };
         self.rest = &rest[length + terminator..];
@@ -80,7 +86,11 @@ impl<'b> Fields<'b> {
 
     fn binary_field(&mut self) -> Result<Field<'_>> {
         let length = self.rest.try_get_i32().map_err(|_| truncated())?;
-        let size = if length == -1 { 0 } else { usize::try_from(length).map_err(|_| malformed("invalid field size"))? };
+        let size = if length == -1 {
+            0
+        } else {
+            usize::try_from(length).map_err(|_| malformed("invalid field size"))?
+        };
         let (bytes, rest) = self.rest.split_at_checked(size).ok_or_else(truncated)?;
         (self.rest, self.remaining) = (rest, self.remaining - 1);
         Ok(Field { bytes, is_null: length == -1, is_last: self.remaining == 0 })
@@ -115,8 +125,13 @@ impl<'b> Fields<'b> {
                 [] => return at,
                 [byte, ..] if self.ends_field(byte) => return at,
                 [b'\\', b'0'..=b'7', ..] => number(&self.rest[at + 1..], 8, 3, 1),
-                [b'\\', b'x', digit, ..] if digit.is_ascii_hexdigit() => number(&self.rest[at + 2..], 16, 2, 2),
-                [b'\\', letter, ..] => (super::ESCAPES.iter().find(|escape| escape.0 == letter).map_or(letter, |escape| escape.1), 2),
+                [b'\\', b'x', digit, ..] if digit.is_ascii_hexdigit() => {
+                    number(&self.rest[at + 2..], 16, 2, 2)
+                }
+                [b'\\', letter, ..] => (
+                    super::ESCAPES.iter().find(|escape| escape.0 == letter).map_or(letter, |escape| escape.1),
+                    2,
+                ),
                 [byte, ..] => (byte, 1),
             };
             self.unescaped.push(byte);
@@ -128,7 +143,8 @@ impl<'b> Fields<'b> {
 /// The byte that some digits stand for, and the length of their escape.
 fn number(text: &[u8], radix: u32, most_digits: usize, prefix: usize) -> (u8, usize) {
     let digits = text.iter().take(most_digits).map_while(|&digit| char::from(digit).to_digit(radix));
-    let (value, length) = digits.fold((0, prefix), |(value, length), digit| (value * radix + digit, length + 1));
+    let (value, length) =
+        digits.fold((0, prefix), |(value, length), digit| (value * radix + digit, length + 1));
     (value as u8, length)
 }
 

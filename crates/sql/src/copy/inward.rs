@@ -68,7 +68,12 @@ struct BadRow {
 }
 
 impl CopyIn {
-    pub async fn start(work: &mut Work<'_>, table: &Name, columns: &[String], options: &CopyOptions) -> Result<CopyIn> {
+    pub async fn start(
+        work: &mut Work<'_>,
+        table: &Name,
+        columns: &[String],
+        options: &CopyOptions,
+    ) -> Result<CopyIn> {
         let scope = work.scope();
         let decoder = Arc::new(Decoder::new(&scope, table, columns, options)?);
         let table = &decoder.rules.table;
@@ -76,14 +81,25 @@ impl CopyIn {
         scope.notes.lock().dependencies.declare_private(work.transaction);
         let grant = work.transaction.bulk_grant(&table.shape).await.map_err(failed)?;
         let database = work.database.clone();
-        let writer = BulkWriter::new(database.host().clone(), database.council().clone(), grant, WRITER_BYTES);
+        let writer =
+            BulkWriter::new(database.host().clone(), database.council().clone(), grant, WRITER_BYTES);
         let (blocks, decoded) = mpsc::channel(BLOCKS_IN_FLIGHT);
         let writer = AbortOnDropHandle::new(tokio::spawn(write(decoder.clone(), decoded, writer)));
-        Ok(CopyIn { database, decoder, cutter: Cutter::new(options.clone()), awaits_header: options.header, blocks, writer })
+        Ok(CopyIn {
+            database,
+            decoder,
+            cutter: Cutter::new(options.clone()),
+            awaits_header: options.header,
+            blocks,
+            writer,
+        })
     }
 
     pub fn response(&self) -> Response {
-        Response::CopyIn { format: self.decoder.options.format.of_values(), columns: self.decoder.given.len() }
+        Response::CopyIn {
+            format: self.decoder.options.format.of_values(),
+            columns: self.decoder.given.len(),
+        }
     }
 
     pub async fn feed(&mut self, chunk: Bytes) -> Result<()> {
@@ -108,7 +124,8 @@ impl CopyIn {
         let Ok(slot) = self.blocks.reserve().await else {
             return (&mut self.writer).await.map_err(SqlError::internal)?.map(drop);
         };
-        let (database, decoder, has_header) = (self.database.clone(), self.decoder.clone(), std::mem::take(&mut self.awaits_header));
+        let (database, decoder, has_header) =
+            (self.database.clone(), self.decoder.clone(), std::mem::take(&mut self.awaits_header));
         let decoding = async move { database.compute(move || decoder.decode(&block, has_header)).await };
         slot.send(AbortOnDropHandle::new(tokio::spawn(decoding)));
         Ok(())
@@ -125,7 +142,8 @@ async fn write(
     let (mut lines, mut has_ended) = (0, false);
     while let Some(block) = blocks.recv().await {
         if !has_ended {
-            let block = block.await.map_err(SqlError::internal)??.map_err(|bad| decoder.locate(bad, lines))?;
+            let block =
+                block.await.map_err(SqlError::internal)??.map_err(|bad| decoder.locate(bad, lines))?;
             (lines, has_ended) = (lines + block.lines, block.ends_data);
             if block.rows.num_rows() > 0 {
                 writer.write(BulkAction::Insert, block.rows).await.map_err(failure)?;
@@ -140,10 +158,21 @@ impl Decoder {
         let (table, compiler) = (scope.writable_table(table)?, &mut Compiler::new(scope, &[]));
         let positions = table.positions(columns)?;
         let names: Vec<_> = positions.iter().map(|&position| &*table.columns[position].name).collect();
-        let forced = named_by(&options.force_null, &names)?.into_iter().zip(named_by(&options.force_not_null, &names)?);
-        let given = positions.iter().zip(forced).map(|(&position, (force_null, force_not_null))| Given { position, force_null, force_not_null });
+        let forced = named_by(&options.force_null, &names)?
+            .into_iter()
+            .zip(named_by(&options.force_not_null, &names)?);
+        let given = positions.iter().zip(forced).map(|(&position, (force_null, force_not_null))| Given {
+            position,
+            force_null,
+            force_not_null,
+        });
         let absent = (0..table.columns.len()).filter(|position| !positions.contains(position));
-        let default = |position| Ok((position, compiler.formula(&table.default_of(position)?, &[], Some(&table.target(position)))?));
+        let default = |position| {
+            Ok((
+                position,
+                compiler.formula(&table.default_of(position)?, &[], Some(&table.target(position)))?,
+            ))
+        };
         Ok(Decoder {
             given: given.collect(),
             defaults: absent.map(default).collect::<Result<_>>()?,
@@ -155,7 +184,11 @@ impl Decoder {
 
     fn decode(&self, block: &[u8], has_header: bool) -> Result<Block, BadRow> {
         let column = |given: &Given| {
-            ColumnDecoder::new(self.rules.table.columns[given.position].sql_type, self.options.format.of_values(), self.context)
+            ColumnDecoder::new(
+                self.rules.table.columns[given.position].sql_type,
+                self.options.format.of_values(),
+                self.context,
+            )
         };
         let mut columns: Vec<_> = self.given.iter().map(column).collect();
         let (mut fields, mut line) = (Fields::new(block, &self.options), 0);
@@ -166,11 +199,17 @@ impl Decoder {
         }
         let first_row = line;
         while fields.start_row().map_err(bad(line, None))? {
-            self.decode_row(&mut fields, &mut columns).map_err(|(column, error)| BadRow { line, column, error })?;
+            self.decode_row(&mut fields, &mut columns).map_err(|(column, error)| BadRow {
+                line,
+                column,
+                error,
+            })?;
             line += 1;
         }
         let count = (line - first_row) as usize;
-        let arrays = self.complete(columns.iter_mut().map(ColumnDecoder::finish), count).map_err(bad(first_row, None))?;
+        let arrays = self
+            .complete(columns.iter_mut().map(ColumnDecoder::finish), count)
+            .map_err(bad(first_row, None))?;
         let violation = self.rules.violation(Inputs::Arrays(&arrays, count), Arguments::none(self.context));
         if let Some((index, error)) = violation.map_err(bad(first_row, None))? {
             return Err(BadRow { line: first_row + index as u64, column: None, error });
@@ -180,7 +219,11 @@ impl Decoder {
     }
 
     /// An error comes with the position of its column, if it is about one value.
-    fn decode_row(&self, fields: &mut Fields, columns: &mut [ColumnDecoder]) -> Result<(), (Option<usize>, SqlError)> {
+    fn decode_row(
+        &self,
+        fields: &mut Fields,
+        columns: &mut [ColumnDecoder],
+    ) -> Result<(), (Option<usize>, SqlError)> {
         let mut is_over = false;
         for (given, column) in self.given.iter().zip(columns) {
             if is_over {
@@ -214,7 +257,8 @@ impl Decoder {
 
     fn locate(&self, BadRow { line, column, error }: BadRow, lines_before: u64) -> SqlError {
         let table = &self.rules.table;
-        let column = column.map_or(String::new(), |position| format!(", column {}", table.columns[position].name));
+        let column =
+            column.map_or(String::new(), |position| format!(", column {}", table.columns[position].name));
         let place = format!("COPY {}, line {}{column}", table.name, lines_before + line + 1);
         let detail = error.detail.as_ref().map_or(place.clone(), |detail| format!("{place}: {detail}"));
         error.with_detail(detail)

@@ -18,7 +18,8 @@ pub use outward::CopyOut;
 const SIGNATURE: &[u8] = b"PGCOPY\n\xff\r\n\0";
 
 /// In the text format, each letter that may follow a backslash, and the byte that they stand for.
-const ESCAPES: [(u8, u8); 6] = [(b'b', 8), (b'f', 12), (b'n', b'\n'), (b'r', b'\r'), (b't', b'\t'), (b'v', 11)];
+const ESCAPES: [(u8, u8); 6] =
+    [(b'b', 8), (b'f', 12), (b'n', b'\n'), (b'r', b'\r'), (b't', b'\t'), (b'v', 11)];
 
 fn malformed(message: impl Into<String>) -> SqlError {
     SqlState::BAD_COPY_FILE_FORMAT.error(message)
@@ -27,7 +28,12 @@ fn malformed(message: impl Into<String>) -> SqlError {
 /// For each of the copied columns, whether an option such as `FORCE_QUOTE` names it.
 fn named_by(option: &[String], columns: &[&str]) -> Result<Vec<bool>> {
     match option.iter().find(|name| *name != "*" && !columns.contains(&name.as_str())) {
-        Some(name) => Err(SqlState::INVALID_COLUMN_REFERENCE.error(format!("column \"{name}\" is not referenced by COPY"))),
-        None => Ok(columns.iter().map(|column| option.iter().any(|name| name == "*" || name == column)).collect()),
+        Some(name) => {
+            Err(SqlState::INVALID_COLUMN_REFERENCE
+                .error(format!("column \"{name}\" is not referenced by COPY")))
+        }
+        None => {
+            Ok(columns.iter().map(|column| option.iter().any(|name| name == "*" || name == column)).collect())
+        }
     }
 }

@@ -30,15 +30,31 @@ struct Encoder {
 }
 
 impl CopyOut {
-    pub(crate) fn new(database: Database, rows: Rows, options: &CopyOptions, time_zone: TimeZone) -> Result<CopyOut> {
+    pub(crate) fn new(
+        database: Database,
+        rows: Rows,
+        options: &CopyOptions,
+        time_zone: TimeZone,
+    ) -> Result<CopyOut> {
         let names: Vec<_> = rows.columns.iter().map(|column| &*column.name).collect();
         let force_quote = named_by(&options.force_quote, &names)?;
-        let encoder = Encoder { options: options.clone(), columns: rows.columns.clone(), force_quote, time_zone };
+        let encoder =
+            Encoder { options: options.clone(), columns: rows.columns.clone(), force_quote, time_zone };
         let (header, trailer) = match options.format {
-            CopyFormat::Binary => (Some([SIGNATURE, &[0; 8]].concat().into()), Some(Bytes::from_static(&[0xff; 2]))),
+            CopyFormat::Binary => {
+                (Some([SIGNATURE, &[0; 8]].concat().into()), Some(Bytes::from_static(&[0xff; 2])))
+            }
             _ => (options.header.then(|| encoder.header()), None),
         };
-        Ok(CopyOut { database, rows, encoder: Arc::new(encoder), header, trailer, has_ended: false, count: 0 })
+        Ok(CopyOut {
+            database,
+            rows,
+            encoder: Arc::new(encoder),
+            header,
+            trailer,
+            has_ended: false,
+            count: 0,
+        })
     }
 
     pub fn format(&self) -> Format {

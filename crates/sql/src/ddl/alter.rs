@@ -22,9 +22,17 @@ use crate::syntax::{Alteration, ColumnSpec, Constraint, Kind, Name};
 use crate::work::Work;
 
 impl Work<'_> {
-    pub(super) async fn alter(&mut self, kind: Kind, name: &Name, if_exists: bool, alterations: &[Alteration]) -> Result<()> {
+    pub(super) async fn alter(
+        &mut self,
+        kind: Kind,
+        name: &Name,
+        if_exists: bool,
+        alterations: &[Alteration],
+    ) -> Result<()> {
         let mut relation = match self.scope().require(name) {
-            Err(missing) if missing.state == SqlState::UNDEFINED_TABLE => return self.client.excuse(missing, if_exists),
+            Err(missing) if missing.state == SqlState::UNDEFINED_TABLE => {
+                return self.client.excuse(missing, if_exists);
+            }
             found => found?,
         };
         // As in PostgreSQL, `ALTER TABLE` may rename a view.
@@ -42,7 +50,12 @@ impl Work<'_> {
         Ok(())
     }
 
-    fn rename(&mut self, relation: &mut Relation, schema: Option<&String>, name: Option<&String>) -> Result<()> {
+    fn rename(
+        &mut self,
+        relation: &mut Relation,
+        schema: Option<&String>,
+        name: Option<&String>,
+    ) -> Result<()> {
         let wanted = [schema.unwrap_or(&relation.schema).clone(), name.unwrap_or(&relation.name).clone()];
         let (schema, name) = self.scope().place(&wanted, false)?;
         if schema.starts_with(catalog::TEMPORARY_PREFIX) != relation.is_temporary() {
@@ -96,7 +109,8 @@ impl Work<'_> {
             Alteration::SetNotNull { column, not_null } => {
                 let id = table.column_mut(column)?.id;
                 if !not_null && table.key_name.is_some() && table.key.contains(&id) {
-                    return Err(SqlState::INVALID_TABLE_DEFINITION.error(format!("column \"{column}\" is in a primary key")));
+                    return Err(SqlState::INVALID_TABLE_DEFINITION
+                        .error(format!("column \"{column}\" is in a primary key")));
                 }
                 if !std::mem::replace(&mut table.column_mut(column)?.not_null, *not_null) && *not_null {
                     self.prove_constraints(relation).await?;
@@ -107,7 +121,8 @@ impl Work<'_> {
                 return Err(SqlError::unsupported("dropping a primary key"));
             }
             Alteration::DropConstraint { name, if_exists } if !table.has_constraint(name) => {
-                let message = format!("constraint \"{name}\" of relation \"{}\" does not exist", relation.name);
+                let message =
+                    format!("constraint \"{name}\" of relation \"{}\" does not exist", relation.name);
                 self.client.excuse(SqlState::UNDEFINED_OBJECT.error(message), *if_exists)?;
             }
             Alteration::DropConstraint { name, .. } => table.checks.retain(|check| check.name != *name),
@@ -119,7 +134,9 @@ impl Work<'_> {
     fn value_for_old_rows(&self, column: &ColumnSpec) -> Result<Value> {
         let Some(default) = &column.default else { return Ok(Value::Null) };
         match default_formula(&self.scope(), &column.name, column.sql_type, default)? {
-            formula if formula.is_volatile() => Err(SqlError::unsupported("adding a column with a volatile default")),
+            formula if formula.is_volatile() => {
+                Err(SqlError::unsupported("adding a column with a volatile default"))
+            }
             formula => formula.value(Arguments::none(self.context)),
         }
     }
@@ -159,7 +176,8 @@ impl Work<'_> {
         let tested = checked(&mut Compiler::new(&scope, &[]), &table, scan(&table, all.clone())?, &all)?;
         let first = datafusion::logical_expr::Expr::Column(tested.schema().columns().remove(0));
         let count = datafusion::functions_aggregate::count::count(first);
-        let counted = LogicalPlanBuilder::new(tested).aggregate(Vec::<datafusion::logical_expr::Expr>::new(), [count])?;
+        let counted = LogicalPlanBuilder::new(tested)
+            .aggregate(Vec::<datafusion::logical_expr::Expr>::new(), [count])?;
         let query = self.database.optimize(counted.build()?).await?;
         self.next_statement().await?;
         self.stream(&query).await?.try_for_each(|_| async { Ok(()) }).await
@@ -169,12 +187,16 @@ impl Work<'_> {
     async fn drop_broken_views(&mut self, table: &Relation, column: &str, cascade: bool) -> Result<()> {
         let scope = self.scope();
         let is_broken = |relation: &Relation| match &relation.body {
-            Body::View(view) => relation.depends_on(table.oid) && scope.bind_view(&relation.name, view, 0).is_err(),
+            Body::View(view) => {
+                relation.depends_on(table.oid) && scope.bind_view(&relation.name, view, 0).is_err()
+            }
             Body::Table(_) => false,
         };
         let broken: Vec<_> = catalog::relations(&scope.catalog)?.into_iter().filter(is_broken).collect();
         match broken.first() {
-            Some(view) if !cascade => Err(super::drop::still_needed(&format!("column {column} of table {}", table.name), view)),
+            Some(view) if !cascade => {
+                Err(super::drop::still_needed(&format!("column {column} of table {}", table.name), view))
+            }
             _ => self.drop_relations(broken, true).await,
         }
     }
@@ -182,7 +204,9 @@ impl Work<'_> {
 
 fn drop_column(table: &mut TableDefinition, id: ColumnId, name: &str) -> Result<()> {
     if table.key.contains(&id) || table.order.contains(&id) {
-        return Err(SqlError::unsupported(format!("dropping column \"{name}\", by which the table is keyed, distributed or ordered,")));
+        return Err(SqlError::unsupported(format!(
+            "dropping column \"{name}\", by which the table is keyed, distributed or ordered,"
+        )));
     }
     table.columns.retain(|column| column.id != id);
     table.checks.retain(|check| check.columns.iter().all(|(used, _)| *used != id));

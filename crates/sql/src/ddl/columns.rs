@@ -39,7 +39,9 @@ impl TableDefinition {
         self.ensure_unused(&spec.name)?;
         spec.sql_type.column_type()?;
         if self.columns.len() >= MOST_COLUMNS {
-            return Err(SqlState::new("54011").error(format!("tables can have at most {MOST_COLUMNS} columns")));
+            return Err(
+                SqlState::new("54011").error(format!("tables can have at most {MOST_COLUMNS} columns"))
+            );
         }
         self.push(spec, missing);
         Ok(())
@@ -71,7 +73,10 @@ impl TableDefinition {
             }
         } else {
             let name = ColumnDefinition::ROW_ID.to_owned();
-            let row_id = self.push(&ColumnSpec { name, sql_type: SqlType::Bytea, not_null: false, default: None }, Value::Null);
+            let row_id = self.push(
+                &ColumnSpec { name, sql_type: SqlType::Bytea, not_null: false, default: None },
+                Value::Null,
+            );
             self.key = self.distribution.iter().copied().chain([row_id]).collect();
         }
         for list in [&mut self.distribution, &mut self.order].into_iter().filter(|list| list.is_empty()) {
@@ -87,7 +92,9 @@ impl TableDefinition {
                 Err(SqlState::DUPLICATE_COLUMN.error(format!("column \"{name}\" appears twice in {clause}")))
             } else if !column.sql_type.can_be_key() {
                 Err(SqlError::unsupported(format!("a column of type {} in {clause}", column.sql_type))
-                    .with_hint("Equal values of this type can be stored differently. Those of numeric(p, s) cannot."))
+                    .with_hint(
+                        "Equal values of this type can be stored differently. Those of numeric(p, s) cannot.",
+                    ))
             } else {
                 Ok(column.id)
             }
@@ -99,10 +106,21 @@ impl TableDefinition {
         self.key_name.as_deref() == Some(name) || self.checks.iter().any(|check| check.name == name)
     }
 
-    pub(super) fn add_check(&mut self, scope: &Scope, table: &str, name: Option<&str>, condition: &str) -> Result<()> {
-        let described = |column: &ColumnDefinition| RelationColumn { name: column.name.clone(), sql_type: column.sql_type, hidden: false };
+    pub(super) fn add_check(
+        &mut self,
+        scope: &Scope,
+        table: &str,
+        name: Option<&str>,
+        condition: &str,
+    ) -> Result<()> {
+        let described = |column: &ColumnDefinition| RelationColumn {
+            name: column.name.clone(),
+            sql_type: column.sql_type,
+            hidden: false,
+        };
         let all: Vec<_> = self.columns.iter().map(described).collect();
-        let formula = stored_formula(scope, condition, |compiler, expr| compiler.condition(expr, &[(table, &all)]))?;
+        let formula =
+            stored_formula(scope, condition, |compiler, expr| compiler.condition(expr, &[(table, &all)]))?;
         let used = formula.columns().into_iter().map(|position| &self.columns[position]);
         let columns: Vec<_> = used.map(|column| (column.id, column.name.clone())).collect();
         let stem = match &columns[..] {
@@ -124,7 +142,12 @@ impl TableDefinition {
 }
 
 /// Compiles a column's default, which shows that it can be assigned to the column.
-pub(super) fn default_formula(scope: &Scope, column: &str, sql_type: SqlType, default: &str) -> Result<Formula> {
+pub(super) fn default_formula(
+    scope: &Scope,
+    column: &str,
+    sql_type: SqlType,
+    default: &str,
+) -> Result<Formula> {
     let target = ResultColumn { name: column.to_owned(), sql_type };
     stored_formula(scope, default, |compiler, expr| compiler.formula(expr, &[], Some(&target)))
 }

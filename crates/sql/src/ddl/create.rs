@@ -29,13 +29,20 @@ impl Work<'_> {
             Some(query) => Some(self.bind_query(query.clone()).await?.0),
             None => None,
         };
-        let selected = planned.as_ref().map(|planned| result_columns(planned, &new.column_names)).transpose()?;
-        let selected = selected.into_iter().flatten().map(|(name, sql_type)| ColumnSpec { name, sql_type, not_null: false, default: None });
+        let selected =
+            planned.as_ref().map(|planned| result_columns(planned, &new.column_names)).transpose()?;
+        let selected = selected.into_iter().flatten().map(|(name, sql_type)| ColumnSpec {
+            name,
+            sql_type,
+            not_null: false,
+            default: None,
+        });
         let columns: Vec<_> = new.columns.iter().cloned().chain(selected).collect();
 
         let mut definition = TableDefinition::empty(self.transaction.create_table().await.map_err(failed)?);
         fill_in(&mut definition, &self.scope(), &name, &columns, new)?;
-        let relation = Relation { oid: Oid::numbered(definition.id.0), schema, name, body: Body::Table(definition) };
+        let relation =
+            Relation { oid: Oid::numbered(definition.id.0), schema, name, body: Body::Table(definition) };
         self.store(&relation);
         match planned.filter(|_| !new.with_no_data) {
             Some(planned) => self.fill(Table::new(relation)?, planned.plan).await.map(Some),
@@ -78,7 +85,11 @@ impl Work<'_> {
             temporary |= scope.find_oid(binding.oid)?.is_some_and(|relation| relation.is_temporary());
         }
         let (schema, name) = scope.place(&new.name, temporary)?;
-        let view = ViewDefinition { query: new.query.clone(), columns: result_columns(&planned, &new.column_names)?, bindings };
+        let view = ViewDefinition {
+            query: new.query.clone(),
+            columns: result_columns(&planned, &new.column_names)?,
+            bindings,
+        };
         let oid = match scope.find_in(&schema, &name)?.filter(|_| new.or_replace) {
             Some(old) => ensure_replaceable(&old, &view).map(|()| old.oid)?,
             None => {
@@ -104,7 +115,13 @@ impl Work<'_> {
     }
 }
 
-fn fill_in(definition: &mut TableDefinition, scope: &Scope, table: &str, columns: &[ColumnSpec], new: &NewTable) -> Result<()> {
+fn fill_in(
+    definition: &mut TableDefinition,
+    scope: &Scope,
+    table: &str,
+    columns: &[ColumnSpec],
+    new: &NewTable,
+) -> Result<()> {
     for column in columns {
         definition.add_column(column, Value::Null)?;
         if let Some(default) = &column.default {
@@ -114,9 +131,13 @@ fn fill_in(definition: &mut TableDefinition, scope: &Scope, table: &str, columns
     let mut primary_key = None;
     for constraint in &new.constraints {
         match constraint {
-            Constraint::Check { name, condition } => definition.add_check(scope, table, name.as_deref(), condition)?,
+            Constraint::Check { name, condition } => {
+                definition.add_check(scope, table, name.as_deref(), condition)?
+            }
             Constraint::PrimaryKey { .. } if primary_key.is_some() => return Err(second_primary_key(table)),
-            Constraint::PrimaryKey { name, columns } => primary_key = Some((key_name(table, name), &columns[..])),
+            Constraint::PrimaryKey { name, columns } => {
+                primary_key = Some((key_name(table, name), &columns[..]))
+            }
         }
     }
     definition.arrange(primary_key, &new.distributed_by, &new.order_by)
@@ -127,7 +148,8 @@ pub(super) fn key_name(table: &str, written: &Option<String>) -> String {
 }
 
 pub(super) fn second_primary_key(table: &str) -> SqlError {
-    SqlState::INVALID_TABLE_DEFINITION.error(format!("multiple primary keys for table \"{table}\" are not allowed"))
+    SqlState::INVALID_TABLE_DEFINITION
+        .error(format!("multiple primary keys for table \"{table}\" are not allowed"))
 }
 
 pub(super) fn without_parameters(planner: &Planner) -> Result<()> {
@@ -146,7 +168,9 @@ fn result_columns(planned: &PlannedQuery, names: &[String]) -> Result<Vec<(Strin
     for (index, column) in planned.columns.iter().enumerate() {
         let name = names.get(index).unwrap_or(&column.name);
         if columns.iter().any(|(earlier, _)| earlier == name) {
-            return Err(SqlState::DUPLICATE_COLUMN.error(format!("column \"{name}\" specified more than once")));
+            return Err(
+                SqlState::DUPLICATE_COLUMN.error(format!("column \"{name}\" specified more than once"))
+            );
         }
         columns.push((name.clone(), column.sql_type));
     }

@@ -15,7 +15,13 @@ use crate::work::Work;
 const SWEEP_PAUSE: Duration = Duration::from_secs(5);
 
 impl Work<'_> {
-    pub(super) async fn drop(&mut self, kind: Kind, names: &[Name], if_exists: bool, cascade: bool) -> Result<()> {
+    pub(super) async fn drop(
+        &mut self,
+        kind: Kind,
+        names: &[Name],
+        if_exists: bool,
+        cascade: bool,
+    ) -> Result<()> {
         let mut doomed = Vec::new();
         for name in names {
             if kind == Kind::Schema {
@@ -24,7 +30,8 @@ impl Work<'_> {
                 relation.expect_kind(kind)?;
                 doomed.push(relation);
             } else {
-                let missing = SqlState::UNDEFINED_TABLE.error(format!("{kind} \"{}\" does not exist", name.join(".")));
+                let missing =
+                    SqlState::UNDEFINED_TABLE.error(format!("{kind} \"{}\" does not exist", name.join(".")));
                 self.client.excuse(missing, if_exists)?;
             }
         }
@@ -113,6 +120,9 @@ pub fn sweep_schemas(database: &Database, is_abandoned: impl Fn(&str) -> bool + 
 
 fn remove_within(transaction: &mut Transaction, is_doomed: impl Fn(&str) -> bool) -> Result<()> {
     let relations = catalog::relations(transaction.catalog())?;
-    relations.iter().filter(|relation| is_doomed(&relation.schema)).for_each(|relation| catalog::remove(transaction, relation));
+    relations
+        .iter()
+        .filter(|relation| is_doomed(&relation.schema))
+        .for_each(|relation| catalog::remove(transaction, relation));
     Ok(())
 }

@@ -30,11 +30,15 @@ impl Work<'_> {
                 }
             }
             Definition::CreateView(view) => self.create_view(view).await?,
-            Definition::CreateSchema { name, if_not_exists } => self.create_schema(name, *if_not_exists).await?,
+            Definition::CreateSchema { name, if_not_exists } => {
+                self.create_schema(name, *if_not_exists).await?
+            }
             Definition::Alter { kind, name, if_exists, alterations } => {
                 self.alter(*kind, name, *if_exists, alterations).await?;
             }
-            Definition::Drop { kind, names, if_exists, cascade } => self.drop(*kind, names, *if_exists, *cascade).await?,
+            Definition::Drop { kind, names, if_exists, cascade } => {
+                self.drop(*kind, names, *if_exists, *cascade).await?
+            }
             Definition::Truncate(names) => self.truncate(names).await?,
         }
         Ok(tag)

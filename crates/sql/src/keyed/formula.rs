@@ -79,7 +79,12 @@ impl<'s> Compiler<'s> {
     }
 
     /// With a `target`, the value is converted as by an assignment to that column.
-    pub fn formula(&mut self, expr: &ast::Expr, tables: &Tables, target: Option<&ResultColumn>) -> Result<Formula> {
+    pub fn formula(
+        &mut self,
+        expr: &ast::Expr,
+        tables: &Tables,
+        target: Option<&ResultColumn>,
+    ) -> Result<Formula> {
         let Typed { expr: bound, sql_type } = self.planner.expression(expr, tables, target)?;
         let is_storable = sql_type.column_type().is_ok();
         let form = match (&bound, parameter_index(expr)) {
@@ -94,7 +99,11 @@ impl<'s> Compiler<'s> {
     }
 
     pub fn condition(&mut self, expr: &ast::Expr, tables: &Tables) -> Result<Formula> {
-        self.formula(expr, tables, Some(&ResultColumn { name: "condition".to_owned(), sql_type: SqlType::Bool }))
+        self.formula(
+            expr,
+            tables,
+            Some(&ResultColumn { name: "condition".to_owned(), sql_type: SqlType::Bool }),
+        )
     }
 
     fn computed(&self, bound: Expr, tables: &Tables) -> Result<Computed> {
@@ -114,7 +123,9 @@ impl<'s> Compiler<'s> {
                 Ok(field_for(Operand::Column(position, sql_type), sql_type.arrow()))
             }
             Expr::Placeholder(placeholder) => match (index_of(&placeholder.id), &placeholder.field) {
-                (Some(index), Some(field)) => Ok(field_for(Operand::Parameter(index), field.data_type().clone())),
+                (Some(index), Some(field)) => {
+                    Ok(field_for(Operand::Parameter(index), field.data_type().clone()))
+                }
                 _ => Err(SqlError::internal(format!("parameter {} has no type", placeholder.id)).into()),
             },
             _ => Ok(Transformed::no(expr)),
@@ -132,7 +143,9 @@ impl Formula {
         match &self.form {
             Form::Column(position) => vec![*position],
             Form::Computed(computed) => (computed.operands.iter())
-                .filter_map(|operand| if let Operand::Column(position, _) = operand { Some(*position) } else { None })
+                .filter_map(
+                    |operand| if let Operand::Column(position, _) = operand { Some(*position) } else { None },
+                )
                 .collect(),
             Form::Constant(_) | Form::Parameter(..) => Vec::new(),
         }
@@ -174,7 +187,10 @@ impl Formula {
             Form::Computed(computed) => computed,
             Form::Constant(_) | Form::Parameter(..) => {
                 let value = self.value(arguments)?;
-                return Ok(array_of(self.sql_type.column_type()?, std::iter::repeat_n(&value, inputs.len()))?);
+                return Ok(array_of(
+                    self.sql_type.column_type()?,
+                    std::iter::repeat_n(&value, inputs.len()),
+                )?);
             }
         };
         let operand = |operand: &Operand| match *operand {
@@ -215,7 +231,9 @@ impl Inputs<'_> {
 
     fn column(self, position: usize, sql_type: SqlType) -> Result<ArrayRef> {
         match self {
-            Inputs::Rows(rows) => Ok(array_of(sql_type.column_type()?, rows.iter().map(|row| &row[position]))?),
+            Inputs::Rows(rows) => {
+                Ok(array_of(sql_type.column_type()?, rows.iter().map(|row| &row[position]))?)
+            }
             Inputs::Arrays(arrays, _) => Ok(arrays[position].clone()),
         }
     }
@@ -223,7 +241,9 @@ impl Inputs<'_> {
 
 pub fn stored_value(scalar: &ScalarValue) -> Result<Value> {
     Ok(match scalar {
-        ScalarValue::Int32(Some(integer)) | ScalarValue::Date32(Some(integer)) => Value::Integer((*integer).into()),
+        ScalarValue::Int32(Some(integer)) | ScalarValue::Date32(Some(integer)) => {
+            Value::Integer((*integer).into())
+        }
         ScalarValue::Int64(Some(integer)) => Value::Integer(*integer),
         ScalarValue::Utf8View(Some(text)) => Value::Text(text.clone()),
         ScalarValue::BinaryView(Some(bytes)) => Value::Bytes(bytes.clone()),
@@ -249,9 +269,11 @@ fn index_of(placeholder: &str) -> Option<usize> {
 }
 
 fn locate(tables: &Tables, wanted: &Column) -> Result<(usize, SqlType)> {
-    let columns = tables.iter().flat_map(|(table, columns)| columns.iter().map(move |column| (*table, column)));
+    let columns =
+        tables.iter().flat_map(|(table, columns)| columns.iter().map(move |column| (*table, column)));
     let is_wanted = |table: &str, column: &RelationColumn| {
-        column.name == wanted.name && wanted.relation.as_ref().is_some_and(|relation| relation.table() == table)
+        column.name == wanted.name
+            && wanted.relation.as_ref().is_some_and(|relation| relation.table() == table)
     };
     (columns.enumerate().find(|(_, (table, column))| is_wanted(table, column)))
         .map(|(position, (_, column))| (position, column.sql_type))

@@ -9,7 +9,7 @@ use understudy_transaction::Transaction;
 use super::source::rows_of;
 use super::update::Assignments;
 use super::{Arguments, Compiler, Effected, Formula, Inputs, Projection, Rules};
-use crate::error::{affected_twice, failed};
+use crate::error::{UPSERT, affected_twice, failed};
 use crate::plan::targets;
 use crate::syntax::{Action, Change, Effect, build};
 
@@ -27,7 +27,10 @@ enum OnConflict {
     Fail,
     Skip,
     /// Evaluated over the proposed row followed by the one that is there.
-    Update { condition: Option<Formula>, assignments: Assignments },
+    Update {
+        condition: Option<Formula>,
+        assignments: Assignments,
+    },
 }
 
 impl Insert {
@@ -40,7 +43,10 @@ impl Insert {
         let row = targets::RowPattern::new(&table, columns, written[0].len())?;
         let assigned: Vec<_> = (0..table.columns.len()).map(|position| table.target(position)).collect();
         let mut compile = |cells| -> Result<Vec<Formula>> {
-            row.complete(cells)?.zip(&assigned).map(|(cell, target)| compiler.formula(cell, &[], Some(target))).collect()
+            row.complete(cells)?
+                .zip(&assigned)
+                .map(|(cell, target)| compiler.formula(cell, &[], Some(target)))
+                .collect()
         };
         let rows = written.into_iter().map(&mut compile).collect::<Result<_>>()?;
         let both = [("excluded", &*table.columns), (&*change.alias, &*table.columns)];
@@ -49,7 +55,11 @@ impl Insert {
             Some(arm) => match &arm.effect {
                 Effect::Update(written) => OnConflict::Update {
                     assignments: Assignments::compile(compiler, &table, written, &both)?,
-                    condition: arm.condition.as_ref().map(|condition| compiler.condition(condition, &both)).transpose()?,
+                    condition: arm
+                        .condition
+                        .as_ref()
+                        .map(|condition| compiler.condition(condition, &both))
+                        .transpose()?,
                 },
                 _ => OnConflict::Skip,
             },
@@ -63,7 +73,8 @@ impl Insert {
         let proposed = self.proposed(arguments)?;
         let keys: Vec<Key> = proposed.iter().map(|row| shape.key_of(row)).collect();
         let present = transaction.lock(shape, &keys).await.map_err(failed)?;
-        let (mut taken, mut count, mut shown, mut conflicts) = (HashSet::default(), 0, Vec::new(), Vec::new());
+        let (mut taken, mut count, mut shown, mut conflicts) =
+            (HashSet::default(), 0, Vec::new(), Vec::new());
         for ((row, key), present) in proposed.into_iter().zip(&keys).zip(present) {
             match (&self.on_conflict, present, taken.insert(key)) {
                 (_, None, true) => {
@@ -73,7 +84,7 @@ impl Insert {
                 }
                 (OnConflict::Fail, ..) => return Err(table.duplicate_key(key, arguments.context.time_zone)),
                 (OnConflict::Skip, ..) => {}
-                (OnConflict::Update { .. }, None, false) => return Err(affected_twice("ON CONFLICT DO UPDATE")),
+                (OnConflict::Update { .. }, None, false) => return Err(affected_twice(UPSERT)),
                 (OnConflict::Update { .. }, Some(present), _) => conflicts.push([row, present].concat()),
             }
         }
@@ -81,14 +92,16 @@ impl Insert {
             condition.iter().try_for_each(|condition| condition.retain(&mut conflicts, arguments))?;
             let mut updated = HashSet::default();
             if !conflicts.iter().all(|pair| updated.insert(shape.key_of(pair))) {
-                return Err(affected_twice("ON CONFLICT DO UPDATE"));
+                return Err(affected_twice(UPSERT));
             }
             assignments.apply(transaction, &self.rules, &mut conflicts, arguments).await?;
             count += conflicts.len() as u64;
             if self.returning.is_some() {
                 // Clients match what is returned to what they sent by its order.
                 let inserted = shown.into_iter().map(|row| (shape.key_of(&row), row));
-                let updated = conflicts.into_iter().map(|pair| (shape.key_of(&pair), pair[shape.columns.len()..].to_vec()));
+                let updated = conflicts
+                    .into_iter()
+                    .map(|pair| (shape.key_of(&pair), pair[shape.columns.len()..].to_vec()));
                 let mut by_key: foldhash::HashMap<Key, Row> = inserted.chain(updated).collect();
                 shown = keys.iter().filter_map(|key| by_key.remove(key)).collect();
             }

@@ -44,7 +44,9 @@ pub struct Effected {
 impl Keyed {
     pub fn compile(compiler: &mut Compiler, command: &Command) -> Result<Option<Keyed>> {
         Ok(match command {
-            Command::Select { query, lock } => select::Select::compile(compiler, query, *lock)?.map(Keyed::Select),
+            Command::Select { query, lock } => {
+                select::Select::compile(compiler, query, *lock)?.map(Keyed::Select)
+            }
             Command::Change(change) if change.with.is_none() => match change.action {
                 Action::Insert { .. } => insert::Insert::compile(compiler, change)?.map(Keyed::Insert),
                 _ => update::Update::compile(compiler, change)?.map(Keyed::Update),
@@ -54,7 +56,11 @@ impl Keyed {
     }
 
     /// `None` if the statement is for the general planner after all.
-    pub async fn run(&self, transaction: &mut Transaction, arguments: Arguments<'_>) -> Result<Option<Effected>> {
+    pub async fn run(
+        &self,
+        transaction: &mut Transaction,
+        arguments: Arguments<'_>,
+    ) -> Result<Option<Effected>> {
         match self {
             Keyed::Select(select) => select.run(transaction, arguments).await,
             Keyed::Insert(insert) => insert.run(transaction, arguments).await.map(Some),

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use arrow::array::RecordBatch;
 use understudy_dialect::ast::{SelectItem, SelectItemQualifiedWildcardKind};
-use understudy_dialect::{Result, ResultColumn, SqlError, SqlState, column_name, identifier, name_parts};
+use understudy_dialect::{Result, ResultColumn, SqlError, SqlState, identifier, name_parts};
 
 use super::formula::Tables;
 use super::{Arguments, Compiler, Formula, Inputs};
@@ -18,11 +18,15 @@ pub struct Projection {
 
 impl Projection {
     /// `None` for an empty list. The target is the last of `tables`, and the first that `*` shows.
-    pub fn compile(compiler: &mut Compiler, items: &[SelectItem], tables: &Tables) -> Result<Option<Projection>> {
+    pub fn compile(
+        compiler: &mut Compiler,
+        items: &[SelectItem],
+        tables: &Tables,
+    ) -> Result<Option<Projection>> {
         let (mut columns, mut formulas) = (Vec::new(), Vec::new());
         for item in items {
             let named = match item {
-                SelectItem::UnnamedExpr(expr) => vec![(column_name(expr), expr.clone())],
+                SelectItem::UnnamedExpr(expr) => vec![(build::column_name(expr), expr.clone())],
                 SelectItem::ExprWithAlias { expr, alias } => vec![(identifier(alias), expr.clone())],
                 _ => expand(item, tables)?,
             };
@@ -36,7 +40,9 @@ impl Projection {
     }
 
     pub fn batch(&self, inputs: Inputs, arguments: Arguments) -> Result<RecordBatch> {
-        let array = |(formula, column): (&Formula, &ResultColumn)| Ok((column.name.clone(), formula.array(inputs, arguments)?));
+        let array = |(formula, column): (&Formula, &ResultColumn)| {
+            Ok((column.name.clone(), formula.array(inputs, arguments)?))
+        };
         let arrays: Vec<_> = self.formulas.iter().zip(&*self.columns).map(array).collect::<Result<_>>()?;
         Ok(RecordBatch::try_from_iter(arrays)?)
     }

@@ -38,14 +38,20 @@ impl Rules {
         let mut found = null;
         for (formula, check) in self.checks.iter().zip(&self.table.definition.checks) {
             if found.is_none() {
-                let index = formula.array(inputs, arguments)?.as_boolean().iter().position(|holds| holds == Some(false));
+                let index = formula
+                    .array(inputs, arguments)?
+                    .as_boolean()
+                    .iter()
+                    .position(|holds| holds == Some(false));
                 found = index.map(|index| (index, self.table.check_violation(check)));
             }
         }
         let Some((index, error)) = found else { return Ok(None) };
         let row = match inputs {
             Inputs::Rows(rows) => rows[index].clone(),
-            Inputs::Arrays(arrays, _) => arrays.iter().map(|array| value_at(array, index)).collect::<Result<_, _>>()?,
+            Inputs::Arrays(arrays, _) => {
+                arrays.iter().map(|array| value_at(array, index)).collect::<Result<_, _>>()?
+            }
         };
         let shown = self.table.display(row.iter().enumerate(), arguments.context.time_zone);
         Ok(Some((index, error.with_detail(format!("Failing row contains ({shown}).")))))

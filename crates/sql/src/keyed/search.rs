@@ -60,16 +60,20 @@ impl Search {
         condition: Option<&Expr>,
     ) -> Result<Option<Search>> {
         let alias = alias.to_owned();
-        let mut search = Search { table, alias, source, terms: Vec::new(), has_whole_key: false, residue: Vec::new() };
+        let mut search =
+            Search { table, alias, source, terms: Vec::new(), has_whole_key: false, residue: Vec::new() };
         let parts = build::conjuncts(condition);
         let mut terms = parts.iter().map(|part| search.term(compiler, part)).collect::<Result<Vec<_>>>()?;
         let shape = search.table.shape.clone();
-        let (mut chosen, covered) = choose(&terms, |term| term.positions.iter().all(|at| shape.key.contains(at)));
+        let (mut chosen, covered) =
+            choose(&terms, |term| term.positions.iter().all(|at| shape.key.contains(at)));
         search.has_whole_key = covered.len() == shape.key.len();
         if !search.has_whole_key {
             let covered;
             (chosen, covered) = choose(&terms, |term| term.positions.len() == 1);
-            if search.source.is_some() || !shape.distribution.iter().all(|position| covered.contains(position)) {
+            if search.source.is_some()
+                || !shape.distribution.iter().all(|position| covered.contains(position))
+            {
                 return Ok(None);
             }
         }
@@ -98,7 +102,11 @@ impl Search {
     pub fn column(&self, expr: &Expr) -> Option<usize> {
         match build::column_reference(expr)? {
             (Some(table), _) if table != self.alias => None,
-            (None, name) if self.source.iter().flat_map(|source| &source.columns).any(|own| own.name == name) => None,
+            (None, name)
+                if self.source.iter().flat_map(|source| &source.columns).any(|own| own.name == name) =>
+            {
+                None
+            }
             (_, name) => self.table.find(&name),
         }
     }
@@ -122,7 +130,8 @@ impl Search {
         for choice in choices {
             let mut formulas = Vec::new();
             for (value, &position) in members(choice).iter().zip(&positions) {
-                let Some((formula, exact)) = self.comparand(compiler, &tables, value, position, is_array)? else {
+                let Some((formula, exact)) = self.comparand(compiler, &tables, value, position, is_array)?
+                else {
                     return Ok(None);
                 };
                 is_exact &= exact;
@@ -133,7 +142,8 @@ impl Search {
             }
             listed.push(formulas);
         }
-        let choices = if is_array { Choices::Array(listed.remove(0).remove(0)) } else { Choices::Listed(listed) };
+        let choices =
+            if is_array { Choices::Array(listed.remove(0).remove(0)) } else { Choices::Listed(listed) };
         Ok(Some(Term { positions, choices, is_exact }))
     }
 
@@ -148,7 +158,8 @@ impl Search {
         is_array: bool,
     ) -> Result<Option<(Formula, bool)>> {
         let column = self.table.columns[position].sql_type;
-        let compared_as = if matches!(column, SqlType::Varchar(_)) { SqlType::Text } else { column.unconstrained() };
+        let compared_as =
+            if matches!(column, SqlType::Varchar(_)) { SqlType::Text } else { column.unconstrained() };
         let sql_type = if is_array { compared_as.array() } else { compared_as };
         let inferred = ResultColumn { name: self.table.columns[position].name.clone(), sql_type };
         if parameter_index(value).is_some() {
@@ -160,7 +171,10 @@ impl Search {
             return Ok(None);
         };
         let readable = if is_array { 0 } else { self.offset() };
-        if !column.can_be_key() || formula.is_volatile() || formula.columns().iter().any(|&read| read >= readable) {
+        if !column.can_be_key()
+            || formula.is_volatile()
+            || formula.columns().iter().any(|&read| read >= readable)
+        {
             return Ok(None);
         }
         let is_exact_number = |sql_type: SqlType| sql_type.is_number() && !sql_type.is_float();
@@ -180,13 +194,16 @@ impl Search {
     ) -> Result<Option<Vec<Row>>> {
         let shape = &self.table.shape;
         let mut rows = if self.has_whole_key {
-            let sources = self.source.as_ref().map_or(Ok(vec![Row::new()]), |source| source.rows(arguments))?;
+            let sources =
+                self.source.as_ref().map_or(Ok(vec![Row::new()]), |source| source.rows(arguments))?;
             let Some((origins, keys)) = self.keys(&sources, arguments)? else { return Ok(None) };
             let found = match lock {
                 Some(_) => transaction.lock(shape, &keys).await,
                 None => transaction.get(shape, &keys).await,
             };
-            let joined = |(origin, row): (usize, Option<Row>)| Some(sources[origin].iter().cloned().chain(row?).collect());
+            let joined = |(origin, row): (usize, Option<Row>)| {
+                Some(sources[origin].iter().cloned().chain(row?).collect())
+            };
             origins.into_iter().zip(found.map_err(failed)?).filter_map(joined).collect()
         } else {
             let filter = self.filter(arguments)?;
@@ -209,21 +226,18 @@ impl Search {
         Ok(Some(rows))
     }
 
-    /// Whether [`Search::run`] locks the keys themselves, as changing their rows requires.
-    pub fn locks_keys(&self) -> bool {
-        self.has_whole_key
-    }
-
     /// Every key that the terms allow, and for each the index of the source's row that it came from.
     fn keys(&self, sources: &[Row], arguments: Arguments) -> Result<Option<(Vec<usize>, Vec<Key>)>> {
         let key = &self.table.shape.key;
-        let mut keys: Vec<_> = (0..sources.len()).map(|origin| (origin, vec![Value::Null; key.len()])).collect();
+        let mut keys: Vec<_> =
+            (0..sources.len()).map(|origin| (origin, vec![Value::Null; key.len()])).collect();
         for term in &self.terms {
             let choices = term.evaluate(&self.table, sources, arguments)?;
             if keys.len().saturating_mul(choices.len()) > MOST_KEYS {
                 return Ok(None);
             }
-            let slots: Vec<_> = term.positions.iter().filter_map(|at| key.iter().position(|part| part == at)).collect();
+            let slots: Vec<_> =
+                term.positions.iter().filter_map(|at| key.iter().position(|part| part == at)).collect();
             let mut extended = Vec::with_capacity(keys.len() * choices.len());
             for (origin, start) in keys {
                 for (choice, mut key) in choices.iter().zip(std::iter::repeat_n(start, choices.len())) {
@@ -240,8 +254,12 @@ impl Search {
 
     fn filter(&self, arguments: Arguments) -> Result<Filter> {
         let condition = |term: &Term| {
-            let values = term.evaluate(&self.table, &[Row::new()], arguments)?.into_iter().flatten().flatten();
-            Ok(Condition { column: self.table.shape.columns[term.positions[0]].id, test: Test::one_of(values.collect()) })
+            let values =
+                term.evaluate(&self.table, &[Row::new()], arguments)?.into_iter().flatten().flatten();
+            Ok(Condition {
+                column: self.table.shape.columns[term.positions[0]].id,
+                test: Test::one_of(values.collect()),
+            })
         };
         Ok(Filter { conditions: self.terms.iter().map(condition).collect::<Result<_>>()? })
     }
@@ -249,7 +267,11 @@ impl Search {
     pub fn explain(&self) -> String {
         let positions = self.terms.iter().flat_map(|term| &term.positions);
         let names: Vec<_> = positions.map(|&position| &*self.table.columns[position].name).collect();
-        format!("By {}: {}", if self.has_whole_key { "primary key" } else { "distribution" }, names.join(", "))
+        format!(
+            "By {}: {}",
+            if self.has_whole_key { "primary key" } else { "distribution" },
+            names.join(", ")
+        )
     }
 }
 
@@ -266,7 +288,10 @@ impl Term {
                     let values = formula.values(sources, arguments)?.into_iter();
                     Ok(values.map(|value| stored(value, formula.sql_type, position)).collect())
                 };
-                choices.iter().map(|choice| choice.iter().zip(&self.positions).map(column).collect()).collect()
+                choices
+                    .iter()
+                    .map(|choice| choice.iter().zip(&self.positions).map(column).collect())
+                    .collect()
             }
             Choices::Array(array) => {
                 let from = array.sql_type.element().unwrap_or(array.sql_type);
@@ -282,7 +307,9 @@ fn choose(terms: &[Option<Term>], suits: impl Fn(&Term) -> bool) -> (Vec<usize>,
     let (mut chosen, mut covered) = (Vec::new(), Vec::new());
     for (index, term) in terms.iter().enumerate() {
         let Some(term) = term.as_ref().filter(|term| suits(term)) else { continue };
-        let is_new = |(at, position): (usize, &usize)| !covered.contains(position) && !term.positions[..at].contains(position);
+        let is_new = |(at, position): (usize, &usize)| {
+            !covered.contains(position) && !term.positions[..at].contains(position)
+        };
         if term.positions.iter().enumerate().all(is_new) {
             covered.extend(&term.positions);
             chosen.push(index);

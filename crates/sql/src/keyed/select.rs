@@ -26,27 +26,48 @@ struct SortKey {
 }
 
 impl Select {
-    pub fn compile(compiler: &mut Compiler, query: &ast::Query, lock: Option<LockMode>) -> Result<Option<Select>> {
+    pub fn compile(
+        compiler: &mut Compiler,
+        query: &ast::Query,
+        lock: Option<LockMode>,
+    ) -> Result<Option<Select>> {
         let Some(ast::SetExpr::Select(select)) = build::bare_body(query) else { return Ok(None) };
         let ([from], Some(condition)) = (select.from.as_slice(), &select.selection) else { return Ok(None) };
         let Some((name, alias)) = build::plain_table(from).filter(|_| build::is_plain(select)) else {
             return Ok(None);
         };
         let table = Table::new(compiler.scope.require(&name)?)?;
-        let Some(search) = Search::compile(compiler, (table, &alias), None, Some(condition))? else { return Ok(None) };
-        let Some(list) = Projection::compile(compiler, &select.projection, &search.tables())? else { return Ok(None) };
+        let Some(search) = Search::compile(compiler, (table, &alias), None, Some(condition))? else {
+            return Ok(None);
+        };
+        let Some(list) = Projection::compile(compiler, &select.projection, &search.tables())? else {
+            return Ok(None);
+        };
         let order = match query.order_by.as_ref().map(|order_by| &order_by.kind) {
             None => Some(Vec::new()),
-            Some(ast::OrderByKind::Expressions(keys)) => keys.iter().map(|key| SortKey::new(key, &search, &list)).collect(),
+            Some(ast::OrderByKind::Expressions(keys)) => {
+                keys.iter().map(|key| SortKey::new(key, &search, &list)).collect()
+            }
             Some(ast::OrderByKind::All(_)) => None,
         };
         Ok(order.map(|order| Select { search, list, lock, order }))
     }
 
-    pub async fn run(&self, transaction: &mut Transaction, arguments: Arguments<'_>) -> Result<Option<Effected>> {
-        let Some(mut rows) = self.search.run(transaction, self.lock, arguments).await? else { return Ok(None) };
-        rows.sort_by(|left, right| self.order.iter().fold(Ordering::Equal, |tie, key| tie.then_with(|| key.compare(left, right))));
-        Ok(Some(Effected { count: rows.len() as u64, rows: Some(self.list.batch(Inputs::Rows(&rows), arguments)?) }))
+    pub async fn run(
+        &self,
+        transaction: &mut Transaction,
+        arguments: Arguments<'_>,
+    ) -> Result<Option<Effected>> {
+        let Some(mut rows) = self.search.run(transaction, self.lock, arguments).await? else {
+            return Ok(None);
+        };
+        rows.sort_by(|left, right| {
+            self.order.iter().fold(Ordering::Equal, |tie, key| tie.then_with(|| key.compare(left, right)))
+        });
+        Ok(Some(Effected {
+            count: rows.len() as u64,
+            rows: Some(self.list.batch(Inputs::Rows(&rows), arguments)?),
+        }))
     }
 }
 
@@ -57,7 +78,8 @@ impl SortKey {
         let column = &search.table.columns[position];
         let descending = key.options.asc == Some(false);
         // A bare name means a column of the result before one of the table.
-        let mut namesakes = list.columns.iter().zip(&list.formulas).filter(|(result, _)| result.name == column.name);
+        let mut namesakes =
+            list.columns.iter().zip(&list.formulas).filter(|(result, _)| result.name == column.name);
         let is_simple = column.sql_type.can_be_key()
             && key.options.nulls_first.is_none_or(|nulls_first| nulls_first == descending)
             && namesakes.all(|(_, formula)| formula.as_column() == Some(position));

@@ -38,16 +38,27 @@ impl Source {
                 (alias, columns.iter().map(|column| Some(column.sql_type)).collect(), Form::Rows(rows))
             }
             ast::TableFactor::UNNEST {
-                alias: Some(alias), array_exprs, with_offset: false, with_ordinality: false, ..
+                alias: Some(alias),
+                array_exprs,
+                with_offset: false,
+                with_ordinality: false,
+                ..
             } => {
-                let arrays: Vec<_> =
-                    array_exprs.iter().map(|array| compiler.formula(array, &[], None)).collect::<Result<_>>()?;
-                (alias, arrays.iter().map(|array| array.sql_type.element()).collect::<Vec<_>>(), Form::Arrays(arrays))
+                let arrays: Vec<_> = array_exprs
+                    .iter()
+                    .map(|array| compiler.formula(array, &[], None))
+                    .collect::<Result<_>>()?;
+                (
+                    alias,
+                    arrays.iter().map(|array| array.sql_type.element()).collect::<Vec<_>>(),
+                    Form::Arrays(arrays),
+                )
             }
             _ => return Ok(None),
         };
         let column = |(named, sql_type): (&ast::TableAliasColumnDef, &Option<_>)| {
-            let sql_type = sql_type.filter(|sql_type: &understudy_dialect::SqlType| sql_type.column_type().is_ok())?;
+            let sql_type =
+                sql_type.filter(|sql_type: &understudy_dialect::SqlType| sql_type.column_type().is_ok())?;
             Some(RelationColumn { name: identifier(&named.name), sql_type, hidden: false })
         };
         let columns: Option<Vec<_>> = alias.columns.iter().zip(&types).map(column).collect();
@@ -59,8 +70,11 @@ impl Source {
         match &self.form {
             Form::Rows(rows) => rows_of(rows, arguments),
             Form::Arrays(arrays) => {
-                let columns: Vec<_> = arrays.iter().map(|array| elements(array, arguments)).collect::<Result<_>>()?;
-                let row = |index| columns.iter().map(|values| values.get(index).cloned().unwrap_or(Value::Null)).collect();
+                let columns: Vec<_> =
+                    arrays.iter().map(|array| elements(array, arguments)).collect::<Result<_>>()?;
+                let row = |index| {
+                    columns.iter().map(|values| values.get(index).cloned().unwrap_or(Value::Null)).collect()
+                };
                 Ok((0..columns.iter().map(Vec::len).max().unwrap_or(0)).map(row).collect())
             }
         }

@@ -38,31 +38,34 @@ impl Update {
             },
             _ => return Ok(None),
         };
-        let Some(search) = Search::compile(compiler, (table.clone(), &change.alias), source, condition.as_ref())? else {
+        let Some(search) =
+            Search::compile(compiler, (table.clone(), &change.alias), source, condition.as_ref())?
+        else {
             return Ok(None);
         };
         let assignments = match effect {
-            Effect::Update(written) => {
-                Some((Assignments::compile(compiler, &table, written, &search.tables())?, Rules::compile(compiler, table)?))
-            }
+            Effect::Update(written) => Some((
+                Assignments::compile(compiler, &table, written, &search.tables())?,
+                Rules::compile(compiler, table)?,
+            )),
             _ => None,
         };
         let returning = Projection::compile(compiler, &change.returning, &search.tables())?;
         Ok(Some(Update { search, assignments, returning }))
     }
 
-    pub async fn run(&self, transaction: &mut Transaction, arguments: Arguments<'_>) -> Result<Option<Effected>> {
+    pub async fn run(
+        &self,
+        transaction: &mut Transaction,
+        arguments: Arguments<'_>,
+    ) -> Result<Option<Effected>> {
         let Some(mut rows) = self.search.run(transaction, Some(LockMode::Exclusive), arguments).await? else {
             return Ok(None);
         };
         let (shape, offset) = (&self.search.table.shape, self.search.offset());
-        let keys = || rows.iter().map(|row| shape.key_of(&row[offset..])).collect::<Vec<_>>();
-        if !self.search.locks_keys() {
-            transaction.lock(shape, &keys()).await.map_err(failed)?;
-        }
         match &self.assignments {
             Some((assignments, rules)) => assignments.apply(transaction, rules, &mut rows, arguments).await?,
-            None => keys().into_iter().for_each(|key| transaction.delete(shape, key)),
+            None => rows.iter().for_each(|row| transaction.delete(shape, shape.key_of(&row[offset..]))),
         }
         let shown = self.returning.as_ref().map(|list| list.batch(Inputs::Rows(&rows), arguments));
         Ok(Some(Effected { count: rows.len() as u64, rows: shown.transpose()? }))
@@ -70,12 +73,19 @@ impl Update {
 }
 
 impl Assignments {
-    pub fn compile(compiler: &mut Compiler, table: &Table, written: &[Assignment], tables: &Tables) -> Result<Assignments> {
-        let compile = |(position, value)| Ok((position, compiler.formula(&value, tables, Some(&table.target(position)))?));
+    pub fn compile(
+        compiler: &mut Compiler,
+        table: &Table,
+        written: &[Assignment],
+        tables: &Tables,
+    ) -> Result<Assignments> {
+        let compile = |(position, value)| {
+            Ok((position, compiler.formula(&value, tables, Some(&table.target(position)))?))
+        };
         targets::assigned(table, written)?.into_iter().map(compile).collect::<Result<_>>().map(Assignments)
     }
 
-    /// Changes rows whose keys are locked. Each of `rows` ends with the table's columns, which are changed in
+    /// Changes rows that are locked. Each of `rows` ends with the table's columns, which are changed in
     /// place too. Keys need only be unique once all have changed, so `SET k = k + 1` works.
     pub async fn apply(
         &self,
@@ -87,9 +97,11 @@ impl Assignments {
         let shape = &rules.table.shape;
         let Some(offset) = rows.first().map(|row| row.len() - shape.columns.len()) else { return Ok(()) };
         let may_move = self.0.iter().any(|(position, _)| shape.key.contains(position));
-        let old_keys: Vec<Key> = rows.iter().filter(|_| may_move).map(|row| shape.key_of(&row[offset..])).collect();
+        let old_keys: Vec<Key> =
+            rows.iter().filter(|_| may_move).map(|row| shape.key_of(&row[offset..])).collect();
         // Every formula sees the old row.
-        let values: Vec<_> = self.0.iter().map(|(_, formula)| formula.values(rows, arguments)).collect::<Result<_>>()?;
+        let values: Vec<_> =
+            self.0.iter().map(|(_, formula)| formula.values(rows, arguments)).collect::<Result<_>>()?;
         for ((position, _), values) in self.0.iter().zip(values) {
             rows.iter_mut().zip(values).for_each(|(row, value)| row[offset + position] = value);
         }
@@ -100,7 +112,9 @@ impl Assignments {
             let new_keys: Vec<Key> = changed.iter().map(|row| shape.key_of(row)).collect();
             let present = transaction.lock(shape, &new_keys).await.map_err(failed)?;
             let mut taken = HashSet::default();
-            if let Some((key, _)) = new_keys.iter().zip(present).find(|(key, row)| row.is_some() || !taken.insert(*key)) {
+            if let Some((key, _)) =
+                new_keys.iter().zip(present).find(|(key, row)| row.is_some() || !taken.insert(*key))
+            {
                 return Err(rules.table.duplicate_key(key, arguments.context.time_zone));
             }
         }

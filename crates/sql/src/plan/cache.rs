@@ -76,6 +76,7 @@ impl Weighter<Arc<str>, Vec<Parsed>> for ByLength {
 
 impl Weighter<PlanKey, Arc<Plan>> for ByLength {
     fn weight(&self, key: &PlanKey, _: &Arc<Plan>) -> u64 {
-        (ENTRY_BYTES + key.text.len() + key.values.iter().flatten().map(ScalarValue::size).sum::<usize>()) as u64
+        (ENTRY_BYTES + key.text.len() + key.values.iter().flatten().map(ScalarValue::size).sum::<usize>())
+            as u64
     }
 }

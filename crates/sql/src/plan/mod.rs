@@ -74,12 +74,15 @@ impl Plan {
         if let Some(values) = values {
             compiler.planner = compiler.planner.with_values(values);
         }
-        let is_bound = |compiler: &Compiler| Ok::<_, SqlError>(values.is_some() || compiler.planner.parameter_types()?.is_empty());
+        let is_bound = |compiler: &Compiler| {
+            Ok::<_, SqlError>(values.is_some() || compiler.planner.parameter_types()?.is_empty())
+        };
         let state = scope.database.engine().state();
         let (columns, route) = match command {
             Command::Select { query, .. } => {
                 let planned = compiler.planner.query(query)?;
-                let query = is_bound(&compiler)?.then(|| Query::optimize(state, &planned.plan)).transpose()?;
+                let query =
+                    is_bound(&compiler)?.then(|| Query::optimize(state, &planned.plan)).transpose()?;
                 (Some(planned.columns.into()), query.map(Route::Query))
             }
             Command::Change(change) => {
@@ -97,7 +100,13 @@ impl Plan {
         let mut dependencies = compiler.scope.notes.lock().dependencies.clone();
         dependencies.is_momentary |= compiler.planner.is_momentary();
         let parameter_types = compiler.planner.parameter_types()?.into();
-        Ok(Plan { environment: compiler.scope.environment.clone(), dependencies, parameter_types, columns, route })
+        Ok(Plan {
+            environment: compiler.scope.environment.clone(),
+            dependencies,
+            parameter_types,
+            columns,
+            route,
+        })
     }
 
     /// The table that it changes, or finds rows of by key.

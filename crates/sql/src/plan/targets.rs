@@ -22,7 +22,8 @@ impl RowPattern {
             return Err(SqlError::syntax("INSERT has more target columns than expressions"));
         }
         given.truncate(width);
-        let defaults = (0..table.columns.len()).map(|position| table.default_of(position)).collect::<Result<_>>()?;
+        let defaults =
+            (0..table.columns.len()).map(|position| table.default_of(position)).collect::<Result<_>>()?;
         Ok(RowPattern { given, defaults })
     }
 

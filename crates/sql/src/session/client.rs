@@ -19,16 +19,28 @@ pub struct Client {
 }
 
 impl Client {
-    pub(super) fn new(identity: Identity, parameters: &[(String, String)], interrupt: Arc<Interrupt>) -> Result<Client> {
+    pub(super) fn new(
+        identity: Identity,
+        parameters: &[(String, String)],
+        interrupt: Arc<Interrupt>,
+    ) -> Result<Client> {
         let mut variables = Variables::new(&identity.user);
         for (name, value) in parameters {
             match name.as_str() {
-                "options" => options(value)?.iter().try_for_each(|(name, value)| variables.set(name, value))?,
+                "options" => {
+                    options(value)?.iter().try_for_each(|(name, value)| variables.set(name, value))?
+                }
                 "replication" => return Err(SqlError::unsupported("the replication protocol")),
                 _ => variables.set(name, value)?,
             }
         }
-        Ok(Client { identity: Arc::new(identity), variables, has_temporary_schema: false, notices: Vec::new(), interrupt })
+        Ok(Client {
+            identity: Arc::new(identity),
+            variables,
+            has_temporary_schema: false,
+            notices: Vec::new(),
+            interrupt,
+        })
     }
 
     pub fn environment(&self) -> Environment {

@@ -54,17 +54,25 @@ impl Session {
             return Err(SqlState::PROGRAM_LIMIT_EXCEEDED.error(message));
         }
         let unread = Arc::new(Mutex::new(Unread { remainder: None, batches: rows.batches.fuse().boxed() }));
-        open.cursors.push(Cursor { name: name.to_owned(), depth: open.depth(), columns: rows.columns, unread });
+        open.cursors.push(Cursor {
+            name: name.to_owned(),
+            depth: open.depth(),
+            columns: rows.columns,
+            unread,
+        });
         Ok(())
     }
 
     pub(super) fn fetch(&self, name: &str, count: u64, verb: &'static str) -> Result<Response> {
         let cursor = self.cursor(name)?;
-        let batches = futures::stream::try_unfold((cursor.unread.clone(), count), |(unread, wanted)| async move {
-            let batch = if wanted > 0 { unread.lock().await.take(wanted).await? } else { None };
-            Ok::<_, SqlError>(batch.map(|batch| (batch.clone(), (unread, wanted - batch.num_rows() as u64))))
-        });
-        Ok(self.client.rows(cursor.columns.clone(), batches.boxed(), Tag::Counting(verb)))
+        let batches =
+            futures::stream::try_unfold((cursor.unread.clone(), count), |(unread, wanted)| async move {
+                let batch = if wanted > 0 { unread.lock().await.take(wanted).await? } else { None };
+                Ok::<_, SqlError>(
+                    batch.map(|batch| (batch.clone(), (unread, wanted - batch.num_rows() as u64))),
+                )
+            });
+        Ok(Response::Rows(self.client.rows(cursor.columns.clone(), batches.boxed(), Tag::Counting(verb))))
     }
 
     /// `None` closes them all.

@@ -14,7 +14,11 @@ use crate::syntax::{Command, Discard, Parsed};
 use crate::work::{Work, explain_columns, text_columns};
 
 impl Session {
-    pub(super) async fn describe(&mut self, parsed: &Parsed, declared: &[Option<SqlType>]) -> Result<Prepared> {
+    pub(super) async fn describe(
+        &mut self,
+        parsed: &Parsed,
+        declared: &[Option<SqlType>],
+    ) -> Result<Prepared> {
         let planned = match &*parsed.command {
             Command::Select { .. } | Command::Change(_) => Some(parsed),
             Command::Explain { statement: inner, .. } | Command::Declare { query: inner, .. } => Some(inner),
@@ -25,9 +29,11 @@ impl Session {
             None => None,
         };
         let columns = match &*parsed.command {
-            Command::Select { .. } | Command::Change(_) => plan.as_ref().and_then(|plan| plan.columns.clone()),
+            Command::Select { .. } | Command::Change(_) => {
+                plan.as_ref().and_then(|plan| plan.columns.clone())
+            }
             Command::Explain { .. } => Some(explain_columns()),
-            Command::Show(name) => Some(self.show(name.as_deref())?.0),
+            Command::Show(name) => Some(self.show(name.as_deref())?.columns),
             Command::Fetch { name, send: true, .. } => self.cursor_columns(name),
             Command::Execute { name, .. } => self.named_statement(name)?.columns,
             _ => None,
@@ -40,7 +46,12 @@ impl Session {
     }
 
     /// `plan` is the one that the statement was prepared with.
-    pub(super) async fn dispatch(&mut self, parsed: &Parsed, plan: Option<&Arc<Plan>>, values: &[ScalarValue]) -> Result<Response> {
+    pub(super) async fn dispatch(
+        &mut self,
+        parsed: &Parsed,
+        plan: Option<&Arc<Plan>>,
+        values: &[ScalarValue],
+    ) -> Result<Response> {
         match &*parsed.command {
             Command::Select { .. } | Command::Change(_) => {
                 let mut work = self.work().await?;
@@ -52,11 +63,20 @@ impl Session {
         }
     }
 
-    async fn utility(&mut self, command: &Command, plan: Option<&Arc<Plan>>, values: &[ScalarValue]) -> Result<Response> {
+    async fn utility(
+        &mut self,
+        command: &Command,
+        plan: Option<&Arc<Plan>>,
+        values: &[ScalarValue],
+    ) -> Result<Response> {
         let tag = match command {
-            Command::Select { .. } | Command::Change(_) | Command::Control(_) => unreachable!("these are run apart"),
+            Command::Select { .. } | Command::Change(_) | Command::Control(_) => {
+                unreachable!("these are run apart")
+            }
             Command::Empty => return Ok(Response::Empty),
-            Command::Define(definition) => return self.work().await?.define(definition).await.map(Response::Done),
+            Command::Define(definition) => {
+                return self.work().await?.define(definition).await.map(Response::Done);
+            }
             Command::CopyFrom { table, columns, options } => {
                 let copy = CopyIn::start(&mut self.work().await?, table, columns, options).await?;
                 return Ok(self.copy.insert(copy).response());
@@ -71,10 +91,7 @@ impl Session {
                 let plan = current_plan(&mut work, statement, plan).await?;
                 return work.explain(statement, &plan, values, *analyze).await;
             }
-            Command::Show(name) => {
-                let (columns, texts) = self.show(name.as_deref())?;
-                return self.client.text_rows(columns, texts, "SHOW");
-            }
+            Command::Show(name) => return self.show(name.as_deref()).map(Response::Rows),
             Command::Execute { name, arguments } => {
                 let prepared = self.named_statement(name)?;
                 let values = self.arguments(name, arguments, &prepared.parameter_types).await?;
@@ -84,7 +101,9 @@ impl Session {
                 return self.dispatch(&prepared.statement, prepared.plan.as_ref(), &values).await;
             }
             Command::Fetch { name, count, send: true } => return self.fetch(name, *count, "FETCH"),
-            Command::Fetch { name, count, .. } => return self.fetch(name, *count, "MOVE")?.drain().await.map(Response::Done),
+            Command::Fetch { name, count, .. } => {
+                return self.fetch(name, *count, "MOVE")?.drain().await.map(Response::Done);
+            }
             Command::Declare { name, query } => {
                 self.block("DECLARE CURSOR")?;
                 let rows = self.rows_of(query, plan, values).await?;
@@ -99,11 +118,14 @@ impl Session {
                 self.work().await?.lock_tables(tables, *mode).await.map(|()| "LOCK TABLE")?
             }
             Command::Maintain { tag, tables } => self.work().await?.maintain(tables).map(|()| *tag)?,
-            Command::Set { name, value, local } => self.set(name, value.as_deref(), *local).map(|()| "SET")?,
+            Command::Set { name, value, local } => {
+                self.set(name, value.as_deref(), *local).map(|()| "SET")?
+            }
             Command::Reset(Some(name)) => self.set(name, None, false).map(|()| "RESET")?,
             Command::Reset(None) => self.reset_all().map(|()| "RESET")?,
             Command::Prepare { name, types, statement } => {
-                let prepared = self.describe(statement, &types.iter().copied().map(Some).collect::<Vec<_>>()).await?;
+                let prepared =
+                    self.describe(statement, &types.iter().copied().map(Some).collect::<Vec<_>>()).await?;
                 self.name_statement(name, prepared).map(|()| "PREPARE")?
             }
             Command::Deallocate(Some(name)) => {
@@ -120,35 +142,56 @@ impl Session {
         Ok(Response::Done(tag.to_owned()))
     }
 
-    async fn rows_of(&mut self, statement: &Parsed, plan: Option<&Arc<Plan>>, values: &[ScalarValue]) -> Result<Rows> {
+    async fn rows_of(
+        &mut self,
+        statement: &Parsed,
+        plan: Option<&Arc<Plan>>,
+        values: &[ScalarValue],
+    ) -> Result<Rows> {
         match self.dispatch(statement, plan, values).await? {
             Response::Rows(rows) => Ok(rows),
             _ => Err(SqlError::unsupported("COPY of a statement that returns no rows")),
         }
     }
 
-    /// The result's columns, and the texts in each.
-    fn show(&self, name: Option<&str>) -> Result<(Arc<[ResultColumn]>, Vec<Vec<String>>)> {
+    fn show(&self, name: Option<&str>) -> Result<Rows> {
         let variables = &self.client.variables;
         let Some(name) = name else {
-            let (names, values): (Vec<_>, _) = variables.all().map(|(name, value)| (name.to_owned(), value.to_owned())).unzip();
+            let (names, values): (Vec<_>, _) =
+                variables.all().map(|(name, value)| (name.to_owned(), value.to_owned())).unzip();
             let descriptions = vec![String::new(); names.len()];
-            return Ok((text_columns(&["name", "setting", "description"]), vec![names, values, descriptions]));
+            let columns = text_columns(&["name", "setting", "description"]);
+            return self.client.text_rows(columns, vec![names, values, descriptions], "SHOW");
         };
         let (name, value) = variables.get(name)?;
-        Ok((text_columns(&[name]), vec![vec![value.to_owned()]]))
+        self.client.text_rows(text_columns(&[name]), vec![vec![value.to_owned()]], "SHOW")
     }
 
-    async fn arguments(&mut self, name: &str, written: &[ast::Expr], types: &[SqlType]) -> Result<Vec<ScalarValue>> {
+    async fn arguments(
+        &mut self,
+        name: &str,
+        written: &[ast::Expr],
+        types: &[SqlType],
+    ) -> Result<Vec<ScalarValue>> {
         if written.len() != types.len() {
-            return Err(SqlError::syntax(format!("wrong number of parameters for prepared statement \"{name}\""))
-                .with_detail(format!("Expected {} parameters but got {}.", types.len(), written.len())));
+            return Err(SqlError::syntax(format!(
+                "wrong number of parameters for prepared statement \"{name}\""
+            ))
+            .with_detail(format!(
+                "Expected {} parameters but got {}.",
+                types.len(),
+                written.len()
+            )));
         }
         let scope = self.work().await?.scope();
         let mut compiler = Compiler::new(&scope, &[]);
         let value = |((number, expr), &sql_type): ((usize, _), _)| {
-            let formula = compiler.formula(expr, &[], Some(&ResultColumn { name: format!("${number}"), sql_type }))?;
-            Ok(ScalarValue::try_from_array(&formula.array(Inputs::Arrays(&[], 1), Arguments::none(scope.context))?, 0)?)
+            let formula =
+                compiler.formula(expr, &[], Some(&ResultColumn { name: format!("${number}"), sql_type }))?;
+            Ok(ScalarValue::try_from_array(
+                &formula.array(Inputs::Arrays(&[], 1), Arguments::none(scope.context))?,
+                0,
+            )?)
         };
         (1..).zip(written).zip(types).map(value).collect()
     }
@@ -156,7 +199,8 @@ impl Session {
     async fn discard(&mut self, what: Discard) -> Result<&'static str> {
         if what == Discard::All {
             if self.status() != TransactionStatus::Idle {
-                return Err(SqlState::ACTIVE_SQL_TRANSACTION.error("DISCARD ALL cannot run inside a transaction block"));
+                return Err(SqlState::ACTIVE_SQL_TRANSACTION
+                    .error("DISCARD ALL cannot run inside a transaction block"));
             }
             self.statements.retain(|name, _| name.is_empty());
             self.reset_all()?;
@@ -174,7 +218,11 @@ impl Session {
 }
 
 /// The plan that a statement was prepared with if that still holds, or else one with the same parameter types.
-async fn current_plan(work: &mut Work<'_>, statement: &Parsed, prepared: Option<&Arc<Plan>>) -> Result<Arc<Plan>> {
+async fn current_plan(
+    work: &mut Work<'_>,
+    statement: &Parsed,
+    prepared: Option<&Arc<Plan>>,
+) -> Result<Arc<Plan>> {
     match prepared {
         Some(plan) if work.can_use(plan) => Ok(plan.clone()),
         _ => {

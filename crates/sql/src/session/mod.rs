@@ -13,8 +13,8 @@ use foldhash::HashMap;
 use understudy_dialect::{Context, Result, ResultColumn, SqlError, SqlState, SqlType};
 
 pub(crate) use client::Client;
-pub use transactions::TransactionStatus;
 use transactions::Open;
+pub use transactions::TransactionStatus;
 
 use crate::catalog::Identity;
 use crate::copy::CopyIn;
@@ -124,10 +124,17 @@ impl Session {
         self.answer(&prepared.statement, prepared.plan.as_ref(), values).await
     }
 
-    async fn answer(&mut self, parsed: &Parsed, plan: Option<&Arc<Plan>>, values: &[ScalarValue]) -> Result<Response> {
+    async fn answer(
+        &mut self,
+        parsed: &Parsed,
+        plan: Option<&Arc<Plan>>,
+        values: &[ScalarValue],
+    ) -> Result<Response> {
         let interrupt = self.start_statement(parsed)?;
         match &*parsed.command {
-            Command::Control(control) => self.control(control).await.map(|tag| Response::Done(tag.to_owned())),
+            Command::Control(control) => {
+                self.control(control).await.map(|tag| Response::Done(tag.to_owned()))
+            }
             _ => interrupt.guard(self.dispatch(parsed, plan, values)).await,
         }
     }
@@ -165,7 +172,8 @@ impl Session {
     /// `26000` if there is none.
     pub fn named_statement(&self, name: &str) -> Result<Prepared> {
         self.statements.get(name).cloned().ok_or_else(|| {
-            SqlState::INVALID_SQL_STATEMENT_NAME.error(format!("prepared statement \"{name}\" does not exist"))
+            SqlState::INVALID_SQL_STATEMENT_NAME
+                .error(format!("prepared statement \"{name}\" does not exist"))
         })
     }
 

@@ -100,7 +100,10 @@ impl Session {
 
     pub(super) fn admit(&self, command: &Command) -> Result<()> {
         use Control::{Commit, Rollback, RollbackTo};
-        let is_way_out = matches!(command, Command::Empty | Command::Control(Commit { .. } | Rollback { .. } | RollbackTo(_)));
+        let is_way_out = matches!(
+            command,
+            Command::Empty | Command::Control(Commit { .. } | Rollback { .. } | RollbackTo(_))
+        );
         if self.status() == TransactionStatus::Failed && !is_way_out {
             let message = "current transaction is aborted, commands ignored until end of transaction block";
             return Err(SqlState::IN_FAILED_SQL_TRANSACTION.error(message));
@@ -137,7 +140,8 @@ impl Session {
     /// The open transaction, for a statement that makes no sense outside `BEGIN`.
     pub(super) fn block(&mut self, what: &str) -> Result<&mut Open> {
         self.open.as_mut().filter(|open| open.is_block).ok_or_else(|| {
-            SqlState::NO_ACTIVE_SQL_TRANSACTION.error(format!("{what} can only be used in transaction blocks"))
+            SqlState::NO_ACTIVE_SQL_TRANSACTION
+                .error(format!("{what} can only be used in transaction blocks"))
         })
     }
 
@@ -145,7 +149,9 @@ impl Session {
     pub(super) async fn work(&mut self) -> Result<Work<'_>> {
         self.open()?.has_snapshot = true;
         let context = self.context();
-        let Session { database, client, open: Some(open), .. } = self else { unreachable!("it was just opened") };
+        let Session { database, client, open: Some(open), .. } = self else {
+            unreachable!("it was just opened")
+        };
         let mut work = Work { database, transaction: &mut open.transaction, client, context };
         work.next_statement().await?;
         Ok(work)
@@ -155,13 +161,17 @@ impl Session {
         Ok(match control {
             Control::Begin { tag, read_only } => {
                 if std::mem::replace(&mut self.open()?.is_block, true) {
-                    self.client.warn(SqlState::ACTIVE_SQL_TRANSACTION.error("there is already a transaction in progress"));
+                    self.client.warn(
+                        SqlState::ACTIVE_SQL_TRANSACTION.error("there is already a transaction in progress"),
+                    );
                 }
                 read_only.map_or(Ok(()), |read_only| self.set_read_only(read_only))?;
                 tag
             }
             Control::SetTransaction { read_only: Some(read_only), for_session: true } => {
-                self.change_variables(false, |variables| variables.set("default_transaction_read_only", &read_only.to_string()))?;
+                self.change_variables(false, |variables| {
+                    variables.set("default_transaction_read_only", &read_only.to_string())
+                })?;
                 "SET"
             }
             Control::SetTransaction { read_only, .. } => {
@@ -173,7 +183,8 @@ impl Session {
             Control::Savepoint(name) => {
                 let variables = self.client.variables.clone();
                 let open = self.block("SAVEPOINT")?;
-                let (savepoint, variables_to_keep) = (open.transaction.savepoint(), open.variables_to_keep.clone());
+                let (savepoint, variables_to_keep) =
+                    (open.transaction.savepoint(), open.variables_to_keep.clone());
                 open.savepoints.push(Saved { name: name.clone(), savepoint, variables, variables_to_keep });
                 "SAVEPOINT"
             }
@@ -193,7 +204,8 @@ impl Session {
         if chain {
             self.block("AND CHAIN")?;
         } else if self.status() == TransactionStatus::Idle {
-            self.client.warn(SqlState::NO_ACTIVE_SQL_TRANSACTION.error("there is no transaction in progress"));
+            self.client
+                .warn(SqlState::NO_ACTIVE_SQL_TRANSACTION.error("there is no transaction in progress"));
         }
         if commit {
             self.commit().await?;
@@ -208,7 +220,8 @@ impl Session {
     }
 
     async fn commit(&mut self) -> Result<()> {
-        let Some(Open { cursors, transaction, variables_before, variables_to_keep, .. }) = self.open.take() else {
+        let Some(Open { cursors, transaction, variables_before, variables_to_keep, .. }) = self.open.take()
+        else {
             return Ok(());
         };
         drop(cursors);
@@ -248,7 +261,9 @@ impl Session {
     pub(super) fn set(&mut self, name: &str, value: Option<&[String]>, local: bool) -> Result<()> {
         if name == READ_ONLY {
             let read_only = value.map_or(Some(false), |value| crate::variables::boolean(&value.concat()));
-            return self.set_read_only(read_only.ok_or_else(|| SqlError::syntax(format!("{name} requires a Boolean value")))?);
+            return self.set_read_only(
+                read_only.ok_or_else(|| SqlError::syntax(format!("{name} requires a Boolean value")))?,
+            );
         }
         let initial = self.initial_variables.clone();
         self.change_variables(local, |variables| match value {

@@ -43,7 +43,10 @@ pub fn case(branches: impl IntoIterator<Item = (Expr, Expr)>) -> Expr {
         case_token: AttachedToken::empty(),
         end_token: AttachedToken::empty(),
         operand: None,
-        conditions: branches.into_iter().map(|(condition, result)| ast::CaseWhen { condition, result }).collect(),
+        conditions: branches
+            .into_iter()
+            .map(|(condition, result)| ast::CaseWhen { condition, result })
+            .collect(),
         else_result: None,
     }
 }
@@ -56,7 +59,12 @@ pub fn table(parts: &[String], called: Option<&str>) -> TableWithJoins {
     let mut table = TEMPLATE.1.from[0].clone();
     if let TableFactor::Table { name, alias, .. } = &mut table.relation {
         *name = parts.iter().map(|part| ident(part)).collect::<Vec<_>>().into();
-        *alias = called.map(|name| ast::TableAlias { explicit: true, name: ident(name), columns: vec![], at: None });
+        *alias = called.map(|name| ast::TableAlias {
+            explicit: true,
+            name: ident(name),
+            columns: vec![],
+            at: None,
+        });
     }
     table
 }
@@ -127,7 +135,8 @@ pub fn is_plain(select: &ast::Select) -> bool {
 
 /// The name and alias of a table that is in `FROM` by itself, with no clause of its own.
 pub fn plain_table(from: &TableWithJoins) -> Option<(Vec<String>, String)> {
-    let TableFactor::Table { name, alias, args: None, sample: None, with_ordinality: false, .. } = &from.relation
+    let TableFactor::Table { name, alias, args: None, sample: None, with_ordinality: false, .. } =
+        &from.relation
     else {
         return None;
     };
@@ -206,4 +215,9 @@ pub fn replace_columns(expr: &mut Expr, replacement: impl FnMut(Option<&str>, &s
         }
     }
     let _ = ast::VisitMut::visit(expr, &mut Replacer { replacement, depth: 0 });
+}
+
+/// The name of a result column that has no alias.
+pub fn column_name(expr: &Expr) -> String {
+    column_reference(expr).map_or_else(|| "?column?".to_owned(), |(_, name)| name)
 }

@@ -1,5 +1,6 @@
 //! The grammar of `INSERT`, `UPDATE`, `DELETE` and `MERGE`.
 
+use datafusion::sql::sqlparser::parser::Parser;
 use datafusion::sql::sqlparser::tokenizer::Token;
 use understudy_dialect::{Result, SqlError, ast};
 
@@ -19,10 +20,22 @@ pub struct Change {
 #[derive(Debug)]
 pub enum Action {
     /// No `source` is `DEFAULT VALUES`; no `columns` is all of them.
-    Insert { columns: Vec<String>, source: Option<Box<ast::Query>>, conflict: Option<Conflict> },
+    Insert {
+        columns: Vec<String>,
+        source: Option<Box<ast::Query>>,
+        conflict: Option<Conflict>,
+    },
     /// `UPDATE` or `DELETE`, joined to the tables of `FROM` or `USING`.
-    Search { effect: Effect, from: Vec<ast::TableWithJoins>, condition: Option<ast::Expr> },
-    Merge { source: ast::TableWithJoins, on: ast::Expr, arms: Vec<Arm> },
+    Search {
+        effect: Effect,
+        from: Vec<ast::TableWithJoins>,
+        condition: Option<ast::Expr>,
+    },
+    Merge {
+        source: Box<ast::TableWithJoins>,
+        on: ast::Expr,
+        arms: Vec<Arm>,
+    },
 }
 
 /// What is done with one row.
@@ -84,21 +97,24 @@ impl Reader<'_> {
         let is_bare_alias = verb != "INSERT"
             && matches!(self.token(), Token::Word(_))
             && !["SET", "USING", "WHERE", "RETURNING"].iter().any(|word| self.sees(word));
-        let alias =
-            if self.take("AS") || is_bare_alias { self.identifier()? } else { table[table.len() - 1].clone() };
+        let alias = if self.take("AS") || is_bare_alias {
+            self.identifier()?
+        } else {
+            table[table.len() - 1].clone()
+        };
         let action = match verb {
             "INSERT" => self.insert()?,
             "UPDATE" => self.update().and_then(|effect| self.search(effect, "FROM"))?,
             "DELETE" => self.search(Effect::Delete, "USING")?,
             _ => self.merge()?,
         };
-        let returning = self.after("RETURNING", |reader| Ok(reader.parser.parse_projection()?))?;
+        let returning = self.after("RETURNING", |reader| reader.tokens.read(Parser::parse_projection))?;
         Ok(Change { with, table, alias, action, returning: returning.unwrap_or_default() })
     }
 
     fn insert(&mut self) -> Result<Action> {
         let opens_query = ["SELECT", "WITH", "VALUES"].iter().any(|word| self.sees_ahead(1, word))
-            || self.parser.peek_nth_token_ref(1).token == Token::LParen;
+            || self.tokens.parser.peek_nth_token_ref(1).token == Token::LParen;
         let columns = if opens_query { Vec::new() } else { self.optional_list(Self::identifier)? };
         self.refuse(&["OVERRIDING"], "INSERT")?;
         let source = if columns.is_empty() && self.take("DEFAULT VALUES") {
@@ -121,7 +137,10 @@ impl Reader<'_> {
         };
         self.refuse(&["WHERE"], "the target of ON CONFLICT")?;
         if self.take("DO NOTHING") {
-            return Ok(Conflict { target, arm: Arm { matched: true, condition: None, effect: Effect::Nothing } });
+            return Ok(Conflict {
+                target,
+                arm: Arm { matched: true, condition: None, effect: Effect::Nothing },
+            });
         }
         self.expect("DO UPDATE")?;
         if matches!(target, ConflictTarget::Any) {
@@ -164,19 +183,21 @@ impl Reader<'_> {
     }
 
     fn joined_tables(&mut self) -> Result<ast::TableWithJoins> {
-        Ok(self.parser.parse_table_and_joins()?)
+        self.tokens.read(Parser::parse_table_and_joins)
     }
 
     fn merge(&mut self) -> Result<Action> {
         self.expect("USING")?;
-        let source = self.joined_tables()?;
+        let source = Box::new(self.joined_tables()?);
         self.expect("ON")?;
         let on = self.expression()?;
         let mut arms: Vec<Arm> = Vec::new();
         while arms.is_empty() || self.sees("WHEN") {
             let arm = self.arm()?;
             if arms.iter().any(|earlier| earlier.matched == arm.matched && earlier.condition.is_none()) {
-                return Err(SqlError::syntax("unreachable WHEN clause specified after unconditional WHEN clause"));
+                return Err(SqlError::syntax(
+                    "unreachable WHEN clause specified after unconditional WHEN clause",
+                ));
             }
             arms.push(arm);
         }

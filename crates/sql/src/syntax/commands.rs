@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use datafusion::sql::sqlparser::parser::Parser;
 use datafusion::sql::sqlparser::tokenizer::Token;
 use understudy_dialect::{Result, SqlError, ast, name_parts};
 use understudy_transaction::LockMode;
@@ -9,8 +10,7 @@ use understudy_transaction::LockMode;
 use super::{Command, Control, Definition, Discard, NewTable, Parsed, Reader};
 
 /// First words of PostgreSQL's other statements, which deserve `0A000` and not a syntax error.
-const OTHER_STATEMENTS: &str =
-    "CALL CHECKPOINT CLUSTER COMMENT DO GRANT IMPORT LISTEN LOAD NOTIFY REASSIGN REFRESH REINDEX REVOKE \
+const OTHER_STATEMENTS: &str = "CALL CHECKPOINT CLUSTER COMMENT DO GRANT IMPORT LISTEN LOAD NOTIFY REASSIGN REFRESH REINDEX REVOKE \
      SECURITY UNLISTEN";
 
 impl Reader<'_> {
@@ -60,7 +60,7 @@ impl Reader<'_> {
             }
             _ => return self.data_command(),
         };
-        self.parser.advance_token();
+        self.tokens.parser.advance_token();
         rest(self)
     }
 
@@ -68,7 +68,7 @@ impl Reader<'_> {
     pub(super) fn data_command(&mut self) -> Result<Command> {
         let with = self.after("WITH", |reader| {
             let recursive = reader.take("RECURSIVE");
-            let cte_tables = reader.list(|reader| Ok(reader.parser.parse_cte()?))?;
+            let cte_tables = reader.list(|reader| reader.tokens.read(Parser::parse_cte))?;
             Ok(super::build::with(recursive, cte_tables))
         })?;
         if let Some(verb) = self.take_any(&["INSERT", "UPDATE", "DELETE", "MERGE"]) {
@@ -85,7 +85,8 @@ impl Reader<'_> {
         if let ast::SetExpr::Select(select) = query.body.as_mut()
             && let Some(into) = select.into.take()
         {
-            let table = NewTable { query: Some(query), ..NewTable::named(name_parts(&into.name), into.temporary) };
+            let table =
+                NewTable { query: Some(query), ..NewTable::named(name_parts(&into.name), into.temporary) };
             return match into.unlogged {
                 true => Err(SqlError::unsupported("UNLOGGED")),
                 false => Ok(Command::Define(Box::new(Definition::CreateTable(table)))),
@@ -97,7 +98,8 @@ impl Reader<'_> {
             return Err(SqlError::unsupported(nonblock));
         }
         let exclusive = locks.iter().any(|lock| lock.lock_type == ast::LockType::Update);
-        let lock = (!locks.is_empty()).then_some(if exclusive { LockMode::Exclusive } else { LockMode::Shared });
+        let lock =
+            (!locks.is_empty()).then_some(if exclusive { LockMode::Exclusive } else { LockMode::Shared });
         Ok(Command::Select { query, lock })
     }
 

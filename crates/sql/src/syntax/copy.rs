@@ -108,7 +108,8 @@ impl CopyOptions {
             if written[..index].iter().any(|(earlier, _)| earlier == name) {
                 return Err(SqlError::syntax("conflicting or redundant options"));
             }
-            let text = || arguments.first().ok_or_else(|| SqlError::syntax(format!("{name} requires a parameter")));
+            let text =
+                || arguments.first().ok_or_else(|| SqlError::syntax(format!("{name} requires a parameter")));
             let byte = || match text()?.as_bytes() {
                 &[byte] if byte != b'\n' && byte != b'\r' => Ok(byte),
                 _ => Err(SqlError::unsupported(format!("a COPY {name} other than one byte"))),
@@ -131,8 +132,8 @@ impl CopyOptions {
                 "force_quote" if is_csv && !inward => options.force_quote = arguments.clone(),
                 "force_not_null" if is_csv && inward => options.force_not_null = arguments.clone(),
                 "force_null" if is_csv && inward => options.force_null = arguments.clone(),
-                "freeze" | "encoding" | "delimiter" | "null" | "header" | "quote" | "escape" | "force_quote"
-                | "force_not_null" | "force_null" => {
+                "freeze" | "encoding" | "delimiter" | "null" | "header" | "quote" | "escape"
+                | "force_quote" | "force_not_null" | "force_null" => {
                     return Err(SqlError::unsupported(format!("this use of the COPY option \"{name}\"")));
                 }
                 _ => return Err(SqlError::syntax(format!("option \"{name}\" not recognized"))),
@@ -143,13 +144,15 @@ impl CopyOptions {
     }
 
     fn defaults(written: &[Written]) -> Result<CopyOptions> {
-        let format = written.iter().find(|(name, _)| name == "format").map(|(_, arguments)| arguments.concat());
+        let format =
+            written.iter().find(|(name, _)| name == "format").map(|(_, arguments)| arguments.concat());
         let (format, delimiter, null) = match format.as_deref() {
             None | Some("text") => (CopyFormat::Text, b'\t', "\\N"),
             Some("csv") => (CopyFormat::Csv, b',', ""),
             Some("binary") => (CopyFormat::Binary, b'\t', ""),
             Some(other) => {
-                return Err(SqlState::INVALID_PARAMETER_VALUE.error(format!("COPY format \"{other}\" not recognized")));
+                return Err(SqlState::INVALID_PARAMETER_VALUE
+                    .error(format!("COPY format \"{other}\" not recognized")));
             }
         };
         Ok(CopyOptions {
@@ -169,7 +172,8 @@ impl CopyOptions {
     fn checked(self) -> Result<CopyOptions> {
         let is_csv = self.format == CopyFormat::Csv;
         let in_escapes = matches!(self.delimiter, b'\\' | b'.' | b'a'..=b'z' | b'0'..=b'9');
-        let is_special = |byte| [self.delimiter, b'\n', b'\r'].contains(&byte) || (is_csv && byte == self.quote);
+        let is_special =
+            |byte| [self.delimiter, b'\n', b'\r'].contains(&byte) || (is_csv && byte == self.quote);
         let complaint = if is_csv && self.delimiter == self.quote {
             "COPY delimiter and quote must be different".to_owned()
         } else if !is_csv && in_escapes {

@@ -111,7 +111,8 @@ impl Definition {
     }
 }
 
-const TABLE_CONSTRAINTS: [&str; 6] = ["CONSTRAINT", "PRIMARY KEY", "CHECK", "UNIQUE", "FOREIGN KEY", "EXCLUDE USING"];
+const TABLE_CONSTRAINTS: [&str; 6] =
+    ["CONSTRAINT", "PRIMARY KEY", "CHECK", "UNIQUE", "FOREIGN KEY", "EXCLUDE USING"];
 
 impl Reader<'_> {
     pub(super) fn create(&mut self) -> Result<Definition> {
@@ -146,7 +147,7 @@ impl Reader<'_> {
         let if_not_exists = self.take("IF NOT EXISTS");
         let mut table = NewTable { if_not_exists, ..NewTable::named(self.name()?, temporary) };
         self.refuse(&["OF", "PARTITION OF"], "CREATE TABLE")?;
-        if matches!(self.parser.peek_nth_token_ref(2).token, Token::Comma | Token::RParen) {
+        if matches!(self.tokens.parser.peek_nth_token_ref(2).token, Token::Comma | Token::RParen) {
             table.column_names = self.optional_list(Self::identifier)?;
         } else {
             self.optional_list(|reader| reader.table_element(&mut table))?;
@@ -176,7 +177,8 @@ impl Reader<'_> {
 
     fn layout(&mut self, table: &mut NewTable) -> Result<()> {
         loop {
-            let others = ["INHERITS", "PARTITION BY", "USING", "TABLESPACE", "ON COMMIT DROP", "ON COMMIT DELETE"];
+            let others =
+                ["INHERITS", "PARTITION BY", "USING", "TABLESPACE", "ON COMMIT DROP", "ON COMMIT DELETE"];
             self.refuse(&others, "CREATE TABLE")?;
             if self.take("DISTRIBUTED BY") {
                 table.distributed_by = self.columns()?;
@@ -207,17 +209,21 @@ impl Reader<'_> {
         let mut nullable = false;
         loop {
             let name = self.after("CONSTRAINT", Self::identifier)?;
-            let others = ["UNIQUE", "REFERENCES", "GENERATED", "COLLATE", "COMPRESSION", "DEFERRABLE", "INITIALLY"];
+            let others =
+                ["UNIQUE", "REFERENCES", "GENERATED", "COLLATE", "COMPRESSION", "DEFERRABLE", "INITIALLY"];
             self.refuse(&others, "a column definition")?;
             match self.take_any(&["NOT NULL", "NULL", "DEFAULT", "PRIMARY KEY", "CHECK"]) {
                 Some("NOT NULL") => column.not_null = true,
                 Some("NULL") => nullable = true,
                 Some("DEFAULT") => column.default = Some(self.default_value()?),
                 Some("CHECK") => constraints.push(self.check(name)?),
-                Some(_) => constraints.push(Constraint::PrimaryKey { name, columns: vec![column.name.clone()] }),
+                Some(_) => {
+                    constraints.push(Constraint::PrimaryKey { name, columns: vec![column.name.clone()] })
+                }
                 None if name.is_some() => return Err(self.unexpected()),
                 None if nullable && column.not_null => {
-                    let message = format!("conflicting NULL/NOT NULL declarations for column \"{}\"", column.name);
+                    let message =
+                        format!("conflicting NULL/NOT NULL declarations for column \"{}\"", column.name);
                     return Err(SqlState::SYNTAX_ERROR.error(message));
                 }
                 None => return Ok(column),
@@ -228,7 +234,10 @@ impl Reader<'_> {
     /// Stops before `NOT NULL`, which elsewhere would continue the expression.
     fn default_value(&mut self) -> Result<String> {
         let precedence = PostgreSqlDialect {}.prec_value(Precedence::Like);
-        Ok(self.with_text(|reader| Ok(reader.parser.parse_subexpr(precedence)?))?.1.to_owned())
+        Ok(self
+            .with_text(|reader| reader.tokens.read(|parser| parser.parse_subexpr(precedence)))?
+            .1
+            .to_owned())
     }
 
     fn check(&mut self, name: Option<String>) -> Result<Constraint> {
@@ -277,7 +286,11 @@ impl Reader<'_> {
             }
             "ADD" => {
                 let (if_not_exists, mut constraints) = (self.take("IF NOT EXISTS"), Vec::new());
-                Alteration::AddColumn { column: self.column_spec(&mut constraints)?, constraints, if_not_exists }
+                Alteration::AddColumn {
+                    column: self.column_spec(&mut constraints)?,
+                    constraints,
+                    if_not_exists,
+                }
             }
             "ALTER" => self.column_alteration()?,
             _ => {

@@ -35,28 +35,65 @@ pub struct Parsed {
 #[derive(Debug)]
 pub enum Command {
     Empty,
-    Select { query: Box<ast::Query>, lock: Option<LockMode> },
+    Select {
+        query: Box<ast::Query>,
+        lock: Option<LockMode>,
+    },
     Change(Box<Change>),
     Define(Box<Definition>),
     Control(Control),
-    CopyFrom { table: Name, columns: Vec<String>, options: CopyOptions },
-    CopyTo { source: Parsed, options: CopyOptions },
-    Explain { statement: Parsed, analyze: bool },
-    Lock { tables: Vec<Name>, mode: Option<LockMode> },
+    CopyFrom {
+        table: Name,
+        columns: Vec<String>,
+        options: CopyOptions,
+    },
+    CopyTo {
+        source: Parsed,
+        options: CopyOptions,
+    },
+    Explain {
+        statement: Parsed,
+        analyze: bool,
+    },
+    Lock {
+        tables: Vec<Name>,
+        mode: Option<LockMode>,
+    },
     /// `ANALYZE` or `VACUUM`, by its tag. No tables means all.
-    Maintain { tag: &'static str, tables: Vec<Name> },
+    Maintain {
+        tag: &'static str,
+        tables: Vec<Name>,
+    },
     /// `None` restores the default.
-    Set { name: String, value: Option<Vec<String>>, local: bool },
+    Set {
+        name: String,
+        value: Option<Vec<String>>,
+        local: bool,
+    },
     /// `None` stands for `ALL`, here and below.
     Reset(Option<String>),
     Show(Option<String>),
-    Prepare { name: String, types: Vec<SqlType>, statement: Parsed },
-    Execute { name: String, arguments: Vec<ast::Expr> },
+    Prepare {
+        name: String,
+        types: Vec<SqlType>,
+        statement: Parsed,
+    },
+    Execute {
+        name: String,
+        arguments: Vec<ast::Expr>,
+    },
     Deallocate(Option<String>),
     Discard(Discard),
-    Declare { name: String, query: Parsed },
+    Declare {
+        name: String,
+        query: Parsed,
+    },
     /// `MOVE` is a fetch that does not `send`.
-    Fetch { name: String, count: u64, send: bool },
+    Fetch {
+        name: String,
+        count: u64,
+        send: bool,
+    },
     Close(Option<String>),
 }
 

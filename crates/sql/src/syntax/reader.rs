@@ -2,12 +2,12 @@
 
 use datafusion::sql::sqlparser::parser::Parser;
 use datafusion::sql::sqlparser::tokenizer::{Location, Token};
-use understudy_dialect::{Result, SqlError, SqlType, ast, identifier};
+use understudy_dialect::{Result, SqlError, SqlType, Tokens, ast, identifier};
 
 use super::Name;
 
 pub struct Reader<'t> {
-    pub parser: Parser<'static>,
+    pub tokens: Tokens<'t>,
     text: &'t str,
     /// The last location that was turned into an offset. The next is usually just after it.
     bookmark: (Location, usize),
@@ -17,7 +17,7 @@ const START: (Location, usize) = (Location { line: 1, column: 1 }, 0);
 
 impl<'t> Reader<'t> {
     pub fn new(text: &'t str) -> Result<Reader<'t>> {
-        Ok(Reader { parser: understudy_dialect::parser(text)?, text, bookmark: START })
+        Ok(Reader { tokens: Tokens::new(text)?, text, bookmark: START })
     }
 
     /// Skips empty statements. False at the end of the text.
@@ -35,11 +35,11 @@ impl<'t> Reader<'t> {
     }
 
     pub fn token(&self) -> &Token {
-        &self.parser.peek_token_ref().token
+        &self.tokens.parser.peek_token_ref().token
     }
 
     pub fn take_token(&mut self, token: Token) -> bool {
-        self.parser.consume_token(&token)
+        self.tokens.parser.consume_token(&token)
     }
 
     pub fn expect_token(&mut self, token: Token) -> Result<()> {
@@ -52,14 +52,14 @@ impl<'t> Reader<'t> {
     }
 
     pub fn sees_ahead(&self, ahead: usize, expected: &str) -> bool {
-        matches!(&self.parser.peek_nth_token_ref(ahead).token,
+        matches!(&self.tokens.parser.peek_nth_token_ref(ahead).token,
             Token::Word(word) if word.quote_style.is_none() && word.value.eq_ignore_ascii_case(expected))
     }
 
     pub fn take(&mut self, phrase: &str) -> bool {
         let seen = self.sees(phrase);
         if seen {
-            phrase.split(' ').for_each(|_| self.parser.advance_token());
+            phrase.split(' ').for_each(|_| self.tokens.parser.advance_token());
         }
         seen
     }
@@ -100,7 +100,7 @@ impl<'t> Reader<'t> {
 
     pub fn identifier(&mut self) -> Result<String> {
         match self.token() {
-            Token::Word(_) => Ok(identifier(&self.parser.parse_identifier()?)),
+            Token::Word(_) => Ok(identifier(&self.tokens.parser.parse_identifier()?)),
             _ => Err(self.unexpected()),
         }
     }
@@ -130,7 +130,7 @@ impl<'t> Reader<'t> {
             }
             _ => return Err(self.unexpected()),
         };
-        self.parser.advance_token();
+        self.tokens.parser.advance_token();
         Ok(value)
     }
 
@@ -175,15 +175,15 @@ impl<'t> Reader<'t> {
     }
 
     pub fn expression(&mut self) -> Result<ast::Expr> {
-        Ok(self.parser.parse_expr()?)
+        self.tokens.read(Parser::parse_expr)
     }
 
     pub fn query(&mut self) -> Result<Box<ast::Query>> {
-        Ok(self.parser.parse_query()?)
+        self.tokens.read(Parser::parse_query)
     }
 
     pub fn sql_type(&mut self) -> Result<SqlType> {
-        SqlType::from_ast(&self.parser.parse_data_type()?)
+        SqlType::from_ast(&self.tokens.read(Parser::parse_data_type)?)
     }
 
     /// What `step` reads, with its text as it was written. Printing a syntax tree is not as faithful.
@@ -196,7 +196,7 @@ impl<'t> Reader<'t> {
 
     /// Where the next token starts, in bytes.
     fn offset(&mut self) -> usize {
-        let next = self.parser.peek_token_ref();
+        let next = self.tokens.parser.peek_token_ref();
         if next.token == Token::EOF {
             return self.text.len();
         }

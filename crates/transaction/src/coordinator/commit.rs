@@ -41,7 +41,6 @@ impl Transaction {
     pub async fn commit(mut self) -> Result<Option<Timestamp>> {
         self.close_grants();
         if self.id.is_none() && self.buffer.first_statement().is_none() && self.catalog.own.is_empty() {
-            self.created.clear();
             return Ok(None);
         }
         let (sender, receiver) = oneshot::channel();
@@ -151,11 +150,11 @@ impl Transaction {
         }
     }
 
-    /// Leaves in `created` only the tables that were dropped again, or rolled back to a savepoint.
+    /// Leaves in `created` only the tables that no catalog entry owns.
     fn keep_tables_in_use(&mut self) {
         let owned: Vec<TableId> =
             self.catalog.own.values().flatten().filter_map(|entry| entry.table).collect();
-        self.created.retain(|table, ever_owned| *ever_owned && !owned.contains(table));
+        self.created.retain(|table| !owned.contains(table));
     }
 
     fn ending(&mut self, home: Option<Home>) -> Option<Ending> {
@@ -172,7 +171,7 @@ impl Drop for Transaction {
         }
         if !self.created.is_empty() {
             let (council, tables) =
-                (self.coordinator.council().clone(), self.created.keys().copied().collect());
+                (self.coordinator.council().clone(), self.created.iter().copied().collect());
             self.coordinator.host().spawn(async move {
                 if let Err(error) = council.discard_tables(tables).await {
                     tracing::warn!(%error, "tables that nothing names stay on the workers");

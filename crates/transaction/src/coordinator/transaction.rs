@@ -62,8 +62,7 @@ pub struct Transaction {
     pub(super) catalog: Catalog,
     pub(super) catalog_changed: bool,
     pub(super) private: BTreeSet<TableId>,
-    /// The tables that it created, and whether a catalog entry has ever owned each.
-    pub(super) created: BTreeMap<TableId, bool>,
+    pub(super) created: BTreeSet<TableId>,
 }
 
 /// A slice that may hold the transaction's locks or rows.
@@ -100,7 +99,7 @@ impl Transaction {
             catalog: Catalog::default(),
             catalog_changed: false,
             private: BTreeSet::new(),
-            created: BTreeMap::new(),
+            created: BTreeSet::new(),
         }
     }
 
@@ -135,18 +134,15 @@ impl Transaction {
     /// Sets or removes a catalog entry. Of two transactions that change one, the later to commit gets 40001.
     pub fn change_catalog(&mut self, key: String, entry: Option<CatalogEntry>) {
         self.wrote_shared |= self.catalog.committed.get(&key).is_some();
-        if let Some(table) = entry.as_ref().and_then(|entry| entry.table) {
-            self.created.entry(table).and_modify(|owned| *owned = true);
-        }
         Arc::make_mut(&mut self.catalog.own).insert(key, entry);
         self.catalog_changed = true;
     }
 
-    /// An id that no table has had. The table is private to this transaction, and its rows are discarded if
-    /// the transaction rolls back.
+    /// An id that no table has had. The table is private to this transaction, and its rows are discarded unless
+    /// the transaction commits a catalog entry that owns them.
     pub async fn create_table(&mut self) -> Result<TableId> {
         let table = TableId(self.coordinator.council().allocate_ids(1).await?.start);
-        self.created.insert(table, false);
+        self.created.insert(table);
         self.private.insert(table);
         Ok(table)
     }

@@ -1,0 +1,46 @@
+//! Queries and expressions, read from the midst of a caller's own grammar.
+
+use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
+use datafusion::sql::sqlparser::parser::{Parser, ParserError};
+use datafusion::sql::sqlparser::tokenizer::{Token, Tokenizer};
+
+use super::{depth, precedence, with_position};
+use crate::{Result, ast};
+
+/// The tokens of one text, which may hold several statements.
+pub struct Tokens<'t> {
+    /// For looking at and stepping over single tokens. Trees must be taken through [`Tokens::read`].
+    pub parser: Parser<'static>,
+    text: &'t str,
+    may_be_deep: bool,
+    may_be_misread: bool,
+}
+
+impl<'t> Tokens<'t> {
+    pub fn new(text: &'t str) -> Result<Tokens<'t>> {
+        let tokens = Tokenizer::new(&PostgreSqlDialect {}, text).tokenize_with_location();
+        let mut tokens = tokens.map_err(|error| with_position(error.into(), text))?;
+        tokens.retain(|token| !matches!(token.token, Token::Whitespace(_)));
+        let mut may_be_deep = false;
+        for statement in tokens.split(|token| token.token == Token::SemiColon) {
+            may_be_deep |= depth::check_tokens(statement)?;
+        }
+        let may_be_misread = precedence::may_be_misread(&tokens);
+        Ok(Tokens { parser: super::parser(tokens), text, may_be_deep, may_be_misread })
+    }
+
+    /// The tree that `step` reads, grouped as PostgreSQL groups it and shallow enough for recursive code.
+    pub fn read<T: ast::VisitMut>(
+        &mut self,
+        step: impl FnOnce(&mut Parser<'static>) -> Result<T, ParserError>,
+    ) -> Result<T> {
+        let mut tree = step(&mut self.parser).map_err(|error| with_position(error.into(), self.text))?;
+        if self.may_be_misread {
+            tree.visit(&mut precedence::Repair).break_value().map_or(Ok(()), Err)?;
+        }
+        if self.may_be_deep {
+            tree.visit(&mut depth::Limit::default()).break_value().map_or(Ok(()), Err)?;
+        }
+        Ok(tree)
+    }
+}
