@@ -6,9 +6,9 @@ nothing, and a saturated system must evict nobody.
 **Options.** Frequent heartbeats buy speed with idle load. Failing over on any broken connection is fast and free, but an
 idle slice has no call to break, and a broken connection proves nothing.
 
-**Decision.** The callee holds each heartbeat for a quarter of a second, and the caller sends the next at once. A call is
+**Decision.** The callee holds each heartbeat for a third of a second, and the caller sends the next at once. A call is
 therefore always outstanding, and fails the moment the process dies. The caller calls again, and only a refusal makes it
-suspect. Silence is four short waits in a row rather than a second on the clock, so a worker that was itself paused does
+suspect. Silence is three waits in a row rather than a second on the clock, so a worker that was itself paused does
 not wake up and accuse everybody. The council corroborates either.
 
 A stalled disk is different: the worker answers, and says itself how long its syncs take. It is left behind after four

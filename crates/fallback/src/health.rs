@@ -1,7 +1,7 @@
 //! What a worker believes about the few others that it depends on, and how it finds out.
 //!
 //! It keeps one heartbeat outstanding to each, which the other holds for a while before it answers. So a
-//! killed process is noticed as soon as its connection breaks, at the cost of four messages a second.
+//! killed process is noticed as soon as its connection breaks, at the cost of three messages a second.
 //! Silence takes longer to notice. Either is only a suspicion: the council decides.
 
 use std::collections::BTreeMap;
@@ -19,8 +19,10 @@ use understudy_placement::{Incarnation, Member, WorkerId};
 use crate::messages::{Heartbeat, Pulse};
 use crate::node::Node;
 
-/// Silence is measured in this many short waits, and an answer is held for one of them.
-const WAITS_PER_SILENCE: u32 = 4;
+/// Silence is measured in several waits, each this fraction of it, so that one long pause of the watcher's
+/// own is not taken for it. The first outlasts a lingering answer, and so costs an idle worker no wake-up.
+const WAIT_FRACTIONS: [u32; 3] = [2, 4, 4];
+const LINGER_FRACTION: u32 = 3;
 
 /// Why a member cannot be relied on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -124,7 +126,6 @@ impl Node {
     }
 
     async fn send_heartbeats(self: Arc<Node>, worker: WorkerId) {
-        let wait = self.settings.silence / WAITS_PER_SILENCE;
         let mut health = self.health.subscribe();
         let mut failures = 0;
         let mut linger = false;
@@ -139,11 +140,12 @@ impl Node {
             let mut call = Box::pin(self.host.call::<_, Pulse>(worker.into(), Service::Ping, &heartbeat));
             let mut waits = 0;
             let answer = loop {
+                let wait = self.settings.silence / WAIT_FRACTIONS[waits % WAIT_FRACTIONS.len()];
                 match timeout(wait, &mut call).await {
                     Ok(answer) => break answer,
                     Err(_) => waits += 1,
                 }
-                if waits % WAITS_PER_SILENCE == 0 {
+                if waits % WAIT_FRACTIONS.len() == 0 {
                     suspect(Trouble::Silent);
                     if health.borrow().0[&worker].incarnation != called {
                         break Err(NetworkError::Broken(worker.into()));
@@ -193,7 +195,7 @@ impl Node {
                 let Heartbeat { from, linger } = codec::decode(&request).ok()?;
                 node.heard_of(from);
                 if linger {
-                    sleep(node.settings.silence / WAITS_PER_SILENCE).await;
+                    sleep(node.settings.silence / LINGER_FRACTION).await;
                 }
                 let (slowness, disk_full) = (node.log.slowness(), node.is_disk_full());
                 Some(codec::encode(&Pulse { incarnation: node.me.incarnation, slowness, disk_full }))

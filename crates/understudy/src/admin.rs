@@ -12,6 +12,7 @@ use understudy_worker::Worker;
 pub enum Request {
     Status,
     CompareCopies,
+    VouchForDisk,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -41,6 +42,10 @@ pub fn serve_worker(host: &Host, worker: Worker) {
         async move {
             match request {
                 Request::Status => Reply::Worker(worker.status()),
+                Request::VouchForDisk => {
+                    worker.vouch_for_disk();
+                    Reply::Worker(worker.status())
+                }
                 Request::CompareCopies => {
                     let compared = worker.compare_copies().await.into_iter();
                     Reply::Compared(

@@ -59,8 +59,14 @@ enum Command {
     Down(Directory),
     /// Compare the two copies of every slice
     Check(Directory),
-    /// Let a bare majority of the council start, on your word that their disks are current
-    Vouch(Directory),
+    /// Let a bare majority of the council start, or a worker's last copies serve, on your word that their
+    /// disks are current
+    Vouch {
+        #[command(flatten)]
+        directory: Directory,
+        /// A name such as worker-3; without one, the council
+        worker: Option<NodeId>,
+    },
     /// Compare cluster sizes for a system, and write a topology for the best
     Plan(plan::Options),
     /// Make the certificates and the password that a system off loopback needs
@@ -101,7 +107,7 @@ impl Cli {
             Command::Start { directory, nodes } => block_on(start::run(&directory.open()?, &nodes)),
             Command::Down(directory) => block_on(down::run(&directory.open()?)),
             Command::Check(directory) => block_on(check::run(&directory.open()?)),
-            Command::Vouch(directory) => block_on(vouch::run(&directory.open()?)),
+            Command::Vouch { directory, worker } => block_on(vouch::run(&directory.open()?, worker)),
             Command::Plan(options) => plan::run(&options),
             Command::Credentials { to, hosts } => Ok(Credentials::create(&to, hosts)?),
             Command::Bench(args) => block_on(async { Ok(understudy_bench::run(*args).await?) }),

@@ -30,6 +30,8 @@ pub enum Error {
     NoSafeLayout,
     #[error("{0} is not one of this machine's nodes")]
     UnknownNode(NodeId),
+    #[error("{0} is not a running worker")]
+    NotARunningWorker(NodeId),
     #[error("{0} is already running")]
     AlreadyRunning(String),
     #[error("{name} stopped as it started: {last_words} (its log is {})", log.display())]

@@ -107,6 +107,11 @@ impl Worker {
         self.participant.open_view(slice, epoch, view, &table, filter).await
     }
 
+    /// See [`Fallback::vouch_for_disk`].
+    pub fn vouch_for_disk(&self) {
+        self.fallback.vouch_for_disk();
+    }
+
     /// Takes an error met while scanning a view. A damaged file is replaced from the other copy in the background.
     pub fn scan_failed(&self, slice: SliceId, error: StorageError) -> TransactionError {
         self.participant.explain(slice, error)
