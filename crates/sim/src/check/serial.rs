@@ -82,36 +82,35 @@ fn snapshot(record: &Record, states: &[State], floor: usize) -> Result<usize, Vi
 
 /// The state after the transaction, and the first of its reads that this state would not have given.
 fn replay(record: &Record, before: &State, committed: bool) -> (State, Option<String>) {
-    let (mut state, mut savepoint, mut misread) = (before.clone(), before.clone(), None);
+    let (mut state, mut misread, mut overwritten) = (before.clone(), None, None);
+    let mut savepoint = (state.clone(), None);
     for (nth, step) in record.steps.iter().enumerate() {
-        let (table, selection, items) = match step {
-            Step::Read { table, selection, items } => (table, selection, items.as_slice()),
-            Step::Vacant { table, keys } if committed => (table, keys, [].as_slice()),
-            _ => {
-                match step {
-                    Step::Put { table, item } => drop(state.insert((*table, item.key), item.clone())),
-                    Step::Delete { table, key } => drop(state.remove(&(*table, *key))),
-                    Step::Savepoint => savepoint = state.clone(),
-                    Step::RollBack => state = savepoint.clone(),
-                    Step::Read { .. } | Step::Vacant { .. } => {}
-                }
-                continue;
+        match step {
+            Step::Read { table, selection, items } => {
+                misread = misread.or_else(|| difference(&state, nth, *table, selection, items));
             }
-        };
-        let expected = select(&state, *table, selection);
-        if misread.is_none() && !expected.iter().copied().eq(items) {
-            let missing: Vec<_> = expected.iter().filter(|item| !items.contains(item)).take(3).collect();
-            let extra: Vec<_> = items.iter().filter(|item| !expected.contains(item)).take(3).collect();
-            misread =
-                Some(format!("step {nth} on {table} lacked {missing:?} and should not have seen {extra:?}"));
+            Step::Vacant { table, keys } if committed => {
+                overwritten = overwritten.or_else(|| difference(&state, nth, *table, keys, &[]));
+            }
+            Step::Vacant { .. } => {}
+            Step::Put { table, item } => drop(state.insert((*table, item.key), item.clone())),
+            Step::Delete { table, key } => drop(state.remove(&(*table, *key))),
+            Step::Savepoint => savepoint = (state.clone(), overwritten.clone()),
+            // As in PostgreSQL, an insert that is rolled back no longer keeps its keys vacant.
+            Step::RollBack => (state, overwritten) = savepoint.clone(),
         }
     }
-    (state, misread)
+    (state, misread.or(overwritten))
 }
 
-fn select<'s>(state: &'s State, table: TableId, selection: &Selection) -> Vec<&'s Item> {
+fn difference(state: &State, nth: usize, table: TableId, selection: &Selection, items: &[Item]) -> Option<String> {
     let rows = state.range((table, i64::MIN)..=(table, i64::MAX)).map(|(_, item)| item);
-    rows.filter(|item| selection.selects(item)).collect()
+    let expected: Vec<_> = rows.filter(|item| selection.selects(item)).collect();
+    (!expected.iter().copied().eq(items)).then(|| {
+        let missing: Vec<_> = expected.iter().filter(|item| !items.contains(item)).take(3).collect();
+        let extra: Vec<_> = items.iter().filter(|item| !expected.contains(item)).take(3).collect();
+        format!("step {nth} on {table} lacked {missing:?} and should not have seen {extra:?}")
+    })
 }
 
 fn wrong(record: &Record, problem: &str) -> Violation {
