@@ -27,16 +27,21 @@ struct Probe {
 }
 
 impl Liveness {
-    /// Whether `worker` has left probes unanswered for a while. Asking keeps the probes going.
+    /// Whether `worker` has left probes unanswered for a while.
     pub fn is_silent(&self, host: &Host, worker: WorkerId) -> bool {
+        self.silence_of(host, worker) >= SILENCE
+    }
+
+    /// For how long `worker` has left probes unanswered. Asking keeps the probes going.
+    pub fn silence_of(&self, host: &Host, worker: WorkerId) -> Duration {
         let mut probes = self.0.lock();
         let probe = probes.entry(worker).or_default();
-        let silent = probe.unanswered_since.is_some_and(|since| since.elapsed() >= SILENCE);
+        let silence = probe.unanswered_since.map_or(Duration::ZERO, |since| since.elapsed());
         if !std::mem::replace(&mut probe.running, true) {
             probe.unanswered_since.get_or_insert_with(Instant::now);
             host.spawn(self.clone().probe(host.clone(), worker));
         }
-        silent
+        silence
     }
 
     async fn probe(self, host: Host, worker: WorkerId) {

@@ -31,6 +31,9 @@ const SHORT_PAUSE: Duration = Duration::from_millis(20);
 /// How often a request that is still under way looks for new routes.
 const LONG_PAUSE: Duration = Duration::from_millis(125);
 
+/// A request that joins an outage late waits only this long: it may have been held up by the same outage already.
+const LEAST_PATIENCE: Duration = Duration::from_secs(3);
+
 /// A worker that cannot make progress says so sooner than this. One that is alive and says nothing is busy.
 const BUSY_AFTER: Duration = Duration::from_secs(4);
 
@@ -166,7 +169,9 @@ impl Router {
                     && sent.elapsed() > BUSY_AFTER
                     && !self.liveness.is_silent(&self.host, acting.worker)
             };
-            if started.elapsed() >= GIVE_UP_AFTER && !under_way.iter().any(busy) {
+            let is_hopeless = self.outage_of(&map, slice) >= GIVE_UP_AFTER;
+            let patience = if is_hopeless { LEAST_PATIENCE } else { GIVE_UP_AFTER };
+            if started.elapsed() >= patience && !under_way.iter().any(busy) {
                 break;
             }
             for route in self.routes(&map, slice, request) {
@@ -187,6 +192,13 @@ impl Router {
         }
         probe!("transaction: a slice is unavailable");
         Err(damage.unwrap_or_else(|| self.unavailable(slice)))
+    }
+
+    /// For how long neither of the slice's workers has answered this node.
+    fn outage_of(&self, map: &Map, slice: SliceId) -> Duration {
+        let place = map.layout.slice(slice);
+        let silence = |worker| self.liveness.silence_of(&self.host, worker);
+        silence(place.primary).min(silence(place.fallback))
     }
 
     fn routes(&self, map: &Map, slice: SliceId, request: &Request) -> Vec<Route> {

@@ -107,6 +107,10 @@ impl Transaction {
         self.send_edits(edits, Some(Prepared { home, floor: self.coordinator.newest_timestamp() })).await?;
         let changes_catalog = !changes.is_empty();
         if changes_catalog {
+            if self.wrote_shared {
+                // Every new snapshot waits for the check below, so first make sure that its slices answer.
+                self.check_reads(self.snapshot).await?;
+            }
             *involved = Some(home);
             self.coordinator.council().prepare_catalog(id, self.snapshot, changes).await?;
         }

@@ -13,7 +13,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 use understudy_host::probe;
 use understudy_placement::SliceId;
 use understudy_rows::{Filter, Key, Row, TableId, TableShape};
@@ -21,8 +21,14 @@ use understudy_rows::{Filter, Key, Row, TableId, TableShape};
 use super::Transaction;
 use super::reading::Spread;
 use crate::Result;
-use crate::protocol::{Answer, KeyLock, LockMode, Range, RangeRequest, Request};
+use crate::protocol::{Answer, KeyLock, LockMode, Range, RangeRequest, Request, RequestNumber};
 use crate::router::unexpected;
+
+/// Well under the silence after which a gateway's transactions are taken for orphans.
+const LOCKS_SAFE_FOR: Duration = Duration::from_millis(500);
+
+/// Calls are numbered from 1, so releasing this one gives nothing back.
+const NO_CALL: RequestNumber = RequestNumber(0);
 
 impl Transaction {
     /// Locks these keys, present or absent, until the transaction ends, and gives their newest rows under all of
@@ -47,7 +53,9 @@ impl Transaction {
         if newer && !self.private.contains(&table.id) {
             self.snapshot_is_behind = true;
             // These rows must not be seen beside older ones that have changed since.
-            if !self.reads.is_empty() {
+            if self.reads.is_empty() {
+                self.confirm_locks().await?;
+            } else {
                 self.catch_up().await?;
             }
         }
@@ -92,6 +100,25 @@ impl Transaction {
                 }
             }
         }
+    }
+
+    /// Fails if a slice has dropped the transaction's locks, since what was read under them may then be older
+    /// than what is about to be. The commit would fail in any case: this only spares the client a mixed view on
+    /// the way there. So the round is skipped when nothing that takes locks away can have happened yet.
+    pub(super) async fn confirm_locks(&mut self) -> Result<()> {
+        let (now, map_version) = (Instant::now(), self.coordinator.council().map().version);
+        let (then, map_then) = self.locks_confirmed;
+        if now - then < LOCKS_SAFE_FOR && map_version == map_then && !self.has_sent_rows() {
+            return Ok(());
+        }
+        let locked = self.slices.iter().filter(|(_, touched)| touched.acknowledged > NO_CALL);
+        let locked: Vec<_> = locked.map(|(&slice, _)| (slice, ())).collect();
+        if !locked.is_empty() {
+            let requests = self.address(locked, |caller, ()| Request::Release { caller, call: NO_CALL });
+            self.insist(requests).await?;
+        }
+        self.locks_confirmed = (now, map_version);
+        Ok(())
     }
 
     pub(super) async fn release_open_call(&mut self) -> Result<()> {

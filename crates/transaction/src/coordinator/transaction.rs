@@ -8,8 +8,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::StreamExt;
+use tokio::time::Instant;
 use understudy_council::{CatalogEntry, Hold};
-use understudy_placement::{SliceId, Statement, Timestamp, TransactionId};
+use understudy_placement::{MapVersion, SliceId, Statement, Timestamp, TransactionId};
 use understudy_rows::{Filter, TableId};
 
 use super::buffer::Buffer;
@@ -49,6 +50,8 @@ pub struct Transaction {
     pub(super) statement_began: Statement,
     pub(super) buffer: Buffer,
     pub(super) slices: BTreeMap<SliceId, Touched>,
+    /// When, and under which map, it last knew that it had lost no lock.
+    pub(super) locks_confirmed: (Instant, MapVersion),
     last_request: RequestNumber,
     /// A lock call that has not completed, and the slices that it went to.
     pub(super) open_call: Option<(RequestNumber, Vec<SliceId>)>,
@@ -76,6 +79,7 @@ pub(super) struct Touched {
 impl Transaction {
     pub(super) fn new(coordinator: Coordinator) -> Transaction {
         Transaction {
+            locks_confirmed: (Instant::now(), coordinator.council().map().version),
             coordinator,
             id: None,
             birth: Turn::default(),
