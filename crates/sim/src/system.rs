@@ -36,7 +36,7 @@ pub struct System {
     pub tempo: Tempo,
     pub stalls: Mutex<Stalls>,
     /// An operator's line to the council.
-    operator: Client,
+    pub operator: Client,
     workers: Mutex<BTreeMap<WorkerId, Worker>>,
     gateways: Mutex<BTreeMap<GatewayId, Coordinator>>,
     roles_seen: Mutex<BTreeMap<(SliceId, Epoch), Roles>>,

@@ -3,24 +3,29 @@
 //! The question goes to the member that led last time. If that fails, or is merely slow, it goes to the next
 //! member too, and the first answer wins. So a paused leader costs no timeout, and a slow one is not abandoned.
 //! A member that does not lead passes the question on, or keeps it until there is a leader; a client cut off
-//! from the leader alone therefore still gets its answers, by a detour.
+//! from the leader alone therefore still gets its answers, by a detour. A worker that is cut off from every member asks
+//! through another of its cluster, or its slices would stand still although no copy is in trouble.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
-use tokio::time::{Instant, sleep_until, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 use understudy_host::{Host, Service, codec, probe};
-use understudy_placement::CouncilId;
+use understudy_placement::{CouncilId, WorkerId};
 
 use crate::protocol::{Question, Reply, Request};
-use crate::{CouncilError, MemberState, MemberStatus};
+use crate::{Config, CouncilError, MemberState, MemberStatus};
 
 const GIVE_UP_AFTER: Duration = Duration::from_secs(8);
 const ASK_ANOTHER_AFTER: Duration = Duration::from_millis(300);
+const ASK_PEERS_AFTER: Duration = Duration::from_millis(600);
+const PEER_TIMEOUT: Duration = Duration::from_millis(1_500);
 const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(4);
 const DETOUR: Duration = Duration::from_secs(3);
 const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
@@ -30,6 +35,8 @@ const LONGEST_PAUSE: Duration = Duration::from_millis(250);
 pub(super) struct Link {
     pub host: Host,
     members: u32,
+    /// For a worker, the others of its cluster.
+    peers: Vec<WorkerId>,
     route: Mutex<Route>,
 }
 
@@ -37,20 +44,66 @@ struct Route {
     first: CouncilId,
     /// Until then `first` stays as it is, although it does not lead.
     detour_until: Instant,
+    /// Until then a peer is asked at once, since one has lately been quicker than any member.
+    through_peers_until: Instant,
     /// When each member last replied as one that can vote.
     heard: Vec<Option<Instant>>,
 }
 
 impl Link {
-    pub fn new(host: &Host, members: u32) -> Link {
+    pub fn new(host: &Host, &Config { members, ref layout }: &Config) -> Link {
         assert!(members > 0, "a council has members");
-        let route =
-            Route { first: CouncilId(0), detour_until: Instant::now(), heard: vec![None; members as usize] };
-        Link { host: host.clone(), members, route: Mutex::new(route) }
+        let (now, heard) = (Instant::now(), vec![None; members as usize]);
+        let route = Route { first: CouncilId(0), detour_until: now, through_peers_until: now, heard };
+        let cluster =
+            layout.clusters().iter().find(|cluster| cluster.iter().any(|&it| host.node == it.into()));
+        let peers = cluster.into_iter().flatten().copied().filter(|&it| host.node != it.into()).collect();
+        Link { host: host.clone(), members, peers, route: Mutex::new(route) }
     }
 
     /// Keeps asking until it gets an answer. See [`Link::bounded`].
     pub async fn ask<Answer: DeserializeOwned>(&self, question: Question) -> Answer {
+        loop {
+            let answer = tokio::select! {
+                biased;
+                answer = self.ask_members(question.clone()) => answer,
+                answer = self.ask_through_peers(&question), if !self.peers.is_empty() => answer,
+            };
+            match codec::decode(&answer) {
+                Ok(answer) => return answer,
+                Err(_) => sleep(LONGEST_PAUSE).await,
+            }
+        }
+    }
+
+    /// One peer at a time, so that a council which is really down gets no more than twice the questions.
+    async fn ask_through_peers(&self, question: &Question) -> Bytes {
+        let is_cut_off = Instant::now() < self.route.lock().through_peers_until;
+        if !is_cut_off {
+            sleep(question.delay() + ASK_PEERS_AFTER).await;
+        }
+        loop {
+            for &peer in &self.peers {
+                let reply = self.host.call(peer.into(), Service::Council, question);
+                if let Ok(Ok(Some(answer))) = timeout(question.delay() + PEER_TIMEOUT, reply).await {
+                    probe!("council: a worker asked through a peer");
+                    self.route.lock().through_peers_until = Instant::now() + DETOUR;
+                    return answer;
+                }
+            }
+            sleep(LONGEST_PAUSE).await;
+        }
+    }
+
+    pub fn relay_for_peers(self: &Arc<Link>) {
+        let link = self.clone();
+        self.host.serve(Service::Council, move |_, question: Question| {
+            let link = link.clone();
+            async move { timeout(question.delay() + PEER_TIMEOUT, link.ask_members(question)).await.ok() }
+        });
+    }
+
+    async fn ask_members(&self, question: Question) -> Bytes {
         let (began, delay) = (Instant::now(), question.delay());
         let request = Request::Ask(question);
         let mut attempts = FuturesUnordered::new();
@@ -74,10 +127,8 @@ impl Link {
                 waiting_for.remove(&member);
                 match reply {
                     Ok(Ok(Reply::Answer { leader, answer })) => {
-                        if let Ok(answer) = codec::decode(&answer) {
-                            self.note_answer(member, leader, unheard.contains(&leader));
-                            return answer;
-                        }
+                        self.note_answer(member, leader, unheard.contains(&leader));
+                        return answer;
                     }
                     Ok(Ok(Reply::Status(status))) => {
                         unheard.remove(&member);
@@ -96,7 +147,7 @@ impl Link {
 
     fn note_answer(&self, member: CouncilId, leader: CouncilId, leader_is_silent: bool) {
         let (mut route, now) = (self.route.lock(), Instant::now());
-        route.heard[member.0 as usize] = Some(now);
+        (route.heard[member.0 as usize], route.through_peers_until) = (Some(now), now);
         if member != leader && leader_is_silent {
             probe!("council: a client took a detour");
             (route.first, route.detour_until) = (member, now + DETOUR);

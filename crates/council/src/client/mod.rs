@@ -50,7 +50,7 @@ pub struct Client {
 impl Client {
     /// Sends nothing yet. The map is the initial one until the first call that brings news.
     pub fn new(host: &Host, config: Config) -> Client {
-        let link = Arc::new(Link::new(host, config.members));
+        let link = Arc::new(Link::new(host, &config));
         let knowledge = Arc::new(Knowledge::new(config.layout));
         let stamps = Batcher::start(host, {
             let (link, knowledge) = (link.clone(), knowledge.clone());
@@ -90,8 +90,9 @@ impl Client {
         };
         self.refresh(self.interest()).await?;
         host.spawn(self.clone().follow_news());
-        if let NodeId::Gateway(gateway) = host.node {
-            host.spawn(self.clone().keep_reporting(gateway, incarnation));
+        match host.node {
+            NodeId::Gateway(gateway) => _ = host.spawn(self.clone().keep_reporting(gateway, incarnation)),
+            _ => self.link.relay_for_peers(),
         }
         Ok(incarnation)
     }

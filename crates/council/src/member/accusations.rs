@@ -53,13 +53,13 @@ impl Accusations {
         kept_up >= needed
     }
 
-    /// Whether the worker lost lately, and how many workers it is quarrelling with.
-    fn suspicion(&self, worker: WorkerId) -> (bool, usize) {
+    /// How many workers it is quarrelling with, and whether it lost lately: an old defeat only breaks a tie.
+    fn suspicion(&self, worker: WorkerId) -> (usize, bool) {
         let opponent = |&(accuser, accused): &(WorkerId, WorkerId)| {
             (accuser == worker).then_some(accused).or((accused == worker).then_some(accuser))
         };
         let opponents: BTreeSet<_> = self.open.keys().filter_map(opponent).collect();
-        (self.lost_at.contains_key(&worker), opponents.len())
+        (opponents.len(), self.lost_at.contains_key(&worker))
     }
 }
 

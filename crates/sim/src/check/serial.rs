@@ -103,7 +103,13 @@ fn replay(record: &Record, before: &State, committed: bool) -> (State, Option<St
     (state, misread.or(overwritten))
 }
 
-fn difference(state: &State, nth: usize, table: TableId, selection: &Selection, items: &[Item]) -> Option<String> {
+fn difference(
+    state: &State,
+    nth: usize,
+    table: TableId,
+    selection: &Selection,
+    items: &[Item],
+) -> Option<String> {
     let rows = state.range((table, i64::MIN)..=(table, i64::MAX)).map(|(_, item)| item);
     let expected: Vec<_> = rows.filter(|item| selection.selects(item)).collect();
     (!expected.iter().copied().eq(items)).then(|| {

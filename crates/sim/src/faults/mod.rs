@@ -190,6 +190,11 @@ impl Faults {
 
     /// Ends every fault, and waits for the system to be whole.
     async fn mend(&self) -> Result<(), Violation> {
+        self.end_faults().await;
+        self.system.until_whole().await
+    }
+
+    async fn end_faults(&self) {
         self.heal_network();
         for node in self.system.nodes() {
             self.world.disk(node).set_faults(DiskFaults::default());
@@ -198,6 +203,5 @@ impl Faults {
         self.work(50..=200).await;
         // A node may halt over a disk's fault a moment after the fault has ended.
         self.system.nodes().into_iter().for_each(|node| self.revive(node));
-        self.system.until_whole().await
     }
 }

@@ -1,13 +1,19 @@
 //! A round of blows dealt at random, with no regard for what the system can bear.
 
-use super::{Faults, note};
+use std::time::Duration;
+
+use tokio::time::timeout;
 use understudy_host::simulated::DiskFaults;
+use understudy_placement::{NodeId, Witness};
+
+use super::{Faults, note};
+
+const OPERATOR_DELAY: Duration = Duration::from_secs(30);
 
 impl Faults {
     pub(super) async fn storm(&self) {
-        if self.dice.percent(25) {
-            self.swap_disk(self.some_cluster()[0]);
-        }
+        let swapped = self.dice.percent(25).then(|| self.some_cluster()[0]);
+        swapped.inspect(|&worker| self.swap_disk(worker));
         if self.dice.percent(15) {
             self.swap_disk(self.dice.pick(&self.system.council_nodes()));
         }
@@ -15,6 +21,28 @@ impl Faults {
             self.blow().await;
             if self.dice.percent(70) {
                 self.wait_any_time().await;
+            }
+        }
+        if let Some(worker) = swapped {
+            self.vouch_for_those_witnessed_by(worker).await;
+        }
+    }
+
+    /// A last copy that restarts after its witness has lost its disk cannot be told from an old one, and rightly
+    /// waits for an operator. This one knows that no other disk was touched, and speaks for no other copy.
+    async fn vouch_for_those_witnessed_by(&self, swapped: NodeId) {
+        self.end_faults().await;
+        if timeout(OPERATOR_DELAY, self.system.until_whole()).await.is_ok() {
+            return;
+        }
+        let Ok(map) = self.system.operator.refresh_map().await else { return };
+        for roles in self.system.layout.slices().iter().map(|slice| map.roles(slice.id)) {
+            if matches!(roles.witness, Witness::Worker(witness) if swapped == witness.worker.into())
+                && roles.standby.is_none()
+                && let Some(worker) = self.system.worker(roles.acting.worker)
+            {
+                note("an operator vouches for a last copy", Some(worker.id().into()));
+                worker.vouch_for_disk();
             }
         }
     }

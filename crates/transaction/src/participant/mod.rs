@@ -91,6 +91,7 @@ impl Participant {
                 }
             });
         }
+        participant.relay_for_peers();
         host.spawn(participant.clone().settle_orphans());
         participant
     }
