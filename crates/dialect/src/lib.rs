@@ -6,25 +6,37 @@
 //! plan calls one of the functions that [`install`] registers, by name, on gateways and workers alike.
 //! [`ColumnEncoder`] and [`ColumnDecoder`] carry values to and from the client.
 
-#![allow(unused, clippy::todo)]
-
-mod api;
 mod error;
+mod functions;
 mod parse;
+mod plan;
 mod types;
 mod values;
 mod wire;
 
-pub use api::*;
 pub use datafusion::sql::sqlparser::ast;
 pub use error::{Result, SqlError, SqlState};
+pub use functions::{install, quote_identifier};
 pub use parse::{
-    CopySource, CopyStatement, Statement, Tokens, identifier, name_parts, parse, parse_tokens, tokenize,
+    CopySource, CopyStatement, Statement, Tokens, identifier, name_parts, parse, parse_expression,
+    parse_query, parse_tokens, parser, settle, tokenize,
+};
+pub use plan::{
+    Catalog, PlannedQuery, Planner, Relation, RelationColumn, ResultColumn, Typed, assign_value,
+    assignment_cast, column_name,
 };
 pub use types::{Element, SqlType};
 pub use values::numeric::Numeric;
 pub use values::zone::TimeZone;
 pub use wire::{ColumnDecoder, ColumnEncoder, Format, decode, decode_value, display_value};
+
+/// What the meaning of a statement or of a value's text depends on, besides the catalog.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Context {
+    pub time_zone: TimeZone,
+    /// When the transaction began, in microseconds since 1970: the value of `now()`.
+    pub now: i64,
+}
 
 /// Joins the terms, in order, into a tree of logarithmic depth.
 fn balanced<T>(mut terms: Vec<T>, join: &impl Fn(T, T) -> T) -> Option<T> {

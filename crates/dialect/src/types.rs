@@ -57,6 +57,8 @@ pub enum SqlType {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Element(u8);
 
+const _: () = assert!(matches!(CATALOG[7].0, SqlType::Text));
+
 pub(crate) const MAX_PRECISION: u8 = 38;
 
 /// Each type without modifiers: its oid, its array's oid, its name in `pg_type` and its name in messages.
@@ -83,6 +85,8 @@ const CATALOG: [(SqlType, u32, u32, &str, &str); 19] = [
 ];
 
 impl SqlType {
+    pub(crate) const TEXT_ARRAY: SqlType = SqlType::Array(Element(7));
+
     /// The type that a statement names. `serial` and its kin are not types, and are the caller's to handle.
     pub fn from_ast(data_type: &ast::DataType) -> Result<SqlType> {
         if let ast::DataType::Array(

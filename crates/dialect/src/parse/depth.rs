@@ -45,7 +45,11 @@ pub fn check_tokens(tokens: &[TokenWithSpan]) -> Result<bool> {
                 *within = depth.max(*within);
             }
             Token::Comma => (*chain, *within) = (0, 0),
-            Token::Number(..) | Token::SingleQuotedString(_) | Token::Placeholder(_) | Token::Period => {}
+            Token::Whitespace(_)
+            | Token::Number(..)
+            | Token::SingleQuotedString(_)
+            | Token::Placeholder(_)
+            | Token::Period => {}
             Token::Word(word) => match word.keyword {
                 Keyword::NoKeyword => {}
                 Keyword::UNION | Keyword::INTERSECT | Keyword::EXCEPT | Keyword::MINUS => set_operations += 1,

@@ -105,10 +105,57 @@ impl Statement {
     }
 }
 
-fn parser(tokens: Vec<TokenWithSpan>) -> Parser<'static> {
+fn reader(tokens: Vec<TokenWithSpan>) -> Parser<'static> {
     Parser::new(&PostgreSqlDialect {})
         .with_recursion_limit(depth::MAX_TREE_DEPTH)
         .with_tokens_with_locations(tokens)
+}
+
+/// The whole of `sql` as one expression, such as a stored default or check.
+pub fn parse_expression(sql: &str) -> Result<ast::Expr> {
+    let query = parse_query(&format!("VALUES ({sql})"))?;
+    match *query.body {
+        ast::SetExpr::Values(values) if values.rows.len() == 1 && values.rows[0].len() == 1 => {
+            Ok(values.rows[0][0].clone())
+        }
+        _ => Err(SqlError::syntax("expected one expression")),
+    }
+}
+
+/// The whole of `sql` as one query, such as a stored view.
+pub fn parse_query(sql: &str) -> Result<Box<ast::Query>> {
+    if let [Statement::Standard(statement)] = parse(sql)?.as_slice()
+        && let ast::Statement::Query(query) = &**statement
+    {
+        return Ok(query.clone());
+    }
+    Err(SqlError::syntax("expected one query"))
+}
+
+/// A bare parser over `sql`, for statements that [`parse`] does not read. Pass whatever it gives to [`settle`].
+pub fn parser(sql: &str) -> Result<Parser<'static>> {
+    let tokens = Tokenizer::new(&PostgreSqlDialect {}, sql).tokenize_with_location()?;
+    for statement in tokens.split(|token| token.token == Token::SemiColon) {
+        depth::check_tokens(statement)?;
+    }
+    Ok(reader(tokens))
+}
+
+/// Repairs the precedence of a tree from [`parser`], and bounds its depth.
+pub fn settle(tree: &mut impl ast::VisitMut) -> Result<()> {
+    let failure = tree.visit(&mut precedence::Repair).break_value();
+    failure.or_else(|| tree.visit(&mut depth::Limit::default()).break_value()).map_or(Ok(()), Err)
+}
+
+/// Whether a word in lower case must be quoted to serve as a name.
+pub(crate) fn is_reserved(word: &str) -> bool {
+    const RESERVED: &str = "all analyse analyze and any array as asc asymmetric both case cast check collate column \
+        constraint create cross current_catalog current_date current_role current_schema current_time current_timestamp \
+        current_user default deferrable desc distinct do else end except false fetch for foreign from full grant group \
+        having ilike in initially inner intersect into is join lateral leading left like limit localtime localtimestamp \
+        natural not null offset on only or order outer placing primary references returning right select session_user \
+        similar some symmetric table then to trailing true union unique user using variadic when where window with";
+    RESERVED.split(' ').any(|reserved| reserved == word)
 }
 
 /// An identifier as the catalog knows it: in lower case unless quoted.

@@ -3,7 +3,7 @@
 use datafusion::sql::sqlparser::parser::Parser;
 use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan};
 
-use super::{CopySource, CopyStatement, Statement, identifier, parser};
+use super::{CopySource, CopyStatement, Statement, identifier, reader};
 use crate::{Result, SqlError, ast};
 
 fn is_word(token: &Token, word: &str) -> bool {
@@ -37,7 +37,7 @@ fn at_end(parser: &Parser) -> bool {
 }
 
 fn whole<T>(tokens: Vec<TokenWithSpan>, read: impl FnOnce(&mut Parser) -> Result<T>) -> Result<T> {
-    let mut parser = parser(tokens);
+    let mut parser = reader(tokens);
     let value = read(&mut parser)?;
     if at_end(&parser) { Ok(value) } else { unexpected(&parser, "end of statement") }
 }
@@ -92,7 +92,7 @@ fn create_table(mut tokens: Vec<TokenWithSpan>) -> Result<Statement> {
             at += 1;
             continue;
         };
-        let mut rest = parser(tokens.split_off(at + 2));
+        let mut rest = reader(tokens.split_off(at + 2));
         let randomly = is_word(&tokens[at + 1].token, "randomly");
         if clause.replace(if randomly { Vec::new() } else { columns(&mut rest)? }).is_some() {
             return Err(SqlError::syntax("conflicting or redundant options"));

@@ -1,0 +1,311 @@
+//! Functions of one-dimensional arrays, among them those that finish an aggregate which first gathers its
+//! group into an array, and those that make the rows of `generate_series`.
+
+use std::ops::Range;
+use std::sync::Arc;
+
+use arrow::array::{Array, ArrayRef, AsArray, ListArray, ListBuilder, StringViewBuilder, UInt32Array};
+use arrow::buffer::{NullBuffer, OffsetBuffer};
+use arrow::compute::{interleave, take};
+use arrow::datatypes::{DataType, Field};
+
+use super::{Call, Input, Library, Output, Returns};
+use crate::values::calendar::{Instant, Timestamp};
+use crate::values::interval::Interval;
+use crate::{Numeric, Result, SqlError, SqlState, SqlType, TimeZone};
+
+const MAX_SERIES_LENGTH: usize = 20_000_000;
+
+/// A `text[]`.
+pub struct Texts(pub Vec<Option<String>>);
+
+impl Output for Texts {
+    const TYPE: SqlType = SqlType::TEXT_ARRAY;
+    fn collect(
+        length: usize,
+        _: &DataType,
+        mut compute: impl FnMut(usize) -> Result<Option<Self>>,
+    ) -> Result<ArrayRef> {
+        let mut builder = ListBuilder::new(StringViewBuilder::new());
+        for row in 0..length {
+            builder.append_option(compute(row)?.map(|texts| texts.0));
+        }
+        Ok(Arc::new(builder.finish()))
+    }
+}
+
+pub(super) fn declare(library: &mut Library) {
+    functions! { library;
+        "string_to_array"(text: &str, delimiter: &str) -> Texts {
+            let parts = match (text, delimiter) {
+                ("", _) => Vec::new(),
+                (_, "") => vec![text],
+                _ => text.split(delimiter).collect(),
+            };
+            Texts(parts.into_iter().map(|part| Some(part.to_owned())).collect())
+        }
+    }
+    library.internal("array_of_values", Returns::ArrayOfFirst, of_values);
+    library.internal("array_size", Returns::Always(SqlType::Int4), |call| {
+        let (_, range) = elements(call, 0);
+        call.rows(|row| Ok(Some(range(row).len() as i32)))
+    });
+    library.internal("array_at", Returns::ElementOfFirst, |call| {
+        let position = call.argument::<i32>(1)?;
+        pick(call, |row, mut range| {
+            Ok(usize::try_from(i64::from(position(row)) - 1).ok().and_then(|index| range.nth(index)))
+        })
+    });
+    library.internal("array_followed_by", Returns::LikeFirst, concatenate);
+    library.internal("array_ordinals", Returns::Always(SqlType::Int8.array()), |call| {
+        let (_, range) = elements(call, 0);
+        series(call, |row| Ok((1..=range(row).len() as i64).map(Ok)))
+    });
+    library.internal("array_joined", Returns::Always(SqlType::Text), |call| {
+        let ((texts, range), delimiter) = (elements(call, 0), call.argument::<&str>(1)?);
+        let text = |index| texts.is_valid(index).then(|| texts.as_string_view().value(index));
+        call.rows(|row| Ok(Some(range(row).filter_map(text).collect::<Vec<_>>().join(delimiter(row)))))
+    });
+    library.internal("numerics_of_decimals", Returns::Always(SqlType::Numeric.array()), |call| {
+        let column = call.column(0)?;
+        let (_, offsets, values, nulls) = column.as_list::<i32>().clone().into_parts();
+        let value = Numeric::reader(&values)?;
+        let numerics = Numeric::collect(values.len(), call.result, |index| {
+            Ok(values.is_valid(index).then(|| value(index)))
+        })?;
+        Ok(Arc::new(ListArray::new(
+            Arc::new(Field::new_list_field(DataType::BinaryView, true)),
+            offsets,
+            numerics,
+            nulls,
+        )))
+    });
+    library.internal("array_holds", Returns::Always(SqlType::Bool), holds);
+    library.internal("only_row", Returns::LikeFirst, |call| {
+        let count = call.argument::<i64>(1)?;
+        if (0..call.length).any(|row| !call.arguments[1].is_null(row) && count(row) > 1) {
+            return Err(SqlState::CARDINALITY_VIOLATION
+                .error("more than one row returned by a subquery used as an expression"));
+        }
+        call.column(0)
+    });
+    declare_finishers(library);
+    declare_series(library);
+}
+
+/// The elements of every row of an array argument, and where each row's are among them.
+fn elements<'c>(call: &'c Call, position: usize) -> (&'c ArrayRef, impl Fn(usize) -> Range<usize>) {
+    let argument = &call.arguments[position];
+    let list = argument.array.as_list::<i32>();
+    let offset = |index: usize| list.offsets()[index] as usize;
+    (list.values(), move |row| {
+        if argument.is_null(row) {
+            0..0
+        } else {
+            offset(argument.index(row))..offset(argument.index(row) + 1)
+        }
+    })
+}
+
+fn list(values: ArrayRef, lengths: Vec<usize>, nulls: Option<NullBuffer>) -> ArrayRef {
+    let field = Arc::new(Field::new_list_field(values.data_type().clone(), true));
+    Arc::new(ListArray::new(field, OffsetBuffer::from_lengths(lengths), values, nulls))
+}
+
+fn of_values(call: &Call) -> Result<ArrayRef> {
+    let arrays: Vec<&dyn Array> = call.arguments.iter().map(|argument| argument.array.as_ref()).collect();
+    let places = |row| {
+        call.arguments.iter().enumerate().map(move |(position, argument)| (position, argument.index(row)))
+    };
+    let values = interleave(&arrays, &(0..call.length).flat_map(places).collect::<Vec<_>>())?;
+    Ok(list(values, vec![arrays.len(); call.length], None))
+}
+
+fn concatenate(call: &Call) -> Result<ArrayRef> {
+    let ((firsts, first), (seconds, second)) = (elements(call, 0), elements(call, 1));
+    let places = |row| first(row).map(|index| (0, index)).chain(second(row).map(|index| (1, index)));
+    let values = interleave(&[firsts, seconds], &(0..call.length).flat_map(places).collect::<Vec<_>>())?;
+    let present = (0..call.length).map(|row| call.arguments.iter().any(|argument| !argument.is_null(row)));
+    Ok(list(values, (0..call.length).map(|row| places(row).count()).collect(), Some(present.collect())))
+}
+
+/// For each row, one element of the first argument or null.
+fn pick(call: &Call, choose: impl Fn(usize, Range<usize>) -> Result<Option<usize>>) -> Result<ArrayRef> {
+    let (values, range) = elements(call, 0);
+    let chosen = |row| match call.arguments.iter().any(|argument| argument.is_null(row)) {
+        true => Ok(None),
+        false => Ok(choose(row, range(row))?.map(|index| index as u32)),
+    };
+    Ok(take(values, &(0..call.length).map(chosen).collect::<Result<UInt32Array>>()?, None)?)
+}
+
+/// Whether some element stands to the value in one of the orderings listed, in three-valued logic. The
+/// arguments are the array, the value, the signs `<`, `=` and `>` of value against element that count, and
+/// the elements' type.
+fn holds(call: &Call) -> Result<ArrayRef> {
+    let ((values, range), sought, signs) =
+        (elements(call, 0), &call.arguments[1], call.argument::<&str>(2)?(0));
+    let compare: Box<dyn Fn(usize, usize) -> std::cmp::Ordering> = match call.argument::<&str>(3)?(0) {
+        "numeric" => {
+            let (ours, theirs) = (Numeric::reader(&sought.array)?, Numeric::reader(values)?);
+            Box::new(move |left, right| ours(left).compare(&theirs(right)))
+        }
+        "interval" => {
+            let (ours, theirs) = (Interval::reader(&sought.array)?, Interval::reader(values)?);
+            Box::new(move |left, right| {
+                ours(left).total_microseconds().cmp(&theirs(right).total_microseconds())
+            })
+        }
+        _ => arrow::array::make_comparator(&sought.array, values, Default::default())?,
+    };
+    let counts = ['<', '=', '>'].map(|sign| signs.contains(sign));
+    bool::collect(call.length, call.result, |row| {
+        let mut unknown = call.arguments[0].is_null(row);
+        for index in range(row) {
+            if sought.is_null(row) || values.is_null(index) {
+                unknown = true;
+            } else if counts[(compare(sought.index(row), index) as i8 + 1) as usize] {
+                return Ok(Some(true));
+            }
+        }
+        Ok((!unknown).then_some(false))
+    })
+}
+
+fn fraction(value: f64) -> Result<f64> {
+    let message = || format!("percentile value {value} is not between 0 and 1");
+    (0.0..=1.0)
+        .contains(&value)
+        .then_some(value)
+        .ok_or_else(|| SqlState::NUMERIC_VALUE_OUT_OF_RANGE.error(message()))
+}
+
+/// Each takes a group's values, sorted and without nulls.
+fn declare_finishers(library: &mut Library) {
+    library.internal("discrete_percentile", Returns::ElementOfFirst, |call| {
+        let share = call.argument::<f64>(1)?;
+        pick(call, |row, mut range| {
+            Ok(range.nth(((fraction(share(row))? * range.len() as f64).ceil() as usize).saturating_sub(1)))
+        })
+    });
+    library.internal("continuous_percentile", Returns::ElementOfFirst, |call| match call.result {
+        DataType::Float64 => interpolate(call, |low: f64, high, part| Ok(low + part * (high - low))),
+        _ => interpolate(call, |low: Interval, high, part| {
+            low.plus(high.plus(low.negate()?)?.scaled(|gap| gap * part)?)
+        }),
+    });
+    library.internal("commonest", Returns::ElementOfFirst, |call| {
+        let (values, _) = elements(call, 0);
+        let compare = arrow::array::make_comparator(values, values, Default::default())?;
+        pick(call, |_, range| {
+            let indices: Vec<usize> = range.collect();
+            let runs = indices.chunk_by(|&left, &right| compare(left, right).is_eq());
+            Ok(runs.rev().max_by_key(|run| run.len()).map(|run| run[0]))
+        })
+    });
+    library.internal("array_total", Returns::Always(SqlType::Numeric), |call| {
+        let (values, range) = elements(call, 0);
+        let value = Numeric::reader(values)?;
+        call.rows(|row| {
+            range(row).try_fold(None, |total: Option<Numeric>, index| {
+                total.unwrap_or(0.into()).plus(&value(index)).map(Some)
+            })
+        })
+    });
+}
+
+fn interpolate<'c, T: Input<'c> + Output + Copy>(
+    call: &'c Call,
+    between: fn(T, T, f64) -> Result<T>,
+) -> Result<ArrayRef> {
+    let ((values, range), share) = (elements(call, 0), call.argument::<f64>(1)?);
+    let value = T::reader(values)?;
+    call.rows(|row| {
+        let (range, share) = (range(row), fraction(share(row))?);
+        let Some(last) = range.len().checked_sub(1) else { return Ok(None) };
+        let place = share * last as f64;
+        let (low, high) =
+            (value(range.start + place.floor() as usize), value(range.start + place.ceil() as usize));
+        Ok(Some(if place.fract() == 0.0 { low } else { between(low, high, place.fract())? }))
+    })
+}
+
+/// Each takes the first value, the bound and the step.
+fn declare_series(library: &mut Library) {
+    library.internal("integer_series", Returns::ArrayOfFirst, |call| {
+        let [start, stop, step] =
+            [call.argument::<i64>(0)?, call.argument::<i64>(1)?, call.argument::<i64>(2)?];
+        series(call, |row| {
+            let (stop, step) = (stop(row), step(row));
+            steps(
+                start(row),
+                step.signum(),
+                move |value| value.cmp(&stop),
+                move |value| value.checked_add(step).map(Ok),
+            )
+        })
+    });
+    library.internal("numeric_series", Returns::ArrayOfFirst, |call| {
+        let [start, stop, step] =
+            [call.argument::<Numeric>(0)?, call.argument::<Numeric>(1)?, call.argument::<Numeric>(2)?];
+        series(call, |row| {
+            let (stop, step) = (stop(row), step(row));
+            steps(
+                start(row),
+                step.signum().into(),
+                move |value| value.compare(&stop),
+                move |value| Some(value.plus(&step)),
+            )
+        })
+    });
+    library.internal("time_series", Returns::ArrayOfFirst, |call| {
+        let (start, stop) = (call.argument::<Timestamp>(0)?, call.argument::<Timestamp>(1)?);
+        let (step, zone) = (call.argument::<Interval>(2)?, call.argument::<TimeZone>(3)?(0));
+        series(call, |row| {
+            let (stop, step) = (Instant(stop(row).0), step(row));
+            let direction = step.total_microseconds().signum() as i64;
+            steps(
+                Instant(start(row).0),
+                direction,
+                move |value| value.cmp(&stop),
+                move |value| Some(value.plus(step, zone)),
+            )
+        })
+    });
+}
+
+fn steps<T>(
+    start: T,
+    direction: i64,
+    against_stop: impl Fn(&T) -> std::cmp::Ordering,
+    next: impl Fn(&T) -> Option<Result<T>>,
+) -> Result<impl Iterator<Item = Result<T>>> {
+    if direction == 0 {
+        return Err(SqlError::invalid_parameter("step size cannot equal zero"));
+    }
+    let values = std::iter::successors(Some(Ok(start)), move |value: &Result<T>| next(value.as_ref().ok()?));
+    Ok(values.take_while(move |value| {
+        value.as_ref().map_or(true, |value| against_stop(value) as i64 != direction)
+    }))
+}
+
+/// An array for each row: empty if an argument is null.
+fn series<T: Output, I: Iterator<Item = Result<T>>>(
+    call: &Call,
+    of_row: impl Fn(usize) -> Result<I>,
+) -> Result<ArrayRef> {
+    let DataType::List(element) = call.result else { return Err(SqlError::internal("a series is an array")) };
+    let (mut values, mut lengths) = (Vec::new(), vec![0; call.length]);
+    for row in (0..call.length).filter(|&row| call.arguments.iter().all(|argument| !argument.is_null(row))) {
+        for value in of_row(row)? {
+            if values.len() == MAX_SERIES_LENGTH {
+                return Err(SqlState::PROGRAM_LIMIT_EXCEEDED
+                    .error(format!("a computed series is limited to {MAX_SERIES_LENGTH} values")));
+            }
+            values.push(value?);
+            lengths[row] += 1;
+        }
+    }
+    let mut values = values.into_iter();
+    Ok(list(T::collect(values.len(), element.data_type(), |_| Ok(values.next()))?, lengths, None))
+}

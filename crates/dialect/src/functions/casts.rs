@@ -1,0 +1,90 @@
+//! Conversions between types. Which of them are implicit, and which need asking for, is the planner's to say.
+
+use arrow::array::{Array, ArrayRef};
+use bytes::BytesMut;
+
+use super::numbers::{check_float, narrow};
+use super::{Call, Kernel, Library, Returns};
+use crate::values::calendar::{Date, Instant, Time, Timestamp};
+use crate::values::interval::Interval;
+use crate::values::primitive::{fit_text, parse_float};
+use crate::{ColumnDecoder, ColumnEncoder, Context, Format, Numeric, Result, SqlError, SqlType, TimeZone};
+
+pub(super) fn declare(library: &mut Library) {
+    functions! { library;
+        "cast"(value: i32) -> i16 { narrow::<i16>(value.into(), SqlType::Int2)? }
+        "cast"(value: i64) -> i16 { narrow::<i16>(value.into(), SqlType::Int2)? }
+        "cast"(value: i64) -> i32 { narrow::<i32>(value.into(), SqlType::Int4)? }
+        "cast"(value: i32) -> bool { value != 0 }
+        "cast"(value: bool) -> i32 { i32::from(value) }
+        "cast"(value: bool) -> &str { if value { "true" } else { "false" } }
+        "cast"(value: f64) -> i16 { narrow::<i16>(whole(value), SqlType::Int2)? }
+        "cast"(value: f64) -> i32 { narrow::<i32>(whole(value), SqlType::Int4)? }
+        "cast"(value: f64) -> i64 { narrow::<i64>(whole(value), SqlType::Int8)? }
+        "cast"(value: f64) -> f32 { check_float((value as f32).into(), value.is_finite(), value != 0.0)? as f32 }
+        "cast"(value: f32) -> Numeric { Numeric::from_float(value.into(), f32::DIGITS as usize)? }
+        "cast"(value: f64) -> Numeric { Numeric::from_float(value, f64::DIGITS as usize)? }
+        "cast"(value: Numeric) -> Numeric { value }
+        "cast"(value: Numeric) -> i16 { value.to_integer::<i16>("smallint")? }
+        "cast"(value: Numeric) -> i32 { value.to_integer::<i32>("integer")? }
+        "cast"(value: Numeric) -> i64 { value.to_integer::<i64>("bigint")? }
+        "cast"(value: Numeric) -> f32 { parse_float::<f32>(&value.to_string(), SqlType::Float4)? }
+        "cast"(value: Numeric) -> f64 { parse_float::<f64>(&value.to_string(), SqlType::Float8)? }
+
+        "cast"(date: Date) -> Timestamp { date.midnight()? }
+        "cast"(date: Date, zone: TimeZone) -> Instant { zone.instant(date.midnight()?) }
+        "cast"(local: Timestamp) -> Date { local.date() }
+        "cast"(local: Timestamp) -> Time { local.is_finite().then(|| local.time()) }
+        "cast"(local: Timestamp, zone: TimeZone) -> Instant { zone.instant(local) }
+        "cast"(instant: Instant, zone: TimeZone) -> Date { zone.local(instant).date() }
+        "cast"(instant: Instant, zone: TimeZone) -> Time { Timestamp(instant.0).is_finite().then(|| zone.local(instant).time()) }
+        "cast"(instant: Instant, zone: TimeZone) -> Timestamp { zone.local(instant) }
+        "cast"(time: Time) -> Interval { Interval::new(0, 0, time.0)? }
+        "cast"(span: Interval) -> Time { Timestamp(span.microseconds).time() }
+    }
+    let mut strict =
+        |name: &str, returns, run| drop(library.add(Kernel::new(name.to_owned(), returns, run).strict()));
+    strict("text_of", Returns::Always(SqlType::Text), text_of);
+    strict("value_of_text", Returns::LikeLast, value_of_text);
+    strict("fit_text", Returns::LikeFirst, |call| {
+        let (text, sql_type, explicit) =
+            (call.argument::<&str>(0)?, named_type(call)?, call.argument::<bool>(2)?);
+        call.rows(|row| fit_text(text(row), sql_type, explicit(row)).map(Some))
+    });
+}
+
+/// Rounds half to even. What is out of every integer's range stays so.
+fn whole(value: f64) -> i128 {
+    if value.is_nan() { i128::MAX } else { value.round_ties_even() as i128 }
+}
+
+/// The type whose name is the second argument.
+fn named_type(call: &Call) -> Result<SqlType> {
+    SqlType::from_name(call.argument::<&str>(1)?(0))
+}
+
+/// From a value, its type's name and the zone.
+fn text_of(call: &Call) -> Result<ArrayRef> {
+    let (values, zone) = (&call.arguments[0], call.argument::<TimeZone>(2)?(0));
+    let encoder = ColumnEncoder::new(&values.array, named_type(call)?, Format::Text, zone)?;
+    let mut text = BytesMut::new();
+    call.rows(|row| {
+        text.clear();
+        encoder.write(values.index(row), &mut text);
+        String::from_utf8(text.to_vec()).map(Some).map_err(SqlError::internal)
+    })
+}
+
+/// From a text, the type's name and the zone.
+fn value_of_text(call: &Call) -> Result<ArrayRef> {
+    let context =
+        Context { time_zone: call.argument::<TimeZone>(2)?(0), now: chrono::Utc::now().timestamp_micros() };
+    let mut decoder = ColumnDecoder::new(named_type(call)?, Format::Text, context);
+    let text = call.argument::<&str>(0)?;
+    for row in 0..call.length {
+        decoder.push((!call.arguments[0].is_null(row)).then(|| text(row).as_bytes()))?;
+    }
+    let values = decoder.finish();
+    assert_eq!(values.data_type(), call.result);
+    Ok(values)
+}

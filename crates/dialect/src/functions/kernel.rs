@@ -1,0 +1,228 @@
+//! A plain Rust function over columns, dressed as a DataFusion scalar function.
+//!
+//! The planner has already coerced the arguments, so a kernel accepts any types and checks none. A constant
+//! argument stays an array of one value and is never repeated to the batch's length.
+
+use std::hash::{Hash, Hasher};
+
+use arrow::array::{Array, ArrayRef, AsArray, PrimitiveArray, new_null_array};
+use arrow::buffer::NullBuffer;
+use arrow::datatypes::{ArrowPrimitiveType, DataType};
+use datafusion::common::{Result as EngineResult, ScalarValue};
+use datafusion::logical_expr::{
+    ColumnarValue, Expr, ScalarFunctionArgs, ScalarUDFImpl, Signature, TypeSignature, Volatility,
+};
+
+use super::{Input, Output};
+use crate::values::decimal::Shape;
+use crate::{Result, SqlError, SqlType};
+
+#[derive(Clone, Debug)]
+pub enum Returns {
+    Always(SqlType),
+    LikeFirst,
+    /// The last argument is a constant whose only purpose is its type.
+    LikeLast,
+    ArrayOfFirst,
+    ElementOfFirst,
+}
+
+#[derive(Clone, Debug)]
+pub struct Kernel {
+    name: String,
+    returns: Returns,
+    signature: Signature,
+    strict: bool,
+    run: fn(&Call) -> Result<ArrayRef>,
+}
+
+impl Kernel {
+    pub fn new(name: String, returns: Returns, run: fn(&Call) -> Result<ArrayRef>) -> Kernel {
+        let signature = Signature::one_of(
+            vec![TypeSignature::VariadicAny, TypeSignature::Nullary],
+            Volatility::Immutable,
+        );
+        Kernel { name, returns, signature, strict: false, run }
+    }
+
+    /// Tells the optimiser that a null argument gives null.
+    pub fn strict(self) -> Kernel {
+        Kernel { strict: true, ..self }
+    }
+
+    pub fn volatile(mut self) -> Kernel {
+        self.signature.volatility = Volatility::Volatile;
+        self
+    }
+
+    pub fn fold(&self, arguments: &[Expr]) -> Option<Result<ScalarValue>> {
+        let constant = |argument: &Expr| argument.as_literal().cloned().map(ColumnarValue::Scalar);
+        let values: Vec<ColumnarValue> = arguments.iter().map(constant).collect::<Option<_>>()?;
+        (self.signature.volatility == Volatility::Immutable).then(|| {
+            let types: Vec<DataType> = values.iter().map(ColumnarValue::data_type).collect();
+            Ok(ScalarValue::try_from_array(&self.run_on(values, 1, &self.return_type(&types)?)?, 0)?)
+        })
+    }
+
+    fn run_on(&self, values: Vec<ColumnarValue>, length: usize, result: &DataType) -> Result<ArrayRef> {
+        let argument = |value| match value {
+            ColumnarValue::Scalar(constant) => Ok(Argument { array: constant.to_array()?, mask: 0 }),
+            ColumnarValue::Array(array) => Ok(Argument { array, mask: usize::MAX }),
+        };
+        (self.run)(&Call {
+            arguments: values.into_iter().map(argument).collect::<Result<_>>()?,
+            length,
+            result,
+        })
+    }
+}
+
+impl PartialEq for Kernel {
+    fn eq(&self, other: &Kernel) -> bool {
+        self.name == other.name
+    }
+}
+
+impl Eq for Kernel {}
+
+impl Hash for Kernel {
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        self.name.hash(state);
+    }
+}
+
+impl ScalarUDFImpl for Kernel {
+    fn name(&self) -> &str {
+        &self.name
+    }
+
+    fn signature(&self) -> &Signature {
+        &self.signature
+    }
+
+    fn is_strict(&self) -> bool {
+        self.strict
+    }
+
+    fn return_type(&self, types: &[DataType]) -> EngineResult<DataType> {
+        Ok(match (&self.returns, types) {
+            (Returns::Always(sql_type), _) => sql_type.arrow(),
+            (Returns::LikeFirst, [like, ..]) | (Returns::LikeLast, [.., like]) => like.clone(),
+            (Returns::ArrayOfFirst, [first, ..]) => DataType::new_list(first.clone(), true),
+            (Returns::ElementOfFirst, [DataType::List(element), ..]) => element.data_type().clone(),
+            _ => return Err(SqlError::internal(format!("{} cannot take {types:?}", self.name)).into()),
+        })
+    }
+
+    fn invoke_with_args(&self, call: ScalarFunctionArgs) -> EngineResult<ColumnarValue> {
+        let result = call.return_field.data_type();
+        if call.number_rows == 0 {
+            return Ok(ColumnarValue::Array(arrow::array::new_empty_array(result)));
+        }
+        let constant = call.args.iter().all(|value| matches!(value, ColumnarValue::Scalar(_)));
+        if constant && self.signature.volatility == Volatility::Immutable {
+            return Ok(ColumnarValue::Scalar(ScalarValue::try_from_array(
+                &self.run_on(call.args, 1, result)?,
+                0,
+            )?));
+        }
+        Ok(ColumnarValue::Array(self.run_on(call.args, call.number_rows, result)?))
+    }
+}
+
+pub struct Argument {
+    pub array: ArrayRef,
+    /// Turns a row into an index: all ones for a column and zero for a constant.
+    mask: usize,
+}
+
+impl Argument {
+    pub fn index(&self, row: usize) -> usize {
+        row & self.mask
+    }
+
+    pub fn is_null(&self, row: usize) -> bool {
+        self.array.is_null(self.index(row))
+    }
+}
+
+/// One batch of a function's arguments.
+pub struct Call<'a> {
+    pub arguments: Vec<Argument>,
+    pub length: usize,
+    pub result: &'a DataType,
+}
+
+impl Call<'_> {
+    /// Reads the argument at `position` by row.
+    pub fn argument<'c, T: Input<'c>>(&'c self, position: usize) -> Result<impl Fn(usize) -> T> {
+        let Argument { array, mask } = &self.arguments[position];
+        let (read, mask) = (T::reader(array)?, *mask);
+        Ok(move |row: usize| read(row & mask))
+    }
+
+    /// The argument at `position` with a value for each row.
+    pub fn column(&self, position: usize) -> Result<ArrayRef> {
+        let Argument { array, mask } = &self.arguments[position];
+        Ok(if *mask == 0 {
+            ScalarValue::try_from_array(array, 0)?.to_array_of_size(self.length)?
+        } else {
+            array.clone()
+        })
+    }
+
+    pub fn shape(data_type: &DataType) -> Shape {
+        match *data_type {
+            DataType::Decimal128(precision, scale) => Shape { precision, scale },
+            _ => panic!("the planner passed {data_type} for a decimal"),
+        }
+    }
+
+    fn nulls(&self) -> Option<NullBuffer> {
+        self.arguments.iter().filter(|argument| argument.array.null_count() > 0).fold(
+            None,
+            |nulls, argument| match argument.mask {
+                0 => Some(NullBuffer::new_null(self.length)),
+                _ => NullBuffer::union(nulls.as_ref(), argument.array.nulls()),
+            },
+        )
+    }
+
+    /// Computes each row whose arguments are all present; the others are null.
+    pub fn rows<T: Output>(&self, mut compute: impl FnMut(usize) -> Result<Option<T>>) -> Result<ArrayRef> {
+        match self.nulls() {
+            None => T::collect(self.length, self.result, compute),
+            Some(nulls) if nulls.null_count() == self.length => Ok(new_null_array(self.result, self.length)),
+            Some(nulls) => {
+                T::collect(
+                    self.length,
+                    self.result,
+                    |row| if nulls.is_null(row) { Ok(None) } else { compute(row) },
+                )
+            }
+        }
+    }
+
+    /// Combines the first two arguments in a loop without branches. `combine` also says whether its answer
+    /// holds; if any does not, perhaps for the junk under a null, the caller must go row by row.
+    pub fn quickly<T: ArrowPrimitiveType>(
+        &self,
+        combine: impl Fn(T::Native, T::Native) -> (T::Native, bool),
+    ) -> Option<ArrayRef> {
+        let values = |position: usize| &self.arguments[position].array.as_primitive::<T>().values()[..];
+        let mut holds = true;
+        let mut step = |left, right| {
+            let (value, fine) = combine(left, right);
+            holds &= fine;
+            value
+        };
+        let results: Vec<T::Native> = match (values(0), values(1)) {
+            (lefts, &[right]) => lefts.iter().map(|&left| step(left, right)).collect(),
+            (&[left], rights) => rights.iter().map(|&right| step(left, right)).collect(),
+            (lefts, rights) => lefts.iter().zip(rights).map(|(&left, &right)| step(left, right)).collect(),
+        };
+        let array =
+            PrimitiveArray::<T>::new(results.into(), self.nulls()).with_data_type(self.result.clone());
+        holds.then(|| std::sync::Arc::new(array) as ArrayRef)
+    }
+}

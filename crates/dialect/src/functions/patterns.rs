@@ -1,0 +1,153 @@
+//! Regular expressions, `SIMILAR TO`, and the escapes of `LIKE`.
+//!
+//! Patterns run on the `regex` crate, in linear time. It has no back-references or look-around, which are
+//! refused by name, and among alternatives it prefers the first where PostgreSQL prefers the longest.
+
+use std::cell::RefCell;
+
+use regex::{Captures, Regex, RegexBuilder};
+
+use super::Library;
+use super::arrays::Texts;
+use crate::{Result, SqlError, SqlState};
+
+pub(super) fn declare(library: &mut Library) {
+    functions! { library;
+        "regexp_like"(text: &str, pattern: &str) -> bool { with(pattern, "", |regex| regex.is_match(text))? }
+        "regexp_like"(text: &str, pattern: &str, flags: &str) -> bool { with(pattern, flags, |regex| regex.is_match(text))? }
+        "regexp_count"(text: &str, pattern: &str) -> i32 { with(pattern, "", |regex| regex.find_iter(text).count() as i32)? }
+        "regexp_substr"(text: &str, pattern: &str) -> &str { with(pattern, "", |regex| Some(regex.find(text)?.as_str()))? }
+        "substring"(text: &str, pattern: &str) -> &str {
+            with(pattern, "", |regex| Some(regex.captures(text)?.get(usize::from(regex.captures_len() > 1))?.as_str()))?
+        }
+        "regexp_replace"(text: &str, pattern: &str, new: &str) -> String { replace(text, pattern, new, "")? }
+        "regexp_replace"(text: &str, pattern: &str, new: &str, flags: &str) -> String { replace(text, pattern, new, flags)? }
+        "regexp_match"(text: &str, pattern: &str) -> Texts { with(pattern, "", |regex| regex.captures(text).map(groups))? }
+        "regexp_match"(text: &str, pattern: &str, flags: &str) -> Texts { with(pattern, flags, |regex| regex.captures(text).map(groups))? }
+        "regexp_split_to_array"(text: &str, pattern: &str) -> Texts { with(pattern, "", |regex| split(text, regex))? }
+        "similar_to_escape"(pattern: &str, escape: &str) -> String { similar(&with_backslashes(pattern, escape)?) }
+        "like_escape"(pattern: &str, escape: &str) -> String { with_backslashes(pattern, escape)? }
+    }
+}
+
+/// Compiles the pattern unless it is the one that this thread used last, as it is throughout a batch.
+fn with<T>(pattern: &str, flags: &str, action: impl FnOnce(&Regex) -> T) -> Result<T> {
+    thread_local!(static LAST: RefCell<Option<(String, String, Regex)>> = const { RefCell::new(None) });
+    LAST.with_borrow_mut(|last| match last {
+        Some((known, known_flags, regex)) if known == pattern && known_flags == flags => Ok(action(regex)),
+        _ => Ok(action(&last.insert((pattern.to_owned(), flags.to_owned(), compile(pattern, flags)?)).2)),
+    })
+}
+
+fn compile(pattern: &str, flags: &str) -> Result<Regex> {
+    if let Some(flag) = flags.chars().find(|flag| !"gicnm".contains(*flag)) {
+        return Err(SqlError::unsupported(format!("the regular expression option \"{flag}\"")));
+    }
+    let (mut translated, mut characters) = (String::new(), pattern.chars());
+    while let Some(character) = characters.next() {
+        translated.push(character);
+        match (character == '\\').then(|| characters.next()).flatten() {
+            Some('y') => translated.push('b'),
+            Some('Y') => translated.push('B'),
+            Some('m') => translated.push('<'),
+            Some('M') => translated.push('>'),
+            Some('Z') => translated.push('z'),
+            Some(literal @ ('b' | 'B' | '<' | '>')) => {
+                let code = match literal {
+                    'b' => 8,
+                    'B' => b'\\',
+                    other => other as u8,
+                };
+                translated.push_str(&format!("x{code:02x}"));
+            }
+            other => translated.extend(other),
+        }
+    }
+    let by_line = flags.contains(['n', 'm']);
+    let mut builder = RegexBuilder::new(&translated);
+    builder
+        .case_insensitive(flags.rfind('i') > flags.rfind('c'))
+        .multi_line(by_line)
+        .dot_matches_new_line(!by_line);
+    builder.build().map_err(|error| {
+        let text = error.to_string();
+        let reason = text.rsplit("error: ").next().unwrap_or(&text);
+        let state = if reason.contains("not supported") {
+            SqlState::FEATURE_NOT_SUPPORTED
+        } else {
+            SqlState::INVALID_REGULAR_EXPRESSION
+        };
+        state.error(format!("invalid regular expression: {reason}"))
+    })
+}
+
+fn groups(captures: Captures) -> Texts {
+    let skipped = usize::from(captures.len() > 1);
+    Texts(captures.iter().skip(skipped).map(|group| Some(group?.as_str().to_owned())).collect())
+}
+
+/// An empty match at either end, or right after another match, splits nothing.
+fn split(text: &str, regex: &Regex) -> Texts {
+    let (mut parts, mut start) = (Vec::new(), 0);
+    for found in regex.find_iter(text) {
+        if !found.is_empty() || (found.start() > start && found.start() < text.len()) {
+            parts.push(Some(text[start..found.start()].to_owned()));
+            start = found.end();
+        }
+    }
+    parts.push(Some(text[start..].to_owned()));
+    Texts(parts)
+}
+
+fn replace(text: &str, pattern: &str, new: &str, flags: &str) -> Result<String> {
+    let expand = |captures: &Captures| {
+        let (mut expanded, mut characters) = (String::new(), new.chars().peekable());
+        while let Some(character) = characters.next() {
+            match characters.next_if(|next| character == '\\' && matches!(next, '1'..='9' | '&' | '\\')) {
+                None | Some('\\') => expanded.push(character),
+                Some(group) => expanded.extend(
+                    captures.get(group.to_digit(10).unwrap_or(0) as usize).map(|found| found.as_str()),
+                ),
+            }
+        }
+        expanded
+    };
+    with(pattern, flags, |regex| regex.replacen(text, usize::from(!flags.contains('g')), expand).into_owned())
+}
+
+/// The same pattern with a backslash as its escape, before only the characters that need one.
+fn with_backslashes(pattern: &str, escape: &str) -> Result<String> {
+    let invalid = |message| SqlState::INVALID_ESCAPE_SEQUENCE.error(message);
+    if escape.chars().count() > 1 {
+        return Err(invalid("invalid escape string"));
+    }
+    let (mut result, mut characters) = (String::new(), pattern.chars());
+    while let Some(mut character) = characters.next() {
+        let escaped = escape.starts_with(character);
+        if escaped {
+            character = characters
+                .next()
+                .ok_or_else(|| invalid("LIKE pattern must not end with escape character"))?;
+        }
+        if character == '\\' || (escaped && character.is_ascii_punctuation()) {
+            result.push('\\');
+        }
+        result.push(character);
+    }
+    Ok(result)
+}
+
+fn similar(pattern: &str) -> String {
+    let (mut result, mut characters, mut in_class) = (String::from("^(?:"), pattern.chars(), false);
+    while let Some(character) = characters.next() {
+        match character {
+            '\\' => result.extend([Some('\\'), characters.next()].into_iter().flatten()),
+            '%' if !in_class => result.push_str(".*"),
+            '_' if !in_class => result.push('.'),
+            '.' | '^' | '$' if !in_class => result.extend(['\\', character]),
+            _ => result.push(character),
+        }
+        in_class = (in_class || character == '[') && character != ']';
+    }
+    result + ")$"
+}

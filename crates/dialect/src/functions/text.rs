@@ -1,0 +1,218 @@
+//! Functions of strings and bytes. Positions and lengths count characters, from one.
+
+use arrow::array::ArrayRef;
+
+use super::{Call, Library, Returns};
+use crate::values::primitive::{hex, parse_hex, utf8};
+use crate::{Result, SqlError, SqlState, SqlType};
+
+const MAX_LENGTH: usize = 1 << 28;
+
+pub(super) fn declare(library: &mut Library) {
+    functions! { library;
+        "length" | "char_length" | "character_length"(text: &str) -> i32 { length(text) as i32 }
+        "length" | "octet_length"(bytes: &[u8]) -> i32 { bytes.len() as i32 }
+        "octet_length"(text: &str) -> i32 { text.len() as i32 }
+        "bit_length"(text: &str) -> i32 { super::numbers::narrow::<i32>(text.len() as i128 * 8, SqlType::Int4)? }
+        "lower"(text: &str) -> String { map_letters(text, |_| false) }
+        "upper"(text: &str) -> String { map_letters(text, |_| true) }
+        "initcap"(text: &str) -> String { map_letters(text, |previous| !previous.is_alphanumeric()) }
+        "concatenate"(left: &str, right: &str) -> String { bounded(left.len() + right.len()).map(|()| [left, right].concat())? }
+        "concatenate"(left: &[u8], right: &[u8]) -> Vec<u8> { bounded(left.len() + right.len()).map(|()| [left, right].concat())? }
+        "substring" | "substr"(text: &str, start: i32) -> &str { &text[offset(text, i64::from(start) - 1)..] }
+        "substring" | "substr"(text: &str, start: i32, count: i32) -> &str { substring(text, start, count)? }
+        "left"(text: &str, count: i32) -> &str { &text[..offset(text, from_start(text, count.into()))] }
+        "right"(text: &str, count: i32) -> &str {
+            &text[offset(text, if count < 0 { -i64::from(count) } else { length(text) - i64::from(count) })..]
+        }
+        "overlay"(text: &str, new: &str, start: i32) -> String { overlay(text, new, start, length(new))? }
+        "overlay"(text: &str, new: &str, start: i32, count: i32) -> String { overlay(text, new, start, count.into())? }
+        "strpos"(text: &str, sought: &str) -> i32 { text.find(sought).map_or(0, |at| length(&text[..at]) as i32 + 1) }
+        "starts_with"(text: &str, prefix: &str) -> bool { text.starts_with(prefix) }
+        "btrim"(text: &str) -> &str { text.trim_matches(' ') }
+        "ltrim"(text: &str) -> &str { text.trim_start_matches(' ') }
+        "rtrim"(text: &str) -> &str { text.trim_end_matches(' ') }
+        "btrim"(text: &str, set: &str) -> &str { text.trim_matches(|c| set.contains(c)) }
+        "ltrim"(text: &str, set: &str) -> &str { text.trim_start_matches(|c| set.contains(c)) }
+        "rtrim"(text: &str, set: &str) -> &str { text.trim_end_matches(|c| set.contains(c)) }
+        "lpad"(text: &str, width: i32) -> String { pad(text, width, " ", true)? }
+        "rpad"(text: &str, width: i32) -> String { pad(text, width, " ", false)? }
+        "lpad"(text: &str, width: i32, fill: &str) -> String { pad(text, width, fill, true)? }
+        "rpad"(text: &str, width: i32, fill: &str) -> String { pad(text, width, fill, false)? }
+        "repeat"(text: &str, times: i32) -> String {
+            bounded(text.len() * times.max(0) as usize).map(|()| text.repeat(times.max(0) as usize))?
+        }
+        "replace"(text: &str, old: &str, new: &str) -> String {
+            bounded(text.matches(old).count() * new.len())?;
+            if old.is_empty() { text.to_owned() } else { text.replace(old, new) }
+        }
+        "translate"(text: &str, old: &str, new: &str) -> String {
+            let translated = |c| old.chars().position(|listed| listed == c).map_or(Some(c), |at| new.chars().nth(at));
+            text.chars().filter_map(translated).collect::<String>()
+        }
+        "reverse"(text: &str) -> String { text.chars().rev().collect::<String>() }
+        "split_part"(text: &str, delimiter: &str, field: i32) -> &str { split_part(text, delimiter, field)? }
+        "ascii"(text: &str) -> i32 { text.chars().next().map_or(0, |first| first as i32) }
+        "chr"(code: i32) -> String {
+            let character = char::from_u32(code as u32).filter(|&character| character != '\0');
+            character.ok_or_else(|| SqlState::PROGRAM_LIMIT_EXCEEDED.error("requested character is not valid"))?.to_string()
+        }
+        "to_hex"(value: i32) -> String { format!("{value:x}") }
+        "to_hex"(value: i64) -> String { format!("{value:x}") }
+        "quote_ident"(text: &str) -> String { quote_identifier(text) }
+        "quote_literal"(text: &str) -> String { quote_literal(text) }
+        "md5"(text: &str) -> String { hex(&<md5::Md5 as md5::Digest>::digest(text)) }
+        "md5"(bytes: &[u8]) -> String { hex(&<md5::Md5 as md5::Digest>::digest(bytes)) }
+        "sha256"(bytes: &[u8]) -> Vec<u8> { <sha2::Sha256 as sha2::Digest>::digest(bytes).to_vec() }
+        "encode"(bytes: &[u8], encoding: &str) -> String { only(encoding, &["hex"]).map(|()| hex(bytes))? }
+        "decode"(text: &str, encoding: &str) -> Vec<u8> { only(encoding, &["hex"]).and_then(|()| parse_hex(text))? }
+        "convert_to"(text: &str, encoding: &str) -> Vec<u8> { only(encoding, &["utf8", "utf-8"]).map(|()| text.as_bytes().to_vec())? }
+        "convert_from"(bytes: &[u8], encoding: &str) -> &str { only(encoding, &["utf8", "utf-8"]).and_then(|()| utf8(bytes))? }
+    }
+    library.internal("join_texts", Returns::Always(SqlType::Text), |call| {
+        each_row(call, |separator, texts| {
+            Ok(texts.iter().flatten().copied().collect::<Vec<_>>().join(separator))
+        })
+    });
+    library.internal("format_texts", Returns::Always(SqlType::Text), |call| each_row(call, format));
+}
+
+/// For functions of any number of texts, which give null only if the first is null.
+fn each_row(call: &Call, compute: fn(&str, &[Option<&str>]) -> Result<String>) -> Result<ArrayRef> {
+    let readers = (0..call.arguments.len())
+        .map(|position| call.argument::<&str>(position))
+        .collect::<Result<Vec<_>>>()?;
+    <String as super::Output>::collect(call.length, call.result, |row| {
+        let present = readers
+            .iter()
+            .zip(&call.arguments)
+            .map(|(read, argument)| (!argument.is_null(row)).then(|| read(row)));
+        let texts: Vec<Option<&str>> = present.collect();
+        texts[0].map(|first| compute(first, &texts[1..])).transpose()
+    })
+}
+
+fn only(encoding: &str, supported: &[&str]) -> Result<()> {
+    let known = supported.iter().any(|name| name.eq_ignore_ascii_case(encoding));
+    if known { Ok(()) } else { Err(SqlError::unsupported(format!("the encoding \"{encoding}\""))) }
+}
+
+fn bounded(bytes: usize) -> Result<()> {
+    if bytes <= MAX_LENGTH {
+        Ok(())
+    } else {
+        Err(SqlState::PROGRAM_LIMIT_EXCEEDED.error("requested length too large"))
+    }
+}
+
+fn length(text: &str) -> i64 {
+    (if text.is_ascii() { text.len() } else { text.chars().count() }) as i64
+}
+
+/// The byte at which the character after the first `count` begins, kept within the text.
+fn offset(text: &str, count: i64) -> usize {
+    let count = (count.max(0) as usize).min(text.len());
+    if text.as_bytes()[..count].is_ascii() {
+        count
+    } else {
+        text.char_indices().nth(count).map_or(text.len(), |(at, _)| at)
+    }
+}
+
+fn from_start(text: &str, count: i64) -> i64 {
+    if count < 0 { length(text) + count } else { count }
+}
+
+/// One character for one, in upper case where `is_upper` of the character before it says so.
+fn map_letters(text: &str, is_upper: impl Fn(char) -> bool) -> String {
+    let mut previous = ' ';
+    let mapped = |letter: char| match (is_upper(std::mem::replace(&mut previous, letter)), letter.is_ascii())
+    {
+        (true, true) => letter.to_ascii_uppercase(),
+        (false, true) => letter.to_ascii_lowercase(),
+        (true, false) if letter.to_uppercase().len() > 1 => letter,
+        (true, false) => letter.to_uppercase().next().unwrap_or(letter),
+        (false, false) => letter.to_lowercase().next().unwrap_or(letter),
+    };
+    text.chars().map(mapped).collect()
+}
+
+fn negative_length() -> SqlError {
+    SqlState::SUBSTRING_ERROR.error("negative substring length not allowed")
+}
+
+fn substring(text: &str, start: i32, count: i32) -> Result<&str> {
+    if count < 0 {
+        return Err(negative_length());
+    }
+    let skipped = i64::from(start) - 1;
+    Ok(&text[offset(text, skipped)..offset(text, skipped + i64::from(count))])
+}
+
+fn overlay(text: &str, new: &str, start: i32, count: i64) -> Result<String> {
+    if start <= 0 {
+        return Err(negative_length());
+    }
+    let kept = i64::from(start) - 1;
+    Ok([&text[..offset(text, kept)], new, &text[offset(text, kept + count)..]].concat())
+}
+
+fn pad(text: &str, width: i32, fill: &str, before: bool) -> Result<String> {
+    bounded(width.max(0) as usize)?;
+    let kept = &text[..offset(text, width.into())];
+    let padding: String =
+        fill.chars().cycle().take((i64::from(width) - length(kept)).max(0) as usize).collect();
+    Ok(if before { padding + kept } else { [kept, &padding].concat() })
+}
+
+fn split_part<'t>(text: &'t str, delimiter: &str, field: i32) -> Result<&'t str> {
+    let part = match field {
+        0 => return Err(SqlError::invalid_parameter("field position must not be zero")),
+        _ if delimiter.is_empty() => Some(text).filter(|_| field.unsigned_abs() == 1),
+        1.. => text.split(delimiter).nth(field as usize - 1),
+        _ => {
+            text.split(delimiter).collect::<Vec<_>>().into_iter().nth_back(field.unsigned_abs() as usize - 1)
+        }
+    };
+    Ok(part.unwrap_or(""))
+}
+
+/// A name as it must be written in a statement.
+pub fn quote_identifier(name: &str) -> String {
+    let plain = name.starts_with(|c| matches!(c, 'a'..='z' | '_'))
+        && name.chars().all(|c| matches!(c, 'a'..='z' | '0'..='9' | '_'))
+        && !crate::parse::is_reserved(name);
+    if plain { name.to_owned() } else { format!("\"{}\"", name.replace('"', "\"\"")) }
+}
+
+fn quote_literal(text: &str) -> String {
+    format!(
+        "{}'{}'",
+        if text.contains('\\') { "E" } else { "" },
+        text.replace('\'', "''").replace('\\', "\\\\")
+    )
+}
+
+fn format(template: &str, arguments: &[Option<&str>]) -> Result<String> {
+    let (mut result, mut rest, mut arguments) = (String::new(), template, arguments.iter());
+    while let Some((before, after)) = rest.split_once('%') {
+        result.push_str(before);
+        let mut next = || {
+            arguments
+                .next()
+                .copied()
+                .ok_or_else(|| SqlError::invalid_parameter("too few arguments for format()"))
+        };
+        match after.chars().next() {
+            Some('%') => result.push('%'),
+            Some('s') => result.push_str(next()?.unwrap_or("")),
+            Some('L') => result.push_str(&next()?.map_or("NULL".to_owned(), quote_literal)),
+            Some('I') => result.push_str(&quote_identifier(next()?.ok_or_else(|| {
+                SqlState::NULL_VALUE_NOT_ALLOWED.error("null values cannot be formatted as an SQL identifier")
+            })?)),
+            _ => return Err(SqlError::unsupported("a format() specifier other than %s, %I, %L and %%")),
+        }
+        rest = &after[1..];
+    }
+    Ok(result + rest)
+}

@@ -1,0 +1,374 @@
+//! Aggregate functions, each written as an expression over a few that DataFusion runs well.
+//!
+//! An exact average is a sum divided by a count; an exact variance comes from the count, the sum and the sum
+//! of squares; an ordered aggregate finishes an array of its group. So each has PostgreSQL's answer and scale
+//! with no accumulator of its own, splits into partial and final stages, and serves as a window function too.
+
+use std::sync::Arc;
+
+use datafusion::functions_aggregate::array_agg::array_agg_udaf;
+use datafusion::functions_aggregate::first_last::first_value_udaf;
+use datafusion::functions_aggregate::{all_default_aggregate_functions, average, count, min_max, sum};
+use datafusion::logical_expr::expr::AggregateFunction;
+use datafusion::logical_expr::{AggregateUDF, Expr, SortExpr, lit};
+
+use super::casts::{Coercion, decimal, digits};
+use super::comparison::{key, sort_key};
+use super::nodes::{self, text};
+use super::overloads::no_function;
+use super::scope::Clause;
+use super::windows::Window;
+use super::{Planner, Typed};
+use crate::ast::{self, FunctionArg, FunctionArgExpr, FunctionArgumentClause, FunctionArguments};
+use crate::functions::{EXACT_SUM, call};
+use crate::{Result, SqlError, SqlState, SqlType};
+
+/// DataFusion's sum of decimals adds this many digits, and is used only where they fit.
+const SPARE_DIGITS: u8 = 10;
+
+pub fn is_aggregate(name: &str) -> bool {
+    const NAMES: &str = "count sum avg min max bool_and bool_or every bit_and bit_or bit_xor array_agg string_agg stddev \
+        stddev_samp stddev_pop variance var_samp var_pop corr covar_pop covar_samp regr_avgx regr_avgy regr_count \
+        regr_intercept regr_r2 regr_slope regr_sxx regr_sxy regr_syy percentile_cont percentile_disc mode";
+    NAMES.split(' ').any(|known| known == name)
+}
+
+fn built_in(name: &str) -> Arc<AggregateUDF> {
+    let is_named = |function: &Arc<AggregateUDF>| {
+        function.name() == name || function.aliases().iter().any(|alias| alias == name)
+    };
+    all_default_aggregate_functions().into_iter().find(is_named).expect("DataFusion has this aggregate")
+}
+
+/// The clauses of one call, which apply to every aggregate that it is made of.
+#[derive(Clone, Default)]
+pub struct Gathering {
+    distinct: bool,
+    filter: Option<Expr>,
+    order: Vec<SortExpr>,
+    window: Option<Window>,
+}
+
+impl Gathering {
+    fn of(&self, function: Arc<AggregateUDF>, arguments: Vec<Expr>) -> Expr {
+        let order = if matches!(function.name(), "array_agg" | "first_value") {
+            self.order.clone()
+        } else {
+            Vec::new()
+        };
+        match &self.window {
+            Some(window) => window.over(function.into(), arguments, self.filter.clone()),
+            None => {
+                let filter = self.filter.clone().map(Box::new);
+                Expr::AggregateFunction(AggregateFunction::new_udf(
+                    function,
+                    arguments,
+                    self.distinct,
+                    filter,
+                    order,
+                    None,
+                ))
+            }
+        }
+    }
+
+    fn without_nulls(&self, value: &Expr) -> Gathering {
+        let tests = self.filter.iter().cloned().chain([value.clone().is_not_null()]);
+        Gathering { filter: Some(nodes::all(tests.collect())), ..self.clone() }
+    }
+
+    /// `DISTINCT` gives the values in order even unasked, as it does in PostgreSQL.
+    fn array(&self, value: &Typed) -> Result<Expr> {
+        let order = match self.order.as_slice() {
+            order if !self.distinct => order.to_vec(),
+            _ if !value.sql_type.can_be_key() => {
+                return Err(SqlError::unsupported(format!(
+                    "gathering the distinct values of type {}",
+                    value.sql_type
+                )));
+            }
+            [] => vec![value.expr.clone().sort(true, false)],
+            [given] if given.expr == sort_key(value)? => vec![given.with_expr(value.expr.clone())],
+            _ => {
+                let message =
+                    "in an aggregate with DISTINCT, ORDER BY expressions must appear in argument list";
+                return Err(SqlState::INVALID_COLUMN_REFERENCE.error(message));
+            }
+        };
+        Ok(Gathering { order, ..self.clone() }.of(array_agg_udaf(), vec![value.expr.clone()]))
+    }
+
+    fn count(&self, value: &Typed) -> Result<Typed> {
+        let counted = if self.distinct { key(value)? } else { value.expr.clone() };
+        Ok(Typed::new(self.of(count::count_udaf(), vec![counted]), SqlType::Int8))
+    }
+}
+
+impl Planner<'_> {
+    pub(super) fn aggregate_or_window(&mut self, name: &str, function: &ast::Function) -> Result<Typed> {
+        let FunctionArguments::List(list) = &function.args else { return Err(no_function(name, &[])) };
+        let clause = self.scope().clause;
+        let inner_clause = match (&function.over, clause) {
+            (Some(_), Clause::Results) => Clause::Having,
+            (None, Clause::Results | Clause::Having) => Clause::Plain("the arguments of an aggregate"),
+            (Some(_), _) => {
+                return Err(SqlState::WINDOWING_ERROR
+                    .error(format!("window functions are not allowed in {}", clause.name())));
+            }
+            (None, _) => {
+                return Err(SqlState::GROUPING_ERROR
+                    .error(format!("aggregate functions are not allowed in {}", clause.name())));
+            }
+        };
+        self.in_clause(inner_clause, |planner| {
+            let arguments = match list.args.as_slice() {
+                [FunctionArg::Unnamed(FunctionArgExpr::Wildcard)] if name == "count" => {
+                    vec![Typed::new(lit(1i64), SqlType::Int8)]
+                }
+                written => planner.padding_scale(matches!(name, "sum" | "avg"), |planner| {
+                    written.iter().map(|argument| planner.bind(super::calls::unnamed(argument)?)).collect()
+                })?,
+            };
+            let gathering = planner.gathering(function, list)?;
+            if super::windows::is_window_function(name) {
+                let needs_over = || {
+                    SqlState::WRONG_OBJECT_TYPE
+                        .error(format!("window function {name} requires an OVER clause"))
+                };
+                if gathering.filter.is_some() || !function.within_group.is_empty() {
+                    return Err(SqlError::unsupported(format!("{name} with FILTER or WITHIN GROUP")));
+                }
+                return planner.window_function(name, arguments, &gathering.window.ok_or_else(needs_over)?);
+            }
+            let mentions = |test: fn(&Expr) -> bool| arguments.iter().any(|argument| test(&argument.expr));
+            if function.over.is_none() && mentions(Expr::contains_outer) && !mentions(Expr::any_column_refs) {
+                return Err(SqlError::unsupported("an aggregate of only an outer query's columns"));
+            }
+            match function.within_group.as_slice() {
+                [] => planner.aggregate(name, &arguments, &gathering),
+                [order] => planner.ordered_set(name, &arguments, order, gathering),
+                _ => Ok(None),
+            }?
+            .ok_or_else(|| no_function(name, &arguments))
+        })
+    }
+
+    fn gathering(&mut self, function: &ast::Function, list: &ast::FunctionArgumentList) -> Result<Gathering> {
+        let distinct = list.duplicate_treatment == Some(ast::DuplicateTreatment::Distinct);
+        let order = match list.clauses.as_slice() {
+            [] => Vec::new(),
+            [FunctionArgumentClause::OrderBy(order)] => self.sort_keys(order)?,
+            [other, ..] => return Err(SqlError::unsupported(other)),
+        };
+        if function.over.is_some() && (distinct || !order.is_empty() || !function.within_group.is_empty()) {
+            return Err(SqlError::unsupported("DISTINCT or ORDER BY within a window function's arguments"));
+        }
+        let filter = function.filter.as_ref().map(|filter| self.condition(filter, "FILTER")).transpose()?;
+        Ok(Gathering {
+            distinct,
+            filter,
+            order,
+            window: function.over.as_ref().map(|over| self.window(over)).transpose()?,
+        })
+    }
+
+    fn aggregate(&mut self, name: &str, arguments: &[Typed], gathering: &Gathering) -> Result<Option<Typed>> {
+        let Some(first) = arguments.first() else { return Ok(None) };
+        let value = match name {
+            "bool_and" | "bool_or" | "every" if first.sql_type == SqlType::Unknown => {
+                self.coerce(first.clone(), SqlType::Bool)?
+            }
+            _ => self.known(first.clone())?,
+        };
+        let sql_type = value.sql_type;
+        let summable = sql_type.is_number() || sql_type == SqlType::Interval;
+        Ok(Some(match (name, &arguments[1..]) {
+            ("count", []) => gathering.count(&value)?,
+            ("sum", []) if summable => self.sum(value, gathering)?,
+            ("avg", []) if sql_type.is_float() => {
+                let average =
+                    gathering.of(average::avg_udaf(), vec![self.coerce(value, SqlType::Float8)?.expr]);
+                Typed::new(call("float_result_float8", [average]), SqlType::Float8)
+            }
+            ("avg", []) if summable => {
+                let (count, total) = (gathering.count(&value)?, self.sum(value, gathering)?);
+                let total =
+                    if total.sql_type == SqlType::Int8 { self.coerce(total, decimal(19, 0))? } else { total };
+                self.call("divide", &[total, count])?
+            }
+            ("min" | "max", []) if sql_type != SqlType::Bool => {
+                self.extreme_of(name == "max", value, gathering)?
+            }
+            ("bool_and" | "bool_or" | "every", []) if sql_type == SqlType::Bool => {
+                let as_number = Typed::new(call("cast_bool_int4", [value.expr]), SqlType::Int4);
+                Typed::boolean(self.extreme_of(name == "bool_or", as_number, gathering)?.expr.eq(lit(1)))
+            }
+            ("bit_and" | "bit_or" | "bit_xor", []) if sql_type.is_integer() => {
+                Typed::new(gathering.of(built_in(name), vec![value.expr]), sql_type)
+            }
+            ("array_agg", []) => {
+                let gathered = gathering.array(&value)?;
+                match sql_type {
+                    SqlType::Decimal { .. } => {
+                        Typed::new(call("numerics_of_decimals", [gathered]), sql_type.array())
+                    }
+                    SqlType::Array(_) => return Err(SqlError::unsupported("an array of several dimensions")),
+                    _ => Typed::new(gathered, sql_type.array()),
+                }
+            }
+            ("string_agg", [delimiter]) if sql_type.is_text() => {
+                let delimiter =
+                    nodes::coalesce(self.coerce(delimiter.clone(), SqlType::Text)?.expr, text(""));
+                if delimiter.any_column_refs() {
+                    return Err(SqlError::unsupported("string_agg with a delimiter that varies"));
+                }
+                let texts = gathering.without_nulls(&value.expr).array(&value)?;
+                Typed::new(call("array_joined", [texts, delimiter]), SqlType::Text)
+            }
+            ("stddev" | "stddev_samp" | "stddev_pop" | "variance" | "var_samp" | "var_pop", [])
+                if sql_type.is_number() =>
+            {
+                self.variance(value, !name.ends_with("pop"), name.starts_with("stddev"), gathering)?
+            }
+            (_, [other]) if name.starts_with("co") && name != "count" || name.starts_with("regr") => {
+                let (Ok(first), Ok(second)) =
+                    (self.coerce(value, SqlType::Float8), self.coerce(other.clone(), SqlType::Float8))
+                else {
+                    return Ok(None);
+                };
+                refuse_distinct(name, gathering)?;
+                match name {
+                    "regr_count" => gathering.without_nulls(&first.expr).count(&second)?,
+                    _ => Typed::new(
+                        call(
+                            "float_result_float8",
+                            [gathering.of(built_in(name), vec![first.expr, second.expr])],
+                        ),
+                        SqlType::Float8,
+                    ),
+                }
+            }
+            _ => return Ok(None),
+        }))
+    }
+
+    fn sum(&mut self, value: Typed, gathering: &Gathering) -> Result<Typed> {
+        let plain = |value: Typed| gathering.of(sum::sum_udaf(), vec![value.expr]);
+        Ok(match (value.sql_type, digits(value.sql_type)) {
+            (SqlType::Int2 | SqlType::Int4, _) => {
+                Typed::new(plain(self.coerce(value, SqlType::Int8)?), SqlType::Int8)
+            }
+            (float @ (SqlType::Float4 | SqlType::Float8), _) => {
+                let total = call("float_result_float8", [plain(self.coerce(value, SqlType::Float8)?)]);
+                self.cast(Typed::new(total, SqlType::Float8), float, Coercion::Explicit)?
+            }
+            (_, Some((whole, scale))) if whole + scale + SPARE_DIGITS <= crate::types::MAX_PRECISION => {
+                Typed::new(
+                    plain(self.coerce(value, decimal(whole, scale))?),
+                    decimal(whole + SPARE_DIGITS, scale),
+                )
+            }
+            (SqlType::Interval, _) if gathering.distinct => {
+                return Err(SqlError::unsupported("a sum of distinct intervals"));
+            }
+            _ if gathering.distinct => {
+                let distinct = gathering.without_nulls(&value.expr).of(array_agg_udaf(), vec![key(&value)?]);
+                let total = Typed::new(call("array_total", [distinct]), SqlType::Numeric);
+                // Keys have lost their scale, which a sum takes from its widest term.
+                let scale = self.call("scale", &[value])?;
+                let widest = self.extreme_of(true, scale, gathering)?;
+                self.call("round", &[total, widest])?
+            }
+            (sql_type, shape) => {
+                let result = shape.map_or(sql_type, |(_, scale)| decimal(crate::types::MAX_PRECISION, scale));
+                Typed::new(gathering.of(EXACT_SUM.clone(), vec![value.expr]), result)
+            }
+        })
+    }
+
+    fn extreme_of(&mut self, greatest: bool, value: Typed, gathering: &Gathering) -> Result<Typed> {
+        let gathering = Gathering { distinct: false, ..gathering.clone() };
+        let extreme =
+            |expr| gathering.of(if greatest { min_max::max_udaf() } else { min_max::min_udaf() }, vec![expr]);
+        Ok(match value.sql_type {
+            float @ (SqlType::Float4 | SqlType::Float8) => {
+                let rank = extreme(self.call("float_rank", &[value])?.expr);
+                self.cast(
+                    Typed::new(call("float_of_rank_int8", [rank]), SqlType::Float8),
+                    float,
+                    Coercion::Explicit,
+                )?
+            }
+            SqlType::Interval if gathering.window.is_some() => {
+                Typed::new(extreme(key(&value)?), SqlType::Interval)
+            }
+            SqlType::Interval => {
+                let ordered = Gathering { order: vec![key(&value)?.sort(!greatest, false)], ..gathering };
+                Typed::new(ordered.of(first_value_udaf(), vec![value.expr]), SqlType::Interval)
+            }
+            SqlType::Array(_) => return Err(SqlError::unsupported("the least or greatest array")),
+            SqlType::Varchar(_) => Typed::new(extreme(value.expr), SqlType::Text),
+            sql_type => Typed::new(extreme(value.expr), sql_type),
+        })
+    }
+
+    /// A variance, or its `root`.
+    fn variance(&mut self, value: Typed, sample: bool, root: bool, gathering: &Gathering) -> Result<Typed> {
+        refuse_distinct("a variance", gathering)?;
+        if value.sql_type.is_float() {
+            let name =
+                format!("{}_{}", if root { "stddev" } else { "var" }, if sample { "samp" } else { "pop" });
+            let spread = gathering.of(built_in(&name), vec![self.coerce(value, SqlType::Float8)?.expr]);
+            return Ok(Typed::new(call("float_result_float8", [spread]), SqlType::Float8));
+        }
+        let exact = digits(value.sql_type).map_or(SqlType::Numeric, |(whole, scale)| decimal(whole, scale));
+        let value = self.coerce(value, exact)?;
+        let fits = digits(exact).is_some_and(|(whole, scale)| whole + scale < 18);
+        let operands = vec![value.clone(), value.clone()];
+        let square =
+            if fits { self.operator("multiply", "*", operands)? } else { self.call("multiply", &operands)? };
+        let totals = [gathering.count(&value)?, self.sum(value, gathering)?, self.sum(square, gathering)?];
+        self.call(
+            "variance_of",
+            &[totals.as_slice(), &[Typed::boolean(lit(sample)), Typed::boolean(lit(root))]].concat(),
+        )
+    }
+
+    fn ordered_set(
+        &mut self,
+        name: &str,
+        arguments: &[Typed],
+        order: &ast::OrderByExpr,
+        gathering: Gathering,
+    ) -> Result<Option<Typed>> {
+        refuse_distinct(name, &gathering)?;
+        let mut value = self.bind_known(&order.expr)?;
+        if name == "percentile_cont" && value.sql_type != SqlType::Interval {
+            let Ok(float) = self.coerce(value, SqlType::Float8) else { return Ok(None) };
+            value = float;
+        }
+        let order = vec![super::select::sort_by(&value, order)?];
+        let sorted = Gathering { order, ..gathering.without_nulls(&value.expr) }
+            .of(array_agg_udaf(), vec![value.expr]);
+        let finished = match (name, arguments) {
+            ("mode", []) if value.sql_type.can_be_key() => call("commonest", [sorted]),
+            ("mode", []) => {
+                return Err(SqlError::unsupported(format!("the mode of values of type {}", value.sql_type)));
+            }
+            (_, [Typed { sql_type: SqlType::Array(_), .. }]) => {
+                return Err(SqlError::unsupported("an array of percentiles"));
+            }
+            ("percentile_cont" | "percentile_disc", [fraction]) => {
+                let function =
+                    if name == "percentile_cont" { "continuous_percentile" } else { "discrete_percentile" };
+                call(function, [sorted, self.coerce(fraction.clone(), SqlType::Float8)?.expr])
+            }
+            _ => return Ok(None),
+        };
+        Ok(Some(Typed::new(finished, value.sql_type)))
+    }
+}
+
+fn refuse_distinct(what: &str, gathering: &Gathering) -> Result<()> {
+    if gathering.distinct { Err(SqlError::unsupported(format!("DISTINCT in {what}"))) } else { Ok(()) }
+}

@@ -1,0 +1,228 @@
+//! Function calls: sorting out which kind of function a name means, and the calls that are spelled with keywords.
+
+use datafusion::common::ScalarValue;
+use datafusion::logical_expr::type_coercion::functions::fields_with_udf;
+use datafusion::logical_expr::{Expr, ReturnFieldArgs, cast, lit};
+
+use super::nodes::text;
+use super::overloads::no_function;
+use super::{Planner, Typed};
+use crate::ast::{self, FunctionArg, FunctionArgExpr, FunctionArguments};
+use crate::functions::{self, call};
+use crate::{Result, SqlError, SqlState, SqlType};
+
+/// Functions that are called without parentheses.
+const BARE: [&str; 6] =
+    ["current_schema", "current_role", "current_catalog", "current_user", "session_user", "user"];
+
+pub fn unnamed(argument: &FunctionArg) -> Result<&ast::Expr> {
+    match argument {
+        FunctionArg::Unnamed(FunctionArgExpr::Expr(expr)) => Ok(expr),
+        other => Err(SqlError::unsupported(format!("the argument {other}"))),
+    }
+}
+
+/// The arguments of a call that is no aggregate, and so may have none of an aggregate's clauses.
+pub fn plain_arguments(function: &ast::Function) -> Result<Vec<&ast::Expr>> {
+    match &function.args {
+        FunctionArguments::None => Ok(Vec::new()),
+        FunctionArguments::List(list)
+            if list.duplicate_treatment.is_none()
+                && list.clauses.is_empty()
+                && function.filter.is_none()
+                && function.over.is_none()
+                && function.within_group.is_empty() =>
+        {
+            list.args.iter().map(unnamed).collect()
+        }
+        _ => Err(SqlState::WRONG_OBJECT_TYPE
+            .error(format!("{} is not an aggregate or window function", function.name))),
+    }
+}
+
+/// The name without its schema, if that is the system's.
+pub fn function_name(name: &ast::ObjectName) -> String {
+    crate::name_parts(name).join(".").trim_start_matches("pg_catalog.").to_owned()
+}
+
+impl Planner<'_> {
+    pub(super) fn bare_name(&mut self, name: &ast::Ident) -> Result<Typed> {
+        let word = crate::identifier(name);
+        match name.quote_style {
+            None if BARE.contains(&word.as_str()) => self.scalar_call(&word, Vec::new()),
+            None if word == "default" => Err(SqlError::syntax("DEFAULT is not allowed in this context")),
+            _ => self.column(std::slice::from_ref(name)),
+        }
+    }
+
+    pub(super) fn function(&mut self, function: &ast::Function) -> Result<Typed> {
+        let name = function_name(&function.name);
+        if function.null_treatment.is_some() || function.parameters != FunctionArguments::None {
+            return Err(SqlError::unsupported(format!("the call {function}")));
+        }
+        if let ("array", FunctionArguments::Subquery(query)) = (name.as_str(), &function.args) {
+            return self.array_subquery(query);
+        }
+        if super::aggregates::is_aggregate(&name) || super::windows::is_window_function(&name) {
+            return self.aggregate_or_window(&name, function);
+        }
+        if let ("make_interval", FunctionArguments::List(list)) = (name.as_str(), &function.args) {
+            return self.make_interval(&list.args);
+        }
+        let keeps_scale = matches!(name.as_str(), "coalesce" | "nullif" | "greatest" | "least" | "abs");
+        let arguments = self.padding_scale(self.may_pad_scale && keeps_scale, |planner| {
+            planner.bind_all(plain_arguments(function)?)
+        })?;
+        self.scalar_call(&name, arguments)
+    }
+
+    pub(super) fn scalar_call(&mut self, name: &str, arguments: Vec<Typed>) -> Result<Typed> {
+        if let Some(result) = self.special_form(name, &arguments)? {
+            return Ok(result);
+        }
+        if let Some(result) = self.arithmetic(name, &arguments)? {
+            return Ok(result);
+        }
+        if let Some(result) = self.overloaded(name, &arguments)? {
+            return Ok(result);
+        }
+        if let ([value], Ok(sql_type)) = (arguments.as_slice(), SqlType::from_name(name)) {
+            return self.cast(value.clone(), sql_type, super::Coercion::Explicit);
+        }
+        self.foreign_call(name, &arguments)?.ok_or_else(|| match is_left_out(name) {
+            true => SqlError::unsupported(format!("the function {name}")),
+            false => no_function(name, &arguments),
+        })
+    }
+
+    /// A function that the catalog supplies.
+    pub(super) fn foreign_call(&mut self, name: &str, arguments: &[Typed]) -> Result<Option<Typed>> {
+        let constants: Option<Vec<ScalarValue>> =
+            arguments.iter().map(|argument| argument.expr.as_literal().cloned()).collect();
+        if let Some((value, sql_type)) =
+            constants.map(|constants| self.catalog.session_function(name, &constants)).transpose()?.flatten()
+        {
+            self.momentary = true;
+            return Ok(Some(Typed::constant(value.cast_to(&sql_type.arrow())?, sql_type)));
+        }
+        let Some(function) = self.catalog.function(name) else { return Ok(None) };
+        let known: Vec<Typed> =
+            arguments.iter().map(|argument| self.known(argument.clone())).collect::<Result<_>>()?;
+        let given: Vec<_> = known
+            .iter()
+            .map(|argument| arrow::datatypes::Field::new("", argument.sql_type.arrow(), true).into())
+            .collect();
+        let wanted = fields_with_udf(&given, function.as_ref()).map_err(|_| no_function(name, arguments))?;
+        let result = function.return_field_from_args(ReturnFieldArgs {
+            arg_fields: &wanted,
+            scalar_arguments: &vec![None; wanted.len()],
+        })?;
+        let conform = |expr, from: &_, to: &arrow::datatypes::DataType| {
+            if from == to { expr } else { cast(expr, to.clone()) }
+        };
+        let exprs = known
+            .into_iter()
+            .zip(&wanted)
+            .map(|(argument, field)| conform(argument.expr, &argument.sql_type.arrow(), field.data_type()));
+        let sql_type = SqlType::from_field(&result)?;
+        Ok(Some(Typed::new(
+            conform(function.call(exprs.collect()), result.data_type(), &sql_type.arrow()),
+            sql_type,
+        )))
+    }
+
+    /// The only function whose arguments are usually named.
+    fn make_interval(&mut self, given: &[FunctionArg]) -> Result<Typed> {
+        const NAMES: [&str; 7] = ["years", "months", "weeks", "days", "hours", "mins", "secs"];
+        let mut arguments = vec![Typed::new(lit(0), SqlType::Int4); NAMES.len()];
+        for (position, argument) in given.iter().enumerate() {
+            let (position, expr) = match argument {
+                FunctionArg::Named { name, arg: FunctionArgExpr::Expr(expr), .. }
+                | FunctionArg::ExprNamed {
+                    name: ast::Expr::Identifier(name),
+                    arg: FunctionArgExpr::Expr(expr),
+                    ..
+                } => (
+                    NAMES.iter().position(|known| *known == crate::identifier(name)).unwrap_or(NAMES.len()),
+                    expr,
+                ),
+                other => (position, unnamed(other)?),
+            };
+            *arguments.get_mut(position).ok_or_else(|| no_function("make_interval", &[]))? =
+                self.bind(expr)?;
+        }
+        self.call("make_interval", &arguments)
+    }
+
+    /// `EXTRACT (.. FROM ..)`, `TRIM (BOTH ..)` and their like; anything else is not supported.
+    pub(super) fn keyword_call(&mut self, expr: &ast::Expr) -> Result<Typed> {
+        use ast::Expr as Form;
+        use ast::{CeilFloorKind::DateTimeField, DateTimeField::NoDateTime};
+        let (name, operands): (&str, Vec<Option<&ast::Expr>>) = match expr {
+            Form::Extract { field, expr, .. } => {
+                let field = Typed::new(text(field.to_string().trim_matches('\'')), SqlType::Text);
+                let source = self.bind(expr)?;
+                return self.scalar_call("extract", vec![field, source]);
+            }
+            Form::CompoundFieldAccess { root, access_chain } => return self.subscript(root, access_chain),
+            Form::Substring { expr, substring_from: None, substring_for: Some(count), .. } => {
+                let arguments = [self.bind(expr)?, Typed::new(lit(1), SqlType::Int4), self.bind(count)?];
+                return self.call("substring", &arguments);
+            }
+            Form::Substring { expr, substring_from, substring_for, shorthand, .. } => (
+                if *shorthand { "substr" } else { "substring" },
+                vec![Some(expr), substring_from.as_deref(), substring_for.as_deref()],
+            ),
+            Form::Trim { trim_where, trim_what, expr, trim_characters } => {
+                let name = match trim_where {
+                    Some(ast::TrimWhereField::Leading) => "ltrim",
+                    Some(ast::TrimWhereField::Trailing) => "rtrim",
+                    _ => "btrim",
+                };
+                (
+                    name,
+                    [Some(&**expr), trim_what.as_deref()]
+                        .into_iter()
+                        .chain(trim_characters.iter().flatten().map(Some))
+                        .collect(),
+                )
+            }
+            Form::Overlay { expr, overlay_what, overlay_from, overlay_for } => {
+                ("overlay", vec![Some(expr), Some(overlay_what), Some(overlay_from), overlay_for.as_deref()])
+            }
+            Form::Position { expr, r#in } => ("strpos", vec![Some(r#in), Some(expr)]),
+            Form::Ceil { expr, field: DateTimeField(NoDateTime) } => ("ceil", vec![Some(expr)]),
+            Form::Floor { expr, field: DateTimeField(NoDateTime) } => ("floor", vec![Some(expr)]),
+            Form::AtTimeZone { timestamp, time_zone } => ("timezone", vec![Some(time_zone), Some(timestamp)]),
+            Form::Tuple(_) => return Err(SqlError::unsupported("a row as a value")),
+            other => return Err(SqlError::unsupported(format!("the expression {other}"))),
+        };
+        let arguments =
+            self.padding_scale(false, |planner| planner.bind_all(operands.into_iter().flatten()))?;
+        self.scalar_call(name, arguments)
+    }
+
+    /// `array[index]`. The parser gives a qualified column's names as the first links of the chain.
+    fn subscript(&mut self, root: &ast::Expr, chain: &[ast::AccessExpr]) -> Result<Typed> {
+        use ast::AccessExpr::{Dot, Subscript};
+        let (array, index) = match (root, chain) {
+            (_, [Subscript(ast::Subscript::Index { index })]) => (self.bind(root)?, index),
+            (
+                ast::Expr::Identifier(table),
+                [Dot(ast::Expr::Identifier(name)), Subscript(ast::Subscript::Index { index })],
+            ) => (self.column(&[table.clone(), name.clone()])?, index),
+            _ => return Err(SqlError::unsupported("a slice of an array or a field of a record")),
+        };
+        let not_an_array =
+            || SqlState::DATATYPE_MISMATCH.error(format!("cannot subscript type {}", array.sql_type));
+        let (element, index) = (array.sql_type.element().ok_or_else(not_an_array)?, self.bind(index)?);
+        let index: Expr = self.cast(index, SqlType::Int4, super::Coercion::Assignment)?.expr;
+        Ok(Typed::new(call("array_at", [array.expr, index]), element))
+    }
+}
+
+/// PostgreSQL has these; "does not exist" would mislead.
+fn is_left_out(name: &str) -> bool {
+    const FAMILIES: &str = "json to_json row array_ regexp_ xml to_ts ts_ gen_random_uuid nextval currval setval pg_ current_time";
+    functions::overloads(name).is_empty() && FAMILIES.split(' ').any(|family| name.starts_with(family))
+}

@@ -1,0 +1,268 @@
+//! Which types convert to which, and when; and the type that several values have in common.
+
+use arrow::datatypes::Field;
+use datafusion::common::ScalarValue;
+use datafusion::logical_expr::expr::Placeholder;
+use datafusion::logical_expr::{Expr, lit};
+
+use super::nodes::{text, witness};
+use super::{Planner, Typed};
+use crate::functions::{self, call};
+use crate::types::MAX_PRECISION;
+use crate::{Format, Numeric, Result, SqlState, SqlType};
+
+/// How firmly a conversion is asked for. Each allows all that those before it do.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Coercion {
+    Implicit,
+    Assignment,
+    Explicit,
+}
+
+/// Numbers convert implicitly to those later in this list, as do dates and timestamps in the next.
+const NUMBERS: [SqlType; 6] =
+    [SqlType::Int2, SqlType::Int4, SqlType::Int8, SqlType::Numeric, SqlType::Float4, SqlType::Float8];
+const MOMENTS: [SqlType; 3] = [SqlType::Date, SqlType::Timestamp, SqlType::TimestampTz];
+
+pub fn can_cast(from: SqlType, to: SqlType, coercion: Coercion) -> bool {
+    use SqlType::{Bool, Int4, Interval, Oid, Time, Timestamp, TimestampTz, Unknown};
+    let (from, to) = (from.unconstrained(), to.unconstrained());
+    if let (Some(from), Some(to)) = (from.element(), to.element()) {
+        return can_cast(from, to, coercion);
+    }
+    let widens = |order: &[SqlType]| {
+        Some(order.iter().position(|&t| t == from)? <= order.iter().position(|&t| t == to)?)
+    };
+    let needed = match (from, to, widens(&NUMBERS).or_else(|| widens(&MOMENTS))) {
+        _ if from == to || (from.is_text() && to.is_text()) || (from.is_integer() && to == Oid) => {
+            Coercion::Implicit
+        }
+        (Unknown, ..) | (Time, Interval, _) | (.., Some(true)) => Coercion::Implicit,
+        (Timestamp | TimestampTz | Interval, Time, _) | (.., Some(false)) => Coercion::Assignment,
+        _ if to.is_text() || (from == Oid && to.is_integer()) => Coercion::Assignment,
+        (Int4, Bool, _) | (Bool, Int4, _) => Coercion::Explicit,
+        _ if from.is_text() => Coercion::Explicit,
+        _ => return false,
+    };
+    needed <= coercion
+}
+
+/// The whole digits and the decimals of a type that fits a fixed-scale decimal.
+pub fn digits(sql_type: SqlType) -> Option<(u8, u8)> {
+    match sql_type {
+        SqlType::Int2 => Some((5, 0)),
+        SqlType::Int4 => Some((10, 0)),
+        SqlType::Int8 => Some((19, 0)),
+        SqlType::Decimal { precision, scale } => Some((precision - scale as u8, scale as u8)),
+        _ => None,
+    }
+}
+
+pub fn decimal(whole: u8, scale: u8) -> SqlType {
+    SqlType::Decimal { precision: (whole + scale).clamp(1, MAX_PRECISION), scale: scale as i8 }
+}
+
+/// An exact constant as the narrowest decimal that holds it with its scale. Anything else is left alone.
+pub fn narrowed(value: Typed) -> Typed {
+    let exact = match (value.sql_type, value.expr.as_literal()) {
+        (SqlType::Numeric, Some(ScalarValue::BinaryView(Some(bytes)))) => Numeric::from_bytes(bytes),
+        (SqlType::Numeric, Some(_)) => return Typed::null(decimal(1, 0)),
+        (SqlType::Int4, Some(&ScalarValue::Int32(Some(whole)))) => Numeric::new(whole, 0),
+        _ => return value,
+    };
+    exact_constant(&exact).unwrap_or(value)
+}
+
+pub fn exact_constant(value: &Numeric) -> Option<Typed> {
+    let unscaled = value.to_unscaled(value.scale(), crate::values::numeric::Rounding::TowardZero)?;
+    let precision = (unscaled.unsigned_abs().checked_ilog10().unwrap_or(0) + 1).max(value.scale());
+    let (precision, scale) =
+        (u8::try_from(precision).ok().filter(|&digits| digits <= MAX_PRECISION)?, value.scale() as i8);
+    Some(Typed::constant(
+        ScalarValue::Decimal128(Some(unscaled), precision, scale),
+        SqlType::Decimal { precision, scale },
+    ))
+}
+
+/// Arrow's own cast, for the conversions that cannot fail. The optimiser can see through it.
+fn widen(expr: Expr, to: SqlType) -> Result<Expr> {
+    Ok(match expr {
+        Expr::Literal(value, _) => lit(value.cast_to(&to.arrow())?),
+        expr => datafusion::logical_expr::cast(expr, to.arrow()),
+    })
+}
+
+impl Planner<'_> {
+    pub(super) fn coerce(&mut self, value: Typed, to: SqlType) -> Result<Typed> {
+        self.cast(value, to, Coercion::Implicit)
+    }
+
+    /// What is still of unknown type when nothing else will give it one is text.
+    pub(super) fn known(&mut self, value: Typed) -> Result<Typed> {
+        let value = self.refreshed(value);
+        if value.sql_type == SqlType::Unknown { self.coerce(value, SqlType::Text) } else { Ok(value) }
+    }
+
+    /// A parameter may have been given a type since this use of it was bound.
+    pub(super) fn refreshed(&self, value: Typed) -> Typed {
+        match parameter_index(&value).and_then(|index| Some((index, self.parameter_types[index]?))) {
+            Some((index, sql_type)) => placeholder(index, sql_type),
+            None => value,
+        }
+    }
+
+    pub(super) fn cast(&mut self, value: Typed, to: SqlType, coercion: Coercion) -> Result<Typed> {
+        let value = self.refreshed(value);
+        let from = value.sql_type;
+        if from == to {
+            return Ok(value);
+        }
+        if !can_cast(from, to, coercion) {
+            let state = if coercion == Coercion::Explicit {
+                SqlState::CANNOT_COERCE
+            } else {
+                SqlState::DATATYPE_MISMATCH
+            };
+            return Err(state.error(format!(
+                "cannot cast type {} to {}",
+                from.unconstrained(),
+                to.unconstrained()
+            )));
+        }
+        if value.is_null() {
+            return Ok(Typed::null(to));
+        }
+        if from == SqlType::Unknown {
+            let typed = self.give_type(&value, to.unconstrained())?;
+            return self.cast(typed, to, coercion);
+        }
+        Ok(Typed::new(self.convert(value.expr, from, to, coercion == Coercion::Explicit)?, to))
+    }
+
+    fn give_type(&mut self, unknown: &Typed, to: SqlType) -> Result<Typed> {
+        if let Some(index) = parameter_index(unknown) {
+            self.parameter_types[index] = Some(to);
+            return Ok(placeholder(index, to));
+        }
+        let literal = unknown.text().unwrap_or_default();
+        if to.is_text() && to != SqlType::Char(None) {
+            return Ok(Typed::new(unknown.expr.clone(), to));
+        }
+        let lower = literal.to_ascii_lowercase();
+        self.momentary |= ["now", "today", "tomorrow", "yesterday"].iter().any(|word| lower.contains(word));
+        Ok(Typed::constant(crate::decode(Some(literal.as_bytes()), to, Format::Text, self.context)?, to))
+    }
+
+    fn convert(&self, expr: Expr, from: SqlType, to: SqlType, explicit: bool) -> Result<Expr> {
+        use SqlType::{Bool, Char, Decimal, Float4, Float8, Int8, Numeric, Oid, Text, Varchar};
+        let via =
+            |step: SqlType, expr| self.convert(self.convert(expr, from, step, explicit)?, step, to, explicit);
+        let always_fits =
+            digits(from).zip(digits(to)).is_some_and(|(from, to)| from.0 <= to.0 && from.1 <= to.1);
+        let textual = |name, expr, sql_type: SqlType| {
+            vec![expr, text(sql_type.to_string().replace("character[", "bpchar[")), name]
+        };
+        Ok(match (from, to) {
+            _ if from == to => expr,
+            (Oid, Int8) | (Int8, Oid) => expr,
+            (Oid, _) | (_, Oid) if from.is_integer() || to.is_integer() => via(Int8, expr)?,
+            (_, Varchar(Some(_)) | Char(_)) if from.is_text() => {
+                let name = if to == Char(None) { "bpchar".to_owned() } else { to.to_string() };
+                call("fit_text", [expr, text(name), lit(explicit)])
+            }
+            _ if from.is_text() && to.is_text() => expr,
+            (Bool, Text) => call("cast_bool_text", [expr]),
+            (_, Text) => call("text_of", textual(self.zone(), expr, from)),
+            _ if to.is_text() => via(Text, expr)?,
+            (SqlType::Array(_), _) if from.arrow() == to.arrow() => expr,
+            (SqlType::Array(_), _) => via(Text, expr)?,
+            _ if from.is_text() => {
+                call("value_of_text", [textual(self.zone(), expr, to), vec![witness(to)]].concat())
+            }
+            (_, Decimal { .. }) if always_fits => widen(expr, to)?,
+            (Decimal { .. }, Decimal { .. }) => call("decimal_from_decimal", [expr, witness(to)]),
+            (_, Decimal { .. }) if from.is_integer() => {
+                call("decimal_from_integer", [widen(expr, Int8)?, witness(to)])
+            }
+            (Numeric, Decimal { .. }) => call("decimal_from_numeric", [expr, witness(to)]),
+            (_, Decimal { .. }) => via(Numeric, expr)?,
+            (Decimal { .. }, Float8) => call("decimal_to_float8", [expr]),
+            (_, Numeric) if digits(from).is_some() => call("cast_numeric_numeric", [expr]),
+            (Float4, Float8) => widen(expr, to)?,
+            (Float4, _) if to.is_integer() => via(Float8, expr)?,
+            _ if from.is_integer() && (always_fits || to.is_float()) => widen(expr, to)?,
+            _ => {
+                let fits = |cast: &&functions::Overload| {
+                    cast.parameters == [from.unconstrained()] && cast.returns == to
+                };
+                let cast =
+                    functions::overloads("cast").iter().find(fits).expect("every allowed cast is listed");
+                cast.function.apply([expr].into_iter().chain(cast.takes_zone.then(|| self.zone())).collect())
+            }
+        })
+    }
+
+    /// The type of a `CASE`, `UNION` or the like, named by `construct`, that has these values as its choices.
+    pub(super) fn common_type(&self, values: &[&Typed], construct: &str) -> Result<SqlType> {
+        let types: Vec<SqlType> = values
+            .iter()
+            .map(|&value| match value.sql_type {
+                SqlType::Unknown => self.refreshed(value.clone()).sql_type,
+                known => known,
+            })
+            .collect();
+        let mut known = types.iter().copied().filter(|&sql_type| sql_type != SqlType::Unknown);
+        let first = known.next().unwrap_or(SqlType::Text);
+        let common = known.try_fold(first.unconstrained(), |common, next| match next.unconstrained() {
+            next if can_cast(next, common, Coercion::Implicit) => Ok(common),
+            next if can_cast(common, next, Coercion::Implicit) => Ok(next),
+            next => Err(SqlState::DATATYPE_MISMATCH
+                .error(format!("{construct} types {common} and {next} cannot be matched"))),
+        })?;
+        let present = || values.iter().zip(&types).filter(|(value, _)| !value.is_null());
+        if first.unconstrained() == common && present().all(|(_, &sql_type)| sql_type == first) {
+            return Ok(first);
+        }
+        if common != SqlType::Numeric {
+            return Ok(common);
+        }
+        let shapes: Option<Vec<(u8, u8)>> = present().map(|(_, &sql_type)| digits(sql_type)).collect();
+        let shapes = shapes.unwrap_or_default();
+        Ok(match (shapes.iter().map(|shape| shape.0).max(), shapes.iter().map(|shape| shape.1).max()) {
+            (Some(whole), Some(scale))
+                if whole + scale <= MAX_PRECISION
+                    && (self.may_pad_scale || shapes.iter().all(|shape| shape.1 == scale)) =>
+            {
+                decimal(whole, scale)
+            }
+            _ => SqlType::Numeric,
+        })
+    }
+
+    /// The values, each converted to their common type.
+    pub(super) fn unify(&mut self, values: Vec<Typed>, construct: &str) -> Result<(Vec<Expr>, SqlType)> {
+        let common = self.common_type(&values.iter().collect::<Vec<_>>(), construct)?;
+        Ok((
+            values.into_iter().map(|value| Ok(self.coerce(value, common)?.expr)).collect::<Result<_>>()?,
+            common,
+        ))
+    }
+}
+
+pub fn placeholder(index: usize, sql_type: SqlType) -> Typed {
+    let field = Field::new("", sql_type.arrow(), true).into();
+    Typed::new(
+        Expr::Placeholder(Placeholder::new_with_field(format!("${}", index + 1), Some(field))),
+        sql_type,
+    )
+}
+
+/// The position of a parameter that had no type when it was bound.
+fn parameter_index(value: &Typed) -> Option<usize> {
+    match (&value.expr, value.sql_type) {
+        (Expr::Placeholder(parameter), SqlType::Unknown) => {
+            Some(parameter.id[1..].parse::<usize>().ok()? - 1)
+        }
+        _ => None,
+    }
+}

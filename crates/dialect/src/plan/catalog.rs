@@ -1,0 +1,55 @@
+//! What the planner asks of its caller: the meaning of the names of tables, views and the session's functions.
+
+use std::sync::Arc;
+
+use datafusion::common::ScalarValue;
+use datafusion::logical_expr::{ScalarUDF, TableSource};
+
+use crate::{Result, SqlType, ast};
+
+/// How a [`Planner`](crate::Planner) learns what names mean.
+pub trait Catalog {
+    /// The table or view with this possibly qualified name. `None` becomes `42P01`.
+    fn relation(&self, name: &[String]) -> Result<Option<Relation>>;
+
+    /// A function in `FROM` that the dialect does not know, given its constant arguments (a string literal
+    /// has the type `Unknown`).
+    fn table_function(
+        &self,
+        _name: &[String],
+        _arguments: &[(ScalarValue, SqlType)],
+    ) -> Result<Option<Relation>> {
+        Ok(None)
+    }
+
+    /// A function of the session, such as `current_user`, `version()` or `current_setting('x')`, given its
+    /// constant arguments. Asked only of names that the dialect does not know.
+    fn session_function(
+        &self,
+        _name: &str,
+        _arguments: &[ScalarValue],
+    ) -> Result<Option<(ScalarValue, SqlType)>> {
+        Ok(None)
+    }
+
+    /// Any other scalar function. Its arguments are coerced by its own signature.
+    fn function(&self, _name: &str) -> Option<Arc<ScalarUDF>> {
+        None
+    }
+}
+
+pub enum Relation {
+    /// `columns` describes the fields of the source's schema, in order. `primary_key` holds positions, and
+    /// may be empty; grouping by it lets a query select the table's other columns.
+    Table { source: Arc<dyn TableSource>, columns: Vec<RelationColumn>, primary_key: Vec<usize> },
+    /// `column_names` renames the query's first columns.
+    View { query: Box<ast::Query>, column_names: Vec<String> },
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct RelationColumn {
+    pub name: String,
+    pub sql_type: SqlType,
+    /// Left out of `*`, but can be named.
+    pub hidden: bool,
+}

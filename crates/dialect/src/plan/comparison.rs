@@ -1,0 +1,350 @@
+//! Comparisons of values, rows and lists.
+//!
+//! A column compared with a constant is left bare wherever that is exact, with the constant brought to the
+//! column's type, so that the test can choose slices and skip segments. `amount < 1.005` becomes
+//! `amount < 1.01`, and a date compared with noon is compared with the day before or after.
+
+use arrow::array::Array;
+use datafusion::common::ScalarValue;
+use datafusion::logical_expr::{Expr, Operator, binary_expr, lit};
+
+use super::casts::{Coercion, can_cast, decimal, digits};
+use super::expression::{Matching, negated_if, unparenthesized};
+use super::nodes::{self, text, witness};
+use super::overloads::no_operator;
+use super::{Planner, Typed};
+use crate::functions::{self, call};
+use crate::types::MAX_PRECISION;
+use crate::{Result, SqlError, SqlState, SqlType, ast};
+
+pub fn operator(symbol: &str) -> Option<Operator> {
+    Some(match symbol {
+        "=" => Operator::Eq,
+        "<>" | "!=" => Operator::NotEq,
+        "<" => Operator::Lt,
+        "<=" => Operator::LtEq,
+        ">" => Operator::Gt,
+        ">=" => Operator::GtEq,
+        _ => return None,
+    })
+}
+
+/// What to compare, hash or sort in place of the value, so that equal values are identical.
+pub fn key(value: &Typed) -> Result<Expr> {
+    Ok(match value.sql_type {
+        SqlType::Numeric | SqlType::Interval => {
+            call(&format!("key_{}", value.sql_type.name()), [value.expr.clone()])
+        }
+        array if array.element().is_some_and(|element| !element.can_be_key()) => {
+            return Err(SqlError::unsupported(format!("comparing values of type {array}")));
+        }
+        _ => value.expr.clone(),
+    })
+}
+
+/// As [`key`], for sorting, in which Arrow would put a float's two zeros apart.
+pub fn sort_key(value: &Typed) -> Result<Expr> {
+    if value.sql_type.is_float() {
+        Ok(call(&format!("key_{}", value.sql_type.name()), [value.expr.clone()]))
+    } else {
+        key(value)
+    }
+}
+
+/// The same for every row: a literal, or a parameter that will become one.
+fn is_constant(value: &Typed) -> bool {
+    !nodes::contains(&value.expr, |part| {
+        matches!(
+            part,
+            Expr::Column(_)
+                | Expr::OuterReferenceColumn(..)
+                | Expr::AggregateFunction(_)
+                | Expr::WindowFunction(_)
+        )
+    }) && !super::subquery::has_subquery(&value.expr)
+}
+
+/// Which value of the left side's type stands in for a right side that falls between two of them.
+fn neighbour(operator: Operator) -> &'static str {
+    match operator {
+        Operator::Gt | Operator::LtEq => "below",
+        Operator::Lt | Operator::GtEq => "above",
+        _ => "equal",
+    }
+}
+
+impl Planner<'_> {
+    /// The fields of a row constructor, or the one value of any other expression.
+    pub(super) fn fields(&mut self, expr: &ast::Expr) -> Result<Vec<Typed>> {
+        match unparenthesized(expr) {
+            ast::Expr::Tuple(fields) => self.bind_all(fields),
+            ast::Expr::Function(row) if crate::name_parts(&row.name) == ["row"] => {
+                self.bind_all(super::calls::plain_arguments(row)?)
+            }
+            single => Ok(vec![self.bind(single)?]),
+        }
+    }
+
+    pub(super) fn comparison(
+        &mut self,
+        left: &ast::Expr,
+        operator: Operator,
+        right: &ast::Expr,
+    ) -> Result<Typed> {
+        let lefts = self.fields(left)?;
+        let rights = match unparenthesized(right) {
+            ast::Expr::Subquery(query) if lefts.len() > 1 => self.row_subquery(query)?,
+            _ => self.fields(right)?,
+        };
+        self.compare_rows(lefts, operator, rights).map(Typed::boolean)
+    }
+
+    pub(super) fn between(
+        &mut self,
+        value: &ast::Expr,
+        negated: bool,
+        low: &ast::Expr,
+        high: &ast::Expr,
+    ) -> Result<Typed> {
+        let (value, low, high) = (self.fields(value)?, self.fields(low)?, self.fields(high)?);
+        let above = self.compare_rows(value.clone(), Operator::GtEq, low)?;
+        Ok(negated_if(negated, above.and(self.compare_rows(value, Operator::LtEq, high)?)))
+    }
+
+    pub(super) fn compare_rows(
+        &mut self,
+        lefts: Vec<Typed>,
+        operator: Operator,
+        rights: Vec<Typed>,
+    ) -> Result<Expr> {
+        if lefts.len() != rights.len() || lefts.is_empty() {
+            return Err(SqlError::syntax("unequal number of entries in row expressions"));
+        }
+        let mut pairs = lefts.into_iter().zip(rights);
+        let strict = match operator {
+            Operator::Lt | Operator::LtEq => Operator::Lt,
+            Operator::Gt | Operator::GtEq => Operator::Gt,
+            _ => {
+                let tests =
+                    pairs.map(|(left, right)| self.compare(left, operator, right)).collect::<Result<_>>()?;
+                let needs_all = matches!(operator, Operator::Eq | Operator::IsNotDistinctFrom);
+                return Ok(if needs_all { nodes::all(tests) } else { nodes::any(tests) });
+            }
+        };
+        let (left, right) = pairs.next_back().expect("checked above");
+        let last = self.compare(left, operator, right)?;
+        pairs.try_rfold(last, |rest, (left, right)| {
+            let tied = self.compare(left.clone(), Operator::Eq, right.clone())?;
+            Ok(self.compare(left, strict, right)?.or(tied.and(rest)))
+        })
+    }
+
+    pub(super) fn compare(&mut self, left: Typed, operator: Operator, right: Typed) -> Result<Expr> {
+        let (left, right) = (self.refreshed(left), self.refreshed(right));
+        let (left, right) = match (left.sql_type, right.sql_type) {
+            (SqlType::Unknown, SqlType::Unknown) => (self.known(left)?, self.known(right)?),
+            (SqlType::Unknown, other) => (self.coerce(left, compared_as(other))?, right),
+            (other, SqlType::Unknown) => (left, self.coerce(right, compared_as(other))?),
+            _ => (left, right),
+        };
+        let (ours, theirs) = (left.sql_type, right.sql_type);
+        if !can_cast(ours, theirs, Coercion::Implicit) && !can_cast(theirs, ours, Coercion::Implicit) {
+            let symbol = if let Operator::IsDistinctFrom | Operator::IsNotDistinctFrom = operator {
+                Operator::Eq
+            } else {
+                operator
+            };
+            return Err(no_operator(&symbol.to_string().replace("!=", "<>"), &[left, right]));
+        }
+        // From here on it is the right side that gives way.
+        let gives_way = |value: &Typed| (is_constant(value), value.sql_type == SqlType::Numeric);
+        let (left, operator, right) = match gives_way(&left) > gives_way(&right) {
+            true => (right, operator.swap().unwrap_or(operator), left),
+            false => (left, operator, right),
+        };
+        let (left, right) = self.comparable(left, operator, right)?;
+        Ok(binary_expr(left, operator, right))
+    }
+
+    fn comparable(&mut self, left: Typed, operator: Operator, right: Typed) -> Result<(Expr, Expr)> {
+        use SqlType::{Char, Date, Numeric, Timestamp, TimestampTz, Varchar};
+        let (ours, theirs, constant) = (left.sql_type, right.sql_type, is_constant(&right));
+        if ours.is_integer()
+            && ours != theirs
+            && let Some(whole) = self.exactly_as(&right, ours)
+        {
+            return Ok((left.expr, whole));
+        }
+        let common = match (ours, theirs) {
+            _ if ours == theirs => ours,
+            (Char(_), Varchar(_)) => return Ok((left.expr, self.coerce(right, Char(None))?.expr)),
+            (Varchar(_), Char(_)) => return Ok((self.coerce(left, Char(None))?.expr, right.expr)),
+            _ if ours.is_text() => SqlType::Text,
+            _ if ours.is_float() || theirs.is_float() => SqlType::Float8,
+            _ if ours.is_integer() && theirs.is_integer() => {
+                self.common_type(&[&left, &right], "comparison")?
+            }
+            (Date | Timestamp, TimestampTz) if constant && self.context.time_zone.is_fixed() => {
+                let local = self.cast(right, Timestamp, Coercion::Explicit)?;
+                return self.comparable(left, operator, local);
+            }
+            (Date, Timestamp) if constant => {
+                return Ok((
+                    left.expr,
+                    call(&format!("date_{}_timestamp", neighbour(operator)), [right.expr]),
+                ));
+            }
+            _ => match (digits(ours), digits(theirs)) {
+                (Some((whole, scale)), known) if theirs == Numeric || (constant && known.is_some()) => {
+                    let left = self.coerce(left, decimal(whole, scale))?;
+                    let stand_in = call(
+                        &format!("decimal_{}", neighbour(operator)),
+                        [right.expr, witness(left.sql_type)],
+                    );
+                    return Ok((left.expr, stand_in));
+                }
+                (Some(ours), Some(theirs))
+                    if ours.0.max(theirs.0) + ours.1.max(theirs.1) <= MAX_PRECISION =>
+                {
+                    decimal(ours.0.max(theirs.0), ours.1.max(theirs.1))
+                }
+                _ if can_cast(theirs, ours, Coercion::Implicit) && !ours.is_integer() => ours.unconstrained(),
+                _ => theirs.unconstrained(),
+            },
+        };
+        Ok((key(&self.coerce(left, common)?)?, key(&self.coerce(right, common)?)?))
+    }
+
+    /// An exact literal as an integer of that type, if it is one.
+    fn exactly_as(&mut self, value: &Typed, integer: SqlType) -> Option<Expr> {
+        value.expr.as_literal().filter(|_| value.sql_type.is_number() && !value.sql_type.is_float())?;
+        let whole = self.cast(value.clone(), integer, Coercion::Explicit).ok()?.expr;
+        let exact = |number: &Expr| {
+            functions::evaluate(&call("key_numeric", [call("cast_numeric_numeric", [number.clone()])]))?.ok()
+        };
+        (value.sql_type.is_integer() || exact(&whole)? == exact(&value.expr)?)
+            .then_some(whole)
+            .filter(|whole| whole.as_literal().is_some())
+    }
+
+    pub(super) fn in_list(&mut self, value: &ast::Expr, list: &[ast::Expr]) -> Result<Expr> {
+        let value = self.fields(value)?;
+        let tests = list.iter().map(|item| {
+            let item = self.fields(item)?;
+            self.compare_rows(value.clone(), Operator::Eq, item)
+        });
+        Ok(one_of(tests.collect::<Result<_>>()?))
+    }
+
+    /// `left op ANY (..)`, or `ALL`, which is the negation of `ANY` with the opposite operator.
+    pub(super) fn quantified(
+        &mut self,
+        left: &ast::Expr,
+        written: &ast::BinaryOperator,
+        right: &ast::Expr,
+        all: bool,
+    ) -> Result<Typed> {
+        let symbol = written.to_string();
+        let Some(operator) = operator(&symbol) else {
+            let (value, patterns) = (self.bind(left)?, self.bind(right)?);
+            let patterns = literal_elements(&self.coerce(patterns, SqlType::TEXT_ARRAY)?)?;
+            let (Some(matching), Some(patterns)) =
+                (Matching::of_symbol(symbol.trim_start_matches('!')), patterns)
+            else {
+                return Err(SqlError::unsupported(format!("{symbol} with ANY or ALL here")));
+            };
+            let test = |pattern| {
+                Ok(negated_if(
+                    symbol.starts_with('!'),
+                    self.match_values(value.clone(), matching, pattern, None)?,
+                )
+                .expr)
+            };
+            let tests = patterns.into_iter().map(test).collect::<Result<_>>()?;
+            return Ok(Typed::boolean(if all { nodes::all(tests) } else { nodes::any(tests) }));
+        };
+        let operator = if all { operator.negate().expect("comparisons have opposites") } else { operator };
+        let any = match unparenthesized(right) {
+            ast::Expr::Subquery(query) => self.any_row(left, operator, query)?,
+            array => {
+                let (value, array) = (self.bind(left)?, self.bind(array)?);
+                self.any_element(value, operator, array)?
+            }
+        };
+        Ok(negated_if(all, any))
+    }
+
+    fn any_element(&mut self, mut value: Typed, operator: Operator, array: Typed) -> Result<Expr> {
+        let mut array = self.refreshed(array);
+        if array.sql_type == SqlType::Unknown {
+            value = self.known(value)?;
+            array = self.coerce(array, compared_as(value.sql_type).array())?;
+        }
+        let not_an_array =
+            || SqlState::WRONG_OBJECT_TYPE.error("op ANY/ALL (array) requires array on right side");
+        let element = array.sql_type.element().ok_or_else(not_an_array)?;
+        if let Some(elements) = literal_elements(&array)? {
+            return Ok(one_of(
+                elements
+                    .into_iter()
+                    .map(|item| self.compare(value.clone(), operator, item))
+                    .collect::<Result<_>>()?,
+            ));
+        }
+        self.compare(value.clone(), operator, Typed::null(element))?;
+        let common = self.common_type(&[&value, &Typed::null(element)], "ANY")?.unconstrained();
+        let signs = if operator == Operator::NotEq { "<>".to_owned() } else { operator.to_string() };
+        let arguments = [
+            self.coerce(array, common.array())?.expr,
+            self.coerce(value, common)?.expr,
+            text(signs),
+            text(common.name()),
+        ];
+        Ok(call("array_holds", arguments))
+    }
+}
+
+/// The type that a literal or parameter takes when it is compared with a value of this type.
+fn compared_as(other: SqlType) -> SqlType {
+    if let SqlType::Varchar(_) = other { SqlType::Text } else { other.unconstrained() }
+}
+
+fn literal_elements(array: &Typed) -> Result<Option<Vec<Typed>>> {
+    let (Some(ScalarValue::List(list)), Some(element)) = (array.expr.as_literal(), array.sql_type.element())
+    else {
+        return Ok(None);
+    };
+    if list.is_null(0) {
+        return Ok(Some(vec![Typed::null(element)]));
+    }
+    let values = list.value(0);
+    let constant = |index| Ok(Typed::constant(ScalarValue::try_from_array(&values, index)?, element));
+    (0..values.len()).map(constant).collect::<Result<_>>().map(Some)
+}
+
+/// Any of the tests, as one `IN` if each sets the same value equal to a constant.
+///
+/// A null in the list is kept outside it, because the optimiser's algebra on lists assumes that there is none.
+pub fn one_of(tests: Vec<Expr>) -> Expr {
+    let sides = |test: &Expr| match test {
+        Expr::BinaryExpr(equality)
+            if equality.op == Operator::Eq
+                && !equality.right.any_column_refs()
+                && !equality.right.contains_outer() =>
+        {
+            Some(((*equality.left).clone(), (*equality.right).clone()))
+        }
+        _ => None,
+    };
+    let pairs: Vec<(Expr, Expr)> = tests.iter().map_while(sides).collect();
+    if tests.len() < 2 || pairs.len() < tests.len() || pairs.iter().any(|(value, _)| *value != pairs[0].0) {
+        return nodes::any(tests);
+    }
+    let value = pairs[0].0.clone();
+    let (nulls, items): (Vec<Expr>, Vec<Expr>) = pairs
+        .into_iter()
+        .map(|(_, item)| item)
+        .partition(|item| item.as_literal().is_some_and(ScalarValue::is_null));
+    let listed = if items.is_empty() { lit(false) } else { value.in_list(items, false) };
+    if nulls.is_empty() { listed } else { listed.or(lit(SqlType::Bool.null())) }
+}

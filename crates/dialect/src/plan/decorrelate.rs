@@ -1,0 +1,426 @@
+//! Turning a plan that refers to an outer query's columns into one that does not, and conditions to join it by.
+//!
+//! There are two ways. *Lifting* moves the correlated tests up out of the plan, which is all that most
+//! subqueries need and costs nothing. Where it cannot be done, *spreading* joins the distinct outer values
+//! (the domain) in at the bottom and carries them up through every node, so that the plan runs once for all of
+//! them: the method of Neumann and Kemper's "Unnesting Arbitrary Queries". It computes the outer rows twice.
+//!
+//! References to queries further out are left alone; their turn comes when the enclosing subquery is joined.
+
+use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
+use datafusion::common::{Column, DFSchema, ScalarValue};
+use datafusion::logical_expr::utils::split_conjunction_owned;
+use datafusion::logical_expr::{
+    Aggregate, Expr, Join, JoinType, Limit, LogicalPlan, Operator, SortExpr, binary_expr, lit,
+};
+
+use super::Planner;
+use super::nodes::{self, named, not_distinct};
+use crate::{Result, SqlError};
+
+fn is_reference(part: &Expr, outer: &DFSchema) -> bool {
+    matches!(part, Expr::OuterReferenceColumn(_, column) if outer.has_column(column))
+}
+
+pub fn refers_to(expr: &Expr, outer: &DFSchema) -> bool {
+    nodes::contains(expr, |part| is_reference(part, outer))
+}
+
+pub fn is_correlated(plan: &LogicalPlan, outer: &DFSchema) -> bool {
+    nodes::plan_contains(plan, |part| is_reference(part, outer))
+}
+
+/// The expression as it reads once the outer rows are joined.
+pub fn localized(expr: Expr, outer: &DFSchema) -> Result<Expr> {
+    nodes::replace(expr, |part| match part {
+        Expr::OuterReferenceColumn(_, column) if outer.has_column(column) => {
+            Ok(Some(Expr::Column(column.clone())))
+        }
+        _ => Ok(None),
+    })
+}
+
+/// What an aggregation's counts must be replaced by where a join found no group: over no rows a count is
+/// zero, and every other aggregate is null.
+pub fn counts_as_zero(aggregate: &Aggregate) -> Vec<(Expr, Expr)> {
+    let is_count = |call: &Expr| matches!(call.clone().unalias(), Expr::AggregateFunction(call) if call.func.name() == "count");
+    let columns = aggregate.schema.columns().into_iter().skip(aggregate.group_expr.len()).map(Expr::Column);
+    columns
+        .zip(&aggregate.aggr_expr)
+        .filter(|(_, call)| is_count(call))
+        .map(|(count, _)| (count.clone(), nodes::coalesce(count, lit(0i64))))
+        .collect()
+}
+
+/// The order that a query's plan gives its rows in.
+pub fn order_of(plan: &LogicalPlan) -> Vec<SortExpr> {
+    match plan {
+        LogicalPlan::Sort(sort) => sort.expr.clone(),
+        LogicalPlan::Limit(limit) => order_of(&limit.input),
+        _ => Vec::new(),
+    }
+}
+
+/// A plan, and conditions over its columns and the outer ones.
+type Freed = (LogicalPlan, Vec<Expr>);
+
+/// A plan, and its columns that hold the domain's values.
+type Spread = (LogicalPlan, Vec<Expr>);
+
+struct Domain<'p> {
+    outer: &'p DFSchema,
+    references: Vec<Expr>,
+    values: LogicalPlan,
+}
+
+impl Domain<'_> {
+    fn bind(&self, expr: &Expr, columns: &[Expr]) -> Result<Expr> {
+        nodes::replace(expr.clone(), |part| {
+            let Expr::OuterReferenceColumn(_, wanted) = part else { return Ok(None) };
+            Ok(self
+                .references
+                .iter()
+                .position(|known| known.try_as_col() == Some(wanted))
+                .map(|position| columns[position].clone()))
+        })
+    }
+
+    fn bind_all(&self, exprs: &[Expr], columns: &[Expr]) -> Result<Vec<Expr>> {
+        exprs.iter().map(|expr| self.bind(expr, columns)).collect()
+    }
+
+    /// Binding changes an aggregate's derived name, by which the nodes above know it.
+    fn bind_aggregates(&self, aggregate: &Aggregate, columns: &[Expr]) -> Result<Vec<Expr>> {
+        let bind = |call: &Expr| {
+            self.bind(call, columns)?.alias_if_changed(call.schema_name().to_string()).map_err(SqlError::from)
+        };
+        aggregate.aggr_expr.iter().map(bind).collect()
+    }
+}
+
+fn matching(lefts: &[Expr], rights: &[Expr]) -> Vec<Expr> {
+    lefts.iter().zip(rights).map(|(left, right)| not_distinct(left.clone(), right.clone())).collect()
+}
+
+impl Planner<'_> {
+    pub(super) fn decorrelate(&mut self, plan: LogicalPlan, outer: &LogicalPlan) -> Result<Freed> {
+        if let Some((plan, mut conditions)) = self.lift(&plan, outer.schema())? {
+            nodes::rewrite_each(&mut conditions, |condition| localized(condition, outer.schema()))?;
+            return Ok((plan, conditions));
+        }
+        let domain = domain(&plan, outer)?;
+        let (plan, columns) = self.spread(&plan, &domain)?;
+        Ok((plan, matching(&domain.references, &columns)))
+    }
+
+    /// An aggregation without keys, with a row for each outer value that has any input.
+    pub(super) fn decorrelate_aggregate(
+        &mut self,
+        aggregate: &Aggregate,
+        outer: &LogicalPlan,
+    ) -> Result<Freed> {
+        if let Some((plan, mut conditions)) = self.lift_aggregate(aggregate, outer.schema())? {
+            nodes::rewrite_each(&mut conditions, |condition| localized(condition, outer.schema()))?;
+            return Ok((plan, conditions));
+        }
+        let domain = domain(&LogicalPlan::Aggregate(aggregate.clone()), outer)?;
+        let (input, columns) = self.spread(&aggregate.input, &domain)?;
+        Ok((
+            nodes::aggregate(input, columns.clone(), domain.bind_aggregates(aggregate, &columns)?)?,
+            matching(&domain.references, &columns),
+        ))
+    }
+
+    /// Each outer row beside each of the rows that `plan` gives for it.
+    pub(super) fn join_laterally(&mut self, outer: LogicalPlan, plan: LogicalPlan) -> Result<LogicalPlan> {
+        if let Some(grafted) = graft(&plan, &outer)? {
+            return Ok(grafted);
+        }
+        let (plan, conditions) = self.decorrelate(plan, &outer)?;
+        nodes::join(outer, plan, JoinType::Inner, conditions)
+    }
+
+    #[recursive::recursive]
+    fn lift(&mut self, plan: &LogicalPlan, outer: &DFSchema) -> Result<Option<Freed>> {
+        if !is_correlated(plan, outer) {
+            return Ok(Some((plan.clone(), Vec::new())));
+        }
+        let is_plain = !nodes::node_contains(plan, |part| is_reference(part, outer));
+        let split = |condition: Option<&Expr>| -> (Vec<Expr>, Vec<Expr>) {
+            condition
+                .cloned()
+                .into_iter()
+                .flat_map(split_conjunction_owned)
+                .partition(|test| refers_to(test, outer))
+        };
+        Ok(Some(match plan {
+            LogicalPlan::Filter(filter) => {
+                let (Some((input, below)), (lifted, kept)) =
+                    (self.lift(&filter.input, outer)?, split(Some(&filter.predicate)))
+                else {
+                    return Ok(None);
+                };
+                (nodes::filter(input, kept)?, [below, lifted].concat())
+            }
+            LogicalPlan::Projection(projection) if is_plain => {
+                let Some((input, lifted)) = self.lift(&projection.input, outer)? else { return Ok(None) };
+                let needed = nodes::find_all(&lifted, |part| {
+                    part.try_as_col().is_some_and(|column| !plan.schema().has_column(column))
+                });
+                (nodes::project(input, [projection.expr.clone(), needed].concat())?, lifted)
+            }
+            LogicalPlan::Sort(sort) => return self.lift(&sort.input, outer),
+            LogicalPlan::Aggregate(aggregate) if !aggregate.group_expr.is_empty() => {
+                return self.lift_aggregate(aggregate, outer);
+            }
+            LogicalPlan::Join(Join { left, right, filter, join_type, .. }) => {
+                let (Some((left, ours)), Some((right, theirs))) =
+                    (self.lift(left, outer)?, self.lift(right, outer)?)
+                else {
+                    return Ok(None);
+                };
+                let (lifted, kept) = split(filter.as_ref());
+                let only_left_matters = theirs.is_empty()
+                    && lifted.is_empty()
+                    && !matches!(join_type, JoinType::Right | JoinType::Full);
+                if *join_type != JoinType::Inner && !only_left_matters {
+                    return Ok(None);
+                }
+                (nodes::join(left, right, *join_type, kept)?, [ours, theirs, lifted].concat())
+            }
+            LogicalPlan::Limit(limit) if is_plain => {
+                let Some((input, lifted)) = self.lift(&limit.input, outer)? else { return Ok(None) };
+                let Some((input, keys, lifted)) = self.keys_of(input, lifted, outer)? else {
+                    return Ok(None);
+                };
+                (self.limit_each(input, keys, limit)?, lifted)
+            }
+            _ => return Ok(None),
+        }))
+    }
+
+    fn lift_aggregate(&mut self, aggregate: &Aggregate, outer: &DFSchema) -> Result<Option<Freed>> {
+        let is_obstacle = |expr: &Expr| refers_to(expr, outer) || matches!(expr, Expr::GroupingSet(_));
+        if aggregate.group_expr.iter().chain(&aggregate.aggr_expr).any(is_obstacle) {
+            return Ok(None);
+        }
+        let Some((input, lifted)) = self.lift(&aggregate.input, outer)? else { return Ok(None) };
+        let Some((input, keys, lifted)) = self.keys_of(input, lifted, outer)? else { return Ok(None) };
+        Ok(Some((
+            nodes::aggregate(
+                input,
+                [aggregate.group_expr.clone(), keys].concat(),
+                aggregate.aggr_expr.clone(),
+            )?,
+            lifted,
+        )))
+    }
+
+    /// If every test sets something of `input` equal to something of the outer query, the rows for one outer
+    /// row are one group. Gives the input with its keys computed, the keys, and the tests in terms of them.
+    fn keys_of(
+        &mut self,
+        input: LogicalPlan,
+        mut tests: Vec<Expr>,
+        outer: &DFSchema,
+    ) -> Result<Option<(LogicalPlan, Vec<Expr>, Vec<Expr>)>> {
+        let (mut computed, mut keys) = (Vec::new(), Vec::new());
+        for test in tests.iter_mut().filter(|test| test.any_column_refs()) {
+            let Expr::BinaryExpr(equality) = &*test else { return Ok(None) };
+            let (inner, other) = if equality.left.any_column_refs() {
+                (&equality.left, &equality.right)
+            } else {
+                (&equality.right, &equality.left)
+            };
+            if !matches!(equality.op, Operator::Eq | Operator::IsNotDistinctFrom)
+                || refers_to(inner, outer)
+                || other.any_column_refs()
+            {
+                return Ok(None);
+            }
+            let key = self.fresh("key");
+            computed.push(named((**inner).clone(), &key));
+            keys.push(Expr::Column(key.clone()));
+            *test = binary_expr((**other).clone(), equality.op, Expr::Column(key));
+        }
+        Ok(Some((nodes::extend(input, computed)?, keys, tests)))
+    }
+
+    /// Applies a limit within each group.
+    fn limit_each(&mut self, input: LogicalPlan, keys: Vec<Expr>, limit: &Limit) -> Result<LogicalPlan> {
+        let count = |count: &Option<Box<Expr>>| match count.as_deref() {
+            None => Ok(None),
+            Some(Expr::Literal(ScalarValue::Int64(Some(count)), _)) => Ok(Some(*count as u64)),
+            Some(_) => {
+                Err(SqlError::unsupported("a correlated subquery's LIMIT or OFFSET that is not a constant"))
+            }
+        };
+        let (skip, fetch) = (count(&limit.skip)?.unwrap_or(0), count(&limit.fetch)?);
+        let (numbered, position) = self.numbered(input, keys, order_of(&limit.input))?;
+        let last = fetch.map(|fetch| Expr::Column(position.clone()).lt_eq(lit(skip + fetch)));
+        nodes::filter(numbered, [Expr::Column(position).gt(lit(skip))].into_iter().chain(last).collect())
+    }
+
+    fn copy_of(&mut self, domain: &Domain) -> Result<Spread> {
+        self.renamed(domain.values.clone(), Vec::new(), domain.references.clone())
+    }
+
+    /// Projects `kept`, and the domain's `values` under fresh names.
+    fn renamed(&mut self, input: LogicalPlan, mut kept: Vec<Expr>, values: Vec<Expr>) -> Result<Spread> {
+        let fresh: Vec<Column> = values.iter().map(|_| self.fresh("outer")).collect();
+        kept.extend(values.into_iter().zip(&fresh).map(|(value, column)| named(value, column)));
+        Ok((nodes::project(input, kept)?, fresh.into_iter().map(Expr::Column).collect()))
+    }
+
+    #[recursive::recursive]
+    fn spread(&mut self, plan: &LogicalPlan, domain: &Domain) -> Result<Spread> {
+        if !is_correlated(plan, domain.outer) {
+            let (values, columns) = self.copy_of(domain)?;
+            return Ok((nodes::join(values, plan.clone(), JoinType::Inner, Vec::new())?, columns));
+        }
+        let unsupported =
+            || SqlError::unsupported(format!("a reference to an outer query beneath {}", plan.display()));
+        let (input, columns) = match (plan, plan.inputs().as_slice()) {
+            (LogicalPlan::Join(join), _) => return self.spread_join(join, domain),
+            (LogicalPlan::Union(_), inputs) => return self.spread_union(plan, inputs, domain),
+            (_, [input]) => self.spread(input, domain)?,
+            _ => return Err(unsupported()),
+        };
+        let plan = match plan {
+            LogicalPlan::Filter(filter) => {
+                nodes::filter(input, vec![domain.bind(&filter.predicate, &columns)?])?
+            }
+            LogicalPlan::Projection(projection) => nodes::project(
+                input,
+                [domain.bind_all(&projection.expr, &columns)?, columns.clone()].concat(),
+            )?,
+            LogicalPlan::Sort(_) => input,
+            LogicalPlan::Limit(limit) => self.limit_each(input, columns.clone(), limit)?,
+            LogicalPlan::Unnest(unnest) => nodes::unnest(input, unnest.exec_columns.clone())?,
+            LogicalPlan::Window(window) => {
+                let mut calls = domain.bind_all(&window.window_expr, &columns)?;
+                for call in &mut calls {
+                    let Expr::Alias(alias) = call else { return Err(unsupported()) };
+                    let Expr::WindowFunction(call) = &mut *alias.expr else { return Err(unsupported()) };
+                    call.params.partition_by.extend(columns.iter().cloned());
+                }
+                super::windows::window_node(input, calls)?
+            }
+            LogicalPlan::Aggregate(aggregate)
+                if !matches!(aggregate.group_expr.as_slice(), [Expr::GroupingSet(_)]) =>
+            {
+                let keys = [aggregate.group_expr.clone(), columns.clone()].concat();
+                let grouped = nodes::aggregate(input, keys, domain.bind_aggregates(aggregate, &columns)?)?;
+                if aggregate.group_expr.is_empty() {
+                    return self.with_empty_groups(grouped, &columns, aggregate, domain);
+                }
+                grouped
+            }
+            _ => return Err(unsupported()),
+        };
+        Ok((plan, columns))
+    }
+
+    /// An aggregation without keys has a row even for the outer values that had no input.
+    fn with_empty_groups(
+        &mut self,
+        grouped: LogicalPlan,
+        keys: &[Expr],
+        aggregate: &Aggregate,
+        domain: &Domain,
+    ) -> Result<Spread> {
+        let ((values, columns), zeros) = (self.copy_of(domain)?, counts_as_zero(aggregate));
+        let results = aggregate.schema.columns().into_iter().map(|column| {
+            Ok(nodes::substitute(Expr::Column(column.clone()), &zeros)?.alias_if_changed(column.name)?)
+        });
+        let exprs = [results.collect::<Result<_>>()?, columns.clone()].concat();
+        Ok((
+            nodes::project(nodes::join(values, grouped, JoinType::Left, matching(&columns, keys))?, exprs)?,
+            columns,
+        ))
+    }
+
+    fn spread_join(&mut self, join: &Join, domain: &Domain) -> Result<Spread> {
+        let (left, ours) = self.spread(&join.left, domain)?;
+        let mut conditions = domain.bind_all(join.filter.as_slice(), &ours)?;
+        if !matches!(join.join_type, JoinType::Right | JoinType::Full)
+            && !is_correlated(&join.right, domain.outer)
+        {
+            return Ok((nodes::join(left, join.right.as_ref().clone(), join.join_type, conditions)?, ours));
+        }
+        let (right, theirs) = self.spread(&join.right, domain)?;
+        conditions.extend(matching(&ours, &theirs));
+        let joined = nodes::join(left, right, join.join_type, conditions)?;
+        match join.join_type {
+            JoinType::Right => Ok((joined, theirs)),
+            JoinType::Full => {
+                let kept = nodes::columns_of(&joined);
+                self.renamed(
+                    joined,
+                    kept,
+                    ours.into_iter()
+                        .zip(theirs)
+                        .map(|(ours, theirs)| nodes::coalesce(ours, theirs))
+                        .collect(),
+                )
+            }
+            _ => Ok((joined, ours)),
+        }
+    }
+
+    fn spread_union(
+        &mut self,
+        union: &LogicalPlan,
+        inputs: &[&LogicalPlan],
+        domain: &Domain,
+    ) -> Result<Spread> {
+        let names: Vec<Column> = domain.references.iter().map(|_| self.fresh("outer")).collect();
+        let mut sides = Vec::new();
+        for input in inputs {
+            let (side, columns) = self.spread(input, domain)?;
+            let values = columns.into_iter().zip(&names).map(|(value, name)| named(value, name));
+            sides.push(nodes::project(side, nodes::columns_of(union).into_iter().chain(values).collect())?);
+        }
+        Ok((nodes::union_all(sides)?, names.into_iter().map(Expr::Column).collect()))
+    }
+}
+
+fn domain<'p>(plan: &LogicalPlan, outer: &'p LogicalPlan) -> Result<Domain<'p>> {
+    if nodes::plan_contains(outer, Expr::is_volatile_node) {
+        return Err(SqlError::unsupported(
+            "this correlated subquery over rows that a volatile function makes",
+        ));
+    }
+    let mut exprs = Vec::new();
+    plan.apply(|node| {
+        exprs.extend(node.expressions());
+        Ok(TreeNodeRecursion::Continue)
+    })?;
+    let mut references = nodes::find_all(&exprs, |part| is_reference(part, outer.schema()));
+    nodes::rewrite_each(&mut references, |reference| localized(reference, outer.schema()))?;
+    let references = nodes::find_all(&references, |_| true);
+    Ok(Domain {
+        outer: outer.schema(),
+        values: nodes::aggregate(outer.clone(), references.clone(), Vec::new())?,
+        references,
+    })
+}
+
+/// A plan that reads no table, such as a function in `FROM`, computed directly over the outer rows.
+fn graft(plan: &LogicalPlan, outer: &LogicalPlan) -> Result<Option<LogicalPlan>> {
+    let input = match (plan, plan.inputs().as_slice()) {
+        (LogicalPlan::EmptyRelation(empty), _) if empty.produce_one_row => return Ok(Some(outer.clone())),
+        (LogicalPlan::Projection(_) | LogicalPlan::Filter(_) | LogicalPlan::Unnest(_), [input]) => {
+            graft(input, outer)?
+        }
+        _ => None,
+    };
+    let Some(input) = input else { return Ok(None) };
+    let mut exprs = plan.expressions();
+    nodes::rewrite_each(&mut exprs, |expr| localized(expr, outer.schema()))?;
+    Ok(Some(match plan {
+        LogicalPlan::Unnest(unnest) => nodes::unnest(input, unnest.exec_columns.clone())?,
+        LogicalPlan::Filter(_) => nodes::filter(input, exprs)?,
+        _ => nodes::project(input, [nodes::columns_of(outer), exprs].concat())?,
+    }))
+}

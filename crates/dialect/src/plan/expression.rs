@@ -1,0 +1,321 @@
+//! The walk over an expression's syntax, and the logical operators.
+
+use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
+use datafusion::logical_expr::utils::{split_binary, split_conjunction};
+use datafusion::logical_expr::{Expr, Like, Operator, lit, not};
+
+use super::nodes::{self, text};
+use super::{Planner, Typed, literals};
+use crate::ast::{self, BinaryOperator, UnaryOperator};
+use crate::functions::call;
+use crate::{Result, SqlError, SqlState, SqlType};
+
+/// Some forms repeat an operand, so nesting them doubles the tree at each level.
+const MAX_NODES: usize = 500_000;
+const COUNT_NODES_EVERY: usize = 6;
+
+pub fn negated_if(negated: bool, expr: Expr) -> Typed {
+    Typed::boolean(if negated { not(expr) } else { expr })
+}
+
+pub fn unparenthesized(mut expr: &ast::Expr) -> &ast::Expr {
+    while let ast::Expr::Nested(inner) = expr {
+        expr = inner;
+    }
+    expr
+}
+
+impl Planner<'_> {
+    #[recursive::recursive]
+    pub(super) fn bind(&mut self, expr: &ast::Expr) -> Result<Typed> {
+        self.expression_depth += 1;
+        let bound = self.bind_form(expr);
+        self.expression_depth -= 1;
+        if let (Ok(bound), 0) = (&bound, (self.expression_depth + 1) % COUNT_NODES_EVERY) {
+            let mut nodes = 0;
+            bound.expr.apply(|_| {
+                nodes += 1;
+                Ok(TreeNodeRecursion::Continue)
+            })?;
+            if nodes > MAX_NODES / COUNT_NODES_EVERY {
+                return Err(crate::parse::too_deep());
+            }
+        }
+        bound
+    }
+
+    pub(super) fn bind_all<'e>(
+        &mut self,
+        exprs: impl IntoIterator<Item = &'e ast::Expr>,
+    ) -> Result<Vec<Typed>> {
+        exprs.into_iter().map(|expr| self.bind(expr)).collect()
+    }
+
+    pub(super) fn bind_known(&mut self, expr: &ast::Expr) -> Result<Typed> {
+        let value = self.bind(expr)?;
+        self.known(value)
+    }
+
+    /// An expression that `construct` needs to be boolean.
+    pub(super) fn condition(&mut self, expr: &ast::Expr, construct: &str) -> Result<Expr> {
+        let value = self.bind(expr)?;
+        if !matches!(value.sql_type, SqlType::Bool | SqlType::Unknown) {
+            let found = value.sql_type.unconstrained();
+            return Err(SqlState::DATATYPE_MISMATCH
+                .error(format!("argument of {construct} must be type boolean, not type {found}")));
+        }
+        Ok(self.coerce(value, SqlType::Bool)?.expr)
+    }
+
+    fn bind_form(&mut self, expr: &ast::Expr) -> Result<Typed> {
+        use ast::Expr as Form;
+        let mut test = |operand, construct, test: fn(Expr) -> Expr| {
+            Ok(Typed::boolean(test(self.condition(operand, construct)?)))
+        };
+        match expr {
+            Form::IsTrue(operand) => test(operand, "IS TRUE", Expr::is_true),
+            Form::IsNotTrue(operand) => test(operand, "IS NOT TRUE", Expr::is_not_true),
+            Form::IsFalse(operand) => test(operand, "IS FALSE", Expr::is_false),
+            Form::IsNotFalse(operand) => test(operand, "IS NOT FALSE", Expr::is_not_false),
+            Form::IsUnknown(operand) => test(operand, "IS UNKNOWN", Expr::is_null),
+            Form::IsNotUnknown(operand) => test(operand, "IS NOT UNKNOWN", Expr::is_not_null),
+            Form::UnaryOp { op: UnaryOperator::Not, expr } => test(expr, "NOT", not),
+            Form::IsNull(operand) => self.every_field(operand, Expr::is_null),
+            Form::IsNotNull(operand) => self.every_field(operand, Expr::is_not_null),
+
+            Form::Identifier(name) => self.bare_name(name),
+            Form::CompoundIdentifier(parts) => self.column(parts),
+            Form::Nested(inner) => self.bind(inner),
+            Form::Value(value) => self.literal(&value.value),
+            Form::TypedString(typed) => {
+                self.written_cast(&Form::Value(typed.value.clone()), &typed.data_type)
+            }
+            Form::Interval(interval) => self.interval(interval),
+            Form::Array(array) if array.named => self.array(&array.elem),
+            Form::Cast {
+                kind: ast::CastKind::Cast | ast::CastKind::DoubleColon,
+                expr,
+                data_type,
+                array: false,
+                format: None,
+            } => self.written_cast(expr, data_type),
+            Form::Collate { expr, collation } => {
+                match crate::name_parts(collation).last().map(String::as_str) {
+                    Some("C" | "POSIX" | "default" | "ucs_basic") => self.bind(expr),
+                    _ => Err(SqlError::unsupported(format!("the collation {collation}"))),
+                }
+            }
+
+            Form::UnaryOp { op, expr } => self.unary(op, expr),
+            Form::BinaryOp { left, op, right } => self.binary(left, op, right),
+            Form::IsDistinctFrom(left, right) => self.comparison(left, Operator::IsDistinctFrom, right),
+            Form::IsNotDistinctFrom(left, right) => self.comparison(left, Operator::IsNotDistinctFrom, right),
+            Form::Between { expr, negated, low, high } => self.between(expr, *negated, low, high),
+            Form::InList { expr, list, negated } => Ok(negated_if(*negated, self.in_list(expr, list)?)),
+            Form::InSubquery { expr, subquery, negated } => {
+                Ok(negated_if(*negated, self.any_row(expr, Operator::Eq, subquery)?))
+            }
+            Form::AnyOp { left, compare_op, right, .. } => self.quantified(left, compare_op, right, false),
+            Form::AllOp { left, compare_op, right } => self.quantified(left, compare_op, right, true),
+            Form::Exists { subquery, negated } => Ok(negated_if(*negated, self.exists(subquery)?)),
+            Form::Subquery(query) => self.scalar_subquery(query),
+            Form::Like { negated, any: false, expr: operand, pattern, escape_char }
+            | Form::ILike { negated, any: false, expr: operand, pattern, escape_char }
+            | Form::SimilarTo { negated, expr: operand, pattern, escape_char } => {
+                let matching = match expr {
+                    Form::Like { .. } => Matching::Like,
+                    Form::ILike { .. } => Matching::LikeInAnyCase,
+                    _ => Matching::Similar,
+                };
+                let escape = escape_char.as_ref().and_then(|escape| escape.value.clone().into_string());
+                Ok(negated_if(*negated, self.matches(operand, matching, pattern, escape)?))
+            }
+            Form::Case { operand, conditions, else_result, .. } => {
+                self.case(operand.as_deref(), conditions, else_result.as_deref())
+            }
+            Form::Function(function) => self.function(function),
+            _ => self.keyword_call(expr),
+        }
+    }
+
+    fn every_field(&mut self, row: &ast::Expr, test: fn(Expr) -> Expr) -> Result<Typed> {
+        let fields = self.fields(row)?.into_iter().map(|field| Ok(test(self.known(field)?.expr)));
+        Ok(Typed::boolean(nodes::all(fields.collect::<Result<_>>()?)))
+    }
+
+    fn unary(&mut self, operator: &UnaryOperator, operand: &ast::Expr) -> Result<Typed> {
+        // The sign is part of a constant, or the least integer could not be written as one.
+        if let (UnaryOperator::Minus, ast::Expr::Value(value)) = (operator, unparenthesized(operand))
+            && let ast::Value::Number(digits, _) = &value.value
+        {
+            return literals::number(&format!("-{digits}"));
+        }
+        let operand = self.bind(operand)?;
+        let name = match operator {
+            UnaryOperator::Plus if operand.sql_type.is_number() => return Ok(operand),
+            UnaryOperator::Minus => "negate",
+            UnaryOperator::BitwiseNot => "bitwise_not",
+            UnaryOperator::PGAbs => "abs",
+            UnaryOperator::PGSquareRoot => "sqrt",
+            UnaryOperator::PGCubeRoot => "cbrt",
+            _ => "",
+        };
+        self.operator(name, &operator.to_string(), vec![operand])
+    }
+
+    fn binary(&mut self, left: &ast::Expr, operator: &BinaryOperator, right: &ast::Expr) -> Result<Typed> {
+        let symbol = match operator {
+            BinaryOperator::And => return self.logical(left, Operator::And, right),
+            BinaryOperator::Or => return self.logical(left, Operator::Or, right),
+            BinaryOperator::PGCustomBinaryOperator(parts) => parts.last().cloned().unwrap_or_default(),
+            other => other.to_string(),
+        };
+        if let Some(comparison) = super::comparison::operator(&symbol) {
+            return self.comparison(left, comparison, right);
+        }
+        if let Some(matching) = Matching::of_symbol(symbol.trim_start_matches('!')) {
+            return Ok(negated_if(symbol.starts_with('!'), self.matches(left, matching, right, None)?));
+        }
+        if symbol == "||" {
+            let operands = self.padding_scale(false, |planner| planner.bind_all([left, right]))?;
+            return self.concatenation(operands);
+        }
+        let name = match symbol.as_str() {
+            "+" => "add",
+            "-" => "subtract",
+            "*" => "multiply",
+            "/" => "divide",
+            "%" => "modulo",
+            "^" => "power",
+            "&" => "bitwise_and",
+            "|" => "bitwise_or",
+            "#" => "bitwise_xor",
+            "<<" => "shift_left",
+            ">>" => "shift_right",
+            "^@" => "starts_with",
+            _ => return Err(SqlError::unsupported(format!("the operator {symbol}"))),
+        };
+        let operands = self.bind_all([left, right])?;
+        self.operator(name, &symbol, operands)
+    }
+
+    /// Whole columns are computed at once, so in `b <> 0 AND a / b > 1` the test would not protect the
+    /// division. A right side that can fail is therefore put under the earlier tests of its own columns.
+    fn logical(&mut self, left: &ast::Expr, operator: Operator, right: &ast::Expr) -> Result<Typed> {
+        let name = operator.to_string();
+        let (left, mut right) = (self.condition(left, &name)?, self.condition(right, &name)?);
+        if nodes::contains(&right, can_fail) {
+            let columns = right.column_refs();
+            let protects = |test: &&Expr| {
+                let tested = test.column_refs();
+                !tested.is_empty()
+                    && tested.is_subset(&columns)
+                    && !test.is_volatile()
+                    && !super::subquery::has_subquery(test)
+                    && !nodes::contains(test, can_fail)
+            };
+            let deciding = operator == Operator::Or;
+            let tests = if deciding { split_binary(&left, operator) } else { split_conjunction(&left) };
+            let decided: Vec<Expr> = (tests.into_iter().filter(protects))
+                .map(|test| if deciding { test.clone().is_true() } else { test.clone().is_false() })
+                .collect();
+            if !decided.is_empty() {
+                right = nodes::case(vec![(nodes::any(decided).is_not_true(), right)], lit(deciding));
+            }
+        }
+        Ok(Typed::boolean(datafusion::logical_expr::binary_expr(left, operator, right)))
+    }
+
+    pub(super) fn matches(
+        &mut self,
+        operand: &ast::Expr,
+        matching: Matching,
+        pattern: &ast::Expr,
+        escape: Option<String>,
+    ) -> Result<Expr> {
+        let (operand, pattern) = (self.bind(operand)?, self.bind(pattern)?);
+        self.match_values(operand, matching, pattern, escape)
+    }
+
+    pub(super) fn match_values(
+        &mut self,
+        operand: Typed,
+        matching: Matching,
+        pattern: Typed,
+        escape: Option<String>,
+    ) -> Result<Expr> {
+        if [&operand, &pattern]
+            .iter()
+            .any(|side| !side.sql_type.is_text() && side.sql_type != SqlType::Unknown)
+        {
+            let symbol =
+                if matches!(matching, Matching::Like | Matching::LikeInAnyCase) { "~~" } else { "~" };
+            return Err(super::overloads::no_operator(symbol, &[operand, pattern]));
+        }
+        // A pattern sees the padding of `character(n)`, but a plain prefix cannot tell.
+        let is_prefix = matching == Matching::Like
+            && pattern.text().is_some_and(|text| text.ends_with('%') && !text.contains([' ', '_', '\\']));
+        let operand =
+            if is_prefix { self.coerce(operand, SqlType::Text)?.expr } else { self.padded(operand)? };
+        let has_no_escapes = escape.is_none() && pattern.text().is_some_and(|text| !text.contains('\\'));
+        let (pattern, escape) =
+            (self.coerce(pattern, SqlType::Text)?.expr, text(escape.unwrap_or_else(|| "\\".to_owned())));
+        Ok(match matching {
+            Matching::Like | Matching::LikeInAnyCase => {
+                let pattern =
+                    if has_no_escapes { pattern } else { call("like_escape_text_text", [pattern, escape]) };
+                Expr::Like(Like::new(
+                    false,
+                    Box::new(operand),
+                    Box::new(pattern),
+                    None,
+                    matching == Matching::LikeInAnyCase,
+                ))
+            }
+            Matching::Similar => call(
+                "regexp_like_text_text",
+                [operand, call("similar_to_escape_text_text", [pattern, escape])],
+            ),
+            Matching::Regex => call("regexp_like_text_text", [operand, pattern]),
+            Matching::RegexInAnyCase => call("regexp_like_text_text_text", [operand, pattern, text("i")]),
+        })
+    }
+
+    /// Any value as its type prints it, which for `character(n)` includes the padding that a cast drops.
+    pub(super) fn padded(&mut self, value: Typed) -> Result<Expr> {
+        Ok(match value.sql_type {
+            SqlType::Char(Some(width)) => call("rpad_text_int4", [value.expr, lit(width as i32)]),
+            SqlType::Bool => call("text_of", [value.expr, text("bool"), self.zone()]),
+            _ => self.cast(value, SqlType::Text, super::Coercion::Explicit)?.expr,
+        })
+    }
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Matching {
+    Like,
+    LikeInAnyCase,
+    Similar,
+    Regex,
+    RegexInAnyCase,
+}
+
+impl Matching {
+    pub fn of_symbol(symbol: &str) -> Option<Matching> {
+        match symbol {
+            "~~" => Some(Matching::Like),
+            "~~*" => Some(Matching::LikeInAnyCase),
+            "~" => Some(Matching::Regex),
+            "~*" => Some(Matching::RegexInAnyCase),
+            _ => None,
+        }
+    }
+}
+
+/// The failures that people write a test against.
+fn can_fail(expr: &Expr) -> bool {
+    let Expr::ScalarFunction(call) = expr else { return false };
+    let starts = |prefixes: &[&str]| prefixes.iter().any(|prefix| call.name().starts_with(prefix));
+    let divides = starts(&["divide_", "modulo_", "decimal_modulo"]) && call.args[1].as_literal().is_none();
+    divides || starts(&["value_of_text", "to_date_", "ln_", "log_", "sqrt_"])
+}

@@ -1,0 +1,285 @@
+//! The `FROM` clause: tables, views, derived tables and joins, and the names that they bring into scope.
+
+use datafusion::common::TableReference;
+use datafusion::logical_expr::{Expr, JoinType, LogicalPlan, LogicalPlanBuilder, Operator, cast};
+
+use super::decorrelate::is_correlated;
+use super::nodes::{self, named};
+use super::query::{Rows, check_column_count, refuse};
+use super::scope::{Clause, Scope, ScopeColumn};
+use super::{Planner, Relation};
+use crate::ast::{self, JoinConstraint, JoinOperator, TableFactor};
+use crate::{Result, SqlError, SqlState, identifier};
+
+const MAX_JOINED_TABLES: usize = 100;
+
+pub type Source = (LogicalPlan, Scope);
+
+impl Planner<'_> {
+    pub(super) fn from(&mut self, items: &[ast::TableWithJoins]) -> Result<Source> {
+        if items.iter().map(|item| item.joins.len() + 1).sum::<usize>() > MAX_JOINED_TABLES {
+            return Err(crate::parse::too_deep());
+        }
+        let Some((first, later)) = items.split_first() else {
+            return Ok((nodes::one_row(), Scope::default()));
+        };
+        let mut source = self.joined_tables(first, &Scope::default())?;
+        for item in later {
+            let right = self.joined_tables(item, &source.1)?;
+            source = self.join(source, right, JoinType::Inner, &JoinConstraint::None)?;
+        }
+        Ok(source)
+    }
+
+    /// `earlier` holds the names that a lateral item may use.
+    #[recursive::recursive]
+    fn joined_tables(&mut self, item: &ast::TableWithJoins, earlier: &Scope) -> Result<Source> {
+        let mut source = self.table(&item.relation, earlier)?;
+        for join in &item.joins {
+            let (kind, constraint) = match &join.join_operator {
+                JoinOperator::CrossJoin(JoinConstraint::None) => (JoinType::Inner, None),
+                JoinOperator::Join(on) | JoinOperator::Inner(on) => (JoinType::Inner, Some(on)),
+                JoinOperator::Left(on) | JoinOperator::LeftOuter(on) => (JoinType::Left, Some(on)),
+                JoinOperator::Right(on) | JoinOperator::RightOuter(on) => (JoinType::Right, Some(on)),
+                JoinOperator::FullOuter(on) => (JoinType::Full, Some(on)),
+                _ => return Err(SqlError::unsupported(join.to_string().trim())),
+            };
+            if constraint == Some(&JoinConstraint::None) {
+                return Err(SqlError::syntax("syntax error: JOIN needs ON or USING"));
+            }
+            let right = match &join.relation {
+                plain @ TableFactor::Table { args: None, .. } => self.table(plain, earlier)?,
+                other => self.table(other, &earlier.clone().beside(source.1.clone())?)?,
+            };
+            source = self.join(source, right, kind, constraint.unwrap_or(&JoinConstraint::None))?;
+        }
+        Ok(source)
+    }
+
+    fn table(&mut self, factor: &TableFactor, earlier: &Scope) -> Result<Source> {
+        let mut function = |name: Vec<String>,
+                            arguments: Vec<&ast::Expr>,
+                            with_ordinality,
+                            alias: &Option<ast::TableAlias>| {
+            let bind = |planner: &mut Self| {
+                planner.table_function(&name, &arguments, with_ordinality, alias.as_ref())
+            };
+            Ok::<_, SqlError>(self.within(earlier.clone(), Clause::Results, bind)?.0)
+        };
+        let (source, alias) = match factor {
+            TableFactor::Table {
+                name,
+                alias,
+                args: Some(ast::TableFunctionArgs { args, settings: None }),
+                with_ordinality,
+                ..
+            }
+            | TableFactor::Function { name, alias, args, with_ordinality, .. } => {
+                let arguments = args.iter().map(super::calls::unnamed).collect::<Result<_>>()?;
+                (function(crate::name_parts(name), arguments, *with_ordinality, alias)?, alias)
+            }
+            TableFactor::UNNEST { alias, array_exprs, with_offset: false, with_ordinality, .. } => (
+                function(vec!["unnest".to_owned()], array_exprs.iter().collect(), *with_ordinality, alias)?,
+                alias,
+            ),
+            TableFactor::Table {
+                name,
+                alias,
+                args: None,
+                with_hints,
+                version: None,
+                with_ordinality: false,
+                partitions,
+                sample,
+                ..
+            } => {
+                refuse(&[
+                    (sample.is_some(), "TABLESAMPLE"),
+                    (!with_hints.is_empty() || !partitions.is_empty(), "a hint on a table"),
+                ])?;
+                (self.named_table(&crate::name_parts(name))?, alias)
+            }
+            TableFactor::Derived { lateral, subquery, alias, sample: None } => {
+                let visible = if *lateral { earlier.clone() } else { Scope::default() };
+                let (rows, _) =
+                    self.within(visible, Clause::Results, |planner| planner.rows_of_query(subquery, &[]))?;
+                (self.derived(rows, None)?, alias)
+            }
+            TableFactor::NestedJoin { table_with_joins, alias } => {
+                (self.joined_tables(table_with_joins, earlier)?, alias)
+            }
+            other => return Err(SqlError::unsupported(format!("{other} in FROM"))),
+        };
+        alias
+            .as_ref()
+            .map_or(Ok(source.1.clone()), |alias| aliased(source.1, alias))
+            .map(|scope| (source.0, scope))
+    }
+
+    pub(super) fn derived(&mut self, rows: Rows, name: Option<&str>) -> Result<Source> {
+        let rows = self.projected(rows)?;
+        let scope = rows.scope(name);
+        Ok((rows.plan, scope))
+    }
+
+    fn named_table(&mut self, name: &[String]) -> Result<Source> {
+        if let [bare] = name
+            && let Some(rows) = self.common_table(bare)?
+        {
+            let scope = rows.scope(Some(bare));
+            return Ok((rows.plan, scope));
+        }
+        let missing =
+            || SqlState::UNDEFINED_TABLE.error(format!("relation \"{}\" does not exist", name.join(".")));
+        self.relation(
+            self.catalog.relation(name)?.ok_or_else(missing)?,
+            name.last().map_or("", String::as_str),
+        )
+    }
+
+    pub(super) fn relation(&mut self, relation: Relation, name: &str) -> Result<Source> {
+        let (source, columns, primary_key) = match relation {
+            Relation::Table { source, columns, primary_key } => (source, columns, primary_key),
+            Relation::View { query, column_names } => {
+                let (tables, scopes) =
+                    (std::mem::take(&mut self.common_tables), std::mem::take(&mut self.scopes));
+                let rows = self.rows_of_query(&query, &[]);
+                (self.common_tables, self.scopes) = (tables, scopes);
+                return self.derived(rows?.renamed(name, column_names.into_iter())?, Some(name));
+            }
+        };
+        let mut qualifier = name.to_owned();
+        if !self.qualifiers.insert(qualifier.clone()) {
+            qualifier = self.fresh(name).name;
+        }
+        let plan = LogicalPlanBuilder::scan(TableReference::bare(qualifier), source, None)?.build()?;
+        let (mut scope, mut converted) = (Scope::default(), Vec::new());
+        for ((stored, mut column), field) in
+            columns.iter().zip(plan.schema().columns()).zip(plan.schema().fields())
+        {
+            if *field.data_type() != stored.sql_type.arrow() {
+                let held = std::mem::replace(&mut column, self.fresh(&stored.name));
+                converted.push(named(cast(Expr::Column(held), stored.sql_type.arrow()), &column));
+            }
+            scope.columns.push(ScopeColumn::stored(name, stored, column));
+        }
+        if !primary_key.is_empty() {
+            let all: Vec<_> = scope.columns.iter().map(|known| known.column.clone()).collect();
+            scope.keys.push((primary_key.iter().map(|&position| all[position].clone()).collect(), all));
+        }
+        Ok((nodes::extend(plan, converted)?, scope))
+    }
+
+    fn join(
+        &mut self,
+        (left, ours): Source,
+        (right, theirs): Source,
+        kind: JoinType,
+        constraint: &JoinConstraint,
+    ) -> Result<Source> {
+        let shared: Vec<String> = match constraint {
+            JoinConstraint::Using(names) => {
+                names.iter().map(|name| crate::name_parts(name).join(".")).collect()
+            }
+            JoinConstraint::Natural => {
+                let visible = |scope: &Scope| -> Vec<String> {
+                    scope
+                        .columns
+                        .iter()
+                        .filter(|known| !known.hidden && !known.merged)
+                        .map(|known| known.name.clone())
+                        .collect()
+                };
+                visible(&ours).into_iter().filter(|name| visible(&theirs).contains(name)).collect()
+            }
+            _ => Vec::new(),
+        };
+        let (mut conditions, mut merged, mut computed) = (Vec::new(), Vec::new(), Vec::new());
+        for name in &shared {
+            let (first, second) = (using_column(&ours, name, "left")?, using_column(&theirs, name, "right")?);
+            let (values, sql_type) = self.unify(vec![first.value(), second.value()], "JOIN/USING")?;
+            conditions.push(self.compare(first.value(), Operator::Eq, second.value())?);
+            let [ours, theirs] = <[Expr; 2]>::try_from(values).expect("two were given");
+            let value = match kind {
+                JoinType::Full => nodes::coalesce(ours, theirs),
+                JoinType::Right => theirs,
+                _ => ours,
+            };
+            let column = value.try_as_col().cloned().unwrap_or_else(|| {
+                let column = self.fresh(name);
+                computed.push(named(value, &column));
+                column
+            });
+            let declared = first.declared && first.sql_type == second.sql_type;
+            merged.push(ScopeColumn { table: None, column, sql_type, declared, ..first.clone() });
+        }
+        let mut scope = ours.beside(theirs)?;
+        scope.columns.iter_mut().for_each(|known| known.merged |= shared.contains(&known.name));
+        scope.columns.splice(0..0, merged);
+        if let JoinConstraint::On(condition) = constraint {
+            let bound;
+            (bound, scope) =
+                self.within(scope, Clause::Results, |planner| planner.row_condition(condition, "JOIN/ON"))?;
+            conditions.push(bound);
+        }
+        Ok((nodes::extend(self.join_plans(left, right, kind, conditions)?, computed)?, scope))
+    }
+
+    fn join_plans(
+        &mut self,
+        mut left: LogicalPlan,
+        mut right: LogicalPlan,
+        kind: JoinType,
+        mut conditions: Vec<Expr>,
+    ) -> Result<LogicalPlan> {
+        let lateral = is_correlated(&right, left.schema());
+        if lateral && !matches!(kind, JoinType::Inner | JoinType::Left) {
+            return Err(SqlState::INVALID_COLUMN_REFERENCE
+                .error("a lateral item must be joined by INNER or LEFT JOIN"));
+        }
+        let has_subquery = conditions.iter().any(super::subquery::has_subquery);
+        if kind == JoinType::Inner && (lateral || has_subquery) {
+            let product = if lateral {
+                self.join_laterally(left, right)?
+            } else {
+                nodes::join(left, right, kind, Vec::new())?
+            };
+            return if conditions.is_empty() {
+                Ok(product)
+            } else {
+                self.restrict(product, nodes::all(conditions))
+            };
+        }
+        if lateral {
+            let correlation;
+            (right, correlation) = self.decorrelate(right, &left)?;
+            conditions.extend(correlation);
+        }
+        if has_subquery {
+            (left, right) = self.join_subqueries_to_either(left, right, &mut conditions)?;
+        }
+        nodes::join(left, right, kind, conditions)
+    }
+}
+
+fn using_column<'s>(scope: &'s Scope, name: &str, side: &str) -> Result<&'s ScopeColumn> {
+    let missing = || {
+        SqlState::UNDEFINED_COLUMN
+            .error(format!("column \"{name}\" specified in USING clause does not exist in {side} table"))
+    };
+    scope.find(None, name)?.ok_or_else(missing)
+}
+
+fn aliased(mut scope: Scope, alias: &ast::TableAlias) -> Result<Scope> {
+    refuse(&[(
+        alias.columns.iter().any(|column| column.data_type.is_some()) || alias.at.is_some(),
+        "a column definition list",
+    )])?;
+    let table = identifier(&alias.name);
+    scope.columns.retain(|known| !known.merged);
+    scope.columns.iter_mut().for_each(|known| known.table = Some(table.clone()));
+    let visible: Vec<&mut ScopeColumn> = scope.columns.iter_mut().filter(|known| !known.hidden).collect();
+    check_column_count(&table, visible.len(), alias.columns.len())?;
+    visible.into_iter().zip(&alias.columns).for_each(|(known, column)| known.name = identifier(&column.name));
+    Ok(scope)
+}

@@ -1,0 +1,275 @@
+//! `GROUP BY`, with grouping sets, and the aggregation node that `DISTINCT` and the set operations share.
+
+use datafusion::common::Column;
+use datafusion::functions_aggregate::first_last::first_value_udaf;
+use datafusion::functions_aggregate::grouping::grouping_udaf;
+use datafusion::functions_aggregate::min_max::min_udaf;
+use datafusion::logical_expr::{Expr, GroupingSet, LogicalPlan, lit};
+
+use super::comparison::key;
+use super::expression::unparenthesized;
+use super::nodes::{self, named};
+use super::query::Output;
+use super::scope::Clause;
+use super::{Planner, Typed};
+use crate::{Result, SqlError, SqlState, SqlType, ast};
+
+const MAX_SETS: usize = 4096;
+
+#[derive(Default)]
+pub struct Grouping {
+    keys: Vec<Typed>,
+    /// Positions in `keys`, where there is more than one set.
+    sets: Option<Vec<Vec<usize>>>,
+}
+
+impl Grouping {
+    pub fn by(keys: Vec<Typed>) -> Grouping {
+        let mut grouping = Grouping::default();
+        keys.into_iter().for_each(|key| _ = grouping.position(key));
+        grouping
+    }
+
+    fn position(&mut self, key: Typed) -> usize {
+        self.keys.iter().position(|known| known.expr == key.expr).unwrap_or_else(|| {
+            self.keys.push(key);
+            self.keys.len() - 1
+        })
+    }
+}
+
+/// Any one of a group's values, where all are equal.
+pub fn representative(value: &Typed) -> Expr {
+    let is_ordered_plainly =
+        !value.sql_type.is_float() && !matches!(value.sql_type, SqlType::Array(_) | SqlType::Interval);
+    nodes::gather(if is_ordered_plainly { min_udaf() } else { first_value_udaf() }, value.expr.clone(), None)
+}
+
+fn is_aggregate(expr: &Expr) -> bool {
+    matches!(expr, Expr::AggregateFunction(_))
+}
+
+impl Planner<'_> {
+    pub(super) fn group_by(
+        &mut self,
+        clause: &ast::GroupByExpr,
+        results: &[Output],
+    ) -> Result<Option<Grouping>> {
+        let items = match clause {
+            ast::GroupByExpr::Expressions(items, modifiers) if modifiers.is_empty() => items,
+            other => return Err(SqlError::unsupported(other)),
+        };
+        let too_many = || {
+            SqlState::STATEMENT_TOO_COMPLEX
+                .error(format!("too many grouping sets present (maximum {MAX_SETS})"))
+        };
+        let (mut grouping, mut sets) = (Grouping::default(), vec![Vec::new()]);
+        for item in items {
+            let mut positions = |lists: &[Vec<ast::Expr>]| -> Result<Vec<Vec<usize>>> {
+                let mut position = |expr| Ok(grouping.position(self.group_key(expr, results)?));
+                lists.iter().map(|list| list.iter().map(&mut position).collect()).collect()
+            };
+            let choices: Vec<Vec<usize>> = match item {
+                ast::Expr::GroupingSets(lists) => positions(lists)?,
+                ast::Expr::Rollup(lists) => positions(lists)
+                    .map(|lists| (0..=lists.len()).rev().map(|kept| lists[..kept].concat()).collect())?,
+                ast::Expr::Cube(lists) if lists.len() > MAX_SETS.ilog2() as usize => return Err(too_many()),
+                ast::Expr::Cube(lists) => positions(lists)?.iter().fold(vec![Vec::new()], |subsets, list| {
+                    subsets
+                        .into_iter()
+                        .flat_map(|subset| [[subset.clone(), list.clone()].concat(), subset])
+                        .collect()
+                }),
+                ast::Expr::Tuple(list) => positions(std::slice::from_ref(list))?,
+                single => positions(&[vec![single.clone()]])?,
+            };
+            if sets.len() * choices.len() > MAX_SETS {
+                return Err(too_many());
+            }
+            sets = sets
+                .iter()
+                .flat_map(|set| choices.iter().map(move |choice| [set.as_slice(), choice].concat()))
+                .collect();
+        }
+        for set in &mut sets {
+            set.sort_unstable();
+            set.dedup();
+        }
+        Ok((!items.is_empty()).then(|| Grouping { sets: (sets.len() > 1).then_some(sets), ..grouping }))
+    }
+
+    /// Here, unlike in `ORDER BY`, an input column's name outranks a result's.
+    fn group_key(&mut self, expr: &ast::Expr, results: &[Output]) -> Result<Typed> {
+        let is_input = match unparenthesized(expr) {
+            ast::Expr::Identifier(name) => self.scope().find(None, &crate::identifier(name))?.is_some(),
+            _ => false,
+        };
+        let results = if is_input { &[] } else { results };
+        let key = self.in_clause(Clause::Plain("GROUP BY"), |planner| {
+            planner.result_or_input(expr, results, "GROUP BY")
+        })?;
+        if nodes::contains(&key.expr, |part| is_aggregate(part) || matches!(part, Expr::WindowFunction(_))) {
+            return Err(
+                SqlState::GROUPING_ERROR.error("aggregate and window functions are not allowed in GROUP BY")
+            );
+        }
+        Ok(key)
+    }
+
+    /// `GROUPING (..)`, whose arguments are matched with the keys when the node is built.
+    pub(super) fn grouping(&mut self, arguments: &[Typed]) -> Result<Typed> {
+        let clause = self.scope().clause;
+        if !matches!(clause, Clause::Results | Clause::Having) {
+            return Err(SqlState::GROUPING_ERROR
+                .error(format!("grouping operations are not allowed in {}", clause.name())));
+        }
+        Ok(Typed::new(
+            grouping_udaf().call(arguments.iter().map(|argument| argument.expr.clone()).collect()),
+            SqlType::Int4,
+        ))
+    }
+
+    /// Aggregates `input`, and rewrites `exprs` in terms of the keys and aggregates that result.
+    pub(super) fn group(
+        &mut self,
+        input: LogicalPlan,
+        mut grouping: Grouping,
+        exprs: &mut [Expr],
+    ) -> Result<LogicalPlan> {
+        let ungrouped = input.schema().clone();
+        self.add_dependent_columns(&mut grouping, exprs);
+        let stand_ins =
+            grouping.keys.iter().filter(|key| matches!(key.sql_type, SqlType::Numeric | SqlType::Interval));
+        let written =
+            [nodes::find_all(exprs.iter(), is_aggregate), stand_ins.map(representative).collect()].concat();
+        let written = nodes::find_all(&written, is_aggregate);
+
+        let mut inputs = [grouping.keys.iter().map(key).collect::<Result<_>>()?, written.clone()].concat();
+        let input = self.join_subqueries(input, &mut inputs)?;
+        let mut aggregates = inputs.split_off(grouping.keys.len());
+        let (mut computed, mut keys) = (Vec::new(), Vec::new());
+        for expr in &inputs {
+            keys.push(Expr::Column(expr.try_as_col().cloned().unwrap_or_else(|| {
+                let column = self.fresh("group");
+                computed.push(named(expr.clone(), &column));
+                column
+            })));
+        }
+        for aggregate in &mut aggregates {
+            match_grouping_arguments(aggregate, &grouping, &keys)?;
+        }
+        if keys.is_empty() && aggregates.is_empty() {
+            aggregates.push(nodes::count_rows(None));
+        }
+        let group_exprs = match &grouping.sets {
+            Some(_) if keys.is_empty() => {
+                return Err(SqlError::unsupported("several grouping sets that are all empty"));
+            }
+            Some(sets) => {
+                let sets =
+                    sets.iter().map(|set| set.iter().map(|&position| keys[position].clone()).collect());
+                vec![Expr::GroupingSet(GroupingSet::GroupingSets(sets.collect()))]
+            }
+            None => keys.clone(),
+        };
+        let (plan, results) =
+            self.aggregate_node(nodes::extend(input, computed)?, group_exprs, aggregates)?;
+
+        let mut pairs: Vec<(Expr, Expr)> = written.into_iter().zip(results).collect();
+        for (written, column) in grouping.keys.iter().zip(keys) {
+            let value = match written.sql_type {
+                SqlType::Numeric | SqlType::Interval => {
+                    let shown = nodes::substitute(representative(written), &pairs)?;
+                    nodes::case(vec![(column.is_not_null(), shown)], lit(written.sql_type.null()))
+                }
+                _ if written.expr.as_literal().is_some() && grouping.sets.is_none() => continue,
+                _ => column,
+            };
+            pairs.push((written.expr.clone(), value));
+        }
+        let grouped = |part: &Expr| match (pairs.iter().find(|(old, _)| old == part), part) {
+            (Some((_, new)), _) => Ok(Some(new.clone())),
+            (None, Expr::Column(column)) if ungrouped.has_column(column) => Err(not_grouped(column)),
+            (None, _) => Ok(None),
+        };
+        nodes::rewrite_each(exprs, |expr| nodes::replace(expr, grouped))?;
+        Ok(plan)
+    }
+
+    /// An aggregation whose results have fresh names. They are renamed above the node and not within it,
+    /// where an alias would hide them from the optimiser's rewrite of `DISTINCT`.
+    pub(super) fn aggregate_node(
+        &mut self,
+        input: LogicalPlan,
+        keys: Vec<Expr>,
+        aggregates: Vec<Expr>,
+    ) -> Result<(LogicalPlan, Vec<Expr>)> {
+        let mut names = std::collections::BTreeSet::new();
+        let count = aggregates.len();
+        let distinctly_named = |aggregate: Expr| {
+            let name = aggregate.schema_name().to_string();
+            if names.insert(name) { aggregate } else { named(aggregate, &self.fresh("aggregate")) }
+        };
+        let plan = nodes::aggregate(input, keys, aggregates.into_iter().map(distinctly_named).collect())?;
+        let mut kept = nodes::columns_of(&plan);
+        let results = kept.split_off(kept.len() - count);
+        kept.retain(|key| {
+            key.try_as_col()
+                .is_some_and(|key| key.name != datafusion::logical_expr::Aggregate::INTERNAL_GROUPING_ID)
+        });
+        let fresh: Vec<Column> = results.iter().map(|_| self.fresh("aggregate")).collect();
+        kept.extend(results.into_iter().zip(&fresh).map(|(result, column)| named(result, column)));
+        Ok((
+            if count == 0 && kept.len() == plan.schema().fields().len() {
+                plan
+            } else {
+                nodes::project(plan, kept)?
+            },
+            fresh.into_iter().map(Expr::Column).collect(),
+        ))
+    }
+
+    /// Grouping by a table's primary key is grouping by each of its columns that is used.
+    fn add_dependent_columns(&self, grouping: &mut Grouping, exprs: &[Expr]) {
+        let Some(scope) = self.scopes.last().filter(|_| grouping.sets.is_none()) else { return };
+        let is_key = |expr: &Expr| grouping.keys.iter().any(|key| key.expr == *expr);
+        let loose = nodes::find_all(exprs, |part| {
+            is_aggregate(part) || is_key(part) || matches!(part, Expr::Column(_))
+        });
+        let is_determined = |column: &Column| {
+            scope.keys.iter().any(|(key, all)| {
+                all.contains(column) && key.iter().all(|part| is_key(&Expr::Column(part.clone())))
+            })
+        };
+        let dependent = scope.columns.iter().filter(|known| {
+            loose.contains(&Expr::Column(known.column.clone())) && is_determined(&known.column)
+        });
+        dependent
+            .map(|known| known.value())
+            .collect::<Vec<_>>()
+            .into_iter()
+            .for_each(|value| _ = grouping.position(value));
+    }
+}
+
+pub fn not_grouped(column: &Column) -> SqlError {
+    let name = column.flat_name();
+    let name = name.split('#').next().unwrap_or(&name);
+    SqlState::GROUPING_ERROR.error(format!(
+        "column \"{name}\" must appear in the GROUP BY clause or be used in an aggregate function"
+    ))
+}
+
+fn match_grouping_arguments(aggregate: &mut Expr, grouping: &Grouping, columns: &[Expr]) -> Result<()> {
+    let Expr::AggregateFunction(call) = aggregate else { return Ok(()) };
+    for argument in call.params.args.iter_mut().filter(|_| call.func.name() == "grouping") {
+        let message = "arguments to GROUPING must be grouping expressions of the associated query level";
+        let position = grouping
+            .keys
+            .iter()
+            .position(|key| key.expr == *argument)
+            .ok_or_else(|| SqlState::GROUPING_ERROR.error(message))?;
+        *argument = columns[position].clone();
+    }
+    Ok(())
+}

@@ -1,0 +1,138 @@
+//! Constants, parameters, written casts and array constructors.
+
+use datafusion::common::ScalarValue;
+use datafusion::logical_expr::{Expr, lit};
+
+use super::casts::{Coercion, exact_constant, placeholder};
+use super::nodes::{text, witness};
+use super::{Planner, Typed};
+use crate::functions::call;
+use crate::values::interval::{Interval, Unit};
+use crate::{Numeric, Result, SqlError, SqlState, SqlType, ast};
+
+const MAX_PARAMETERS: usize = u16::MAX as usize;
+
+/// The narrowest of `integer`, `bigint` and `numeric` that holds it.
+pub fn number(digits: &str) -> Result<Typed> {
+    if let Ok(whole) = digits.parse::<i64>() {
+        let narrow = i32::try_from(whole).map(|narrow| Typed::new(lit(narrow), SqlType::Int4));
+        return Ok(narrow.unwrap_or_else(|_| Typed::new(lit(whole), SqlType::Int8)));
+    }
+    let exact = Numeric::parse(digits)?;
+    Ok(exact_constant(&exact).unwrap_or_else(|| {
+        Typed::constant(ScalarValue::BinaryView(Some(exact.to_bytes())), SqlType::Numeric)
+    }))
+}
+
+impl Planner<'_> {
+    pub(super) fn literal(&mut self, value: &ast::Value) -> Result<Typed> {
+        use ast::Value;
+        match value {
+            Value::Number(digits, false) => number(digits),
+            Value::Boolean(truth) => Ok(Typed::boolean(lit(*truth))),
+            Value::Null => Ok(Typed::null(SqlType::Unknown)),
+            Value::SingleQuotedString(string)
+            | Value::EscapedStringLiteral(string)
+            | Value::UnicodeStringLiteral(string)
+            | Value::NationalStringLiteral(string)
+            | Value::DollarQuotedString(ast::DollarQuotedString { value: string, .. }) => {
+                Ok(Typed::new(text(crate::values::primitive::utf8(string.as_bytes())?), SqlType::Unknown))
+            }
+            Value::Placeholder(name) => self.parameter(name),
+            other => Err(SqlError::unsupported(format!("the constant {other}"))),
+        }
+    }
+
+    fn parameter(&mut self, name: &str) -> Result<Typed> {
+        let missing = || SqlState::UNDEFINED_PARAMETER.error(format!("there is no parameter {name}"));
+        let number = name.strip_prefix('$').and_then(|digits| digits.parse::<usize>().ok());
+        let index = number.filter(|number| (1..=MAX_PARAMETERS).contains(number)).ok_or_else(missing)? - 1;
+        if self.parameter_types.len() <= index {
+            self.parameter_types.resize(index + 1, None);
+        }
+        match (self.parameter_values, self.parameter_types[index]) {
+            (None, sql_type) => Ok(placeholder(index, sql_type.unwrap_or(SqlType::Unknown))),
+            (Some(values), Some(sql_type)) if index < values.len() => {
+                Ok(Typed::constant(values[index].clone(), sql_type))
+            }
+            (Some(_), _) => Err(missing()),
+        }
+    }
+
+    /// `INTERVAL '..' [field [TO field]]`. The last field is the unit of a bare number, and what is kept.
+    pub(super) fn interval(&mut self, interval: &ast::Interval) -> Result<Typed> {
+        let value = self.bind(&interval.value)?;
+        if interval.leading_precision.is_some() || interval.fractional_seconds_precision.is_some() {
+            return Err(SqlError::unsupported("an interval with a precision"));
+        }
+        let Some(field) = interval.last_field.as_ref().or(interval.leading_field.as_ref()) else {
+            return self.cast(value, SqlType::Interval, Coercion::Explicit);
+        };
+        // Only the singular words are fields: in `interval '1' days`, PostgreSQL would see a column's alias.
+        let word = field.to_string().to_ascii_lowercase();
+        let is_field = ["year", "month", "day", "hour", "minute", "second"].contains(&word.as_str());
+        let (Some(unit), Some(string)) = (Unit::parse(&word).filter(|_| is_field), value.text()) else {
+            return Err(SqlError::syntax(format!("syntax error at or near \"{word}\"")));
+        };
+        if interval.last_field.is_some() && interval.leading_field == Some(ast::DateTimeField::Minute) {
+            return Err(SqlError::unsupported("INTERVAL MINUTE TO SECOND"));
+        }
+        let span = Interval::parse(string, unit)?.truncate(if unit == Unit::Second {
+            Unit::Microsecond
+        } else {
+            unit
+        });
+        Ok(Typed::constant(ScalarValue::IntervalMonthDayNano(Some(span.into())), SqlType::Interval))
+    }
+
+    pub(super) fn written_cast(&mut self, operand: &ast::Expr, data_type: &ast::DataType) -> Result<Typed> {
+        let spelling = || data_type.to_string().to_ascii_lowercase().replace("pg_catalog.", "");
+        if matches!(data_type, ast::DataType::Regclass | ast::DataType::Custom(..))
+            && spelling().starts_with("reg")
+        {
+            let operand = self.bind(operand)?;
+            let unknown = || SqlError::unsupported(format!("type {}", spelling()));
+            return self.foreign_call(&spelling(), &[operand])?.ok_or_else(unknown);
+        }
+        let target = SqlType::from_ast(data_type)?;
+        if let (ast::Expr::Array(array), Some(element)) = (operand, target.element()) {
+            let elements = array.elem.iter().map(|item| {
+                let item = self.bind(item)?;
+                Ok(self.cast(item, element, Coercion::Explicit)?.expr)
+            });
+            return Ok(array_of(elements.collect::<Result<_>>()?, element));
+        }
+        let operand = self.padding_scale(false, |planner| planner.bind(operand))?;
+        self.cast(operand, target, Coercion::Explicit)
+    }
+
+    pub(super) fn array(&mut self, items: &[ast::Expr]) -> Result<Typed> {
+        if items.is_empty() {
+            return Err(SqlState::INDETERMINATE_DATATYPE.error("cannot determine type of empty array"));
+        }
+        let items = self.bind_all(items)?;
+        let element = self.common_type(&items.iter().collect::<Vec<_>>(), "ARRAY")?;
+        let elements = items.into_iter().map(|item| {
+            let item = self.coerce(item, element)?;
+            Ok(self.element(item)?.expr)
+        });
+        Ok(array_of(elements.collect::<Result<_>>()?, element))
+    }
+
+    /// A value as an array holds it.
+    pub(super) fn element(&mut self, value: Typed) -> Result<Typed> {
+        let value = self.known(value)?;
+        if value.sql_type.element().is_some() {
+            return Err(SqlError::unsupported("an array of several dimensions"));
+        }
+        let held = value.sql_type.unconstrained();
+        self.coerce(value, held)
+    }
+}
+
+pub fn array_of(elements: Vec<Expr>, element: SqlType) -> Typed {
+    Typed::new(
+        if elements.is_empty() { witness(element.array()) } else { call("array_of_values", elements) },
+        element.array(),
+    )
+}

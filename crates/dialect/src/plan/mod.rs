@@ -1,0 +1,279 @@
+//! Binding: from a query's syntax to a logical plan, by PostgreSQL's rules of names and types.
+//!
+//! DataFusion's own SQL planner is not used. Its types are Arrow's, which cannot say `unknown`, `char(3)` or
+//! unconstrained `numeric`, and it passes over some clauses in silence. Here every expression is [`Typed`]
+//! from the leaves up, and whatever is not understood is refused by name.
+//!
+//! Invariants:
+//! - An expression's Arrow type is exactly its `sql_type.arrow()`, so DataFusion has nothing to coerce.
+//! - Within a statement every column of every plan node has a name of its own, so none is ever ambiguous.
+//!   The names that the user wrote live in [`scope::Scope`]s.
+//! - No subquery is left in a finished plan: each has become a join.
+
+mod aggregates;
+mod arithmetic;
+mod calls;
+mod casts;
+mod catalog;
+mod comparison;
+mod decorrelate;
+mod expression;
+mod from;
+mod grouping;
+mod literals;
+mod nodes;
+mod overloads;
+mod query;
+mod scope;
+mod select;
+mod set_operations;
+mod special_forms;
+mod subquery;
+mod table_functions;
+mod windows;
+
+use std::collections::BTreeSet;
+
+use datafusion::common::{Column, ScalarValue, TableReference};
+use datafusion::logical_expr::{Expr, LogicalPlan};
+use understudy_rows::Value;
+
+pub use catalog::{Catalog, Relation, RelationColumn};
+pub use select::column_name;
+
+use crate::{Context, Result, SqlError, SqlState, SqlType, ast};
+use casts::Coercion;
+use query::Rows;
+use scope::{Clause, Scope, ScopeColumn};
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ResultColumn {
+    /// Not necessarily unique, so not always the name of the plan's field.
+    pub name: String,
+    pub sql_type: SqlType,
+}
+
+#[derive(Clone, Debug)]
+pub struct PlannedQuery {
+    /// Fully typed and not yet optimised. Its fields are the `columns`, in order, each of `sql_type.arrow()`.
+    pub plan: LogicalPlan,
+    pub columns: Vec<ResultColumn>,
+}
+
+/// An expression and its type.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Typed {
+    pub expr: Expr,
+    pub sql_type: SqlType,
+}
+
+impl Typed {
+    fn new(expr: Expr, sql_type: SqlType) -> Typed {
+        Typed { expr, sql_type }
+    }
+
+    fn constant(value: ScalarValue, sql_type: SqlType) -> Typed {
+        Typed::new(Expr::Literal(value, None), sql_type)
+    }
+
+    fn null(sql_type: SqlType) -> Typed {
+        Typed::constant(sql_type.null(), sql_type)
+    }
+
+    fn boolean(expr: Expr) -> Typed {
+        Typed::new(expr, SqlType::Bool)
+    }
+
+    fn is_null(&self) -> bool {
+        self.expr.as_literal().is_some_and(ScalarValue::is_null)
+    }
+
+    fn text(&self) -> Option<&str> {
+        self.expr.as_literal()?.try_as_str()?
+    }
+}
+
+/// Binds the queries and expressions of one statement, which share its parameters.
+pub struct Planner<'a> {
+    catalog: &'a dyn Catalog,
+    context: Context,
+    parameter_types: Vec<Option<SqlType>>,
+    parameter_values: Option<&'a [ScalarValue]>,
+    momentary: bool,
+    /// The queries that enclose what is being bound, outermost first.
+    scopes: Vec<Scope>,
+    common_tables: Vec<query::CommonTable>,
+    /// Bound, and waiting for the plan that they will be joined to.
+    subqueries: Vec<Rows>,
+    qualifiers: BTreeSet<String>,
+    names_made: usize,
+    queries_bound: usize,
+    query_depth: usize,
+    expression_depth: usize,
+    /// Set where only a number's value can matter, not its scale, so that `0` may be held as `0.00`.
+    may_pad_scale: bool,
+}
+
+impl<'a> Planner<'a> {
+    /// `parameter_types` are those that the client declared; the rest are inferred. `$n` becomes a typed
+    /// placeholder, for `LogicalPlan::with_param_values`.
+    pub fn new(
+        catalog: &'a dyn Catalog,
+        context: Context,
+        parameter_types: &[Option<SqlType>],
+    ) -> Planner<'a> {
+        Planner {
+            catalog,
+            context,
+            parameter_types: parameter_types.to_vec(),
+            parameter_values: None,
+            momentary: false,
+            scopes: Vec::new(),
+            common_tables: Vec::new(),
+            subqueries: Vec::new(),
+            qualifiers: BTreeSet::new(),
+            names_made: 0,
+            queries_bound: 0,
+            query_depth: 0,
+            expression_depth: 0,
+            may_pad_scale: false,
+        }
+    }
+
+    /// Makes each `$n` a literal. Every parameter's type must have been given to [`Planner::new`].
+    pub fn with_values(self, values: &'a [ScalarValue]) -> Planner<'a> {
+        Planner { parameter_values: Some(values), ..self }
+    }
+
+    /// `FOR UPDATE` and `INTO` are refused: the caller takes them out first.
+    pub fn query(&mut self, query: &ast::Query) -> Result<PlannedQuery> {
+        self.query_into(query, &[])
+    }
+
+    /// A query whose results are assigned to columns, as for `INSERT` and `UPDATE`: each column that has a
+    /// target is cast to it as by [`assignment_cast`], and literals and parameters there (in every row of
+    /// `VALUES`) take its type. Columns beyond `targets` are left alone.
+    pub fn query_into(
+        &mut self,
+        query: &ast::Query,
+        targets: &[Option<ResultColumn>],
+    ) -> Result<PlannedQuery> {
+        let rows = self.rows_of_query(query, targets)?;
+        let (mut exprs, mut columns, mut names) = (Vec::new(), Vec::new(), BTreeSet::new());
+        for (position, output) in rows.columns.into_iter().enumerate() {
+            let value = match (targets.get(position).and_then(Option::as_ref), output.value.sql_type) {
+                (Some(target), _) => self.assign(output.value, target)?,
+                // The precision of a computed decimal is ours, and must not become a new table's limit.
+                (None, SqlType::Decimal { .. }) if !output.declared => {
+                    self.coerce(output.value, SqlType::Numeric)?
+                }
+                (None, _) => self.known(output.value)?,
+            };
+            let mut field = output.name.replace('#', "_");
+            while !names.insert(field.clone()) {
+                field = format!("{field}:{position}");
+            }
+            exprs.push(value.expr.alias(field));
+            columns.push(ResultColumn { name: output.name, sql_type: value.sql_type });
+        }
+        Ok(PlannedQuery { plan: nodes::project(rows.plan, exprs)?, columns })
+    }
+
+    /// An expression without subqueries or aggregates over one row of each of `tables`, as for a default, a
+    /// `CHECK` or a keyed write. Its columns are `Column::new(Some(TableReference::bare(table)), column)`, and it
+    /// is ready for `create_physical_expr`. With a `target`, it is assigned to that column.
+    pub fn expression(
+        &mut self,
+        expr: &ast::Expr,
+        tables: &[(&str, &[RelationColumn])],
+        target: Option<&ResultColumn>,
+    ) -> Result<Typed> {
+        let mut scope = Scope::default();
+        for (table, columns) in tables {
+            scope.columns.extend(columns.iter().map(|column| {
+                ScopeColumn::stored(
+                    table,
+                    column,
+                    Column::new(Some(TableReference::bare(*table)), &column.name),
+                )
+            }));
+        }
+        let (value, _) = self.within(scope, Clause::SingleRow, |planner| planner.bind(expr))?;
+        match target {
+            Some(target) => self.assign(value, target),
+            None => self.known(value),
+        }
+    }
+
+    /// The type of every parameter so far; `42P18` if one was skipped.
+    pub fn parameter_types(&self) -> Result<Vec<SqlType>> {
+        let undetermined = |index: usize| {
+            SqlState::INDETERMINATE_DATATYPE
+                .error(format!("could not determine data type of parameter ${}", index + 1))
+        };
+        self.parameter_types
+            .iter()
+            .enumerate()
+            .map(|(index, known)| known.ok_or_else(|| undetermined(index)))
+            .collect()
+    }
+
+    /// Whether what was bound holds `now()` or a function of the session as a literal, and so must be bound
+    /// again for another statement. Otherwise it is good for as long as the catalog and the time zone stand.
+    pub fn is_momentary(&self) -> bool {
+        self.momentary
+    }
+
+    fn assign(&mut self, value: Typed, target: &ResultColumn) -> Result<Typed> {
+        if !casts::can_cast(value.sql_type, target.sql_type, Coercion::Assignment) {
+            let (wanted, found) = (target.sql_type.unconstrained(), value.sql_type.unconstrained());
+            return Err(SqlState::DATATYPE_MISMATCH
+                .error(format!(
+                    "column \"{}\" is of type {wanted} but expression is of type {found}",
+                    target.name
+                ))
+                .with_hint("You will need to rewrite or cast the expression."));
+        }
+        self.cast(value, target.sql_type, Coercion::Assignment)
+    }
+
+    /// A column name that nothing else in the statement has.
+    fn fresh(&mut self, hint: &str) -> Column {
+        self.names_made += 1;
+        Column::new_unqualified(format!("{}#{}", hint.split('#').next().unwrap_or(hint), self.names_made))
+    }
+
+    /// The session's zone, as functions take it.
+    fn zone(&self) -> Expr {
+        nodes::text(self.context.time_zone.to_string())
+    }
+}
+
+struct NoTables;
+
+impl Catalog for NoTables {
+    fn relation(&self, _: &[String]) -> Result<Option<Relation>> {
+        Ok(None)
+    }
+}
+
+/// Converts as an assignment to a column does: rounds, and checks ranges and lengths. `42804` where
+/// PostgreSQL has no assignment cast.
+pub fn assignment_cast(expr: Expr, from: SqlType, to: SqlType, context: Context) -> Result<Expr> {
+    let target = ResultColumn { name: "?column?".to_owned(), sql_type: to };
+    Ok(Planner::new(&NoTables, context, &[]).assign(Typed::new(expr, from), &target)?.expr)
+}
+
+/// Converts a stored value as an assignment to a column does.
+pub fn assign_value(value: Value, from: SqlType, to: SqlType, context: Context) -> Result<Value> {
+    if from == to {
+        return Ok(value);
+    }
+    let held = if from == SqlType::Unknown { SqlType::Text } else { from };
+    let constant =
+        ScalarValue::try_from_array(&understudy_rows::array_of(held.column_type()?, [&value])?, 0)?;
+    let cast = assignment_cast(Expr::Literal(constant, None), from, to, context)?;
+    let converted = crate::functions::evaluate(&cast)
+        .ok_or_else(|| SqlError::internal("a constant's cast is constant"))??;
+    Ok(understudy_rows::value_at(&converted.to_array()?, 0)?)
+}

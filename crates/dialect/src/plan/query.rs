@@ -1,0 +1,411 @@
+//! A whole query: its common tables, its body, and the order and limit of its result.
+
+use std::rc::Rc;
+use std::sync::Arc;
+
+use datafusion::catalog::cte_worktable::CteWorkTable;
+use datafusion::common::ScalarValue;
+use datafusion::datasource::provider_as_source;
+use datafusion::logical_expr::{
+    Expr, Limit, LogicalPlan, LogicalPlanBuilder, RecursiveQuery, Sort, SortExpr, TableSource, Values, lit,
+};
+
+use super::casts::Coercion;
+use super::nodes::{self, named};
+use super::scope::{Clause, Scope, ScopeColumn};
+use super::{Planner, ResultColumn, Typed};
+use crate::{Result, SqlError, SqlState, SqlType, ast, identifier};
+
+/// A common table is bound afresh wherever it is named, so a chain of them can double the work at each link.
+const MAX_QUERIES: usize = 5_000;
+const MAX_QUERY_DEPTH: usize = 100;
+
+/// A plan and the expressions over it that are a query's result. They are projected only when their consumer
+/// has said which types it wants, because until then a literal's may be unknown.
+#[derive(Clone)]
+pub struct Rows {
+    pub plan: LogicalPlan,
+    pub columns: Vec<Output>,
+}
+
+#[derive(Clone)]
+pub struct Output {
+    pub name: String,
+    pub value: Typed,
+    /// As [`ScopeColumn::declared`].
+    pub declared: bool,
+}
+
+#[derive(Clone)]
+pub struct CommonTable {
+    name: String,
+    definition: Definition,
+    uses: usize,
+}
+
+#[derive(Clone)]
+enum Definition {
+    /// The syntax, and how many scopes enclosed it.
+    Query { table: Rc<ast::Cte>, recursive: bool, scopes: usize },
+    /// Within a recursive table's second term: the rows of the last round.
+    LastRound { source: Arc<dyn TableSource>, name: String, columns: Vec<Output> },
+}
+
+impl Rows {
+    /// The names of a result whose columns have been projected.
+    pub fn scope(&self, table: Option<&str>) -> Scope {
+        let column = |output: &Output| ScopeColumn {
+            table: table.map(str::to_owned),
+            name: output.name.clone(),
+            column: output.value.expr.try_as_col().expect("the result was projected").clone(),
+            sql_type: output.value.sql_type,
+            declared: output.declared,
+            hidden: false,
+            merged: false,
+        };
+        Scope { columns: self.columns.iter().map(column).collect(), ..Scope::default() }
+    }
+
+    pub fn renamed(mut self, table: &str, names: impl ExactSizeIterator<Item = String>) -> Result<Rows> {
+        check_column_count(table, self.columns.len(), names.len())?;
+        self.columns.iter_mut().zip(names).for_each(|(column, name)| column.name = name);
+        Ok(self)
+    }
+}
+
+pub fn check_column_count(table: &str, available: usize, specified: usize) -> Result<()> {
+    let message =
+        || format!("table \"{table}\" has {available} columns available but {specified} columns specified");
+    if specified <= available { Ok(()) } else { Err(SqlState::INVALID_COLUMN_REFERENCE.error(message())) }
+}
+
+pub fn refuse(clauses: &[(bool, &str)]) -> Result<()> {
+    clauses.iter().find(|(present, _)| *present).map_or(Ok(()), |(_, name)| Err(SqlError::unsupported(name)))
+}
+
+pub fn sorted(input: LogicalPlan, keys: Vec<SortExpr>) -> LogicalPlan {
+    if keys.is_empty() {
+        input
+    } else {
+        LogicalPlan::Sort(Sort { expr: keys, input: Arc::new(input), fetch: None })
+    }
+}
+
+impl Planner<'_> {
+    #[recursive::recursive]
+    pub(super) fn rows_of_query(
+        &mut self,
+        query: &ast::Query,
+        targets: &[Option<ResultColumn>],
+    ) -> Result<Rows> {
+        refuse(&[
+            (!query.locks.is_empty(), "FOR UPDATE or FOR SHARE here"),
+            (
+                query.for_clause.is_some() || query.settings.is_some() || query.format_clause.is_some(),
+                "a FOR, SETTINGS or FORMAT clause",
+            ),
+            (!query.pipe_operators.is_empty(), "a pipe operator"),
+        ])?;
+        self.queries_bound += 1;
+        if self.queries_bound > MAX_QUERIES || self.query_depth > MAX_QUERY_DEPTH {
+            return Err(crate::parse::too_deep());
+        }
+        let outer_tables = self.common_tables.len();
+        self.query_depth += 1;
+        let rows = self.padding_scale(false, |planner| planner.query_with_tables(query, targets));
+        self.query_depth -= 1;
+        self.common_tables.truncate(outer_tables);
+        rows
+    }
+
+    fn query_with_tables(&mut self, query: &ast::Query, targets: &[Option<ResultColumn>]) -> Result<Rows> {
+        let first = self.common_tables.len();
+        for (table, recursive) in
+            query.with.iter().flat_map(|with| with.cte_tables.iter().map(|table| (table, with.recursive)))
+        {
+            let name = identifier(&table.alias.name);
+            if self.common_tables[first..].iter().any(|earlier| earlier.name == name) {
+                return Err(SqlState::DUPLICATE_ALIAS
+                    .error(format!("WITH query name \"{name}\" specified more than once")));
+            }
+            let definition =
+                Definition::Query { table: Rc::new(table.clone()), recursive, scopes: self.scopes.len() };
+            self.common_tables.push(CommonTable { name, definition, uses: 0 });
+        }
+        let order = match &query.order_by {
+            None => &[],
+            Some(ast::OrderBy { kind: ast::OrderByKind::Expressions(order), interpolate: None }) => {
+                order.as_slice()
+            }
+            Some(other) => return Err(SqlError::unsupported(other)),
+        };
+        let rows = match &*query.body {
+            ast::SetExpr::Select(select) => self.select(select, order)?,
+            body => {
+                let rows = self.rows_of_body(body, targets)?;
+                self.order_result(rows, order)?
+            }
+        };
+        // A table that nothing names may still hold mistakes, parameters, or a write that must not be skipped.
+        for position in (first..self.common_tables.len()).rev() {
+            if self.common_tables[position].uses == 0 {
+                self.expand_common_table(position)?;
+            }
+        }
+        Ok(Rows { plan: self.limit(rows.plan, query)?, ..rows })
+    }
+
+    #[recursive::recursive]
+    pub(super) fn rows_of_body(
+        &mut self,
+        body: &ast::SetExpr,
+        targets: &[Option<ResultColumn>],
+    ) -> Result<Rows> {
+        match body {
+            ast::SetExpr::Select(select) => self.select(select, &[]),
+            ast::SetExpr::Query(query) => self.rows_of_query(query, targets),
+            ast::SetExpr::Values(values) => self.values(values, targets),
+            ast::SetExpr::SetOperation { .. } => self.set_operation(body),
+            ast::SetExpr::Table(_) => Err(SqlError::unsupported("TABLE as a query")),
+            _ => Err(SqlError::unsupported("a data-modifying statement within a query")),
+        }
+    }
+
+    /// Projects the result, so that each of its values is a column with a fresh name and a known type.
+    pub(super) fn projected(&mut self, mut rows: Rows) -> Result<Rows> {
+        let mut exprs = Vec::new();
+        for output in &mut rows.columns {
+            let (value, column) = (self.known(output.value.clone())?, self.fresh(&output.name));
+            exprs.push(named(value.expr, &column));
+            output.value = Typed::new(Expr::Column(column), value.sql_type);
+        }
+        Ok(Rows { plan: nodes::project(rows.plan, exprs)?, ..rows })
+    }
+
+    fn order_result(&mut self, rows: Rows, order: &[ast::OrderByExpr]) -> Result<Rows> {
+        if order.is_empty() {
+            return Ok(rows);
+        }
+        let rows = self.projected(rows)?;
+        let (keys, _) = self.within(rows.scope(None), Clause::SingleRow, |planner| {
+            order
+                .iter()
+                .map(|item| {
+                    super::select::sort_by(
+                        &planner.result_or_input(&item.expr, &rows.columns, "ORDER BY")?,
+                        item,
+                    )
+                })
+                .collect()
+        })?;
+        Ok(Rows { plan: sorted(rows.plan, keys), ..rows })
+    }
+
+    fn limit(&mut self, input: LogicalPlan, query: &ast::Query) -> Result<LogicalPlan> {
+        let (limit, offset) = match &query.limit_clause {
+            None => (None, None),
+            Some(ast::LimitClause::LimitOffset { limit, offset, limit_by }) if limit_by.is_empty() => {
+                (limit.as_ref(), offset.as_ref())
+            }
+            Some(other) => return Err(SqlError::unsupported(other.to_string().trim())),
+        };
+        let fetch = match (&query.fetch, limit) {
+            (Some(_), Some(_)) => return Err(SqlError::syntax("multiple LIMIT clauses not allowed")),
+            (Some(fetch), _) if fetch.with_ties || fetch.percent => {
+                return Err(SqlError::unsupported("FETCH with TIES or PERCENT"));
+            }
+            (Some(ast::Fetch { quantity: None, .. }), _) => Some(Box::new(lit(1i64))),
+            (Some(ast::Fetch { quantity: count, .. }), _) => self.row_count(count.as_ref(), "LIMIT")?,
+            (None, count) => self.row_count(count, "LIMIT")?,
+        };
+        let skip = self.row_count(offset.map(|offset| &offset.value), "OFFSET")?;
+        Ok(if skip.is_none() && fetch.is_none() {
+            input
+        } else {
+            LogicalPlan::Limit(Limit { skip, fetch, input: Arc::new(input) })
+        })
+    }
+
+    fn row_count(&mut self, count: Option<&ast::Expr>, clause: &str) -> Result<Option<Box<Expr>>> {
+        let Some(count) = count else { return Ok(None) };
+        let (count, _) = self.within(Scope::default(), Clause::SingleRow, |planner| planner.bind(count))?;
+        let count = self.cast(count, SqlType::Int8, Coercion::Assignment)?.expr;
+        let state = if clause == "LIMIT" {
+            SqlState::INVALID_ROW_COUNT_IN_LIMIT_CLAUSE
+        } else {
+            SqlState::INVALID_ROW_COUNT_IN_OFFSET_CLAUSE
+        };
+        match crate::functions::evaluate(&count).transpose()? {
+            Some(ScalarValue::Int64(None)) => Ok(None),
+            Some(ScalarValue::Int64(Some(..0))) => Err(state.error(format!("{clause} must not be negative"))),
+            _ => Ok(Some(Box::new(count))),
+        }
+    }
+
+    fn values(&mut self, values: &ast::Values, targets: &[Option<ResultColumn>]) -> Result<Rows> {
+        let bind = |planner: &mut Self| {
+            values.rows.iter().map(|row| planner.bind_all(row.iter())).collect::<Result<Vec<_>>>()
+        };
+        let (mut rows, _) = self.within(Scope::default(), Clause::Plain("VALUES"), bind)?;
+        let width = rows.first().map_or(0, Vec::len);
+        if width == 0 || rows.iter().any(|row| row.len() != width) {
+            return Err(SqlError::syntax("VALUES lists must all be the same length"));
+        }
+        let mut columns = Vec::new();
+        for position in 0..width {
+            let target = targets.get(position).and_then(Option::as_ref);
+            let sql_type = match target {
+                Some(target) => target.sql_type,
+                None => {
+                    self.common_type(&rows.iter().map(|row| &row[position]).collect::<Vec<_>>(), "VALUES")?
+                }
+            };
+            for row in &mut rows {
+                let value = std::mem::replace(&mut row[position], Typed::boolean(Expr::default()));
+                row[position] = if let Some(target) = target {
+                    self.assign(value, target)?
+                } else {
+                    self.coerce(value, sql_type)?
+                };
+            }
+            let name = format!("column{}", position + 1);
+            columns.push(Output {
+                value: Typed::new(Expr::Column(self.fresh(&name)), sql_type),
+                name,
+                declared: target.is_some(),
+            });
+        }
+        let rows: Vec<Vec<Expr>> =
+            rows.into_iter().map(|row| row.into_iter().map(|value| value.expr).collect()).collect();
+        let names = || columns.iter().map(|output| output.value.expr.try_as_col().expect("made above"));
+        let needs_input = |expr: &Expr| expr.contains_outer() || super::subquery::has_subquery(expr);
+        let plan = if rows.iter().flatten().any(needs_input) {
+            let mut singles = Vec::new();
+            for mut row in rows {
+                let input = self.join_subqueries(nodes::one_row(), &mut row)?;
+                singles.push(nodes::project(
+                    input,
+                    row.into_iter().zip(names()).map(|(expr, name)| named(expr, name)).collect(),
+                )?);
+            }
+            nodes::union_all(singles)?
+        } else {
+            let field = |(name, output): (&datafusion::common::Column, &Output)| {
+                arrow::datatypes::Field::new(&name.name, output.value.sql_type.arrow(), true)
+            };
+            let schema = arrow::datatypes::Schema::new(names().zip(&columns).map(field).collect::<Vec<_>>());
+            LogicalPlan::Values(Values { schema: Arc::new(schema.try_into()?), values: rows })
+        };
+        Ok(Rows { plan, columns })
+    }
+
+    /// The rows of the nearest common table with this name, if there is one.
+    pub(super) fn common_table(&mut self, name: &str) -> Result<Option<Rows>> {
+        self.common_tables
+            .iter()
+            .rposition(|table| table.name == name)
+            .map(|position| self.expand_common_table(position))
+            .transpose()
+    }
+
+    fn expand_common_table(&mut self, position: usize) -> Result<Rows> {
+        self.common_tables[position].uses += 1;
+        let CommonTable { name, definition, uses } = self.common_tables[position].clone();
+        let (table, recursive, scopes) = match definition {
+            Definition::Query { table, recursive, scopes } => (table, recursive, scopes),
+            Definition::LastRound { .. } if uses > 1 => {
+                return Err(SqlState::new("42P19").error(format!(
+                    "recursive reference to query \"{name}\" must not appear more than once"
+                )));
+            }
+            Definition::LastRound { source, name, mut columns } => {
+                let plan =
+                    LogicalPlanBuilder::scan(datafusion::common::TableReference::bare(name), source, None)?
+                        .build()?;
+                columns
+                    .iter_mut()
+                    .zip(nodes::columns_of(&plan))
+                    .for_each(|(output, column)| output.value.expr = column);
+                return Ok(Rows { plan, columns });
+            }
+        };
+        let (later_tables, inner_scopes) =
+            (self.common_tables.split_off(position), self.scopes.split_off(scopes));
+        let rows = if recursive {
+            self.recursive_table(&name, &table)
+        } else {
+            self.rows_of_query(&table.query, &[])
+        };
+        self.common_tables.truncate(position);
+        self.common_tables.extend(later_tables);
+        self.scopes.extend(inner_scopes);
+        let rows = self.projected(
+            rows?.renamed(&name, table.alias.columns.iter().map(|column| identifier(&column.name)))?,
+        )?;
+        if uses > 1 && nodes::plan_contains(&rows.plan, Expr::is_volatile_node) {
+            return Err(SqlError::unsupported(
+                "naming more than once a WITH query that calls a volatile function",
+            ));
+        }
+        Ok(rows)
+    }
+
+    fn recursive_table(&mut self, name: &str, table: &ast::Cte) -> Result<Rows> {
+        let query = &table.query;
+        let names_itself =
+            ast::visit_relations(query, |relation| match crate::name_parts(relation) == [name] {
+                true => std::ops::ControlFlow::Break(()),
+                false => std::ops::ControlFlow::Continue(()),
+            });
+        let (ast::SetExpr::SetOperation { left, op: ast::SetOperator::Union, set_quantifier, right }, true) =
+            (&*query.body, names_itself.is_break())
+        else {
+            return self.rows_of_query(query, &[]);
+        };
+        let has_clauses = query.with.is_some()
+            || query.order_by.is_some()
+            || query.limit_clause.is_some()
+            || query.fetch.is_some();
+        refuse(&[(has_clauses, "WITH, ORDER BY or LIMIT in a recursive query")])?;
+        let mut first = self
+            .rows_of_body(left, &[])?
+            .renamed(name, table.alias.columns.iter().map(|column| identifier(&column.name)))?;
+        for output in &mut first.columns {
+            let value = self.known(output.value.clone())?;
+            let sql_type = if output.declared { value.sql_type } else { value.sql_type.unconstrained() };
+            output.value = self.coerce(value, sql_type)?;
+        }
+        let (first, is_distinct) = (self.projected(first)?, *set_quantifier != ast::SetQuantifier::All);
+        refuse(&[(
+            is_distinct && first.columns.iter().any(|output| !output.value.sql_type.can_be_key()),
+            "a recursive UNION of such types without ALL",
+        )])?;
+        let fields =
+            first.plan.schema().fields().iter().map(|field| field.as_ref().clone().with_nullable(true));
+        let unique = self.fresh(name).name;
+        let work =
+            CteWorkTable::new(&unique, Arc::new(arrow::datatypes::Schema::new(fields.collect::<Vec<_>>())));
+        let definition = Definition::LastRound {
+            source: provider_as_source(Arc::new(work)),
+            name: unique.clone(),
+            columns: first.columns.clone(),
+        };
+        self.common_tables.push(CommonTable { name: name.to_owned(), definition, uses: 0 });
+        let next = self.rows_of_body(right, &[])?;
+        if next.columns.len() != first.columns.len() {
+            return Err(SqlError::syntax("each UNION query must have the same number of columns"));
+        }
+        let mut exprs = Vec::new();
+        for (output, like) in next.columns.into_iter().zip(&first.columns) {
+            let column = self.fresh(&like.name);
+            exprs.push(named(self.coerce(output.value, like.value.sql_type)?.expr, &column));
+        }
+        let recursion = RecursiveQuery::try_new(
+            unique,
+            Arc::new(first.plan),
+            Arc::new(nodes::project(next.plan, exprs)?),
+            is_distinct,
+        )?;
+        Ok(Rows { plan: LogicalPlan::RecursiveQuery(recursion), columns: first.columns })
+    }
+}

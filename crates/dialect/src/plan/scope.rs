@@ -1,0 +1,187 @@
+//! The names that an expression can see, and what the clause that it stands in allows.
+
+use std::sync::Arc;
+
+use arrow::datatypes::Field;
+use datafusion::common::Column;
+use datafusion::logical_expr::Expr;
+
+use super::{Planner, RelationColumn, Typed};
+use crate::{Result, SqlError, SqlState, SqlType, ast};
+
+#[derive(Clone, Default)]
+pub struct Scope {
+    pub columns: Vec<ScopeColumn>,
+    /// For each table with a primary key: the key's columns, and all of its columns.
+    pub keys: Vec<(Vec<Column>, Vec<Column>)>,
+    pub windows: Vec<ast::NamedWindowDefinition>,
+    pub clause: Clause,
+}
+
+#[derive(Clone)]
+pub struct ScopeColumn {
+    pub table: Option<String>,
+    pub name: String,
+    pub column: Column,
+    pub sql_type: SqlType,
+    /// Whether the type's precision was written by the user, and not derived by us.
+    pub declared: bool,
+    /// Left out of `*`.
+    pub hidden: bool,
+    /// Replaced by the common column of a `USING`, and so reached only through its table's name.
+    pub merged: bool,
+}
+
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub enum Clause {
+    /// The select list and `ORDER BY`, where everything is allowed.
+    #[default]
+    Results,
+    Having,
+    /// A clause without aggregates, windows or sets, by its name in messages.
+    Plain(&'static str),
+    /// Not part of a query, so without subqueries either.
+    SingleRow,
+}
+
+impl Clause {
+    pub fn name(self) -> &'static str {
+        match self {
+            Clause::Results => "the select list",
+            Clause::Having => "HAVING",
+            Clause::Plain(name) => name,
+            Clause::SingleRow => "this expression",
+        }
+    }
+}
+
+impl ScopeColumn {
+    pub fn stored(table: &str, stored: &RelationColumn, column: Column) -> ScopeColumn {
+        let RelationColumn { name, sql_type, hidden } = stored.clone();
+        ScopeColumn {
+            table: Some(table.to_owned()),
+            name,
+            column,
+            sql_type,
+            declared: true,
+            hidden,
+            merged: false,
+        }
+    }
+
+    pub fn value(&self) -> Typed {
+        Typed::new(Expr::Column(self.column.clone()), self.sql_type)
+    }
+}
+
+impl Scope {
+    pub fn has_table(&self, table: &str) -> bool {
+        self.columns.iter().any(|column| column.table.as_deref() == Some(table))
+    }
+
+    pub fn find(&self, table: Option<&str>, name: &str) -> Result<Option<&ScopeColumn>> {
+        let reached = |column: &ScopeColumn| {
+            if table.is_some() { column.table.as_deref() == table } else { !column.merged }
+        };
+        let mut matches = self.columns.iter().filter(|column| column.name == name && reached(column));
+        match (matches.next(), matches.next()) {
+            (_, Some(_)) => {
+                Err(SqlState::AMBIGUOUS_COLUMN.error(format!("column reference \"{name}\" is ambiguous")))
+            }
+            (found, None) => Ok(found),
+        }
+    }
+
+    /// The names of two parts of one `FROM`.
+    pub fn beside(mut self, other: Scope) -> Result<Scope> {
+        let mut tables: Vec<&str> =
+            other.columns.iter().filter_map(|column| column.table.as_deref()).collect();
+        tables.dedup();
+        if let Some(table) = tables.into_iter().find(|table| self.has_table(table)) {
+            return Err(
+                SqlState::DUPLICATE_ALIAS.error(format!("table name \"{table}\" specified more than once"))
+            );
+        }
+        self.columns.extend(other.columns);
+        self.keys.extend(other.keys);
+        Ok(self)
+    }
+}
+
+pub fn missing_table(table: &str) -> SqlError {
+    SqlState::UNDEFINED_TABLE.error(format!("missing FROM-clause entry for table \"{table}\""))
+}
+
+impl Planner<'_> {
+    /// Binds with `scope` innermost, and gives it back.
+    pub(super) fn within<T>(
+        &mut self,
+        scope: Scope,
+        clause: Clause,
+        bind: impl FnOnce(&mut Self) -> Result<T>,
+    ) -> Result<(T, Scope)> {
+        self.scopes.push(Scope { clause, ..scope });
+        let may_pad_scale = std::mem::take(&mut self.may_pad_scale);
+        let bound = bind(self);
+        self.may_pad_scale = may_pad_scale;
+        let scope = self.scopes.pop().expect("pushed above");
+        Ok((bound?, scope))
+    }
+
+    pub(super) fn in_clause<T>(
+        &mut self,
+        clause: Clause,
+        bind: impl FnOnce(&mut Self) -> Result<T>,
+    ) -> Result<T> {
+        let outer = std::mem::replace(&mut self.scope().clause, clause);
+        let bound = bind(self);
+        self.scope().clause = outer;
+        bound
+    }
+
+    pub(super) fn padding_scale<T>(
+        &mut self,
+        allowed: bool,
+        bind: impl FnOnce(&mut Self) -> Result<T>,
+    ) -> Result<T> {
+        let outer = std::mem::replace(&mut self.may_pad_scale, allowed);
+        let bound = bind(self);
+        self.may_pad_scale = outer;
+        bound
+    }
+
+    pub(super) fn scope(&mut self) -> &mut Scope {
+        self.scopes.last_mut().expect("expressions are bound within a scope")
+    }
+
+    /// A column of this query or, failing that, of the nearest enclosing one.
+    pub(super) fn column(&self, parts: &[ast::Ident]) -> Result<Typed> {
+        let mut names = parts.iter().rev().map(crate::identifier);
+        let (name, table) = (names.next().unwrap_or_default(), names.next());
+        for (distance, scope) in self.scopes.iter().rev().enumerate() {
+            match (scope.find(table.as_deref(), &name)?, &table) {
+                (Some(found), _) if distance == 0 => return Ok(found.value()),
+                (Some(found), _) => {
+                    let field = Arc::new(Field::new("", found.sql_type.arrow(), true));
+                    return Ok(Typed::new(
+                        Expr::OuterReferenceColumn(field, found.column.clone()),
+                        found.sql_type,
+                    ));
+                }
+                (None, Some(table)) if scope.has_table(table) => {
+                    return Err(
+                        SqlState::UNDEFINED_COLUMN.error(format!("column {table}.{name} does not exist"))
+                    );
+                }
+                (None, _) => {}
+            }
+        }
+        Err(match table {
+            Some(table) => missing_table(&table),
+            None if self.scopes.iter().any(|scope| scope.has_table(&name)) => {
+                SqlError::unsupported("a whole row as a value")
+            }
+            None => SqlState::UNDEFINED_COLUMN.error(format!("column \"{name}\" does not exist")),
+        })
+    }
+}

@@ -1,0 +1,327 @@
+//! One `SELECT`, in the order of its meaning: `FROM`, `WHERE`, grouping, `HAVING`, windows, set-returning
+//! functions, `DISTINCT`, `ORDER BY`.
+
+use datafusion::logical_expr::{Expr, LogicalPlan, SortExpr, lit};
+
+use super::comparison::sort_key;
+use super::expression::unparenthesized;
+use super::grouping::Grouping;
+use super::nodes;
+use super::query::{Output, Rows, refuse, sorted};
+use super::scope::{Clause, ScopeColumn, missing_table};
+use super::{Planner, Typed};
+use crate::{Result, SqlError, SqlState, SqlType, ast, identifier};
+
+/// Nulls sort as if greatest.
+pub fn sort_by(value: &Typed, item: &ast::OrderByExpr) -> Result<SortExpr> {
+    refuse(&[(item.with_fill.is_some(), "WITH FILL")])?;
+    let ascending = item.options.asc.unwrap_or(true);
+    Ok(sort_key(value)?.sort(ascending, item.options.nulls_first.unwrap_or(!ascending)))
+}
+
+/// The name that PostgreSQL gives a result column that has no alias.
+pub fn column_name(expr: &ast::Expr) -> String {
+    own_name(expr).map_or_else(|| "?column?".to_owned(), |(name, _)| name)
+}
+
+/// A name, and whether it is firm enough to outrank that of an enclosing cast or `CASE`.
+fn own_name(expr: &ast::Expr) -> Option<(String, bool)> {
+    use ast::Expr as Form;
+    let type_name = |data_type: &ast::DataType| {
+        SqlType::from_ast(data_type)
+            .map_or_else(|_| data_type.to_string().to_lowercase(), |known| known.name().to_owned())
+    };
+    let firm = |inner: &ast::Expr| own_name(inner).filter(|(_, firm)| *firm);
+    let name = match expr {
+        Form::Identifier(name) => return Some((identifier(name), true)),
+        Form::CompoundIdentifier(parts) => return Some((identifier(parts.last()?), true)),
+        Form::Function(function) => return Some((crate::name_parts(&function.name).pop()?, true)),
+        Form::Nested(inner) | Form::Collate { expr: inner, .. } => return own_name(inner),
+        Form::CompoundFieldAccess { root, access_chain } => {
+            return own_name(
+                access_chain
+                    .iter()
+                    .rev()
+                    .find_map(|link| if let ast::AccessExpr::Dot(name) = link { Some(name) } else { None })
+                    .unwrap_or(root),
+            );
+        }
+        Form::Cast { expr, data_type, .. } => {
+            return firm(expr).or_else(|| Some((type_name(data_type), false)));
+        }
+        Form::TypedString(typed) => return Some((type_name(&typed.data_type), false)),
+        Form::Interval(_) => return Some(("interval".to_owned(), false)),
+        Form::Case { else_result, .. } => {
+            return else_result.as_deref().and_then(firm).or_else(|| Some(("case".to_owned(), false)));
+        }
+        Form::Subquery(query) => {
+            let mut body = &*query.body;
+            while let ast::SetExpr::SetOperation { left, .. } = body {
+                body = left;
+            }
+            return match body.as_select()?.projection.first()? {
+                ast::SelectItem::UnnamedExpr(inner) => Some((column_name(inner), true)),
+                ast::SelectItem::ExprWithAlias { alias, .. } => Some((identifier(alias), true)),
+                _ => None,
+            };
+        }
+        Form::Exists { negated: false, .. } => "exists",
+        Form::Array(_) => "array",
+        Form::Extract { .. } => "extract",
+        Form::Ceil { .. } => "ceil",
+        Form::Floor { .. } => "floor",
+        Form::Position { .. } => "position",
+        Form::Overlay { .. } => "overlay",
+        Form::AtTimeZone { .. } => "timezone",
+        Form::Substring { shorthand: true, .. } => "substr",
+        Form::Substring { .. } => "substring",
+        Form::Trim { trim_where: Some(ast::TrimWhereField::Leading), .. } => "ltrim",
+        Form::Trim { trim_where: Some(ast::TrimWhereField::Trailing), .. } => "rtrim",
+        Form::Trim { .. } => "btrim",
+        _ => return None,
+    };
+    Some((name.to_owned(), true))
+}
+
+impl From<&ScopeColumn> for Output {
+    fn from(column: &ScopeColumn) -> Output {
+        Output { name: column.name.clone(), value: column.value(), declared: column.declared }
+    }
+}
+
+impl Planner<'_> {
+    pub(super) fn select(&mut self, select: &ast::Select, order: &[ast::OrderByExpr]) -> Result<Rows> {
+        refuse(&[
+            (select.into.is_some(), "SELECT INTO here"),
+            (select.top.is_some(), "TOP"),
+            (select.qualify.is_some(), "QUALIFY"),
+            (select.prewhere.is_some(), "PREWHERE"),
+            (select.exclude.is_some(), "EXCLUDE"),
+            (select.value_table_mode.is_some() || select.select_modifiers.is_some(), "a modifier of SELECT"),
+            (!select.lateral_views.is_empty(), "LATERAL VIEW"),
+            (!select.connect_by.is_empty(), "CONNECT BY"),
+            (
+                !select.cluster_by.is_empty()
+                    || !select.distribute_by.is_empty()
+                    || !select.sort_by.is_empty(),
+                "CLUSTER, DISTRIBUTE or SORT BY",
+            ),
+        ])?;
+        let (plan, mut scope) = self.from(&select.from)?;
+        scope.windows = select.named_window.clone();
+        Ok(self.within(scope, Clause::Results, |planner| planner.select_from(plan, select, order))?.0)
+    }
+
+    fn select_from(
+        &mut self,
+        mut plan: LogicalPlan,
+        select: &ast::Select,
+        order: &[ast::OrderByExpr],
+    ) -> Result<Rows> {
+        // Parameters take their types in the order that PostgreSQL meets them.
+        let mut columns = Vec::new();
+        for item in &select.projection {
+            columns.extend(self.select_item(item)?);
+        }
+        if let Some(condition) = &select.selection {
+            let condition = self.row_condition(condition, "WHERE")?;
+            plan = self.restrict(plan, condition)?;
+        }
+        let having = select
+            .having
+            .as_ref()
+            .map(|having| self.in_clause(Clause::Having, |planner| planner.condition(having, "HAVING")));
+        let having = having.transpose()?;
+        let order_values = order
+            .iter()
+            .map(|item| self.result_or_input(&item.expr, &columns, "ORDER BY"))
+            .collect::<Result<Vec<_>>>()?;
+        let grouping = self.group_by(&select.group_by, &columns)?;
+        let distinct_on = match &select.distinct {
+            Some(ast::Distinct::On(exprs)) => exprs
+                .iter()
+                .map(|expr| self.result_or_input(expr, &columns, "DISTINCT ON"))
+                .collect::<Result<_>>()?,
+            _ => Vec::new(),
+        };
+        if order_values.iter().take(distinct_on.len()).any(|value| !distinct_on.contains(value)) {
+            return Err(SqlState::INVALID_COLUMN_REFERENCE
+                .error("SELECT DISTINCT ON expressions must match initial ORDER BY expressions"));
+        }
+
+        // Every later step rewrites these, so they are kept in one list, with the `HAVING` condition last.
+        let values = || columns.iter().map(|output| &output.value).chain(&order_values).chain(&distinct_on);
+        let types: Vec<SqlType> = values().map(|value| value.sql_type).collect();
+        let mut exprs: Vec<Expr> = values().map(|value| value.expr.clone()).collect();
+        let has_having = having.is_some();
+        exprs.extend(having);
+        if grouping.is_some()
+            || has_having
+            || exprs
+                .iter()
+                .any(|expr| nodes::contains(expr, |part| matches!(part, Expr::AggregateFunction(_))))
+        {
+            plan = self.group(plan, grouping.unwrap_or_default(), &mut exprs)?;
+        }
+        if let Some(having) = exprs.pop_if(|_| has_having) {
+            plan = self.restrict(plan, having)?;
+        }
+        plan = self.join_subqueries(plan, &mut exprs)?;
+        plan = self.compute_windows(plan, &mut exprs)?;
+        plan = self.expand_sets(plan, &mut exprs)?;
+        if select.distinct == Some(ast::Distinct::Distinct) {
+            let (results, keys) = exprs.split_at(columns.len());
+            if keys.iter().any(|key| !results.contains(key) && key.as_literal().is_none()) {
+                return Err(SqlState::INVALID_COLUMN_REFERENCE
+                    .error("for SELECT DISTINCT, ORDER BY expressions must appear in select list"));
+            }
+            let keys = results
+                .iter()
+                .zip(&types)
+                .map(|(expr, &sql_type)| self.known(Typed::new(expr.clone(), sql_type)));
+            let grouping = Grouping::by(keys.collect::<Result<_>>()?);
+            plan = self.group(plan, grouping, &mut exprs)?;
+        } else if exprs.len() > columns.len() && exprs.iter().any(Expr::is_volatile) {
+            plan = self.compute_once(plan, &mut exprs)?;
+        }
+
+        let mut values = exprs.into_iter().zip(types).map(|(expr, sql_type)| Typed::new(expr, sql_type));
+        columns.iter_mut().zip(&mut values).for_each(|(output, value)| output.value = value);
+        let mut keys = order
+            .iter()
+            .zip(&mut values)
+            .map(|(item, value)| sort_by(&value, item))
+            .collect::<Result<Vec<_>>>()?;
+        keys.retain(|key| key.expr.as_literal().is_none());
+        let partition = values.map(|value| sort_key(&value)).collect::<Result<Vec<_>>>()?;
+        if !partition.is_empty() {
+            let (numbered, position) = self.numbered(plan, partition, keys.clone())?;
+            plan = nodes::filter(numbered, vec![Expr::Column(position).eq(lit(1u64))])?;
+        }
+        Ok(Rows { plan: self.sort_columns(plan, keys, &mut columns)?, columns })
+    }
+
+    /// Sorts by columns, so that no key is computed again where sorted streams merge or as a result.
+    fn sort_columns(
+        &mut self,
+        plan: LogicalPlan,
+        mut keys: Vec<SortExpr>,
+        results: &mut [Output],
+    ) -> Result<LogicalPlan> {
+        let (mut added, mut computed) = (Vec::new(), Vec::new());
+        for key in keys.iter_mut().filter(|key| key.expr.try_as_col().is_none()) {
+            let column = self.fresh("order");
+            added.push(nodes::named(key.expr.clone(), &column));
+            computed.push((std::mem::replace(&mut key.expr, Expr::Column(column)), key.expr.clone()));
+        }
+        nodes::rewrite_each(results.iter_mut().map(|output| &mut output.value.expr), |expr| {
+            nodes::substitute(expr, &computed)
+        })?;
+        Ok(sorted(nodes::extend(plan, added)?, keys))
+    }
+
+    /// A volatile result that is also a sort key must have one value for both.
+    fn compute_once(&mut self, plan: LogicalPlan, exprs: &mut [Expr]) -> Result<LogicalPlan> {
+        let volatile = nodes::find_all(exprs.iter().filter(|expr| expr.is_volatile()), |_| true);
+        let pairs: Vec<(Expr, Expr)> =
+            volatile.into_iter().map(|expr| (expr, Expr::Column(self.fresh("once")))).collect();
+        let (mut added, mut seen) = (Vec::new(), Vec::new());
+        for expr in exprs.iter_mut() {
+            if let Some((_, Expr::Column(column))) = pairs.iter().find(|(volatile, _)| volatile == expr) {
+                if !seen.contains(&column) {
+                    added.push(nodes::named(expr.clone(), column));
+                    seen.push(column);
+                }
+                *expr = Expr::Column(column.clone());
+            }
+        }
+        nodes::extend(plan, added)
+    }
+
+    /// A condition on single rows, where no number's scale can show.
+    pub(super) fn row_condition(&mut self, condition: &ast::Expr, clause: &'static str) -> Result<Expr> {
+        self.in_clause(Clause::Plain(clause), |planner| {
+            planner.padding_scale(true, |planner| planner.condition(condition, clause))
+        })
+    }
+
+    pub(super) fn sort_keys(&mut self, order: &[ast::OrderByExpr]) -> Result<Vec<SortExpr>> {
+        order.iter().map(|item| sort_by(&self.bind_known(&item.expr)?, item)).collect()
+    }
+
+    fn select_item(&mut self, item: &ast::SelectItem) -> Result<Vec<Output>> {
+        let (expr, name) = match item {
+            ast::SelectItem::UnnamedExpr(expr) => (expr, column_name(expr)),
+            ast::SelectItem::ExprWithAlias { expr, alias } => (expr, identifier(alias)),
+            ast::SelectItem::Wildcard(options) if options.to_string().is_empty() => {
+                let columns = &self.scope().columns;
+                if columns.is_empty() {
+                    return Err(SqlError::syntax("SELECT * with no tables specified is not valid"));
+                }
+                return Ok(columns
+                    .iter()
+                    .filter(|column| !column.hidden && !column.merged)
+                    .map(Output::from)
+                    .collect());
+            }
+            ast::SelectItem::QualifiedWildcard(
+                ast::SelectItemQualifiedWildcardKind::ObjectName(table),
+                options,
+            ) if options.to_string().is_empty() => {
+                let table = crate::name_parts(table).pop().unwrap_or_default();
+                if !self.scope().has_table(&table) {
+                    return Err(missing_table(&table));
+                }
+                let columns = self
+                    .scope()
+                    .columns
+                    .iter()
+                    .filter(|column| !column.hidden && column.table.as_ref() == Some(&table));
+                return Ok(columns.map(Output::from).collect());
+            }
+            other => return Err(SqlError::unsupported(format!("the result {other}"))),
+        };
+        let value = self.bind(expr)?;
+        let is_declared_column = |column: &datafusion::common::Column| {
+            self.scope().columns.iter().any(|known| known.declared && known.column == *column)
+        };
+        let declared = matches!(unparenthesized(expr), ast::Expr::Cast { .. })
+            || value.expr.try_as_col().is_some_and(is_declared_column);
+        Ok(vec![Output { name, value, declared }])
+    }
+
+    /// An item of `ORDER BY` or the like: a result's position, a result's name, or else an expression.
+    pub(super) fn result_or_input(
+        &mut self,
+        expr: &ast::Expr,
+        results: &[Output],
+        clause: &str,
+    ) -> Result<Typed> {
+        let chosen = match unparenthesized(expr) {
+            ast::Expr::Value(constant) if !matches!(constant.value, ast::Value::Placeholder(_)) => {
+                let position = constant
+                    .to_string()
+                    .parse::<usize>()
+                    .map_err(|_| SqlError::syntax(format!("non-integer constant in {clause}")))?;
+                let missing = || {
+                    SqlState::INVALID_COLUMN_REFERENCE
+                        .error(format!("{clause} position {position} is not in select list"))
+                };
+                Some(results.get(position.wrapping_sub(1)).ok_or_else(missing)?)
+            }
+            ast::Expr::Identifier(name) => {
+                let name = identifier(name);
+                let mut matches = results.iter().filter(|output| output.name == name);
+                let first = matches.next();
+                if matches.any(|other| first.is_some_and(|first| first.value != other.value)) {
+                    return Err(SqlState::AMBIGUOUS_COLUMN.error(format!("{clause} \"{name}\" is ambiguous")));
+                }
+                first
+            }
+            _ => None,
+        };
+        chosen
+            .map_or_else(|| self.bind_known(expr), |output| Ok(output.value.clone()))
+            .and_then(|value| self.known(value))
+    }
+}

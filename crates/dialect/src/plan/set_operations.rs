@@ -1,0 +1,115 @@
+//! `UNION`, `INTERSECT` and `EXCEPT`.
+//!
+//! The last two count each distinct row on either side in one aggregation over both, and repeat it as often
+//! as the counts say. That treats nulls as equal and gives `ALL` its true multiplicities.
+
+use datafusion::logical_expr::{Expr, lit};
+
+use super::grouping::Grouping;
+use super::nodes::{self, named};
+use super::query::{Output, Rows};
+use super::{Planner, Typed};
+use crate::ast::{SetExpr, SetOperator, SetQuantifier};
+use crate::functions::call;
+use crate::{Result, SqlError, SqlType};
+
+impl Planner<'_> {
+    pub(super) fn set_operation(&mut self, body: &SetExpr) -> Result<Rows> {
+        let SetExpr::SetOperation { left, op, set_quantifier, right } = body else {
+            return self.rows_of_body(body, &[]);
+        };
+        let all = match (op, set_quantifier) {
+            (SetOperator::Minus, _)
+            | (_, SetQuantifier::ByName | SetQuantifier::AllByName | SetQuantifier::DistinctByName) => {
+                return Err(SqlError::unsupported(format!("{op} {set_quantifier}").trim_end()));
+            }
+            (_, quantifier) => *quantifier == SetQuantifier::All,
+        };
+        // A chain of like unions is one node, however long.
+        let (mut first, mut later) = (&**left, vec![&**right]);
+        while let SetExpr::SetOperation { left, op: SetOperator::Union, set_quantifier: inner, right } = first
+            && (*op, inner) == (SetOperator::Union, set_quantifier)
+        {
+            later.push(right);
+            first = left;
+        }
+        later.push(first);
+        let mut sides =
+            later.into_iter().rev().map(|side| self.rows_of_body(side, &[])).collect::<Result<Vec<_>>>()?;
+        if sides.iter().any(|side| side.columns.len() != sides[0].columns.len()) {
+            return Err(SqlError::syntax(format!("each {op} query must have the same number of columns")));
+        }
+        if *op == SetOperator::Union {
+            let rows = self.union_all(sides, "UNION")?;
+            return if all { Ok(rows) } else { Ok(self.distinct_rows(rows, Vec::new())?.0) };
+        }
+        for (side, is_left) in sides.iter_mut().zip([true, false]) {
+            side.columns.push(Output {
+                name: "is_left".to_owned(),
+                value: Typed::boolean(lit(is_left)),
+                declared: false,
+            });
+        }
+        let mut rows = self.union_all(sides, &op.to_string())?;
+        let is_left = rows.columns.pop().expect("added above").value.expr;
+        let (rows, counts) = self.distinct_rows(
+            rows,
+            vec![nodes::count_rows(Some(is_left.clone())), nodes::count_rows(Some(!is_left))],
+        )?;
+        let [lefts, rights] = <[Expr; 2]>::try_from(counts).expect("two were asked for");
+        let copies = match (op, all) {
+            (SetOperator::Intersect, false) => {
+                return kept(rows, lefts.gt(lit(0i64)).and(rights.gt(lit(0i64))));
+            }
+            (_, false) => return kept(rows, rights.eq(lit(0i64))),
+            (SetOperator::Intersect, true) => {
+                nodes::case(vec![(lefts.clone().lt(rights.clone()), lefts)], rights)
+            }
+            (_, true) => lefts - rights,
+        };
+        let copy = self.fresh("copy");
+        let numbered = nodes::extend(
+            rows.plan,
+            vec![named(call("integer_series", [lit(1i64), copies, lit(1i64)]), &copy)],
+        )?;
+        Ok(Rows { plan: nodes::unnest(numbered, vec![copy])?, ..rows })
+    }
+
+    fn union_all(&mut self, sides: Vec<Rows>, construct: &str) -> Result<Rows> {
+        let mut columns = Vec::new();
+        for (position, first) in sides[0].columns.iter().enumerate() {
+            let outputs = || sides.iter().map(|side| &side.columns[position]);
+            let sql_type: SqlType =
+                self.common_type(&outputs().map(|output| &output.value).collect::<Vec<_>>(), construct)?;
+            let declared = outputs().all(|output| output.declared && output.value.sql_type == sql_type);
+            columns.push(Output {
+                name: first.name.clone(),
+                value: Typed::new(Expr::Column(self.fresh(&first.name)), sql_type),
+                declared,
+            });
+        }
+        let mut inputs = Vec::new();
+        for side in sides {
+            let exprs = side.columns.into_iter().zip(&columns).map(|(output, common)| {
+                let name = common.value.expr.try_as_col().expect("made above");
+                Ok(named(self.coerce(output.value, common.value.sql_type)?.expr, name))
+            });
+            inputs.push(nodes::project(side.plan, exprs.collect::<Result<_>>()?)?);
+        }
+        Ok(Rows { plan: nodes::union_all(inputs)?, columns })
+    }
+
+    /// One of each row, and the aggregates of its copies.
+    fn distinct_rows(&mut self, mut rows: Rows, aggregates: Vec<Expr>) -> Result<(Rows, Vec<Expr>)> {
+        let keys: Vec<Typed> = rows.columns.iter().map(|output| output.value.clone()).collect();
+        let mut exprs: Vec<Expr> = keys.iter().map(|key| key.expr.clone()).chain(aggregates).collect();
+        let plan = self.group(rows.plan, Grouping::by(keys), &mut exprs)?;
+        let mut exprs = exprs.into_iter();
+        rows.columns.iter_mut().zip(&mut exprs).for_each(|(output, expr)| output.value.expr = expr);
+        Ok((Rows { plan, columns: rows.columns }, exprs.collect()))
+    }
+}
+
+fn kept(rows: Rows, condition: Expr) -> Result<Rows> {
+    Ok(Rows { plan: nodes::filter(rows.plan, vec![condition])?, ..rows })
+}

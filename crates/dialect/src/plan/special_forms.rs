@@ -1,0 +1,285 @@
+//! The functions whose types no fixed signature describes: conditionals, the clock, and those that take any
+//! type or any array.
+
+use datafusion::common::ScalarValue;
+use datafusion::logical_expr::{Expr, Operator, lit};
+
+use super::casts::{Coercion, can_cast};
+use super::literals::array_of;
+use super::nodes::{self, case, text, witness};
+use super::overloads::{no_function, no_operator};
+use super::{Planner, Typed};
+use crate::functions::{Field, call};
+use crate::{Result, SqlError, SqlType, ast};
+
+impl Planner<'_> {
+    pub(super) fn case(
+        &mut self,
+        operand: Option<&ast::Expr>,
+        branches: &[ast::CaseWhen],
+        otherwise: Option<&ast::Expr>,
+    ) -> Result<Typed> {
+        let operand = operand.map(|operand| self.bind_known(operand)).transpose()?;
+        if branches.len() > 1 && operand.as_ref().is_some_and(|operand| operand.expr.is_volatile()) {
+            return self.case_by_value(operand.expect("checked above"), branches, otherwise);
+        }
+        let mut conditions = Vec::new();
+        for ast::CaseWhen { condition, .. } in branches {
+            conditions.push(match &operand {
+                Some(operand) => self
+                    .bind(condition)
+                    .and_then(|choice| self.compare(operand.clone(), Operator::Eq, choice))?,
+                None => self.condition(condition, "CASE/WHEN")?,
+            });
+        }
+        let (otherwise, results, sql_type) = self.case_results(branches, otherwise)?;
+        Ok(Typed::new(case(conditions.into_iter().zip(results).collect(), otherwise), sql_type))
+    }
+
+    /// Evaluates the operand once, as `CASE floor(random() * 3) WHEN ..` needs.
+    fn case_by_value(
+        &mut self,
+        operand: Typed,
+        branches: &[ast::CaseWhen],
+        otherwise: Option<&ast::Expr>,
+    ) -> Result<Typed> {
+        let values =
+            [vec![operand], self.bind_all(branches.iter().map(|branch| &branch.condition))?].concat();
+        let (values, common) = self.unify(values, "CASE")?;
+        let mut keys =
+            values.into_iter().map(|value| super::comparison::key(&Typed::new(value, common)).map(Box::new));
+        let (otherwise, results, sql_type) = self.case_results(branches, otherwise)?;
+        let operand = keys.next().transpose()?;
+        let branches =
+            keys.zip(results).map(|(key, result)| Ok((key?, Box::new(result)))).collect::<Result<_>>()?;
+        Ok(Typed::new(
+            Expr::Case(datafusion::logical_expr::Case::new(operand, branches, Some(Box::new(otherwise)))),
+            sql_type,
+        ))
+    }
+
+    /// `ELSE` comes first, as it does in PostgreSQL's choice of a type.
+    fn case_results(
+        &mut self,
+        branches: &[ast::CaseWhen],
+        otherwise: Option<&ast::Expr>,
+    ) -> Result<(Expr, Vec<Expr>, SqlType)> {
+        let mut results =
+            vec![otherwise.map_or(Ok(Typed::null(SqlType::Unknown)), |otherwise| self.bind(otherwise))?];
+        results.extend(self.bind_all(branches.iter().map(|branch| &branch.result))?);
+        let (mut results, sql_type) = self.unify(results, "CASE")?;
+        Ok((results.remove(0), results, sql_type))
+    }
+
+    pub(super) fn concatenation(&mut self, operands: Vec<Typed>) -> Result<Typed> {
+        let types: Vec<SqlType> =
+            operands.iter().map(|operand| self.refreshed(operand.clone()).sql_type).collect();
+        if let Some(&array) = types.iter().find(|sql_type| sql_type.element().is_some()) {
+            let as_array = |operand: Typed| match operand.sql_type {
+                SqlType::Unknown | SqlType::Array(_) => {
+                    self.coerce(operand, array).map(|operand| operand.expr)
+                }
+                _ => self
+                    .coerce(operand, array.element().unwrap_or(array))
+                    .map(|item| array_of(vec![item.expr], item.sql_type).expr),
+            };
+            return Ok(Typed::new(
+                call("array_followed_by", operands.into_iter().map(as_array).collect::<Result<Vec<_>>>()?),
+                array,
+            ));
+        }
+        if let Some(result) = self.overloaded("concatenate", &operands)? {
+            return Ok(result);
+        }
+        if !types.iter().any(|&sql_type| can_cast(sql_type, SqlType::Text, Coercion::Implicit)) {
+            return Err(no_operator("||", &operands));
+        }
+        let texts = operands
+            .into_iter()
+            .map(|operand| self.cast(operand, SqlType::Text, Coercion::Explicit))
+            .collect::<Result<Vec<_>>>()?;
+        self.call("concatenate", &texts)
+    }
+
+    fn now(&mut self, sql_type: SqlType) -> Result<Typed> {
+        self.momentary = true;
+        let now = ScalarValue::TimestampMicrosecond(Some(self.context.now), Some("+00:00".into()));
+        self.cast(Typed::constant(now, SqlType::TimestampTz), sql_type, Coercion::Explicit)
+    }
+
+    pub(super) fn special_form(&mut self, name: &str, arguments: &[Typed]) -> Result<Option<Typed>> {
+        let upper = || name.to_ascii_uppercase();
+        Ok(Some(match (name, arguments) {
+            ("coalesce", [_, ..]) => {
+                let (mut values, sql_type) = self.unify(arguments.to_vec(), &upper())?;
+                let last = values.pop().expect("there is at least one");
+                Typed::new(
+                    case(
+                        values.into_iter().map(|value| (value.clone().is_not_null(), value)).collect(),
+                        last,
+                    ),
+                    sql_type,
+                )
+            }
+            ("nullif", [value, unwanted]) => self.null_if(value, unwanted)?,
+            ("greatest" | "least", [_, ..]) => self.extreme(arguments.to_vec(), &upper())?,
+
+            ("now" | "current_timestamp" | "transaction_timestamp", []) => self.now(SqlType::TimestampTz)?,
+            ("localtimestamp", []) => self.now(SqlType::Timestamp)?,
+            ("current_date", []) => self.now(SqlType::Date)?,
+            ("localtime", []) => self.now(SqlType::Time)?,
+            ("statement_timestamp", []) => {
+                self.momentary = true;
+                let now = Some(chrono::Utc::now().timestamp_micros());
+                Typed::constant(
+                    ScalarValue::TimestampMicrosecond(now, Some("+00:00".into())),
+                    SqlType::TimestampTz,
+                )
+            }
+            ("age", [earlier]) => {
+                let today = self.now(SqlType::Date)?;
+                self.call("age", &[today, earlier.clone()])?
+            }
+            ("extract", [field, source]) => self.extract(field, source.clone())?,
+            ("date_part", [field, source]) => {
+                let source = if source.sql_type == SqlType::Date {
+                    self.coerce(source.clone(), SqlType::Timestamp)?
+                } else {
+                    source.clone()
+                };
+                let exact = self.extract(field, source)?;
+                self.coerce(exact, SqlType::Float8)?
+            }
+
+            ("concat" | "concat_ws" | "format", [_, ..]) => {
+                let mut texts = if name == "concat" { vec![text("")] } else { Vec::new() };
+                for argument in arguments {
+                    texts.push(self.padded(argument.clone())?);
+                }
+                Typed::new(
+                    call(if name == "format" { "format_texts" } else { "join_texts" }, texts),
+                    SqlType::Text,
+                )
+            }
+            ("octet_length", [value @ Typed { sql_type: SqlType::Char(_), .. }]) => {
+                Typed::new(call("octet_length_text", [self.padded(value.clone())?]), SqlType::Int4)
+            }
+            ("pg_typeof", [value]) => {
+                Typed::new(text(value.sql_type.unconstrained().to_string()), SqlType::Text)
+            }
+            ("num_nulls" | "num_nonnulls", [_, ..]) => {
+                let mut counts = Vec::new();
+                for argument in arguments {
+                    let is_null = self.known(argument.clone())?.expr.is_null();
+                    counts
+                        .push(call("cast_bool_int4", [if name == "num_nulls" { is_null } else { !is_null }]));
+                }
+                Typed::new(
+                    crate::balanced(counts, &|left, right| call("add_int4_int4", [left, right]))
+                        .unwrap_or(lit(0)),
+                    SqlType::Int4,
+                )
+            }
+            ("generate_series" | "unnest" | "regexp_split_to_table" | "string_to_table", _) => {
+                self.set_in_select_list(name, arguments)?
+            }
+            ("grouping", [_, ..]) => self.grouping(arguments)?,
+            (_, [array, rest @ ..]) if array.sql_type.element().is_some() => {
+                return self.array_function(name, array, rest);
+            }
+            _ => return Ok(None),
+        }))
+    }
+
+    /// The result has the first argument's type, after any promotion that the comparison needed.
+    fn null_if(&mut self, value: &Typed, unwanted: &Typed) -> Result<Typed> {
+        let equal = self.compare(value.clone(), Operator::Eq, unwanted.clone())?;
+        let (ours, theirs) = (self.refreshed(value.clone()).sql_type, unwanted.sql_type.unconstrained());
+        let sql_type = match ours {
+            SqlType::Unknown if theirs != SqlType::Unknown => theirs,
+            SqlType::Unknown | SqlType::Varchar(_) => SqlType::Text,
+            _ if ours.is_integer() && theirs == SqlType::Numeric => super::casts::decimal(19, 0),
+            _ if ours.is_number() && !ours.is_float() && theirs.is_float() => SqlType::Float8,
+            _ => ours,
+        };
+        Ok(Typed::new(
+            case(vec![(equal, lit(sql_type.null()))], self.coerce(value.clone(), sql_type)?.expr),
+            sql_type,
+        ))
+    }
+
+    /// The first value that no later one beats. Nulls are passed over.
+    fn extreme(&mut self, values: Vec<Typed>, name: &str) -> Result<Typed> {
+        let (values, sql_type) = self.unify(values, name)?;
+        let greatest = name == "GREATEST";
+        if sql_type.can_be_key() {
+            let function = if greatest {
+                datafusion::functions::core::greatest()
+            } else {
+                datafusion::functions::core::least()
+            };
+            return Ok(Typed::new(function.call(values), sql_type));
+        }
+        let mut branches = Vec::new();
+        for (position, value) in values.iter().enumerate() {
+            let mut unbeaten = vec![value.clone().is_not_null()];
+            for later in &values[position + 1..] {
+                let operator = if greatest { Operator::Gt } else { Operator::Lt };
+                unbeaten.push(
+                    self.compare(
+                        Typed::new(later.clone(), sql_type),
+                        operator,
+                        Typed::new(value.clone(), sql_type),
+                    )?
+                    .is_not_true(),
+                );
+            }
+            branches.push((nodes::all(unbeaten), value.clone()));
+        }
+        Ok(Typed::new(case(branches, lit(sql_type.null())), sql_type))
+    }
+
+    fn extract(&mut self, field: &Typed, source: Typed) -> Result<Typed> {
+        use SqlType::{Date, Interval, Time, Timestamp, TimestampTz};
+        if !matches!(source.sql_type, Date | Time | Timestamp | TimestampTz | Interval) {
+            return Err(no_function("extract", &[field.clone(), source]));
+        }
+        let name = field
+            .text()
+            .ok_or_else(|| SqlError::unsupported("a field of a date that is not named by a constant"))?;
+        let sql_type = Field::parse(name, source.sql_type)?.result_type(source.sql_type);
+        Ok(Typed::new(
+            call(
+                "extract_field",
+                [text(name.to_ascii_lowercase()), source.expr, self.zone(), witness(sql_type)],
+            ),
+            sql_type,
+        ))
+    }
+
+    fn array_function(&mut self, name: &str, array: &Typed, rest: &[Typed]) -> Result<Option<Typed>> {
+        let size = || call("array_size", [array.expr.clone()]);
+        Ok(Some(match (name, rest) {
+            ("cardinality", []) => Typed::new(size(), SqlType::Int4),
+            ("array_length" | "array_upper" | "array_lower", [dimension]) => {
+                let exists =
+                    self.coerce(dimension.clone(), SqlType::Int4)?.expr.eq(lit(1)).and(size().gt(lit(0)));
+                let bound = if name == "array_lower" { lit(1) } else { size() };
+                Typed::new(case(vec![(exists, bound)], lit(SqlType::Int4.null())), SqlType::Int4)
+            }
+            ("array_cat", [other]) => self.concatenation(vec![array.clone(), other.clone()])?,
+            ("array_append", [item]) => {
+                let item = self.coerce(item.clone(), array.sql_type.element().unwrap_or(SqlType::Text))?;
+                self.concatenation(vec![array.clone(), item])?
+            }
+            ("array_to_string", [delimiter]) => {
+                let texts = self.cast(array.clone(), SqlType::TEXT_ARRAY, Coercion::Explicit)?.expr;
+                Typed::new(
+                    call("array_joined", [texts, self.coerce(delimiter.clone(), SqlType::Text)?.expr]),
+                    SqlType::Text,
+                )
+            }
+            _ => return Ok(None),
+        }))
+    }
+}

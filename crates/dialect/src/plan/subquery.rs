@@ -1,0 +1,387 @@
+//! Subqueries in expressions, each of which becomes a join.
+//!
+//! A subquery is bound where it is met, and stands in its expression as a marker until the rows that the
+//! expression is computed over are planned. There are two markers. *Exists* asks whether any row passes a
+//! test; *value* gives an expression over the only row. `IN`, `ANY` and `ALL` are made of these:
+//!
+//! ```text
+//! x IN (S)  =  exists(S where x = y)  OR  (NULL AND exists(S where (x = y) IS NULL))
+//! ```
+//!
+//! As a whole condition of `WHERE`, *exists* is a semi-join or anti-join. Anywhere else it is a count.
+
+use std::sync::Arc;
+
+use datafusion::common::tree_node::{Transformed, TreeNode};
+use datafusion::common::{DFSchema, ScalarValue};
+use datafusion::functions_aggregate::array_agg::array_agg_udaf;
+use datafusion::logical_expr::expr::AggregateFunction;
+use datafusion::logical_expr::utils::split_conjunction_owned;
+use datafusion::logical_expr::{Aggregate, Expr, ExprSchemable, JoinType, Limit, LogicalPlan, Operator, lit};
+
+use super::decorrelate::{is_correlated, localized};
+use super::grouping::{not_grouped, representative};
+use super::nodes::{self, named};
+use super::query::{Output, Rows};
+use super::scope::Clause;
+use super::{Planner, Typed};
+use crate::functions::{self, call};
+use crate::{Result, SqlError, SqlType, ast};
+
+/// Each takes the subquery's number and an expression over its rows.
+const EXISTS: &str = "subquery_exists";
+const VALUE: &str = "subquery_value";
+
+fn marker(name: &str, number: usize, argument: Expr) -> Expr {
+    functions::named(name).unfolded(vec![lit(number as u64), argument])
+}
+
+fn as_marker(expr: &Expr) -> Option<(&str, usize, &Expr)> {
+    let Expr::ScalarFunction(call) = expr else { return None };
+    match (call.name(), call.args.as_slice()) {
+        (name @ (EXISTS | VALUE), [Expr::Literal(ScalarValue::UInt64(Some(number)), _), argument]) => {
+            Some((name, *number as usize, argument))
+        }
+        _ => None,
+    }
+}
+
+pub fn has_subquery(expr: &Expr) -> bool {
+    nodes::contains(expr, |part| as_marker(part).is_some())
+}
+
+impl Planner<'_> {
+    fn subquery(&mut self, query: &ast::Query) -> Result<Rows> {
+        if self.scope().clause == Clause::SingleRow {
+            return Err(SqlError::unsupported("a subquery here"));
+        }
+        self.rows_of_query(query, &[])
+    }
+
+    fn remember(&mut self, rows: Rows) -> usize {
+        self.subqueries.push(rows);
+        self.subqueries.len() - 1
+    }
+
+    pub(super) fn exists(&mut self, query: &ast::Query) -> Result<Expr> {
+        let rows = self.subquery(query)?;
+        for output in &rows.columns {
+            self.known(output.value.clone())?;
+        }
+        Ok(marker(EXISTS, self.remember(rows), lit(true)))
+    }
+
+    pub(super) fn scalar_subquery(&mut self, query: &ast::Query) -> Result<Typed> {
+        let mut values = self.row_subquery(query)?;
+        values
+            .pop()
+            .filter(|_| values.is_empty())
+            .ok_or_else(|| SqlError::syntax("subquery must return only one column"))
+    }
+
+    pub(super) fn row_subquery(&mut self, query: &ast::Query) -> Result<Vec<Typed>> {
+        let Rows { plan, columns } = self.subquery(query)?;
+        let mut values =
+            columns.into_iter().map(|output| self.known(output.value)).collect::<Result<Vec<_>>>()?;
+        let plan = match is_one_aggregated_row(&plan) {
+            true => plan,
+            false => {
+                let aggregates = values.iter().map(representative).chain([nodes::count_rows(None)]).collect();
+                let (plan, mut results) = self.aggregate_node(plan, Vec::new(), aggregates)?;
+                let count = results.pop().expect("added above");
+                values
+                    .iter_mut()
+                    .zip(results)
+                    .for_each(|(value, result)| value.expr = call("only_row", [result, count.clone()]));
+                plan
+            }
+        };
+        Ok(values.into_iter().map(|value| self.value_of(plan.clone(), value)).collect())
+    }
+
+    /// `value` is over `plan`, which is an aggregation without keys.
+    fn value_of(&mut self, plan: LogicalPlan, value: Typed) -> Typed {
+        let sql_type = value.sql_type;
+        let number = self
+            .remember(Rows { plan, columns: vec![Output { name: String::new(), value, declared: false }] });
+        Typed::new(marker(VALUE, number, nodes::witness(sql_type)), sql_type)
+    }
+
+    /// `ARRAY (query)`, in the query's order.
+    pub(super) fn array_subquery(&mut self, query: &ast::Query) -> Result<Typed> {
+        let Rows { plan, columns } = self.subquery(query)?;
+        let Ok([output]) = <[Output; 1]>::try_from(columns) else {
+            return Err(SqlError::syntax("subquery must return only one column"));
+        };
+        let (element, order) = (self.element(output.value)?, super::decorrelate::order_of(&plan));
+        let gathered =
+            AggregateFunction::new_udf(array_agg_udaf(), vec![element.expr], false, None, order, None);
+        let (plan, mut results) =
+            self.aggregate_node(plan, Vec::new(), vec![Expr::AggregateFunction(gathered)])?;
+        let sql_type = element.sql_type.array();
+        Ok(self.value_of(
+            plan,
+            Typed::new(nodes::coalesce(results.remove(0), nodes::witness(sql_type)), sql_type),
+        ))
+    }
+
+    /// `left operator ANY (query)`.
+    pub(super) fn any_row(
+        &mut self,
+        left: &ast::Expr,
+        operator: Operator,
+        query: &ast::Query,
+    ) -> Result<Expr> {
+        let (lefts, rows) = (self.fields(left)?, self.subquery(query)?);
+        if lefts.len() != rows.columns.len() {
+            return Err(SqlError::syntax(format!(
+                "subquery has too {} columns",
+                if lefts.len() < rows.columns.len() { "many" } else { "few" }
+            )));
+        }
+        super::query::refuse(&[(
+            lefts.iter().any(|left| left.expr.is_volatile()),
+            "comparing a volatile value with a subquery's rows",
+        )])?;
+        let rows = self.projected(rows)?;
+        let rights: Vec<Typed> = rows.columns.iter().map(|output| output.value.clone()).collect();
+        let test = self.compare_rows(lefts.clone(), operator, rights.clone())?;
+        let number = self.remember(rows);
+        let unknown = match (lefts.as_slice(), rights.as_slice()) {
+            // Asked as two questions of the subquery alone, this needs no join of every row with every other.
+            ([left], [right]) => {
+                let any_is_null = marker(EXISTS, number, right.expr.clone().is_null());
+                any_is_null.or(self.known(left.clone())?.expr.is_null().and(marker(
+                    EXISTS,
+                    number,
+                    lit(true),
+                )))
+            }
+            _ => marker(EXISTS, number, test.clone().is_null()),
+        };
+        Ok(marker(EXISTS, number, test).or(unknown.and(lit(SqlType::Bool.null()))))
+    }
+
+    /// Keeps the rows for which `condition` is true. Tests without subqueries come first.
+    pub(super) fn restrict(&mut self, plan: LogicalPlan, condition: Expr) -> Result<LogicalPlan> {
+        if !has_subquery(&condition) {
+            return nodes::filter(plan, vec![condition]);
+        }
+        let mut tests = Vec::new();
+        tests_of_truth(condition, true, &mut tests);
+        let (with_subqueries, plain) = tests.into_iter().partition(has_subquery);
+        let mut plan = nodes::filter(plan, plain)?;
+        let mut remaining = Vec::new();
+        for test in Vec::into_iter(with_subqueries) {
+            let (kind, question) = if let Expr::Not(inner) = &test {
+                (JoinType::LeftAnti, &**inner)
+            } else {
+                (JoinType::LeftSemi, &test)
+            };
+            match as_marker(question) {
+                Some((EXISTS, number, passes))
+                    if !has_subquery(passes) && self.depends_on(question, plan.schema()) =>
+                {
+                    let candidates = self.candidates(number, passes, plan.schema())?;
+                    let (candidates, mut conditions) = self.decorrelate(candidates, &plan)?;
+                    let candidates = self.isolated(candidates, &mut conditions)?;
+                    plan = nodes::join(plan, candidates, kind, conditions)?;
+                }
+                _ => remaining.push(test),
+            }
+        }
+        let plan = self.join_subqueries(plan, &mut remaining)?;
+        nodes::filter(plan, remaining)
+    }
+
+    /// Whether a marker's answer varies with the columns of `outer`.
+    fn depends_on(&self, marked: &Expr, outer: &DFSchema) -> bool {
+        nodes::contains(marked, |part| match (part, as_marker(part)) {
+            (Expr::Column(column), _) => outer.has_column(column),
+            (_, Some((_, number, _))) => {
+                let Rows { plan, columns } = &self.subqueries[number];
+                is_correlated(plan, outer)
+                    || columns.iter().any(|output| super::decorrelate::refers_to(&output.value.expr, outer))
+            }
+            _ => false,
+        })
+    }
+
+    /// The subquery's rows that pass a test, which may name the columns of `outer`.
+    fn candidates(&self, number: usize, passes: &Expr, outer: &DFSchema) -> Result<LogicalPlan> {
+        let plan = self.subqueries[number].plan.clone();
+        let passes = nodes::replace(passes.clone(), |part| match part {
+            Expr::Column(column) if outer.has_column(column) => {
+                Ok(Some(Expr::OuterReferenceColumn(part.to_field(outer)?.1, column.clone())))
+            }
+            _ => Ok(None),
+        })?;
+        nodes::filter(
+            plan,
+            split_conjunction_owned(passes).into_iter().filter(|test| *test != lit(true)).collect(),
+        )
+    }
+
+    /// Joins to `plan` each subquery that `exprs` mark, and puts its answer in the marker's place.
+    pub(super) fn join_subqueries(&mut self, plan: LogicalPlan, exprs: &mut [Expr]) -> Result<LogicalPlan> {
+        let (mut plan, mut answers) = (plan, Vec::<(Expr, Expr)>::new());
+        let mut answer = |part: Expr| {
+            if as_marker(&part).is_none() {
+                return Ok(Transformed::no(part));
+            }
+            if let Some((_, known)) = answers.iter().find(|(question, _)| *question == part) {
+                return Ok(Transformed::yes(known.clone()));
+            }
+            let found = self.answer(&mut plan, &part)?;
+            answers.push((part, found.clone()));
+            Ok(Transformed::yes(found))
+        };
+        nodes::rewrite_each(exprs.iter_mut().filter(|expr| has_subquery(expr)), |expr| {
+            Ok(expr.transform_up(&mut answer)?.data)
+        })?;
+        Ok(plan)
+    }
+
+    /// For an outer join's condition, whose subqueries must be answered on one side before the join.
+    pub(super) fn join_subqueries_to_either(
+        &mut self,
+        mut left: LogicalPlan,
+        mut right: LogicalPlan,
+        conditions: &mut [Expr],
+    ) -> Result<(LogicalPlan, LogicalPlan)> {
+        for marked in nodes::find_all(conditions.iter(), |part| as_marker(part).is_some()) {
+            let side =
+                match (self.depends_on(&marked, left.schema()), self.depends_on(&marked, right.schema())) {
+                    (true, true) => {
+                        return Err(SqlError::unsupported(
+                            "a subquery that refers to both sides of an outer join's condition",
+                        ));
+                    }
+                    (true, false) => &mut left,
+                    (false, _) => &mut right,
+                };
+            let mut answer = [marked.clone()];
+            *side = self.join_subqueries(side.clone(), &mut answer)?;
+            let pair = [(marked, answer[0].clone())];
+            nodes::rewrite_each(conditions.iter_mut(), |condition| nodes::substitute(condition, &pair))?;
+        }
+        Ok((left, right))
+    }
+
+    fn answer(&mut self, outer: &mut LogicalPlan, marked: &Expr) -> Result<Expr> {
+        let (name, number, argument) = as_marker(marked).expect("the caller found a marker");
+        self.check_references(number, outer)?;
+        let (plan, value) = if name == VALUE {
+            (self.subqueries[number].plan.clone(), self.subqueries[number].columns[0].value.expr.clone())
+        } else {
+            if let Expr::IsNull(tested) = argument
+                && tested.try_as_col().is_some()
+                && !tested.nullable(self.subqueries[number].plan.schema()).unwrap_or(true)
+            {
+                return Ok(lit(false));
+            }
+            let mut candidates = self.candidates(number, argument, outer.schema())?;
+            if !nodes::plan_contains(&candidates, |part| matches!(part, Expr::OuterReferenceColumn(..))) {
+                candidates = LogicalPlan::Limit(Limit {
+                    skip: None,
+                    fetch: Some(Box::new(lit(1i64))),
+                    input: Arc::new(candidates),
+                });
+            }
+            let (plan, mut results) =
+                self.aggregate_node(candidates, Vec::new(), vec![nodes::count_rows(None)])?;
+            (plan, results.remove(0).gt(lit(0i64)))
+        };
+        let (aggregate, mut value) = beneath_projections(plan, value)?;
+        let (right, mut exprs, kind) =
+            if is_correlated(&LogicalPlan::Aggregate(aggregate.clone()), outer.schema()) {
+                let (right, conditions) = self.decorrelate_aggregate(&aggregate, outer)?;
+                value = nodes::substitute(value, &super::decorrelate::counts_as_zero(&aggregate))?;
+                (right, conditions, JoinType::Left)
+            } else {
+                (LogicalPlan::Aggregate(aggregate), Vec::new(), JoinType::Inner)
+            };
+        exprs.push(value);
+        let right = self.isolated(right, &mut exprs)?;
+        let value = localized(exprs.pop().expect("added above"), outer.schema())?;
+        *outer = nodes::join(outer.clone(), right, kind, exprs)?;
+        Ok(value)
+    }
+
+    /// After grouping, a subquery may refer only to the columns that were grouped by.
+    fn check_references(&self, number: usize, outer: &LogicalPlan) -> Result<()> {
+        let Some(scope) = self.scopes.last() else { return Ok(()) };
+        let is_grouped = outer.exists(|node| Ok(matches!(node, LogicalPlan::Aggregate(_))))?;
+        let lost = scope
+            .columns
+            .iter()
+            .map(|known| &known.column)
+            .filter(|column| is_grouped && !outer.schema().has_column(column));
+        for column in lost {
+            if nodes::plan_contains(
+                &self.subqueries[number].plan,
+                |part| matches!(part, Expr::OuterReferenceColumn(_, named) if named == column),
+            ) {
+                return Err(not_grouped(column));
+            }
+        }
+        Ok(())
+    }
+
+    /// Only the columns that `exprs` use, under fresh names, so that one subquery can be joined more than once.
+    fn isolated(&mut self, plan: LogicalPlan, exprs: &mut [Expr]) -> Result<LogicalPlan> {
+        let used = nodes::find_all(exprs.iter(), |part| {
+            part.try_as_col().is_some_and(|column| plan.schema().has_column(column))
+        });
+        let fresh: Vec<_> = used.iter().map(|_| self.fresh("subquery")).collect();
+        let pairs: Vec<(Expr, Expr)> =
+            used.iter().cloned().zip(fresh.iter().cloned().map(Expr::Column)).collect();
+        nodes::rewrite_each(exprs, |expr| nodes::substitute(expr, &pairs))?;
+        nodes::project(plan, used.into_iter().zip(&fresh).map(|(expr, column)| named(expr, column)).collect())
+    }
+}
+
+/// Splits a condition into tests that all pass exactly when it is `wanted`, and not null or the opposite.
+fn tests_of_truth(condition: Expr, wanted: bool, tests: &mut Vec<Expr>) {
+    let is_or_null = |right: &Expr| matches!(right, Expr::BinaryExpr(and) if and.op == Operator::And && *and.right == lit(SqlType::Bool.null()));
+    match condition {
+        Expr::Not(inner) => tests_of_truth(*inner, !wanted, tests),
+        Expr::BinaryExpr(or) if wanted && or.op == Operator::Or && is_or_null(&or.right) => {
+            tests_of_truth(*or.left, true, tests)
+        }
+        Expr::BinaryExpr(and)
+            if !wanted && and.op == Operator::And && *and.right == lit(SqlType::Bool.null()) =>
+        {
+            tests_of_truth(*and.left, false, tests);
+        }
+        Expr::BinaryExpr(both) if both.op == if wanted { Operator::And } else { Operator::Or } => {
+            tests_of_truth(*both.left, wanted, tests);
+            tests_of_truth(*both.right, wanted, tests);
+        }
+        other => tests.push(if wanted { other } else { !other }),
+    }
+}
+
+fn is_one_aggregated_row(plan: &LogicalPlan) -> bool {
+    match plan {
+        LogicalPlan::Projection(projection) => is_one_aggregated_row(&projection.input),
+        LogicalPlan::Aggregate(aggregate) => aggregate.group_expr.is_empty(),
+        _ => false,
+    }
+}
+
+/// The aggregation under a plan of one aggregated row, and `value` in terms of its results.
+fn beneath_projections(mut plan: LogicalPlan, mut value: Expr) -> Result<(Aggregate, Expr)> {
+    while let LogicalPlan::Projection(projection) = &plan {
+        let pairs: Vec<_> = nodes::columns_of(&plan)
+            .into_iter()
+            .zip(projection.expr.iter().cloned().map(Expr::unalias))
+            .collect();
+        value = nodes::substitute(value, &pairs)?;
+        plan = projection.input.as_ref().clone();
+    }
+    let LogicalPlan::Aggregate(aggregate) = plan else {
+        return Err(SqlError::internal("a subquery's value was not aggregated"));
+    };
+    Ok((aggregate, value))
+}

@@ -1,0 +1,229 @@
+//! Functions that return sets, in `FROM` and in the select list. Each is an array that is then unnested,
+//! except a constant series of integers, which streams and so may be of any length.
+
+use std::sync::Arc;
+
+use arrow::datatypes::{DataType, Field, Schema};
+use datafusion::common::ScalarValue;
+use datafusion::datasource::provider_as_source;
+use datafusion::functions_table::generate_series::{GenSeriesArgs, GenerateSeriesTable};
+use datafusion::logical_expr::{Expr, LogicalPlan, lit};
+
+use super::casts::Coercion;
+use super::from::Source;
+use super::nodes::{self, named, text};
+use super::overloads::no_function;
+use super::query::{Output, Rows};
+use super::scope::{Clause, Scope};
+use super::{Planner, Relation, RelationColumn, Typed};
+use crate::functions::call;
+use crate::{Result, SqlError, SqlType, ast};
+
+/// An array, and the type of its elements as they are held and as they are to be given.
+struct Set {
+    array: Expr,
+    held: SqlType,
+    given: SqlType,
+}
+
+impl Planner<'_> {
+    /// The arrays of a set-returning function, to be unnested side by side; none if it is not one.
+    fn sets(&mut self, name: &str, arguments: &[Typed]) -> Result<Vec<Set>> {
+        let of_array = |array: Typed| {
+            let element = array.sql_type.element().ok_or_else(|| no_function(name, arguments))?;
+            Ok(Set { array: array.expr, held: element, given: element })
+        };
+        match (name, arguments) {
+            ("unnest", [_, ..]) => {
+                arguments.iter().map(|array| of_array(self.refreshed(array.clone()))).collect()
+            }
+            ("regexp_split_to_table" | "string_to_table", _) => {
+                Ok(vec![of_array(self.call(&name.replace("table", "array"), arguments)?)?])
+            }
+            ("generate_series", [_, _] | [_, _, _]) => {
+                let (function, held, given, bounds) = self.series(arguments)?;
+                Ok(vec![Set { array: call(function, bounds), held, given }])
+            }
+            ("generate_series" | "unnest", _) => Err(no_function(name, arguments)),
+            _ => Ok(Vec::new()),
+        }
+    }
+
+    /// The function that makes the series, its element types as in [`Set`], and its arguments.
+    fn series(&mut self, arguments: &[Typed]) -> Result<(&'static str, SqlType, SqlType, Vec<Expr>)> {
+        use SqlType::{Date, Int2, Int4, Int8, Interval, Numeric, Timestamp, TimestampTz};
+        let is_temporal =
+            arguments.iter().any(|bound| matches!(bound.sql_type, Date | Timestamp | TimestampTz | Interval));
+        let alike: Vec<&Typed> = arguments.iter().take(if is_temporal { 2 } else { 3 }).collect();
+        let common = self
+            .common_type(&alike, "generate_series")
+            .map_err(|_| no_function("generate_series", arguments))?;
+        let (function, held, given) = match (common.unconstrained(), arguments.len()) {
+            (Timestamp, 3) => ("time_series", Timestamp, Timestamp),
+            (Date | TimestampTz | SqlType::Text, 3) if is_temporal => {
+                ("time_series", TimestampTz, TimestampTz)
+            }
+            (Int2 | Int4, _) => ("integer_series", Int8, Int4),
+            (Int8, _) => ("integer_series", Int8, Int8),
+            (Numeric, _) => ("numeric_series", Numeric, Numeric),
+            _ => return Err(no_function("generate_series", arguments)),
+        };
+        let step = arguments.get(2).cloned().unwrap_or(Typed::new(lit(1), Int4));
+        let mut bounds = Vec::new();
+        for bound in &arguments[..2] {
+            let bound = self.coerce(bound.clone(), given)?;
+            bounds.push(self.coerce(bound, held)?.expr);
+        }
+        let step = self.coerce(step, if is_temporal { Interval } else { given })?;
+        bounds.push(if is_temporal { step.expr } else { self.coerce(step, held)?.expr });
+        bounds.extend(is_temporal.then(|| if held == Timestamp { text("UTC") } else { self.zone() }));
+        Ok((function, held, given, bounds))
+    }
+
+    pub(super) fn table_function(
+        &mut self,
+        name: &[String],
+        arguments: &[&ast::Expr],
+        with_ordinality: bool,
+        alias: Option<&ast::TableAlias>,
+    ) -> Result<Source> {
+        let bind = |planner: &mut Self| planner.bind_all(arguments.iter().copied());
+        let (arguments, _) = self.within(Scope::default(), Clause::Plain("functions in FROM"), bind)?;
+        let function = name.last().map_or("", String::as_str);
+        let sets = self.sets(function, &arguments)?;
+        let constants: Option<Vec<_>> = arguments
+            .iter()
+            .map(|argument| Some((argument.expr.as_literal()?.clone(), argument.sql_type)))
+            .collect();
+        if let (true, Some(constants)) = (sets.is_empty(), constants)
+            && let Some(relation) = self.catalog.table_function(name, &constants)?
+        {
+            super::query::refuse(&[(with_ordinality, "WITH ORDINALITY here")])?;
+            self.momentary = true;
+            return self.relation(relation, function);
+        }
+        let (plan, values) =
+            match (sets.len(), self.streamed_series(function, &arguments)?.filter(|_| !with_ordinality)) {
+                (_, Some(series)) => series,
+                (0, _) => {
+                    let (mut value, _) = self.within(Scope::default(), Clause::Plain("FROM"), |planner| {
+                        planner.scalar_call(&name.join(".").replace("pg_catalog.", ""), arguments)
+                    })?;
+                    super::query::refuse(&[(with_ordinality, "WITH ORDINALITY here")])?;
+                    (
+                        self.join_subqueries(nodes::one_row(), std::slice::from_mut(&mut value.expr))?,
+                        vec![value],
+                    )
+                }
+                _ => self.unnested(sets, with_ordinality)?,
+            };
+        // A function of one column lends it the table's alias.
+        let count = values.len() - usize::from(with_ordinality);
+        let column = alias
+            .filter(|_| count == 1)
+            .map_or_else(|| function.to_owned(), |alias| crate::identifier(&alias.name));
+        let names = std::iter::repeat_n(column, count).chain(["ordinality".to_owned()]);
+        let columns =
+            names.zip(values).map(|(name, value)| Output { name, value, declared: false }).collect();
+        self.derived(Rows { plan, columns }, Some(function))
+    }
+
+    fn streamed_series(
+        &mut self,
+        function: &str,
+        arguments: &[Typed],
+    ) -> Result<Option<(LogicalPlan, Vec<Typed>)>> {
+        if function != "generate_series" {
+            return Ok(None);
+        }
+        let (_, _, given, bounds) = self.series(arguments)?;
+        let whole = |bound: &Expr| {
+            if let Some(&ScalarValue::Int64(whole)) = bound.as_literal() { whole } else { None }
+        };
+        let Some(&[start, end, step @ (..=-1 | 1..)]) =
+            bounds.iter().map(whole).collect::<Option<Vec<_>>>().as_deref()
+        else {
+            return Ok(None);
+        };
+        if (i128::from(end) - i128::from(start)) / i128::from(step) < STREAM_FROM {
+            return Ok(None);
+        }
+        let schema = Arc::new(Schema::new(vec![Field::new("value", DataType::Int64, false)]));
+        let table = GenerateSeriesTable::new(
+            schema,
+            GenSeriesArgs::Int64Args { start, end, step, include_end: true, name: "generate_series" },
+        );
+        let columns =
+            vec![RelationColumn { name: "value".to_owned(), sql_type: SqlType::Int8, hidden: false }];
+        let relation =
+            Relation::Table { source: provider_as_source(Arc::new(table)), columns, primary_key: Vec::new() };
+        let (plan, scope) = self.relation(relation, function)?;
+        Ok(Some((plan, vec![self.cast(scope.columns[0].value(), given, Coercion::Explicit)?])))
+    }
+
+    fn unnested(&mut self, sets: Vec<Set>, with_ordinality: bool) -> Result<(LogicalPlan, Vec<Typed>)> {
+        let (mut values, mut ordinals) = (Vec::new(), Vec::new());
+        for set in sets {
+            ordinals.push(element_of(call("array_ordinals", [set.array.clone()])));
+            values.push(self.cast(
+                Typed::new(element_of(set.array), set.held),
+                set.given,
+                Coercion::Explicit,
+            )?);
+        }
+        values.extend(
+            ordinals
+                .into_iter()
+                .reduce(nodes::coalesce)
+                .filter(|_| with_ordinality)
+                .map(|ordinal| Typed::new(ordinal, SqlType::Int8)),
+        );
+        let mut exprs: Vec<Expr> = values.iter().map(|value| value.expr.clone()).collect();
+        let plan = self.join_subqueries(nodes::one_row(), &mut exprs)?;
+        let plan = self.expand_sets(plan, &mut exprs)?;
+        Ok((
+            plan,
+            exprs.into_iter().zip(values).map(|(expr, value)| Typed::new(expr, value.sql_type)).collect(),
+        ))
+    }
+
+    pub(super) fn set_in_select_list(&mut self, name: &str, arguments: &[Typed]) -> Result<Typed> {
+        let clause = self.scope().clause;
+        if clause != Clause::Results {
+            return Err(SqlError::unsupported(format!("a set-returning function in {}", clause.name())));
+        }
+        let Ok([set]) = <[Set; 1]>::try_from(self.sets(name, arguments)?) else {
+            return Err(no_function(name, arguments));
+        };
+        self.cast(Typed::new(element_of(set.array), set.held), set.given, Coercion::Explicit)
+    }
+
+    /// Unnests, side by side, the arrays whose elements `exprs` use.
+    pub(super) fn expand_sets(&mut self, plan: LogicalPlan, exprs: &mut [Expr]) -> Result<LogicalPlan> {
+        let is_set = |part: &Expr| matches!(part, Expr::Unnest(_));
+        let (mut arrays, mut columns, mut pairs) = (Vec::new(), Vec::new(), Vec::new());
+        for set in nodes::find_all(exprs.iter(), is_set) {
+            let (Expr::Unnest(unnest), column) = (&set, self.fresh("element")) else { continue };
+            super::query::refuse(&[(
+                nodes::contains(&unnest.expr, is_set),
+                "a set-returning function within another",
+            )])?;
+            arrays.push(named((*unnest.expr).clone(), &column));
+            columns.push(column.clone());
+            pairs.push((set, Expr::Column(column)));
+        }
+        if pairs.is_empty() {
+            return Ok(plan);
+        }
+        nodes::rewrite_each(exprs, |expr| nodes::substitute(expr, &pairs))?;
+        nodes::unnest(nodes::extend(plan, arrays)?, columns)
+    }
+}
+
+/// A shorter series is cheaper as an array, whose length the optimiser need not guess.
+const STREAM_FROM: i128 = 1000;
+
+/// Stands for each element in turn, until [`Planner::expand_sets`] replaces it.
+fn element_of(array: Expr) -> Expr {
+    Expr::Unnest(datafusion::logical_expr::expr::Unnest::new(array))
+}

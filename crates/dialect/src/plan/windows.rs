@@ -1,0 +1,290 @@
+//! Window definitions and functions, and the plan nodes that compute them.
+
+use std::sync::Arc;
+
+use datafusion::common::{Column, ScalarValue};
+use datafusion::functions_window::{all_default_window_functions, row_number::row_number_udwf};
+use datafusion::logical_expr::expr::WindowFunction;
+use datafusion::logical_expr::{
+    Expr, LogicalPlan, SortExpr, WindowFrame, WindowFrameBound, WindowFrameUnits, WindowFunctionDefinition,
+    cast, lit,
+};
+
+use super::casts::Coercion;
+use super::comparison::sort_key;
+use super::overloads::no_function;
+use super::{Planner, Typed, nodes};
+use crate::{Result, SqlError, SqlState, SqlType, ast, identifier};
+
+pub fn is_window_function(name: &str) -> bool {
+    "row_number rank dense_rank percent_rank cume_dist ntile lag lead first_value last_value nth_value"
+        .split(' ')
+        .any(|known| known == name)
+}
+
+#[derive(Clone)]
+pub struct Window {
+    partition: Vec<Expr>,
+    order: Vec<SortExpr>,
+    frame: WindowFrame,
+}
+
+impl Window {
+    pub fn over(
+        &self,
+        function: WindowFunctionDefinition,
+        arguments: Vec<Expr>,
+        filter: Option<Expr>,
+    ) -> Expr {
+        let mut call = WindowFunction::new(function, arguments);
+        call.params.partition_by = self.partition.clone();
+        call.params.order_by = self.order.clone();
+        call.params.window_frame = self.frame.clone();
+        call.params.filter = filter.map(Box::new);
+        call.into()
+    }
+}
+
+fn misuse(message: impl Into<String>) -> SqlError {
+    SqlState::WINDOWING_ERROR.error(message)
+}
+
+impl Planner<'_> {
+    /// The specification, with whatever it inherits from a named window among the first `visible`.
+    fn complete_window(&mut self, mut spec: ast::WindowSpec, visible: usize) -> Result<ast::WindowSpec> {
+        let Some(name) = spec.window_name.take().as_ref().map(identifier) else { return Ok(spec) };
+        let position = self
+            .scope()
+            .windows
+            .iter()
+            .take(visible)
+            .position(|definition| identifier(&definition.0) == name);
+        let position = position
+            .ok_or_else(|| SqlState::UNDEFINED_OBJECT.error(format!("window \"{name}\" does not exist")))?;
+        let base = match self.scope().windows[position].1.clone() {
+            ast::NamedWindowExpr::WindowSpec(base) => self.complete_window(base, position)?,
+            ast::NamedWindowExpr::NamedWindow(other) => {
+                self.complete_window(reference_to(other), position)?
+            }
+        };
+        let changes = !spec.order_by.is_empty() || spec.window_frame.is_some();
+        if !spec.partition_by.is_empty()
+            || (!spec.order_by.is_empty() && !base.order_by.is_empty())
+            || (changes && base.window_frame.is_some())
+        {
+            return Err(misuse(format!("cannot override a clause of window \"{name}\"")));
+        }
+        Ok(ast::WindowSpec {
+            order_by: [base.order_by, spec.order_by].concat(),
+            window_frame: spec.window_frame.or(base.window_frame),
+            ..base
+        })
+    }
+
+    pub(super) fn window(&mut self, over: &ast::WindowType) -> Result<Window> {
+        let spec = match over {
+            ast::WindowType::WindowSpec(spec) => spec.clone(),
+            ast::WindowType::NamedWindow(name) => reference_to(name.clone()),
+        };
+        let spec = self.complete_window(spec, usize::MAX)?;
+        let partition =
+            spec.partition_by.iter().map(|expr| sort_key(&self.bind_known(expr)?)).collect::<Result<_>>()?;
+        let mut order = self.sort_keys(&spec.order_by)?;
+        let written = spec.window_frame.unwrap_or_default();
+        let (start, end) =
+            (written.start_bound, written.end_bound.unwrap_or(ast::WindowFrameBound::CurrentRow));
+        let place = |bound: &ast::WindowFrameBound| match bound {
+            ast::WindowFrameBound::Preceding(offset) => i32::from(offset.is_some()),
+            ast::WindowFrameBound::CurrentRow => 2,
+            ast::WindowFrameBound::Following(offset) => 4 - i32::from(offset.is_some()),
+        };
+        let places = (place(&start), place(&end));
+        if places.0 == 4 || places.1 == 0 || places.0 > places.1 {
+            return Err(misuse("a frame cannot end before it starts"));
+        }
+        let has_offset = places.0 % 2 == 1 || places.1 % 2 == 1;
+        let (units, offset_type) = match (written.units, spec.order_by.as_slice()) {
+            (ast::WindowFrameUnits::Rows, _) => (WindowFrameUnits::Rows, None),
+            (ast::WindowFrameUnits::Groups, []) => {
+                return Err(misuse("GROUPS mode requires an ORDER BY clause"));
+            }
+            (ast::WindowFrameUnits::Range, [key]) if has_offset => {
+                let (measure, offset_type) = self.range_measure(&key.expr)?;
+                order[0].expr = measure;
+                (WindowFrameUnits::Range, Some(offset_type))
+            }
+            (ast::WindowFrameUnits::Range, _) if has_offset => {
+                return Err(misuse(
+                    "RANGE with offset PRECEDING/FOLLOWING requires exactly one ORDER BY column",
+                ));
+            }
+            // With no order, every row is a peer of every other.
+            (_, []) => return Ok(Window { partition, order, frame: WindowFrame::new(None) }),
+            // Without an offset a range is a number of peer groups, which needs no arithmetic on the key.
+            _ if places == (0, 4) => return Ok(Window { partition, order, frame: WindowFrame::new(None) }),
+            _ => (WindowFrameUnits::Groups, None),
+        };
+        let frame = WindowFrame::new_bounds(
+            units,
+            self.frame_bound(&start, offset_type)?,
+            self.frame_bound(&end, offset_type)?,
+        );
+        Ok(Window { partition, order, frame })
+    }
+
+    /// The sort key in a type that DataFusion can add an offset to, and the offset's type.
+    fn range_measure(&mut self, key: &ast::Expr) -> Result<(Expr, SqlType)> {
+        let key = self.bind_known(key)?;
+        let (measure, offset) = match key.sql_type {
+            SqlType::Int2 | SqlType::Int4 | SqlType::Int8 => (SqlType::Int8, SqlType::Int8),
+            SqlType::Float4 | SqlType::Float8 => (SqlType::Float8, SqlType::Float8),
+            SqlType::Decimal { .. } => (key.sql_type, key.sql_type),
+            SqlType::Date | SqlType::Timestamp => (SqlType::Timestamp, SqlType::Interval),
+            SqlType::TimestampTz if self.context.time_zone.is_fixed() => {
+                (SqlType::Timestamp, SqlType::Interval)
+            }
+            other => return Err(SqlError::unsupported(format!("RANGE with an offset over type {other}"))),
+        };
+        Ok((self.cast(key, measure, Coercion::Explicit)?.expr, offset))
+    }
+
+    fn frame_bound(
+        &mut self,
+        bound: &ast::WindowFrameBound,
+        range_type: Option<SqlType>,
+    ) -> Result<WindowFrameBound> {
+        let mut offset = |written: &Option<Box<ast::Expr>>| -> Result<ScalarValue> {
+            let Some(written) = written else { return Ok(ScalarValue::UInt64(None)) };
+            let (given, sql_type) = (self.bind(written)?, range_type.unwrap_or(SqlType::Int8));
+            let scale = |sql_type| super::casts::digits(sql_type).map(|(_, scale)| scale);
+            let is_rounded =
+                range_type.is_some() && scale(sql_type).is_some() && scale(given.sql_type) > scale(sql_type);
+            let value = self.cast(given, sql_type, Coercion::Assignment)?;
+            let value = value.expr.as_literal().filter(|value| !value.is_null() && !is_rounded);
+            let value = value.ok_or_else(|| {
+                SqlError::unsupported("a frame offset that is not a constant of the key's type")
+            })?;
+            if *value < ScalarValue::new_default(&sql_type.arrow())? {
+                return Err(
+                    SqlState::INVALID_PRECEDING_OR_FOLLOWING_SIZE.error("frame offset must not be negative")
+                );
+            }
+            Ok(if range_type.is_some() {
+                value.clone()
+            } else {
+                value.cast_to(&arrow::datatypes::DataType::UInt64)?
+            })
+        };
+        Ok(match bound {
+            ast::WindowFrameBound::CurrentRow => WindowFrameBound::CurrentRow,
+            ast::WindowFrameBound::Preceding(written) => WindowFrameBound::Preceding(offset(written)?),
+            ast::WindowFrameBound::Following(written) => WindowFrameBound::Following(offset(written)?),
+        })
+    }
+
+    pub(super) fn window_function(
+        &mut self,
+        name: &str,
+        arguments: Vec<Typed>,
+        window: &Window,
+    ) -> Result<Typed> {
+        let function = all_default_window_functions()
+            .into_iter()
+            .find(|function| function.name() == name)
+            .expect("DataFusion has it");
+        let over = |arguments| window.over(function.clone().into(), arguments, None);
+        let whole = |expr, sql_type: SqlType| Typed::new(cast(expr, sql_type.arrow()), sql_type);
+        Ok(match (name, arguments.as_slice()) {
+            ("row_number" | "rank" | "dense_rank", []) => whole(over(Vec::new()), SqlType::Int8),
+            ("percent_rank" | "cume_dist", []) => Typed::new(over(Vec::new()), SqlType::Float8),
+            ("ntile", [buckets]) => whole(over(vec![self.constant_count(name, buckets)?]), SqlType::Int4),
+            ("first_value" | "last_value" | "lag" | "lead", [value]) => {
+                let value = self.known(value.clone())?;
+                Typed::new(over(vec![value.expr]), value.sql_type)
+            }
+            ("nth_value" | "lag" | "lead", [value, count]) => {
+                let value = self.known(value.clone())?;
+                Typed::new(over(vec![value.expr, self.constant_count(name, count)?]), value.sql_type)
+            }
+            ("lag" | "lead", [value, count, default]) => {
+                // DataFusion takes only a constant default, so whether the row exists is asked separately.
+                let (count, (values, sql_type)) = (
+                    self.constant_count(name, count)?,
+                    self.unify(vec![value.clone(), default.clone()], name)?,
+                );
+                let [value, default] = <[Expr; 2]>::try_from(values).expect("two were given");
+                let exists = over(vec![value.clone().is_null(), count.clone()]).is_not_null();
+                Typed::new(nodes::case(vec![(exists, over(vec![value, count]))], default), sql_type)
+            }
+            _ => return Err(no_function(name, &arguments)),
+        })
+    }
+
+    fn constant_count(&mut self, name: &str, count: &Typed) -> Result<Expr> {
+        let count = self.coerce(count.clone(), SqlType::Int4)?;
+        match count.expr {
+            Expr::Literal(ScalarValue::Int32(Some(..=0)), _) if matches!(name, "ntile" | "nth_value") => {
+                Err(SqlState::new(if name == "ntile" { "22014" } else { "22016" })
+                    .error(format!("argument of {name} must be greater than zero")))
+            }
+            Expr::Literal(ScalarValue::Int32(Some(count)), _) => Ok(lit(i64::from(count))),
+            Expr::Placeholder(_) => Ok(self.coerce(count, SqlType::Int8)?.expr),
+            _ => Err(SqlError::unsupported(format!("{name} with a count that is not a constant"))),
+        }
+    }
+
+    /// Computes the window functions in `exprs`, with one node for each distinct partitioning and order.
+    pub(super) fn compute_windows(
+        &mut self,
+        mut plan: LogicalPlan,
+        exprs: &mut [Expr],
+    ) -> Result<LogicalPlan> {
+        let mut calls = nodes::find_all(exprs.iter(), |part| matches!(part, Expr::WindowFunction(_)));
+        let arrangement = |call: &Expr| match call {
+            Expr::WindowFunction(call) => {
+                Some((call.params.partition_by.clone(), call.params.order_by.clone()))
+            }
+            _ => None,
+        };
+        let mut computed = Vec::new();
+        while let Some(first) = calls.first().map(arrangement) {
+            let mut named = Vec::new();
+            for call in calls.extract_if(.., |call| arrangement(call) == first) {
+                let column = self.fresh("window");
+                named.push(nodes::named(call.clone(), &column));
+                computed.push((call, Expr::Column(column)));
+            }
+            plan = window_node(plan, named)?;
+        }
+        if !computed.is_empty() {
+            nodes::rewrite_each(exprs, |expr| nodes::substitute(expr, &computed))?;
+        }
+        Ok(plan)
+    }
+
+    /// Adds each row's position within its partition, as an unsigned integer from one.
+    pub(super) fn numbered(
+        &mut self,
+        plan: LogicalPlan,
+        partition: Vec<Expr>,
+        order: Vec<SortExpr>,
+    ) -> Result<(LogicalPlan, Column)> {
+        let (window, column) =
+            (Window { partition, order, frame: WindowFrame::new(None) }, self.fresh("position"));
+        let call = window.over(row_number_udwf().into(), Vec::new(), None);
+        Ok((window_node(plan, vec![nodes::named(call, &column)])?, column))
+    }
+}
+
+pub fn window_node(input: LogicalPlan, calls: Vec<Expr>) -> Result<LogicalPlan> {
+    Ok(LogicalPlan::Window(datafusion::logical_expr::Window::try_new(calls, Arc::new(input))?))
+}
+
+fn reference_to(name: ast::Ident) -> ast::WindowSpec {
+    ast::WindowSpec {
+        window_name: Some(name),
+        partition_by: Vec::new(),
+        order_by: Vec::new(),
+        window_frame: None,
+    }
+}
