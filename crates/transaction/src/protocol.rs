@@ -120,7 +120,7 @@ pub enum Request {
         checker: Option<TransactionId>,
         after: Timestamp,
         upto: Timestamp,
-        reads: Vec<(Arc<TableShape>, Vec<Filter>)>,
+        reads: Vec<TableReads>,
     },
     Size(TableId),
 }
@@ -175,6 +175,7 @@ pub struct RangeRequest {
     pub range: Range,
 }
 
+pub type TableReads = (Arc<TableShape>, Vec<Filter>);
 pub type TableEdits = (Arc<TableShape>, Vec<(Statement, Edit)>);
 
 #[derive(Debug, Serialize, Deserialize)]

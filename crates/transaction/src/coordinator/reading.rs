@@ -13,7 +13,7 @@ use understudy_rows::{Filter, Key, Row, TableId, TableShape};
 
 use super::Transaction;
 use crate::Result;
-use crate::protocol::{Answer, LockMode, ReadView, Request};
+use crate::protocol::{Answer, LockMode, ReadView, Request, TableReads};
 use crate::router::unexpected;
 
 /// Past this many distinct reads of one table, it counts as read whole.
@@ -38,8 +38,8 @@ impl Reads {
         }
     }
 
-    fn by_slice(&self, layout: &Layout) -> BTreeMap<SliceId, Vec<(Arc<TableShape>, Vec<Filter>)>> {
-        let mut slices = BTreeMap::<SliceId, Vec<(Arc<TableShape>, Vec<Filter>)>>::new();
+    fn by_slice(&self, layout: &Layout) -> BTreeMap<SliceId, Vec<TableReads>> {
+        let mut slices = BTreeMap::<SliceId, Vec<TableReads>>::new();
         for (shape, filters) in self.0.values() {
             for filter in filters {
                 for slice in layout.slices_for_filter(shape, filter) {

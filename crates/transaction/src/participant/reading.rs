@@ -19,7 +19,7 @@ use understudy_rows::{Filter, Key, TableId, TableShape, rows_of};
 use understudy_storage::TableView;
 
 use super::visit::{FEW_KEYS, Visit};
-use crate::protocol::{Answer, Fate, Home, ReadView};
+use crate::protocol::{Answer, Fate, Home, ReadView, TableReads};
 use crate::router::GIVE_UP_AFTER;
 use crate::{Result, TransactionError};
 
@@ -75,7 +75,7 @@ impl Visit<'_> {
         checker: Option<TransactionId>,
         after: Timestamp,
         upto: Timestamp,
-        reads: Vec<(Arc<TableShape>, Vec<Filter>)>,
+        reads: Vec<TableReads>,
     ) -> Result<Answer> {
         let reader =
             Reader { view: ReadView { snapshot: upto, own: None }, transaction: checker, is_check: true };
