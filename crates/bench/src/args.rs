@@ -18,7 +18,15 @@ use crate::profile::Profile;
 #[derive(Debug, clap::Args)]
 pub struct Args {
     #[command(subcommand)]
-    pub(crate) workload: Workload,
+    pub(crate) command: Command,
+}
+
+#[derive(Debug, clap::Subcommand)]
+pub enum Command {
+    #[command(flatten)]
+    Workload(Box<Workload>),
+    /// Record what clients send and get back while nodes fail, and check the record against each promise.
+    Faults(Box<crate::faults::Options>),
 }
 
 #[derive(Debug, clap::Subcommand)]
@@ -72,7 +80,7 @@ enum ProfileName {
     Box,
 }
 
-#[derive(Debug, clap::Args)]
+#[derive(Clone, Debug, clap::Args)]
 #[command(next_help_heading = "Server (by default, a temporary Understudy system)")]
 pub struct TargetOptions {
     /// A running server, Understudy or PostgreSQL. Repeat for several gateways.
@@ -309,7 +317,8 @@ mod tests {
 
     fn is_accepted(line: &str) -> bool {
         let words = ["bench"].into_iter().chain(line.split(' '));
-        Bench::try_parse_from(words).is_ok_and(|bench| bench.args.workload.plan().is_ok())
+        let command = Bench::try_parse_from(words).map(|bench| bench.args.command);
+        matches!(command, Ok(Command::Workload(workload)) if workload.plan().is_ok())
     }
 
     #[test]

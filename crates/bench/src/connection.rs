@@ -5,17 +5,18 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use foldhash::HashMap;
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use tokio_postgres::types::ToSql;
-use tokio_postgres::{Client, Config, NoTls, Row, SimpleQueryMessage, SimpleQueryRow, Statement};
+use tokio_postgres::{Client, Config, Row, SimpleQueryMessage, SimpleQueryRow, Statement};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::error::{BenchError, Failure};
 use crate::sql::{Parameter, Prepared};
+use crate::tls::Tls;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(30);
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Engine {
     Understudy,
@@ -28,33 +29,47 @@ pub struct Server {
     /// One for each gateway. Connections take them in turn, so a reconnection tries another.
     addresses: Vec<Config>,
     next_address: AtomicUsize,
+    tls: Tls,
 }
 
 impl Server {
     pub async fn identify(urls: &[String]) -> Result<Arc<Self>, BenchError> {
         let addresses: Result<Vec<Config>, _> = urls.iter().map(|url| url.parse()).collect();
-        let addresses = addresses.map_err(BenchError::sql("understand the server's URL"))?;
+        let mut addresses = addresses.map_err(BenchError::sql("understand the server's URL"))?;
+        if let Ok(password) = std::env::var("PGPASSWORD") {
+            for address in addresses.iter_mut().filter(|address| address.get_password().is_none()) {
+                address.password(&password);
+            }
+        }
+        let tls = Tls::from_environment().map_err(BenchError::io("use the authority in PGSSLROOTCERT"))?;
         let first = addresses
             .first()
             .ok_or_else(|| BenchError::Options("there is no address to connect to".into()))?;
-        let link = Link::open(first).await.map_err(BenchError::sql("connect to the server"))?;
+        let link = Link::open(first, &tls).await.map_err(BenchError::sql("connect to the server"))?;
         let reply =
             link.client.simple_query("SELECT version()").await.map_err(BenchError::sql("ask the version"))?;
         let version = rows_of(reply).first().and_then(|row| row.get(0)).unwrap_or_default().to_owned();
         let engine = if version.contains("Understudy") { Engine::Understudy } else { Engine::Postgres };
-        Ok(Arc::new(Self { engine, version, addresses, next_address: AtomicUsize::new(0) }))
+        Ok(Arc::new(Self { engine, version, addresses, next_address: AtomicUsize::new(0), tls }))
     }
 
     pub async fn connect(self: &Arc<Self>) -> Result<Connection, BenchError> {
-        let mut connection = Connection { server: self.clone(), reads_only: false, link: None };
+        let mut connection = self.connect_later();
         connection.link().await.map_err(BenchError::sql("connect to the server"))?;
         Ok(connection)
+    }
+
+    /// A connection that opens at its first request.
+    pub fn connect_later(self: &Arc<Self>) -> Connection {
+        Connection { server: self.clone(), reads_only: false, gateway: 0, link: None }
     }
 }
 
 pub struct Connection {
     server: Arc<Server>,
     reads_only: bool,
+    /// Which of the server's addresses was tried last.
+    pub gateway: usize,
     link: Option<Link>,
 }
 
@@ -67,8 +82,8 @@ struct Link {
 }
 
 impl Link {
-    async fn open(address: &Config) -> Result<Self, Failure> {
-        let connecting = tokio::time::timeout(CONNECT_TIMEOUT, address.connect(NoTls));
+    async fn open(address: &Config, tls: &Tls) -> Result<Self, Failure> {
+        let connecting = tokio::time::timeout(CONNECT_TIMEOUT, address.connect(tls.clone()));
         let (client, socket) = connecting.await.map_err(|_| Failure::Timeout(CONNECT_TIMEOUT))??;
         Ok(Self {
             client,
@@ -84,10 +99,9 @@ impl Connection {
         let link = match self.link.take() {
             Some(link) => link,
             None => {
-                let Server { addresses, next_address, engine, .. } = &*self.server;
-                let link =
-                    Link::open(&addresses[next_address.fetch_add(1, Ordering::Relaxed) % addresses.len()])
-                        .await?;
+                let Server { addresses, next_address, engine, tls, .. } = &*self.server;
+                self.gateway = next_address.fetch_add(1, Ordering::Relaxed) % addresses.len();
+                let link = Link::open(&addresses[self.gateway], tls).await?;
                 if *engine == Engine::Postgres {
                     link.client.batch_execute(&postgres_session(self.reads_only)).await?;
                 }

@@ -24,6 +24,8 @@ pub enum BenchError {
     WrongAnswers { count: usize, first: String },
     #[error("{count} requests failed; the first: {first}")]
     FailedRequests { count: usize, first: String },
+    #[error("{count} breaches of the promises; the first: {first}")]
+    BrokenPromises { count: usize, first: String },
     #[error("interrupted")]
     Interrupted,
 }

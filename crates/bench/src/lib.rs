@@ -10,6 +10,8 @@
 //! 4. `check` explains every answer from that record, and compares the tables with it.
 //! 5. `report` gives the waits, for people, as JSON, or as a plot.
 //!
+//! `faults` is a run of another kind, which measures little and checks the system's promises under failure.
+//!
 //! [`run`] is the whole of `understudy bench`. [`demo`] has the pieces of a short, friendly run.
 
 mod args;
@@ -18,6 +20,7 @@ mod connection;
 pub mod demo;
 mod drive;
 mod error;
+mod faults;
 mod feed;
 mod grocery;
 mod parallel;
@@ -30,6 +33,7 @@ mod sql;
 mod target;
 #[cfg(test)]
 mod tests;
+mod tls;
 mod totals;
 
 use std::sync::Arc;
@@ -37,7 +41,7 @@ use std::sync::Arc;
 use tokio::signal::unix::{SignalKind, signal};
 
 pub use self::args::Args;
-use self::args::Workload;
+use self::args::{Command, Workload};
 use self::connection::Server;
 pub use self::error::{BenchError, Failure};
 use self::grocery::Grocery;
@@ -47,7 +51,10 @@ use self::target::Target;
 
 /// Runs one workload and prints its report. Fails if any answer was wrong or any request failed.
 pub async fn run(args: Args) -> Result<(), BenchError> {
-    interruptible(run_workload(args.workload)).await
+    match args.command {
+        Command::Workload(workload) => interruptible(run_workload(*workload)).await,
+        Command::Faults(options) => interruptible(faults::run(&options)).await,
+    }
 }
 
 async fn run_workload(workload: Workload) -> Result<(), BenchError> {

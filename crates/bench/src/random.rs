@@ -30,6 +30,8 @@ pub enum Purpose {
     Feed,
     Queries,
     Arrivals,
+    Clients,
+    Faults,
 }
 
 /// A stream of random values, named by a seed, a purpose and a position.
@@ -54,6 +56,10 @@ impl Random {
 
     pub fn within(&mut self, range: RangeInclusive<i32>) -> i32 {
         range.start() + self.below((range.end() - range.start() + 1) as u64) as i32
+    }
+
+    pub fn pick<'a, T>(&mut self, choices: &'a [T]) -> &'a T {
+        &choices[self.below(choices.len() as u64) as usize]
     }
 
     /// Uniform in `[0, 1)`.

@@ -10,6 +10,7 @@ use clap::Parser;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 
+use crate::args::Command;
 use crate::connection::Server;
 use crate::grocery::Grocery;
 use crate::grocery::load::load;
@@ -39,7 +40,9 @@ async fn run_through_proxy(workload: &str, trick: Trick) -> Report {
         "bench {workload} --postgres --seed 4 --stores 20 --products 700 --sale-lines 40000 --analysts 3 \
          --feeders 4 --warm-up 0s --quiet"
     );
-    let workload = Bench::parse_from(line.split_whitespace()).args.workload;
+    let Command::Workload(workload) = Bench::parse_from(line.split_whitespace()).args.command else {
+        panic!("{line} is no workload")
+    };
     let (options, plan) = (workload.options(), workload.plan().unwrap());
     let target = Target::open(options, &plan, |_| {}).await.unwrap();
     let data = Arc::new(DataSet::new(Grocery::new(options.size().unwrap(), options.seed())));
@@ -48,7 +51,7 @@ async fn run_through_proxy(workload: &str, trick: Trick) -> Report {
 
     let port = target.urls[0].parse::<tokio_postgres::Config>().unwrap().get_ports()[0];
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-    let url = format!("postgresql://postgres@{}/postgres", listener.local_addr().unwrap());
+    let url = format!("postgresql://postgres@{}/postgres?sslmode=disable", listener.local_addr().unwrap());
     tokio::spawn(async move {
         let commits = Arc::new(AtomicU32::new(0));
         while let Ok((client, _)) = listener.accept().await {

@@ -151,6 +151,7 @@ mod tests {
             state: "serving".into(),
             cluster,
             leader,
+            ..Node::default()
         };
         let council = (0..3).map(|index| node(format!("council-{index}"), "council", None, Some(index == 2)));
         let workers = (0..8).map(|index| node(format!("worker-{index}"), "worker", Some(index / 4), None));

@@ -13,10 +13,11 @@ use tempfile::TempDir;
 
 use self::postgres::Postgres;
 pub use self::system::{Node, System};
-use crate::args::Options;
+use crate::args::{Options, TargetOptions};
 use crate::connection::Server;
 use crate::drive::plan::Plan;
 use crate::error::BenchError;
+use crate::grocery::Size;
 
 pub struct Target {
     pub urls: Vec<String>,
@@ -27,19 +28,30 @@ pub struct Target {
 
 impl Target {
     pub async fn open(options: &Options, plan: &Plan, say: impl Fn(&str)) -> Result<Self, BenchError> {
-        let target = &options.target;
+        let connections = plan.connections() + options.loaders();
+        Self::sized(&options.target, options.profile().workers, options.size()?, connections, say).await
+    }
+
+    /// The sizes are those of a temporary server, should one be needed.
+    pub async fn sized(
+        target: &TargetOptions,
+        usual_workers: u32,
+        size: Size,
+        connections: u32,
+        say: impl Fn(&str),
+    ) -> Result<Self, BenchError> {
         if !target.url.is_empty() {
             return Ok(Self { urls: target.url.clone(), system: None, postgres: None });
         }
         if target.postgres {
             say("Starting PostgreSQL and its standby");
-            let postgres = Postgres::start(target, options.size()?, plan.connections() + options.loaders())?;
+            let postgres = Postgres::start(target, size, connections)?;
             return Ok(Self { urls: vec![postgres.url()], system: None, postgres: Some(postgres) });
         }
         let system = match &target.dir {
             Some(dir) => System::running(dir, target.program.as_deref())?,
             None => {
-                let workers = target.workers.unwrap_or(options.profile().workers);
+                let workers = target.workers.unwrap_or(usual_workers);
                 say(&format!("Starting Understudy with {workers} workers"));
                 System::temporary(target, workers)?
             }

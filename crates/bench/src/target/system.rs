@@ -25,11 +25,12 @@ pub struct Status {
     pub nodes: Vec<Node>,
 }
 
-#[derive(Deserialize)]
+#[derive(Clone, Default, Deserialize)]
 pub struct Node {
     pub name: String,
     pub role: String,
     pub pid: Option<i32>,
+    pub dir: PathBuf,
     pub state: String,
     pub cluster: Option<u32>,
     pub leader: Option<bool>,
@@ -81,6 +82,18 @@ impl System {
         let mut start = self.command("start");
         start.args(nodes);
         parallel::aside(move || output(&mut start)).await.map(drop)
+    }
+
+    /// Fails unless the two copies of every slice agree.
+    pub async fn check(&self) -> Result<(), BenchError> {
+        let mut check = self.command("check");
+        parallel::aside(move || output(&mut check)).await.map(drop)
+    }
+
+    /// Leaves a temporary system's files and logs behind when it is stopped, and says where.
+    pub fn keep_files(&mut self) -> &Path {
+        self.temporary.iter_mut().for_each(|parent| parent.disable_cleanup(true));
+        &self.dir
     }
 
     fn command(&self, verb: &str) -> Command {
