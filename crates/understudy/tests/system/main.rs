@@ -3,7 +3,9 @@
 mod access;
 mod clients;
 mod commands;
+mod copy;
 mod protocol;
+mod sessions;
 mod sql;
 mod support;
 mod workloads;

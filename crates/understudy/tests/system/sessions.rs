@@ -1,0 +1,99 @@
+//! What sessions see of each other, and statements with parameters.
+
+use futures::future::join_all;
+use tokio_postgres::Client;
+use tokio_postgres::types::Type;
+
+use crate::support::{System, refusal, rows};
+
+async fn run(client: &Client, sql: &str) {
+    client.batch_execute(sql).await.unwrap();
+}
+
+#[tokio::test]
+async fn parameters_take_their_types_from_the_columns_on_both_paths() {
+    let system = System::start(&["--workers", "4"]);
+    let client = system.connect().await;
+    run(&client, "CREATE TABLE t (k bigint PRIMARY KEY, n int, s varchar(3))").await;
+    let expected = [
+        ("INSERT INTO t VALUES ($1, $2, $3)", vec![Type::INT8, Type::INT4, Type::VARCHAR]),
+        ("UPDATE t SET n = n + $1 WHERE k = $2", vec![Type::INT4, Type::INT8]),
+        ("UPDATE t SET s = $1 WHERE n > $2", vec![Type::VARCHAR, Type::INT4]),
+        ("DELETE FROM t WHERE k = ANY ($1)", vec![Type::INT8_ARRAY]),
+    ];
+    for (sql, types) in expected {
+        assert_eq!(client.prepare(sql).await.unwrap().params(), types, "{sql}");
+    }
+
+    let (keys, changes) = (vec![1i64, 2, 3], vec![10, 20, 30]);
+    let insert = "INSERT INTO t (k, n) SELECT k, $2::int FROM unnest($1::bigint[]) k";
+    assert_eq!(client.execute(insert, &[&keys, &5]).await.unwrap(), 3);
+    let update = "UPDATE t SET n = t.n + u.n FROM unnest($1::bigint[], $2::int[]) u (k, n) WHERE t.k = u.k";
+    assert_eq!(client.execute(update, &[&keys, &changes]).await.unwrap(), 3);
+    let plan = client.query(&format!("EXPLAIN {update}"), &[&keys, &changes]).await.unwrap();
+    assert_eq!(plan[0].get::<_, &str>(0), "Keyed UPDATE on t");
+    let returned = client.query("DELETE FROM t WHERE n > $1 RETURNING n + $2", &[&30, &1]).await.unwrap();
+    assert_eq!(returned[0].get::<_, i32>(0), 36);
+    assert_eq!(rows(&client, "SELECT sum(n) FROM t WHERE k IN (1, 2)").await, ["40"]);
+}
+
+#[tokio::test]
+async fn keyed_and_bulk_writers_of_one_row_queue_and_lose_nothing() {
+    let system = System::start(&["--workers", "4"]);
+    let client = system.connect().await;
+    run(&client, "CREATE TABLE t (k int PRIMARY KEY, n int)").await;
+    let statements = [
+        "INSERT INTO t VALUES (1, 1) ON CONFLICT (k) DO UPDATE SET n = t.n + 1",
+        "INSERT INTO t SELECT 1, 1 ON CONFLICT (k) DO UPDATE SET n = t.n + 1",
+        "UPDATE t SET n = n + 1 WHERE k = 1",
+        "UPDATE t SET n = n + 1 WHERE n > 0",
+        "UPDATE t SET n = n + 1 RETURNING n",
+    ];
+    run(&client, statements[0]).await;
+    let writer = async |sql| {
+        let client = system.connect().await;
+        for _ in 0..20 {
+            run(&client, sql).await;
+        }
+    };
+    join_all(statements.iter().chain(&statements).map(|sql| writer(sql))).await;
+    assert_eq!(rows(&client, "SELECT n FROM t").await, ["201"]);
+}
+
+#[tokio::test]
+async fn definitions_are_transactional_and_temporary_tables_are_private() {
+    let system = System::start(&["--workers", "2"]);
+    let (first, second) = (system.connect().await, system.connect().await);
+    run(&first, "BEGIN; CREATE TABLE t (k int PRIMARY KEY, n int)").await;
+    assert_eq!(refusal(&second, "SELECT * FROM t").await.0, "42P01");
+    run(&first, "COMMIT").await;
+
+    // A row that was checked against the old definition must not get in under the new one.
+    run(&second, "BEGIN; SELECT * FROM t WHERE k = 0").await;
+    run(&first, "ALTER TABLE t ADD CHECK (n > 0)").await;
+    assert_eq!(refusal(&second, "INSERT INTO t VALUES (1, -1); COMMIT").await.0, "40001");
+
+    // A reader keeps the table that it started with.
+    run(&first, "INSERT INTO t VALUES (1, 1)").await;
+    run(&second, "BEGIN; SELECT * FROM t").await;
+    run(&first, "TRUNCATE t").await;
+    assert_eq!(rows(&second, "SELECT count(*) FROM t").await, ["1"]);
+    run(&second, "COMMIT").await;
+
+    // The same text, and so the same cached plan if it were wrongly shared.
+    run(&first, "CREATE TEMP TABLE t AS SELECT generate_series(1, 2)").await;
+    assert_eq!(rows(&first, "SELECT count(*) FROM t").await, ["2"]);
+    assert_eq!(rows(&second, "SELECT count(*) FROM t").await, ["0"]);
+}
+
+#[tokio::test]
+async fn a_scratch_table_neither_conflicts_with_the_feed_nor_holds_it_up() {
+    let system = System::start(&["--workers", "2"]);
+    let (analyst, feed) = (system.connect().await, system.connect().await);
+    run(&feed, "CREATE TABLE t (k int PRIMARY KEY, n int); INSERT INTO t VALUES (1, 1)").await;
+    run(&analyst, "CREATE TEMP TABLE earlier (k int, n int)").await;
+    run(&analyst, "BEGIN; CREATE TABLE scratch AS SELECT * FROM t; INSERT INTO earlier SELECT * FROM t").await;
+    run(&feed, "UPDATE t SET n = 2 WHERE k = 1").await;
+    run(&analyst, "COMMIT").await;
+    assert_eq!(rows(&analyst, "SELECT scratch.n + earlier.n FROM scratch, earlier").await, ["2"]);
+}
