@@ -169,10 +169,11 @@ impl Scope {
     }
 
     pub(super) fn search_path(&self) -> impl Iterator<Item = &str> {
-        let user = &*self.environment.user;
+        // The default user shares its name with the schema of the system's own tables, and does not own it.
+        let user = Some(&*self.environment.user).filter(|user| !BUILT_IN_SCHEMAS.contains(user));
         let listed =
             self.environment.search_path.iter().filter(|schema| !schema.starts_with(TEMPORARY_PREFIX));
-        listed.map(move |schema| if schema == "$user" { user } else { schema })
+        listed.filter_map(move |schema| if schema == "$user" { user } else { Some(schema) })
     }
 
     fn split<'n>(&'n self, name: &'n [String]) -> Result<(Option<&'n str>, &'n str)> {

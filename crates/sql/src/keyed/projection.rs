@@ -26,7 +26,7 @@ impl Projection {
         let (mut columns, mut formulas) = (Vec::new(), Vec::new());
         for item in items {
             let named = match item {
-                SelectItem::UnnamedExpr(expr) => vec![(build::column_name(expr), expr.clone())],
+                SelectItem::UnnamedExpr(expr) => vec![(understudy_dialect::column_name(expr), expr.clone())],
                 SelectItem::ExprWithAlias { expr, alias } => vec![(identifier(alias), expr.clone())],
                 _ => expand(item, tables)?,
             };

@@ -216,8 +216,3 @@ pub fn replace_columns(expr: &mut Expr, replacement: impl FnMut(Option<&str>, &s
     }
     let _ = ast::VisitMut::visit(expr, &mut Replacer { replacement, depth: 0 });
 }
-
-/// The name of a result column that has no alias.
-pub fn column_name(expr: &Expr) -> String {
-    column_reference(expr).map_or_else(|| "?column?".to_owned(), |(_, name)| name)
-}
