@@ -1,7 +1,7 @@
 //! PostgreSQL's dialect on DataFusion: its types, errors, wire formats, typing rules and functions.
 //!
-//! DataFusion optimises and executes; it does not decide what a statement means. [`parse`] turns text into
-//! statements, and [`Planner`] binds a query's names and types by PostgreSQL's rules and emits a logical
+//! DataFusion optimises and executes; it does not decide what a statement means. [`Tokens`] turns text into
+//! syntax trees, and [`Planner`] binds a query's names and types by PostgreSQL's rules and emits a logical
 //! plan in which every coercion is explicit. Wherever DataFusion's operator would answer differently, the
 //! plan calls one of the functions that [`install`] registers, by name, on gateways and workers alike.
 //! [`ColumnEncoder`] and [`ColumnDecoder`] carry values to and from the client.
@@ -17,10 +17,7 @@ mod wire;
 pub use datafusion::sql::sqlparser::ast;
 pub use error::{Result, SqlError, SqlState};
 pub use functions::{install, quote_identifier};
-pub use parse::{
-    CopySource, CopyStatement, Statement, Tokens, identifier, name_parts, parse, parse_expression,
-    parse_query, parse_tokens, parser, settle, tokenize,
-};
+pub use parse::{Tokens, identifier, name_parts, parse_expression, parse_query};
 pub use plan::{
     Catalog, PlannedQuery, Planner, Relation, RelationColumn, ResultColumn, Typed, assign_value,
     assignment_cast, column_name,

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use understudy_dialect::{Result, SqlError, SqlState, TimeZone};
 
-use crate::syntax::quote;
+use understudy_dialect::quote_identifier;
 
 pub const SERVER_VERSION: &str = "15.0";
 
@@ -126,9 +126,8 @@ impl Variables {
     /// Sets a variable from the list of values that `SET` gives.
     pub fn set_list(&mut self, name: &str, values: &[String]) -> Result<()> {
         match (name, values) {
-            ("search_path", _) => {
-                self.set(name, &values.iter().map(|name| quote(name)).collect::<Vec<_>>().join(", "))
-            }
+            ("search_path", _) => self
+                .set(name, &values.iter().map(|name| quote_identifier(name)).collect::<Vec<_>>().join(", ")),
             ("datestyle", _) | (_, [_]) => self.set(name, &values.join(", ")),
             _ => Err(SqlState::INVALID_PARAMETER_VALUE.error(format!("SET {name} takes only one argument"))),
         }

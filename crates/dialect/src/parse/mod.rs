@@ -1,150 +1,36 @@
-//! From text to statements.
+//! From text to queries and expressions.
 //!
-//! `sqlparser` reads most of them. Those that it lacks or reads loosely are read here, from the same tokens.
+//! `sqlparser` reads them. The statements around them are the caller's, to be read from the same [`Tokens`].
 //! Every tree that leaves this module is shallow enough for recursive code to walk, clone and drop.
 
 mod depth;
 mod precedence;
-mod statements;
 mod tokens;
 
-use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
 use datafusion::sql::sqlparser::parser::{Parser, ParserError};
-use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan, Tokenizer, TokenizerError};
+use datafusion::sql::sqlparser::tokenizer::{Token, TokenizerError};
 
 use crate::{Result, SqlError, ast};
 
 pub(crate) use depth::too_deep;
 pub use tokens::Tokens;
 
-#[derive(Clone, Debug, PartialEq)]
-pub enum Statement {
-    /// Whatever is not listed below, as `sqlparser` reads it.
-    Standard(Box<ast::Statement>),
-    /// `CREATE TABLE .. [DISTRIBUTED BY (..) | DISTRIBUTED RANDOMLY] [ORDER BY (..)] [AS query [WITH [NO] DATA]]`.
-    CreateTable {
-        definition: Box<ast::CreateTable>,
-        distributed_by: Option<Vec<String>>,
-        order_by: Option<Vec<String>>,
-        with_data: bool,
-    },
-    Copy(CopyStatement),
-    /// `mode` is in lower case, such as `access exclusive`.
-    Lock {
-        tables: Vec<ast::ObjectName>,
-        mode: String,
-        nowait: bool,
-    },
-    /// `ANALYZE` or `VACUUM`; no tables means all.
-    Maintain {
-        vacuum: bool,
-        analyze: bool,
-        tables: Vec<ast::ObjectName>,
-    },
-}
-
-/// `COPY` from or to the client. Files and programs on the server are refused when parsing.
-#[derive(Clone, Debug, PartialEq)]
-pub struct CopyStatement {
-    pub source: CopySource,
-    pub to_client: bool,
-    /// Names in lower case, with their arguments. The old syntax is translated: `CSV` is `("format", ["csv"])`.
-    pub options: Vec<(String, Vec<String>)>,
-}
-
-#[derive(Clone, Debug, PartialEq)]
-pub enum CopySource {
-    Table { name: ast::ObjectName, columns: Vec<String> },
-    Query(Box<ast::Query>),
-}
-
-/// Splits and parses `sql`. Empty statements are dropped.
-pub fn parse(sql: &str) -> Result<Vec<Statement>> {
-    let located = |error: SqlError| with_position(error, sql);
-    tokenize(sql).map_err(located)?.into_iter().map(|tokens| parse_tokens(tokens).map_err(located)).collect()
-}
-
-/// The tokens of each statement in `sql`, without spaces, comments or semicolons.
-pub fn tokenize(sql: &str) -> Result<Vec<Vec<TokenWithSpan>>> {
-    let mut statements = vec![Vec::new()];
-    for token in Tokenizer::new(&PostgreSqlDialect {}, sql).tokenize_with_location()? {
-        match token.token {
-            Token::Whitespace(_) => {}
-            Token::SemiColon => statements.push(Vec::new()),
-            _ => statements.last_mut().expect("there is always a current statement").push(token),
-        }
-    }
-    statements.retain(|tokens| !tokens.is_empty());
-    Ok(statements)
-}
-
-/// One statement from [`tokenize`].
-pub fn parse_tokens(tokens: Vec<TokenWithSpan>) -> Result<Statement> {
-    let may_be_deep = depth::check_tokens(&tokens)?;
-    let may_be_misread = precedence::may_be_misread(&tokens);
-    let mut statement = statements::read(tokens)?;
-    if may_be_misread {
-        statement.visit(&mut precedence::Repair)?;
-    }
-    if may_be_deep {
-        statement.visit(&mut depth::Limit::default())?;
-    }
-    Ok(statement)
-}
-
-impl Statement {
-    fn visit(&mut self, visitor: &mut impl ast::VisitorMut<Break = SqlError>) -> Result<()> {
-        use ast::VisitMut;
-        let outcome = match self {
-            Statement::Standard(statement) => statement.visit(visitor),
-            Statement::CreateTable { definition, .. } => definition.visit(visitor),
-            Statement::Copy(CopyStatement { source: CopySource::Query(query), .. }) => query.visit(visitor),
-            _ => return Ok(()),
-        };
-        outcome.break_value().map_or(Ok(()), Err)
-    }
-}
-
-fn reader(tokens: Vec<TokenWithSpan>) -> Parser<'static> {
-    Parser::new(&PostgreSqlDialect {})
-        .with_recursion_limit(depth::MAX_TREE_DEPTH)
-        .with_tokens_with_locations(tokens)
-}
-
 /// The whole of `sql` as one expression, such as a stored default or check.
 pub fn parse_expression(sql: &str) -> Result<ast::Expr> {
-    let query = parse_query(&format!("VALUES ({sql})"))?;
-    match *query.body {
-        ast::SetExpr::Values(values) if values.rows.len() == 1 && values.rows[0].len() == 1 => {
-            Ok(values.rows[0][0].clone())
-        }
-        _ => Err(SqlError::syntax("expected one expression")),
-    }
+    whole(sql, Parser::parse_expr)
 }
 
 /// The whole of `sql` as one query, such as a stored view.
 pub fn parse_query(sql: &str) -> Result<Box<ast::Query>> {
-    if let [Statement::Standard(statement)] = parse(sql)?.as_slice()
-        && let ast::Statement::Query(query) = &**statement
-    {
-        return Ok(query.clone());
-    }
-    Err(SqlError::syntax("expected one query"))
+    whole(sql, Parser::parse_query)
 }
 
-/// A bare parser over `sql`, for statements that [`parse`] does not read. Pass whatever it gives to [`settle`].
-pub fn parser(sql: &str) -> Result<Parser<'static>> {
-    let tokens = Tokenizer::new(&PostgreSqlDialect {}, sql).tokenize_with_location()?;
-    for statement in tokens.split(|token| token.token == Token::SemiColon) {
-        depth::check_tokens(statement)?;
-    }
-    Ok(reader(tokens))
-}
-
-/// Repairs the precedence of a tree from [`parser`], and bounds its depth.
-pub fn settle(tree: &mut impl ast::VisitMut) -> Result<()> {
-    let failure = tree.visit(&mut precedence::Repair).break_value();
-    failure.or_else(|| tree.visit(&mut depth::Limit::default()).break_value()).map_or(Ok(()), Err)
+fn whole<T: ast::VisitMut>(sql: &str, step: fn(&mut Parser<'static>) -> Result<T, ParserError>) -> Result<T> {
+    Tokens::new(sql)?.read(|parser| {
+        let tree = step(parser)?;
+        while parser.consume_token(&Token::SemiColon) {}
+        parser.expect_token(&Token::EOF).map(|_| tree)
+    })
 }
 
 /// Whether a word in lower case must be quoted to serve as a name.

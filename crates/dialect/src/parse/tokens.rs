@@ -26,7 +26,8 @@ impl<'t> Tokens<'t> {
             may_be_deep |= depth::check_tokens(statement)?;
         }
         let may_be_misread = precedence::may_be_misread(&tokens);
-        Ok(Tokens { parser: super::parser(tokens), text, may_be_deep, may_be_misread })
+        let parser = Parser::new(&PostgreSqlDialect {}).with_recursion_limit(depth::MAX_TREE_DEPTH);
+        Ok(Tokens { parser: parser.with_tokens_with_locations(tokens), text, may_be_deep, may_be_misread })
     }
 
     /// The tree that `step` reads, grouped as PostgreSQL groups it and shallow enough for recursive code.

@@ -266,8 +266,17 @@ pub fn assignment_cast(expr: Expr, from: SqlType, to: SqlType, context: Context)
 
 /// Converts a stored value as an assignment to a column does.
 pub fn assign_value(value: Value, from: SqlType, to: SqlType, context: Context) -> Result<Value> {
-    if from == to {
-        return Ok(value);
+    // These are made for nearly every row of a keyed write, and need no array.
+    match (&value, from, to) {
+        _ if from == to => return Ok(value),
+        (_, SqlType::Int2, SqlType::Int4) | (_, SqlType::Int2 | SqlType::Int4, SqlType::Int8) => {
+            return Ok(value);
+        }
+        (Value::Bytes(bytes), SqlType::Numeric, SqlType::Decimal { precision, scale }) => {
+            let shape = crate::values::decimal::Shape { precision, scale };
+            return shape.fit(&crate::Numeric::from_bytes(bytes)).map(Value::Numeric);
+        }
+        _ => {}
     }
     let held = if from == SqlType::Unknown { SqlType::Text } else { from };
     let constant =

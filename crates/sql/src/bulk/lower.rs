@@ -243,7 +243,9 @@ impl Lowering<'_> {
         };
         let (mut expr, alias) = match item.clone() {
             item if !has_others => return Ok(item),
-            SelectItem::UnnamedExpr(expr) => (expr.clone(), build::ident(&understudy_dialect::column_name(&expr))),
+            SelectItem::UnnamedExpr(expr) => {
+                (expr.clone(), build::ident(&understudy_dialect::column_name(&expr)))
+            }
             SelectItem::ExprWithAlias { expr, alias } => (expr, alias),
             SelectItem::QualifiedWildcard(ast::SelectItemQualifiedWildcardKind::ObjectName(name), _)
                 if understudy_dialect::name_parts(&name) == [&*self.change.alias] =>

@@ -24,7 +24,7 @@ pub use objects::{Binding, Body, Check, ColumnDefinition, Oid, Relation, TableDe
 pub use scope::{Dependencies, Environment, Identity, Scope};
 pub use table::Table;
 
-use crate::syntax::quote;
+use understudy_dialect::quote_identifier;
 
 pub const TEMPORARY_PREFIX: &str = "pg_temp_";
 
@@ -32,11 +32,11 @@ pub const TEMPORARY_PREFIX: &str = "pg_temp_";
 pub const BUILT_IN_SCHEMAS: [&str; 4] = ["public", "pg_catalog", "information_schema", "understudy"];
 
 pub fn schema_key(schema: &str) -> String {
-    format!("schema/{}", quote(schema))
+    format!("schema/{}", quote_identifier(schema))
 }
 
 fn name_key(schema: &str, name: &str) -> String {
-    format!("name/{}.{}", quote(schema), quote(name))
+    format!("name/{}.{}", quote_identifier(schema), quote_identifier(name))
 }
 
 fn relation_key(oid: Oid) -> String {

@@ -13,7 +13,7 @@ use understudy_rows::{Column, ColumnId, TableShape, Value};
 use understudy_transaction::TransactionError;
 
 use super::{Body, Check, ColumnDefinition, Relation, TableDefinition};
-use crate::syntax::{self, Kind, build};
+use crate::syntax::{Kind, build};
 
 /// `definition.columns`, `shape.columns` and `columns` list the same columns in the same order.
 #[derive(Debug)]
@@ -106,12 +106,12 @@ impl Table {
         self.definition.columns[position]
             .default
             .as_deref()
-            .map_or(Ok(build::null()), syntax::parse_expression)
+            .map_or(Ok(build::null()), understudy_dialect::parse_expression)
     }
 
     /// A check's condition, and the table's columns by the names that it knows them by.
     pub fn condition_of(&self, check: &Check) -> Result<(ast::Expr, Vec<RelationColumn>)> {
-        let mut condition = syntax::parse_expression(&check.condition)?;
+        let mut condition = understudy_dialect::parse_expression(&check.condition)?;
         // The table's own name may have changed too.
         build::replace_columns(&mut condition, |qualifier, name| {
             qualifier.map(|_| ast::Expr::Identifier(build::ident(name)))

@@ -9,7 +9,6 @@ use understudy_rows::ColumnId;
 use super::scope::computed;
 use super::table::as_known;
 use super::{Binding, Body, Relation, Scope, Table, ViewDefinition};
-use crate::syntax;
 
 /// Also what stops a view that was replaced by one that selects from itself.
 const DEEPEST_VIEW: usize = 24;
@@ -51,7 +50,7 @@ impl Scope {
         }
         let names = ViewScope { scope: self, bindings: &view.bindings, depth };
         let mut planner = Planner::new(&names, self.context, &[]);
-        let planned = planner.query(&*syntax::parse_query(&view.query)?)?;
+        let planned = planner.query(&*understudy_dialect::parse_query(&view.query)?)?;
         self.notes.lock().dependencies.is_momentary |= planner.is_momentary();
         if !planned
             .columns

@@ -5,7 +5,7 @@ use understudy_rows::{ColumnId, TableId, Value};
 
 use crate::catalog::{Check, ColumnDefinition, Scope, TableDefinition};
 use crate::keyed::{Compiler, Formula};
-use crate::syntax::{self, ColumnSpec};
+use crate::syntax::ColumnSpec;
 
 const MOST_COLUMNS: usize = 1600;
 
@@ -159,6 +159,6 @@ fn stored_formula(
     compile: impl FnOnce(&mut Compiler, &ast::Expr) -> Result<Formula>,
 ) -> Result<Formula> {
     let mut compiler = Compiler::new(scope, &[]);
-    let formula = compile(&mut compiler, &syntax::parse_expression(text)?)?;
+    let formula = compile(&mut compiler, &understudy_dialect::parse_expression(text)?)?;
     super::create::without_parameters(&compiler.planner).map(|()| formula)
 }

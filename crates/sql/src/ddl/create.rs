@@ -12,7 +12,7 @@ use crate::catalog::{self, Body, Oid, Relation, Scope, Table, TableDefinition, V
 use crate::error::{failed, no_parameter};
 use crate::keyed::Compiler;
 use crate::plan::targets::RowPattern;
-use crate::syntax::{self, ColumnSpec, Constraint, Kind, NewTable, NewView};
+use crate::syntax::{ColumnSpec, Constraint, Kind, NewTable, NewView};
 use crate::work::Work;
 
 impl Work<'_> {
@@ -78,7 +78,7 @@ impl Work<'_> {
     }
 
     pub(super) async fn create_view(&mut self, new: &NewView) -> Result<()> {
-        let (planned, scope) = self.bind_query(syntax::parse_query(&new.query)?).await?;
+        let (planned, scope) = self.bind_query(understudy_dialect::parse_query(&new.query)?).await?;
         let bindings = std::mem::take(&mut scope.notes.lock().bindings);
         let mut temporary = new.temporary;
         for binding in &bindings {

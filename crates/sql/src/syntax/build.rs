@@ -9,7 +9,7 @@ use understudy_dialect::identifier;
 
 /// `SELECT * FROM t`, whose parts are copied because sqlparser's have dozens of fields and no defaults.
 static TEMPLATE: LazyLock<(ast::Query, ast::Select)> = LazyLock::new(|| {
-    let query = super::parse_query("SELECT * FROM t").expect("the template is valid");
+    let query = understudy_dialect::parse_query("SELECT * FROM t").expect("the template is valid");
     let select = query.body.as_select().expect("the template is a SELECT").clone();
     (*query, select)
 });

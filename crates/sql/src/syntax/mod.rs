@@ -130,29 +130,9 @@ pub fn parse(sql: &str) -> Result<Vec<Parsed>> {
     Ok(statements)
 }
 
-/// Reads back a default or a check from the catalog.
-pub fn parse_expression(sql: &str) -> Result<ast::Expr> {
-    Reader::new(sql)?.expression()
-}
-
-/// Reads back a view from the catalog.
-pub fn parse_query(sql: &str) -> Result<Box<ast::Query>> {
-    Reader::new(sql)?.query()
-}
-
 /// A table's name that was given as a string.
 pub fn parse_name(text: &str) -> Result<Name> {
     let mut reader = Reader::new(text)?;
     let name = reader.name()?;
     reader.end_statement().map(|()| name)
-}
-
-/// An identifier as it must be written to mean itself.
-pub fn quote(name: &str) -> String {
-    let is_plain = |byte: u8| byte.is_ascii_lowercase() || byte.is_ascii_digit() || byte == b'_';
-    if name.bytes().all(is_plain) && name.starts_with(|first: char| !first.is_ascii_digit()) {
-        name.to_owned()
-    } else {
-        format!("\"{}\"", name.replace('"', "\"\""))
-    }
 }

@@ -10,7 +10,13 @@ use crate::support::{Postgres, System, connect, rows};
 
 const TABLE: &str = "CREATE TABLE t (k int PRIMARY KEY, s text, n numeric(6,2) DEFAULT 7 CHECK (n <> 0))";
 
-async fn copy_in(client: &Client, target: &str, options: &str, data: &[u8], chunk: usize) -> Result<u64, Error> {
+async fn copy_in(
+    client: &Client,
+    target: &str,
+    options: &str,
+    data: &[u8],
+    chunk: usize,
+) -> Result<u64, Error> {
     let mut sink = pin!(client.copy_in(&format!("COPY {target} FROM STDIN {options}")).await?);
     for chunk in data.chunks(chunk) {
         sink.send(Bytes::copy_from_slice(chunk)).await?;
@@ -19,7 +25,8 @@ async fn copy_in(client: &Client, target: &str, options: &str, data: &[u8], chun
 }
 
 async fn copy_out(client: &Client, options: &str) -> Vec<u8> {
-    let stream = client.copy_out(&format!("COPY (SELECT * FROM t ORDER BY k) TO STDOUT {options}")).await.unwrap();
+    let stream =
+        client.copy_out(&format!("COPY (SELECT * FROM t ORDER BY k) TO STDOUT {options}")).await.unwrap();
     stream.try_collect::<Vec<Bytes>>().await.unwrap().concat()
 }
 
@@ -28,7 +35,9 @@ async fn outcome(client: &Client, target: &str, options: &str, data: &[u8]) -> V
     client.batch_execute("DELETE FROM t").await.unwrap();
     let count = copy_in(client, target, options, data, 3).await.map_err(|error| error.code().cloned());
     let mut outcome = vec![format!("{count:?}")];
-    for options in ["", "(DELIMITER '|', NULL 'nil', HEADER)", "CSV HEADER", "CSV ESCAPE '\\' FORCE QUOTE n", "BINARY"] {
+    for options in
+        ["", "(DELIMITER '|', NULL 'nil', HEADER)", "CSV HEADER", "CSV ESCAPE '\\' FORCE QUOTE n", "BINARY"]
+    {
         outcome.push(copy_out(client, options).await.escape_ascii().to_string());
     }
     outcome
@@ -69,7 +78,12 @@ async fn means_what_it_means_to_postgresql() {
     }
     for &(target, options, data) in cases {
         let expected = outcome(&theirs, target, options, data).await;
-        assert_eq!(outcome(&ours, target, options, data).await, expected, "{options} {}", data.escape_ascii());
+        assert_eq!(
+            outcome(&ours, target, options, data).await,
+            expected,
+            "{options} {}",
+            data.escape_ascii()
+        );
     }
 }
 

@@ -92,7 +92,8 @@ async fn a_scratch_table_neither_conflicts_with_the_feed_nor_holds_it_up() {
     let (analyst, feed) = (system.connect().await, system.connect().await);
     run(&feed, "CREATE TABLE t (k int PRIMARY KEY, n int); INSERT INTO t VALUES (1, 1)").await;
     run(&analyst, "CREATE TEMP TABLE earlier (k int, n int)").await;
-    run(&analyst, "BEGIN; CREATE TABLE scratch AS SELECT * FROM t; INSERT INTO earlier SELECT * FROM t").await;
+    run(&analyst, "BEGIN; CREATE TABLE scratch AS SELECT * FROM t; INSERT INTO earlier SELECT * FROM t")
+        .await;
     run(&feed, "UPDATE t SET n = 2 WHERE k = 1").await;
     run(&analyst, "COMMIT").await;
     assert_eq!(rows(&analyst, "SELECT scratch.n + earlier.n FROM scratch, earlier").await, ["2"]);
