@@ -17,6 +17,7 @@ use datafusion::physical_plan::filter::FilterExec;
 use datafusion::physical_plan::joins::CrossJoinExec;
 use datafusion::physical_plan::projection::ProjectionExec;
 use datafusion::physical_plan::{StatisticsArgs, StatisticsContext};
+use parking_lot::Mutex;
 use understudy_rows::{TableId, Test, Value};
 
 use super::lineage::{Join, columns_in, origin};
@@ -29,8 +30,10 @@ const OTHER_TABLE_ROWS: f64 = 1e3;
 pub(super) const OPAQUE_CONDITION_PASSES: f64 = 0.3;
 
 pub(crate) struct Estimator {
-    pub tables: HashMap<TableId, Arc<TableSize>>,
-    pub workers: usize,
+    tables: HashMap<TableId, Arc<TableSize>>,
+pub workers: usize,
+/// Nodes that have already been run, and the rows that they really gave.
+observed: Mutex<Vec<(Plan, f64)>>,
 }
 
 #[derive(Clone, Debug)]
@@ -78,7 +81,21 @@ pub(super) fn matches(left: &Estimate, right: &Estimate, on: &[(Expression, Expr
 }
 
 impl Estimator {
-    pub(super) fn of(&self, plan: &Plan) -> Estimate {
+pub fn new(tables: HashMap<TableId, Arc<TableSize>>, workers: usize) -> Estimator {
+Estimator { tables, workers, observed: Mutex::default() }
+}
+
+pub(super) fn observe(&self, plan: &Plan, rows: f64) {
+self.observed.lock().push((plan.clone(), rows.max(1.0)));
+}
+
+pub(super) fn of(&self, plan: &Plan) -> Estimate {
+let estimate = self.predict(plan);
+let observed = self.observed.lock().iter().find(|(run, _)| Arc::ptr_eq(run, plan)).map(|(_, rows)| *rows);
+Estimate { rows: observed.unwrap_or(estimate.rows), ..estimate }
+}
+
+fn predict(&self, plan: &Plan) -> Estimate {
         if let Some(scan) = Scan::of(plan) {
             return self.scan(scan);
         }

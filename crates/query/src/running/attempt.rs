@@ -125,16 +125,20 @@ impl Attempt {
         }
     }
 
-    /// A fragment's tasks. Between them they hold each of its slices once.
+    /// How many tasks share a fragment that takes in this many rows, if it visits every slice.
+pub fn tasks_for(&self, rows: f64, staged: bool) -> usize {
+let (workers, slices) = (self.layout.worker_count(), self.layout.slices().len());
+let most_split = if staged { MOST_SPLIT_STAGE_TASKS } else { MOST_SPLIT_TASKS };
+if rows / workers as f64 >= ROWS_TO_SPLIT && slices <= most_split { slices } else { workers }
+}
+
+/// A fragment's tasks. Between them they hold each of its slices once.
     pub(super) fn route(&self, fragment: &Fragment, staged: bool) -> Vec<Share> {
         let (node, map) = (self.node(), self.node().council.map());
-        let workers = self.layout.worker_count();
-        let most_split = if staged { MOST_SPLIT_STAGE_TASKS } else { MOST_SPLIT_TASKS };
-        let splits =
-            fragment.rows / workers as f64 >= ROWS_TO_SPLIT && self.layout.slices().len() <= most_split;
+        let most = self.tasks_for(fragment.rows, staged);
         let slices = fragment.slices(&self.layout);
         if slices.is_empty() {
-            let most = if splits { self.layout.slices().len() } else { workers };
+            
             let count = ((fragment.rows / self.tuning().rows_per_task) as usize).clamp(1, most);
             return self
                 .setbacks
@@ -145,7 +149,7 @@ impl Attempt {
         }
         let shares = self.setbacks.share_out(node, &map, slices);
         let split = |(worker, slices): Share| slices.into_iter().map(move |slice| (worker, vec![slice]));
-        if splits { shares.into_iter().flat_map(split).collect() } else { shares }
+        if most > self.layout.worker_count() { shares.into_iter().flat_map(split).collect() } else { shares }
     }
 
     /// `leader` is the slice whose task produces the fragment's rows that belong to no slice.

@@ -106,7 +106,7 @@ impl Query {
         let tables: HashMap<_, _> =
             tables.iter().zip(measured).filter_map(|((table, _), size)| Some((table.id, size?))).collect();
         let attempt = Attempt::new(self.gateway.clone(), self.view, setbacks.clone(), executes);
-        let estimator = Estimator { tables, workers: attempt.layout().worker_count() };
+        let estimator = Estimator::new(tables, attempt.layout().worker_count());
         let plan = DefaultPhysicalPlanner::default().create_physical_plan(&self.plan, node.state()).await?;
         let plan = distribute(&arrange(plan, &estimator)?, sink, &estimator, &attempt).await?;
         Ok((attempt, plan))
