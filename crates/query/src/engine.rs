@@ -22,7 +22,7 @@ use crate::lanes::Lane;
 use crate::node::{Node, Settings};
 use crate::operators::{Output, Sink};
 use crate::planning::Sizes;
-use crate::running::{Admission, Hedges, Query, Setbacks};
+use crate::running::{Admission, Query, Setbacks};
 use crate::transport::{QueryId, WhichEnded};
 
 /// Runs one gateway's queries. Clones share everything.
@@ -34,7 +34,7 @@ pub(crate) struct Gateway {
     pub tuning: Tuning,
     pub sizes: Sizes,
     pub admission: Admission,
-    pub hedges: Hedges,
+    
     /// The attempts under way. A worker that asks is told that all others have ended.
     pub live: Arc<Mutex<HashSet<QueryId>>>,
 }
@@ -53,7 +53,9 @@ pub struct Tuning {
     pub exchange_bytes: f64,
     /// A task that reads no slice is worth starting for this many rows.
     pub rows_per_task: f64,
-    /// Runs even fragments without exchanges as stages, to measure what sending them straight saves.
+    /// A fragment with more tasks than this is sent through delegates.
+pub most_direct_tasks: usize,
+/// Runs even fragments without exchanges as stages, to measure what sending them straight saves.
     pub always_staged: bool,
 }
 
@@ -65,7 +67,7 @@ impl Default for Tuning {
             relay_bytes: 4e6,
             exchange_bytes: 8e6,
             rows_per_task: 50e3,
-            always_staged: false,
+            most_direct_tasks: 128, always_staged: false,
         }
     }
 }
@@ -118,8 +120,8 @@ impl Engine {
     }
 
     fn assemble(node: Arc<Node>, live: Arc<Mutex<HashSet<QueryId>>>, tuning: Tuning) -> Engine {
-        let (sizes, admission, hedges) = Default::default();
-        Engine(Arc::new(Gateway { node, tuning, sizes, admission, hedges, live }))
+        let (sizes, admission) = Default::default();
+        Engine(Arc::new(Gateway { node, tuning, sizes, admission, live }))
     }
 
     /// The functions and rules that every node has. Optimize plans with this, or with a copy that has more:

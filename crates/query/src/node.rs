@@ -14,6 +14,7 @@ use understudy_host::Host;
 use crate::lanes::Lanes;
 use crate::memory::Pool;
 use crate::planning::OnePartition;
+use crate::running::Hedges;
 use crate::transport::Peers;
 
 /// What queries may use on one node, gateway or worker.
@@ -33,6 +34,7 @@ pub(crate) struct Node {
     pub settings: Settings,
     pub lanes: Arc<Lanes>,
     pub peers: Arc<Peers>,
+pub hedges: Hedges,
     /// Built by the first query, so that an idle worker stays small.
     session: OnceLock<(SessionState, Arc<TaskContext>)>,
 }
@@ -42,7 +44,7 @@ impl Node {
         // Usually there is no such directory, and if it cannot be emptied only space is lost.
         let _ = std::fs::remove_dir_all(&settings.spill_directory);
         let (lanes, peers) = (Lanes::new(settings.threads), Peers::new(host.clone()));
-        Arc::new(Node { host, council, settings, lanes, peers, session: OnceLock::new() })
+        Arc::new(Node { host, council, settings, lanes, peers, hedges: Hedges::default(), session: OnceLock::new() })
     }
 
     pub fn state(&self) -> &SessionState {

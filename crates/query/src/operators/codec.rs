@@ -16,6 +16,7 @@ use serde::{Deserialize, Serialize};
 use understudy_host::codec;
 
 use super::{Concat, Operation, PerPart, Plan, Relayed, Scan, Sink, StageHead};
+use crate::running::Delegated;
 
 #[derive(Debug)]
 pub(crate) struct Codec;
@@ -23,8 +24,7 @@ pub(crate) struct Codec;
 /// The operations that run on workers.
 #[derive(Serialize, Deserialize)]
 enum Shipped {
-    Concat,
-    PerPart(PerPart),
+    Concat, Delegated(Delegated), PerPart(PerPart),
     Relayed(Relayed),
     Scan(Scan),
     Sink(Sink),
@@ -49,7 +49,7 @@ impl PhysicalExtensionCodec for Codec {
         _: &dyn PhysicalProtoConverterExtension,
     ) -> Result<()> {
         let shipped = (Concat::of(&plan).map(|_| Shipped::Concat))
-            .or_else(|| PerPart::of(&plan).cloned().map(Shipped::PerPart))
+            .or_else(|| Delegated::of(&plan).cloned().map(Shipped::Delegated)).or_else(|| PerPart::of(&plan).cloned().map(Shipped::PerPart))
             .or_else(|| Relayed::of(&plan).cloned().map(Shipped::Relayed))
             .or_else(|| Scan::of(&plan).cloned().map(Shipped::Scan))
             .or_else(|| Sink::of(&plan).cloned().map(Shipped::Sink))
@@ -73,7 +73,8 @@ impl PhysicalExtensionCodec for Codec {
         let (schema, inputs) = (Arc::new(Schema::try_from(&schema)?), inputs.to_vec());
         Ok(match shipped {
             Shipped::Concat => Concat.plan(schema, inputs),
-            Shipped::PerPart(operation) => operation.plan(schema, inputs),
+            Shipped::Delegated(operation) => operation.plan(schema, inputs),
+Shipped::PerPart(operation) => operation.plan(schema, inputs),
             Shipped::Relayed(operation) => operation.plan(schema, inputs),
             Shipped::Scan(operation) => operation.plan(schema, inputs),
             Shipped::Sink(operation) => operation.plan(schema, inputs),

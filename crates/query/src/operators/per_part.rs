@@ -90,7 +90,7 @@ impl Operation for PerPart {
             }
             let aggregate = move |parts: Vec<(SliceId, PartView)>| -> Result<Batches> {
                 let config = context.session_config().clone().with_extension(Arc::new(ChosenParts(parts)));
-                Ok(reset_plan_states(input.clone())?.execute(0, running.node.context(config))?.boxed())
+                Ok(reset_plan_states(input.clone())?.execute(0, running.line.node.context(config))?.boxed())
             };
             let rest = aggregate(rest)?;
             let cached = futures::stream::iter(cacheable).then(move |(key, part)| {

@@ -40,7 +40,7 @@ impl Scan {
     /// The parts of the task's slices that may hold rows for this scan.
     pub(super) async fn parts(&self, running: &Arc<Running>) -> Result<Vec<(SliceId, PartView)>, Failure> {
         let (table, filter, running) = (self.table.clone(), self.filter.clone(), running.clone());
-        let lanes = running.node.lanes.clone();
+        let lanes = running.line.node.lanes.clone();
         let opening = async move {
             let Running { worker, task, .. } = &*running;
             let views = task.slices.iter().map(|&(slice, epoch)| {

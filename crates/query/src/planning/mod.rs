@@ -23,6 +23,9 @@ use datafusion::common::config::ConfigOptions;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
 use datafusion::physical_optimizer::PhysicalOptimizerRule;
 use datafusion::physical_plan::ExecutionPlanProperties;
+use datafusion::physical_plan::aggregates::{AggregateExec, AggregateMode};
+use datafusion::physical_plan::limit::LocalLimitExec;
+use datafusion::physical_plan::sorts::sort::SortExec;
 use datafusion::physical_plan::union::UnionExec;
 
 pub use conditions::filter_of;
@@ -32,11 +35,22 @@ pub(crate) use sizes::{ColumnSample, Sample, Sizes};
 pub(crate) use subqueries::{first_subquery, push_down_conditions, replace_subquery};
 pub use table::{StoredTable, reads};
 
-use crate::operators::{Concat, Operation, Plan};
+use crate::operators::{Concat, Operation, Plan, with_inputs};
 
 /// The passes that do not depend on where the rows are.
 pub(crate) fn arrange(plan: Plan, estimator: &Estimator) -> Result<Plan> {
     early_aggregate::rewrite(join_order::rewrite(&plan, estimator)?, estimator)
+}
+
+/// Does to `outputs`, which come from several tasks that run `fragment`, what will shrink them as its top node
+/// shrank each task's own rows.
+pub(crate) fn merge_again(fragment: &Plan, outputs: Plan) -> Result<Plan> {
+match fragment.downcast_ref::<AggregateExec>() {
+Some(partial) if early_aggregate::is_simple_partial(partial) => early_aggregate::reduce(partial, outputs),
+Some(reducing) if *reducing.mode() == AggregateMode::PartialReduce => with_inputs(fragment, vec![outputs]),
+_ if fragment.is::<SortExec>() || fragment.is::<LocalLimitExec>() => with_inputs(fragment, vec![outputs]),
+_ => Ok(outputs),
+}
 }
 
 /// Leaves every node with one partition. It is the only physical rule that runs: DataFusion's own plan for the

@@ -6,7 +6,7 @@ use datafusion::common::Result;
 use datafusion::execution::TaskContext;
 use futures::StreamExt;
 use parking_lot::Mutex;
-use understudy_placement::{Layout, SliceId, WorkerId};
+use understudy_placement::{Layout, };
 use understudy_transaction::ReadView;
 
 use super::admission::Place;
@@ -16,7 +16,7 @@ use crate::engine::{Gateway, Tuning};
 use crate::lanes::Lane;
 use crate::node::Node;
 use crate::operators::{Batches, Fragment, Gather, Plan};
-use crate::transport::{FragmentId, Line, QueryId, Task};
+use crate::transport::{FragmentId, Line, QueryId};
 
 /// Rows for each worker to join, sort or group, from which a query counts as steady or as heavy.
 const STEADY_WORK: f64 = 30_000.0;
@@ -34,8 +34,7 @@ pub(crate) struct Attempt {
     pub(super) gateway: Arc<Gateway>,
     pub(super) line: Line,
     pub(super) setbacks: Setbacks,
-    view: ReadView,
-    layout: Arc<Layout>,
+    pub(super) view: ReadView, layout: Arc<Layout>,
     /// False for a plain `EXPLAIN`.
     executes: bool,
     progress: Mutex<Progress>,
@@ -120,7 +119,7 @@ impl Attempt {
 
     pub fn gather(self: Arc<Self>, gather: &Gather, context: &Arc<TaskContext>) -> Result<Batches> {
         match gather.fragment.exchanges().next() {
-            None if !self.tuning().always_staged => direct::gather(self, gather, context),
+            None if !self.tuning().always_staged => direct::gather(&self, gather, context),
             _ => staged::gather(self, gather),
         }
     }
@@ -150,19 +149,6 @@ if rows / workers as f64 >= ROWS_TO_SPLIT && slices <= most_split { slices } els
         let shares = self.setbacks.share_out(node, &map, slices);
         let split = |(worker, slices): Share| slices.into_iter().map(move |slice| (worker, vec![slice]));
         if most > self.layout.worker_count() { shares.into_iter().flat_map(split).collect() } else { shares }
-    }
-
-    /// `leader` is the slice whose task produces the fragment's rows that belong to no slice.
-    pub(super) fn task(
-        &self,
-        fragment: FragmentId,
-        share: Share,
-        leader: Option<SliceId>,
-        lane: Lane,
-    ) -> (WorkerId, Task) {
-        let (worker, slices) = share;
-        let leads = slices.iter().any(|&(slice, _)| Some(slice) == leader);
-        (worker, Task { fragment, view: self.view, slices, leads, lane })
     }
 }
 

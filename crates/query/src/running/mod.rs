@@ -3,7 +3,7 @@
 //! Every task reads one snapshot, which either copy of a slice can serve, so anything can be run again. There are
 //! two levels at which that happens:
 //!
-//! - A task that talks only to the gateway, and of whose rows none has been used, is replaced by itself (`direct`).
+//! - A task that talks only to the gateway, and of whose rows none has been used, is replaced by itself (`fan`).
 //! - Otherwise the whole query starts a new `attempt`, which avoids the lost worker. `delivery` makes sure that the
 //!   client still gets each row once.
 
@@ -12,6 +12,7 @@ mod attempt;
 mod delivery;
 mod direct;
 mod explain;
+mod fan;
 mod query;
 mod routing;
 mod spool;
@@ -19,6 +20,7 @@ mod staged;
 
 pub(crate) use admission::Admission;
 pub(crate) use attempt::Attempt;
-pub(crate) use direct::Hedges;
+pub(crate) use direct::Delegated;
+pub(crate) use fan::Hedges;
 pub(crate) use query::Query;
 pub(crate) use routing::Setbacks;

@@ -32,7 +32,7 @@ use crate::operators::{
     Batches, Codec, Dealing, Exchange, Expression, Fragment, Gather, Operation, Plan, Routes, StageHead,
     nodes_of,
 };
-use crate::transport::{Channels, StageTasks, url_of};
+use crate::transport::{Channels, StageTasks, Task, url_of};
 
 pub(super) fn gather(attempt: Arc<Attempt>, gather: &Gather) -> Result<Batches> {
     let (node, lane) = (attempt.node().clone(), attempt.expected_lane());
@@ -109,9 +109,9 @@ impl Lowering<'_> {
         }
 
         let count = shares.len();
-        let mut tasks: Vec<_> =
-            shares.into_iter().map(|share| self.attempt.task(fragment.id, share, None, self.lane)).collect();
-        tasks[0].1.leads = true;
+        let (view, lane) = (self.attempt.view, self.lane);
+let task = |(nth, (worker, slices))| (worker, Task { fragment: fragment.id, view, slices, leads: nth == 0, lane });
+let tasks = shares.into_iter().enumerate().map(task).collect();
         let replaced =
             self.stages.insert(fragment.id as usize, StageTasks { tasks, encoded: OnceLock::new() });
         assert!(replaced.is_none(), "a fragment is read in one place");

@@ -48,6 +48,7 @@ struct Entry {
 }
 
 /// A ticket that has just been opened.
+#[derive(Clone)]
 pub(super) struct Held {
     pub ticket: Ticket,
     pub tally: Arc<Tally>,

@@ -20,7 +20,7 @@ use crate::lanes::Lane;
 use crate::node::{Node, Settings};
 use crate::operators::{Batches, Codec, PartCache};
 use crate::transport::{
-    Answer, Count, FragmentId, PAGE_BYTES, Reply, Request, Tally, Task, Ticket, paginate,
+    Answer, Count, FragmentId, PAGE_BYTES, Reply, Request, Line, Task, Ticket, paginate,
 };
 use ledger::{Held, Ledger};
 use stages::Stages;
@@ -67,18 +67,15 @@ struct Server {
 }
 
 /// A task on its worker, as its operators see it.
-pub(crate) struct Running {
-    pub node: Arc<Node>,
+pub(crate) struct Running { pub line: Line,
     pub worker: Worker,
     pub task: Task,
     pub cache: Arc<PartCache>,
-    tally: Arc<Tally>,
-    open: watch::Receiver<()>,
-}
+    open: watch::Receiver<()>, }
 
 impl Running {
     pub fn count(&self, count: Count) {
-        self.tally.add([((self.task.fragment, self.worker.id()), count)]);
+        self.line.tally.add([((self.task.fragment, self.worker.id()), count)]);
     }
 
     /// Ends when the task's ticket is closed, with the failure that anyone still reading it must get.
@@ -121,10 +118,10 @@ impl Server {
 
     fn run(self: &Arc<Self>, ticket: Ticket, task: Task, plan: Bytes) -> BoxFuture<'static, Answer> {
         let (held, fragment, lane) = (self.ledger.hold(ticket), task.fragment, task.lane);
-        let (server, tally, open) = (self.clone(), held.tally.clone(), held.open.clone());
+        let (server, claimed) = (self.clone(), held.clone());
         let batches = async move {
             let node = &server.node;
-            let context = node.context(node.config().with_extension(server.running(task, tally, open)));
+            let context = node.context(node.config().with_extension(server.running(task, claimed)));
             Codec::decode(&plan, node.functions())?.execute(0, context)
         };
         self.start(held, fragment, lane, PAGE_BYTES, batches.try_flatten_stream().boxed())
@@ -144,9 +141,10 @@ impl Server {
         self.ledger.next_page(held.ticket, self.worker.id()).boxed()
     }
 
-    fn running(&self, task: Task, tally: Arc<Tally>, open: watch::Receiver<()>) -> Arc<Running> {
+    fn running(&self, task: Task, Held { ticket, tally, open }: Held) -> Arc<Running> {
+let line = Line { node: self.node.clone(), query: ticket.query, tally };
         let cache = self.cache.get_or_init(|| Arc::new(PartCache::new(self.cache_bytes))).clone();
-        Arc::new(Running { node: self.node.clone(), worker: self.worker.clone(), task, cache, tally, open })
+        Arc::new(Running { line, worker: self.worker.clone(), task, cache, open })
     }
 
     fn stages(&self) -> &Stages {

@@ -19,14 +19,14 @@ use crate::failure::Failure;
 use crate::lanes::Lane;
 use crate::node::Node;
 use crate::operators::{Batches, Codec};
-use crate::transport::{Answer, Channels, Head, Line, QueryId, Reply, StageTask, Task, Ticket, url_of};
+use crate::transport::{Answer, Channels, Head,  Reply, StageTask, Task, Ticket, url_of};
 
 /// The library's cache of plans tidies itself when it is used, but no more often than this.
 const TIDYING_INTERVAL: Duration = Duration::from_millis(400);
 
 tokio::task_local! {
     /// The library asks for a task's session from inside the call that installs it.
-    static INSTALLING: (Arc<Running>, QueryId);
+    static INSTALLING: Arc<Running>;
 }
 
 pub(super) struct Stages {
@@ -76,9 +76,7 @@ impl Stages {
 }
 
 async fn session_for_task(mut given: WorkerQueryContext) -> Result<SessionState> {
-    let (running, query) = INSTALLING.get();
-    let node = running.node.clone();
-    let line = Line { node: node.clone(), query, tally: running.tally.clone() };
+    let running = INSTALLING.get(); let (line, node) = (running.line.clone(), running.line.node.clone());
     let mut state = node.state().clone();
     let mut config = given.builder.config().take().unwrap_or_default();
     *config.options_mut() = state.config().options().as_ref().clone();
@@ -101,7 +99,7 @@ impl Server {
     ) -> BoxFuture<'static, Answer> {
         let (held, server, lanes) = (self.ledger.hold(ticket), self.clone(), self.node.lanes.clone());
         let installing = async move {
-            let running = server.running(task, held.tally, held.open);
+            let running = server.running(task, held);
             let request = SetPlanRequest {
                 task_key: key.into(),
                 task_count,
@@ -115,7 +113,7 @@ impl Server {
             let until_closed = closed.into_stream().filter_map(async |_| None).boxed();
             let installing =
                 server.stages().library.coordinator_channel(HeaderMap::new(), request, until_closed);
-            drop(INSTALLING.scope((running, ticket.query), installing).await?);
+            drop(INSTALLING.scope(running, installing).await?);
             Ok(Reply::Done)
         };
         async move { lanes.run(Lane::Quick, installing).await }.boxed()

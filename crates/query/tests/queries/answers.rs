@@ -3,7 +3,7 @@
 use understudy_query::Tuning;
 
 use crate::shop;
-use crate::system::{System, exchanging};
+use crate::system::{System, delegating, exchanging};
 
 const QUERIES: &[&str] = &[
     "SELECT 1 + 1",
@@ -97,11 +97,10 @@ const JOINS: &[(&str, &str, &str)] = &[
     ("SELECT sku AS k FROM product", "SELECT store AS k FROM store", "a.k < b.k - 10"),
 ];
 
-fn tunings() -> [Tuning; 4] {
+fn tunings() -> [Tuning; 5] {
     let relaying_only_if_it_must = Tuning { relay_bytes: 1000.0, ..exchanging() };
     [
-        Tuning::default(),
-        exchanging(),
+        Tuning::default(), delegating(), exchanging(),
         relaying_only_if_it_must,
         Tuning { always_staged: true, ..Tuning::default() },
     ]

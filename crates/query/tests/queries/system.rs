@@ -76,6 +76,8 @@ pub fn exchanging() -> Tuning {
     }
 }
 
+pub fn delegating() -> Tuning { Tuning { most_direct_tasks: 1, ..Tuning::default() } }
+
 impl System {
     pub async fn start(workers: usize, cluster_size: usize) -> System {
         System::with_memory(workers, cluster_size, 1 << 30).await
