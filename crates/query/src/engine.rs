@@ -34,7 +34,7 @@ pub(crate) struct Gateway {
     pub tuning: Tuning,
     pub sizes: Sizes,
     pub admission: Admission,
-    
+
     /// The attempts under way. A worker that asks is told that all others have ended.
     pub live: Arc<Mutex<HashSet<QueryId>>>,
 }
@@ -54,8 +54,8 @@ pub struct Tuning {
     /// A task that reads no slice is worth starting for this many rows.
     pub rows_per_task: f64,
     /// A fragment with more tasks than this is sent through delegates.
-pub most_direct_tasks: usize,
-/// Runs even fragments without exchanges as stages, to measure what sending them straight saves.
+    pub most_direct_tasks: usize,
+    /// Runs even fragments without exchanges as stages, to measure what sending them straight saves.
     pub always_staged: bool,
 }
 
@@ -67,7 +67,8 @@ impl Default for Tuning {
             relay_bytes: 4e6,
             exchange_bytes: 8e6,
             rows_per_task: 50e3,
-            most_direct_tasks: 128, always_staged: false,
+            most_direct_tasks: 128,
+            always_staged: false,
         }
     }
 }

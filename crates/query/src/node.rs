@@ -34,7 +34,7 @@ pub(crate) struct Node {
     pub settings: Settings,
     pub lanes: Arc<Lanes>,
     pub peers: Arc<Peers>,
-pub hedges: Hedges,
+    pub hedges: Hedges,
     /// Built by the first query, so that an idle worker stays small.
     session: OnceLock<(SessionState, Arc<TaskContext>)>,
 }
@@ -44,7 +44,15 @@ impl Node {
         // Usually there is no such directory, and if it cannot be emptied only space is lost.
         let _ = std::fs::remove_dir_all(&settings.spill_directory);
         let (lanes, peers) = (Lanes::new(settings.threads), Peers::new(host.clone()));
-        Arc::new(Node { host, council, settings, lanes, peers, hedges: Hedges::default(), session: OnceLock::new() })
+        Arc::new(Node {
+            host,
+            council,
+            settings,
+            lanes,
+            peers,
+            hedges: Hedges::default(),
+            session: OnceLock::new(),
+        })
     }
 
     pub fn state(&self) -> &SessionState {

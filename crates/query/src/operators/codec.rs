@@ -24,7 +24,9 @@ pub(crate) struct Codec;
 /// The operations that run on workers.
 #[derive(Serialize, Deserialize)]
 enum Shipped {
-    Concat, Delegated(Delegated), PerPart(PerPart),
+    Concat,
+    Delegated(Delegated),
+    PerPart(PerPart),
     Relayed(Relayed),
     Scan(Scan),
     Sink(Sink),
@@ -49,7 +51,8 @@ impl PhysicalExtensionCodec for Codec {
         _: &dyn PhysicalProtoConverterExtension,
     ) -> Result<()> {
         let shipped = (Concat::of(&plan).map(|_| Shipped::Concat))
-            .or_else(|| Delegated::of(&plan).cloned().map(Shipped::Delegated)).or_else(|| PerPart::of(&plan).cloned().map(Shipped::PerPart))
+            .or_else(|| Delegated::of(&plan).cloned().map(Shipped::Delegated))
+            .or_else(|| PerPart::of(&plan).cloned().map(Shipped::PerPart))
             .or_else(|| Relayed::of(&plan).cloned().map(Shipped::Relayed))
             .or_else(|| Scan::of(&plan).cloned().map(Shipped::Scan))
             .or_else(|| Sink::of(&plan).cloned().map(Shipped::Sink))
@@ -74,7 +77,7 @@ impl PhysicalExtensionCodec for Codec {
         Ok(match shipped {
             Shipped::Concat => Concat.plan(schema, inputs),
             Shipped::Delegated(operation) => operation.plan(schema, inputs),
-Shipped::PerPart(operation) => operation.plan(schema, inputs),
+            Shipped::PerPart(operation) => operation.plan(schema, inputs),
             Shipped::Relayed(operation) => operation.plan(schema, inputs),
             Shipped::Scan(operation) => operation.plan(schema, inputs),
             Shipped::Sink(operation) => operation.plan(schema, inputs),

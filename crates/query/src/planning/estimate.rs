@@ -31,9 +31,9 @@ pub(super) const OPAQUE_CONDITION_PASSES: f64 = 0.3;
 
 pub(crate) struct Estimator {
     tables: HashMap<TableId, Arc<TableSize>>,
-pub workers: usize,
-/// Nodes that have already been run, and the rows that they really gave.
-observed: Mutex<Vec<(Plan, f64)>>,
+    pub workers: usize,
+    /// Nodes that have already been run, and the rows that they really gave.
+    observed: Mutex<Vec<(Plan, f64)>>,
 }
 
 #[derive(Clone, Debug)]
@@ -81,21 +81,22 @@ pub(super) fn matches(left: &Estimate, right: &Estimate, on: &[(Expression, Expr
 }
 
 impl Estimator {
-pub fn new(tables: HashMap<TableId, Arc<TableSize>>, workers: usize) -> Estimator {
-Estimator { tables, workers, observed: Mutex::default() }
-}
+    pub fn new(tables: HashMap<TableId, Arc<TableSize>>, workers: usize) -> Estimator {
+        Estimator { tables, workers, observed: Mutex::default() }
+    }
 
-pub(super) fn observe(&self, plan: &Plan, rows: f64) {
-self.observed.lock().push((plan.clone(), rows.max(1.0)));
-}
+    pub(super) fn observe(&self, plan: &Plan, rows: f64) {
+        self.observed.lock().push((plan.clone(), rows.max(1.0)));
+    }
 
-pub(super) fn of(&self, plan: &Plan) -> Estimate {
-let estimate = self.predict(plan);
-let observed = self.observed.lock().iter().find(|(run, _)| Arc::ptr_eq(run, plan)).map(|(_, rows)| *rows);
-Estimate { rows: observed.unwrap_or(estimate.rows), ..estimate }
-}
+    pub(super) fn of(&self, plan: &Plan) -> Estimate {
+        let estimate = self.predict(plan);
+        let observed =
+            self.observed.lock().iter().find(|(run, _)| Arc::ptr_eq(run, plan)).map(|(_, rows)| *rows);
+        Estimate { rows: observed.unwrap_or(estimate.rows), ..estimate }
+    }
 
-fn predict(&self, plan: &Plan) -> Estimate {
+    fn predict(&self, plan: &Plan) -> Estimate {
         if let Some(scan) = Scan::of(plan) {
             return self.scan(scan);
         }

@@ -45,12 +45,18 @@ pub(crate) fn arrange(plan: Plan, estimator: &Estimator) -> Result<Plan> {
 /// Does to `outputs`, which come from several tasks that run `fragment`, what will shrink them as its top node
 /// shrank each task's own rows.
 pub(crate) fn merge_again(fragment: &Plan, outputs: Plan) -> Result<Plan> {
-match fragment.downcast_ref::<AggregateExec>() {
-Some(partial) if early_aggregate::is_simple_partial(partial) => early_aggregate::reduce(partial, outputs),
-Some(reducing) if *reducing.mode() == AggregateMode::PartialReduce => with_inputs(fragment, vec![outputs]),
-_ if fragment.is::<SortExec>() || fragment.is::<LocalLimitExec>() => with_inputs(fragment, vec![outputs]),
-_ => Ok(outputs),
-}
+    match fragment.downcast_ref::<AggregateExec>() {
+        Some(partial) if early_aggregate::is_simple_partial(partial) => {
+            early_aggregate::reduce(partial, outputs)
+        }
+        Some(reducing) if *reducing.mode() == AggregateMode::PartialReduce => {
+            with_inputs(fragment, vec![outputs])
+        }
+        _ if fragment.is::<SortExec>() || fragment.is::<LocalLimitExec>() => {
+            with_inputs(fragment, vec![outputs])
+        }
+        _ => Ok(outputs),
+    }
 }
 
 /// Leaves every node with one partition. It is the only physical rule that runs: DataFusion's own plan for the

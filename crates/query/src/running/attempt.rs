@@ -6,7 +6,7 @@ use datafusion::common::Result;
 use datafusion::execution::TaskContext;
 use futures::StreamExt;
 use parking_lot::Mutex;
-use understudy_placement::{Layout, };
+use understudy_placement::Layout;
 use understudy_transaction::ReadView;
 
 use super::admission::Place;
@@ -34,7 +34,8 @@ pub(crate) struct Attempt {
     pub(super) gateway: Arc<Gateway>,
     pub(super) line: Line,
     pub(super) setbacks: Setbacks,
-    pub(super) view: ReadView, layout: Arc<Layout>,
+    pub(super) view: ReadView,
+    layout: Arc<Layout>,
     /// False for a plain `EXPLAIN`.
     executes: bool,
     progress: Mutex<Progress>,
@@ -125,19 +126,18 @@ impl Attempt {
     }
 
     /// How many tasks share a fragment that takes in this many rows, if it visits every slice.
-pub fn tasks_for(&self, rows: f64, staged: bool) -> usize {
-let (workers, slices) = (self.layout.worker_count(), self.layout.slices().len());
-let most_split = if staged { MOST_SPLIT_STAGE_TASKS } else { MOST_SPLIT_TASKS };
-if rows / workers as f64 >= ROWS_TO_SPLIT && slices <= most_split { slices } else { workers }
-}
+    pub fn tasks_for(&self, rows: f64, staged: bool) -> usize {
+        let (workers, slices) = (self.layout.worker_count(), self.layout.slices().len());
+        let most_split = if staged { MOST_SPLIT_STAGE_TASKS } else { MOST_SPLIT_TASKS };
+        if rows / workers as f64 >= ROWS_TO_SPLIT && slices <= most_split { slices } else { workers }
+    }
 
-/// A fragment's tasks. Between them they hold each of its slices once.
+    /// A fragment's tasks. Between them they hold each of its slices once.
     pub(super) fn route(&self, fragment: &Fragment, staged: bool) -> Vec<Share> {
         let (node, map) = (self.node(), self.node().council.map());
         let most = self.tasks_for(fragment.rows, staged);
         let slices = fragment.slices(&self.layout);
         if slices.is_empty() {
-            
             let count = ((fragment.rows / self.tuning().rows_per_task) as usize).clamp(1, most);
             return self
                 .setbacks

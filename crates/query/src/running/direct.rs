@@ -26,6 +26,10 @@ use crate::node::provided;
 use crate::operators::{Batches, Codec, Gather, Operation, Plan, Sink, relabel};
 use crate::planning::merge_again;
 use crate::serving::Running;
+use crate::transport::PAGE_BYTES;
+
+/// About how much of a large result waits at the gateway, in a page from each task.
+const BYTES_IN_FLIGHT: usize = 8 << 20;
 
 pub(super) fn gather(attempt: &Attempt, gather: &Gather, context: &Arc<TaskContext>) -> Result<Batches> {
     let fragment = &gather.fragment;
@@ -35,10 +39,12 @@ pub(super) fn gather(attempt: &Attempt, gather: &Gather, context: &Arc<TaskConte
         plan: Codec::encode(&fragment.plan)?,
         view: attempt.view,
         leader: shares[0].1.first().expect("a fragment without exchanges scans some slice").0,
+        page_bytes: (BYTES_IN_FLIGHT / shares.len()).clamp(PAGE_BYTES / 16, PAGE_BYTES),
         repeatable: Sink::of(&fragment.plan).is_none(),
     };
     let sorts_everything = gather.order.is_some() && fragment.plan.fetch().is_none();
-    let errands = if shares.len() > attempt.tuning().most_direct_tasks && job.repeatable && !sorts_everything {
+    let errands = if shares.len() > attempt.tuning().most_direct_tasks && job.repeatable && !sorts_everything
+    {
         let groups = shares.chunks(shares.len().isqrt());
         groups.map(|group| delegate(attempt, &fragment.plan, &job, group)).collect::<Result<_>>()?
     } else {
@@ -68,7 +74,10 @@ fn delegate(attempt: &Attempt, plan: &Plan, job: &Job, group: &[Share]) -> Resul
     let slices: Vec<_> = group.iter().flat_map(|(_, slices)| slices).copied().collect();
     let copies = slices.iter().map(|&(slice, _)| (slice, *map.roles(slice))).collect();
     let delegated = Delegated { job: job.clone(), copies }.plan(plan.schema(), Vec::new());
-    Ok(Errand { share: (group[0].0, slices), delegation: Some(Codec::encode(&merge_again(plan, delegated)?)?) })
+    Ok(Errand {
+        share: (group[0].0, slices),
+        delegation: Some(Codec::encode(&merge_again(plan, delegated)?)?),
+    })
 }
 
 /// On a delegate: the rows that a job gives for these slices.
@@ -83,7 +92,8 @@ impl Operation for Delegated {
 
     fn run(self: Arc<Self>, _: &[Plan], schema: SchemaRef, context: Arc<TaskContext>) -> Result<Batches> {
         let (line, setbacks) = (provided::<Running>(&context)?.line.clone(), Setbacks::default());
-        let shares = setbacks.choose_copies(&line.node, self.copies.iter().map(|(&slice, roles)| (slice, roles)));
+        let shares =
+            setbacks.choose_copies(&line.node, self.copies.iter().map(|(&slice, roles)| (slice, roles)));
         let errands = shares.into_iter().map(|share| Errand { share, delegation: None }).collect();
         let streams = Fan::out(line, self.job.clone(), Some(self.copies.clone()), errands, &setbacks);
         Ok(streams.try_flatten_unordered(None).map(move |batch| relabel(batch?, &schema)).boxed())

@@ -68,6 +68,7 @@ pub(crate) struct Job {
     pub view: ReadView,
     /// The slice whose task leads.
     pub leader: SliceId,
+    pub page_bytes: usize,
     /// False if the tasks write.
     pub repeatable: bool,
 }
@@ -108,7 +109,12 @@ impl Fan {
         let secure = |errand| fan.clone().secure(errand, setbacks.clone());
         let answers: FuturesUnordered<_> = errands.into_iter().map(secure).collect();
         let streams = |cursors: Vec<Cursor>| futures::stream::iter(cursors).map(Cursor::into_batches).map(Ok);
-        answers.inspect(move |_| fan.note_answer()).map_ok(streams).err_into::<datafusion::common::DataFusionError>().try_flatten().boxed()
+        answers
+            .inspect(move |_| fan.note_answer())
+            .map_ok(streams)
+            .err_into::<datafusion::common::DataFusionError>()
+            .try_flatten()
+            .boxed()
     }
 
     fn secure(self: Arc<Self>, errand: Errand, mut setbacks: Setbacks) -> Opening<'static> {
@@ -147,12 +153,13 @@ impl Fan {
     }
 
     fn open(&self, errands: Vec<Errand>) -> Opening<'_> {
-        let Job { fragment, view, leader, .. } = self.job;
+        let Job { fragment, view, leader, page_bytes, .. } = self.job;
         let open = |Errand { share: (worker, slices), delegation }| {
-            let (slices, plan) = delegation.map_or_else(|| (slices, self.job.plan.clone()), |plan| (Vec::new(), plan));
+            let (slices, plan) =
+                delegation.map_or_else(|| (slices, self.job.plan.clone()), |plan| (Vec::new(), plan));
             let leads = slices.iter().any(|&(slice, _)| slice == leader);
             let task = Task { fragment, view, slices, leads, lane: Lane::Quick };
-            self.line.open(worker, move |ticket| Request::Run { ticket, task, plan })
+            self.line.open(worker, move |ticket| Request::Run { ticket, task, plan, page_bytes })
         };
         try_join_all(errands.into_iter().map(open)).boxed()
     }

@@ -32,15 +32,24 @@ pub(crate) struct Setbacks {
 impl Setbacks {
     /// Gives each slice to a current copy: the one that has failed least, then one that is not suspect, then the
     /// acting primary, whose cache is warm.
-    pub fn choose_copies<'r>(&self, node: &Node, slices: impl Iterator<Item = (SliceId, &'r Roles)>) -> Vec<Share> {
-let mut shares: BTreeMap<_, Vec<_>> = BTreeMap::new();
-for (slice, roles) in slices { let copies = roles.copies().map(|copy| copy.worker);
-let best = copies.min_by_key(|&worker| self.standing(node, worker)).expect("a slice has an acting primary");
-shares.entry(best).or_default().push((slice, roles.epoch)); }
-shares.into_iter().collect()
-}
+    pub fn choose_copies<'r>(
+        &self,
+        node: &Node,
+        slices: impl Iterator<Item = (SliceId, &'r Roles)>,
+    ) -> Vec<Share> {
+        let mut shares: BTreeMap<_, Vec<_>> = BTreeMap::new();
+        for (slice, roles) in slices {
+            let copies = roles.copies().map(|copy| copy.worker);
+            let best = copies
+                .min_by_key(|&worker| self.standing(node, worker))
+                .expect("a slice has an acting primary");
+            shares.entry(best).or_default().push((slice, roles.epoch));
+        }
+        shares.into_iter().collect()
+    }
 
-pub fn share_out(&self, node: &Node, map: &Map, slices: impl IntoIterator<Item = SliceId>) -> Vec<Share> { self.choose_copies(node, slices.into_iter().map(|slice| (slice, map.roles(slice))))
+    pub fn share_out(&self, node: &Node, map: &Map, slices: impl IntoIterator<Item = SliceId>) -> Vec<Share> {
+        self.choose_copies(node, slices.into_iter().map(|slice| (slice, map.roles(slice))))
     }
 
     /// Workers for up to `count` tasks that read no slice, from a random start so that queries share the load.
@@ -58,9 +67,11 @@ pub fn share_out(&self, node: &Node, map: &Map, slices: impl IntoIterator<Item =
         (self.failures.get(&worker).copied().unwrap_or(0), node.peers.is_suspect(worker))
     }
 
-    pub fn has_any(&self) -> bool { !self.failures.is_empty() }
+    pub fn has_any(&self) -> bool {
+        !self.failures.is_empty()
+    }
 
-pub fn avoid(&mut self, worker: WorkerId) {
+    pub fn avoid(&mut self, worker: WorkerId) {
         *self.failures.entry(worker).or_default() += 1;
     }
 

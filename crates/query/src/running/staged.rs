@@ -110,8 +110,10 @@ impl Lowering<'_> {
 
         let count = shares.len();
         let (view, lane) = (self.attempt.view, self.lane);
-let task = |(nth, (worker, slices))| (worker, Task { fragment: fragment.id, view, slices, leads: nth == 0, lane });
-let tasks = shares.into_iter().enumerate().map(task).collect();
+        let task = |(nth, (worker, slices))| {
+            (worker, Task { fragment: fragment.id, view, slices, leads: nth == 0, lane })
+        };
+        let tasks = shares.into_iter().enumerate().map(task).collect();
         let replaced =
             self.stages.insert(fragment.id as usize, StageTasks { tasks, encoded: OnceLock::new() });
         assert!(replaced.is_none(), "a fragment is read in one place");

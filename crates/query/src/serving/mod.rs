@@ -19,9 +19,7 @@ use crate::failure::Failure;
 use crate::lanes::Lane;
 use crate::node::{Node, Settings};
 use crate::operators::{Batches, Codec, PartCache};
-use crate::transport::{
-    Answer, Count, FragmentId, PAGE_BYTES, Reply, Request, Line, Task, Ticket, paginate,
-};
+use crate::transport::{Answer, Count, FragmentId, Line, Reply, Request, Task, Ticket, paginate};
 use ledger::{Held, Ledger};
 use stages::Stages;
 
@@ -67,11 +65,13 @@ struct Server {
 }
 
 /// A task on its worker, as its operators see it.
-pub(crate) struct Running { pub line: Line,
+pub(crate) struct Running {
+    pub line: Line,
     pub worker: Worker,
     pub task: Task,
     pub cache: Arc<PartCache>,
-    open: watch::Receiver<()>, }
+    open: watch::Receiver<()>,
+}
 
 impl Running {
     pub fn count(&self, count: Count) {
@@ -92,7 +92,7 @@ impl Server {
     /// Tickets are opened and closed before this returns, and so in the order in which the caller asked.
     fn handle(self: &Arc<Self>, request: Request) -> BoxFuture<'static, Answer> {
         match request {
-            Request::Run { ticket, task, plan } => self.run(ticket, task, plan),
+            Request::Run { ticket, task, plan, page_bytes } => self.run(ticket, task, plan, page_bytes),
             Request::Install { ticket, task, key, task_count, plan } => {
                 self.install(ticket, task, key, task_count, plan)
             }
@@ -116,7 +116,13 @@ impl Server {
         }
     }
 
-    fn run(self: &Arc<Self>, ticket: Ticket, task: Task, plan: Bytes) -> BoxFuture<'static, Answer> {
+    fn run(
+        self: &Arc<Self>,
+        ticket: Ticket,
+        task: Task,
+        plan: Bytes,
+        page_bytes: usize,
+    ) -> BoxFuture<'static, Answer> {
         let (held, fragment, lane) = (self.ledger.hold(ticket), task.fragment, task.lane);
         let (server, claimed) = (self.clone(), held.clone());
         let batches = async move {
@@ -124,7 +130,7 @@ impl Server {
             let context = node.context(node.config().with_extension(server.running(task, claimed)));
             Codec::decode(&plan, node.functions())?.execute(0, context)
         };
-        self.start(held, fragment, lane, PAGE_BYTES, batches.try_flatten_stream().boxed())
+        self.start(held, fragment, lane, page_bytes, batches.try_flatten_stream().boxed())
     }
 
     /// Starts making pages of `batches`, and answers with the first.
@@ -142,7 +148,7 @@ impl Server {
     }
 
     fn running(&self, task: Task, Held { ticket, tally, open }: Held) -> Arc<Running> {
-let line = Line { node: self.node.clone(), query: ticket.query, tally };
+        let line = Line { node: self.node.clone(), query: ticket.query, tally };
         let cache = self.cache.get_or_init(|| Arc::new(PartCache::new(self.cache_bytes))).clone();
         Arc::new(Running { line, worker: self.worker.clone(), task, cache, open })
     }

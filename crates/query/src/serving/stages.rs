@@ -19,7 +19,7 @@ use crate::failure::Failure;
 use crate::lanes::Lane;
 use crate::node::Node;
 use crate::operators::{Batches, Codec};
-use crate::transport::{Answer, Channels, Head,  Reply, StageTask, Task, Ticket, url_of};
+use crate::transport::{Answer, Channels, Head, Reply, StageTask, Task, Ticket, url_of};
 
 /// The library's cache of plans tidies itself when it is used, but no more often than this.
 const TIDYING_INTERVAL: Duration = Duration::from_millis(400);
@@ -76,7 +76,8 @@ impl Stages {
 }
 
 async fn session_for_task(mut given: WorkerQueryContext) -> Result<SessionState> {
-    let running = INSTALLING.get(); let (line, node) = (running.line.clone(), running.line.node.clone());
+    let running = INSTALLING.get();
+    let (line, node) = (running.line.clone(), running.line.node.clone());
     let mut state = node.state().clone();
     let mut config = given.builder.config().take().unwrap_or_default();
     *config.options_mut() = state.config().options().as_ref().clone();

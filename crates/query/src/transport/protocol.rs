@@ -66,6 +66,7 @@ pub(crate) enum Request {
         ticket: Ticket,
         task: Task,
         plan: Bytes,
+        page_bytes: usize,
     },
     /// Keeps a stage's plan, for the next stage to `Open`, until the ticket is closed.
     Install {

@@ -100,7 +100,9 @@ const JOINS: &[(&str, &str, &str)] = &[
 fn tunings() -> [Tuning; 5] {
     let relaying_only_if_it_must = Tuning { relay_bytes: 1000.0, ..exchanging() };
     [
-        Tuning::default(), delegating(), exchanging(),
+        Tuning::default(),
+        delegating(),
+        exchanging(),
         relaying_only_if_it_must,
         Tuning { always_staged: true, ..Tuning::default() },
     ]

@@ -92,17 +92,20 @@ async fn queries_go_on_while_a_worker_in_each_cluster_is_lost() {
 /// Of the three groups, the first loses its delegate, and the others a member.
 #[tokio::test]
 async fn delegates_survive_workers_and_can_be_lost() {
-let mut system = System::start(9, 3).await;
-shop::stock(&mut system, 8_000).await;
-let engine = system.engine.tuned(delegating());
-let sql = "SELECT sku, count(*) FROM (SELECT sku FROM line UNION ALL SELECT 7) GROUP BY sku";
-system.check(&engine, sql).await;
-let _paused = [system.pause(WorkerId(0)), system.pause(WorkerId(4))];
-system.kill(WorkerId(8));
-for _ in 0..10 { system.check(&engine, sql).await; }
+    let mut system = System::start(9, 3).await;
+    shop::stock(&mut system, 8_000).await;
+    let engine = system.engine.tuned(delegating());
+    let sql = "SELECT sku, count(*) FROM (SELECT sku FROM line UNION ALL SELECT 7) GROUP BY sku";
+    system.check(&engine, sql).await;
+    let _paused = [system.pause(WorkerId(0)), system.pause(WorkerId(4))];
+    system.kill(WorkerId(8));
+    for _ in 0..10 {
+        system.check(&engine, sql).await;
+    }
 }
 
-#[tokio::test] async fn with_both_copies_lost_the_error_names_them() {
+#[tokio::test]
+async fn with_both_copies_lost_the_error_names_them() {
     let mut system = System::start(4, 2).await;
     shop::stock(&mut system, 2_000).await;
     let _paused = system.pause(WorkerId(2));

@@ -21,7 +21,7 @@ use understudy_host::{Host, real};
 use understudy_placement::{CouncilId, GatewayId, Layout, NodeId, WorkerId};
 use understudy_query::{Engine, Output, Rows, Serving, Settings, StoredTable, Tuning, WriteError, reads};
 use understudy_rows::{Column, ColumnId, ColumnType, TableShape, Value};
-use understudy_transaction::{BulkAction, BulkWriter, Coordinator, ReadView, Transaction};
+use understudy_transaction::{BulkAction, BulkWriter, CatalogEntry, Coordinator, ReadView, Transaction};
 use understudy_worker::Worker;
 
 pub struct System {
@@ -76,7 +76,9 @@ pub fn exchanging() -> Tuning {
     }
 }
 
-pub fn delegating() -> Tuning { Tuning { most_direct_tasks: 1, ..Tuning::default() } }
+pub fn delegating() -> Tuning {
+    Tuning { most_direct_tasks: 1, ..Tuning::default() }
+}
 
 impl System {
     pub async fn start(workers: usize, cluster_size: usize) -> System {
@@ -200,6 +202,10 @@ impl System {
         let shape =
             TableShape { id, columns, key: key.into(), distribution: distribution.into(), order: key.into() };
         let shape = Arc::new(shape);
+        transaction.change_catalog(
+            name.to_owned(),
+            Some(CatalogEntry { value: Default::default(), table: Some(id) }),
+        );
         let grant = transaction.bulk_grant(&shape).await.unwrap();
         let mut writer = BulkWriter::new(
             self.coordinator.host().clone(),

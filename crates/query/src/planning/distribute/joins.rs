@@ -51,7 +51,7 @@ impl Distributor<'_> {
         let mut costed = Vec::new();
         for side in (0..2).filter(|&side| !join.preserves(side) && on_workers[1 - side]) {
             // Each task that gets a copy must also hash it or probe with it.
-let copies = 2.0 * bytes[side] * self.attempt.tasks_for(sides[1 - side].rows, true) as f64;
+            let copies = 2.0 * bytes[side] * self.attempt.tasks_for(sides[1 - side].rows, true) as f64;
             if bytes[side] <= self.relay_bytes() {
                 costed.push((copies, Strategy::Relay(side)));
             }
@@ -99,12 +99,15 @@ let copies = 2.0 * bytes[side] * self.attempt.tasks_for(sides[1 - side].rows, tr
                 let hash_join = node.downcast_ref::<HashJoinExec>();
                 let nulls_differ =
                     hash_join.is_some_and(|join| join.null_equality() == NullEquality::NullEqualsNothing);
-                if nulls_differ && join.drops_unmatched(1 - side) && self.attempt.executes() { let layout = self.attempt.layout();
+                if nulls_differ && join.drops_unmatched(1 - side) && self.attempt.executes() {
+                    let layout = self.attempt.layout();
                     sides[1 - side].plan =
                         narrowing::to_matches(&sides[1 - side].plan, join, side, &batches, layout)?;
                 }
-                if self.attempt.executes() { self.estimator.observe(join.sides[side], relayed.rows); }
-sides[side] = relayed;
+                if self.attempt.executes() {
+                    self.estimator.observe(join.sides[side], relayed.rows);
+                }
+                sides[side] = relayed;
             }
             Strategy::Broadcast(side) => {
                 sides[side] = self.exchange(sides[side].clone(), Dealing::Broadcast, estimates[side].rows);
