@@ -242,7 +242,9 @@ pub fn checked(
     let naming =
         naming.into_iter().filter(|&at| !table.columns[at].hidden && table.columns[at].sql_type.can_be_key());
     let naming: Vec<_> = naming.map(|at| (&*table.columns[at].name, columns[at].clone())).collect();
-    columns[0] = require(columns[0].clone(), tests, naming);
+    // The planner can only tell where rows already are from distribution columns that are left as they were.
+    let wrapped = (0..table.columns.len()).find(|at| !table.shape.distribution.contains(at)).unwrap_or(0);
+    columns[wrapped] = require(columns[wrapped].clone(), tests, naming);
     project(rows, columns)
 }
 

@@ -11,7 +11,7 @@ use datafusion::logical_expr::LogicalPlan;
 use understudy_dialect::ast::{self, BinaryOperator, Expr, SelectItem};
 use understudy_dialect::{RelationColumn, Result, ResultColumn, SqlError};
 
-use super::layout::{Lowered, Selected, SelectedArm, Twice, whole_rows};
+use super::layout::{Lowered, Selected, SelectedArm, Twice, checked, whole_rows};
 use crate::catalog::{Scope, Table};
 use crate::error::UPSERT;
 use crate::keyed::{Compiler, Projection};
@@ -41,6 +41,8 @@ pub fn lower(compiler: &mut Compiler, change: &Change) -> Result<Lowered> {
                     Projection::compile(compiler, &change.returning, &[(&change.alias, &table.columns)])?;
                 return Lowered::inserting(compiler, table, rows, returning);
             };
+            // As in PostgreSQL, a proposed row must be valid even if it is never inserted.
+            let rows = checked(compiler, &table, rows, &Vec::from_iter(0..table.columns.len()))?;
             compiler.scope.propose(rows, table.columns.clone());
             let excluded = |column: &RelationColumn| build::column("excluded", &column.name);
             let same_key = table.shape.key.iter().map(|&position| &table.columns[position]).map(|column| {
@@ -52,7 +54,7 @@ pub fn lower(compiler: &mut Compiler, change: &Change) -> Result<Lowered> {
             });
             let on = build::all(same_key).expect("a key has columns");
             let from =
-                build::join(build::table(&[Scope::PROPOSED.to_owned()], Some("excluded")), target, on, true);
+                build::join(build::table(&Scope::PROPOSED.map(str::to_owned), None), target, on, true);
             let effect =
                 Effect::Insert { columns: Vec::new(), values: table.columns.iter().map(excluded).collect() };
             let twice =

@@ -86,8 +86,8 @@ pub struct Notes {
 }
 
 impl Scope {
-    /// The name by which a lowered `ON CONFLICT` joins the rows proposed for insertion. No identifier is empty.
-    pub const PROPOSED: &str = "";
+    /// The name by which a lowered `ON CONFLICT` joins the rows proposed for insertion. No schema's name is empty.
+    pub const PROPOSED: [&str; 2] = ["", "excluded"];
 
     pub fn propose(&self, rows: LogicalPlan, columns: Vec<RelationColumn>) {
         self.notes.lock().proposed = Some((rows, columns));
@@ -214,7 +214,7 @@ pub(super) fn computed(plan: LogicalPlan, columns: Vec<RelationColumn>) -> diale
 
 impl dialect::Catalog for Scope {
     fn relation(&self, name: &[String]) -> Result<Option<dialect::Relation>> {
-        if name == [Scope::PROPOSED] {
+        if name == Scope::PROPOSED {
             return Ok(self.notes.lock().proposed.clone().map(|(rows, columns)| computed(rows, columns)));
         }
         let Some(relation) = self.find(name)? else { return Ok(None) };

@@ -6,7 +6,8 @@
 
 use std::sync::Arc;
 
-use datafusion::logical_expr::{LogicalPlan, LogicalPlanBuilder};
+use datafusion::functions_aggregate::count::count;
+use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder};
 use futures::TryStreamExt;
 use understudy_dialect::{Result, SqlError, SqlState};
 use understudy_rows::{ColumnId, Value};
@@ -174,10 +175,9 @@ impl Work<'_> {
         self.lock_table(&table, LockMode::Shared).await?;
         let (scope, all) = (self.scope(), Vec::from_iter(0..table.columns.len()));
         let tested = checked(&mut Compiler::new(&scope, &[]), &table, scan(&table, all.clone())?, &all)?;
-        let first = datafusion::logical_expr::Expr::Column(tested.schema().columns().remove(0));
-        let count = datafusion::functions_aggregate::count::count(first);
-        let counted = LogicalPlanBuilder::new(tested)
-            .aggregate(Vec::<datafusion::logical_expr::Expr>::new(), [count])?;
+        // Counting each column keeps the one that carries the tests from being optimized away.
+        let counts = tested.schema().columns().into_iter().map(|column| count(Expr::Column(column)));
+        let counted = LogicalPlanBuilder::new(tested).aggregate(Vec::<Expr>::new(), counts)?;
         let query = self.database.optimize(counted.build()?).await?;
         self.next_statement().await?;
         self.stream(&query).await?.try_for_each(|_| async { Ok(()) }).await
