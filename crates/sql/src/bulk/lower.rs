@@ -53,8 +53,7 @@ pub fn lower(compiler: &mut Compiler, change: &Change) -> Result<Lowered> {
                 )
             });
             let on = build::all(same_key).expect("a key has columns");
-            let from =
-                build::join(build::table(&Scope::PROPOSED.map(str::to_owned), None), target, on, true);
+            let from = build::join(build::table(&Scope::PROPOSED.map(str::to_owned), None), target, on, true);
             let effect =
                 Effect::Insert { columns: Vec::new(), values: table.columns.iter().map(excluded).collect() };
             let twice =
