@@ -45,6 +45,7 @@ pub struct System {
 
 impl System {
     pub fn start(world: World, plan: Plan) -> Arc<System> {
+        world.set_scheduling(plan.scheduling.clone());
         let system = Arc::new(System {
             dice: Dice::new(&world),
             layout: plan.council().layout,

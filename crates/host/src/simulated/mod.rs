@@ -21,7 +21,7 @@ use tokio::sync::{mpsc, watch};
 use understudy_placement::NodeId;
 
 pub use disk::{DiskFaults, DiskImage, SimulatedDisk};
-pub use process::current_node;
+pub use process::{Scheduling, current_node};
 
 use crate::{Bug, Host};
 use network::SimulatedNetwork;
@@ -66,6 +66,7 @@ struct State {
     processes: BTreeMap<NodeId, Arc<Process>>,
     latency_ms: RangeInclusive<u64>,
     loss_percent: u64,
+    scheduling: Scheduling,
     planted: Option<Bug>,
 }
 
@@ -88,7 +89,7 @@ impl World {
             disks: BTreeMap::new(),
             processes: BTreeMap::new(),
             latency_ms: 0..=2,
-            loss_percent: 0,
+            loss_percent: 0, scheduling: Scheduling::default(),
             planted: None,
         };
         let dice = Dice(Arc::new(Mutex::new(ChaCha8Rng::seed_from_u64(seed))));
@@ -100,7 +101,8 @@ impl World {
     pub fn boot(&self, node: impl Into<NodeId>) -> Host {
         let node = node.into();
         self.kill(node);
-        let process = Process::new(node, self.panics.clone());
+        let scheduling = self.state.lock().scheduling.clone();
+        let process = Process::new(node, self.panics.clone(), scheduling, self.dice.clone());
         let disk = self.disk(node).mount(process.clone());
         let network = SimulatedNetwork::new(self.clone(), node, process.clone());
         let mut host = Host::new(node, disk, network, Arc::new(process.clone()), self.roll(0..=u64::MAX));
@@ -170,6 +172,11 @@ impl World {
     /// Loses this share of requests and of replies, as connections that keep breaking would.
     pub fn set_loss_percent(&self, percent: u64) {
         self.state.lock().loss_percent = percent;
+    }
+
+    /// For every node booted from now on.
+    pub fn set_scheduling(&self, scheduling: Scheduling) {
+        self.state.lock().scheduling = scheduling;
     }
 
     pub fn disk(&self, node: impl Into<NodeId>) -> SimulatedDisk {

@@ -13,7 +13,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 use understudy_placement::NodeId;
 
 use super::World;
-use super::process::Process;
+use super::process::{Process, reporting};
 use crate::{Handler, Network, NetworkError, Service, Tasks};
 
 const MAX_QUEUED_CALLS: usize = 32_768;
@@ -54,7 +54,7 @@ impl Network for SimulatedNetwork {
         let connect = || {
             let (connection, calls) = mpsc::channel(MAX_QUEUED_CALLS);
             // The wire belongs to the world: what a process sent still arrives after it has died.
-            tokio::spawn(carry(world.clone(), from, to, service, calls));
+            tokio::spawn(reporting(world.panics.clone(), carry(world.clone(), from, to, service, calls)));
             connection
         };
         let queued =

@@ -4,9 +4,11 @@ use std::any::Any;
 use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::future::poll_fn;
+use std::ops::RangeInclusive;
 use std::panic::AssertUnwindSafe;
+use std::pin::Pin;
 use std::sync::Arc;
-use std::task::{Poll, Waker};
+use std::task::{Poll, Waker, ready};
 use std::time::Duration;
 
 use futures::future::BoxFuture;
@@ -14,8 +16,10 @@ use futures::{FutureExt, TryFutureExt};
 use parking_lot::Mutex;
 use tokio::sync::mpsc;
 use tokio::task::AbortHandle;
+use tokio::time::{Sleep, sleep};
 use understudy_placement::NodeId;
 
+use super::Dice;
 use crate::{Handler, Service, Tasks};
 
 /// Where a task's panic goes, to be raised again by the run. The runtime's own way of stopping at a panic
@@ -35,6 +39,27 @@ pub struct Process {
     node: NodeId,
     state: Mutex<State>,
     panics: Panics,
+    scheduling: Scheduling,
+    dice: Dice,
+}
+
+/// How far a node's tasks stray from running at once and in order, as they would on several busy threads.
+#[derive(Clone, Debug)]
+pub struct Scheduling {
+    /// The share of wake-ups in which a task is held back for a moment.
+    pub late_percent: u64,
+    pub compute_ms: RangeInclusive<u64>,
+}
+
+impl Default for Scheduling {
+    fn default() -> Scheduling {
+        Scheduling { late_percent: 0, compute_ms: 1..=1 }
+    }
+}
+
+/// Runs `task`, and sends its panic, if any, to the run.
+pub fn reporting(panics: Panics, task: impl Future<Output = ()>) -> impl Future<Output = ()> {
+    AssertUnwindSafe(task).catch_unwind().unwrap_or_else(move |panic| _ = panics.try_send(panic))
 }
 
 #[derive(Default)]
@@ -47,8 +72,8 @@ struct State {
 }
 
 impl Process {
-    pub fn new(node: NodeId, panics: Panics) -> Arc<Process> {
-        Arc::new(Process { node, state: Mutex::default(), panics })
+    pub(super) fn new(node: NodeId, panics: Panics, scheduling: Scheduling, dice: Dice) -> Arc<Process> {
+        Arc::new(Process { node, state: Mutex::default(), panics, scheduling, dice })
     }
 
     pub fn enter<T>(&self, code: impl FnOnce() -> T) -> T {
@@ -82,6 +107,11 @@ impl Process {
         poll_fn(|context| if self.freezes(context.waker()) { Poll::Pending } else { Poll::Ready(()) }).await;
     }
 
+    fn lateness(&self) -> Option<Duration> {
+        let percent = self.scheduling.late_percent;
+        (percent > 0 && self.dice.roll(1..=100) <= percent).then(|| self.dice.delay(1..=4))
+    }
+
     fn freezes(&self, waker: &Waker) -> bool {
         let mut state = self.state.lock();
         if state.paused {
@@ -105,15 +135,20 @@ impl Process {
 impl Tasks for Arc<Process> {
     fn spawn(&self, mut task: BoxFuture<'static, ()>) -> AbortHandle {
         let process = self.clone();
-        let gated = poll_fn(move |context| match process.is_alive() {
-            false => Poll::Ready(()),
-            true if process.freezes(context.waker()) => Poll::Pending,
-            true => process.enter(|| task.as_mut().poll(context)),
+        let mut held: Option<Pin<Box<Sleep>>> = None;
+        let gated = poll_fn(move |context| {
+            held = held.take().or_else(|| process.lateness().map(|delay| Box::pin(sleep(delay))));
+            if let Some(delay) = &mut held {
+                ready!(delay.poll_unpin(context));
+                held = None;
+            }
+            match process.is_alive() {
+                false => Poll::Ready(()),
+                true if process.freezes(context.waker()) => Poll::Pending,
+                true => process.enter(|| task.as_mut().poll(context)),
+            }
         });
-        let panics = self.panics.clone();
-        let reported =
-            AssertUnwindSafe(gated).catch_unwind().unwrap_or_else(move |it| _ = panics.try_send(it));
-        let handle = tokio::spawn(reported).abort_handle();
+        let handle = tokio::spawn(reporting(self.panics.clone(), gated)).abort_handle();
         let mut state = self.state.lock();
         if state.tasks.len() == state.tasks.capacity() {
             state.tasks.retain(|task| !task.is_finished());
@@ -126,8 +161,10 @@ impl Tasks for Arc<Process> {
 
     /// The work takes a moment, so that other things can happen between its start and its end.
     fn compute(&self, work: Box<dyn FnOnce() + Send>) {
-        self.spawn(Box::pin(async {
-            tokio::time::sleep(Duration::from_millis(1)).await;
+        let range = self.scheduling.compute_ms.clone();
+        let takes = if range.start() == range.end() { Duration::from_millis(*range.end()) } else { self.dice.delay(range) };
+        self.spawn(Box::pin(async move {
+            sleep(takes).await;
             work();
         }));
     }

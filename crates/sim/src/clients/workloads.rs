@@ -4,11 +4,12 @@ use tokio::time::timeout;
 use understudy_rows::TableId;
 use understudy_transaction::{BulkAction, LockMode, Result, TransactionError};
 
+use super::medley::medley;
 use super::session::Session;
 use crate::history::Kind;
 use crate::tables::{ACCOUNT_COUNT, ACCOUNTS, CANARIES, Item, LIST_COUNT, LISTS, SALES, SHIFTS, Selection};
 
-const BANDS: i64 = 3;
+pub const BANDS: i64 = 3;
 const SHIFT_COUNT: i64 = 16;
 pub const TABLE_NAMES: i64 = 2;
 
@@ -26,6 +27,8 @@ pub enum Workload {
     LongSnapshots,
     /// Creates, replaces, fills, reads and drops tables.
     Catalog,
+    /// Every kind of statement in any order, on one small table: the ways of locking and writing against each other.
+    Medley,
 }
 
 /// One kind of transaction.
@@ -42,11 +45,12 @@ pub enum Program {
     Linger,
     Create,
     UseTable,
+    Medley,
 }
 
 impl Workload {
-    pub const ALL: [Workload; 6] =
-        [Self::Lists, Self::Bank, Self::Shifts, Self::Batches, Self::LongSnapshots, Self::Catalog];
+    pub const ALL: [Workload; 7] =
+        [Self::Lists, Self::Bank, Self::Shifts, Self::Batches, Self::LongSnapshots, Self::Catalog, Self::Medley];
 
     pub fn programs(self) -> &'static [Program] {
         use Program::*;
@@ -57,6 +61,7 @@ impl Workload {
             Self::Batches => &[Batch, Batch, Correction, Correction, Report],
             Self::LongSnapshots => &[Linger, Transfer, Transfer, Transfer, Correction, Correction],
             Self::Catalog => &[Create, UseTable, UseTable],
+            Self::Medley => &[Medley, Medley, Medley, Rota],
         }
     }
 }
@@ -83,6 +88,7 @@ impl Program {
             Self::Linger => linger(session).await,
             Self::Create => create(session).await,
             Self::UseTable => use_table(session).await,
+            Self::Medley => medley(session).await,
         }
     }
 }

@@ -1,8 +1,8 @@
 //! The faults: single blows, and the order in which a run deals them.
 //!
 //! A run has a few rounds. Each starts with a whole system and ends by undoing what it did and waiting for
-//! the system to be whole again. A disk is destroyed only at the start of a round, and then only one in a
-//! cluster or a minority of the council's: so no round ever takes the last copy of anything.
+//! the system to be whole again. A disk is destroyed only while the council names another current copy of
+//! all that is on it, and only one in a cluster or a minority of the council's in each round.
 
 mod races;
 mod storm;
@@ -127,7 +127,7 @@ impl Faults {
     fn flip_bits(&self, node: NodeId) {
         observer::excuse(node);
         let disk = self.world.disk(node);
-        for (path, bytes) in self.dice.shuffled(disk.image().0).into_iter().take(self.dice.pick(&[1, 1, 4])) {
+        for (path, bytes) in self.dice.shuffled(disk.image().0).into_iter().take(self.dice.pick(&[1, 4, usize::MAX])) {
             if let Some(last) = bytes.iter().rposition(|&byte| byte != 0) {
                 note("flipped bit", Some(node));
                 tracing::info!(path);

@@ -38,8 +38,10 @@ impl Faults {
         let cluster = self.some_cluster();
         let lost = cluster[0];
         if self.dice.percent(60) {
-            self.slow_disk(cluster[1], 40);
-            self.work(50..=150).await;
+            let longest_sync_ms = self.dice.pick(&[20, 100]);
+            let others = self.system.worker_nodes().into_iter().filter(|&node| node != lost);
+            others.filter(|_| self.dice.percent(80)).for_each(|node| self.slow_disk(node, longest_sync_ms));
+            self.work(50..=400).await;
         }
         note("every process at once, and one worker never returns", Some(lost));
         self.system.nodes().into_iter().for_each(|node| self.world.cut_power(node));

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use tokio::time::timeout;
 use understudy_host::simulated::DiskFaults;
-use understudy_placement::{NodeId, Witness};
+use understudy_placement::{NodeId, Slice, Witness, WorkerId};
 
 use super::{Faults, note};
 
@@ -12,7 +12,7 @@ const OPERATOR_DELAY: Duration = Duration::from_secs(30);
 
 impl Faults {
     pub(super) async fn storm(&self) {
-        let swapped = self.dice.percent(25).then(|| self.some_cluster()[0]);
+        let mut swapped = self.dice.percent(25).then(|| self.some_cluster()[0]);
         swapped.inspect(|&worker| self.swap_disk(worker));
         if self.dice.percent(15) {
             self.swap_disk(self.dice.pick(&self.system.council_nodes()));
@@ -23,9 +23,32 @@ impl Faults {
                 self.wait_any_time().await;
             }
         }
+        if swapped.is_none() && self.dice.percent(50) {
+            swapped = self.lose_a_spare_disk().await;
+        }
         if let Some(worker) = swapped {
             self.vouch_for_those_witnessed_by(worker).await;
         }
+    }
+
+    /// Cuts all power in the thick of it, and then takes the council at its word: any worker whose peers it
+    /// names as current can lose its disk, and no acknowledged commit with it.
+    async fn lose_a_spare_disk(&self) -> Option<NodeId> {
+        self.system.nodes().into_iter().for_each(|node| self.world.cut_power(node));
+        self.heal_network();
+        for member in self.system.council_nodes() {
+            self.world.disk(member).set_faults(DiskFaults::default());
+            self.revive(member);
+        }
+        let map = self.system.operator.refresh_map().await.ok()?;
+        let is_spare = |&worker: &WorkerId| {
+            let has_other_copy = |slice: &Slice| map.roles(slice.id).copies().any(|copy| copy.worker != worker);
+            map.layout.slices_on(worker).all(has_other_copy)
+        };
+        let spare = self.dice.shuffled(map.layout.workers()).into_iter().find(is_spare)?.into();
+        note("a disk is lost after a storm", Some(spare));
+        self.swap_disk(spare);
+        Some(spare)
     }
 
     /// A last copy that restarts after its witness has lost its disk cannot be told from an old one, and rightly

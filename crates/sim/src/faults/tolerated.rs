@@ -72,7 +72,9 @@ impl Faults {
             dead.iter().for_each(|&victim| self.revive(victim));
             self.ambush().await;
             note("second crash", None);
-            dead.iter().for_each(|&victim| self.crash(victim));
+            for &victim in &dead {
+                if self.dice.percent(25) { self.swap_disk(victim) } else { self.crash(victim) }
+            }
         }
     }
 
