@@ -1,17 +1,19 @@
 //! Compares the two copies of a slice while it is being written.
 //!
-//! The primary logs an entry at which each copy sets a snapshot aside, and each then digests its own.
+//! The primary logs an entry at which each copy sets a snapshot aside, and each then digests its own. Each
+//! reads all its files on the way, so a comparison also finds and repairs damage that no query has met.
 
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
+use understudy_host::probe;
 use understudy_placement::{Epoch, Position, SliceId};
 
 use crate::copy::State;
 use crate::entry::Body;
 use crate::messages::Request;
-use crate::{CompareError, Machine, Pinned, SliceCopy};
+use crate::{CompareError, FilePath, Machine, Pinned, SliceCopy};
 
 const MAX_KEPT: usize = 4;
 const KEPT_FOR: Duration = Duration::from_secs(30);
@@ -90,9 +92,25 @@ impl<M: Machine> SliceCopy<M> {
     }
 
     async fn digest(&self, Kept { snapshot, pinned, .. }: Kept<M>) -> Result<u64, String> {
+        self.repair_damaged(M::files_of_snapshot(&snapshot)).await?;
         let context = self.context.clone();
         let digest = self.node.host.compute(move || M::digest(&context, snapshot)).await;
         drop(pinned);
         digest.map_err(|error| error.to_string())
+    }
+
+    /// Damage is an error even once it is repaired, because the operator should hear of a failing disk.
+    async fn repair_damaged(&self, mut files: Vec<FilePath>) -> Result<(), String> {
+        let context = self.context.clone();
+        let find = move || files.extract_if(.., |file| !M::is_intact(&context, file)).collect();
+        let damaged: Vec<_> = self.node.host.compute(find).await;
+        for file in &damaged {
+            probe!("a comparison finds a damaged file");
+            self.repair(file).await.map_err(|error| format!("{file} is damaged, and {error}"))?;
+        }
+        match damaged.is_empty() {
+            true => Ok(()),
+            false => Err(format!("damaged, and now replaced from {}: {}", self.peer, damaged.join(", "))),
+        }
     }
 }

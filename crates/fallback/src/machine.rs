@@ -62,6 +62,11 @@ pub trait Machine: Sized + Send + 'static {
     /// A hash of everything in the snapshot, the contents of its files included. Runs off the lock.
     fn digest(context: &Self::Context, snapshot: Self::Snapshot) -> Result<u64, MachineError>;
 
+    /// Whether the file is there and passes its own checksums. Runs off the lock, and reads all of it.
+    fn is_intact(_context: &Self::Context, _file: &str) -> bool {
+        true
+    }
+
     /// Runs under the slice's lock, before anything is served in the new role. A machine starts as stale.
     fn role_changed(&mut self, _role: Role) {}
 }

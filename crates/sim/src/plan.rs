@@ -47,7 +47,10 @@ impl Plan {
             gateways: dice.pick(&[1, 2]),
             clients_per_gateway: dice.roll(2..=4),
             workloads,
-            scheduling: Scheduling { late_percent: dice.pick(&[0, 0, 3, 15]), compute_ms: 1..=dice.pick(&[1, 5, 40]) },
+            scheduling: Scheduling {
+                late_percent: dice.pick(&[0, 0, 3, 15]),
+                compute_ms: 1..=dice.pick(&[1, 5, 40]),
+            },
             log_bytes: dice.pick(&[8 << 10, 32 << 10, 256 << 10]),
             missed_change_budget: dice.pick(&[1 << 10, 16 << 10, Plan::AMPLE_BYTES]),
             undo_budget: if regime == Regime::Wild && dice.percent(10) { 8 << 10 } else { Plan::AMPLE_BYTES },

@@ -49,7 +49,11 @@ impl Worker {
     }
 
     async fn run_job(&self, copy: &SliceCopy<SliceState>, job: Job) -> Result<(), JobError> {
-        if job.is_flush() { probe!("worker: recent rows are flushed") } else { probe!("worker: segments are compacted") }
+        if job.is_flush() {
+            probe!("worker: recent rows are flushed")
+        } else {
+            probe!("worker: segments are compacted")
+        }
         let built = self.host.compute(move || job.run()).await;
         let built = built.map_err(|error| self.scan_failed(copy.slice(), error))?;
         let _pinned = copy.pin(built.files());

@@ -91,6 +91,17 @@ mod tests {
     }
 
     #[test]
+    fn an_earlier_defeat_does_not_outweigh_the_number_of_quarrels() {
+        let (mut court, start) = (Accusations::default(), Instant::now());
+        court.lost_at.insert(WorkerId(1), start);
+        let mut round = |now| {
+            [(0, 1), (0, 2), (1, 0), (2, 0)].map(|(by, of)| court.uphold(WorkerId(by), WorkerId(of), now))
+        };
+        round(start);
+        assert_eq!(round(start + HEARING), [false, false, true, true]);
+    }
+
+    #[test]
     fn an_accuser_that_nobody_answers_wins_in_the_end() {
         assert_eq!(first_upheld(&[(0, 1), (0, 2)]), (1_500, vec![(0, 1), (0, 2)]));
     }

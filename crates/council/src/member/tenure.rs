@@ -156,7 +156,7 @@ impl Tenure {
     ) -> Option<Bytes> {
         if let Some(accused) = accused.filter(|&accused| self.evicts_newest(changes, accused))
             && self.ping(accused.into()).await == Some(Ok(()))
-            && !self.accusations.lock().uphold(from.worker, accused, Instant::now())
+            && !self.upholds(from.worker, accused).await
         {
             probe!("council: an accusation was not corroborated");
             self.confirmations.call(()).await?;
@@ -170,6 +170,12 @@ impl Tenure {
             return Some(encode(&changes.iter().filter_map(refuse).collect::<Vec<_>>()));
         }
         self.proposals.call(Command::Reconfigure { from, changes: changes.to_vec() }).await
+    }
+
+    /// An accuser that can speak but not hear would win every copy, and serve none of them.
+    async fn upholds(&self, accuser: WorkerId, accused: WorkerId) -> bool {
+        self.ping(accuser.into()).await == Some(Ok(()))
+            && self.accusations.lock().uphold(accuser, accused, Instant::now())
     }
 
     /// Whether a change removes a copy held by the accused's newest incarnation. An older incarnation is dead

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 use understudy_council::{Change, Client, Refusal};
 use understudy_placement::{Epoch, Incarnation, Member, Position, Roles, SliceId, Witness, WorkerId};
 
@@ -74,6 +74,20 @@ fn a_worker_that_answers_the_leader_is_evicted_only_if_the_accusation_is_kept_up
         assert_eq!(accuse().await, Some(Refusal::Uncorroborated));
         sleep(Duration::from_millis(700)).await;
         assert_eq!(accuse().await, None);
+    });
+}
+
+#[test]
+fn an_accuser_that_can_speak_but_not_hear_wins_nothing() {
+    simulate(2, 3, |system| async move {
+        let [(client, primary), _] = pair(&system).await;
+        system.members().for_each(|member| system.world.cut_one_way(member, primary.worker));
+        for _ in 0..10 {
+            let accusation =
+                client.reconfigure(primary, change(1, primary, None, Position::default()), Some(WorkerId(1)));
+            assert!(timeout(Duration::from_millis(500), accusation).await.is_err());
+        }
+        assert_eq!(system.operator.refresh_map().await.unwrap().roles(SLICE).epoch, Epoch(1));
     });
 }
 

@@ -89,7 +89,8 @@ impl World {
             disks: BTreeMap::new(),
             processes: BTreeMap::new(),
             latency_ms: 0..=2,
-            loss_percent: 0, scheduling: Scheduling::default(),
+            loss_percent: 0,
+            scheduling: Scheduling::default(),
             planted: None,
         };
         let dice = Dice(Arc::new(Mutex::new(ChaCha8Rng::seed_from_u64(seed))));

@@ -162,7 +162,11 @@ impl Tasks for Arc<Process> {
     /// The work takes a moment, so that other things can happen between its start and its end.
     fn compute(&self, work: Box<dyn FnOnce() + Send>) {
         let range = self.scheduling.compute_ms.clone();
-        let takes = if range.start() == range.end() { Duration::from_millis(*range.end()) } else { self.dice.delay(range) };
+        let takes = if range.start() == range.end() {
+            Duration::from_millis(*range.end())
+        } else {
+            self.dice.delay(range)
+        };
         self.spawn(Box::pin(async move {
             sleep(takes).await;
             work();

@@ -49,8 +49,15 @@ pub enum Program {
 }
 
 impl Workload {
-    pub const ALL: [Workload; 7] =
-        [Self::Lists, Self::Bank, Self::Shifts, Self::Batches, Self::LongSnapshots, Self::Catalog, Self::Medley];
+    pub const ALL: [Workload; 7] = [
+        Self::Lists,
+        Self::Bank,
+        Self::Shifts,
+        Self::Batches,
+        Self::LongSnapshots,
+        Self::Catalog,
+        Self::Medley,
+    ];
 
     pub fn programs(self) -> &'static [Program] {
         use Program::*;

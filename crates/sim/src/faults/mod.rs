@@ -8,6 +8,7 @@ mod races;
 mod storm;
 mod tolerated;
 
+use std::cell::Cell;
 use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 use std::sync::Arc;
@@ -25,7 +26,8 @@ use crate::system::System;
 
 pub async fn inject(system: &Arc<System>) -> Result<(), Violation> {
     let (world, dice) = (system.world.clone(), system.dice.clone());
-    let mut faults = Faults { system: system.clone(), world, dice, backups: BTreeMap::new() };
+    let mut faults =
+        Faults { system: system.clone(), world, dice, backups: BTreeMap::new(), lag_ms: Cell::new(0) };
     for _ in 0..faults.dice.roll(1..=3) {
         faults.work(20..=200).await;
         faults.back_up();
@@ -46,6 +48,8 @@ struct Faults {
     dice: Dice,
     /// Each node's disk at some earlier time.
     backups: BTreeMap<NodeId, DiskImage>,
+    /// How long a sync or a message that has been slowed may still take, after its fault has ended.
+    lag_ms: Cell<u64>,
 }
 
 fn note(fault: &str, node: Option<NodeId>) {
@@ -127,7 +131,9 @@ impl Faults {
     fn flip_bits(&self, node: NodeId) {
         observer::excuse(node);
         let disk = self.world.disk(node);
-        for (path, bytes) in self.dice.shuffled(disk.image().0).into_iter().take(self.dice.pick(&[1, 4, usize::MAX])) {
+        for (path, bytes) in
+            self.dice.shuffled(disk.image().0).into_iter().take(self.dice.pick(&[1, 4, usize::MAX]))
+        {
             if let Some(last) = bytes.iter().rposition(|&byte| byte != 0) {
                 note("flipped bit", Some(node));
                 tracing::info!(path);
@@ -138,8 +144,15 @@ impl Faults {
 
     fn slow_disk(&self, node: NodeId, longest_sync_ms: u64) {
         note("slow disk", Some(node));
+        self.lag_ms.update(|lag| lag.max(longest_sync_ms));
         let sync_ms = longest_sync_ms / 4..=longest_sync_ms;
         self.world.disk(node).set_faults(DiskFaults { sync_ms, ..DiskFaults::default() });
+    }
+
+    fn slow_network(&self, longest_ms: u64) {
+        note("slow network", None);
+        self.lag_ms.update(|lag| lag.max(longest_ms));
+        self.world.set_latency_ms(0..=longest_ms);
     }
 
     fn fail_syncs(&self, node: NodeId) {
@@ -201,6 +214,7 @@ impl Faults {
             self.revive(node);
         }
         self.work(50..=200).await;
+        tokio::time::sleep(Duration::from_millis(self.lag_ms.take())).await;
         // A node may halt over a disk's fault a moment after the fault has ended.
         self.system.nodes().into_iter().for_each(|node| self.revive(node));
     }

@@ -42,7 +42,8 @@ impl Faults {
         }
         let map = self.system.operator.refresh_map().await.ok()?;
         let is_spare = |&worker: &WorkerId| {
-            let has_other_copy = |slice: &Slice| map.roles(slice.id).copies().any(|copy| copy.worker != worker);
+            let has_other_copy =
+                |slice: &Slice| map.roles(slice.id).copies().any(|copy| copy.worker != worker);
             map.layout.slices_on(worker).all(has_other_copy)
         };
         let spare = self.dice.shuffled(map.layout.workers()).into_iter().find(is_spare)?.into();
@@ -90,10 +91,7 @@ impl Faults {
             10 => self.slow_disk(node, self.dice.pick(&[30, 300, 3_000])),
             11 => self.fail_syncs(node),
             12 => self.fill_disk(node),
-            13 => {
-                note("slow network", None);
-                self.world.set_latency_ms(0..=self.dice.pick(&[20, 200, 900]));
-            }
+            13 => self.slow_network(self.dice.pick(&[20, 200, 900])),
             14 => {
                 note("broken connections", None);
                 self.world.set_loss_percent(self.dice.pick(&[1, 5, 30]));

@@ -206,6 +206,10 @@ impl Machine for SliceState {
         Ok(xxh3_64(&codec::encode(&(rows.digests(END_OF_TIME)?, locks, ledger.open, ledger.commits))))
     }
 
+    fn is_intact(store: &Arc<Store>, file: &str) -> bool {
+        store.verify(file).is_ok()
+    }
+
     fn role_changed(&mut self, _role: Role) {
         self.awaited.clear();
     }

@@ -5,4 +5,5 @@ mod failures;
 mod isolation;
 mod limits;
 mod locking;
+mod regressions;
 mod system;

@@ -31,6 +31,7 @@ pub struct System {
 #[derive(Clone, Copy, Default)]
 pub struct Options {
     pub undo_budget: Option<u64>,
+    pub cluster_size: Option<usize>,
     pub bug: Option<Bug>,
 }
 
@@ -76,7 +77,8 @@ impl<T> Task<T> {
 impl System {
     async fn start(world: World, options: Options) -> System {
         options.bug.into_iter().for_each(|bug| world.plant(bug));
-        let council = Config { members: 3, layout: Arc::new(Layout::even(WORKERS as usize, 4).unwrap()) };
+        let layout = Layout::even(WORKERS as usize, options.cluster_size.unwrap_or(4)).unwrap();
+        let council = Config { members: 3, layout: Arc::new(layout) };
         for member in 0..council.members {
             understudy_council::serve(&world.boot(CouncilId(member)), council.clone());
         }

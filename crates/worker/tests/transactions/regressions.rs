@@ -1,0 +1,105 @@
+//! What the simulator found. A seed stops meaning the same run as soon as the code changes, so each fault is
+//! set up here by hand.
+
+use std::time::Duration;
+
+use tokio::time::{Instant, sleep, timeout};
+use understudy_placement::{CouncilId, GatewayId, Member, Roles, Witness, WorkerId};
+use understudy_transaction::CatalogEntry;
+
+use crate::system::*;
+
+const LONGEST_STALL: Duration = Duration::from_secs(3);
+
+fn in_pairs() -> Options {
+    Options { cluster_size: Some(2), ..Options::default() }
+}
+
+async fn roles_of(system: &System, account: i64) -> Roles {
+    *system.gateway(0).council().refresh_map().await.unwrap().roles(system.slice_of(account).id)
+}
+
+#[test]
+fn a_transaction_that_lost_its_locks_is_not_shown_half_of_the_one_that_took_them() {
+    transcript(async |system| {
+        system.open(0..10).await;
+        let elsewhere = (2..10).find(|&id| system.slice_of(id) != system.slice_of(1)).unwrap();
+        let mut sleeper = system.begin(0).await;
+        sleeper.add(&[(1, 0)]).await.unwrap();
+        system.world.pause(GatewayId(0));
+        add_and_commit(system.begin(1).await, vec![(1, -5), (elsewhere, 5)]).await.unwrap();
+        system.world.resume(GatewayId(0));
+        assert_eq!(sqlstate(sleeper.add(&[(elsewhere, 0)]).await), "40001");
+    });
+}
+
+#[test]
+fn two_down_are_refused_in_time_behind_a_catalog_change_that_needed_them() {
+    transcript(async |system| {
+        system.open(0..40).await;
+        let lost = system.slice_of(0);
+        let down = [lost.primary, lost.fallback];
+        let safe = (1..40).find(|&id| !down.contains(&system.slice_of(id).primary)).unwrap();
+        let mut change = system.begin(0).await;
+        change.balances(&[0]).await.unwrap();
+        change.add(&[(safe, 0)]).await.unwrap();
+        change.change_catalog("name".to_owned(), Some(CatalogEntry { value: "value".into(), table: None }));
+        let _commit = on(system.gateway(0).host(), change.commit());
+        sleep(Duration::from_millis(system.world.roll(0..=20))).await;
+        down.into_iter().for_each(|worker| system.world.kill(worker));
+        sleep(Duration::from_millis(100)).await;
+
+        let start = Instant::now();
+        assert_eq!(sqlstate(system.begin(0).await.balances(&[0]).await), "58000");
+        assert!(start.elapsed() < Duration::from_secs(10), "it took {:?}", start.elapsed());
+    });
+}
+
+#[test]
+fn a_worker_that_cannot_reach_a_gateway_does_not_take_its_transactions_for_orphans() {
+    transcript(async |system| {
+        system.open(0..2).await;
+        let mut holder = system.begin(0).await;
+        holder.add(&[(1, 1)]).await.unwrap();
+        system.world.cut(system.slice_of(1).primary, GatewayId(0));
+        let mut rival = system.spawn(1, |transaction| add_and_commit(transaction, vec![(1, 10)]));
+        rival.assert_waits().await;
+        holder.commit().await.unwrap();
+        rival.join().await.unwrap();
+        assert_eq!(system.balances(&[1]).await, [111]);
+    });
+}
+
+#[test]
+fn a_worker_that_cannot_reach_the_council_still_replaces_its_witness() {
+    transcript_with(in_pairs(), async |system| {
+        system.open(0..2).await;
+        sleep(Duration::from_secs(2)).await;
+        let Roles { acting, witness: Witness::Worker(Member { worker: witness, .. }), .. } =
+            roles_of(&system, 1).await
+        else {
+            panic!("the other pair provides the witness")
+        };
+        (0..3).for_each(|member| system.world.cut(acting.worker, CouncilId(member)));
+        system.world.kill(witness);
+        timeout(LONGEST_STALL, add_and_commit(system.begin(0).await, vec![(1, 1)])).await.unwrap().unwrap();
+    });
+}
+
+#[test]
+fn a_comparison_reports_damage_that_no_query_has_met_and_repairs_it() {
+    transcript(async |system| {
+        system.open(0..600).await;
+        sleep(Duration::from_secs(30)).await;
+        let disk = system.world.disk(WorkerId(1));
+        for (path, bytes) in disk.image().0.iter().filter(|(path, _)| path.ends_with(".parquet")) {
+            disk.flip_bit(path, system.world.roll(0..=bytes.len() as u64 - 1) as usize);
+        }
+        let mut reported = 0;
+        for worker in system.workers() {
+            reported += worker.compare_copies().await.iter().filter(|(_, result)| result.is_err()).count();
+        }
+        // That the next comparison agrees is checked after every transcript.
+        assert!(reported > 0);
+    });
+}
