@@ -25,3 +25,7 @@ It follows that:
 **Cost.** A primary that is killed under load has often logged entries that its standby never got, and then takes a
 snapshot where truncation would have let it replay. The snapshot is the slice's recent rows and bookkeeping, not its
 segments.
+
+**Measured**, with a machine that only lists its files, on loopback and one disk (development profile, a busy machine):
+an empty worker fetched 1.2 GB in 240 files and was serving after 0.76 s and 0.83 s in two runs, while 48 writers appended as
+fast as they could. The longest that one of them waited meanwhile was 56 ms. The files were in the senders' page cache.

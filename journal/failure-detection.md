@@ -17,3 +17,8 @@ seconds, but only by a peer whose own syncs have taken under one.
 **What failed.** A worker at first remembered only its single slowest recent sync. When that one aged out, the worker
 looked healthy for a moment and evicted a peer that was no slower than itself; the simulated test in which every disk takes
 1.5 to 6 s caught it. It now remembers every slow sync of the last ten seconds.
+
+**Measured**, on four idle worker processes (development profile, a busy 32-core machine), from the signal to the last
+failover in the survivors' logs: 5 to 6 ms after each of three kills, and 1.56 to 1.68 s after each of three pauses, of
+which 0.75 s is the council's probe. Heartbeats then lingered a quarter of a second, and an idle worker was scheduled 85
+times a second for 5.4 ms of CPU. With a third of a second, and a first wait that outlasts it, that is 58 times and 4.0 ms.

@@ -35,5 +35,7 @@ the first way.
   any slice for which it has a note after the damage, and a bad checkpoint does not affect its word as a witness.
 - The council forgot what it had witnessed when the epoch changed, while an eviction relies on the witness remembering.
   In a system of two workers, an empty disk was believed.
+- A worker evicted its cut-off peer and lost its disk in the same moment. The peer held all that had counted, but an
+  evicted copy could never claim, so the slice was refused for ever. It now may, if the witness shows that it lacks nothing.
 - A last copy that restarts just after its witness was wiped cannot be confirmed by anybody. That is not a bug that can be
   fixed, so an operator can vouch for the disk.

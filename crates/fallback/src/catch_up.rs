@@ -60,8 +60,10 @@ impl<M: Machine> SliceCopy<M> {
                     self.claim(roles).await.err().map(str::to_owned)
                 } else {
                     let setback = self.catch_up(roles, diverged).await.err();
-                    if matches!(setback, Some(Setback::Diverged)) {
-                        (diverged, delay) = (true, Duration::ZERO);
+                    match setback {
+                        Some(Setback::Diverged) => (diverged, delay) = (true, Duration::ZERO),
+                        Some(Setback::NotAdmitted) => _ = self.rescue(roles).await,
+                        _ => {}
                     }
                     setback.map(|setback| setback.to_string())
                 };

@@ -6,6 +6,9 @@
 //! know of, and only if at least one of those two vouches for its own disk. Either of them has, or has seen,
 //! every entry that counted. Once both named copies have restarted, or the witness has testified, nothing
 //! more can count in the epoch, and the council's compare-and-swap lets only one claim win.
+//!
+//! A copy that was evicted may claim too, but only if the survivor has come back with an old disk and the
+//! witness shows that nothing counted without it. Otherwise the only good copy could never be used.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -13,7 +16,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use tokio::time::timeout;
 use understudy_council::Change;
 use understudy_host::probe;
-use understudy_placement::{Epoch, Member, Position, Roles, Slice, Witness};
+use understudy_placement::{Epoch, Member, Position, Roles, Slice, Witness, WorkerId};
 
 use crate::entry::Entry;
 use crate::messages::{Holding, PeerTestimony, Request, WitnessTestimony};
@@ -116,13 +119,36 @@ impl<M: Machine> SliceCopy<M> {
             Finding::Together(peer) => (node.me, Some(peer)),
         };
         let claimed = Roles { acting, standby, witness: appointed, floor: own.last, ..roles };
-        let change = Change { slice, from_epoch: roles.epoch, roles: claimed };
-        let accused = (peer_is_named && peer.is_none()).then_some(self.peer);
+        self.submit(claimed, (peer_is_named && peer.is_none()).then_some(self.peer)).await
+    }
+
+    /// One attempt by a copy that the roles do not name.
+    pub(crate) async fn rescue(&self, roles: Roles) -> Option<()> {
+        let node = &self.node;
+        let asked = node.ask(self.peer, self.slice.id, Request::AskPeer { from: node.me, roles }).await;
+        let Ok(PeerTestimony::Restarted(survivor)) = asked else { return None };
+        let witness = self.ask_witness(&roles).await.filter(|witness| witness.vouched)?;
+        if survivor.last >= roles.floor.max(witness.page.secured) {
+            return None;
+        }
+        self.complete_from(&witness.page, roles.epoch).await;
+        let counted = roles.floor.max(witness.page.last());
+        let own = self.holding(&roles).filter(|own| own.has_all_files && own.last >= counted)?;
+        probe!("an evicted copy rescues its slice");
+        let witness = self.candidates.best(&node.health.borrow(), None);
+        self.submit(Roles { acting: node.me, standby: None, witness, floor: own.last, ..roles }, None)
+            .await
+            .ok()
+    }
+
+    async fn submit(&self, claimed: Roles, accused: Option<WorkerId>) -> Result<(), &'static str> {
+        let (node, slice) = (&self.node, self.slice.id);
+        let change = Change { slice, from_epoch: claimed.epoch, roles: claimed };
         let verdicts = node.council.reconfigure(node.me, vec![change], accused).await;
         for verdict in verdicts.map_err(|_| "the council is unavailable")? {
-            if verdict.refusal.is_none() && standby.is_none() {
+            if verdict.refusal.is_none() && claimed.standby.is_none() {
                 probe!("a restarted copy serves alone");
-                tracing::info!(%slice, last = ?own.last, "restarted, confirmed, and serving alone");
+                tracing::info!(%slice, last = ?claimed.floor, "confirmed, and serving alone");
             }
             self.learn(verdict.roles);
         }
@@ -163,7 +189,7 @@ impl<M: Machine> SliceCopy<M> {
 
     /// `None` if the epoch of `roles` is over, if this copy is current in it, or if its log is on the move.
     fn holding(&self, roles: &Roles) -> Option<Holding> {
-        let named = roles.copies().find(|member| member.worker == self.node.me.worker)?;
+        let named = roles.copies().find(|member| member.worker == self.node.me.worker);
         let (snapshot, last) = {
             let state = self.state.lock();
             if state.roles.epoch != roles.epoch || state.role != Role::Stale || state.durable != state.last {
@@ -172,7 +198,7 @@ impl<M: Machine> SliceCopy<M> {
             (state.machine.snapshot(), state.last)
         };
         let has_all_files = self.files.lock().lacking(M::files_of_snapshot(&snapshot)).is_empty();
-        let vouched = self.node.book.lock().vouches_as_copy(named.incarnation);
+        let vouched = named.is_some_and(|named| self.node.book.lock().vouches_as_copy(named.incarnation));
         Some(Holding { member: self.node.me, last, has_all_files, vouched })
     }
 
@@ -188,7 +214,7 @@ impl<M: Machine> SliceCopy<M> {
 
 #[cfg(test)]
 mod tests {
-    use understudy_placement::{Incarnation, Layout, WorkerId};
+    use understudy_placement::{Incarnation, Layout};
 
     use super::*;
 

@@ -1,7 +1,8 @@
 //! The true map: each slice's roles, changed only by compare-and-swap on its epoch.
 //!
 //! Only a worker that holds a current copy may change a slice, and only from its newest incarnation. So a
-//! removed copy can never put itself back, and a promotion that was delayed past a restart is refused.
+//! promotion that was delayed past a restart is refused, and a removed copy cannot put itself back while the
+//! survivor runs. Once that has restarted it may, on the same evidence as any restarted copy.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -91,7 +92,9 @@ impl Slices {
         }
         let well_formed = [home.primary, home.fallback].contains(&new.acting.worker)
             && new.standby.is_none_or(|standby| standby.worker == home.peer_of(new.acting.worker));
-        if !well_formed || old.copies().all(|copy| copy.worker != from.worker) {
+        let is_named = old.copies().any(|copy| copy.worker == from.worker);
+        let rescues = new.copies().eq([from]) && !old.copies().any(|copy| nodes.is_newest(copy));
+        if !well_formed || !(is_named || rescues) {
             return Err(Refusal::NotCurrent);
         }
         let restarted = old.copies().all(|copy| copy != from);

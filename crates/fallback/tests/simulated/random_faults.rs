@@ -5,6 +5,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
+use parking_lot::Mutex;
 use tokio::time::{sleep, timeout};
 use understudy_host::Bug;
 use understudy_host::simulated::{self, DiskFaults, DiskImage};
@@ -13,6 +14,7 @@ use understudy_placement::{Layout, NodeId, Witness, WorkerId};
 use crate::system::{System, milliseconds, seconds, small_settings};
 
 const SHAPES: [(usize, usize); 5] = [(4, 4), (3, 3), (4, 2), (2, 2), (6, 3)];
+const THREADS: usize = 4;
 const ROUNDS: usize = 3;
 const FAULTS_PER_ROUND: usize = 12;
 
@@ -156,6 +158,10 @@ fn storm(seed: u64, planted: Option<Bug>) {
     });
 }
 
+fn fails(seed: u64, planted: Option<Bug>) -> bool {
+    std::panic::catch_unwind(|| storm(seed, planted)).is_err()
+}
+
 fn seeds() -> Range<u64> {
     let Ok(range) = std::env::var("FALLBACK_SEEDS") else { return 0..100 };
     let (first, end) = range.split_once("..").expect("a range such as 0..100");
@@ -164,13 +170,18 @@ fn seeds() -> Range<u64> {
 
 #[test]
 fn nothing_that_counted_is_lost_and_the_system_heals() {
-    let failed: Vec<_> =
-        seeds().filter(|seed| std::panic::catch_unwind(|| storm(*seed, None)).is_err()).collect();
+    let (seeds, mut failed) = (Mutex::new(seeds()), Vec::new());
+    let share =
+        || std::iter::from_fn(|| seeds.lock().next()).filter(|seed| fails(*seed, None)).collect::<Vec<_>>();
+    std::thread::scope(|scope| {
+        let threads: Vec<_> = (0..THREADS).map(|_| scope.spawn(share)).collect();
+        failed.extend(threads.into_iter().flat_map(|thread| thread.join().unwrap()));
+    });
     assert_eq!(failed, [0; 0], "these seeds failed");
 }
 
 fn assert_caught(bug: Bug) {
-    assert!((0..100).any(|seed| std::panic::catch_unwind(|| storm(seed, Some(bug))).is_err()));
+    assert!((0..100).any(|seed| fails(seed, Some(bug))));
 }
 
 #[test]

@@ -193,6 +193,24 @@ fn a_last_copy_that_comes_back_empty_is_refused() {
 }
 
 #[test]
+fn an_evicted_copy_that_missed_nothing_rescues_a_survivor_that_lost_its_disk() {
+    in_every_shape(async |system| {
+        system.stop_writing();
+        sleep(seconds(1)).await;
+        let before = system.copies(SliceId(0))[0].inspect().numbers.clone();
+        system.world.kill(B);
+        sleep(seconds(1)).await;
+        system.world.kill(A);
+        system.world.disk(A).restore(DiskImage::default());
+        [A, B].into_iter().for_each(|worker| system.boot(worker));
+        sleep(seconds(10)).await;
+        for copy in system.copies(SliceId(0)) {
+            assert_eq!(copy.current(Epoch(2)).unwrap().numbers, before);
+        }
+    });
+}
+
+#[test]
 fn a_worker_that_is_away_past_the_budget_fails_nothing() {
     run(1, (4, 4), async |system| {
         system.world.kill(A);
