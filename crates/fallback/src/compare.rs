@@ -100,13 +100,14 @@ impl<M: Machine> SliceCopy<M> {
     }
 
     /// Damage is an error even once it is repaired, because the operator should hear of a failing disk.
-    async fn repair_damaged(&self, mut files: Vec<FilePath>) -> Result<(), String> {
-        let context = self.context.clone();
-        let find = move || files.extract_if(.., |file| !M::is_intact(&context, file)).collect();
-        let damaged: Vec<_> = self.node.host.compute(find).await;
-        for file in &damaged {
-            probe!("a comparison finds a damaged file");
-            self.repair(file).await.map_err(|error| format!("{file} is damaged, and {error}"))?;
+    async fn repair_damaged(&self, files: Vec<FilePath>) -> Result<(), String> {
+        let mut damaged = Vec::new();
+        for file in files {
+            if !self.is_intact(&file).await {
+                probe!("a comparison finds a damaged file");
+                self.repair(&file).await.map_err(|error| format!("{file} is damaged: {error}"))?;
+                damaged.push(file);
+            }
         }
         match damaged.is_empty() {
             true => Ok(()),

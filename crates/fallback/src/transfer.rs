@@ -3,7 +3,8 @@
 //!
 //! The copy that wants a file always fetches it. Shipping only asks it to do so early. What keeps a standby
 //! whole is that it takes no entry before it has that entry's files, so a change of roles between shipping and
-//! appending costs a delay and nothing more. A file gets its name only once it is complete and synced.
+//! appending costs a delay and nothing more. A file gets its name only once it is complete, synced
+//! and checked, so that damage to one copy does not spread to the other.
 
 use std::io;
 use std::sync::Arc;
@@ -155,17 +156,17 @@ impl<M: Machine> SliceCopy<M> {
         Busy(&self.files, file)
     }
 
-    /// Makes the file whole on this disk, unless it is. `metered` counts it as progress in catching up.
-    pub(crate) async fn obtain(&self, file: &str, metered: bool) -> Result<(), FileError> {
+    /// Makes the file whole on this disk, unless it is. In `catching_up`, it counts as progress.
+    pub(crate) async fn obtain(&self, file: &str, catching_up: bool) -> Result<(), FileError> {
         let _busy = self.monopolise(file).await;
-        if self.files.lock().whole.contains(file) || self.adopt(file, metered).await? {
+        if self.files.lock().whole.contains(file) || self.adopt(file, catching_up).await? {
             return Ok(());
         }
-        self.fetch(file, metered).await
+        self.fetch(file, catching_up).await
     }
 
     /// Takes a file that was already on the disk, but that the recovered state did not name, if it is right.
-    async fn adopt(&self, file: &str, metered: bool) -> Result<bool, FileError> {
+    async fn adopt(&self, file: &str, catching_up: bool) -> Result<bool, FileError> {
         let Ok(Ok(bytes)) = self.node.host.disk.open(file).map(|found| found.size()) else {
             return Ok(false);
         };
@@ -178,13 +179,13 @@ impl<M: Machine> SliceCopy<M> {
         probe!("a file found on the disk is kept");
         self.sync_files(&[file.to_owned()]).await?;
         self.files.lock().whole.insert(file.to_owned());
-        if metered {
+        if catching_up {
             self.meter.lock().advance(bytes);
         }
         Ok(true)
     }
 
-    async fn fetch(&self, file: &str, metered: bool) -> Result<(), FileError> {
+    async fn fetch(&self, file: &str, catching_up: bool) -> Result<(), FileError> {
         if !self.owns(file) {
             return Err(self.peer_error(file, "it is not in the slice's directory"));
         }
@@ -212,14 +213,32 @@ impl<M: Machine> SliceCopy<M> {
                 let target = target.clone();
                 host.compute(move || target.write_at(offset, &bytes)).await.map_err(failed)?;
             }
-            if metered {
+            if catching_up {
                 self.meter.lock().advance(length);
+            }
+        }
+        if !self.is_intact(&partial).await {
+            probe!("a file arrives damaged");
+            if !catching_up {
+                return Err(self.peer_error(file, "its copy is damaged"));
+            }
+            // One bad file must not leave all the others with one copy for good.
+            tracing::warn!("{file} is damaged on {}, which has the only current copy", self.peer);
+            if self.is_intact(file).await {
+                self.sync_files(&[file.to_owned()]).await?;
+                self.files.lock().whole.insert(file.to_owned());
+                return Ok(());
             }
         }
         host.disk.rename(&partial, file).map_err(failed)?;
         host.durably(host.disk.sync_directory(&directory_of(self.slice.id))).await.map_err(failed)?;
         self.files.lock().whole.insert(file.to_owned());
         Ok(())
+    }
+
+    pub(crate) async fn is_intact(&self, file: &str) -> bool {
+        let (context, file) = (self.context.clone(), file.to_owned());
+        self.node.host.compute(move || M::is_intact(&context, &file)).await
     }
 
     pub(crate) fn is_whole(&self, file: &str) -> bool {

@@ -4,8 +4,9 @@
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
-use std::fmt::{self, Write};
+use std::fmt;
 use std::hash::{DefaultHasher, Hash};
+use std::io::{self, Write};
 use std::sync::{Once, OnceLock};
 
 use tokio::sync::oneshot;
@@ -118,7 +119,8 @@ impl Subscriber for Observer {
                 observed.unexpected_error.get_or_insert_with(|| format!("{name}:{fields}"));
             }
             if PRINTED_LEVEL.get().is_some_and(|printed| level <= *printed) {
-                println!("{:8.3} {name:9} {level:5}{fields}", elapsed.as_secs_f64());
+                // The reader may have had enough, as `head` does.
+                _ = writeln!(io::stdout(), "{:8.3} {name:9} {level:5}{fields}", elapsed.as_secs_f64());
             }
         });
     }
@@ -158,7 +160,7 @@ impl Visit for Fields {
 impl fmt::Display for Fields {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         self.0.iter().try_for_each(|(name, value)| {
-            formatter.write_char(' ')?;
+            formatter.write_str(" ")?;
             if *name == "message" { formatter.write_str(value) } else { write!(formatter, "{name}={value}") }
         })
     }

@@ -109,7 +109,10 @@ impl Faults {
         let nodes =
             if self.dice.percent(80) { self.system.worker_nodes() } else { self.system.council_nodes() };
         let victim = self.dice.pick(&nodes);
-        self.flip_bits(victim);
+        for _ in 0..self.dice.pick(&[1, 1, 20]) {
+            self.flip_bits(victim);
+            self.work(0..=10).await;
+        }
         self.work(0..=self.dice.pick(&[0, 200])).await;
         self.crash(victim);
         self.mend().await?;

@@ -1,6 +1,7 @@
 //! What the simulator found. A seed stops meaning the same run as soon as the code changes, so each fault is
 //! set up here by hand.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use tokio::time::{Instant, sleep, timeout};
@@ -101,5 +102,29 @@ fn a_comparison_reports_damage_that_no_query_has_met_and_repairs_it() {
         }
         // That the next comparison agrees is checked after every transcript.
         assert!(reported > 0);
+    });
+}
+
+#[test]
+fn a_segment_that_is_damaged_before_it_is_shipped_is_not_copied() {
+    transcript(async |system| {
+        let disk = system.world.disk(WorkerId(1));
+        let damage = async {
+            let mut seen = BTreeSet::new();
+            for _ in 0..1_000 {
+                for (path, bytes) in disk.image().0 {
+                    if path.ends_with(".parquet") && seen.insert(path.clone()) {
+                        disk.flip_bit(&path, bytes.len() / 2);
+                    }
+                }
+                sleep(Duration::from_millis(1)).await;
+            }
+        };
+        tokio::join!(system.open(0..600), damage);
+        sleep(Duration::from_secs(10)).await;
+        for worker in system.workers() {
+            worker.compare_copies().await;
+        }
+        assert_eq!(system.total().await, 60_000);
     });
 }
