@@ -4,6 +4,7 @@ mod access;
 mod clients;
 mod commands;
 mod copy;
+mod faults;
 mod protocol;
 mod sessions;
 mod sql;
