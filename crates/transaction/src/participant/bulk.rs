@@ -28,6 +28,9 @@ use crate::{Result, TransactionError};
 
 /// Longer than a small request's, because a batch that is asked for again is built again.
 const BULK_PATIENCE: Duration = Duration::from_secs(1);
+/// One that is cheap to build reports its wait as soon as a small request does, since it may be in a deadlock.
+const LEAST_BULK_PATIENCE: Duration = Duration::from_millis(100);
+const WAITING_PER_BUILDING: u32 = 10;
 const SHIPPING_PATIENCE: Duration = Duration::from_secs(60);
 
 /// A batch, ready to be compared with other transactions' locks.
@@ -82,12 +85,14 @@ impl Visit<'_> {
             let footprint = Footprint::new(table.clone(), action, &batch)?;
             Ok((Write::bulk(&store, slice, table, statement, action, &[batch])?, footprint))
         };
+        let began = Instant::now();
         let built = self.host().compute(build).await;
         let (mut write, mut footprint) = built.map_err(|error| self.explain_bulk(request, error))?;
         let _pinned = self.copy.pin(write.files());
         self.ship(&write.files()).await?;
 
-        let until = Instant::now() + BULK_PATIENCE;
+        let patience = (WAITING_PER_BUILDING * began.elapsed()).clamp(LEAST_BULK_PATIENCE, BULK_PATIENCE);
+        let until = Instant::now() + patience;
         loop {
             match self.try_batch(request, &mut write, &mut footprint)? {
                 Tried::Done(logged) => return Ok(Ok(logged)),

@@ -16,7 +16,8 @@ const SUMMARY: &str = "SELECT count(*), min(v), max(v) FROM t";
 
 async fn load(client: &Client) {
     rows(client, "CREATE TABLE t (k int PRIMARY KEY, v int, note text)").await;
-    rows(client, &format!("INSERT INTO t SELECT n, 0, md5(n::text) FROM generate_series(1, {ROWS}) AS n")).await;
+    rows(client, &format!("INSERT INTO t SELECT n, 0, md5(n::text) FROM generate_series(1, {ROWS}) AS n"))
+        .await;
 }
 
 /// The summary of a table in which every row has this value.
@@ -60,7 +61,9 @@ impl System {
 
     fn wait_for_all_but(&self, absent: &[&str]) {
         eventually("the others are serving", || {
-            self.nodes().iter().all(|node| node["state"] == "serving" || absent.iter().any(|name| node["name"] == *name))
+            self.nodes()
+                .iter()
+                .all(|node| node["state"] == "serving" || absent.iter().any(|name| node["name"] == *name))
         });
     }
 }
@@ -75,7 +78,16 @@ fn the_record_of_clients_under_faults_keeps_every_promise() {
     let faults = "kill-machine,pause-worker,old-disk,flipped-bit,crash-in-undo,kill-everything";
     let directory = tempfile::TempDir::new().unwrap();
     let history = directory.path().join("history.jsonl");
-    let bench = ["bench", "faults", "--seed=1", "--duration=0s", "--clients=2", "--batch-rows=20000", "--faults", faults];
+    let bench = [
+        "bench",
+        "faults",
+        "--seed=1",
+        "--duration=0s",
+        "--clients=2",
+        "--batch-rows=20000",
+        "--faults",
+        faults,
+    ];
     let report = succeed(understudy().args(bench).arg("--history").arg(&history));
     assert_eq!(succeed(understudy().args(["bench", "faults", "--recheck"]).arg(&history)), report);
 }
@@ -83,13 +95,16 @@ fn the_record_of_clients_under_faults_keeps_every_promise() {
 #[tokio::test]
 async fn open_transactions_and_a_running_query_outlive_a_worker() {
     let system = System::start(&["--workers", "4"]);
-    let [reader, committer, quitter] = [system.connect().await, system.connect().await, system.connect().await];
+    let [reader, committer, quitter] =
+        [system.connect().await, system.connect().await, system.connect().await];
     load(&reader).await;
-    for (round, (victim, signal)) in (1..).zip([("worker-1", Signal::SIGKILL), ("worker-2", Signal::SIGSTOP)]) {
+    for (round, (victim, signal)) in (1..).zip([("worker-1", Signal::SIGKILL), ("worker-2", Signal::SIGSTOP)])
+    {
         // Far more than the sockets and the gateway can hold, so the workers are still scanning.
         let result = reader.simple_query_raw("SELECT k, v, repeat(note, 30) FROM t").await.unwrap();
         let mut result = pin!(result.try_filter_map(async |message| match message {
-            SimpleQueryMessage::Row(row) => Ok(Some([0, 1].map(|at| row.get(at).unwrap().parse::<usize>().unwrap()))),
+            SimpleQueryMessage::Row(row) =>
+                Ok(Some([0, 1].map(|at| row.get(at).unwrap().parse::<usize>().unwrap()))),
             _ => Ok(None),
         }));
         let mut seen: Vec<_> = result.as_mut().take(100).try_collect().await.unwrap();
@@ -108,7 +123,11 @@ async fn open_transactions_and_a_running_query_outlive_a_worker() {
         assert!(seen.into_iter().eq((1..=ROWS).map(|key| [key, round - 1])));
         assert_eq!(rows(&reader, SUMMARY).await, all(round as i32));
 
-        if signal == Signal::SIGKILL { system.launch(victim) } else { system.signal(victim, Signal::SIGCONT) }
+        if signal == Signal::SIGKILL {
+            system.launch(victim)
+        } else {
+            system.signal(victim, Signal::SIGCONT)
+        }
         system.wait_until_serving();
     }
     system.check();
@@ -181,7 +200,10 @@ async fn everything_crashes_in_a_batch_in_its_rollback_and_after_its_commit() {
         system.wait_for_all_but(&["worker-3"]);
         let client = system.connect().await;
         assert_eq!(rows(&client, SUMMARY).await, all(value));
-        assert_eq!(rows(&client, "SELECT count(*) FROM t WHERE k < 0").await, [(value as usize * ROWS / 2).to_string()]);
+        assert_eq!(
+            rows(&client, "SELECT count(*) FROM t WHERE k < 0").await,
+            [(value as usize * ROWS / 2).to_string()]
+        );
         rows(&client, "UPDATE t SET note = 'no lock was left behind'").await;
         system.launch("worker-3");
         system.wait_until_serving();
