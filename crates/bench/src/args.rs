@@ -27,6 +27,8 @@ pub enum Command {
     Workload(Box<Workload>),
     /// Record what clients send and get back while nodes fail, and check the record against each promise.
     Faults(Box<crate::faults::Options>),
+    /// Send random queries and changes to Understudy and to PostgreSQL, and compare the answers.
+    Differential(crate::differential::Options),
 }
 
 #[derive(Debug, clap::Subcommand)]
@@ -80,7 +82,7 @@ enum ProfileName {
     Box,
 }
 
-#[derive(Clone, Debug, clap::Args)]
+#[derive(Clone, Debug, Default, clap::Args)]
 #[command(next_help_heading = "Server (by default, a temporary Understudy system)")]
 pub struct TargetOptions {
     /// A running server, Understudy or PostgreSQL. Repeat for several gateways.

@@ -18,6 +18,7 @@ mod args;
 mod check;
 mod connection;
 pub mod demo;
+mod differential;
 mod drive;
 mod error;
 mod faults;
@@ -53,6 +54,7 @@ use self::target::Target;
 pub async fn run(args: Args) -> Result<(), BenchError> {
     match args.command {
         Command::Workload(workload) => interruptible(run_workload(*workload)).await,
+        Command::Differential(options) => interruptible(differential::run(options)).await,
         Command::Faults(options) => interruptible(faults::run(&options)).await,
     }
 }

@@ -32,6 +32,7 @@ pub enum Purpose {
     Arrivals,
     Clients,
     Faults,
+    Differential,
 }
 
 /// A stream of random values, named by a seed, a purpose and a position.

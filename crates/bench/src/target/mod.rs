@@ -11,7 +11,7 @@ use std::sync::Arc;
 
 use tempfile::TempDir;
 
-use self::postgres::Postgres;
+pub use self::postgres::Postgres;
 pub use self::system::{Node, System};
 use crate::args::{Options, TargetOptions};
 use crate::connection::Server;

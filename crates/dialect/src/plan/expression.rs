@@ -1,7 +1,6 @@
 //! The walk over an expression's syntax, and the logical operators.
 
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
-use datafusion::logical_expr::utils::{split_binary, split_conjunction};
 use datafusion::logical_expr::{Expr, Like, Operator, lit, not};
 
 use super::nodes::{self, text};
@@ -130,6 +129,16 @@ impl Planner<'_> {
                 let escape = escape_char.as_ref().and_then(|escape| escape.value.clone().into_string());
                 Ok(negated_if(*negated, self.matches(operand, matching, pattern, escape)?))
             }
+            Form::Like { negated, any: true, expr, pattern, escape_char: None } => {
+                let operator =
+                    if *negated { BinaryOperator::PGNotLikeMatch } else { BinaryOperator::PGLikeMatch };
+                self.quantified(expr, &operator, pattern, false)
+            }
+            Form::ILike { negated, any: true, expr, pattern, escape_char: None } => {
+                let operator =
+                    if *negated { BinaryOperator::PGNotILikeMatch } else { BinaryOperator::PGILikeMatch };
+                self.quantified(expr, &operator, pattern, false)
+            }
             Form::Case { operand, conditions, else_result, .. } => {
                 self.case(operand.as_deref(), conditions, else_result.as_deref())
             }
@@ -199,31 +208,13 @@ impl Planner<'_> {
         self.operator(name, &symbol, operands)
     }
 
-    /// Whole columns are computed at once, so in `b <> 0 AND a / b > 1` the test would not protect the
-    /// division. A right side that can fail is therefore put under the earlier tests of its own columns.
     fn logical(&mut self, left: &ast::Expr, operator: Operator, right: &ast::Expr) -> Result<Typed> {
         let name = operator.to_string();
-        let (left, mut right) = (self.condition(left, &name)?, self.condition(right, &name)?);
-        if nodes::contains(&right, can_fail) {
-            let columns = right.column_refs();
-            let protects = |test: &&Expr| {
-                let tested = test.column_refs();
-                !tested.is_empty()
-                    && tested.is_subset(&columns)
-                    && !test.is_volatile()
-                    && !super::subquery::has_subquery(test)
-                    && !nodes::contains(test, can_fail)
-            };
-            let deciding = operator == Operator::Or;
-            let tests = if deciding { split_binary(&left, operator) } else { split_conjunction(&left) };
-            let decided: Vec<Expr> = (tests.into_iter().filter(protects))
-                .map(|test| if deciding { test.clone().is_true() } else { test.clone().is_false() })
-                .collect();
-            if !decided.is_empty() {
-                right = nodes::case(vec![(nodes::any(decided).is_not_true(), right)], lit(deciding));
-            }
-        }
-        Ok(Typed::boolean(datafusion::logical_expr::binary_expr(left, operator, right)))
+        Ok(Typed::boolean(super::logic::connect(
+            self.condition(left, &name)?,
+            operator,
+            self.condition(right, &name)?,
+        )))
     }
 
     pub(super) fn matches(
@@ -310,12 +301,4 @@ impl Matching {
             _ => None,
         }
     }
-}
-
-/// The failures that people write a test against.
-fn can_fail(expr: &Expr) -> bool {
-    let Expr::ScalarFunction(call) = expr else { return false };
-    let starts = |prefixes: &[&str]| prefixes.iter().any(|prefix| call.name().starts_with(prefix));
-    let divides = starts(&["divide_", "modulo_", "decimal_modulo"]) && call.args[1].as_literal().is_none();
-    divides || starts(&["value_of_text", "to_date_", "ln_", "log_", "sqrt_"])
 }

@@ -21,6 +21,7 @@ mod expression;
 mod from;
 mod grouping;
 mod literals;
+mod logic;
 mod nodes;
 mod overloads;
 mod query;

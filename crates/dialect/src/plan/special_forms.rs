@@ -33,7 +33,8 @@ impl Planner<'_> {
             });
         }
         let (otherwise, results, sql_type) = self.case_results(branches, otherwise)?;
-        Ok(Typed::new(case(conditions.into_iter().zip(results).collect(), otherwise), sql_type))
+        let choose = if sql_type == SqlType::Bool { super::logic::lazy_case } else { case };
+        Ok(Typed::new(choose(conditions.into_iter().zip(results).collect(), otherwise), sql_type))
     }
 
     /// Evaluates the operand once, as `CASE floor(random() * 3) WHEN ..` needs.

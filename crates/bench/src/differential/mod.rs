@@ -1,0 +1,176 @@
+//! `understudy bench differential`: random SQL, sent to Understudy and to PostgreSQL, and the answers compared.
+//!
+//! The work comes in rounds. A round makes its own small tables, with nulls, skew and sometimes no rows, and
+//! then sends queries and changes. It depends on nothing but the seed and its number, so a difference can be
+//! replayed alone with `--round`. Every statement has one right answer: wherever order could matter it is total,
+//! and floats are multiples of a quarter, so that their sums are exact in any order.
+
+mod expression;
+mod statement;
+mod tables;
+mod verdict;
+
+use std::collections::BTreeMap;
+use std::time::{Duration, SystemTime};
+
+use futures::{StreamExt, TryStreamExt};
+use tokio_postgres::{Client, NoTls};
+
+use self::statement::{Generator, Statement};
+use self::verdict::{Answer, Verdict};
+use crate::args::TargetOptions;
+use crate::error::{BenchError, Failure};
+use crate::profile::Profile;
+use crate::random::{Purpose, Random};
+use crate::target::{Postgres, System};
+
+const STATEMENTS_IN_ROUND: u64 = 200;
+const PATIENCE: Duration = Duration::from_secs(120);
+
+#[derive(Debug, clap::Args)]
+pub struct Options {
+    /// Decides the tables and the statements [default: a new one]
+    #[arg(long)]
+    seed: Option<u64>,
+    /// How many statements to compare, in rounds of 200.
+    #[arg(long, value_name = "N", default_value_t = 2000)]
+    statements: u64,
+    /// Run only this round, and print its statements.
+    #[arg(long, value_name = "N", conflicts_with = "statements")]
+    round: Option<u64>,
+    /// How many rounds run at once.
+    #[arg(long, value_name = "N", default_value_t = 4, value_parser = clap::value_parser!(u32).range(1..))]
+    sessions: u32,
+    /// A running Understudy [default: a temporary system]
+    #[arg(long)]
+    url: Option<String>,
+    /// A running PostgreSQL whose collation is C [default: a temporary one]
+    #[arg(long, value_name = "URL")]
+    postgres_url: Option<String>,
+    /// Also print the statements whose difference has a known cause.
+    #[arg(long)]
+    verbose: bool,
+}
+
+#[derive(Default)]
+struct Tally {
+    counts: BTreeMap<&'static str, u64>,
+    differences: Vec<String>,
+}
+
+pub async fn run(options: Options) -> Result<(), BenchError> {
+    let seed = options
+        .seed
+        .unwrap_or_else(|| SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().subsec_micros().into());
+    let defaults = TargetOptions::default();
+    let (our_url, _system) = match &options.url {
+        Some(url) => (url.clone(), None),
+        None => {
+            let system = System::temporary(&defaults, Profile::SMALL.workers)?;
+            (system.status().await?.sql.remove(0), Some(system))
+        }
+    };
+    let (their_url, _postgres) = match &options.postgres_url {
+        Some(url) => (url.clone(), None),
+        None => Postgres::start(&defaults, Profile::SMALL.size, options.sessions)
+            .map(|postgres| (postgres.url(), Some(postgres)))?,
+    };
+    let rounds =
+        options.round.map_or(0..options.statements.div_ceil(STATEMENTS_IN_ROUND), |round| round..round + 1);
+    let mut finished = futures::stream::iter(rounds)
+        .map(|round| run_round([&our_url, &their_url], seed, round, &options))
+        .buffer_unordered(options.sessions as usize);
+    let mut total = Tally::default();
+    while let Some(tally) = finished.try_next().await? {
+        tally
+            .counts
+            .into_iter()
+            .for_each(|(verdict, count)| *total.counts.entry(verdict).or_default() += count);
+        total.differences.extend(tally.differences);
+    }
+    println!("Seed {seed}: {} statements", total.counts.values().sum::<u64>());
+    total.counts.iter().for_each(|(verdict, count)| println!("{count:>9}  {verdict}"));
+    match total.differences.first() {
+        Some(first) => Err(BenchError::WrongAnswers { count: total.differences.len(), first: first.clone() }),
+        None => Ok(()),
+    }
+}
+
+/// Understudy, and PostgreSQL.
+struct Pair([Client; 2]);
+
+impl Pair {
+    async fn connect(urls: [&str; 2]) -> Result<Pair, BenchError> {
+        let connect = async |url: &str| {
+            let (client, connection) = tokio_postgres::connect(url, NoTls)
+                .await
+                .map_err(BenchError::sql(format!("connect to {url}")))?;
+            tokio::spawn(connection);
+            Ok::<_, BenchError>(client)
+        };
+        Ok(Pair([connect(urls[0]).await?, connect(urls[1]).await?]))
+    }
+
+    async fn set_up(&self, texts: [&str; 2]) -> Result<(), BenchError> {
+        for (client, text) in self.0.iter().zip(texts) {
+            client.batch_execute(text).await.map_err(BenchError::sql(format!("run `{text}`")))?;
+        }
+        Ok(())
+    }
+
+    async fn ask(&self, text: &str, ordered: bool) -> Result<[Answer; 2], BenchError> {
+        let both = futures::future::try_join(
+            Answer::of(&self.0[0], text, ordered),
+            Answer::of(&self.0[1], text, ordered),
+        );
+        let answers = tokio::time::timeout(PATIENCE, both).await.unwrap_or(Err(Failure::Timeout(PATIENCE)));
+        Ok(answers.map_err(BenchError::sql(format!("run `{text}`")))?.into())
+    }
+
+    /// A change is kept only if both servers made it alike, so that their tables never drift apart.
+    async fn compare(&self, statement: &Statement) -> Result<Verdict, BenchError> {
+        let Some(table) = &statement.changes else {
+            return Ok(Verdict::of(self.ask(&statement.text, statement.ordered).await?));
+        };
+        self.set_up(["BEGIN"; 2]).await?;
+        let answers = self.ask(&statement.text, false).await?;
+        let succeeded = answers.iter().all(Answer::is_success);
+        let mut verdict = Verdict::of(answers);
+        if succeeded && verdict == Verdict::Same {
+            verdict = Verdict::of(self.ask(&format!("SELECT * FROM {table}"), false).await?);
+        }
+        self.set_up([if succeeded && verdict == Verdict::Same { "COMMIT" } else { "ROLLBACK" }; 2]).await?;
+        Ok(verdict)
+    }
+}
+
+async fn run_round(urls: [&str; 2], seed: u64, round: u64, options: &Options) -> Result<Tally, BenchError> {
+    let pair = Pair::connect(urls).await?;
+    let mut generator =
+        Generator::new(Random::new(seed, Purpose::Differential, round), &format!("fuzz_{seed}_{round}"));
+    let drop_tables = format!("DROP TABLE IF EXISTS {}", generator.table_names().join(", "));
+    let echo = |text: &str| options.round.inspect(|_| println!("{text};"));
+    for [ours, theirs] in [[drop_tables.clone(), drop_tables.clone()]].into_iter().chain(generator.set_up()) {
+        echo(&ours);
+        pair.set_up([&ours, &theirs]).await?;
+    }
+    let mut tally = Tally::default();
+    for _ in 0..STATEMENTS_IN_ROUND {
+        let statement = generator.statement();
+        echo(&statement.text);
+        let verdict = pair.compare(&statement).await?;
+        *tally.counts.entry(verdict.name()).or_default() += 1;
+        let described =
+            |how: &str| format!("-- round {round}, {}: {how}\n{};", verdict.name(), statement.text);
+        match &verdict {
+            Verdict::Different(how) => {
+                println!("{}", described(how));
+                tally.differences.push(described(how));
+            }
+            Verdict::Explained(_, how) if options.verbose => println!("{}", described(how)),
+            _ => {}
+        }
+    }
+    pair.set_up([&drop_tables; 2].map(String::as_str)).await?;
+    Ok(tally)
+}

@@ -1,0 +1,82 @@
+//! `AND`, `OR` and `CASE`, shaped so that the optimiser's rewrites of them keep their meaning.
+//!
+//! Two of its rewrites do not. It turns a boolean `CASE` into `AND`s and `OR`s, which computes every branch for
+//! every row; and it intersects two `IN` lists of one value into plain `false` even where that value is null.
+
+use datafusion::logical_expr::expr::Case;
+use datafusion::logical_expr::utils::split_binary;
+use datafusion::logical_expr::{Expr, Operator, binary_expr, lit};
+
+use super::nodes;
+use super::subquery::has_subquery;
+use crate::functions::call;
+
+/// A `CASE` whose branches are computed only for the rows that reach them.
+pub fn lazy_case(branches: Vec<(Expr, Expr)>, otherwise: Expr) -> Expr {
+    let calls = |expr: &Expr| nodes::contains(expr, |part| matches!(part, Expr::ScalarFunction(_)));
+    let needs_care =
+        calls(&otherwise) || branches.iter().any(|(condition, result)| calls(condition) || calls(result));
+    match nodes::case(branches, otherwise) {
+        Expr::Case(case @ Case { expr: None, .. }) if needs_care => {
+            Expr::Case(Case { expr: Some(Box::new(lit(true))), ..case })
+        }
+        plain => plain,
+    }
+}
+
+/// `left AND right`, or `OR`.
+pub fn connect(left: Expr, operator: Operator, mut right: Expr) -> Expr {
+    let earlier = || split_binary(&left, operator).into_iter();
+    if listed_value(&right).is_some_and(|value| earlier().any(|test| listed_value(test) == Some(value))) {
+        right = call("cast_int4_bool", [call("cast_bool_int4", [right])]);
+    }
+    // Whole columns are computed at once, so in `b <> 0 AND a / b > 1` the test would not protect the division.
+    // A right side that can fail is therefore put under the earlier tests of its own columns.
+    if nodes::contains(&right, can_fail) {
+        let columns = right.column_refs();
+        let protects = |test: &&Expr| {
+            let tested = test.column_refs();
+            !tested.is_empty()
+                && tested.is_subset(&columns)
+                && !test.is_volatile()
+                && !has_subquery(test)
+                && !nodes::contains(test, can_fail)
+        };
+        let deciding = operator == Operator::Or;
+        let decided: Vec<Expr> = earlier()
+            .filter(protects)
+            .cloned()
+            .map(if deciding { Expr::is_true } else { Expr::is_false })
+            .collect();
+        if !decided.is_empty() {
+            right = lazy_case(vec![(nodes::any(decided), lit(deciding))], right);
+        }
+    }
+    binary_expr(left, operator, right)
+}
+
+/// The value that a test compares with several constants, if the optimiser would read the test as a list.
+fn listed_value(test: &Expr) -> Option<&Expr> {
+    match test {
+        Expr::Not(inner) => listed_value(inner),
+        Expr::InList(list) => Some(&list.expr),
+        Expr::BinaryExpr(either) if either.op == Operator::Or => {
+            let mut values = split_binary(test, Operator::Or).into_iter().map(|term| match term {
+                Expr::BinaryExpr(equality) if equality.op == Operator::Eq => Some(&*equality.left),
+                Expr::InList(list) => Some(&*list.expr),
+                _ => None,
+            });
+            let first = values.next()?;
+            values.all(|value| value == first).then_some(first)?
+        }
+        _ => None,
+    }
+}
+
+/// The failures that people write a test against.
+fn can_fail(expr: &Expr) -> bool {
+    let Expr::ScalarFunction(call) = expr else { return false };
+    let starts = |prefixes: &[&str]| prefixes.iter().any(|prefix| call.name().starts_with(prefix));
+    let divides = starts(&["divide_", "modulo_", "decimal_modulo"]) && call.args[1].as_literal().is_none();
+    divides || starts(&["value_of_text", "to_date_", "ln_", "log_", "sqrt_"])
+}
