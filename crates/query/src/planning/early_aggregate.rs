@@ -71,12 +71,16 @@ fn below_join(partial: &AggregateExec, estimator: &Estimator) -> Result<Option<P
         projections.iter().try_fold(expression.clone(), inline)
     };
     let source = |column| origin(plan, column).expect("an inner join adds no column");
-    let facts = join.right();
+    // The facts are the side that is aggregated, and the other side labels them. For a bare count take the larger.
+let arguments = partial.aggr_expr().iter().flat_map(|function| function.expressions());
+let arguments = arguments.map(|argument| over_join(&argument)).collect::<Result<Vec<_>>>()?;
+let side = arguments.iter().flat_map(columns_in).next().map_or(1, |column| source(column).0);
+let facts = [join.left(), join.right()][side];
 
     let mut functions = Vec::new();
     for (function, filter) in partial.aggr_expr().iter().zip(partial.filter_expr()) {
         let arguments = function.expressions().iter().map(over_join).collect::<Result<Vec<_>>>()?;
-        let of_facts = |argument| columns_in(argument).into_iter().all(|column| source(column).0 == 1);
+        let of_facts = |argument| columns_in(argument).into_iter().all(|column| source(column).0 == side);
         if filter.is_some()
             || !arguments.iter().all(|argument| of_facts(argument) && cannot_fail(argument, plan))
         {
@@ -94,16 +98,17 @@ fn below_join(partial: &AggregateExec, estimator: &Estimator) -> Result<Option<P
 
     // The early groups are the join's keys, and whatever else of the facts the final groups need.
     let groups = partial.group_expr().input_exprs().iter().map(over_join).collect::<Result<Vec<_>>>()?;
-    let mut keys: Vec<_> = join.on().iter().map(|(_, key)| key.clone()).collect();
-    for (side, column) in groups.iter().flat_map(columns_in).map(source) {
-        if side == 1 && !keys.contains(&column_of(facts, column)) {
+    let mut keys: Vec<_> = join.on().iter().map(|(left, right)| [left, right][side].clone()).collect();
+    for (from, column) in groups.iter().flat_map(columns_in).map(source) { if from == side && !keys.contains(&column_of(facts, column)) {
             keys.push(column_of(facts, column));
         }
     }
     let estimate = estimator.of(facts);
     let combinations = estimate.combinations(&keys);
     let reduces = combinations * estimator.workers as f64 * WORTHWHILE_REDUCTION <= estimate.rows;
-    if (combinations > FEW_GROUPS && !reduces) || keys.iter().chain(&groups).any(is_volatile) {
+    // Labels are hashed from now on, whichever side they were on, so they must not be the larger table.
+let is_mislabelled = side == 0 && estimator.of(join.right()).rows > FEW_GROUPS;
+if (combinations > FEW_GROUPS && !reduces) || is_mislabelled || keys.iter().chain(&groups).any(is_volatile) {
         return Ok(None);
     }
 
@@ -119,18 +124,18 @@ fn below_join(partial: &AggregateExec, estimator: &Estimator) -> Result<Option<P
         facts.schema(),
     )?;
     let early: Plan = Arc::new(early);
-    let on =
-        join.on().iter().enumerate().map(|(nth, (key, _))| (key.clone(), column_of(&early, nth))).collect();
-    let joined = (join.builder().reset_state().with_new_children(vec![join.left().clone(), early])?)
+    let labels = [join.right(), join.left()][side];
+let on = join.on().iter().enumerate().map(|(nth, (left, right))| ([right, left][side].clone(), column_of(&early, nth))).collect();
+    let joined = (join.builder().reset_state().with_new_children(vec![labels.clone(), early])?)
         .with_on(on)
         .with_projection(None)
         .recompute_properties()
         .build_exec()?;
 
     // Lay the joined rows out as the original aggregate would have given them.
-    let labels = join.left().schema().fields().len();
+    let labels = labels.schema().fields().len();
     let relocate = |column| match source(column) {
-        (0, column) => column_of(&joined, column),
+        (from, column) if from != side => column_of(&joined, column),
         (_, column) => {
             let key = keys.iter().position(|key| key == &column_of(facts, column));
             column_of(&joined, labels + key.expect("it was added to the keys"))

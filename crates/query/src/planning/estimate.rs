@@ -1,6 +1,6 @@
 //! About how many rows each node of a plan gives.
 //!
-//! The model is the classic one. Values are uniform and columns independent, and the two sides of a join draw
+//! The model is the classic one. Columns are independent, values mostly uniform, and the two sides of a join draw
 //! their keys from one domain, as a foreign key and its target do.
 
 use std::collections::HashMap;
@@ -144,7 +144,7 @@ impl Estimator {
     fn scan(&self, scan: &Scan) -> Estimate {
         let size = self.tables.get(&scan.table.id);
         let table_rows = size.map_or(UNSAMPLED_ROWS, |size| size.rows).max(1.0);
-        let unknown = ColumnSize { distinct: table_rows, range: None };
+        let unknown = ColumnSize { distinct: table_rows, commonest: 0.0, range: None };
         let column = |id| size.and_then(|size| size.columns.get(&id)).unwrap_or(&unknown);
         let passing = |id| {
             let tests = scan.filter.conditions.iter().filter(|condition| condition.column == id);
@@ -166,7 +166,8 @@ fn share(test: &Test, column: &ColumnSize) -> f64 {
         Bound::Unbounded => Some(open),
     };
     let share = match (test, column.range) {
-        (Test::OneOf(values), _) => values.len() as f64 / column.distinct,
+        // People ask about the best seller, so plan as if the value were the most common one.
+(Test::OneOf(values), _) => (values.len() as f64 / column.distinct).max(column.commonest),
         (Test::Between(low, high), Some((least, greatest))) => match (end(low, least), end(high, greatest)) {
             (Some(low), Some(high)) => {
                 let covered = (high.min(greatest) - low.max(least)).max(0.0);

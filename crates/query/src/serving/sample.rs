@@ -1,6 +1,6 @@
 //! A glance at a table, for the planner: how many rows, and about how many different values in each column.
 
-use std::collections::HashSet;
+use std::collections::HashMap;
 use std::sync::Arc;
 
 use understudy_placement::{Epoch, SliceId};
@@ -48,11 +48,13 @@ async fn columns(table: &TableShape, parts: &[PartView]) -> Vec<ColumnSample> {
         }
         let bounds = parts.iter().filter_map(|part| part.bounds(column.id)).flat_map(<[&Value; 2]>::from);
         let known = || values.iter().chain(bounds.clone()).filter(|value| !value.is_null());
-        samples.push(ColumnSample {
+        let mut counts = HashMap::new();
+values.iter().for_each(|value| *counts.entry(value).or_insert(0) += 1);
+samples.push(ColumnSample {
             column: column.id,
             range: known().min().cloned().zip(known().max().cloned()),
             sampled: values.len(),
-            different: values.iter().collect::<HashSet<_>>().len(),
+            different: counts.len(), commonest: counts.into_values().max().unwrap_or(0),
         });
     }
     samples
