@@ -72,10 +72,10 @@ fn below_join(partial: &AggregateExec, estimator: &Estimator) -> Result<Option<P
     };
     let source = |column| origin(plan, column).expect("an inner join adds no column");
     // The facts are the side that is aggregated, and the other side labels them. For a bare count take the larger.
-let arguments = partial.aggr_expr().iter().flat_map(|function| function.expressions());
-let arguments = arguments.map(|argument| over_join(&argument)).collect::<Result<Vec<_>>>()?;
-let side = arguments.iter().flat_map(columns_in).next().map_or(1, |column| source(column).0);
-let facts = [join.left(), join.right()][side];
+    let arguments = partial.aggr_expr().iter().flat_map(|function| function.expressions());
+    let arguments = arguments.map(|argument| over_join(&argument)).collect::<Result<Vec<_>>>()?;
+    let side = arguments.iter().flat_map(columns_in).next().map_or(1, |column| source(column).0);
+    let facts = [join.left(), join.right()][side];
 
     let mut functions = Vec::new();
     for (function, filter) in partial.aggr_expr().iter().zip(partial.filter_expr()) {
@@ -99,7 +99,8 @@ let facts = [join.left(), join.right()][side];
     // The early groups are the join's keys, and whatever else of the facts the final groups need.
     let groups = partial.group_expr().input_exprs().iter().map(over_join).collect::<Result<Vec<_>>>()?;
     let mut keys: Vec<_> = join.on().iter().map(|(left, right)| [left, right][side].clone()).collect();
-    for (from, column) in groups.iter().flat_map(columns_in).map(source) { if from == side && !keys.contains(&column_of(facts, column)) {
+    for (from, column) in groups.iter().flat_map(columns_in).map(source) {
+        if from == side && !keys.contains(&column_of(facts, column)) {
             keys.push(column_of(facts, column));
         }
     }
@@ -107,8 +108,11 @@ let facts = [join.left(), join.right()][side];
     let combinations = estimate.combinations(&keys);
     let reduces = combinations * estimator.workers as f64 * WORTHWHILE_REDUCTION <= estimate.rows;
     // Labels are hashed from now on, whichever side they were on, so they must not be the larger table.
-let is_mislabelled = side == 0 && estimator.of(join.right()).rows > FEW_GROUPS;
-if (combinations > FEW_GROUPS && !reduces) || is_mislabelled || keys.iter().chain(&groups).any(is_volatile) {
+    let is_mislabelled = side == 0 && estimator.of(join.right()).rows > FEW_GROUPS;
+    if (combinations > FEW_GROUPS && !reduces)
+        || is_mislabelled
+        || keys.iter().chain(&groups).any(is_volatile)
+    {
         return Ok(None);
     }
 
@@ -125,7 +129,12 @@ if (combinations > FEW_GROUPS && !reduces) || is_mislabelled || keys.iter().chai
     )?;
     let early: Plan = Arc::new(early);
     let labels = [join.right(), join.left()][side];
-let on = join.on().iter().enumerate().map(|(nth, (left, right))| ([right, left][side].clone(), column_of(&early, nth))).collect();
+    let on = join
+        .on()
+        .iter()
+        .enumerate()
+        .map(|(nth, (left, right))| ([right, left][side].clone(), column_of(&early, nth)))
+        .collect();
     let joined = (join.builder().reset_state().with_new_children(vec![labels.clone(), early])?)
         .with_on(on)
         .with_projection(None)

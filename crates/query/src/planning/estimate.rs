@@ -167,7 +167,7 @@ fn share(test: &Test, column: &ColumnSize) -> f64 {
     };
     let share = match (test, column.range) {
         // People ask about the best seller, so plan as if the value were the most common one.
-(Test::OneOf(values), _) => (values.len() as f64 / column.distinct).max(column.commonest),
+        (Test::OneOf(values), _) => (values.len() as f64 / column.distinct).max(column.commonest),
         (Test::Between(low, high), Some((least, greatest))) => match (end(low, least), end(high, greatest)) {
             (Some(low), Some(high)) => {
                 let covered = (high.min(greatest) - low.max(least)).max(0.0);

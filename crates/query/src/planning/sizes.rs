@@ -44,8 +44,8 @@ pub(crate) struct ColumnSample {
     pub sampled: usize,
     /// How many different values there were among those sampled.
     pub different: usize,
-/// How many of those sampled had the most common value.
-pub commonest: usize,
+    /// How many of those sampled had the most common value.
+    pub commonest: usize,
 }
 
 #[derive(Debug, Default)]
@@ -57,8 +57,8 @@ pub(crate) struct TableSize {
 #[derive(Debug)]
 pub(crate) struct ColumnSize {
     pub distinct: f64,
-/// The share of the rows that have its most common value, if that stands out.
-pub commonest: f64,
+    /// The share of the rows that have its most common value, if that stands out.
+    pub commonest: f64,
     pub range: Option<(f64, f64)>,
 }
 
@@ -147,9 +147,10 @@ fn extrapolate(table: &TableShape, samples: &[Sample], all_slices: usize) -> Tab
             (_, None) => rows,
         };
         // A sample takes the first rows of segments, so it exaggerates the column by which they are sorted.
-let skewed = fullest.filter(|found| found.commonest >= LEAST_COMMON && table.order.first() != Some(&position));
-let commonest = skewed.map_or(0.0, |found| found.commonest as f64 / found.sampled as f64);
-(column.id, ColumnSize { distinct: distinct.min(rows).max(1.0), commonest, range })
+        let skewed =
+            fullest.filter(|found| found.commonest >= LEAST_COMMON && table.order.first() != Some(&position));
+        let commonest = skewed.map_or(0.0, |found| found.commonest as f64 / found.sampled as f64);
+        (column.id, ColumnSize { distinct: distinct.min(rows).max(1.0), commonest, range })
     };
     TableSize { rows, columns: (0..table.columns.len()).map(size).collect() }
 }

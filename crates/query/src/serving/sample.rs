@@ -49,12 +49,13 @@ async fn columns(table: &TableShape, parts: &[PartView]) -> Vec<ColumnSample> {
         let bounds = parts.iter().filter_map(|part| part.bounds(column.id)).flat_map(<[&Value; 2]>::from);
         let known = || values.iter().chain(bounds.clone()).filter(|value| !value.is_null());
         let mut counts = HashMap::new();
-values.iter().for_each(|value| *counts.entry(value).or_insert(0) += 1);
-samples.push(ColumnSample {
+        values.iter().for_each(|value| *counts.entry(value).or_insert(0) += 1);
+        samples.push(ColumnSample {
             column: column.id,
             range: known().min().cloned().zip(known().max().cloned()),
             sampled: values.len(),
-            different: counts.len(), commonest: counts.into_values().max().unwrap_or(0),
+            different: counts.len(),
+            commonest: counts.into_values().max().unwrap_or(0),
         });
     }
     samples

@@ -76,11 +76,14 @@ fn narrowed(scan: &Scan, column: usize, keys: &[ArrayRef]) -> Option<Scan> {
     };
     let searchable = [scan.table.key.first(), scan.table.order.first()].contains(&Some(&position));
     let is_dense = match values[..] {
-[Value::Integer(least), .., Value::Integer(greatest)] => greatest.abs_diff(least) < 2 * values.len() as u64,
-_ => false,
-};
-let most = if searchable && !is_dense { MOST_SEARCHED } else { MOST_LISTED };
-let test = match &values[..] { [least, .., greatest] if values.len() > most => {
+        [Value::Integer(least), .., Value::Integer(greatest)] => {
+            greatest.abs_diff(least) < 2 * values.len() as u64
+        }
+        _ => false,
+    };
+    let most = if searchable && !is_dense { MOST_SEARCHED } else { MOST_LISTED };
+    let test = match &values[..] {
+        [least, .., greatest] if values.len() > most => {
             Test::Between(Bound::Included(least.clone()), Bound::Included(greatest.clone()))
         }
         _ => Test::OneOf(values),

@@ -1,0 +1,22 @@
+# Each row once, when a worker dies after rows have been sent
+
+**The problem.** A client may have read half of a result when a worker dies. The query can be run again at its snapshot, but the rows
+come in another order: tasks race, and the two copies of a slice may be at different points of a flush.
+
+**Options.**
+
+1. *Skip as many rows as were sent.* That needs a fixed order, which means sorting every result or running its tasks in lockstep.
+2. *Send nothing until the result is complete.* Always right, but a cursor over a large table would wait for the whole scan and fill the
+   gateway's disk, although its client may want ten rows.
+3. *Remember a hash of each row sent, and drop one row of the next attempt for each.* Order no longer matters, and a sorted result stays
+   sorted. But the second run must give the same rows, and memory grows with the result.
+
+We use the third where the plan's rows depend only on the snapshot: scans, filters, joins, unions and whole sorts. Hashes have 128 bits; with
+64, the chance that a result of 100 million rows has a collision would be about one in 4,000. Everything else takes the second way. That
+costs little for aggregates and limits, which give their rows at the end or give few. The two combine: past 16 million hashes, or when the
+pool refuses more, the rest of the result is spooled, and a failure then needs only the hashes already kept. The first 4,096 rows are always held, so
+short results are never hashed.
+
+If a later attempt ends without having met every hash, the client gets an internal error, not a short result.
+
+**Not done.** A write is undone and run again as a whole. To redo only the lost task, each task's rows would have to be undoable apart from the others'.
