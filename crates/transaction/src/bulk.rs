@@ -39,7 +39,7 @@ const GATEWAY_RETRY_GAP: Duration = Duration::from_millis(100);
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct BulkGrant {
     pub table: Arc<TableShape>,
-    /// Set this to make a second `Replace` of one key an error (21000), as `MERGE` and `ON CONFLICT` need.
+    /// Set this to make a second `Replace` or `Delete` of one key an error (21000), as `MERGE` needs.
     pub once_only: bool,
     pub(crate) transaction: TransactionId,
     pub(crate) statement: Statement,

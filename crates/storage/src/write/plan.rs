@@ -27,8 +27,10 @@ pub struct Planned {
     pub change: Change,
     /// For a bulk write, the rows inserted, replaced or deleted, each key counted once a statement.
     pub affected: u64,
-    /// The rows of a bulk `Replace` whose key the same statement had already written.
+    /// The rows of a bulk `Replace` or `Delete` whose key the same statement had already written.
     pub repeated: u64,
+    /// The keys of a bulk write that had no row, perhaps because the same statement had deleted it.
+    pub absent: u64,
 }
 
 impl SliceRows {
@@ -50,10 +52,10 @@ impl SliceRows {
 
         let tablet = self.tablet(write.shape.id);
         let mut draft = Draft::new(tablet, self.store.settings.flush_rows);
-        let (affected, repeated) = match &write.content {
+        let (affected, repeated, absent) = match &write.content {
             Content::Edits(edits) => {
                 draft.edit(edits, write.search.keys.len(), &findings);
-                (edits.len() as u64, 0)
+                (edits.len() as u64, 0, 0)
             }
             Content::Bulk(bulk) => {
                 draft.bulk(bulk, &findings);
@@ -62,9 +64,7 @@ impl SliceRows {
         };
         Ok(Attempt::Ready(Planned {
             change: draft.into_change(write.shape.clone(), transaction),
-            affected,
-            repeated,
-        }))
+            affected, repeated, absent }))
     }
 }
 
@@ -84,12 +84,11 @@ impl Write {
 }
 
 impl Bulk {
-    /// The rows affected and repeated, given how many of the before-images this same statement created.
-    fn counts(&self, findings: &Findings, rewritten: u64) -> (u64, u64) {
-        match self.action {
-            BulkAction::Delete => (findings.current.len() as u64, 0),
-            _ => (self.by_key.len() as u64 - rewritten, self.repeated + rewritten),
-        }
+    /// The rows affected, repeated and absent, given how many of the before-images this same statement created.
+    fn counts(&self, findings: &Findings, rewritten: u64) -> (u64, u64, u64) {
+        let (keys, present) = (self.by_key.len() as u64, findings.current.len() as u64);
+        let affected = if self.action == BulkAction::Delete { present } else { keys - rewritten };
+        (affected, self.repeated + rewritten, keys - present)
     }
 }
 

@@ -141,7 +141,7 @@ impl Write {
                 segments = segment::build(store, slice, &unsorted)?.segments;
             }
         }
-        let repeated = if action == BulkAction::Replace { (keys.len() - by_key.len()) as u64 } else { 0 };
+        let repeated = (keys.len() - by_key.len()) as u64;
         let bulk = Bulk { statement, action, key_arrays, by_key, rows, segments, repeated };
         Ok(Write { shape, search: Search::new(distinct), content: Content::Bulk(bulk) })
     }

@@ -141,7 +141,8 @@ impl Visit<'_> {
         // Under the range that the caller should hold this cannot fail, and without it no update is lost.
         let unchanged_since = (action != BulkAction::Insert).then_some(request.snapshot);
         match state.rows.plan(write, transaction, unchanged_since) {
-            Ok(Attempt::Ready(planned)) if request.once_only && planned.repeated > 0 => {
+            // The statement found its rows under a lock, so one that is gone was deleted by the statement itself.
+            Ok(Attempt::Ready(planned)) if request.once_only && action != BulkAction::Insert && planned.repeated + planned.absent > 0 => {
                 Err(TransactionError::ChangedTwice { table: table.id })
             }
             Ok(Attempt::Ready(planned)) => {
