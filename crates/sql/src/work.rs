@@ -10,13 +10,14 @@ use understudy_rows::Filter;
 use understudy_transaction::{LockMode, Transaction};
 
 use crate::Database;
+use crate::bulk::run_chain;
 use crate::catalog::{Body, Scope, Table};
 use crate::error::{failed, no_parameter};
 use crate::keyed::Arguments;
 use crate::plan::{self, Plan, PlanKey, Query, Route};
 use crate::response::{Batches, Response, Rows, Tag, one_batch};
 use crate::session::Client;
-use crate::syntax::{Command, Name, Parsed};
+use crate::syntax::{Change, Name, Parsed};
 
 /// Up to this length, trying the keyed path costs less than moving to another thread would.
 const LONGEST_INLINE_TEXT: usize = 1024;
@@ -105,10 +106,7 @@ impl Work<'_> {
         }
         plan.dependencies.declare_private(self.transaction);
         let command = &*statement.command;
-        let verb = match command {
-            Command::Change(change) => Some(change.verb()),
-            _ => None,
-        };
+        let verb = command.change().map(Change::verb);
         if let Some(table) = plan.table().filter(|_| verb.is_some()) {
             self.may_write(verb.unwrap_or_default(), Some(table))?;
         } else if plan::lock_of(command).is_some() {
@@ -124,6 +122,7 @@ impl Work<'_> {
                 Some((0, Some(Box::pin(self.select(query, plan::lock_of(command))).await?)))
             }
             Route::Bulk(write) => Some(Box::pin(write.run(self)).await?),
+            Route::Chain => Some(Box::pin(run_chain(self, command.parts(), &plan.parameter_types, values)).await?),
             Route::Unbound => None,
         };
         let Some((count, batches)) = done else {
@@ -153,7 +152,7 @@ impl Work<'_> {
         Ok(())
     }
 
-    async fn select(&mut self, query: &Query, lock: Option<LockMode>) -> Result<Batches> {
+    pub async fn select(&mut self, query: &Query, lock: Option<LockMode>) -> Result<Batches> {
         if let Some(mode) = lock {
             for (table, filter) in &query.reads {
                 self.transaction.lock_where(table, filter, mode).await.map_err(failed)?;
@@ -209,7 +208,7 @@ impl Work<'_> {
         values: &[ScalarValue],
         analyze: bool,
     ) -> Result<Response> {
-        let verb = if let Command::Change(change) = &*statement.command { change.verb() } else { "SELECT" };
+        let verb = statement.command.change().map_or("SELECT", Change::verb);
         let heading = |path| plan.table().map(|table| format!("{path} {verb} on {}", table.name));
         let mut lines = match &plan.route {
             Route::Unbound if plan.parameter_types.len() > values.len() => {
@@ -231,6 +230,7 @@ impl Work<'_> {
                 heading("Bulk").into_iter().chain(below).collect()
             }
             Route::Query(query) => self.explain_query(query, analyze).await?,
+Route::Chain => return Err(SqlError::unsupported("EXPLAIN of a statement with a change in WITH")),
         };
         if analyze && !matches!(plan.route, Route::Query(_)) {
             let started = tokio::time::Instant::now();

@@ -1,11 +1,10 @@
 //! From the result of a lowered query to the rows that are written.
 //!
 //! The plans here end in the same columns: the new row, checked against the table's constraints; then, as
-//! needed, the old key, a flag for each kind of write, and what `RETURNING` carries from other tables.
+//! needed, what `RETURNING` carries from other tables, the old key, and a flag for each kind of write.
 
 use std::sync::Arc;
 
-use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::execution::SessionState;
 use datafusion::logical_expr::expr::{Case, WindowFunction};
 use datafusion::logical_expr::{Expr, ExprFunctionExt, LogicalPlan, LogicalPlanBuilder, ident, lit};
@@ -13,8 +12,9 @@ use understudy_dialect::{Result, ResultColumn, SqlError, SqlType};
 use understudy_query::{Output, new_row_id, require};
 use understudy_transaction::BulkAction;
 
+use super::returning::{Returning, by_position};
 use crate::catalog::Table;
-use crate::keyed::{Compiler, Projection};
+use crate::keyed::Compiler;
 use crate::plan::targets::RowPattern;
 
 /// A change as a plan that is not yet optimized, and what to do with its rows.
@@ -27,9 +27,8 @@ pub struct Lowered {
     pub twice: Twice,
     /// Whether rows change their keys, and so are deleted and inserted again.
     pub moves_keys: bool,
-    pub returning: Option<Projection>,
-    /// The plan's columns that `returning` reads.
-    pub returned: Vec<usize>,
+    pub returning: Option<Returning>,
+    
 }
 
 /// What it means when a statement gives two rows for one key.
@@ -67,17 +66,17 @@ impl Lowered {
         compiler: &mut Compiler,
         table: Arc<Table>,
         rows: LogicalPlan,
-        returning: Option<Projection>,
+        returning: Option<Returning>,
     ) -> Result<Lowered> {
         let row: Vec<usize> = (0..table.columns.len()).collect();
         Ok(Lowered {
             plan: checked(compiler, &table, rows, &row)?,
             table,
-            outputs: vec![Output { action: BulkAction::Insert, columns: row.clone(), when: None }],
+            outputs: vec![Output { action: BulkAction::Insert, columns: row, when: None }],
             twice: Twice::Duplicate,
             moves_keys: false,
             returning,
-            returned: row,
+            
         })
     }
 
@@ -86,7 +85,7 @@ impl Lowered {
         table: Arc<Table>,
         selected: Selected,
         twice: Twice,
-        returning: Option<Projection>,
+        returning: Option<Returning>,
     ) -> Result<Lowered> {
         let key = &table.shape.key;
         let old = columns_of(&selected.plan);
@@ -96,8 +95,9 @@ impl Lowered {
         let mut columns: Vec<Expr> =
             (0..width).map(|position| selected.new_value(&table, &old, position)).collect();
         let row: Vec<usize> = (0..width).collect();
-        let old_key = append(&mut columns, key.iter().map(|&position| old[position].clone()));
-        let carried = append(&mut columns, old[selected.first_carried..].iter().cloned());
+        columns.extend(old[selected.first_carried..].iter().cloned());
+let old_key = append(&mut columns, key.iter().map(|&position| old[position].clone()));
+        
 
         let mut outputs = Vec::new();
         for action in [BulkAction::Delete, BulkAction::Replace, BulkAction::Insert] {
@@ -132,7 +132,7 @@ impl Lowered {
         Ok(Lowered {
             plan: checked(compiler, &table, plan, &assigned)?,
             moves_keys,
-            returned: [carried, row].concat(),
+            
             table,
             outputs,
             twice,
@@ -225,13 +225,9 @@ pub fn checked(
     for check in &table.definition.checks {
         let (condition, named) = table.condition_of(check)?;
         let boolean = ResultColumn { name: check.name.clone(), sql_type: SqlType::Bool };
-        let bound = compiler.planner.expression(&condition, &[(&table.name, &named)], Some(&boolean))?;
-        let over_rows = bound.expr.transform_up(|expr| {
-            let position =
-                expr.try_as_col().and_then(|used| named.iter().position(|column| column.name == used.name));
-            Ok(position.map_or(Transformed::no(expr), |position| Transformed::yes(columns[position].clone())))
-        })?;
-        tests.push((over_rows.data, table.check_violation(check)));
+        let tables = [(&*table.name, &*named)];
+        let bound = compiler.planner.expression(&condition, &tables, Some(&boolean))?;
+        tests.push((by_position(bound.expr, &tables, |at| columns[at].clone())?, table.check_violation(check)));
     }
     // A table without a key has no better way to name a row than by all of it.
     let naming = if table.row_id().is_some() {
@@ -271,8 +267,17 @@ fn append(columns: &mut Vec<Expr>, more: impl IntoIterator<Item = Expr>) -> Vec<
     (start..columns.len()).collect()
 }
 
-fn project(input: LogicalPlan, columns: Vec<Expr>) -> Result<LogicalPlan> {
+pub(super) fn name_at(position: usize) -> String {
+    format!("w{position}")
+}
+
+/// A column of a plan from [`project`].
+pub(super) fn column_at(position: usize) -> Expr {
+    ident(name_at(position))
+}
+
+pub(super) fn project(input: LogicalPlan, columns: Vec<Expr>) -> Result<LogicalPlan> {
     let named =
-        columns.into_iter().enumerate().map(|(position, column)| column.alias(format!("w{position}")));
+        columns.into_iter().enumerate().map(|(position, column)| column.alias(name_at(position)));
     Ok(LogicalPlanBuilder::new(input).project(named)?.build()?)
 }

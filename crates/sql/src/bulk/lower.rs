@@ -12,9 +12,10 @@ use understudy_dialect::ast::{self, BinaryOperator, Expr, SelectItem};
 use understudy_dialect::{RelationColumn, Result, ResultColumn, SqlError};
 
 use super::layout::{Lowered, Selected, SelectedArm, Twice, checked, whole_rows};
+use super::returning::Returning;
 use crate::catalog::{Scope, Table};
 use crate::error::UPSERT;
-use crate::keyed::{Compiler, Projection};
+use crate::keyed::Compiler;
 use crate::plan::targets::{self, RowPattern};
 use crate::syntax::{Action, Arm, Change, Effect, build};
 
@@ -38,12 +39,12 @@ pub fn lower(compiler: &mut Compiler, change: &Change) -> Result<Lowered> {
             let rows = proposed_rows(compiler, change, &table, columns, source.as_deref())?;
             let Some(arm) = targets::conflict_arm(&table, conflict.as_ref())? else {
                 let returning =
-                    Projection::compile(compiler, &change.returning, &[(&change.alias, &table.columns)])?;
+                    Returning::bind(compiler, &change.returning, &[(&change.alias, &table.columns)])?;
                 return Lowered::inserting(compiler, table, rows, returning);
             };
             // As in PostgreSQL, a proposed row must be valid even if it is never inserted.
             let rows = checked(compiler, &table, rows, &Vec::from_iter(0..table.columns.len()))?;
-            compiler.scope.propose(rows, table.columns.clone());
+            compiler.scope.provide("excluded", rows, table.columns.clone());
             let excluded = |column: &RelationColumn| build::column("excluded", &column.name);
             let same_key = table.shape.key.iter().map(|&position| &table.columns[position]).map(|column| {
                 build::binary(
@@ -53,7 +54,7 @@ pub fn lower(compiler: &mut Compiler, change: &Change) -> Result<Lowered> {
                 )
             });
             let on = build::all(same_key).expect("a key has columns");
-            let from = build::join(build::table(&Scope::PROPOSED.map(str::to_owned), None), target, on, true);
+            let from = build::join(build::table(&Scope::provided("excluded"), None), target, on, true);
             let effect =
                 Effect::Insert { columns: Vec::new(), values: table.columns.iter().map(excluded).collect() };
             let twice =
@@ -179,7 +180,7 @@ impl Lowering<'_> {
             })
             .collect();
         let returning =
-            Projection::compile(compiler, &returning, &[(CARRIED, &carried), (alias, &table.columns)])?;
+            Returning::bind(compiler, &returning, &[(alias, &table.columns), (CARRIED, &carried)])?;
         let selected = Selected { plan: planned.plan, arms, arm_number, first_carried };
         Lowered::changing(compiler, self.table, selected, self.twice, returning)
     }

@@ -3,10 +3,13 @@
 //! DataFusion's own `UPDATE` and `DELETE` are not used, since they lose conditions with subqueries.
 //! [`lower`] makes the query, [`layout`] turns its result into checked rows, and [`BulkWrite`] runs it.
 
+mod chain;
 mod layout;
 mod lower;
+mod returning;
 mod write;
 
+pub use chain::{describe_chain, run_chain};
 pub use layout::{Lowered, checked, whole_rows};
 pub use lower::lower;
 pub use write::BulkWrite;

@@ -6,92 +6,93 @@
 
 use std::sync::Arc;
 
-use arrow::array::ArrayRef;
 use arrow::datatypes::{Field, Schema};
 use datafusion::datasource::provider_as_source;
 use datafusion::execution::SessionState;
 use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder};
-use futures::StreamExt;
 use understudy_dialect::{Result, SqlError, SqlType};
 use understudy_query::{Output, StoredTable, WriteError, new_row_id};
 use understudy_rows::{Column, ColumnId, ColumnType, TableShape, Value};
 use understudy_transaction::{BulkAction, LockMode, TransactionError};
 
-use super::layout::{Lowered, Twice};
+use super::layout::{Lowered, Twice, name_at};
+use super::returning::Returning;
 use crate::catalog::Table;
 use crate::error::{UPSERT, affected_twice, failed};
-use crate::keyed::{Arguments, Inputs};
 use crate::plan::Query;
 use crate::response::Batches;
 use crate::work::Work;
 
 #[derive(Debug)]
 pub struct BulkWrite {
-    lowered: Arc<Lowered>,
+    lowered: Lowered,
     pub query: Query,
 }
 
-/// How many rows were written, and the staging table's scan if there is one.
-type Written = (u64, Option<LogicalPlan>);
+/// A change's rows, in a staging table.
+pub struct Staged {
+    pub count: u64,
+    pub scan: LogicalPlan,
+}
 
 impl BulkWrite {
     pub fn new(state: &SessionState, lowered: Lowered) -> Result<BulkWrite> {
-        Ok(BulkWrite { query: Query::optimize(state, &lowered.plan)?, lowered: Arc::new(lowered) })
+        Ok(BulkWrite { query: Query::optimize(state, &lowered.plan)?, lowered })
     }
 
     pub fn table(&self) -> &Table {
         &self.lowered.table
     }
 
+    pub fn returning(&self) -> Option<&Returning> {
+        self.lowered.returning.as_ref()
+    }
+
     /// Gives the number of rows changed, and those of `RETURNING`.
     pub async fn run(&self, work: &mut Work<'_>) -> Result<(u64, Option<Batches>)> {
+        if self.lowered.moves_keys || self.returning().is_some() {
+            let staged = self.stage(work).await?;
+            self.apply(work, &staged).await?;
+            return Ok((staged.count, self.returned(work, &staged).await?));
+        }
+        self.lock(work).await?;
+        Ok((self.step(work, &self.table().shape, &self.query, self.lowered.outputs.clone()).await?, None))
+    }
+
+    /// Runs the query, and changes nothing yet.
+    pub async fn stage(&self, work: &mut Work<'_>) -> Result<Staged> {
+        self.lock(work).await?;
+        let Query { plan, reads } = self.query.clone();
+        let (staging, scan) = staging_table(work, &plan).await?;
+        let all = Output { action: BulkAction::Insert, columns: (0..staging.columns.len()).collect(), when: None };
+        let columns = plan.schema().columns().into_iter().map(Expr::Column).chain([new_row_id()]);
+        let numbered = Query { plan: LogicalPlanBuilder::new(plan).project(columns)?.build()?, reads };
+        Ok(Staged { count: self.step(work, &staging, &numbered, vec![all]).await?, scan })
+    }
+
+    pub async fn apply(&self, work: &mut Work<'_>, staged: &Staged) -> Result<()> {
+        let query = work.database.optimize(staged.scan.clone()).await?;
+        for outputs in self.lowered.outputs.chunk_by(|_, later| later.action != BulkAction::Insert) {
+            self.step(work, &self.table().shape, &query, outputs.to_vec()).await?;
+        }
+        Ok(())
+    }
+
+    pub async fn returned(&self, work: &mut Work<'_>, staged: &Staged) -> Result<Option<Batches>> {
+        let Some(returning) = self.returning() else { return Ok(None) };
+        let query = work.database.optimize(returning.of(staged.scan.clone())?).await?;
+        work.next_statement().await?;
+        work.stream(&query).await.map(Some)
+    }
+
+    async fn lock(&self, work: &mut Work<'_>) -> Result<()> {
         let shape = &self.table().shape;
         if self.lowered.twice != Twice::Duplicate {
             for (_, filter) in self.query.reads.iter().filter(|(read, _)| read.id == shape.id) {
                 work.transaction.lock_where(shape, filter, LockMode::Exclusive).await.map_err(failed)?;
             }
         }
-        let written = self.write(work).await;
-        let (count, staged) = written.map_err(|error| self.explain_failure(error, work))?;
-        work.database.engine().forget_size(shape.id);
-        match staged.filter(|_| self.lowered.returning.is_some()) {
-            Some(staged) => Ok((count, Some(self.returned(work, staged).await?))),
-            None => Ok((count, None)),
-        }
-    }
-
-    async fn write(&self, work: &mut Work<'_>) -> Result<Written, WriteError> {
-        let (Lowered { table, outputs, moves_keys, returning, .. }, query) = (&*self.lowered, &self.query);
-        if !moves_keys && returning.is_none() {
-            return Ok((self.step(work, &table.shape, query, outputs.clone()).await?, None));
-        }
-        let (staging, scan) = staging_table(work, &query.plan).await?;
-        let all =
-            Output { action: BulkAction::Insert, columns: (0..staging.columns.len()).collect(), when: None };
-        let columns = query.plan.schema().columns().into_iter().map(Expr::Column).chain([new_row_id()]);
-        let numbered =
-            LogicalPlanBuilder::new(query.plan.clone()).project(columns).and_then(|plan| plan.build());
-        let numbered = Query { plan: numbered.map_err(SqlError::from)?, reads: query.reads.clone() };
-        let count = self.step(work, &staging, &numbered, vec![all]).await?;
-        let staged = work.database.optimize(scan.clone()).await?;
-        for step in outputs.chunk_by(|_, later| later.action != BulkAction::Insert) {
-            self.step(work, &table.shape, &staged, step.to_vec()).await?;
-        }
-        Ok((count, Some(scan)))
-    }
-
-    async fn returned(&self, work: &mut Work<'_>, staged: LogicalPlan) -> Result<Batches> {
-        let query = work.database.optimize(staged).await?;
-        work.next_statement().await?;
-        let (lowered, context) = (self.lowered.clone(), work.context);
-        let show = move |batch: Result<arrow::array::RecordBatch>| {
-            let batch = batch?;
-            let inputs: Vec<ArrayRef> =
-                lowered.returned.iter().map(|&index| batch.column(index).clone()).collect();
-            let list = lowered.returning.as_ref().expect("only asked of a statement with RETURNING");
-            list.batch(Inputs::Arrays(&inputs, batch.num_rows()), Arguments::none(context))
-        };
-        Ok(work.stream(&query).await?.map(show).boxed())
+        Ok(())
     }
 
     /// One step, which sees those before it.
@@ -101,16 +102,19 @@ impl BulkWrite {
         into: &Arc<TableShape>,
         query: &Query,
         outputs: Vec<Output>,
-    ) -> Result<u64, WriteError> {
+    ) -> Result<u64> {
         work.next_statement().await?;
         // Asked for even when staging, so that the reads are locked as for writing the table itself.
-        let mut grant = work.transaction.bulk_grant(&self.table().shape).await?;
+        let mut grant = work.transaction.bulk_grant(&self.table().shape).await.map_err(failed)?;
         if into.id != grant.table.id {
-            grant = work.transaction.bulk_grant(into).await?;
+            grant = work.transaction.bulk_grant(into).await.map_err(failed)?;
         }
         grant.once_only = matches!(self.lowered.twice, Twice::Fail(_));
-        let view = work.transaction.view(&query.reads).await?;
-        work.database.engine().write(query.plan.clone(), outputs, work.transaction, grant, view).await
+        let view = work.transaction.view(&query.reads).await.map_err(failed)?;
+        let engine = work.database.engine();
+        let written = engine.write(query.plan.clone(), outputs, work.transaction, grant, view).await;
+        engine.forget_size(into.id);
+        written.map_err(|error| self.explain_failure(error, work))
     }
 
     fn explain_failure(&self, error: WriteError, work: &Work) -> SqlError {
@@ -140,7 +144,7 @@ async fn staging_table(work: &mut Work<'_>, plan: &LogicalPlan) -> Result<(Arc<T
         (0..).zip(types.chain([Ok(ColumnType::Bytes)])).map(column).collect::<Result<_>>()?;
     let fields: Vec<_> = columns
         .iter()
-        .map(|column| Field::new(column.id.0.to_string(), column.column_type.arrow(), true))
+        .map(|column| Field::new(name_at(column.id.0 as usize), column.column_type.arrow(), true))
         .collect();
     let (id, key) = (work.transaction.create_table().await.map_err(failed)?, vec![columns.len() - 1]);
     let shape = Arc::new(TableShape { id, columns, distribution: key.clone(), order: key.clone(), key });

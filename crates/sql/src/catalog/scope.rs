@@ -10,6 +10,7 @@ use bytes::Bytes;
 use datafusion::common::ScalarValue;
 use datafusion::datasource::{ViewTable, provider_as_source};
 use datafusion::logical_expr::LogicalPlan;
+use foldhash::HashMap;
 use parking_lot::Mutex;
 use understudy_dialect::{
     self as dialect, Context, RelationColumn, Result, SqlError, SqlState, SqlType, TimeZone,
@@ -81,16 +82,18 @@ pub struct Notes {
     pub dependencies: Dependencies,
     /// The relations that the statement itself names.
     pub bindings: Vec<Binding>,
-    /// What [`Scope::PROPOSED`] names.
-    proposed: Option<(LogicalPlan, Vec<RelationColumn>)>,
+    provided: HashMap<String, (LogicalPlan, Vec<RelationColumn>)>,
 }
 
 impl Scope {
-    /// The name by which a lowered `ON CONFLICT` joins the rows proposed for insertion. No schema's name is empty.
-    pub const PROPOSED: [&str; 2] = ["", "excluded"];
+    /// Lets a lowered statement select from rows that it computes itself, by the name [`Scope::provided`].
+    pub fn provide(&self, name: &str, rows: LogicalPlan, columns: Vec<RelationColumn>) {
+        self.notes.lock().provided.insert(name.to_owned(), (rows, columns));
+    }
 
-    pub fn propose(&self, rows: LogicalPlan, columns: Vec<RelationColumn>) {
-        self.notes.lock().proposed = Some((rows, columns));
+    /// No real schema's name is empty.
+    pub fn provided(name: &str) -> [String; 2] {
+        [String::new(), name.to_owned()]
     }
 
     pub fn find(&self, name: &[String]) -> Result<Option<Relation>> {
@@ -214,8 +217,8 @@ pub(super) fn computed(plan: LogicalPlan, columns: Vec<RelationColumn>) -> diale
 
 impl dialect::Catalog for Scope {
     fn relation(&self, name: &[String]) -> Result<Option<dialect::Relation>> {
-        if name == Scope::PROPOSED {
-            return Ok(self.notes.lock().proposed.clone().map(|(rows, columns)| computed(rows, columns)));
+        if let [schema, name] = name && schema.is_empty() {
+            return Ok(self.notes.lock().provided.get(name).cloned().map(|(rows, columns)| computed(rows, columns)));
         }
         let Some(relation) = self.find(name)? else { return Ok(None) };
         let binding = Binding { written: name.to_vec(), oid: relation.oid, columns: relation.column_names() };

@@ -268,7 +268,8 @@ fn index_of(placeholder: &str) -> Option<usize> {
     placeholder.strip_prefix('$')?.parse::<usize>().ok()?.checked_sub(1)
 }
 
-fn locate(tables: &Tables, wanted: &Column) -> Result<(usize, SqlType)> {
+/// The position of a column among those of `tables`, and its type.
+pub fn locate(tables: &Tables, wanted: &Column) -> Result<(usize, SqlType)> {
     let columns =
         tables.iter().flat_map(|(table, columns)| columns.iter().map(move |column| (*table, column)));
     let is_wanted = |table: &str, column: &RelationColumn| {

@@ -21,8 +21,8 @@ use arrow::array::RecordBatch;
 use understudy_dialect::Result;
 use understudy_transaction::Transaction;
 
-pub use formula::{Arguments, Compiler, Formula, Inputs, stored_value};
-pub use projection::Projection;
+pub use formula::{Arguments, Compiler, Formula, Inputs, Tables, locate, stored_value};
+pub use projection::{Projection, named_items};
 pub use rules::Rules;
 
 use crate::catalog::Table;

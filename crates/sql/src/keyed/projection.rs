@@ -1,10 +1,10 @@
-//! A list of results computed from rows at the gateway: a keyed `SELECT`'s, or any `RETURNING`.
+//! A list of results computed from rows at the gateway: a keyed statement's `SELECT` or `RETURNING`.
 
 use std::sync::Arc;
 
 use arrow::array::RecordBatch;
-use understudy_dialect::ast::{SelectItem, SelectItemQualifiedWildcardKind};
-use understudy_dialect::{Result, ResultColumn, SqlError, SqlState, identifier, name_parts};
+use understudy_dialect::ast::{Expr, SelectItem, SelectItemQualifiedWildcardKind};
+use understudy_dialect::{Result, ResultColumn, SqlError, SqlState, column_name, identifier, name_parts};
 
 use super::formula::Tables;
 use super::{Arguments, Compiler, Formula, Inputs};
@@ -24,17 +24,10 @@ impl Projection {
         tables: &Tables,
     ) -> Result<Option<Projection>> {
         let (mut columns, mut formulas) = (Vec::new(), Vec::new());
-        for item in items {
-            let named = match item {
-                SelectItem::UnnamedExpr(expr) => vec![(understudy_dialect::column_name(expr), expr.clone())],
-                SelectItem::ExprWithAlias { expr, alias } => vec![(identifier(alias), expr.clone())],
-                _ => expand(item, tables)?,
-            };
-            for (name, expr) in named {
-                let formula = compiler.formula(&expr, tables, None)?;
-                columns.push(ResultColumn { name, sql_type: formula.sql_type });
-                formulas.push(formula);
-            }
+        for (name, expr) in named_items(items, tables)? {
+            let formula = compiler.formula(&expr, tables, None)?;
+            columns.push(ResultColumn { name, sql_type: formula.sql_type });
+            formulas.push(formula);
         }
         Ok((!formulas.is_empty()).then(|| Projection { columns: columns.into(), formulas }))
     }
@@ -48,7 +41,20 @@ impl Projection {
     }
 }
 
-fn expand(wildcard: &SelectItem, tables: &Tables) -> Result<Vec<(String, understudy_dialect::ast::Expr)>> {
+/// The name and the expression of each column that a list gives.
+pub fn named_items(items: &[SelectItem], tables: &Tables) -> Result<Vec<(String, Expr)>> {
+    let mut named = Vec::new();
+    for item in items {
+        match item {
+            SelectItem::UnnamedExpr(expr) => named.push((column_name(expr), expr.clone())),
+            SelectItem::ExprWithAlias { expr, alias } => named.push((identifier(alias), expr.clone())),
+            _ => named.extend(expand(item, tables)?),
+        }
+    }
+    Ok(named)
+}
+
+fn expand(wildcard: &SelectItem, tables: &Tables) -> Result<Vec<(String, Expr)>> {
     let only = match wildcard {
         SelectItem::Wildcard(options) if options.to_string().is_empty() => None,
         SelectItem::QualifiedWildcard(SelectItemQualifiedWildcardKind::ObjectName(name), options)

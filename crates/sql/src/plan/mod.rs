@@ -37,6 +37,8 @@ pub enum Route {
     Keyed(Box<Keyed>),
     Query(Query),
     Bulk(Box<BulkWrite>),
+    /// Its parts are planned as it runs, since each reads what the one before has staged.
+    Chain,
     Unbound,
 }
 
@@ -91,7 +93,8 @@ impl Plan {
                 let write = is_bound(&compiler)?.then(|| BulkWrite::new(state, lowered)).transpose()?;
                 (columns, write.map(|write| Route::Bulk(Box::new(write))))
             }
-            _ => return Err(SqlError::internal("only queries and changes have plans")),
+            Command::Chain(parts) => (bulk::describe_chain(&mut compiler, parts)?, Some(Route::Chain)),
+_ => return Err(SqlError::internal("only queries and changes have plans")),
         };
         Plan::new(&compiler, columns, route.unwrap_or(Route::Unbound))
     }
@@ -114,7 +117,7 @@ impl Plan {
         match &self.route {
             Route::Keyed(keyed) => Some(keyed.table()),
             Route::Bulk(write) => Some(write.table()),
-            Route::Query(_) | Route::Unbound => None,
+            Route::Query(_) | Route::Chain | Route::Unbound => None,
         }
     }
 }

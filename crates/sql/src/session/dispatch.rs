@@ -20,7 +20,7 @@ impl Session {
         declared: &[Option<SqlType>],
     ) -> Result<Prepared> {
         let planned = match &*parsed.command {
-            Command::Select { .. } | Command::Change(_) => Some(parsed),
+            Command::Select { .. } | Command::Change(_) | Command::Chain(_) => Some(parsed),
             Command::Explain { statement: inner, .. } | Command::Declare { query: inner, .. } => Some(inner),
             _ => None,
         };
@@ -29,7 +29,7 @@ impl Session {
             None => None,
         };
         let columns = match &*parsed.command {
-            Command::Select { .. } | Command::Change(_) => {
+            Command::Select { .. } | Command::Change(_) | Command::Chain(_) => {
                 plan.as_ref().and_then(|plan| plan.columns.clone())
             }
             Command::Explain { .. } => Some(explain_columns()),
@@ -53,7 +53,7 @@ impl Session {
         values: &[ScalarValue],
     ) -> Result<Response> {
         match &*parsed.command {
-            Command::Select { .. } | Command::Change(_) => {
+            Command::Select { .. } | Command::Change(_) | Command::Chain(_) => {
                 let mut work = self.work().await?;
                 let plan = current_plan(&mut work, parsed, plan).await?;
                 work.follow(parsed, &plan, values).await
@@ -70,7 +70,7 @@ impl Session {
         values: &[ScalarValue],
     ) -> Result<Response> {
         let tag = match command {
-            Command::Select { .. } | Command::Change(_) | Command::Control(_) => {
+            Command::Select { .. } | Command::Change(_) | Command::Chain(_) | Command::Control(_) => {
                 unreachable!("these are run apart")
             }
             Command::Empty => return Ok(Response::Empty),

@@ -51,8 +51,20 @@ pub fn case(branches: impl IntoIterator<Item = (Expr, Expr)>) -> Expr {
     }
 }
 
-pub fn with(recursive: bool, cte_tables: Vec<ast::Cte>) -> ast::With {
-    ast::With { with_token: AttachedToken::empty(), recursive, cte_tables }
+pub fn with(recursive: bool) -> ast::With {
+    ast::With { with_token: AttachedToken::empty(), recursive, cte_tables: Vec::new() }
+}
+
+pub fn common_table(name: &str, columns: &[String], query: Box<ast::Query>, materialized: Option<bool>) -> ast::Cte {
+    use ast::CteAsMaterialized::{Materialized, NotMaterialized};
+    let columns = columns.iter().map(|name| ast::TableAliasColumnDef { name: ident(name), data_type: None }).collect();
+    ast::Cte {
+        alias: ast::TableAlias { explicit: false, name: ident(name), columns, at: None },
+        query,
+        from: None,
+        materialized: materialized.map(|is_asked| if is_asked { Materialized } else { NotMaterialized }),
+        closing_paren_token: AttachedToken::empty(),
+    }
 }
 
 pub fn table(parts: &[String], called: Option<&str>) -> TableWithJoins {

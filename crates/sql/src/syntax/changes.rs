@@ -122,7 +122,7 @@ impl Reader<'_> {
         } else if self.take("TABLE") {
             Some(build::select_from(&self.table_name()?, &[]))
         } else {
-            Some(self.query()?)
+            Some(self.query_before(&["ON CONFLICT", "RETURNING"])?)
         };
         Ok(Action::Insert { columns, source, conflict: self.after("ON CONFLICT", Self::conflict)? })
     }

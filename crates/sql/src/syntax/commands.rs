@@ -2,12 +2,11 @@
 
 use std::sync::Arc;
 
-use datafusion::sql::sqlparser::parser::Parser;
 use datafusion::sql::sqlparser::tokenizer::Token;
-use understudy_dialect::{Result, SqlError, ast, name_parts};
+use understudy_dialect::{Result, SqlError};
 use understudy_transaction::LockMode;
 
-use super::{Command, Control, Definition, Discard, NewTable, Parsed, Reader};
+use super::{Command, Control, Discard, Parsed, Reader};
 
 /// First words of PostgreSQL's other statements, which deserve `0A000` and not a syntax error.
 const OTHER_STATEMENTS: &str = "CALL CHECKPOINT CLUSTER COMMENT DO GRANT IMPORT LISTEN LOAD NOTIFY REASSIGN REFRESH REINDEX REVOKE \
@@ -62,45 +61,6 @@ impl Reader<'_> {
         };
         self.tokens.parser.advance_token();
         rest(self)
-    }
-
-    /// A query or a change, either of which may begin with `WITH`.
-    pub(super) fn data_command(&mut self) -> Result<Command> {
-        let with = self.after("WITH", |reader| {
-            let recursive = reader.take("RECURSIVE");
-            let cte_tables = reader.list(|reader| reader.tokens.read(Parser::parse_cte))?;
-            Ok(super::build::with(recursive, cte_tables))
-        })?;
-        if let Some(verb) = self.take_any(&["INSERT", "UPDATE", "DELETE", "MERGE"]) {
-            return Ok(Command::Change(Box::new(self.change(verb, with)?)));
-        }
-        let mut query = if self.take("TABLE") {
-            super::build::select_from(&self.table_name()?, &[])
-        } else if self.sees("SELECT") || self.sees("VALUES") || *self.token() == Token::LParen {
-            self.query()?
-        } else {
-            return Err(self.unexpected());
-        };
-        query.with = with;
-        if let ast::SetExpr::Select(select) = query.body.as_mut()
-            && let Some(into) = select.into.take()
-        {
-            let table =
-                NewTable { query: Some(query), ..NewTable::named(name_parts(&into.name), into.temporary) };
-            return match into.unlogged {
-                true => Err(SqlError::unsupported("UNLOGGED")),
-                false => Ok(Command::Define(Box::new(Definition::CreateTable(table)))),
-            };
-        }
-        // `OF` would let fewer rows be locked; locking the others too is never wrong.
-        let locks = std::mem::take(&mut query.locks);
-        if let Some(nonblock) = locks.iter().find_map(|lock| lock.nonblock) {
-            return Err(SqlError::unsupported(nonblock));
-        }
-        let exclusive = locks.iter().any(|lock| lock.lock_type == ast::LockType::Update);
-        let lock =
-            (!locks.is_empty()).then_some(if exclusive { LockMode::Exclusive } else { LockMode::Shared });
-        Ok(Command::Select { query, lock })
     }
 
     fn begin(&mut self, tag: &'static str) -> Result<Command> {

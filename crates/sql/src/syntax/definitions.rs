@@ -157,7 +157,7 @@ impl Reader<'_> {
             self.expect("AS")?;
             table.query = Some(match self.take("TABLE") {
                 true => super::build::select_from(&self.table_name()?, &[]),
-                false => self.query()?,
+                false => self.query_before(&["DISTRIBUTED BY", "WITH DATA", "WITH NO DATA"])?,
             });
             table.with_no_data = self.take_any(&["WITH DATA", "WITH NO DATA"]) == Some("WITH NO DATA");
             self.layout(&mut table)?;

@@ -10,6 +10,7 @@ mod changes;
 mod commands;
 mod copy;
 mod definitions;
+mod queries;
 mod reader;
 
 use std::sync::Arc;
@@ -40,6 +41,9 @@ pub enum Command {
         lock: Option<LockMode>,
     },
     Change(Box<Change>),
+    /// The changes in a `WITH`, and last the statement that it belongs to. Each part finds what an earlier one
+    /// returned under the name that [`Scope::provided`](crate::catalog::Scope::provided) gives its index.
+    Chain(Vec<Arc<Command>>),
     Define(Box<Definition>),
     Control(Control),
     CopyFrom {
@@ -95,6 +99,22 @@ pub enum Command {
         send: bool,
     },
     Close(Option<String>),
+}
+
+impl Command {
+    /// Those of a chain; any other statement has none.
+    pub fn parts(&self) -> &[Arc<Command>] {
+        if let Command::Chain(parts) = self { parts } else { &[] }
+    }
+
+    /// The change that gives the statement its tag, if one does.
+    pub fn change(&self) -> Option<&Change> {
+        match self {
+            Command::Change(change) => Some(change),
+            Command::Chain(parts) => parts.last()?.change(),
+            _ => None,
+        }
+    }
 }
 
 /// Isolation levels are accepted and not kept, since every transaction gets the strongest.

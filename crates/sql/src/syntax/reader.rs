@@ -2,7 +2,7 @@
 
 use datafusion::sql::sqlparser::parser::Parser;
 use datafusion::sql::sqlparser::tokenizer::{Location, Token};
-use understudy_dialect::{Result, SqlError, SqlType, Tokens, ast, identifier};
+use understudy_dialect::{Result, SqlError, SqlType, Tokens, ast, identifier, parse_query};
 
 use super::Name;
 
@@ -180,6 +180,23 @@ impl<'t> Reader<'t> {
 
     pub fn query(&mut self) -> Result<Box<ast::Query>> {
         self.tokens.read(Parser::parse_query)
+    }
+
+    /// A query that one of `phrases` may follow. Where a select list comes just before it, the general parser would take
+    /// its first word for an alias, so the query is read from its own text.
+    pub fn query_before(&mut self, phrases: &[&str]) -> Result<Box<ast::Query>> {
+        if self.sees("VALUES") {
+            return self.query();
+        }
+        let start = self.offset();
+        let mut depth = 0;
+        while !self.is_at_end() && (depth > 0 || !(phrases.iter().any(|phrase| self.sees(phrase)) || *self.token() == Token::RParen)) {
+            depth += i32::from(*self.token() == Token::LParen) - i32::from(*self.token() == Token::RParen);
+            self.tokens.parser.advance_token();
+        }
+        let (before, query) = self.text[..self.offset()].split_at(start);
+        let skipped = before.chars().count() as u32;
+        parse_query(query).map_err(|error| SqlError { position: error.position.map(|at| at + skipped), ..error })
     }
 
     pub fn sql_type(&mut self) -> Result<SqlType> {
