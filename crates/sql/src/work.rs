@@ -122,7 +122,9 @@ impl Work<'_> {
                 Some((0, Some(Box::pin(self.select(query, plan::lock_of(command))).await?)))
             }
             Route::Bulk(write) => Some(Box::pin(write.run(self)).await?),
-            Route::Chain => Some(Box::pin(run_chain(self, command.parts(), &plan.parameter_types, values)).await?),
+            Route::Chain => {
+                Some(Box::pin(run_chain(self, command.parts(), &plan.parameter_types, values)).await?)
+            }
             Route::Unbound => None,
         };
         let Some((count, batches)) = done else {
@@ -230,7 +232,9 @@ impl Work<'_> {
                 heading("Bulk").into_iter().chain(below).collect()
             }
             Route::Query(query) => self.explain_query(query, analyze).await?,
-Route::Chain => return Err(SqlError::unsupported("EXPLAIN of a statement with a change in WITH")),
+            Route::Chain => {
+                return Err(SqlError::unsupported("EXPLAIN of a statement with a change in WITH"));
+            }
         };
         if analyze && !matches!(plan.route, Route::Query(_)) {
             let started = tokio::time::Instant::now();

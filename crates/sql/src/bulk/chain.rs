@@ -18,7 +18,10 @@ use crate::syntax::Command;
 use crate::work::Work;
 
 /// Binds every part, so as to learn the parameters' types, and gives the columns of the last.
-pub fn describe_chain(compiler: &mut Compiler, parts: &[Arc<Command>]) -> Result<Option<Arc<[ResultColumn]>>> {
+pub fn describe_chain(
+    compiler: &mut Compiler,
+    parts: &[Arc<Command>],
+) -> Result<Option<Arc<[ResultColumn]>>> {
     let (mut columns, mut searched) = (None, Vec::new());
     for (index, part) in parts.iter().enumerate() {
         match &**part {
@@ -27,13 +30,19 @@ pub fn describe_chain(compiler: &mut Compiler, parts: &[Arc<Command>]) -> Result
                 if lowered.twice != Twice::Duplicate {
                     // PostgreSQL does not say which of two changes to one row is made.
                     if searched.contains(&lowered.table.shape.id) {
-                        return Err(SqlError::unsupported("changing the rows of one table in two parts of a statement"));
+                        return Err(SqlError::unsupported(
+                            "changing the rows of one table in two parts of a statement",
+                        ));
                     }
                     searched.push(lowered.table.shape.id);
                 }
                 columns = lowered.returning.as_ref().map(|returning| returning.columns.clone());
                 if let Some(returning) = &lowered.returning {
-                    compiler.scope.provide(&index.to_string(), returning.of(lowered.plan)?, returning.described());
+                    compiler.scope.provide(
+                        &index.to_string(),
+                        returning.of(lowered.plan)?,
+                        returning.described(),
+                    );
                 }
             }
             Command::Select { query, .. } => columns = Some(compiler.planner.query(query)?.columns.into()),
@@ -61,7 +70,11 @@ pub async fn run_chain(
                 match write.returning() {
                     Some(_) if index + 1 == parts.len() => rows = write.returned(work, &staged).await?,
                     Some(returning) => {
-                        scope.provide(&index.to_string(), returning.of(staged.scan.clone())?, returning.described());
+                        scope.provide(
+                            &index.to_string(),
+                            returning.of(staged.scan.clone())?,
+                            returning.described(),
+                        );
                     }
                     None => {}
                 }

@@ -28,7 +28,6 @@ pub struct Lowered {
     /// Whether rows change their keys, and so are deleted and inserted again.
     pub moves_keys: bool,
     pub returning: Option<Returning>,
-    
 }
 
 /// What it means when a statement gives two rows for one key.
@@ -76,7 +75,6 @@ impl Lowered {
             twice: Twice::Duplicate,
             moves_keys: false,
             returning,
-            
         })
     }
 
@@ -96,8 +94,7 @@ impl Lowered {
             (0..width).map(|position| selected.new_value(&table, &old, position)).collect();
         let row: Vec<usize> = (0..width).collect();
         columns.extend(old[selected.first_carried..].iter().cloned());
-let old_key = append(&mut columns, key.iter().map(|&position| old[position].clone()));
-        
+        let old_key = append(&mut columns, key.iter().map(|&position| old[position].clone()));
 
         let mut outputs = Vec::new();
         for action in [BulkAction::Delete, BulkAction::Replace, BulkAction::Insert] {
@@ -132,7 +129,7 @@ let old_key = append(&mut columns, key.iter().map(|&position| old[position].clon
         Ok(Lowered {
             plan: checked(compiler, &table, plan, &assigned)?,
             moves_keys,
-            
+
             table,
             outputs,
             twice,
@@ -227,7 +224,10 @@ pub fn checked(
         let boolean = ResultColumn { name: check.name.clone(), sql_type: SqlType::Bool };
         let tables = [(&*table.name, &*named)];
         let bound = compiler.planner.expression(&condition, &tables, Some(&boolean))?;
-        tests.push((by_position(bound.expr, &tables, |at| columns[at].clone())?, table.check_violation(check)));
+        tests.push((
+            by_position(bound.expr, &tables, |at| columns[at].clone())?,
+            table.check_violation(check),
+        ));
     }
     // A table without a key has no better way to name a row than by all of it.
     let naming = if table.row_id().is_some() {
@@ -277,7 +277,6 @@ pub(super) fn column_at(position: usize) -> Expr {
 }
 
 pub(super) fn project(input: LogicalPlan, columns: Vec<Expr>) -> Result<LogicalPlan> {
-    let named =
-        columns.into_iter().enumerate().map(|(position, column)| column.alias(name_at(position)));
+    let named = columns.into_iter().enumerate().map(|(position, column)| column.alias(name_at(position)));
     Ok(LogicalPlanBuilder::new(input).project(named)?.build()?)
 }

@@ -34,8 +34,11 @@ impl Returning {
     }
 
     pub fn described(&self) -> Vec<RelationColumn> {
-        let described =
-            |column: &ResultColumn| RelationColumn { name: column.name.clone(), sql_type: column.sql_type, hidden: false };
+        let described = |column: &ResultColumn| RelationColumn {
+            name: column.name.clone(),
+            sql_type: column.sql_type,
+            hidden: false,
+        };
         self.columns.iter().map(described).collect()
     }
 }

@@ -64,7 +64,8 @@ impl BulkWrite {
         self.lock(work).await?;
         let Query { plan, reads } = self.query.clone();
         let (staging, scan) = staging_table(work, &plan).await?;
-        let all = Output { action: BulkAction::Insert, columns: (0..staging.columns.len()).collect(), when: None };
+        let all =
+            Output { action: BulkAction::Insert, columns: (0..staging.columns.len()).collect(), when: None };
         let columns = plan.schema().columns().into_iter().map(Expr::Column).chain([new_row_id()]);
         let numbered = Query { plan: LogicalPlanBuilder::new(plan).project(columns)?.build()?, reads };
         Ok(Staged { count: self.step(work, &staging, &numbered, vec![all]).await?, scan })

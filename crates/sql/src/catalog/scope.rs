@@ -217,8 +217,16 @@ pub(super) fn computed(plan: LogicalPlan, columns: Vec<RelationColumn>) -> diale
 
 impl dialect::Catalog for Scope {
     fn relation(&self, name: &[String]) -> Result<Option<dialect::Relation>> {
-        if let [schema, name] = name && schema.is_empty() {
-            return Ok(self.notes.lock().provided.get(name).cloned().map(|(rows, columns)| computed(rows, columns)));
+        if let [schema, name] = name
+            && schema.is_empty()
+        {
+            return Ok(self
+                .notes
+                .lock()
+                .provided
+                .get(name)
+                .cloned()
+                .map(|(rows, columns)| computed(rows, columns)));
         }
         let Some(relation) = self.find(name)? else { return Ok(None) };
         let binding = Binding { written: name.to_vec(), oid: relation.oid, columns: relation.column_names() };

@@ -94,7 +94,7 @@ impl Plan {
                 (columns, write.map(|write| Route::Bulk(Box::new(write))))
             }
             Command::Chain(parts) => (bulk::describe_chain(&mut compiler, parts)?, Some(Route::Chain)),
-_ => return Err(SqlError::internal("only queries and changes have plans")),
+            _ => return Err(SqlError::internal("only queries and changes have plans")),
         };
         Plan::new(&compiler, columns, route.unwrap_or(Route::Unbound))
     }

@@ -55,9 +55,15 @@ pub fn with(recursive: bool) -> ast::With {
     ast::With { with_token: AttachedToken::empty(), recursive, cte_tables: Vec::new() }
 }
 
-pub fn common_table(name: &str, columns: &[String], query: Box<ast::Query>, materialized: Option<bool>) -> ast::Cte {
+pub fn common_table(
+    name: &str,
+    columns: &[String],
+    query: Box<ast::Query>,
+    materialized: Option<bool>,
+) -> ast::Cte {
     use ast::CteAsMaterialized::{Materialized, NotMaterialized};
-    let columns = columns.iter().map(|name| ast::TableAliasColumnDef { name: ident(name), data_type: None }).collect();
+    let columns =
+        columns.iter().map(|name| ast::TableAliasColumnDef { name: ident(name), data_type: None }).collect();
     ast::Cte {
         alias: ast::TableAlias { explicit: false, name: ident(name), columns, at: None },
         query,

@@ -29,9 +29,12 @@ impl Reader<'_> {
     fn common_table(&mut self, with: &mut ast::With, parts: &mut Vec<Command>) -> Result<()> {
         let (name, columns) = (self.identifier()?, self.optional_list(Self::identifier)?);
         self.expect("AS")?;
-        let materialized = self.take_any(&["MATERIALIZED", "NOT MATERIALIZED"]).map(|phrase| phrase == "MATERIALIZED");
+        let materialized =
+            self.take_any(&["MATERIALIZED", "NOT MATERIALIZED"]).map(|phrase| phrase == "MATERIALIZED");
         let query = self.parenthesized(|reader| {
-            let Some(verb) = reader.take_any(&["INSERT", "UPDATE", "DELETE"]) else { return reader.query().map(Some) };
+            let Some(verb) = reader.take_any(&["INSERT", "UPDATE", "DELETE"]) else {
+                return reader.query().map(Some);
+            };
             let change = reader.change(verb, Some(with.clone()))?;
             let returned = build::select_from(&Scope::provided(&parts.len().to_string()), &[]);
             let returned = (!change.returning.is_empty()).then_some(returned);

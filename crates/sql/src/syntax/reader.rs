@@ -190,13 +190,17 @@ impl<'t> Reader<'t> {
         }
         let start = self.offset();
         let mut depth = 0;
-        while !self.is_at_end() && (depth > 0 || !(phrases.iter().any(|phrase| self.sees(phrase)) || *self.token() == Token::RParen)) {
+        while !self.is_at_end()
+            && (depth > 0
+                || !(phrases.iter().any(|phrase| self.sees(phrase)) || *self.token() == Token::RParen))
+        {
             depth += i32::from(*self.token() == Token::LParen) - i32::from(*self.token() == Token::RParen);
             self.tokens.parser.advance_token();
         }
         let (before, query) = self.text[..self.offset()].split_at(start);
         let skipped = before.chars().count() as u32;
-        parse_query(query).map_err(|error| SqlError { position: error.position.map(|at| at + skipped), ..error })
+        parse_query(query)
+            .map_err(|error| SqlError { position: error.position.map(|at| at + skipped), ..error })
     }
 
     pub fn sql_type(&mut self) -> Result<SqlType> {

@@ -64,7 +64,10 @@ impl SliceRows {
         };
         Ok(Attempt::Ready(Planned {
             change: draft.into_change(write.shape.clone(), transaction),
-            affected, repeated, absent }))
+            affected,
+            repeated,
+            absent,
+        }))
     }
 }
 

@@ -142,7 +142,11 @@ impl Visit<'_> {
         let unchanged_since = (action != BulkAction::Insert).then_some(request.snapshot);
         match state.rows.plan(write, transaction, unchanged_since) {
             // The statement found its rows under a lock, so one that is gone was deleted by the statement itself.
-            Ok(Attempt::Ready(planned)) if request.once_only && action != BulkAction::Insert && planned.repeated + planned.absent > 0 => {
+            Ok(Attempt::Ready(planned))
+                if request.once_only
+                    && action != BulkAction::Insert
+                    && planned.repeated + planned.absent > 0 =>
+            {
                 Err(TransactionError::ChangedTwice { table: table.id })
             }
             Ok(Attempt::Ready(planned)) => {

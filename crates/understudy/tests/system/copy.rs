@@ -70,7 +70,6 @@ async fn means_what_it_means_to_postgresql() {
         ("t", "CSV", b"x,a,1\n"),
         ("t", "CSV", b"1,\xff,1\n"),
         ("t", "CSV", b"1,a,100000\n"),
-        
     ];
     for client in [&ours, &theirs] {
         client.batch_execute(TABLE).await.unwrap();
