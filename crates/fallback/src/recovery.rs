@@ -3,7 +3,8 @@
 //! Recovery never fails because of damage, and never decides that a copy is current. Each copy comes back as
 //! some true earlier state of its slice: its checkpoint, and the entries that follow on from it without a gap.
 //! A torn last batch is normal. A gap before an intact batch, or a bad checkpoint, is damage, and the worker
-//! then vouches to nobody for what that may have swallowed.
+//! then vouches to nobody for what that may have swallowed. Damage stays in the log until it is trimmed, but says
+//! nothing against a later incarnation, which caught up before it was named current.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
@@ -12,7 +13,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use understudy_host::codec::{self, DecodeError, FORMAT_VERSION};
 use understudy_host::{Disk, Host, probe};
-use understudy_placement::{Member, Position, Slice, SliceId};
+use understudy_placement::{Incarnation, Member, Position, Slice, SliceId};
 
 use crate::checkpoint::{self, Checkpoint};
 use crate::entry::{Body, Entry};
@@ -38,10 +39,11 @@ pub struct Recovered<M> {
     pub log_files: Vec<LogFile>,
     pub first_file: u64,
     pub next_file: u64,
-    pub damaged: bool,
+    /// The latest incarnation that may have written what cannot be read.
+    pub damaged: Option<Incarnation>,
     expected: Serial,
-    /// The file and offset of the last batch that came after a gap.
-    last_gap: (u64, usize),
+    /// The file, offset and writer of the last batch that came after a gap.
+    last_gap: (u64, usize, Incarnation),
     last_batch: Option<(FileName, u64, Bytes)>,
 }
 
@@ -81,9 +83,9 @@ impl<M: Machine> Recovered<M> {
             log_files: Vec::new(),
             first_file: 0,
             next_file: 0,
-            damaged: false,
+            damaged: None,
             expected: Serial::default(),
-            last_gap: (0, 0),
+            last_gap: Default::default(),
             last_batch: None,
         };
         for slice in slices {
@@ -96,10 +98,12 @@ impl<M: Machine> Recovered<M> {
         Ok(recovered)
     }
 
-    fn report_damage(&mut self, what: std::fmt::Arguments) {
+    fn report_damage(&mut self, writer: Incarnation, what: std::fmt::Arguments) {
         probe!("recovery finds damage");
-        tracing::warn!(worker = %self.me.worker, "{what}; the other copy will make it good");
-        self.damaged = true;
+        if self.damaged.is_none() {
+            tracing::warn!(worker = %self.me.worker, "{what}; the other copy will make it good");
+        }
+        self.damaged = self.damaged.max(Some(writer));
     }
 
     fn read_checkpoint(
@@ -120,7 +124,8 @@ impl<M: Machine> Recovered<M> {
                 return Err(StartError::Foreign(format!("{path} was {error}")));
             }
             Some(found) => found.ok().and_then(restore).or_else(|| {
-                self.report_damage(format_args!("{path} is damaged"));
+                let any_earlier = Incarnation(self.me.incarnation.0 - 1);
+self.report_damage(any_earlier, format_args!("{path} is damaged"));
                 None
             }),
         };
@@ -160,7 +165,9 @@ impl<M: Machine> Recovered<M> {
             batch.first.incarnation > self.expected.incarnation && batch.first.number == 1;
         if batch.first != self.expected && !is_new_incarnation {
             let is_first = self.log_files.is_empty() && batch.offset == 0;
-            self.last_gap = if is_first { self.last_gap } else { (file.number, batch.offset) };
+            if !is_first {
+                self.last_gap = (file.number, batch.offset, batch.first.incarnation);
+            }
             self.book.notes_were_lost();
         }
         for (serial, record) in batch.records() {
@@ -206,8 +213,8 @@ impl<M: Machine> Recovered<M> {
         }
         if entry.position == copy.last {
             copy.missed = missed;
-        } else if serial >= copy.checkpointed && !self.damaged {
-            self.report_damage(format_args!(
+        } else if serial >= copy.checkpointed {
+            self.report_damage(serial.incarnation, format_args!(
                 "the log of {slice} has a gap before entry {}",
                 entry.position.index
             ));
@@ -216,12 +223,12 @@ impl<M: Machine> Recovered<M> {
     }
 
     fn finish(&mut self, disk: &dyn Disk) -> io::Result<()> {
-        let (gap_file, gap_offset) = self.last_gap;
-        if self.last_gap > (self.first_file, 0) {
-            self.report_damage(format_args!("log file {gap_file} is damaged before byte {gap_offset}"));
+        let (gap_file, gap_offset, writer) = self.last_gap;
+        if (gap_file, gap_offset) > (self.first_file, 0) {
+            self.report_damage(writer, format_args!("log file {gap_file} is damaged before byte {gap_offset}"));
         }
-        if self.damaged {
-            self.book.copies_were_damaged(self.me.incarnation);
+        if let Some(writer) = self.damaged {
+            self.book.copies_were_damaged(writer);
         }
         let first_file = self.first_file;
         for trimmed in self.log_files.extract_if(.., |file| file.name.number < first_file) {

@@ -77,7 +77,7 @@ impl<M: Machine> Fallback<M> {
         node.measure_disk();
         let peers = layout.members(layout.cluster_of(worker)).iter().filter(|member| **member != worker);
         peers.for_each(|peer| node.watch(*peer));
-        fallback.start_replication(damaged);
+        fallback.start_replication(damaged.is_some());
         Ok(fallback)
     }
 

@@ -53,8 +53,8 @@ impl Page {
 pub struct Book {
     /// The incarnations whose notes this disk holds intact, oldest first.
     incarnations: VecDeque<Incarnation>,
-    /// The last incarnation to find damage. The copies of earlier ones may have had more than the disk shows.
-    found_damage: Incarnation,
+    /// The copies of incarnations before this one may have had more than the disk shows.
+    undamaged_since: Incarnation,
     pages: BTreeMap<SliceId, Page>,
     /// For each slice, the last epoch in which testimony was given. A restart closes those epochs anyway,
     /// because a note is addressed to one incarnation.
@@ -80,8 +80,8 @@ impl Book {
         self.pages.values_mut().for_each(|page| page.kept_by = None);
     }
 
-    pub fn copies_were_damaged(&mut self, found_by: Incarnation) {
-        self.found_damage = found_by;
+    pub fn copies_were_damaged(&mut self, writer: Incarnation) {
+        self.undamaged_since = self.undamaged_since.max(writer.next());
     }
 
     pub fn vouches_as_witness(&self, slice: SliceId, appointed: Incarnation) -> bool {
@@ -91,7 +91,7 @@ impl Book {
 
     /// An incarnation that never ran has nothing to forget.
     pub fn vouches_as_copy(&self, named: Incarnation) -> bool {
-        named == Incarnation::default() || (named >= self.found_damage && self.incarnations.contains(&named))
+        named == Incarnation::default() || (named >= self.undamaged_since && self.incarnations.contains(&named))
     }
 
     pub fn is_open(&self, slice: SliceId, epoch: Epoch) -> bool {

@@ -118,6 +118,30 @@ fn everything_loses_power_and_one_worker_never_returns() {
 }
 
 #[test]
+fn damage_that_was_made_good_does_not_count_against_a_later_start() {
+    let scenario = async |system: System| {
+        sleep(seconds(2)).await;
+        system.world.kill(A);
+        let image = system.world.disk(A).image();
+        for path in image.0.keys().filter(|path| path.starts_with("log/")) {
+            system.world.disk(A).flip_bit(path, 2000);
+        }
+        system.boot(A);
+        while !system.worker(A).is_some_and(|worker| worker.status().serving) {
+            sleep(milliseconds(10)).await;
+        }
+        sleep(milliseconds(200)).await;
+        // The damage has yet to be trimmed away, and the witness of a slice of A and B is lost.
+        system.nodes().into_iter().for_each(|node| system.world.cut_power(node));
+        system.nodes().into_iter().filter(|node| *node != C.into()).for_each(|node| system.boot(node));
+        sleep(seconds(8)).await;
+        assert_all_slices_work(&system).await;
+    };
+    // It matters only if the power cut leaves A's log shorter than its peer's.
+    (0..16).for_each(|seed| run(seed, (4, 4), scenario));
+}
+
+#[test]
 fn a_copy_that_missed_writes_does_not_serve_when_the_survivor_dies() {
     in_every_shape(async |system| {
         system.world.kill(A);
