@@ -125,7 +125,7 @@ impl<M: Machine> Recovered<M> {
             }
             Some(found) => found.ok().and_then(restore).or_else(|| {
                 let any_earlier = Incarnation(self.me.incarnation.0 - 1);
-self.report_damage(any_earlier, format_args!("{path} is damaged"));
+                self.report_damage(any_earlier, format_args!("{path} is damaged"));
                 None
             }),
         };
@@ -214,10 +214,10 @@ self.report_damage(any_earlier, format_args!("{path} is damaged"));
         if entry.position == copy.last {
             copy.missed = missed;
         } else if serial >= copy.checkpointed {
-            self.report_damage(serial.incarnation, format_args!(
-                "the log of {slice} has a gap before entry {}",
-                entry.position.index
-            ));
+            self.report_damage(
+                serial.incarnation,
+                format_args!("the log of {slice} has a gap before entry {}", entry.position.index),
+            );
         }
         Ok(())
     }
@@ -225,7 +225,10 @@ self.report_damage(any_earlier, format_args!("{path} is damaged"));
     fn finish(&mut self, disk: &dyn Disk) -> io::Result<()> {
         let (gap_file, gap_offset, writer) = self.last_gap;
         if (gap_file, gap_offset) > (self.first_file, 0) {
-            self.report_damage(writer, format_args!("log file {gap_file} is damaged before byte {gap_offset}"));
+            self.report_damage(
+                writer,
+                format_args!("log file {gap_file} is damaged before byte {gap_offset}"),
+            );
         }
         if let Some(writer) = self.damaged {
             self.book.copies_were_damaged(writer);

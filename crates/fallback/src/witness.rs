@@ -91,7 +91,8 @@ impl Book {
 
     /// An incarnation that never ran has nothing to forget.
     pub fn vouches_as_copy(&self, named: Incarnation) -> bool {
-        named == Incarnation::default() || (named >= self.undamaged_since && self.incarnations.contains(&named))
+        named == Incarnation::default()
+            || (named >= self.undamaged_since && self.incarnations.contains(&named))
     }
 
     pub fn is_open(&self, slice: SliceId, epoch: Epoch) -> bool {
