@@ -22,6 +22,8 @@ const PRIVATE_PORTS: std::ops::Range<u32> = 10_000..32_768;
 /// How long nodes may go without any of them changing state or catching up before `up` gives up.
 const STALL_LIMIT: Duration = Duration::from_secs(180);
 
+const LAUNCH_LIMIT: Duration = Duration::from_secs(20);
+
 #[derive(clap::Args, Default)]
 pub struct Options {
     #[command(flatten)]
@@ -170,28 +172,35 @@ async fn topology_from_options(options: &Options) -> Result<(Topology, String)> 
         // No other machine needs to be told, so ports that others have taken can simply be given up.
         if alone && machine.is_loopback() {
             let console = u32::from(machine.sql_port) + u32::from(DEFAULT_CONSOLE_PORT - DEFAULT_SQL_PORT);
-            machine.console_port = free_ports(machine, console, machine.gateways)?;
-            machine.node_port = free_ports(machine, rand::random_range(PRIVATE_PORTS), machine.node_count())?;
+            let sql_ports = u32::from(machine.sql_port)..u32::from(machine.sql_port) + machine.gateways;
+            let for_console = |port| {
+                !sql_ports.contains(&u32::from(port)) && TcpListener::bind(machine.address(port)).is_ok()
+            };
+            machine.console_port = free_ports(console, machine.gateways, for_console)?;
+            let for_nodes = |port| TcpListener::bind(machine.node_address(port)).is_ok();
+            machine.node_port = free_ports(machine.node_port.into(), machine.node_count(), for_nodes)?;
         }
     }
     Ok((topology, host))
 }
 
 fn on_loopback() -> Topology {
-    let machine =
-        Machine { councils: 3, gateways: 1, workers: 8, ..Machine::new(LOOPBACK.to_owned(), ".".into()) };
+    // With a loopback address of their own, nodes cannot lose their ports to another system while they are down.
+    let [second, third, fourth] = [(); 3].map(|()| rand::random_range(1..255));
+    let node_host = Some(format!("127.{second}.{third}.{fourth}"));
+    let machine = Machine {
+        node_host,
+        councils: 3,
+        gateways: 1,
+        workers: 8,
+        ..Machine::new(LOOPBACK.to_owned(), ".".into())
+    };
     Topology::new(format!("local-{:016x}", rand::random::<u64>()), vec![machine])
 }
 
-/// The first of `count` consecutive free ports, clear of those that the machine's gateways will take.
-fn free_ports(machine: &Machine, preferred: u32, count: u32) -> Result<u16> {
-    let reserved = [machine.sql_port, machine.console_port]
-        .map(|first| u32::from(first)..u32::from(first) + machine.gateways);
-    let free = |port: u32| {
-        let clear =
-            !reserved[0].contains(&port) && (port < PRIVATE_PORTS.start || !reserved[1].contains(&port));
-        clear && port < PRIVATE_PORTS.end && TcpListener::bind(machine.address(port as u16)).is_ok()
-    };
+/// The first of `count` consecutive free ports.
+fn free_ports(preferred: u32, count: u32, is_free: impl Fn(u16) -> bool) -> Result<u16> {
+    let free = |port: u32| port < PRIVATE_PORTS.end && is_free(port as u16);
     let random = std::iter::repeat_with(|| rand::random_range(PRIVATE_PORTS)).take(200);
     let first =
         [preferred].into_iter().chain(random).find(|&first| (first..first.saturating_add(count)).all(free));
@@ -231,7 +240,8 @@ async fn wait_until_serving(system: &System, mut supervised: impl FnMut() -> boo
         }
         for (seat, seen) in seats.iter().zip(&mut seen) {
             let pid = system.pid_of(seat.node);
-            if std::mem::replace(seen, pid).is_some_and(|before| pid != Some(before)) {
+            let never_seen = pid.is_none() && changed.elapsed() > LAUNCH_LIMIT;
+            if std::mem::replace(seen, pid).map_or(never_seen, |before| pid != Some(before)) {
                 return Err(system.stillborn(seat.node));
             }
         }

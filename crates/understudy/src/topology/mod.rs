@@ -65,6 +65,8 @@ pub struct Topology {
 #[serde(deny_unknown_fields)]
 pub struct Machine {
     pub host: String,
+    /// Where other nodes reach it, if not at `host` as clients do.
+    pub node_host: Option<String>,
     /// Holds a directory for each of the machine's nodes.
     pub directory: PathBuf,
     #[serde(default)]
@@ -109,7 +111,7 @@ pub struct Seat<'t> {
 
 impl Seat<'_> {
     pub fn address(&self) -> String {
-        self.machine.address(self.machine.node_port + self.place)
+        self.machine.node_address(self.machine.node_port + self.place)
     }
 
     /// For a gateway, where it listens for SQL clients and for browsers.
@@ -124,7 +126,18 @@ impl Machine {
     /// With no nodes yet, and the usual ports.
     pub fn new(host: String, directory: PathBuf) -> Machine {
         let (node_port, sql_port, console_port) = (DEFAULT_NODE_PORT, DEFAULT_SQL_PORT, DEFAULT_CONSOLE_PORT);
-        Machine { host, directory, councils: 0, gateways: 0, workers: 0, node_port, sql_port, console_port }
+        let (councils, gateways, workers) = (0, 0, 0);
+        Machine {
+            host,
+            node_host: None,
+            directory,
+            councils,
+            gateways,
+            workers,
+            node_port,
+            sql_port,
+            console_port,
+        }
     }
 
     pub fn node_count(&self) -> u32 {
@@ -132,18 +145,23 @@ impl Machine {
     }
 
     pub fn address(&self, port: u16) -> String {
-        if self.host.contains(':') {
-            format!("[{}]:{port}", self.host)
-        } else {
-            format!("{}:{port}", self.host)
-        }
+        join(&self.host, port)
+    }
+
+    pub fn node_address(&self, port: u16) -> String {
+        join(self.node_host.as_ref().unwrap_or(&self.host), port)
     }
 
     pub fn is_loopback(&self) -> bool {
-        self.address(0)
-            .to_socket_addrs()
-            .is_ok_and(|mut found| found.all(|address| address.ip().is_loopback()))
+        let is_loopback = |address: &String| {
+            address.to_socket_addrs().is_ok_and(|mut found| found.all(|one| one.ip().is_loopback()))
+        };
+        [self.address(0), self.node_address(0)].iter().all(is_loopback)
     }
+}
+
+fn join(host: &str, port: u16) -> String {
+    if host.contains(':') { format!("[{host}]:{port}") } else { format!("{host}:{port}") }
 }
 
 impl Topology {

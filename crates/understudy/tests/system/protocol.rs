@@ -36,15 +36,17 @@ async fn garbage_on_any_port_kills_nothing() {
     let mut garbage = |length: usize| {
         (0..length).map(|_| random.random::<u8>() >> random.random_range(0..8)).collect::<Vec<_>>()
     };
-    for port in (port("node_port")..).take(6).chain([port("sql_port"), port("console_port")]) {
-        (0..50).for_each(|length| drop(send(&format!("127.0.0.1:{port}"), &garbage(length * 7))));
+    let node_host = topology["machine"][0]["node_host"].as_str().unwrap();
+    let nodes = (port("node_port")..).take(6).map(|port| format!("{node_host}:{port}"));
+    for address in nodes.chain(["sql_port", "console_port"].map(|name| format!("127.0.0.1:{}", port(name)))) {
+        (0..50).for_each(|length| drop(send(&address, &garbage(length * 7))));
     }
     let sql = format!("127.0.0.1:{}", system.port);
     for (&kind, length) in b"QPBDECSHdcfp?".iter().flat_map(|kind| (0..24).map(move |length| (kind, length)))
     {
         send(&sql, &[STARTUP, &[kind], &(length as u32 + 4).to_be_bytes(), &garbage(length)].concat());
     }
-    assert!(String::from_utf8_lossy(&send(&sql, b"GET / HTTP/1.1\r\n\r\n")).contains("08P01"));
+    assert!(String::from_utf8_lossy(&send(&sql, b"GET / HT")).contains("08P01"));
     assert_eq!(pids(), before);
     assert_eq!(rows(&system.connect().await, "SELECT 1").await, ["1"]);
 }

@@ -1,8 +1,10 @@
 //! Systems and PostgreSQL servers that last as long as a test.
 
+use std::net::TcpListener;
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Output};
+use std::sync::Mutex;
 use std::time::{Duration, Instant};
 
 use nix::sys::signal::{Signal, kill};
@@ -38,11 +40,20 @@ pub fn fail(command: &mut Command) -> String {
     String::from_utf8_lossy(&[output.stdout, output.stderr].concat()).into_owned()
 }
 
-/// The first of a few free ports, below those that systems choose for their own nodes.
+/// The first of a few free ports, which no other test will be given. They lie below the consoles' ports.
 pub fn free_port() -> u16 {
-    let is_free = |port| std::net::TcpListener::bind(("127.0.0.1", port)).is_ok();
-    let candidates = std::iter::repeat_with(|| rand::random_range(300..1_700) * 4);
-    { candidates }.find(|&first| (first..first + 4).all(is_free)).unwrap()
+    static RESERVATIONS: Mutex<Vec<TcpListener>> = Mutex::new(Vec::new());
+    let bind = |port| TcpListener::bind(("127.0.0.1", port)).ok();
+    loop {
+        let first = rand::random_range(140..520) * 8;
+        // The block's last port stays bound, which also keeps off other runs of the tests on this machine.
+        if let Some(reservation) = bind(first + 7)
+            && (first..first + 7).all(|port| bind(port).is_some())
+        {
+            RESERVATIONS.lock().unwrap().push(reservation);
+            return first;
+        }
+    }
 }
 
 pub fn eventually(what: &str, mut condition: impl FnMut() -> bool) {
