@@ -8,6 +8,7 @@
 
 mod error;
 mod functions;
+mod optimizer;
 mod parse;
 mod plan;
 mod types;
@@ -16,7 +17,8 @@ mod wire;
 
 pub use datafusion::sql::sqlparser::ast;
 pub use error::{Result, SqlError, SqlState};
-pub use functions::{install, quote_identifier};
+pub use functions::quote_identifier;
+pub use optimizer::install;
 pub use parse::{Tokens, identifier, name_parts, parse_expression, parse_query};
 pub use plan::{
     Catalog, PlannedQuery, Planner, Relation, RelationColumn, ResultColumn, Typed, assign_value,

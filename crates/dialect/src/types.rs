@@ -5,7 +5,8 @@
 //! column. Two representations are not the obvious ones:
 //!
 //! - `character(n)` is held without its trailing spaces, which are added on output. Comparing, hashing
-//!   and casting to text are then those of plain strings.
+//!   and casting to text are then those of plain strings. Without a length it keeps its spaces, and is
+//!   trimmed to be compared.
 //! - Unconstrained `numeric` has a scale for each value and any number of digits, so it is held as the
 //!   bytes of [`Numeric`](crate::Numeric). `numeric(p, s)` is a `Decimal128`.
 
@@ -305,7 +306,10 @@ impl SqlType {
     /// Whether values that are equal in SQL are equal as stored, as keys, distribution columns and storage's
     /// filters require. Not so for `1.0` and `1.00`, or `1 day` and `24 hours`.
     pub fn can_be_key(self) -> bool {
-        !matches!(self, SqlType::Numeric | SqlType::Interval | SqlType::Array(_) | SqlType::Unknown)
+        !matches!(
+            self,
+            SqlType::Numeric | SqlType::Interval | SqlType::Char(None) | SqlType::Array(_) | SqlType::Unknown
+        )
     }
 
     pub fn is_integer(self) -> bool {

@@ -71,6 +71,7 @@ impl Answer {
 fn plain_row(row: &Row, columns: &[(String, String)]) -> Row {
     let plain = |text: &str, type_name: &str| match type_name {
         "numeric" if text.contains('.') => text.trim_end_matches('0').trim_end_matches('.').to_owned(),
+        "bpchar" => text.trim_end().to_owned(),
         "float8" if text == "-0" => "0".to_owned(),
         _ => text.to_owned(),
     };
@@ -103,7 +104,7 @@ impl Verdict {
                     Verdict::Different(format!("{row:?}, and PostgreSQL {their_row:?}"))
                 } else {
                     Verdict::Explained(
-                        "equal numbers with different trailing zeros",
+                        "equal values, but for trailing zeros or padding",
                         format!("{:?}", pairs.find(|(ours, theirs)| ours != theirs)),
                     )
                 }
@@ -118,6 +119,7 @@ impl Verdict {
                     .iter()
                     .any(|(one, other)| one.state().starts_with("23") && other.is_success());
                 match (ours.state(), theirs.state()) {
+                    ("XX000", _) => Verdict::Different(how),
                     (_, "0A000") => Verdict::Explained("not supported by PostgreSQL", how),
                     ("0A000", _) => Verdict::Explained("not supported by Understudy", how),
                     _ if depends_on_plan(&ours) && depends_on_plan(&theirs) && !is_constraint_alone => {

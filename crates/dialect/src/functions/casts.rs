@@ -42,6 +42,11 @@ pub(super) fn declare(library: &mut Library) {
         "cast"(time: Time) -> Interval { Interval::new(0, 0, time.0)? }
         "cast"(span: Interval) -> Time { Timestamp(span.microseconds).time() }
     }
+    library.internal("or_default", Returns::LikeFirst, |call| {
+        let (values, default) =
+            (call.column(0)?, datafusion::common::ScalarValue::new_default(call.result)?.to_scalar()?);
+        Ok(arrow::compute::kernels::zip::zip(&arrow::compute::is_not_null(&values)?, &values, &default)?)
+    });
     let mut strict =
         |name: &str, returns, run| drop(library.add(Kernel::new(name.to_owned(), returns, run).strict()));
     strict("text_of", Returns::Always(SqlType::Text), text_of);

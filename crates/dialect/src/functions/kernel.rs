@@ -119,6 +119,13 @@ impl ScalarUDFImpl for Kernel {
         if call.number_rows == 0 {
             return Ok(ColumnarValue::Array(arrow::array::new_empty_array(result)));
         }
+        // The optimiser learns whether a condition rejects nulls by running it on a column of no type.
+        if call.args.iter().any(|value| value.data_type().is_null()) {
+            return match self.strict {
+                true => Ok(ColumnarValue::Array(new_null_array(result, call.number_rows))),
+                false => Err(SqlError::internal(format!("{} was given a null of no type", self.name)).into()),
+            };
+        }
         let constant = call.args.iter().all(|value| matches!(value, ColumnarValue::Scalar(_)));
         if constant && self.signature.volatility == Volatility::Immutable {
             return Ok(ColumnarValue::Scalar(ScalarValue::try_from_array(

@@ -41,7 +41,6 @@ use std::collections::BTreeMap;
 use std::sync::{Arc, LazyLock};
 
 use arrow::array::ArrayRef;
-use datafusion::execution::SessionStateBuilder;
 use datafusion::logical_expr::{Expr, ScalarUDF};
 
 use columns::{Input, Output};
@@ -52,15 +51,8 @@ pub use total::EXACT_SUM;
 
 use crate::{Result, SqlType};
 
-/// Registers the functions that plans from [`Planner`](crate::Planner) need. Call it after
-/// `with_default_features`, on gateways and workers alike.
-pub fn install(mut builder: SessionStateBuilder) -> SessionStateBuilder {
-    builder
-        .scalar_functions()
-        .get_or_insert_default()
-        .extend(LIBRARY.by_name.values().map(|function| function.udf.clone()));
-    builder.aggregate_functions().get_or_insert_default().push(EXACT_SUM.clone());
-    builder
+pub fn scalar_functions() -> impl Iterator<Item = Arc<ScalarUDF>> {
+    LIBRARY.by_name.values().map(|function| function.udf.clone())
 }
 
 static LIBRARY: LazyLock<Library> = LazyLock::new(|| {

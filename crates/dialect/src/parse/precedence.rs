@@ -21,6 +21,38 @@ pub fn may_be_misread(tokens: &[TokenWithSpan]) -> bool {
     })
 }
 
+/// `sqlparser` takes `x IN ((SELECT ..), y)` for the start of one subquery, and fails at the comma. As
+/// `coalesce((SELECT ..))`, which means the same, the first item is read as an item.
+pub fn disguise_listed_subqueries(tokens: &mut Vec<TokenWithSpan>) {
+    let is =
+        |token: &TokenWithSpan, keyword| matches!(&token.token, Token::Word(word) if word.keyword == keyword);
+    for at in (0..tokens.len()).rev() {
+        let [word, list, item, select, rest @ ..] = &tokens[at..] else { continue };
+        if !is(word, Keyword::IN)
+            || *list != Token::LParen
+            || *item != Token::LParen
+            || !is(select, Keyword::SELECT)
+        {
+            continue;
+        }
+        let mut depth = 1;
+        let length = rest.iter().position(|token| {
+            depth += i32::from(token.token == Token::LParen) - i32::from(token.token == Token::RParen);
+            depth == 0
+        });
+        if let Some(end) = length
+            .map(|length| at + length + 5)
+            .filter(|&end| tokens.get(end).is_some_and(|next| *next == Token::Comma))
+        {
+            tokens.insert(end, TokenWithSpan::wrap(Token::RParen));
+            tokens.splice(
+                at + 2..at + 2,
+                [Token::make_word("coalesce", None), Token::LParen].map(TokenWithSpan::wrap),
+            );
+        }
+    }
+}
+
 pub struct Repair;
 
 impl VisitorMut for Repair {

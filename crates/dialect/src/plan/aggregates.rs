@@ -207,7 +207,8 @@ impl Planner<'_> {
                 Typed::new(gathering.of(built_in(name), vec![value.expr]), sql_type)
             }
             ("array_agg", []) => {
-                let gathered = gathering.array(&value)?;
+                let pads = matches!(sql_type, SqlType::Char(_)) && !gathering.distinct;
+                let gathered = gathering.array(&if pads { self.element(value)? } else { value })?;
                 match sql_type {
                     SqlType::Decimal { .. } => {
                         Typed::new(call("numerics_of_decimals", [gathered]), sql_type.array())
@@ -222,6 +223,7 @@ impl Planner<'_> {
                 if delimiter.any_column_refs() {
                     return Err(SqlError::unsupported("string_agg with a delimiter that varies"));
                 }
+                let value = self.coerce(value, SqlType::Text)?;
                 let texts = gathering.without_nulls(&value.expr).array(&value)?;
                 Typed::new(call("array_joined", [texts, delimiter]), SqlType::Text)
             }

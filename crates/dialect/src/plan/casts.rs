@@ -145,7 +145,7 @@ impl Planner<'_> {
             return Ok(placeholder(index, to));
         }
         let literal = unknown.text().unwrap_or_default();
-        if to.is_text() && to != SqlType::Char(None) {
+        if to.is_text() {
             return Ok(Typed::new(unknown.expr.clone(), to));
         }
         let lower = literal.to_ascii_lowercase();
@@ -166,9 +166,11 @@ impl Planner<'_> {
             _ if from == to => expr,
             (Oid, Int8) | (Int8, Oid) => expr,
             (Oid, _) | (_, Oid) if from.is_integer() || to.is_integer() => via(Int8, expr)?,
-            (_, Varchar(Some(_)) | Char(_)) if from.is_text() => {
-                let name = if to == Char(None) { "bpchar".to_owned() } else { to.to_string() };
-                call("fit_text", [expr, text(name), lit(explicit)])
+            (Char(Some(width)), Char(None)) => call("rpad_text_int4", [expr, lit(width as i32)]),
+            (Char(None), Text) => call("rtrim_text", [expr]),
+            (Char(None), _) if to.is_text() => via(Text, expr)?,
+            (_, Varchar(Some(_)) | Char(Some(_))) if from.is_text() => {
+                call("fit_text", [expr, text(to.to_string()), lit(explicit)])
             }
             _ if from.is_text() && to.is_text() => expr,
             (Bool, Text) => call("cast_bool_text", [expr]),

@@ -35,6 +35,7 @@ pub fn key(value: &Typed) -> Result<Expr> {
         SqlType::Numeric | SqlType::Interval => {
             call(&format!("key_{}", value.sql_type.name()), [value.expr.clone()])
         }
+        SqlType::Char(None) => call("rtrim_text", [value.expr.clone()]),
         array if array.element().is_some_and(|element| !element.can_be_key()) => {
             return Err(SqlError::unsupported(format!("comparing values of type {array}")));
         }
@@ -162,8 +163,13 @@ impl Planner<'_> {
             true => (right, operator.swap().unwrap_or(operator), left),
             false => (left, operator, right),
         };
+        let may_join = !is_constant(&right);
         let (left, right) = self.comparable(left, operator, right)?;
-        Ok(binary_expr(left, operator, right))
+        Ok(match operator {
+            Operator::IsNotDistinctFrom if may_join => nodes::not_distinct(left, right),
+            Operator::IsDistinctFrom if may_join => !nodes::not_distinct(left, right),
+            _ => binary_expr(left, operator, right),
+        })
     }
 
     fn comparable(&mut self, left: Typed, operator: Operator, right: Typed) -> Result<(Expr, Expr)> {
@@ -177,8 +183,8 @@ impl Planner<'_> {
         }
         let common = match (ours, theirs) {
             _ if ours == theirs => ours,
-            (Char(_), Varchar(_)) => return Ok((left.expr, self.coerce(right, Char(None))?.expr)),
-            (Varchar(_), Char(_)) => return Ok((self.coerce(left, Char(None))?.expr, right.expr)),
+            (Char(_), Varchar(_)) => return Ok((key(&left)?, key(&Typed::new(right.expr, Char(None)))?)),
+            (Varchar(_), Char(_)) => return Ok((key(&Typed::new(left.expr, Char(None)))?, key(&right)?)),
             _ if ours.is_text() => SqlType::Text,
             _ if ours.is_float() || theirs.is_float() => SqlType::Float8,
             _ if ours.is_integer() && theirs.is_integer() => {
@@ -293,6 +299,7 @@ impl Planner<'_> {
         }
         self.compare(value.clone(), operator, Typed::null(element))?;
         let common = self.common_type(&[&value, &Typed::null(element)], "ANY")?.unconstrained();
+        let common = if common.is_text() { SqlType::Text } else { common };
         let signs = if operator == Operator::NotEq { "<>".to_owned() } else { operator.to_string() };
         let arguments = [
             self.coerce(array, common.array())?.expr,
@@ -345,6 +352,13 @@ pub fn one_of(tests: Vec<Expr>) -> Expr {
         .into_iter()
         .map(|(_, item)| item)
         .partition(|item| item.as_literal().is_some_and(ScalarValue::is_null));
+    // A list compares the bits of floats, in which there are two zeros.
+    let other_zero = |item: &Expr| match item.as_literal()? {
+        &ScalarValue::Float64(Some(zero @ 0.0)) => Some(lit(-zero)),
+        &ScalarValue::Float32(Some(zero @ 0.0)) => Some(lit(-zero)),
+        _ => None,
+    };
+    let items: Vec<Expr> = items.iter().filter_map(other_zero).chain(items.iter().cloned()).collect();
     let listed = if items.is_empty() { lit(false) } else { value.in_list(items, false) };
     if nulls.is_empty() { listed } else { listed.or(lit(SqlType::Bool.null())) }
 }

@@ -11,7 +11,7 @@ use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion::common::{Column, DFSchema, ScalarValue};
 use datafusion::logical_expr::utils::split_conjunction_owned;
 use datafusion::logical_expr::{
-    Aggregate, Expr, Join, JoinType, Limit, LogicalPlan, Operator, SortExpr, binary_expr, lit,
+    Aggregate, Expr, Join, JoinType, Limit, LogicalPlan, Operator, SortExpr, lit,
 };
 
 use super::Planner;
@@ -232,16 +232,13 @@ impl Planner<'_> {
             } else {
                 (&equality.right, &equality.left)
             };
-            if !matches!(equality.op, Operator::Eq | Operator::IsNotDistinctFrom)
-                || refers_to(inner, outer)
-                || other.any_column_refs()
-            {
+            if equality.op != Operator::Eq || refers_to(inner, outer) || other.any_column_refs() {
                 return Ok(None);
             }
             let key = self.fresh("key");
             computed.push(named((**inner).clone(), &key));
             keys.push(Expr::Column(key.clone()));
-            *test = binary_expr((**other).clone(), equality.op, Expr::Column(key));
+            *test = (**other).clone().eq(Expr::Column(key));
         }
         Ok(Some((nodes::extend(input, computed)?, keys, tests)))
     }
@@ -279,7 +276,7 @@ impl Planner<'_> {
             return Ok((nodes::join(values, plan.clone(), JoinType::Inner, Vec::new())?, columns));
         }
         let unsupported =
-            || SqlError::unsupported(format!("a reference to an outer query beneath {}", plan.display()));
+            || SqlError::unsupported("a reference to an outer query beneath grouping sets or recursion");
         let (input, columns) = match (plan, plan.inputs().as_slice()) {
             (LogicalPlan::Join(join), _) => return self.spread_join(join, domain),
             (LogicalPlan::Union(_), inputs) => return self.spread_union(plan, inputs, domain),

@@ -276,6 +276,7 @@ impl Planner<'_> {
     pub(super) fn padded(&mut self, value: Typed) -> Result<Expr> {
         Ok(match value.sql_type {
             SqlType::Char(Some(width)) => call("rpad_text_int4", [value.expr, lit(width as i32)]),
+            SqlType::Char(None) => value.expr,
             SqlType::Bool => call("text_of", [value.expr, text("bool"), self.zone()]),
             _ => self.cast(value, SqlType::Text, super::Coercion::Explicit)?.expr,
         })

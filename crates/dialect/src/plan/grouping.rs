@@ -45,6 +45,11 @@ pub fn representative(value: &Typed) -> Expr {
     nodes::gather(if is_ordered_plainly { min_udaf() } else { first_value_udaf() }, value.expr.clone(), None)
 }
 
+/// Whether equal values can be shown differently, so that a group's key is not the value to show for it.
+fn has_many_forms(sql_type: SqlType) -> bool {
+    !sql_type.can_be_key() && sql_type.element().is_none()
+}
+
 fn is_aggregate(expr: &Expr) -> bool {
     matches!(expr, Expr::AggregateFunction(_))
 }
@@ -138,8 +143,7 @@ impl Planner<'_> {
     ) -> Result<LogicalPlan> {
         let ungrouped = input.schema().clone();
         self.add_dependent_columns(&mut grouping, exprs);
-        let stand_ins =
-            grouping.keys.iter().filter(|key| matches!(key.sql_type, SqlType::Numeric | SqlType::Interval));
+        let stand_ins = grouping.keys.iter().filter(|key| has_many_forms(key.sql_type));
         let written =
             [nodes::find_all(exprs.iter(), is_aggregate), stand_ins.map(representative).collect()].concat();
         let written = nodes::find_all(&written, is_aggregate);
@@ -178,7 +182,7 @@ impl Planner<'_> {
         let mut pairs: Vec<(Expr, Expr)> = written.into_iter().zip(results).collect();
         for (written, column) in grouping.keys.iter().zip(keys) {
             let value = match written.sql_type {
-                SqlType::Numeric | SqlType::Interval => {
+                sql_type if has_many_forms(sql_type) => {
                     let shown = nodes::substitute(representative(written), &pairs)?;
                     nodes::case(vec![(column.is_not_null(), shown)], lit(written.sql_type.null()))
                 }

@@ -8,7 +8,7 @@ use datafusion::functions_aggregate::count::count_udaf;
 use datafusion::logical_expr::expr::{AggregateFunction, Case};
 use datafusion::logical_expr::{
     Aggregate, AggregateUDF, EmptyRelation, Expr, Filter, Join, JoinConstraint, JoinType, LogicalPlan,
-    LogicalPlanBuilder, Operator, Projection, Union, binary_expr, lit,
+    LogicalPlanBuilder, Projection, Union, lit,
 };
 
 use crate::{Result, SqlType};
@@ -105,8 +105,11 @@ pub fn any(terms: Vec<Expr>) -> Expr {
     crate::balanced(terms, &Expr::or).unwrap_or(lit(false))
 }
 
+/// `IS NOT DISTINCT FROM`, as two plain equalities. The optimiser would make the operator itself into a join that
+/// matches nulls, and then forget that it does when it next rearranges the joins.
 pub fn not_distinct(left: Expr, right: Expr) -> Expr {
-    binary_expr(left, Operator::IsNotDistinctFrom, right)
+    let filled = |value: &Expr| crate::functions::call("or_default", [value.clone()]);
+    filled(&left).eq(filled(&right)).and(left.is_null().eq(right.is_null()))
 }
 
 pub fn case(branches: Vec<(Expr, Expr)>, otherwise: Expr) -> Expr {

@@ -198,6 +198,8 @@ impl Planner<'_> {
         let (ours, theirs) = (self.refreshed(value.clone()).sql_type, unwanted.sql_type.unconstrained());
         let sql_type = match ours {
             SqlType::Unknown if theirs != SqlType::Unknown => theirs,
+            SqlType::Varchar(_) if theirs == SqlType::Char(None) => theirs,
+            SqlType::Char(_) if theirs == SqlType::Text => theirs,
             SqlType::Unknown | SqlType::Varchar(_) => SqlType::Text,
             _ if ours.is_integer() && theirs == SqlType::Numeric => super::casts::decimal(19, 0),
             _ if ours.is_number() && !ours.is_float() && theirs.is_float() => SqlType::Float8,

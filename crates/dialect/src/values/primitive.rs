@@ -106,7 +106,7 @@ pub fn fit_text(text: &str, sql_type: SqlType, explicit: bool) -> Result<&str> {
         }
         kept = &text[..end];
     }
-    Ok(if let SqlType::Char(_) = sql_type { kept.trim_end_matches(' ') } else { kept })
+    Ok(if let SqlType::Char(Some(_)) = sql_type { kept.trim_end_matches(' ') } else { kept })
 }
 
 pub fn hex(bytes: &[u8]) -> String {
