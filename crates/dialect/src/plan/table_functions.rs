@@ -91,15 +91,18 @@ impl Planner<'_> {
         let (arguments, _) = self.within(Scope::default(), Clause::Plain("functions in FROM"), bind)?;
         let function = name.last().map_or("", String::as_str);
         let sets = self.sets(function, &arguments)?;
-        let constants: Option<Vec<_>> = arguments
-            .iter()
-            .map(|argument| Some((argument.expr.as_literal()?.clone(), argument.sql_type)))
-            .collect();
+        // A parameter has no value while its statement is only being described, and null serves for that.
+        let constant = |argument: &Typed| match &argument.expr {
+            Expr::Placeholder(_) => Some((argument.sql_type.null(), argument.sql_type)),
+            other => Some((other.as_literal()?.clone(), argument.sql_type)),
+        };
+        let constants: Option<Vec<_>> = arguments.iter().map(constant).collect();
         if let (true, Some(constants)) = (sets.is_empty(), constants)
             && let Some(relation) = self.catalog.table_function(name, &constants)?
         {
             super::query::refuse(&[(with_ordinality, "WITH ORDINALITY here")])?;
             self.momentary = true;
+            arguments.into_iter().try_for_each(|argument| self.known(argument).map(drop))?;
             return self.relation(relation, function);
         }
         let (plan, values) =

@@ -100,7 +100,9 @@ impl<'t> Reader<'t> {
 
     pub fn identifier(&mut self) -> Result<String> {
         match self.token() {
-            Token::Word(_) => Ok(identifier(&self.tokens.parser.parse_identifier()?)),
+            Token::Word(word) if !word.value.is_empty() => {
+                Ok(identifier(&self.tokens.parser.parse_identifier()?))
+            }
             _ => Err(self.unexpected()),
         }
     }

@@ -25,6 +25,12 @@ async fn parameters_take_their_types_from_the_columns_on_both_paths() {
         assert_eq!(client.prepare(sql).await.unwrap().params(), types, "{sql}");
     }
 
+    let located = client.query_one("SELECT * FROM understudy.locate($1, $2)", &[&"t", &"7"]).await.unwrap();
+    assert_eq!(
+        rows(&client, "SELECT primary_worker FROM understudy.locate('t', 7)").await,
+        [located.get::<_, &str>(0)]
+    );
+
     let (keys, changes) = (vec![1i64, 2, 3], vec![10, 20, 30]);
     let insert = "INSERT INTO t (k, n) SELECT k, $2::int FROM unnest($1::bigint[]) k";
     assert_eq!(client.execute(insert, &[&keys, &5]).await.unwrap(), 3);
