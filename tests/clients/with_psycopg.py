@@ -7,6 +7,7 @@ from decimal import Decimal
 
 import psycopg
 from psycopg import errors
+from psycopg.types import TypeInfo
 
 URL = sys.argv[1]
 ROW = (
@@ -81,3 +82,13 @@ with psycopg.connect(URL, autocommit=True) as connection:
     threading.Timer(1, connection.cancel).start()
     refused(connection, errors.QueryCanceled, "SELECT sum((a.id + b.id + c.id) % 7) FROM item a, item b, item c")
     assert one(connection, "SELECT 1") == 1
+
+    # A named cursor is declared in SQL and then described as a portal.
+    with connection.transaction(), connection.cursor(name="items") as cursor:
+        cursor.execute("SELECT id, name FROM item WHERE id >= %s ORDER BY id", [100])
+        assert [column.name for column in cursor.description] == ["id", "name"]
+        assert [id for id, _ in cursor.fetchmany(2)] == [100, 101]
+        assert [id for id, _ in cursor] == list(range(102, 20_000))
+
+    assert TypeInfo.fetch(connection, "numeric").array_oid == 1231
+    assert TypeInfo.fetch(connection, "hstore") is None

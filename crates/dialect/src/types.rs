@@ -48,6 +48,17 @@ pub enum SqlType {
     Oid,
     /// For the system catalogs; held as text.
     Name,
+    /// `"char"`, for the system catalogs; held as text.
+    Letter,
+    /// For the system catalogs: an array of `smallint` whose subscripts start at zero.
+    Int2Vector,
+    /// The aliases of `oid`, which are written as the names of what they identify.
+    RegClass,
+    RegType,
+    RegNamespace,
+    RegRole,
+    /// Only ever the result of a function; held as text.
+    Json,
     /// One-dimensional; made by [`SqlType::array`]. Not storable.
     Array(Element),
     /// A string literal, null or parameter that its context has not yet given a type. Never a result.
@@ -63,7 +74,7 @@ const _: () = assert!(matches!(CATALOG[7].0, SqlType::Text));
 pub(crate) const MAX_PRECISION: u8 = 38;
 
 /// Each type without modifiers: its oid, its array's oid, its name in `pg_type` and its name in messages.
-const CATALOG: [(SqlType, u32, u32, &str, &str); 19] = [
+const CATALOG: [(SqlType, u32, u32, &str, &str); 26] = [
     (SqlType::Bool, 16, 1000, "bool", "boolean"),
     (SqlType::Int2, 21, 1005, "int2", "smallint"),
     (SqlType::Int4, 23, 1007, "int4", "integer"),
@@ -82,6 +93,13 @@ const CATALOG: [(SqlType, u32, u32, &str, &str); 19] = [
     (SqlType::Interval, 1186, 1187, "interval", "interval"),
     (SqlType::Oid, 26, 1028, "oid", "oid"),
     (SqlType::Name, 19, 1003, "name", "name"),
+    (SqlType::Letter, 18, 1002, "char", "\"char\""),
+    (SqlType::Int2Vector, 22, 1006, "int2vector", "int2vector"),
+    (SqlType::RegClass, 2205, 2210, "regclass", "regclass"),
+    (SqlType::RegType, 2206, 2211, "regtype", "regtype"),
+    (SqlType::RegNamespace, 4089, 4090, "regnamespace", "regnamespace"),
+    (SqlType::RegRole, 4096, 4097, "regrole", "regrole"),
+    (SqlType::Json, 114, 199, "json", "json"),
     (SqlType::Unknown, 705, 1009, "unknown", "unknown"),
 ];
 
@@ -104,7 +122,7 @@ impl SqlType {
 
     /// A type from any of its spellings, such as `int`, `pg_catalog.int4` or `character varying(20)`.
     pub fn from_name(spelling: &str) -> Result<SqlType> {
-        let lower = spelling.to_ascii_lowercase().replace('"', "");
+        let lower = spelling.to_ascii_lowercase().replace("\"char\"", "'char'").replace('"', "");
         let lower = lower.trim_start_matches("pg_catalog.");
         if let Some(element) = lower.strip_suffix("[]") {
             return Ok(SqlType::from_name(element)?.array());
@@ -120,6 +138,7 @@ impl SqlType {
         };
         let name = format!("{}{tail}", head.trim_end());
         Ok(match (name.as_str(), modifiers.as_slice()) {
+            ("'char'", []) => SqlType::Letter,
             ("int", []) => SqlType::Int4,
             ("float", [] | [25..=53]) => SqlType::Float8,
             ("float", [1..=24]) => SqlType::Float4,
@@ -131,7 +150,8 @@ impl SqlType {
             ("char" | "character", []) => SqlType::Char(Some(1)),
             ("char" | "character" | "bpchar", &[n]) => SqlType::Char(length(n)?),
             (name, modifiers) => {
-                let known = CATALOG.iter().find(|entry| entry.3 == name || entry.4 == name);
+                let known =
+                    CATALOG.iter().find(|entry| (entry.3 == name || entry.4 == name) && name != "json");
                 match (known.map(|entry| entry.0), modifiers) {
                     (Some(sql_type), []) => sql_type,
                     (Some(sql_type), [6]) if sql_type.is_temporal() => sql_type,
@@ -160,9 +180,13 @@ impl SqlType {
 
     /// `None` for a type that is not supported, and for 0 and `unknown`, by which a client says "infer it".
     pub fn from_oid(oid: u32) -> Option<SqlType> {
-        CATALOG.iter().filter(|entry| entry.0 != SqlType::Unknown).find_map(|&(sql_type, own, array, ..)| {
-            (oid == own).then_some(sql_type).or((oid == array).then(|| sql_type.array()))
-        })
+        SqlType::all().find(|known| known.oid() == oid && *known != SqlType::Json)
+    }
+
+    /// Every type without modifiers, each followed by the type of its arrays.
+    pub fn all() -> impl Iterator<Item = SqlType> {
+        let plain = CATALOG.iter().map(|entry| entry.0).filter(|&known| known != SqlType::Unknown);
+        plain.flat_map(|known| [Some(known), known.element().is_none().then(|| known.array())]).flatten()
     }
 
     /// The nearest type for a column that did not come from [`Planner`](crate::Planner). See the module's
@@ -198,14 +222,18 @@ impl SqlType {
     /// The type of arrays of this type.
     pub fn array(self) -> SqlType {
         match self {
-            SqlType::Array(_) => self,
+            SqlType::Array(_) | SqlType::Int2Vector => self,
             SqlType::Unknown => SqlType::Text.array(),
             _ => SqlType::Array(Element(self.catalog_position() as u8)),
         }
     }
 
     pub fn element(self) -> Option<SqlType> {
-        matches!(self, SqlType::Array(_)).then(|| CATALOG[self.catalog_position()].0)
+        match self {
+            SqlType::Array(_) => Some(CATALOG[self.catalog_position()].0),
+            SqlType::Int2Vector => Some(SqlType::Int2),
+            _ => None,
+        }
     }
 
     /// Without its length or precision.
@@ -253,12 +281,13 @@ impl SqlType {
     /// `typlen`: the size of the binary form, or -1 where it varies.
     pub fn size(self) -> i16 {
         match self {
-            SqlType::Bool => 1,
+            SqlType::Bool | SqlType::Letter => 1,
             SqlType::Int2 => 2,
             SqlType::Int4 | SqlType::Float4 | SqlType::Date | SqlType::Oid => 4,
             SqlType::Int8 | SqlType::Float8 | SqlType::Time | SqlType::Timestamp | SqlType::TimestampTz => 8,
             SqlType::Interval => 16,
             SqlType::Name => 64,
+            _ if self.is_alias() => 4,
             _ => -1,
         }
     }
@@ -271,6 +300,7 @@ impl SqlType {
     pub fn arrow(self) -> DataType {
         match (self.element(), self.column_type()) {
             (Some(element), _) => DataType::new_list(element.arrow(), true),
+            _ if self.is_alias() => DataType::Int64,
             (None, Ok(column_type)) => column_type.arrow(),
             (None, Err(_)) => DataType::Utf8View,
         }
@@ -290,14 +320,16 @@ impl SqlType {
             SqlType::Float4 => ColumnType::Float32,
             SqlType::Float8 => ColumnType::Float64,
             SqlType::Decimal { precision, scale } => ColumnType::Numeric { precision, scale },
-            SqlType::Text | SqlType::Varchar(_) | SqlType::Char(_) | SqlType::Name => ColumnType::Text,
+            SqlType::Text | SqlType::Varchar(_) | SqlType::Char(_) | SqlType::Name | SqlType::Letter => {
+                ColumnType::Text
+            }
             SqlType::Numeric | SqlType::Bytea => ColumnType::Bytes,
             SqlType::Date => ColumnType::Date,
             SqlType::Time => ColumnType::Time,
             SqlType::Timestamp => ColumnType::Timestamp,
             SqlType::TimestampTz => ColumnType::TimestampTz,
             SqlType::Interval => ColumnType::Interval,
-            SqlType::Array(_) | SqlType::Unknown => {
+            _ => {
                 return Err(SqlError::unsupported(format!("a column of type {self}")));
             }
         })
@@ -325,7 +357,15 @@ impl SqlType {
     }
 
     pub fn is_text(self) -> bool {
-        matches!(self, SqlType::Text | SqlType::Varchar(_) | SqlType::Char(_) | SqlType::Name)
+        matches!(
+            self,
+            SqlType::Text | SqlType::Varchar(_) | SqlType::Char(_) | SqlType::Name | SqlType::Letter
+        )
+    }
+
+    /// Whether it is an alias of `oid`.
+    pub fn is_alias(self) -> bool {
+        matches!(self, SqlType::RegClass | SqlType::RegType | SqlType::RegNamespace | SqlType::RegRole)
     }
 
     fn is_temporal(self) -> bool {
@@ -335,8 +375,8 @@ impl SqlType {
 
 fn is_unsupported_type(name: &str) -> bool {
     const TYPES: &str = "json jsonb uuid xml money inet cidr macaddr bit varbit point line box circle polygon \
-        tsvector tsquery timetz time interval int4range int8range numrange daterange tsrange tstzrange regclass \
-        regtype regproc regnamespace regrole oidvector int2vector record";
+        tsvector tsquery timetz time interval int4range int8range numrange daterange tsrange tstzrange \
+        regproc regprocedure regoper regoperator regconfig oidvector record";
     TYPES.split(' ').any(|known| name.split(' ').next() == Some(known))
 }
 

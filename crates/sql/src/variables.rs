@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use understudy_dialect::{Result, SqlError, SqlState, TimeZone};
 
 use understudy_dialect::quote_identifier;
@@ -43,6 +44,7 @@ const VARIABLES: &[Variable] = &[
     Variable("client_encoding", "UTF8", true, Rule::SatisfiedBy(UTF8)),
     Variable("client_min_messages", "notice", false, Rule::OneOf(MESSAGE_LEVELS)),
     Variable("DateStyle", "ISO, MDY", true, Rule::SatisfiedBy(&["iso", "iso, mdy", "iso,mdy", "mdy"])),
+    Variable("default_table_access_method", "segments", false, Rule::SatisfiedBy(&["segments"])),
     Variable("default_transaction_deferrable", "off", false, Rule::Boolean),
     Variable("default_transaction_isolation", "serializable", false, LEVELS),
     Variable("default_transaction_read_only", "off", true, Rule::Boolean),
@@ -173,6 +175,30 @@ impl Variables {
     /// Gives a variable the value that it has in `defaults`.
     pub fn reset(&mut self, name: &str, defaults: &Variables) -> Result<()> {
         self.set(name, defaults.get(name).map_or("", |(_, value)| value))
+    }
+}
+
+/// The changes that a running statement has asked for with `set_config`. The session makes them once it has ended.
+#[derive(Clone, Default)]
+pub struct Requests(Arc<Mutex<LastValues>>);
+
+/// By name and by whether it is local to the transaction, so that the session's change is made first.
+type LastValues = BTreeMap<(String, bool), String>;
+
+impl Requests {
+    /// Gives the value as `SHOW` will.
+    pub fn add(&self, current: &Variables, name: &str, value: &str, local: bool) -> Result<String> {
+        let (name, mut changed) = (name.to_ascii_lowercase(), current.clone());
+        changed.set(&name, value)?;
+        let shown = changed.get(&name)?.1.to_owned();
+        let mut requests = self.0.lock();
+        requests.remove(&(name.clone(), true));
+        requests.insert((name, local), value.to_owned());
+        Ok(shown)
+    }
+
+    pub fn take(&self) -> LastValues {
+        std::mem::take(&mut self.0.lock())
     }
 }
 

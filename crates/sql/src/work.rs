@@ -42,6 +42,7 @@ impl Work<'_> {
             identity: self.client.identity.clone(),
             environment: self.client.environment(),
             variables: self.client.variables.clone(),
+            requests: self.client.requests.clone(),
             context: self.context,
             notes: Default::default(),
         }

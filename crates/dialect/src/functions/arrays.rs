@@ -81,6 +81,16 @@ pub(super) fn declare(library: &mut Library) {
         )))
     });
     library.internal("array_holds", Returns::Always(SqlType::Bool), holds);
+    library.internal("array_place_of", Returns::Always(SqlType::Int4), |call| {
+        let ((values, range), sought) = (elements(call, 0), &call.arguments[1]);
+        let compare = arrow::array::make_comparator(&sought.array, values, Default::default())?;
+        i32::collect(call.length, call.result, |row| {
+            Ok(range(row)
+                .position(|index| compare(sought.index(row), index).is_eq())
+                .map(|place| place as i32 + 1))
+        })
+    });
+    library.internal("array_without", Returns::LikeFirst, without);
     library.internal("only_row", Returns::LikeFirst, |call| {
         let count = call.argument::<i64>(1)?;
         if (0..call.length).any(|row| !call.arguments[1].is_null(row) && count(row) > 1) {
@@ -127,6 +137,19 @@ fn concatenate(call: &Call) -> Result<ArrayRef> {
     let values = interleave(&[firsts, seconds], &(0..call.length).flat_map(places).collect::<Vec<_>>())?;
     let present = (0..call.length).map(|row| call.arguments.iter().any(|argument| !argument.is_null(row)));
     Ok(list(values, (0..call.length).map(|row| places(row).count()).collect(), Some(present.collect())))
+}
+
+fn without(call: &Call) -> Result<ArrayRef> {
+    let ((values, range), unwanted) = (elements(call, 0), &call.arguments[1]);
+    let compare = &arrow::array::make_comparator(&unwanted.array, values, Default::default())?;
+    let kept = |row| range(row).filter(move |&index| compare(unwanted.index(row), index).is_ne());
+    let indices: UInt32Array = (0..call.length).flat_map(kept).map(|index| index as u32).collect();
+    let present = (0..call.length).map(|row| !call.arguments[0].is_null(row)).collect();
+    Ok(list(
+        take(values, &indices, None)?,
+        (0..call.length).map(|row| kept(row).count()).collect(),
+        Some(present),
+    ))
 }
 
 /// For each row, one element of the first argument or null.

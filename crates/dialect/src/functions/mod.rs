@@ -29,6 +29,7 @@ mod casts;
 mod columns;
 mod decimals;
 mod fields;
+mod json;
 mod kernel;
 mod numbers;
 mod patterns;
@@ -62,6 +63,7 @@ static LIBRARY: LazyLock<Library> = LazyLock::new(|| {
         casts::declare,
         decimals::declare,
         fields::declare,
+        json::declare,
         numbers::declare,
         patterns::declare,
         temporal::declare,

@@ -25,6 +25,15 @@ pub fn parse_query(sql: &str) -> Result<Box<ast::Query>> {
     whole(sql, Parser::parse_query)
 }
 
+/// A possibly qualified name that was given as a string, or a number in place of one.
+pub fn parse_name(text: &str) -> Result<Vec<String>> {
+    if text.bytes().all(|byte| byte.is_ascii_digit()) {
+        return Ok(vec![text.to_owned()]);
+    }
+    let name = whole(text, |parser| parser.parse_object_name(false));
+    name.map(|name| name_parts(&name)).map_err(|_| crate::SqlState::new("42602").error("invalid name syntax"))
+}
+
 fn whole<T: ast::VisitMut>(sql: &str, step: fn(&mut Parser<'static>) -> Result<T, ParserError>) -> Result<T> {
     Tokens::new(sql)?.read(|parser| {
         let tree = step(parser)?;

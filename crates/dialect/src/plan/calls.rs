@@ -1,8 +1,6 @@
 //! Function calls: sorting out which kind of function a name means, and the calls that are spelled with keywords.
 
-use datafusion::common::ScalarValue;
-use datafusion::logical_expr::type_coercion::functions::fields_with_udf;
-use datafusion::logical_expr::{Expr, ReturnFieldArgs, cast, lit};
+use datafusion::logical_expr::{Expr, lit};
 
 use super::nodes::text;
 use super::overloads::no_function;
@@ -95,42 +93,6 @@ impl Planner<'_> {
         })
     }
 
-    /// A function that the catalog supplies.
-    pub(super) fn foreign_call(&mut self, name: &str, arguments: &[Typed]) -> Result<Option<Typed>> {
-        let constants: Option<Vec<ScalarValue>> =
-            arguments.iter().map(|argument| argument.expr.as_literal().cloned()).collect();
-        if let Some((value, sql_type)) =
-            constants.map(|constants| self.catalog.session_function(name, &constants)).transpose()?.flatten()
-        {
-            self.momentary = true;
-            return Ok(Some(Typed::constant(value.cast_to(&sql_type.arrow())?, sql_type)));
-        }
-        let Some(function) = self.catalog.function(name) else { return Ok(None) };
-        let known: Vec<Typed> =
-            arguments.iter().map(|argument| self.known(argument.clone())).collect::<Result<_>>()?;
-        let given: Vec<_> = known
-            .iter()
-            .map(|argument| arrow::datatypes::Field::new("", argument.sql_type.arrow(), true).into())
-            .collect();
-        let wanted = fields_with_udf(&given, function.as_ref()).map_err(|_| no_function(name, arguments))?;
-        let result = function.return_field_from_args(ReturnFieldArgs {
-            arg_fields: &wanted,
-            scalar_arguments: &vec![None; wanted.len()],
-        })?;
-        let conform = |expr, from: &_, to: &arrow::datatypes::DataType| {
-            if from == to { expr } else { cast(expr, to.clone()) }
-        };
-        let exprs = known
-            .into_iter()
-            .zip(&wanted)
-            .map(|(argument, field)| conform(argument.expr, &argument.sql_type.arrow(), field.data_type()));
-        let sql_type = SqlType::from_field(&result)?;
-        Ok(Some(Typed::new(
-            conform(function.call(exprs.collect()), result.data_type(), &sql_type.arrow()),
-            sql_type,
-        )))
-    }
-
     /// The only function whose arguments are usually named.
     fn make_interval(&mut self, given: &[FunctionArg]) -> Result<Typed> {
         const NAMES: [&str; 7] = ["years", "months", "weeks", "days", "hours", "mins", "secs"];
@@ -206,6 +168,9 @@ impl Planner<'_> {
     fn subscript(&mut self, root: &ast::Expr, chain: &[ast::AccessExpr]) -> Result<Typed> {
         use ast::AccessExpr::{Dot, Subscript};
         let (array, index) = match (root, chain) {
+            (ast::Expr::Nested(record), [Dot(ast::Expr::Identifier(field))]) => {
+                return self.field_of(record, &crate::identifier(field));
+            }
             (_, [Subscript(ast::Subscript::Index { index })]) => (self.bind(root)?, index),
             (
                 ast::Expr::Identifier(table),
@@ -216,7 +181,10 @@ impl Planner<'_> {
         let not_an_array =
             || SqlState::DATATYPE_MISMATCH.error(format!("cannot subscript type {}", array.sql_type));
         let (element, index) = (array.sql_type.element().ok_or_else(not_an_array)?, self.bind(index)?);
-        let index: Expr = self.cast(index, SqlType::Int4, super::Coercion::Assignment)?.expr;
+        let mut index: Expr = self.cast(index, SqlType::Int4, super::Coercion::Assignment)?.expr;
+        if array.sql_type == SqlType::Int2Vector {
+            index = call("add_int4_int4", [index, lit(1)]);
+        }
         Ok(Typed::new(call("array_at", [array.expr, index]), element))
     }
 }

@@ -37,6 +37,11 @@ pub fn can_cast(from: SqlType, to: SqlType, coercion: Coercion) -> bool {
         _ if from == to || (from.is_text() && to.is_text()) || (from.is_integer() && to == Oid) => {
             Coercion::Implicit
         }
+        _ if to.is_alias() && (from.is_integer() || from == Oid) => Coercion::Implicit,
+        (_, SqlType::RegClass, _) if from.is_text() => Coercion::Implicit,
+        (_, Oid, _) if from.is_alias() => Coercion::Implicit,
+        _ if from.is_alias() && to.is_integer() => Coercion::Assignment,
+        (_, SqlType::Json, _) if from != Unknown => return false,
         (Unknown, ..) | (Time, Interval, _) | (.., Some(true)) => Coercion::Implicit,
         (Timestamp | TimestampTz | Interval, Time, _) | (.., Some(false)) => Coercion::Assignment,
         _ if to.is_text() || (from == Oid && to.is_integer()) => Coercion::Assignment,
@@ -132,6 +137,9 @@ impl Planner<'_> {
         if value.is_null() {
             return Ok(Typed::null(to));
         }
+        if [from, to].iter().any(|side| side.element().unwrap_or(*side).is_alias()) {
+            return self.cast_alias(value, to, coercion);
+        }
         if from == SqlType::Unknown {
             let typed = self.give_type(&value, to.unconstrained())?;
             return self.cast(typed, to, coercion);
@@ -173,10 +181,12 @@ impl Planner<'_> {
                 call("fit_text", [expr, text(to.to_string()), lit(explicit)])
             }
             _ if from.is_text() && to.is_text() => expr,
+            (SqlType::Json, Text) => expr,
             (Bool, Text) => call("cast_bool_text", [expr]),
             (_, Text) => call("text_of", textual(self.zone(), expr, from)),
             _ if to.is_text() => via(Text, expr)?,
-            (SqlType::Array(_), _) if from.arrow() == to.arrow() => expr,
+            (SqlType::Array(_) | SqlType::Int2Vector, _) if from.arrow() == to.arrow() => expr,
+            (SqlType::Int2Vector, _) => via(SqlType::Int2.array(), expr)?,
             (SqlType::Array(_), _) => via(Text, expr)?,
             _ if from.is_text() => {
                 call("value_of_text", [textual(self.zone(), expr, to), vec![witness(to)]].concat())

@@ -32,10 +32,19 @@ pub trait Catalog {
         Ok(None)
     }
 
-    /// Any other scalar function. Its arguments are coerced by its own signature.
-    fn function(&self, _name: &str) -> Option<Arc<ScalarUDF>> {
-        None
+    /// Any other scalar function, for a call with so many arguments.
+    fn function(&self, _name: &str, _arguments: usize) -> Result<Option<ForeignFunction>> {
+        Ok(None)
     }
+}
+
+/// A function that the catalog supplies. The planner brings its arguments to the types of its parameters.
+pub struct ForeignFunction {
+    pub parameters: Vec<SqlType>,
+    /// How many of the last parameters may be left out.
+    pub optional: usize,
+    pub returns: SqlType,
+    pub body: Arc<ScalarUDF>,
 }
 
 pub enum Relation {

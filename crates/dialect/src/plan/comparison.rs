@@ -32,6 +32,7 @@ pub fn operator(symbol: &str) -> Option<Operator> {
 /// What to compare, hash or sort in place of the value, so that equal values are identical.
 pub fn key(value: &Typed) -> Result<Expr> {
     Ok(match value.sql_type {
+        SqlType::Json => return Err(SqlError::unsupported("comparing values of type json")),
         SqlType::Numeric | SqlType::Interval => {
             call(&format!("key_{}", value.sql_type.name()), [value.expr.clone()])
         }
@@ -185,6 +186,8 @@ impl Planner<'_> {
             _ if ours == theirs => ours,
             (Char(_), Varchar(_)) => return Ok((key(&left)?, key(&Typed::new(right.expr, Char(None)))?)),
             (Varchar(_), Char(_)) => return Ok((key(&Typed::new(left.expr, Char(None)))?, key(&right)?)),
+            _ if ours.is_alias() => ours,
+            _ if theirs.is_alias() => theirs,
             _ if ours.is_text() => SqlType::Text,
             _ if ours.is_float() || theirs.is_float() => SqlType::Float8,
             _ if ours.is_integer() && theirs.is_integer() => {

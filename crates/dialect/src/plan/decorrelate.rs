@@ -7,15 +7,17 @@
 //!
 //! References to queries further out are left alone; their turn comes when the enclosing subquery is joined.
 
-use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
-use datafusion::common::{Column, DFSchema, ScalarValue};
+use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
+use datafusion::common::{Column, DFSchema, ScalarValue, TableReference};
 use datafusion::logical_expr::utils::split_conjunction_owned;
 use datafusion::logical_expr::{
-    Aggregate, Expr, Join, JoinType, Limit, LogicalPlan, Operator, SortExpr, lit,
+    Aggregate, Expr, ExprSchemable, Join, JoinType, Limit, LogicalPlan, LogicalPlanBuilder, Operator,
+    RecursiveQuery, SortExpr, lit,
 };
 
 use super::Planner;
 use super::nodes::{self, named, not_distinct};
+use super::query::work_table;
 use crate::{Result, SqlError};
 
 fn is_reference(part: &Expr, outer: &DFSchema) -> bool {
@@ -280,6 +282,7 @@ impl Planner<'_> {
         let (input, columns) = match (plan, plan.inputs().as_slice()) {
             (LogicalPlan::Join(join), _) => return self.spread_join(join, domain),
             (LogicalPlan::Union(_), inputs) => return self.spread_union(plan, inputs, domain),
+            (LogicalPlan::RecursiveQuery(recursion), _) => return self.spread_recursion(recursion, domain),
             (_, [input]) => self.spread(input, domain)?,
             _ => return Err(unsupported()),
         };
@@ -363,6 +366,41 @@ impl Planner<'_> {
             }
             _ => Ok((joined, ours)),
         }
+    }
+
+    /// The rows of each round carry the outer values that they belong to.
+    fn spread_recursion(&mut self, recursion: &RecursiveQuery, domain: &Domain) -> Result<Spread> {
+        let (first, columns) = self.spread(&recursion.static_term, domain)?;
+        let first =
+            nodes::project(first, [nodes::columns_of(&recursion.static_term), columns.clone()].concat())?;
+        let name = self.fresh(&recursion.name).name;
+        let widen = |node: LogicalPlan| -> Result<LogicalPlan> {
+            let last_round =
+                LogicalPlanBuilder::scan(TableReference::bare(&*name), work_table(&name, &first), None)?
+                    .build()?;
+            let (mut own, old) = (nodes::columns_of(&last_round), node.schema().columns());
+            let belongs = |(carried, reference): (Expr, &Expr)| {
+                let column = reference.try_as_col().expect("a domain is made of columns").clone();
+                Ok(not_distinct(
+                    carried,
+                    Expr::OuterReferenceColumn(reference.to_field(domain.outer)?.1, column),
+                ))
+            };
+            let tests = own.split_off(old.len()).into_iter().zip(&domain.references).map(belongs);
+            let as_before =
+                own.into_iter().zip(old).map(|(new, old)| new.alias_qualified(old.relation, old.name));
+            nodes::project(nodes::filter(last_round, tests.collect::<Result<_>>()?)?, as_before.collect())
+        };
+        let next = recursion.recursive_term.as_ref().clone().transform_up(|node| match &node {
+            LogicalPlan::TableScan(scan) if scan.table_name.table() == recursion.name => {
+                Ok(Transformed::yes(widen(node)?))
+            }
+            _ => Ok(Transformed::no(node)),
+        })?;
+        let (next, carried) = self.spread(&next.data, domain)?;
+        let next = nodes::project(next, [nodes::columns_of(&recursion.recursive_term), carried].concat())?;
+        let recursion = RecursiveQuery::try_new(name, first.into(), next.into(), recursion.is_distinct)?;
+        Ok((LogicalPlan::RecursiveQuery(recursion), columns))
     }
 
     fn spread_union(

@@ -86,13 +86,11 @@ impl Planner<'_> {
     }
 
     pub(super) fn written_cast(&mut self, operand: &ast::Expr, data_type: &ast::DataType) -> Result<Typed> {
-        let spelling = || data_type.to_string().to_ascii_lowercase().replace("pg_catalog.", "");
-        if matches!(data_type, ast::DataType::Regclass | ast::DataType::Custom(..))
-            && spelling().starts_with("reg")
+        // The catalogs hold a function's name where PostgreSQL has its oid.
+        if matches!(data_type, ast::DataType::Custom(name, _) if super::calls::function_name(name) == "regproc")
         {
             let operand = self.bind(operand)?;
-            let unknown = || SqlError::unsupported(format!("type {}", spelling()));
-            return self.foreign_call(&spelling(), &[operand])?.ok_or_else(unknown);
+            return self.convert_name("regproc", "in", operand);
         }
         let target = SqlType::from_ast(data_type)?;
         if let (ast::Expr::Array(array), Some(element)) = (operand, target.element()) {

@@ -18,6 +18,7 @@ mod catalog;
 mod comparison;
 mod decorrelate;
 mod expression;
+mod foreign;
 mod from;
 mod grouping;
 mod literals;
@@ -39,7 +40,7 @@ use datafusion::common::{Column, ScalarValue, TableReference};
 use datafusion::logical_expr::{Expr, LogicalPlan};
 use understudy_rows::Value;
 
-pub use catalog::{Catalog, Relation, RelationColumn};
+pub use catalog::{Catalog, ForeignFunction, Relation, RelationColumn};
 pub use select::column_name;
 
 use crate::{Context, Result, SqlError, SqlState, SqlType, ast};
@@ -167,6 +168,9 @@ impl<'a> Planner<'a> {
                 // The precision of a computed decimal is ours, and must not become a new table's limit.
                 (None, SqlType::Decimal { .. }) if !output.declared => {
                     self.coerce(output.value, SqlType::Numeric)?
+                }
+                (None, named) if named.element().unwrap_or(named).is_alias() => {
+                    self.cast(output.value, SqlType::Text, Coercion::Explicit)?
                 }
                 (None, _) => self.known(output.value)?,
             };

@@ -83,6 +83,13 @@ pub fn refuse(clauses: &[(bool, &str)]) -> Result<()> {
     clauses.iter().find(|(present, _)| *present).map_or(Ok(()), |(_, name)| Err(SqlError::unsupported(name)))
 }
 
+/// Where a recursive query that starts with the rows of `first` keeps those of its last round.
+pub fn work_table(name: &str, first: &LogicalPlan) -> Arc<dyn TableSource> {
+    let fields = first.schema().fields().iter().map(|field| field.as_ref().clone().with_nullable(true));
+    let schema = arrow::datatypes::Schema::new(fields.collect::<Vec<_>>());
+    provider_as_source(Arc::new(CteWorkTable::new(name, Arc::new(schema))))
+}
+
 pub fn sorted(input: LogicalPlan, keys: Vec<SortExpr>) -> LogicalPlan {
     if keys.is_empty() {
         input
@@ -380,13 +387,9 @@ impl Planner<'_> {
             is_distinct && first.columns.iter().any(|output| !output.value.sql_type.can_be_key()),
             "a recursive UNION of such types without ALL",
         )])?;
-        let fields =
-            first.plan.schema().fields().iter().map(|field| field.as_ref().clone().with_nullable(true));
         let unique = self.fresh(name).name;
-        let work =
-            CteWorkTable::new(&unique, Arc::new(arrow::datatypes::Schema::new(fields.collect::<Vec<_>>())));
         let definition = Definition::LastRound {
-            source: provider_as_source(Arc::new(work)),
+            source: work_table(&unique, &first.plan),
             name: unique.clone(),
             columns: first.columns.clone(),
         };

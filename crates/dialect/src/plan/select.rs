@@ -281,6 +281,9 @@ impl Planner<'_> {
             }
             other => return Err(SqlError::unsupported(format!("the result {other}"))),
         };
+        if let Some(fields) = self.record_columns(expr, &name)? {
+            return Ok(fields);
+        }
         let value = self.bind(expr)?;
         let is_declared_column = |column: &datafusion::common::Column| {
             self.scope().columns.iter().any(|known| known.declared && known.column == *column)

@@ -181,9 +181,15 @@ impl Planner<'_> {
                     SqlType::Int4,
                 )
             }
-            ("generate_series" | "unnest" | "regexp_split_to_table" | "string_to_table", _) => {
-                self.set_in_select_list(name, arguments)?
-            }
+            (
+                "generate_series"
+                | "generate_subscripts"
+                | "unnest"
+                | "regexp_split_to_table"
+                | "string_to_table",
+                _,
+            ) => self.set_in_select_list(name, arguments)?,
+            ("json_build_object", _) => self.json_object(arguments)?,
             ("grouping", [_, ..]) => self.grouping(arguments)?,
             (_, [array, rest @ ..]) if array.sql_type.element().is_some() => {
                 return self.array_function(name, array, rest);
@@ -260,6 +266,29 @@ impl Planner<'_> {
         ))
     }
 
+    fn json_object(&mut self, arguments: &[Typed]) -> Result<Typed> {
+        if arguments.len() % 2 == 1 {
+            return Err(SqlError::invalid_parameter("argument list must have even number of elements"));
+        }
+        let mut texts = Vec::new();
+        for (position, argument) in arguments.iter().enumerate() {
+            let value = self.known(argument.clone())?;
+            let (held, is_key) = (value.sql_type, position % 2 == 0);
+            let is_bare = held.is_integer()
+                || matches!(held.unconstrained(), SqlType::Numeric | SqlType::Bool | SqlType::Json);
+            if !is_bare && !held.is_text() {
+                return Err(SqlError::unsupported(format!("a value of type {held} in json")));
+            }
+            let text = if held.is_text() {
+                self.padded(value)?
+            } else {
+                self.cast(value, SqlType::Text, Coercion::Explicit)?.expr
+            };
+            texts.push(if is_bare && !is_key { text } else { call("json_quoted_text", [text]) });
+        }
+        Ok(Typed::new(call("json_object_of", texts), SqlType::Json))
+    }
+
     fn array_function(&mut self, name: &str, array: &Typed, rest: &[Typed]) -> Result<Option<Typed>> {
         let size = || call("array_size", [array.expr.clone()]);
         Ok(Some(match (name, rest) {
@@ -267,8 +296,23 @@ impl Planner<'_> {
             ("array_length" | "array_upper" | "array_lower", [dimension]) => {
                 let exists =
                     self.coerce(dimension.clone(), SqlType::Int4)?.expr.eq(lit(1)).and(size().gt(lit(0)));
-                let bound = if name == "array_lower" { lit(1) } else { size() };
+                let first = lit(i32::from(array.sql_type != SqlType::Int2Vector));
+                let bound = match name {
+                    "array_lower" => first,
+                    "array_upper" => size() + first - lit(1),
+                    _ => size(),
+                };
                 Typed::new(case(vec![(exists, bound)], lit(SqlType::Int4.null())), SqlType::Int4)
+            }
+            ("array_position" | "array_remove", [sought]) => {
+                let element = array.sql_type.element().unwrap_or(SqlType::Text);
+                super::query::refuse(&[(!element.can_be_key(), "searching an array of such a type")])?;
+                let arguments = [array.expr.clone(), self.coerce(sought.clone(), element)?.expr];
+                if name == "array_remove" {
+                    return Ok(Some(Typed::new(call("array_without", arguments), element.array())));
+                }
+                let position = call("array_place_of", arguments);
+                Typed::new(position - lit(i32::from(array.sql_type == SqlType::Int2Vector)), SqlType::Int4)
             }
             ("array_cat", [other]) => self.concatenation(vec![array.clone(), other.clone()])?,
             ("array_append", [item]) => {

@@ -44,6 +44,11 @@ impl Planner<'_> {
                 let (function, held, given, bounds) = self.series(arguments)?;
                 Ok(vec![Set { array: call(function, bounds), held, given }])
             }
+            ("generate_subscripts", [array, dimension]) => {
+                let bounds = ["array_lower", "array_upper"]
+                    .map(|bound| self.scalar_call(bound, vec![array.clone(), dimension.clone()]));
+                self.sets("generate_series", &bounds.into_iter().collect::<Result<Vec<_>>>()?)
+            }
             ("generate_series" | "unnest", _) => Err(no_function(name, arguments)),
             _ => Ok(Vec::new()),
         }
@@ -201,6 +206,38 @@ impl Planner<'_> {
         self.cast(Typed::new(element_of(set.array), set.held), set.given, Coercion::Explicit)
     }
 
+    /// A field of the only record that is supported, which JDBC uses to read a key's columns: an element `x` of
+    /// an array, and its place `n`.
+    pub(super) fn field_of(&mut self, record: &ast::Expr, field: &str) -> Result<Typed> {
+        match (record, expanded_array(record), field) {
+            (_, Some(array), "x") => {
+                let array = self.bind(array)?;
+                self.set_in_select_list("unnest", &[array])
+            }
+            (_, Some(array), "n") => {
+                let size = self.bind(array).and_then(|array| self.scalar_call("cardinality", vec![array]))?;
+                self.set_in_select_list("generate_series", &[Typed::new(lit(1), SqlType::Int4), size])
+            }
+            (ast::Expr::CompoundIdentifier(parts), None, "x" | "n") if parts.len() == 2 => {
+                let name = format!("{}.{field}", crate::identifier(&parts[1]));
+                self.column(&[parts[0].clone(), ast::Ident::with_quote('"', name)])
+            }
+            _ => Err(SqlError::unsupported("a field of a record")),
+        }
+    }
+
+    /// As a result, that record is a column for each field.
+    pub(super) fn record_columns(&mut self, record: &ast::Expr, name: &str) -> Result<Option<Vec<Output>>> {
+        let column = |field| {
+            Ok(Output {
+                name: format!("{name}.{field}"),
+                value: self.field_of(record, field)?,
+                declared: false,
+            })
+        };
+        expanded_array(record).map(|_| ["x", "n"].into_iter().map(column).collect()).transpose()
+    }
+
     /// Unnests, side by side, the arrays whose elements `exprs` use.
     pub(super) fn expand_sets(&mut self, plan: LogicalPlan, exprs: &mut [Expr]) -> Result<LogicalPlan> {
         let is_set = |part: &Expr| matches!(part, Expr::Unnest(_));
@@ -221,6 +258,16 @@ impl Planner<'_> {
         nodes::rewrite_each(exprs, |expr| nodes::substitute(expr, &pairs))?;
         nodes::unnest(nodes::extend(plan, arrays)?, columns)
     }
+}
+
+/// The argument, if this is a call of `information_schema._pg_expandarray`.
+fn expanded_array(expr: &ast::Expr) -> Option<&ast::Expr> {
+    let ast::Expr::Function(function) = expr else { return None };
+    let is_expansion = crate::name_parts(&function.name) == ["information_schema", "_pg_expandarray"];
+    super::calls::plain_arguments(function)
+        .ok()
+        .filter(|arguments| is_expansion && arguments.len() == 1)?
+        .pop()
 }
 
 /// A shorter series is cheaper as an array, whose length the optimiser need not guess.

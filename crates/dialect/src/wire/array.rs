@@ -34,6 +34,21 @@ pub fn write_text(elements: &ColumnEncoder, range: Range<usize>, out: &mut Bytes
     out.put_u8(b'}');
 }
 
+/// An `int2vector` is written as its numbers between spaces.
+pub fn write_vector(elements: &ColumnEncoder, range: Range<usize>, out: &mut BytesMut) {
+    for index in range.clone() {
+        out.put_bytes(b' ', (index > range.start).into());
+        elements.write(index, out);
+    }
+}
+
+pub fn split_vector(text: &[u8]) -> Elements {
+    text.split(u8::is_ascii_whitespace)
+        .filter(|word| !word.is_empty())
+        .map(|word| Some(word.to_vec()))
+        .collect()
+}
+
 pub fn write_binary(elements: &ColumnEncoder, element: SqlType, range: Range<usize>, out: &mut BytesMut) {
     out.put_i32(i32::from(!range.is_empty()));
     out.put_i32(range.clone().any(|index| elements.is_null(index)).into());

@@ -129,9 +129,15 @@ fn builder(sql_type: SqlType, format: Format, context: Context) -> Box<dyn Build
         )),
         (SqlType::Int2, Text) => each::<Int16Type>(sql_type, |bytes| parse_integer(bytes, SqlType::Int2)),
         (SqlType::Int4, Text) => each::<Int32Type>(sql_type, |bytes| parse_integer(bytes, SqlType::Int4)),
-        (SqlType::Int8 | SqlType::Oid, Text) => {
-            each::<Int64Type>(sql_type, move |bytes| parse_integer(bytes, sql_type))
-        }
+        (
+            SqlType::Int8
+            | SqlType::Oid
+            | SqlType::RegClass
+            | SqlType::RegType
+            | SqlType::RegNamespace
+            | SqlType::RegRole,
+            Text,
+        ) => each::<Int64Type>(sql_type, move |bytes| parse_integer(bytes, sql_type)),
         (SqlType::Int2, Binary) => {
             each::<Int16Type>(sql_type, |bytes| exactly(bytes).map(i16::from_be_bytes))
         }
@@ -141,9 +147,10 @@ fn builder(sql_type: SqlType, format: Format, context: Context) -> Box<dyn Build
         (SqlType::Int8, Binary) => {
             each::<Int64Type>(sql_type, |bytes| exactly(bytes).map(i64::from_be_bytes))
         }
-        (SqlType::Oid, Binary) => {
-            each::<Int64Type>(sql_type, |bytes| Ok(u32::from_be_bytes(exactly(bytes)?).into()))
-        }
+        (
+            SqlType::Oid | SqlType::RegClass | SqlType::RegType | SqlType::RegNamespace | SqlType::RegRole,
+            Binary,
+        ) => each::<Int64Type>(sql_type, |bytes| Ok(u32::from_be_bytes(exactly(bytes)?).into())),
         (SqlType::Float4, Text) => {
             each::<Float32Type>(sql_type, |bytes| parse_float(utf8(bytes)?, SqlType::Float4))
         }
@@ -166,15 +173,22 @@ fn builder(sql_type: SqlType, format: Format, context: Context) -> Box<dyn Build
         (SqlType::Numeric, Binary) => each_bytes(|bytes| Ok(Numeric::from_wire(bytes)?.to_bytes())),
         (SqlType::Bytea, Text) => each_bytes(|bytes| parse_bytea(utf8(bytes)?)),
         (SqlType::Bytea, Binary) => each_bytes(|bytes| Ok(bytes.to_vec())),
-        (SqlType::Text | SqlType::Varchar(_) | SqlType::Char(_) | SqlType::Name | SqlType::Unknown, _) => {
-            Box::new(Appender(
-                StringViewBuilder::with_capacity(0),
-                move |values: &mut StringViewBuilder, bytes: Option<&[u8]>| {
-                    let text = bytes.map(|bytes| fit_text(utf8(bytes)?, sql_type, false));
-                    text.transpose().map(|text| values.append_option(text))
-                },
-            ))
-        }
+        (
+            SqlType::Text
+            | SqlType::Varchar(_)
+            | SqlType::Char(_)
+            | SqlType::Name
+            | SqlType::Letter
+            | SqlType::Json
+            | SqlType::Unknown,
+            _,
+        ) => Box::new(Appender(
+            StringViewBuilder::with_capacity(0),
+            move |values: &mut StringViewBuilder, bytes: Option<&[u8]>| {
+                let text = bytes.map(|bytes| fit_text(utf8(bytes)?, sql_type, false));
+                text.transpose().map(|text| values.append_option(text))
+            },
+        )),
         (SqlType::Date, Text) => each::<Date32Type>(sql_type, move |bytes| Ok(parse_date(bytes, context)?.0)),
         (SqlType::Date, Binary) => each::<Date32Type>(sql_type, |bytes| {
             Ok(Date(i32::from_be_bytes(exactly(bytes)?)).plus(WIRE_EPOCH_DAYS.into())?.0)
@@ -205,15 +219,22 @@ fn builder(sql_type: SqlType, format: Format, context: Context) -> Box<dyn Build
             let (microseconds, days, months) = (bytes.get_i64(), bytes.get_i32(), bytes.get_i32());
             Ok(Interval::new(months.into(), days.into(), microseconds)?.into())
         }),
-        (SqlType::Array(_), _) => {
+        (SqlType::Array(_) | SqlType::Int2Vector, _) => {
             let element = sql_type.element().expect("an array has elements");
-            Box::new(Lists { element, format, context, lists: Vec::new() })
+            Box::new(Lists {
+                element,
+                is_vector: sql_type == SqlType::Int2Vector,
+                format,
+                context,
+                lists: Vec::new(),
+            })
         }
     }
 }
 
 struct Lists {
     element: SqlType,
+    is_vector: bool,
     format: Format,
     context: Context,
     lists: Vec<Option<ArrayRef>>,
@@ -223,10 +244,10 @@ impl Builder for Lists {
     fn push(&mut self, bytes: Option<&[u8]>) -> Result<()> {
         let read = |bytes| -> Result<ArrayRef> {
             let mut decoder = ColumnDecoder::new(self.element, self.format, self.context);
-            let elements = if self.format == Format::Text {
-                array::split_text(bytes)
-            } else {
-                array::split_binary(bytes)
+            let elements = match self.format {
+                Format::Text if self.is_vector => Ok(array::split_vector(bytes)),
+                Format::Text => array::split_text(bytes),
+                Format::Binary => array::split_binary(bytes),
             };
             elements?.iter().try_for_each(|element| decoder.push(element.as_deref()))?;
             Ok(decoder.finish())

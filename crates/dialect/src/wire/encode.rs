@@ -107,11 +107,22 @@ fn writer(array: &ArrayRef, sql_type: SqlType, format: Format, zone: TimeZone) -
         }
         (SqlType::Int2, Text) => each::<Int16Type>(array, digits),
         (SqlType::Int4, Text) => each::<Int32Type>(array, digits),
-        (SqlType::Int8 | SqlType::Oid, Text) => each::<Int64Type>(array, digits),
+        (
+            SqlType::Int8
+            | SqlType::Oid
+            | SqlType::RegClass
+            | SqlType::RegType
+            | SqlType::RegNamespace
+            | SqlType::RegRole,
+            Text,
+        ) => each::<Int64Type>(array, digits),
         (SqlType::Int2, Binary) => each::<Int16Type>(array, |value, out| out.put_i16(value)),
         (SqlType::Int4, Binary) => each::<Int32Type>(array, |value, out| out.put_i32(value)),
         (SqlType::Int8, Binary) => each::<Int64Type>(array, |value, out| out.put_i64(value)),
-        (SqlType::Oid, Binary) => each::<Int64Type>(array, |value, out| out.put_u32(value as u32)),
+        (
+            SqlType::Oid | SqlType::RegClass | SqlType::RegType | SqlType::RegNamespace | SqlType::RegRole,
+            Binary,
+        ) => each::<Int64Type>(array, |value, out| out.put_u32(value as u32)),
         (SqlType::Float4, Text) => {
             each::<Float32Type>(array, |value, out| primitive::write_float(value, 6, out))
         }
@@ -144,7 +155,16 @@ fn writer(array: &ArrayRef, sql_type: SqlType, format: Format, zone: TimeZone) -
                 out.put_bytes(b' ', (width as usize).saturating_sub(text.chars().count()));
             })
         }
-        (SqlType::Text | SqlType::Varchar(_) | SqlType::Char(None) | SqlType::Name | SqlType::Unknown, _) => {
+        (
+            SqlType::Text
+            | SqlType::Varchar(_)
+            | SqlType::Char(None)
+            | SqlType::Name
+            | SqlType::Letter
+            | SqlType::Json
+            | SqlType::Unknown,
+            _,
+        ) => {
             let values = array.as_string_view().clone();
             Box::new(move |row, out| out.put_slice(values.value(row).as_bytes()))
         }
@@ -179,7 +199,7 @@ fn writer(array: &ArrayRef, sql_type: SqlType, format: Format, zone: TimeZone) -
             out.put_i32(span.days);
             out.put_i32(span.months);
         }),
-        (SqlType::Array(_), _) => {
+        (SqlType::Array(_) | SqlType::Int2Vector, _) => {
             let element = sql_type.element().expect("an array has elements");
             let list = array.as_list::<i32>();
             let (elements, offsets) =
@@ -187,6 +207,9 @@ fn writer(array: &ArrayRef, sql_type: SqlType, format: Format, zone: TimeZone) -
             let range =
                 move |row: usize| -> Range<usize> { offsets[row] as usize..offsets[row + 1] as usize };
             match format {
+                Text if sql_type == SqlType::Int2Vector => {
+                    Box::new(move |row, out| array::write_vector(&elements, range(row), out))
+                }
                 Text => Box::new(move |row, out| array::write_text(&elements, range(row), out)),
                 Binary => Box::new(move |row, out| array::write_binary(&elements, element, range(row), out)),
             }

@@ -1,17 +1,20 @@
-//! The functions whose answers come from the session or the catalog, and are constants to a plan.
+//! The functions whose answers come from the session or the catalog, most of which are constants to a plan.
 
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, RecordBatch, StringViewArray};
 use datafusion::common::ScalarValue;
 use datafusion::datasource::{MemTable, provider_as_source};
-use understudy_dialect::{self as dialect, Format, RelationColumn, Result, SqlState, SqlType};
+use datafusion::logical_expr::Volatility::{Stable, Volatile};
+use understudy_dialect::{
+    self as dialect, ForeignFunction, Format, RelationColumn, Result, SqlState, SqlType,
+};
+use understudy_introspection::function;
 use understudy_placement::{Slice, bucket_of};
 use understudy_rows::Value;
 
 use super::{Scope, Table};
 use crate::keyed::stored_value;
-use crate::syntax;
 use crate::variables::SERVER_VERSION;
 
 impl Scope {
@@ -21,7 +24,6 @@ impl Scope {
         arguments: &[ScalarValue],
     ) -> Result<Option<(ScalarValue, SqlType)>> {
         let text = |text: Option<&str>| ScalarValue::Utf8View(text.map(str::to_owned));
-        let mut schemas = self.search_path().filter(|schema| self.has_schema(schema));
         Ok(Some(match (name.trim_start_matches("pg_catalog."), arguments) {
             ("version", []) => {
                 let version =
@@ -34,26 +36,36 @@ impl Scope {
             ("current_database" | "current_catalog", []) => {
                 (text(Some(&self.identity.database)), SqlType::Name)
             }
-            ("current_schema", []) => (text(schemas.next()), SqlType::Name),
+            ("current_schema", []) => (text(self.schemas_searched(false).next()), SqlType::Name),
             ("current_schemas", [implicit]) => {
-                let implicit = (*implicit == ScalarValue::from(true)).then_some("pg_catalog");
-                let names: Vec<_> =
-                    implicit.into_iter().chain(schemas).map(|name| text(Some(name))).collect();
+                let schemas = self.schemas_searched(*implicit == ScalarValue::from(true));
+                let names: Vec<_> = schemas.map(|name| text(Some(name))).collect();
                 (
                     ScalarValue::List(ScalarValue::new_list_nullable(&names, &SqlType::Name.arrow())),
                     SqlType::Name.array(),
                 )
             }
             ("pg_backend_pid", []) => (self.identity.process_id.into(), SqlType::Int4),
-            ("current_setting", [name, missing_ok @ ..]) => {
-                let value = match name.try_as_str().flatten().map(|name| self.variables.get(name)) {
-                    Some(Err(_)) if missing_ok == [true.into()] => None,
-                    found => found.transpose()?,
-                };
-                (text(value.map(|(_, value)| value)), SqlType::Text)
-            }
             _ => return Ok(None),
         }))
+    }
+
+    /// `current_setting` and `set_config`, whose arguments need not be constants.
+    pub(super) fn settings_function(&self, name: &str) -> Option<ForeignFunction> {
+        use SqlType::{Bool, Text};
+        let (variables, requests) = (self.variables.clone(), self.requests.clone());
+        match name {
+            "current_setting" => Some(function(name, (&[Text, Bool], 1), Text, Stable, move |it| {
+                match variables.get(it.text(0)) {
+                    Err(_) if it.is_true(1) => Ok(None),
+                    found => found.map(|(_, value)| Some(value.to_owned())),
+                }
+            })),
+            "set_config" => Some(function(name, (&[Text, Text, Bool], 0), Text, Volatile, move |it| {
+                requests.add(&variables, it.text(0), it.text(1), it.is_true(2))
+            })),
+            _ => None,
+        }
     }
 
     /// `understudy.locate(table, values of its distribution columns..)`: the two workers that hold such rows.
@@ -84,7 +96,7 @@ impl Scope {
     }
 
     fn slice_of(&self, table: &str, values: &[(ScalarValue, SqlType)]) -> Result<Slice> {
-        let table = Table::new(self.require(&syntax::parse_name(table)?)?)?;
+        let table = Table::new(self.require(&dialect::parse_name(table)?)?)?;
         let columns: Vec<_> =
             table.shape.distribution.iter().map(|&position| &table.columns[position]).collect();
         if columns.iter().any(|column| column.hidden) {

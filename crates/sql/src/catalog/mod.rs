@@ -5,19 +5,22 @@
 //! | `schema/S` | its [`Oid`] |
 //! | `name/S.R` | the [`Oid`] of the relation with that name |
 //! | `relation/OID` | the [`Relation`]; a table's entry owns its stored rows |
+//! | `comment/OID/`, `comment/OID/COLUMN` | the text of a `COMMENT ON` |
 //!
 //! A name is an entry of its own so that a view can follow a table through a rename, and so that two
 //! transactions that take one name conflict. Temporary relations are here too, in a schema for each session,
 //! which makes them transactional like any other.
 
 mod functions;
+mod introspection;
 mod objects;
 mod scope;
 mod table;
 mod views;
 
-use understudy_dialect::{Result, SqlError};
+use understudy_dialect::{Result, SqlError, parse_name};
 use understudy_host::codec;
+use understudy_rows::ColumnId;
 use understudy_transaction::{Catalog, CatalogEntry, Transaction};
 
 pub use objects::{Binding, Body, Check, ColumnDefinition, Oid, Relation, TableDefinition, ViewDefinition};
@@ -51,6 +54,45 @@ fn decode<T: serde::de::DeserializeOwned>(bytes: &[u8]) -> Result<T> {
 /// Every table and view. The transaction is not taken to rely on them.
 pub fn relations(catalog: &Catalog) -> Result<Vec<Relation>> {
     catalog.scan("relation/").map(|(_, entry)| decode(&entry.value)).collect()
+}
+
+/// Every schema that was created.
+pub fn schemas(catalog: &Catalog) -> Result<Vec<(String, Oid)>> {
+    let name = |key: &str| Ok::<_, SqlError>(parse_name(&key["schema/".len()..])?.concat());
+    catalog.scan("schema/").map(|(key, entry)| Ok((name(key)?, decode(&entry.value)?))).collect()
+}
+
+/// What a comment is about.
+#[derive(Clone, Copy)]
+pub enum Subject {
+    Object(Oid),
+    Column(Oid, ColumnId),
+}
+
+fn comment_key(subject: Subject) -> String {
+    match subject {
+        Subject::Object(oid) => format!("comment/{}/", oid.0),
+        Subject::Column(oid, column) => format!("comment/{}/{}", oid.0, column.0),
+    }
+}
+
+/// The transaction is not taken to rely on it.
+fn comment(catalog: &Catalog, subject: Subject) -> Option<String> {
+    let key = comment_key(subject);
+    let (_, entry) = catalog.scan(&key).find(|(found, _)| **found == *key)?;
+    Some(String::from_utf8_lossy(&entry.value).into_owned())
+}
+
+pub fn set_comment(transaction: &mut Transaction, subject: Subject, text: Option<&str>) {
+    let entry = text.map(|text| CatalogEntry { value: text.to_owned().into(), table: None });
+    transaction.change_catalog(comment_key(subject), entry);
+}
+
+/// Those of an object and of its columns.
+pub fn remove_comments(transaction: &mut Transaction, oid: Oid) {
+    let prefix = comment_key(Subject::Object(oid));
+    let keys: Vec<_> = transaction.catalog().scan(&prefix).map(|(key, _)| key.to_string()).collect();
+    keys.into_iter().for_each(|key| transaction.change_catalog(key, None));
 }
 
 pub fn add_schema(transaction: &mut Transaction, schema: &str, oid: Oid) {

@@ -15,12 +15,13 @@ use parking_lot::Mutex;
 use understudy_dialect::{
     self as dialect, Context, RelationColumn, Result, SqlError, SqlState, SqlType, TimeZone,
 };
+use understudy_introspection::Inventory;
 use understudy_rows::TableId;
 use understudy_transaction::{Catalog, Transaction};
 
 use super::{BUILT_IN_SCHEMAS, Binding, Body, Oid, Relation, TEMPORARY_PREFIX, Table, decode};
 use crate::Database;
-use crate::variables::Variables;
+use crate::variables::{Requests, Variables};
 
 /// What stays the same throughout a session.
 #[derive(Debug)]
@@ -73,6 +74,7 @@ pub struct Scope {
     pub identity: Arc<Identity>,
     pub environment: Environment,
     pub variables: Variables,
+    pub requests: Requests,
     pub context: Context,
     pub notes: Mutex<Notes>,
 }
@@ -83,6 +85,7 @@ pub struct Notes {
     /// The relations that the statement itself names.
     pub bindings: Vec<Binding>,
     provided: HashMap<String, (LogicalPlan, Vec<RelationColumn>)>,
+    pub(super) inventory: Option<Arc<Inventory>>,
 }
 
 impl Scope {
@@ -142,6 +145,16 @@ impl Scope {
         BUILT_IN_SCHEMAS.contains(&schema) || self.entry(super::schema_key(schema)).is_some()
     }
 
+    pub fn schema_oid(&self, schema: &str) -> Result<Oid> {
+        match self.entry(super::schema_key(schema)) {
+            Some(oid) => decode(&oid),
+            None if self.has_schema(schema) => {
+                Err(SqlError::unsupported(format!("changing the schema {schema}")))
+            }
+            None => Err(SqlState::INVALID_SCHEMA_NAME.error(format!("schema \"{schema}\" does not exist"))),
+        }
+    }
+
     /// The schema and name that a new relation gets.
     pub fn place(&self, name: &[String], temporary: bool) -> Result<(String, String)> {
         let own = &*self.identity.temporary_schema;
@@ -179,7 +192,14 @@ impl Scope {
         listed.filter_map(move |schema| if schema == "$user" { user } else { Some(schema) })
     }
 
-    fn split<'n>(&'n self, name: &'n [String]) -> Result<(Option<&'n str>, &'n str)> {
+    /// The schemas of the path that exist, and with `implicit` those that are searched without being in it.
+    pub(super) fn schemas_searched(&self, implicit: bool) -> impl Iterator<Item = &str> {
+        let catalog = self.search_path().all(|schema| schema != "pg_catalog").then_some("pg_catalog");
+        let unlisted = self.environment.temporary_schema.as_deref().into_iter().chain(catalog);
+        unlisted.filter(move |_| implicit).chain(self.search_path().filter(|schema| self.has_schema(schema)))
+    }
+
+    pub(super) fn split<'n>(&'n self, name: &'n [String]) -> Result<(Option<&'n str>, &'n str)> {
         let own = &*self.identity.temporary_schema;
         match name {
             [name] => Ok((None, name)),
@@ -228,6 +248,9 @@ impl dialect::Catalog for Scope {
                 .cloned()
                 .map(|(rows, columns)| computed(rows, columns)));
         }
+        if let Some(table) = self.system_table(name)? {
+            return Ok(Some(table));
+        }
         let Some(relation) = self.find(name)? else { return Ok(None) };
         let binding = Binding { written: name.to_vec(), oid: relation.oid, columns: relation.column_names() };
         let described = self.describe(relation, &binding.columns, 0)?;
@@ -249,5 +272,9 @@ impl dialect::Catalog for Scope {
         arguments: &[ScalarValue],
     ) -> Result<Option<(ScalarValue, SqlType)>> {
         self.about_session(name, arguments)
+    }
+
+    fn function(&self, name: &str, arguments: usize) -> Result<Option<dialect::ForeignFunction>> {
+        self.catalog_function(name, arguments)
     }
 }

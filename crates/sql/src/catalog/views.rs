@@ -84,7 +84,7 @@ struct ViewScope<'s> {
 impl dialect::Catalog for ViewScope<'_> {
     fn relation(&self, name: &[String]) -> Result<Option<dialect::Relation>> {
         let Some(binding) = self.bindings.iter().find(|binding| binding.written == name) else {
-            return Ok(None);
+            return self.scope.system_table(name);
         };
         let relation = self.scope.find_oid(binding.oid)?;
         relation.map(|relation| self.scope.describe(relation, &binding.columns, self.depth + 1)).transpose()
@@ -104,5 +104,9 @@ impl dialect::Catalog for ViewScope<'_> {
         arguments: &[ScalarValue],
     ) -> Result<Option<(ScalarValue, SqlType)>> {
         self.scope.session_function(name, arguments)
+    }
+
+    fn function(&self, name: &str, arguments: usize) -> Result<Option<dialect::ForeignFunction>> {
+        self.scope.function(name, arguments)
     }
 }

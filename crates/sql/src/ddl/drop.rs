@@ -51,6 +51,8 @@ impl Work<'_> {
         if let Some(member) = members.first().filter(|_| !cascade) {
             return Err(still_needed(&format!("schema {schema}"), member));
         }
+        let oid = self.scope().schema_oid(schema)?;
+        catalog::remove_comments(self.transaction, oid);
         self.transaction.change_catalog(catalog::schema_key(schema), None);
         Ok(members)
     }
@@ -67,6 +69,7 @@ impl Work<'_> {
                 doomed.push(view);
             }
             catalog::remove(self.transaction, &relation);
+            catalog::remove_comments(self.transaction, relation.oid);
             if relation.kind() == Kind::Table {
                 self.lock_table(&*Table::new(relation)?, LockMode::Exclusive).await?;
             }
@@ -120,9 +123,9 @@ pub fn sweep_schemas(database: &Database, is_abandoned: impl Fn(&str) -> bool + 
 
 fn remove_within(transaction: &mut Transaction, is_doomed: impl Fn(&str) -> bool) -> Result<()> {
     let relations = catalog::relations(transaction.catalog())?;
-    relations
-        .iter()
-        .filter(|relation| is_doomed(&relation.schema))
-        .for_each(|relation| catalog::remove(transaction, relation));
+    for relation in relations.iter().filter(|relation| is_doomed(&relation.schema)) {
+        catalog::remove(transaction, relation);
+        catalog::remove_comments(transaction, relation.oid);
+    }
     Ok(())
 }

@@ -6,6 +6,7 @@
 
 mod alter;
 mod columns;
+mod comment;
 mod create;
 mod drop;
 
@@ -13,7 +14,7 @@ use understudy_dialect::{Result, SqlState};
 
 pub use drop::sweep_schemas;
 
-use crate::catalog::{self, Oid, Relation};
+use crate::catalog::{self, Oid, Relation, Table};
 use crate::error::failed;
 use crate::syntax::Definition;
 use crate::work::Work;
@@ -40,6 +41,12 @@ impl Work<'_> {
                 self.drop(*kind, names, *if_exists, *cascade).await?
             }
             Definition::Truncate(names) => self.truncate(names).await?,
+            Definition::Comment { kind, name, text } => self.comment(*kind, name, text.as_deref())?,
+            Definition::CreateIndex { table, columns } => {
+                Table::new(self.scope().require(table)?)?.positions(columns)?;
+                let advice = "scans skip data by the table's PRIMARY KEY, DISTRIBUTED BY and ORDER BY";
+                self.client.notice(format!("no index is built: {advice}"));
+            }
         }
         Ok(tag)
     }

@@ -7,11 +7,12 @@ use understudy_dialect::{Result, SqlError, SqlState};
 use crate::catalog::{Environment, Identity};
 use crate::interrupt::Interrupt;
 use crate::response::Notice;
-use crate::variables::Variables;
+use crate::variables::{Requests, Variables};
 
 pub struct Client {
     pub identity: Arc<Identity>,
     pub variables: Variables,
+    pub requests: Requests,
     /// Never unset: an empty schema changes the meaning of no name.
     pub has_temporary_schema: bool,
     pub notices: Vec<Notice>,
@@ -37,6 +38,7 @@ impl Client {
         Ok(Client {
             identity: Arc::new(identity),
             variables,
+            requests: Requests::default(),
             has_temporary_schema: false,
             notices: Vec::new(),
             interrupt,

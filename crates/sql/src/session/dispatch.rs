@@ -137,6 +137,7 @@ impl Session {
                 self.statements.retain(|name, _| name.is_empty());
                 "DEALLOCATE ALL"
             }
+            Command::Unlisten => "UNLISTEN",
             Command::Discard(what) => self.discard(*what).await?,
         };
         Ok(Response::Done(tag.to_owned()))

@@ -141,6 +141,7 @@ impl Session {
 
     fn start_statement(&mut self, parsed: &Parsed) -> Result<Arc<Interrupt>> {
         self.admit(&parsed.command)?;
+        self.grant_requests()?;
         self.client.interrupt.start_statement(self.client.variables.statement_timeout);
         Ok(self.client.interrupt.clone())
     }

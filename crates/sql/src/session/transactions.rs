@@ -75,6 +75,10 @@ impl Session {
     /// sending the last statement's tag. An error here has already rolled back.
     pub async fn sync(&mut self) -> Result<()> {
         self.client.interrupt.go_idle();
+        if let Err(refusal) = self.grant_requests() {
+            self.fail().await;
+            return Err(refusal);
+        }
         match self.status() {
             TransactionStatus::Idle => self.commit().await,
             _ => Ok(()),
@@ -85,6 +89,7 @@ impl Session {
     pub async fn fail(&mut self) {
         self.client.interrupt.go_idle();
         self.copy = None;
+        self.client.requests.take();
         match &mut self.open {
             Some(open) if open.is_block => {
                 open.has_failed = true;
@@ -269,6 +274,15 @@ impl Session {
         self.change_variables(local, |variables| match value {
             Some(values) => variables.set_list(name, values),
             None => variables.reset(name, &initial),
+        })
+    }
+
+    pub(super) fn grant_requests(&mut self) -> Result<()> {
+        self.client.requests.take().into_iter().try_for_each(|((name, local), value)| {
+            match name == READ_ONLY {
+                true => self.set(&name, Some(&[value]), local),
+                false => self.change_variables(local, |variables| variables.set(&name, &value)),
+            }
         })
     }
 

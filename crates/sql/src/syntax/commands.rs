@@ -9,8 +9,8 @@ use understudy_transaction::LockMode;
 use super::{Command, Control, Discard, Parsed, Reader};
 
 /// First words of PostgreSQL's other statements, which deserve `0A000` and not a syntax error.
-const OTHER_STATEMENTS: &str = "CALL CHECKPOINT CLUSTER COMMENT DO GRANT IMPORT LISTEN LOAD NOTIFY REASSIGN REFRESH REINDEX REVOKE \
-     SECURITY UNLISTEN";
+const OTHER_STATEMENTS: &str = "CALL CHECKPOINT CLUSTER DO GRANT IMPORT LISTEN LOAD NOTIFY REASSIGN REFRESH REINDEX REVOKE \
+     SECURITY";
 
 impl Reader<'_> {
     pub(super) fn statement(&mut self) -> Result<Parsed> {
@@ -38,6 +38,7 @@ impl Reader<'_> {
             "ALTER" => |reader| Ok(Command::Define(Box::new(reader.alter()?))),
             "DROP" => |reader| Ok(Command::Define(Box::new(reader.drop()?))),
             "TRUNCATE" => |reader| Ok(Command::Define(Box::new(reader.truncate()?))),
+            "COMMENT" => |reader| Ok(Command::Define(Box::new(reader.comment()?))),
             "COPY" => Self::copy,
             "EXPLAIN" => Self::explain,
             "LOCK" => Self::lock,
@@ -53,6 +54,10 @@ impl Reader<'_> {
             "DECLARE" => Self::declare,
             "FETCH" => |reader| reader.fetch(true),
             "MOVE" => |reader| reader.fetch(false),
+            "UNLISTEN" => |reader| match reader.take_token(Token::Mul) {
+                true => Ok(Command::Unlisten),
+                false => reader.identifier().map(|_| Command::Unlisten),
+            },
             "CLOSE" => |reader| Ok(Command::Close(reader.unless_all(Self::identifier)?)),
             other if OTHER_STATEMENTS.split(' ').any(|word| word == other) => {
                 return Err(SqlError::unsupported(first));

@@ -1,4 +1,4 @@
-//! The grammar of `CREATE`, `ALTER`, `DROP` and `TRUNCATE`.
+//! The grammar of `CREATE`, `ALTER`, `DROP`, `TRUNCATE` and `COMMENT`.
 
 use std::fmt;
 
@@ -13,10 +13,34 @@ use super::{Name, Reader};
 pub enum Definition {
     CreateTable(NewTable),
     CreateView(NewView),
-    CreateSchema { name: String, if_not_exists: bool },
-    Alter { kind: Kind, name: Name, if_exists: bool, alterations: Vec<Alteration> },
-    Drop { kind: Kind, names: Vec<Name>, if_exists: bool, cascade: bool },
+    CreateSchema {
+        name: String,
+        if_not_exists: bool,
+    },
+    Alter {
+        kind: Kind,
+        name: Name,
+        if_exists: bool,
+        alterations: Vec<Alteration>,
+    },
+    Drop {
+        kind: Kind,
+        names: Vec<Name>,
+        if_exists: bool,
+        cascade: bool,
+    },
     Truncate(Vec<Name>),
+    /// Of a column, if there is no `kind`.
+    Comment {
+        kind: Option<Kind>,
+        name: Name,
+        text: Option<String>,
+    },
+    /// One that is not unique, and so would change no answer.
+    CreateIndex {
+        table: Name,
+        columns: Vec<String>,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -107,6 +131,8 @@ impl Definition {
             Definition::Alter { kind, .. } => format!("alter {kind}").to_uppercase(),
             Definition::Drop { kind, .. } => format!("drop {kind}").to_uppercase(),
             Definition::Truncate(_) => "TRUNCATE TABLE".to_owned(),
+            Definition::Comment { .. } => "COMMENT".to_owned(),
+            Definition::CreateIndex { .. } => "CREATE INDEX".to_owned(),
         }
     }
 }
@@ -135,12 +161,52 @@ impl Reader<'_> {
             let name = self.identifier()?;
             self.refuse(&["AUTHORIZATION", "CREATE", "GRANT"], "CREATE SCHEMA")?;
             Ok(Definition::CreateSchema { name, if_not_exists })
-        } else if self.sees("INDEX") || self.sees("UNIQUE INDEX") {
-            Err(SqlError::unsupported("CREATE INDEX")
-                .with_hint("Scans skip data by the table's PRIMARY KEY, DISTRIBUTED BY and ORDER BY."))
+        } else if !or_replace && !temporary && self.take("INDEX") {
+            self.create_index()
+        } else if self.sees("UNIQUE INDEX") {
+            Err(SqlError::unsupported("CREATE UNIQUE INDEX").with_hint("Only a PRIMARY KEY is kept unique."))
         } else {
             Err(self.unsupported(if or_replace { "CREATE OR REPLACE" } else { "CREATE" }))
         }
+    }
+
+    /// pandas cannot be told to store a frame's index without asking for one.
+    fn create_index(&mut self) -> Result<Definition> {
+        self.take("CONCURRENTLY");
+        self.take("IF NOT EXISTS");
+        if !self.sees("ON") {
+            self.identifier()?;
+        }
+        self.expect("ON")?;
+        let table = self.table_name()?;
+        self.take("USING BTREE");
+        self.refuse(&["USING"], "CREATE INDEX")?;
+        let column = |reader: &mut Self| {
+            let name = reader.identifier()?;
+            reader.take_any(&["ASC", "DESC"]);
+            match reader.token() {
+                Token::Comma | Token::RParen => Ok(name),
+                _ => Err(SqlError::unsupported("an index of anything but plain columns")),
+            }
+        };
+        let columns = self.parenthesized(|reader| reader.list(column))?;
+        self.refuse(&["INCLUDE", "NULLS", "WITH", "TABLESPACE", "WHERE"], "CREATE INDEX")?;
+        Ok(Definition::CreateIndex { table, columns })
+    }
+
+    pub(super) fn comment(&mut self) -> Result<Definition> {
+        self.expect("ON")?;
+        let kind = match self.take_any(&["TABLE", "VIEW", "SCHEMA", "COLUMN"]) {
+            Some("TABLE") => Some(Kind::Table),
+            Some("VIEW") => Some(Kind::View),
+            Some("SCHEMA") => Some(Kind::Schema),
+            Some(_) => None,
+            None => return Err(self.unsupported("COMMENT ON")),
+        };
+        let name = self.name()?;
+        self.expect("IS")?;
+        let text = if self.take("NULL") { None } else { Some(self.value()?) };
+        Ok(Definition::Comment { kind, name, text })
     }
 
     fn create_table(&mut self, temporary: bool) -> Result<NewTable> {

@@ -99,6 +99,8 @@ pub enum Command {
         send: bool,
     },
     Close(Option<String>),
+    /// Connection pools send it. There is no `LISTEN`, so there is never anything to stop.
+    Unlisten,
 }
 
 impl Command {
@@ -148,11 +150,4 @@ pub fn parse(sql: &str) -> Result<Vec<Parsed>> {
         statements.push(Parsed { text: "".into(), command: Arc::new(Command::Empty) });
     }
     Ok(statements)
-}
-
-/// A table's name that was given as a string.
-pub fn parse_name(text: &str) -> Result<Name> {
-    let mut reader = Reader::new(text)?;
-    let name = reader.name()?;
-    reader.end_statement().map(|()| name)
 }

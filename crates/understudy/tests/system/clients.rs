@@ -1,16 +1,24 @@
 //! The tools that analysts use, driven for real. `scripts/test` installs them.
 
+use std::path::PathBuf;
 use std::process::Command;
 
 use crate::support::{Postgres, System, fail, repository, succeed};
 
-/// Runs a script from `tests/clients`, first on PostgreSQL to show that it expects the right things.
-fn python(script: &str) {
+fn script(name: &str) -> PathBuf {
+    repository().join("tests/clients").join(name)
+}
+
+/// Runs a client on PostgreSQL, to show that it expects the right things, and then on Understudy.
+fn on_both<T>(client: impl Fn(&str) -> T) -> [T; 2] {
     let (postgres, system) = (Postgres::start(), System::start(&["--workers", "4"]));
-    for url in [postgres.database("clients"), system.url()] {
-        let mut python = Command::new(repository().join("target/clients/bin/python"));
-        succeed(python.arg(repository().join("tests/clients").join(script)).arg(url));
-    }
+    [client(&postgres.database("understudy")), client(&system.url())]
+}
+
+fn python(name: &str) {
+    on_both(|url| {
+        succeed(Command::new(repository().join("target/clients/bin/python")).arg(script(name)).arg(url))
+    });
 }
 
 fn psql(url: &str, commands: &[&str]) -> Command {
@@ -31,6 +39,79 @@ fn psql(url: &str, commands: &[&str]) -> Command {
 #[test]
 fn psycopg() {
     python("with_psycopg.py");
+}
+
+#[test]
+fn asyncpg() {
+    python("with_asyncpg.py");
+}
+
+#[test]
+fn sqlalchemy_and_pandas() {
+    python("with_sqlalchemy.py");
+}
+
+#[test]
+fn dbt() {
+    python("with_dbt.py");
+}
+
+#[test]
+fn jdbc() {
+    let driver = ["--class-path", "/usr/share/java/postgresql.jar"];
+    on_both(|url| succeed(Command::new("java").args(driver).arg(script("WithJdbc.java")).arg(url)));
+}
+
+#[test]
+fn pgbench() {
+    on_both(|url| {
+        succeed(Command::new("pgbench").args(["--initialize", "--quiet", url]));
+        // The script whose sums can be checked goes first, since the next leaves tellers and branches alone.
+        for builtin in ["tpcb-like", "simple-update", "select-only"] {
+            for protocol in ["simple", "extended", "prepared"] {
+                let options = ["--client=4", "--transactions=25", "--max-tries=1000", "--no-vacuum"];
+                let report =
+                    succeed(Command::new("pgbench").args(options).args(["-b", builtin, "-M", protocol, url]));
+                assert!(report.contains("actually processed: 100/100"), "{report}");
+            }
+            let agrees = |column, table| {
+                format!(
+                    "SELECT sum({column}) = (SELECT sum(delta) FROM pgbench_history) FROM pgbench_{table}"
+                )
+            };
+            assert_eq!(succeed(&mut psql(url, &[&agrees("abalance", "accounts")])), "t\n");
+            if builtin == "tpcb-like" {
+                let others = [agrees("tbalance", "tellers"), agrees("bbalance", "branches")];
+                assert_eq!(succeed(&mut psql(url, &[&others[0], &others[1]])), "t\nt\n");
+            }
+        }
+        succeed(Command::new("pgbench").args(["--transactions=1", url]));
+    });
+}
+
+#[test]
+fn psql_describes_as_it_does_postgresql() {
+    let options = ["--no-psqlrc", "--set=ON_ERROR_STOP=1", "--set=HIDE_TABLEAM=1", "--file"];
+    let [expected, found] =
+        on_both(|url| succeed(Command::new("psql").args(options).arg(script("describe.psql")).arg(url)));
+    assert!(found == expected, "PostgreSQL:\n{expected}\nUnderstudy:\n{found}");
+}
+
+#[test]
+fn psql_lists_what_is_particular_to_understudy() {
+    let system = System::start(&["--workers", "2"]);
+    let shown = |command| succeed(&mut psql(&system.url(), &[command]));
+    shown("CREATE TABLE item (id int); CREATE VIEW low AS SELECT id FROM item WHERE id < 3");
+    assert!(shown("\\l").starts_with("understudy|understudy|UTF8|C|C|"));
+    assert_eq!(shown("\\dn"), "public|understudy\nunderstudy|understudy\n");
+    assert!(shown("\\dt+ item").starts_with("public|item|table|understudy|permanent|segments|"));
+    assert_eq!(
+        shown("\\sv low"),
+        "CREATE OR REPLACE VIEW public.low AS\n SELECT id FROM item WHERE id < 3\n"
+    );
+    for command in ["\\d+ low", "\\dn+", "\\l+", "\\du", "\\dp", "\\dx", "\\d pg_class"] {
+        shown(command);
+    }
 }
 
 #[test]

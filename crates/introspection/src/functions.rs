@@ -1,0 +1,224 @@
+//! The functions that look things up in the catalog. As in PostgreSQL, an oid that names nothing gives null.
+//!
+//! The planner turns a cast between text and `regclass` into a call of `regclassin` or `regclassout`, and likewise
+//! for the other aliases of `oid`.
+
+use std::sync::Arc;
+
+use datafusion::logical_expr::Volatility;
+use understudy_dialect::SqlType::{
+    self, Bool, Int4, Int8, Name, RegClass, RegNamespace, RegRole, RegType, Text,
+};
+use understudy_dialect::{ForeignFunction, Result, SqlError, SqlState, parse_name, quote_identifier};
+
+use crate::inventory::Class;
+use crate::{Arguments, Cell, Inventory, Kind, Oid, Rule, function, tables};
+
+const OID: SqlType = SqlType::Oid;
+
+type Run = fn(&Inventory, &Arguments) -> Result<Option<String>>;
+
+/// The names, the parameters, how many of them are optional, the result and the body.
+struct Definition(&'static str, &'static [SqlType], usize, SqlType, Run);
+
+#[rustfmt::skip]
+const DEFINITIONS: &[Definition] = &[
+    Definition("regclassin", &[Text], 0, RegClass, |all, it| required(it, "relation", all.relation_named(it.text(0))?)),
+    Definition("regtypein", &[Text], 0, RegType, |_, it| required(it, "type", type_named(it.text(0)))),
+    Definition("regnamespacein", &[Text], 0, RegNamespace, |all, it| required(it, "schema", all.schema_named(it.text(0))?)),
+    Definition("regrolein", &[Text], 0, RegRole, |all, it| required(it, "role", all.role_named(it.text(0))?)),
+    Definition("regprocin", &[Text], 0, Name, |_, it| answer(it.text(0).trim_start_matches("pg_catalog."))),
+    Definition("to_regclass", &[Text], 0, RegClass, |all, it| answer(all.relation_named(it.text(0))?)),
+    Definition("to_regtype", &[Text], 0, RegType, |_, it| answer(type_named(it.text(0)))),
+    Definition("to_regnamespace", &[Text], 0, RegNamespace, |all, it| answer(all.schema_named(it.text(0))?)),
+    Definition("to_regrole", &[Text], 0, RegRole, |all, it| answer(all.role_named(it.text(0))?)),
+    Definition("regclassout", &[RegClass], 0, Text, |all, it| or_number(it, all.class(it).map(|class| all.short_name(class)))),
+    Definition("regtypeout", &[RegType], 0, Text, |_, it| or_number(it, type_of(it).map(|found| found.to_string()))),
+    Definition("regnamespaceout", &[RegNamespace], 0, Text, |all, it| {
+        or_number(it, all.schema(it.oid(0)).map(|schema| quote_identifier(&schema.name)))
+    }),
+    Definition("regroleout", &[RegRole], 0, Text, |all, it| or_number(it, all.role_name(it).map(quote_identifier))),
+
+    Definition("format_type", &[OID, Int4], 0, Text, |_, it| answer(format_type(it))),
+    Definition("pg_get_expr", &[Text, OID, Bool], 1, Text, |_, it| answer(it.text(0))),
+    Definition("pg_get_viewdef", &[RegClass, Bool], 1, Text, |all, it| answer(all.class(it).and_then(|view| view.definition()))),
+    Definition("pg_get_ruledef", &[OID, Bool], 1, Text, |all, it| answer(rule_definition(all, it))),
+    Definition("pg_get_indexdef", &[OID, Int4, Bool], 2, Text, |all, it| answer(index_definition(all, it))),
+    Definition("pg_get_constraintdef", &[OID, Bool], 1, Text, |all, it| answer(constraint_definition(all, it))),
+    Definition("pg_get_userbyid", &[OID], 0, Name, |all, it| {
+        answer(all.role_name(it).map_or_else(|| format!("unknown (OID={})", it.oid(0)), str::to_owned))
+    }),
+    Definition("pg_encoding_to_char", &[Int4], 0, Name, |_, it| match it.integer(0) {
+        Some(tables::UTF8) => answer("UTF8"),
+        _ => Err(SqlError::unsupported("an encoding other than UTF8")),
+    }),
+    Definition("obj_description", &[OID, Name], 1, Text, |all, it| answer(object_comment(all, it))),
+    Definition("col_description", &[OID, Int4], 0, Text, |all, it| {
+        answer(all.class(it).and_then(|class| class.column(it.oid(1) as usize)?.comment.clone()))
+    }),
+
+    Definition("pg_table_is_visible", &[OID], 0, Bool, |all, it| answer(all.class(it).map(|class| all.is_visible(class)))),
+    Definition("pg_type_is_visible", &[OID], 0, Bool, |_, it| answer(type_of(it).map(|_| true))),
+    Definition("pg_collation_is_visible", &[OID], 0, Bool, |_, it| {
+        answer(tables::COLLATIONS.iter().any(|collation| it.oid(0) == Oid::from(collation.0)).then_some(true))
+    }),
+    Definition("pg_relation_is_publishable", &[RegClass], 0, Bool, |all, it| answer(all.class(it).map(|_| false))),
+    Definition("pg_my_temp_schema", &[], 0, OID, |all, _| answer(all.schemas.get(&all.temporary_schema).map_or(0, |own| own.oid))),
+    Definition("pg_is_other_temp_schema", &[OID], 0, Bool, |all, it| {
+        answer(all.schema(it.oid(0)).is_some_and(|schema| all.is_others_temporary(&schema.name)))
+    }),
+    Definition("has_table_privilege has_any_column_privilege", &[RegClass, Text], 0, Bool, |all, it| all.may_use_table(it, 0)),
+    Definition("has_table_privilege has_any_column_privilege", &[Name, RegClass, Text], 0, Bool, |all, it| all.may_use_table(it, 1)),
+    Definition("has_schema_privilege", &[Text, Text], 0, Bool, |all, it| all.may_use_schema(it, 0)),
+    Definition("has_schema_privilege", &[Name, Text, Text], 0, Bool, |all, it| all.may_use_schema(it, 1)),
+    Definition("has_database_privilege", &[Text, Text], 0, Bool, |all, it| all.may_use_database(it, 0)),
+    Definition("has_database_privilege", &[Name, Text, Text], 0, Bool, |all, it| all.may_use_database(it, 1)),
+    Definition("pg_is_in_recovery", &[], 0, Bool, |_, _| answer(false)),
+    Definition("pg_size_pretty", &[Int8], 0, Text, |_, it| answer(it.integer(0).map(pretty_size))),
+
+    // A gateway does not know how many bytes the workers hold.
+    Definition("pg_table_size pg_relation_size pg_total_relation_size pg_indexes_size", &[RegClass], 0, Int8, nothing),
+    Definition("pg_database_size", &[Name], 0, Int8, nothing),
+    // No object of these kinds exists.
+    Definition("pg_function_is_visible", &[OID], 0, Bool, nothing),
+    Definition("pg_get_serial_sequence", &[Text, Text], 0, Text, nothing),
+    Definition("shobj_description", &[OID, Name], 0, Text, nothing),
+    Definition(
+        "pg_get_function_result pg_get_function_arguments pg_get_function_identity_arguments pg_get_functiondef \
+         pg_get_triggerdef pg_get_partkeydef pg_get_statisticsobjdef_columns",
+        &[OID, Bool], 1, Text, nothing,
+    ),
+    // Nor can an advisory lock be held.
+    Definition("pg_advisory_unlock_all", &[], 0, Text, |_, _| answer("")),
+];
+
+/// The function with this name. The inventory is asked for only if there is one.
+pub fn catalog_function(
+    name: &str,
+    arguments: usize,
+    inventory: impl FnOnce() -> Result<Arc<Inventory>>,
+) -> Result<Option<ForeignFunction>> {
+    let found = DEFINITIONS.iter().filter(|definition| definition.0.split(' ').any(|known| known == name));
+    let found = found.min_by_key(|definition| definition.1.len().abs_diff(arguments));
+    let Some(&Definition(_, parameters, optional, returns, run)) = found else { return Ok(None) };
+    let inventory = inventory()?;
+    Ok(Some(function(name, (parameters, optional), returns, Volatility::Stable, move |arguments| {
+        run(&inventory, arguments)
+    })))
+}
+
+fn answer(cell: impl Cell) -> Result<Option<String>> {
+    Ok(cell.text())
+}
+
+fn nothing(_: &Inventory, _: &Arguments) -> Result<Option<String>> {
+    Ok(None)
+}
+
+/// An alias of `oid` may be written as its number.
+fn required(name: &Arguments, kind: &str, found: Option<Oid>) -> Result<Option<String>> {
+    let state = match kind {
+        "relation" => SqlState::UNDEFINED_TABLE,
+        "schema" => SqlState::INVALID_SCHEMA_NAME,
+        _ => SqlState::UNDEFINED_OBJECT,
+    };
+    let missing = || state.error(format!("{kind} \"{}\" does not exist", name.text(0)));
+    answer(found.or(name.text(0).parse().ok()).ok_or_else(missing)?)
+}
+
+fn or_number(oid: &Arguments, name: Option<String>) -> Result<Option<String>> {
+    answer(name.unwrap_or_else(|| if oid.oid(0) == 0 { "-".to_owned() } else { oid.oid(0).to_string() }))
+}
+
+impl Inventory {
+    fn class(&self, oid: &Arguments) -> Option<&Class> {
+        self.classes.get(&oid.oid(0)).map(|class| &**class)
+    }
+
+    fn role_name(&self, oid: &Arguments) -> Option<&str> {
+        self.roles.iter().find(|role| role.oid == oid.oid(0)).map(|role| role.name.as_str())
+    }
+
+    fn relation_named(&self, text: &str) -> Result<Option<Oid>> {
+        Ok(self.find(&parse_name(text)?))
+    }
+
+    fn schema_named(&self, text: &str) -> Result<Option<Oid>> {
+        Ok(self.schemas.get(&parse_name(text)?.join(".")).map(|schema| schema.oid))
+    }
+
+    fn role_named(&self, text: &str) -> Result<Option<Oid>> {
+        let name = parse_name(text)?.join(".");
+        Ok(self.roles.iter().find(|role| role.name == name).map(|role| role.oid))
+    }
+}
+
+fn type_named(text: &str) -> Option<Oid> {
+    let spelling = text.strip_prefix('_').map_or_else(|| text.to_owned(), |element| format!("{element}[]"));
+    SqlType::from_name(&spelling).ok().map(|found| found.oid().into())
+}
+
+fn type_of(oid: &Arguments) -> Option<SqlType> {
+    SqlType::all().find(|known| oid.oid(0) == Oid::from(known.oid()))
+}
+
+fn format_type(arguments: &Arguments) -> String {
+    match (type_of(arguments), arguments.integer(1)) {
+        (Some(SqlType::Char(_)), Some(-1)) => "bpchar".to_owned(),
+        (Some(found), modifier) => {
+            found.with_typmod(modifier.map_or(-1, |modifier| modifier.max(-1) as i32)).to_string()
+        }
+        (None, _) => if arguments.oid(0) == 0 { "-" } else { "???" }.to_owned(),
+    }
+}
+
+fn rule_definition(inventory: &Inventory, arguments: &Arguments) -> Option<String> {
+    let view = inventory.class(arguments)?;
+    Some(format!(
+        "CREATE RULE \"_RETURN\" AS ON SELECT TO {} DO INSTEAD{}",
+        view.full_name(),
+        view.definition()?
+    ))
+}
+
+/// The whole index or one of its columns; the last argument asks for the table's short name.
+fn index_definition(inventory: &Inventory, arguments: &Arguments) -> Option<String> {
+    let index = inventory.class(arguments)?;
+    let Kind::Index { table, .. } = &index.kind else { return None };
+    let table = &inventory.classes[table];
+    Some(match arguments.oid(1) {
+        0 if arguments.is_true(2) => index.index_definition(&inventory.short_name(table)),
+        0 => index.index_definition(&table.full_name()),
+        number => index.column_list(&[number as usize]),
+    })
+}
+
+fn constraint_definition(inventory: &Inventory, arguments: &Arguments) -> Option<String> {
+    let table = &inventory.classes[inventory.constrained.get(&arguments.oid(0))?];
+    let constraint =
+        &table.constraints[table.constraint_oids.iter().position(|&oid| oid == arguments.oid(0))?];
+    Some(match &constraint.rule {
+        Rule::PrimaryKey => format!("PRIMARY KEY ({})", table.column_list(&constraint.columns)),
+        Rule::Check(condition) if arguments.is_true(1) => format!("CHECK ({condition})"),
+        Rule::Check(condition) => format!("CHECK (({condition}))"),
+    })
+}
+
+fn object_comment(inventory: &Inventory, arguments: &Arguments) -> Option<String> {
+    let of_relation = || inventory.class(arguments)?.comment.clone();
+    let of_schema = || inventory.schema(arguments.oid(0))?.comment.clone();
+    match arguments.text(1) {
+        "pg_class" => of_relation(),
+        "pg_namespace" => of_schema(),
+        "" => of_relation().or_else(of_schema),
+        _ => None,
+    }
+}
+
+/// In the smallest unit that gives less than 10,240 of them, rounded.
+fn pretty_size(bytes: i64) -> String {
+    let in_unit = |power: u32| (bytes as f64 / 1024f64.powi(power as i32)).round();
+    let mut units = (0..).zip(["bytes", "kB", "MB", "GB", "TB"]);
+    let (power, unit) = units.find(|&(power, _)| in_unit(power).abs() < 10240.0).unwrap_or((5, "PB"));
+    format!("{} {unit}", in_unit(power))
+}

@@ -1,0 +1,237 @@
+//! Every object that one statement can see, numbered and named as PostgreSQL's clients expect.
+//!
+//! Tables, views and schemas bring their oids. Other objects (indexes, constraints, temporary schemas, system
+//! tables) have none in the stored catalog, so each gets one from a hash of what identifies it. That keeps it the
+//! same from one statement to the next, and on every gateway, unless a new object happens to collide with it.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Deref;
+use std::sync::Arc;
+
+use understudy_dialect::{self as dialect, quote_identifier};
+
+use crate::table::Source;
+use crate::{Column, Constraint, Contents, Kind, Oid, Relation, Role, Rule, Schema, SystemTable, tables};
+
+/// The schemas that hold system tables.
+pub const SYSTEM_SCHEMAS: [&str; 3] = ["pg_catalog", "information_schema", "understudy"];
+
+pub(crate) const CATALOG_SCHEMA: Oid = 11;
+const BUILT_IN_SCHEMAS: [(Oid, &str); 4] =
+    [(CATALOG_SCHEMA, "pg_catalog"), (2200, "public"), (13000, "information_schema"), (13001, "understudy")];
+
+pub(crate) const PG_CLASS: Oid = 1259;
+pub(crate) const PG_NAMESPACE: Oid = 2615;
+pub(crate) const PG_REWRITE: Oid = 2618;
+
+/// Some clients write these as numbers.
+const WELL_KNOWN_TABLES: [(Oid, &str); 7] = [
+    (1247, "pg_type"),
+    (1249, "pg_attribute"),
+    (1255, "pg_proc"),
+    (PG_CLASS, "pg_class"),
+    (2606, "pg_constraint"),
+    (PG_NAMESPACE, "pg_namespace"),
+    (PG_REWRITE, "pg_rewrite"),
+];
+
+/// Hashed oids lie between this and its double: above those handed out, and within what Java's `int` holds.
+const FIRST_HASHED: Oid = 1 << 30;
+
+pub struct Inventory {
+    pub database: String,
+    pub user: String,
+    pub(crate) roles: Vec<Role>,
+    pub(crate) schemas: BTreeMap<String, Schema>,
+    pub(crate) search_path: Vec<String>,
+    pub(crate) temporary_schema: String,
+    pub(crate) settings: Vec<(String, String)>,
+    pub(crate) classes: BTreeMap<Oid, Arc<Class>>,
+    /// The table of each constraint.
+    pub(crate) constrained: BTreeMap<Oid, Oid>,
+    by_name: BTreeMap<(String, String), Oid>,
+    system_tables: BTreeMap<(&'static str, &'static str), Arc<dyn SystemTable>>,
+    hashed: BTreeSet<Oid>,
+}
+
+/// A relation, with the oids of what it refers to and of its parts.
+pub(crate) struct Class {
+    relation: Relation,
+    pub namespace: Oid,
+    pub owner: Role,
+    pub constraint_oids: Vec<Oid>,
+    /// For each column; zero where it has no default.
+    pub default_oids: Vec<Oid>,
+}
+
+impl Deref for Class {
+    type Target = Relation;
+
+    fn deref(&self) -> &Relation {
+        &self.relation
+    }
+}
+
+impl Inventory {
+    pub fn new(contents: Contents) -> Arc<Inventory> {
+        let built_in =
+            BUILT_IN_SCHEMAS.map(|(oid, name)| Schema { oid, name: name.to_owned(), comment: None });
+        let schemas = built_in.into_iter().chain(contents.schemas);
+        let system_tables = tables::built_in_tables().iter().cloned().chain(contents.system_tables);
+        let mut inventory = Inventory {
+            database: contents.database,
+            user: contents.user,
+            roles: contents.roles,
+            schemas: schemas.map(|schema| (schema.name.clone(), schema)).collect(),
+            search_path: contents.search_path,
+            temporary_schema: contents.temporary_schema,
+            settings: contents.settings,
+            classes: BTreeMap::new(),
+            constrained: BTreeMap::new(),
+            by_name: BTreeMap::new(),
+            system_tables: system_tables.map(|table| (table.name(), table)).collect(),
+            hashed: BTreeSet::new(),
+        };
+        for table in inventory.system_tables.clone().into_values() {
+            inventory.add_system_table(&*table);
+        }
+        contents.relations.into_iter().for_each(|relation| inventory.add(relation));
+        Arc::new(inventory)
+    }
+
+    /// A system table, for the planner.
+    pub fn table(self: &Arc<Self>, schema: &str, name: &str) -> Option<dialect::Relation> {
+        let (_, table) = self.system_tables.iter().find(|(key, _)| **key == (schema, name))?;
+        Some(Source { table: table.clone(), inventory: self.clone() }.into_relation())
+    }
+
+    fn add_system_table(&mut self, table: &dyn SystemTable) {
+        let (schema, name) = table.name();
+        let known = WELL_KNOWN_TABLES.iter().find(|known| known.1 == name);
+        let oid = known.map_or_else(|| self.hashed_oid(&format!("{schema}.{name}")), |known| known.0);
+        self.add(Relation {
+            oid,
+            schema: schema.to_owned(),
+            name: name.to_owned(),
+            kind: Kind::Table,
+            columns: table
+                .columns()
+                .iter()
+                .map(|column| Column::new(&column.name, column.sql_type))
+                .collect(),
+            constraints: Vec::new(),
+            comment: None,
+            privileges: vec!["SELECT"],
+        });
+    }
+
+    fn add(&mut self, relation: Relation) {
+        if !self.schemas.contains_key(&relation.schema) {
+            let (oid, name) = (self.hashed_oid(&relation.schema), relation.schema.clone());
+            self.schemas.insert(name.clone(), Schema { oid, name, comment: None });
+        }
+        let mut part = |kind: &str, name: &str| self.hashed_oid(&format!("{} {kind} {name}", relation.oid));
+        let constraint_oids: Vec<_> =
+            relation.constraints.iter().map(|each| part("constraint", &each.name)).collect();
+        let default = |column: &Column| column.default.as_ref().map_or(0, |_| part("default", &column.name));
+        let default_oids = relation.columns.iter().map(default).collect();
+        for (constraint, &oid) in relation.constraints.iter().zip(&constraint_oids) {
+            self.constrained.insert(oid, relation.oid);
+            if let Rule::PrimaryKey = constraint.rule {
+                self.add(index(&relation, constraint, oid));
+            }
+        }
+        // An index's name is not reserved, and must not hide a table's.
+        let name = (relation.schema.clone(), relation.name.clone());
+        if !relation.is_index() || !self.by_name.contains_key(&name) {
+            self.by_name.insert(name, relation.oid);
+        }
+        let (namespace, owner) = (self.schemas[&relation.schema].oid, self.owner().clone());
+        self.classes.insert(
+            relation.oid,
+            Arc::new(Class { relation, namespace, owner, constraint_oids, default_oids }),
+        );
+    }
+
+    fn hashed_oid(&mut self, identity: &str) -> Oid {
+        let mut offset = xxhash_rust::xxh3::xxh3_64(identity.as_bytes()) % FIRST_HASHED;
+        while !self.hashed.insert(offset) {
+            offset = (offset + 1) % FIRST_HASHED;
+        }
+        FIRST_HASHED + offset
+    }
+
+    pub(crate) fn owner(&self) -> &Role {
+        &self.roles[0]
+    }
+
+    pub(crate) fn classes_where(&self, wanted: impl Fn(&Class) -> bool) -> Vec<Arc<Class>> {
+        self.classes.values().filter(|class| wanted(class)).cloned().collect()
+    }
+
+    pub(crate) fn schema(&self, oid: Oid) -> Option<&Schema> {
+        self.schemas.values().find(|schema| schema.oid == oid)
+    }
+
+    pub(crate) fn is_others_temporary(&self, schema: &str) -> bool {
+        Schema::is_temporary(schema) && schema != self.temporary_schema
+    }
+
+    /// The relation that a name means in a query.
+    pub(crate) fn find(&self, name: &[String]) -> Option<Oid> {
+        let within =
+            |schema: &String, name: &String| self.by_name.get(&(schema.clone(), name.clone())).copied();
+        match name {
+            [name] => self.search_path.iter().find_map(|schema| within(schema, name)),
+            [schema, name] if schema == "pg_temp" => within(&self.temporary_schema, name),
+            [schema, name] => within(schema, name),
+            [database, schema, name] if *database == self.database => within(schema, name),
+            _ => None,
+        }
+    }
+
+    pub(crate) fn is_visible(&self, class: &Class) -> bool {
+        self.find(std::slice::from_ref(&class.name)) == Some(class.oid)
+    }
+
+    /// The shortest name that means the relation.
+    pub(crate) fn short_name(&self, class: &Class) -> String {
+        if self.is_visible(class) { quote_identifier(&class.name) } else { class.full_name() }
+    }
+}
+
+impl Class {
+    pub fn full_name(&self) -> String {
+        format!("{}.{}", quote_identifier(&self.schema), quote_identifier(&self.name))
+    }
+
+    /// The columns with these numbers, as a statement lists them.
+    pub fn column_list(&self, numbers: &[usize]) -> String {
+        let columns = numbers.iter().filter_map(|&number| self.column(number));
+        columns.map(|column| quote_identifier(&column.name)).collect::<Vec<_>>().join(", ")
+    }
+
+    /// For an index, the statement that would make it in PostgreSQL.
+    pub fn index_definition(&self, table_name: &str) -> String {
+        let columns = self.column_list(&Vec::from_iter(1..=self.columns.len()));
+        format!(
+            "CREATE UNIQUE INDEX {} ON {table_name} USING btree ({columns})",
+            quote_identifier(&self.name)
+        )
+    }
+}
+
+/// It shares its constraint's name and oid.
+fn index(table: &Relation, key: &Constraint, oid: Oid) -> Relation {
+    let columns = key.columns.iter().filter_map(|&number| table.column(number));
+    Relation {
+        oid,
+        schema: table.schema.clone(),
+        name: key.name.clone(),
+        kind: Kind::Index { table: table.oid, columns: key.columns.clone() },
+        columns: columns.map(|column| Column::new(&column.name, column.sql_type)).collect(),
+        constraints: Vec::new(),
+        comment: None,
+        privileges: Vec::new(),
+    }
+}

@@ -1,0 +1,178 @@
+//! A system table: a list of things, and for each column a way to read it from one of them.
+//!
+//! ```
+//! # use understudy_dialect::SqlType::{Int4, Text};
+//! # use understudy_introspection::Table;
+//! let table = Table::awaited("understudy.workers", |_| async { Ok(vec![("worker-0", 0)]) })
+//!     .column("name", Text, |worker| worker.0)
+//!     .column("cluster", Int4, |worker| worker.1)
+//!     .finish();
+//! ```
+//!
+//! The list is made only when a query runs, and only the columns that the query uses are read.
+
+use std::fmt;
+use std::sync::Arc;
+
+use arrow::array::{RecordBatch, RecordBatchOptions};
+use arrow::datatypes::{Field, Schema, SchemaRef};
+use async_trait::async_trait;
+use datafusion::catalog::{Session, TableProvider};
+use datafusion::datasource::memory::MemorySourceConfig;
+use datafusion::datasource::provider_as_source;
+use datafusion::logical_expr::{Expr, TableType};
+use datafusion::physical_plan::ExecutionPlan;
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use understudy_dialect::{self as dialect, RelationColumn, Result, SqlType};
+
+use crate::{Cell, Inventory, cell};
+
+#[async_trait]
+pub trait SystemTable: Send + Sync {
+    /// Its schema's name and its own.
+    fn name(&self) -> (&'static str, &'static str);
+
+    fn columns(&self) -> &[RelationColumn];
+
+    async fn read(&self, inventory: Arc<Inventory>, columns: &[usize]) -> Result<RecordBatch>;
+}
+
+type List<T> = Box<dyn Fn(Arc<Inventory>) -> BoxFuture<'static, Result<Vec<T>>> + Send + Sync>;
+type Reader<T> = Box<dyn Fn(&T) -> Option<String> + Send + Sync>;
+
+/// A system table with a row for each `T`.
+pub struct Table<T> {
+    name: (&'static str, &'static str),
+    list: List<T>,
+    columns: Vec<RelationColumn>,
+    readers: Vec<Reader<T>>,
+}
+
+impl<T: Send + 'static> Table<T> {
+    /// A name without a schema is in `pg_catalog`.
+    pub fn new(
+        name: &'static str,
+        list: impl Fn(&Arc<Inventory>) -> Vec<T> + Send + Sync + 'static,
+    ) -> Table<T> {
+        Table::awaited(name, move |inventory| std::future::ready(Ok(list(&inventory))))
+    }
+
+    /// For a list that must be asked of other nodes.
+    pub fn awaited<F>(
+        name: &'static str,
+        list: impl Fn(Arc<Inventory>) -> F + Send + Sync + 'static,
+    ) -> Table<T>
+    where
+        F: Future<Output = Result<Vec<T>>> + Send + 'static,
+    {
+        Table {
+            name: name.split_once('.').unwrap_or(("pg_catalog", name)),
+            list: Box::new(move |inventory| list(inventory).boxed()),
+            columns: Vec::new(),
+            readers: Vec::new(),
+        }
+    }
+
+    pub fn column<C: Cell>(
+        mut self,
+        name: &str,
+        sql_type: SqlType,
+        read: impl Fn(&T) -> C + Send + Sync + 'static,
+    ) -> Table<T> {
+        self.columns.push(RelationColumn { name: name.to_owned(), sql_type, hidden: false });
+        self.readers.push(Box::new(move |thing| read(thing).text()));
+        self
+    }
+
+    /// Columns, separated by spaces, that have one value in every row.
+    pub fn fixed(self, names: &str, sql_type: SqlType, value: impl Cell) -> Table<T> {
+        names.split_whitespace().fold(self, |table, name| {
+            let text = value.text();
+            table.column(name, sql_type, move |_| text.clone())
+        })
+    }
+
+    /// Columns, separated by spaces, that are null in every row.
+    pub fn null(self, names: &str, sql_type: SqlType) -> Table<T> {
+        self.fixed(names, sql_type, ())
+    }
+
+    pub fn finish(self) -> Arc<dyn SystemTable> {
+        Arc::new(self)
+    }
+}
+
+#[async_trait]
+impl<T: Send> SystemTable for Table<T> {
+    fn name(&self) -> (&'static str, &'static str) {
+        self.name
+    }
+
+    fn columns(&self) -> &[RelationColumn] {
+        &self.columns
+    }
+
+    async fn read(&self, inventory: Arc<Inventory>, columns: &[usize]) -> Result<RecordBatch> {
+        let things = (self.list)(inventory).await?;
+        let array = |&position: &usize| {
+            cell::array(self.columns[position].sql_type, things.iter().map(&self.readers[position]).map(Ok))
+        };
+        let arrays = columns.iter().map(array).collect::<Result<_>>()?;
+        let schema = Arc::new(arrow_schema(&self.columns).project(columns)?);
+        let options = RecordBatchOptions::new().with_row_count(Some(things.len()));
+        Ok(RecordBatch::try_new_with_options(schema, arrays, &options)?)
+    }
+}
+
+fn arrow_schema(columns: &[RelationColumn]) -> Schema {
+    let field = |column: &RelationColumn| Field::new(&column.name, column.sql_type.arrow(), true);
+    Schema::new(columns.iter().map(field).collect::<Vec<_>>())
+}
+
+/// A system table as one statement sees it.
+pub(crate) struct Source {
+    pub table: Arc<dyn SystemTable>,
+    pub inventory: Arc<Inventory>,
+}
+
+impl Source {
+    pub fn into_relation(self) -> dialect::Relation {
+        let columns = self.table.columns().to_vec();
+        dialect::Relation::Table {
+            source: provider_as_source(Arc::new(self)),
+            columns,
+            primary_key: Vec::new(),
+        }
+    }
+}
+
+impl fmt::Debug for Source {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(self.table.name().1)
+    }
+}
+
+#[async_trait]
+impl TableProvider for Source {
+    fn schema(&self) -> SchemaRef {
+        Arc::new(arrow_schema(self.table.columns()))
+    }
+
+    fn table_type(&self) -> TableType {
+        TableType::View
+    }
+
+    async fn scan(
+        &self,
+        _: &dyn Session,
+        projection: Option<&Vec<usize>>,
+        _: &[Expr],
+        _: Option<usize>,
+    ) -> datafusion::common::Result<Arc<dyn ExecutionPlan>> {
+        let columns = projection.cloned().unwrap_or_else(|| (0..self.table.columns().len()).collect());
+        let batch = self.table.read(self.inventory.clone(), &columns).await?;
+        let schema = batch.schema();
+        Ok(MemorySourceConfig::try_new_exec(&[vec![batch]], schema, None)?)
+    }
+}

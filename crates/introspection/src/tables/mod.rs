@@ -1,0 +1,85 @@
+//! The system tables, with the columns that they have in PostgreSQL 15, though not always in its order.
+
+mod absent;
+mod relations;
+mod server;
+mod standard;
+mod types;
+mod views;
+
+use std::sync::{Arc, LazyLock};
+
+pub use server::UTF8;
+pub use types::COLLATIONS;
+
+use crate::inventory::Class;
+use crate::{Column, Constraint, Oid, Rule, SystemTable};
+
+type Tables = Vec<Arc<dyn SystemTable>>;
+
+pub fn built_in_tables() -> &'static [Arc<dyn SystemTable>] {
+    &ALL
+}
+
+static ALL: LazyLock<Tables> = LazyLock::new(|| {
+    [
+        absent::tables(),
+        relations::tables(),
+        server::tables(),
+        standard::tables(),
+        types::tables(),
+        views::tables(),
+    ]
+    .concat()
+});
+
+/// One column of a relation.
+struct Attribute {
+    class: Arc<Class>,
+    number: usize,
+}
+
+impl Attribute {
+    fn all(classes: Vec<Arc<Class>>) -> Vec<Attribute> {
+        let of = |class: Arc<Class>| {
+            (1..=class.columns.len()).map(move |number| Attribute { class: class.clone(), number })
+        };
+        classes.into_iter().flat_map(of).collect()
+    }
+
+    fn column(&self) -> &Column {
+        &self.class.columns[self.number - 1]
+    }
+}
+
+/// One constraint of a table.
+#[derive(Clone)]
+struct Constrained {
+    class: Arc<Class>,
+    position: usize,
+}
+
+impl Constrained {
+    fn all(classes: Vec<Arc<Class>>) -> Vec<Constrained> {
+        let of = |class: Arc<Class>| {
+            (0..class.constraints.len()).map(move |position| Constrained { class: class.clone(), position })
+        };
+        classes.into_iter().flat_map(of).collect()
+    }
+
+    fn oid(&self) -> Oid {
+        self.class.constraint_oids[self.position]
+    }
+
+    fn constraint(&self) -> &Constraint {
+        &self.class.constraints[self.position]
+    }
+
+    /// `None` for a primary key.
+    fn condition(&self) -> Option<String> {
+        match &self.constraint().rule {
+            Rule::Check(condition) => Some(condition.clone()),
+            Rule::PrimaryKey => None,
+        }
+    }
+}

@@ -1,0 +1,235 @@
+//! `information_schema`. As in PostgreSQL it leaves out indexes, other sessions' temporary relations, and those
+//! on which the user has no privilege.
+
+use std::sync::Arc;
+
+use understudy_dialect::SqlType::{self, Int4, Name, Text};
+
+use super::types::catalog_name;
+use super::{Attribute, Constrained, Tables};
+use crate::inventory::Class;
+use crate::{Inventory, Kind, SystemTable, Table};
+
+pub fn tables() -> Tables {
+    vec![
+        schemata(),
+        relations(),
+        views(),
+        columns(),
+        table_constraints(),
+        key_columns(),
+        constraint_columns(),
+        checks(),
+    ]
+}
+
+fn shown(inventory: &Inventory) -> Vec<Arc<Class>> {
+    inventory
+        .classes_where(|class| !class.privileges.is_empty() && !inventory.is_others_temporary(&class.schema))
+}
+
+/// Every row here names the database.
+fn listing<T: Send + 'static>(name: &'static str, list: fn(&Inventory) -> Vec<T>) -> Table<(String, T)> {
+    Table::new(name, move |all| list(all).into_iter().map(|row| (all.database.clone(), row)).collect())
+}
+
+impl<T: Send + 'static> Table<(String, T)> {
+    fn database(self, column: &str) -> Self {
+        self.column(column, Name, |(database, _)| database.clone())
+    }
+
+    fn table_name(self, class: fn(&T) -> &Class) -> Self {
+        self.database("table_catalog")
+            .column("table_schema", Name, move |(_, row)| class(row).schema.clone())
+            .column("table_name", Name, move |(_, row)| class(row).name.clone())
+    }
+
+    fn constraint_name(self, of: fn(&T) -> &Constrained) -> Self {
+        self.database("constraint_catalog")
+            .column("constraint_schema", Name, move |(_, row)| of(row).class.schema.clone())
+            .column("constraint_name", Name, move |(_, row)| of(row).constraint().name.clone())
+    }
+}
+
+fn yes_or_no(answer: bool) -> &'static str {
+    if answer { "YES" } else { "NO" }
+}
+
+fn schemata() -> Arc<dyn SystemTable> {
+    listing("information_schema.schemata", |all| {
+        all.schemas.keys().map(|name| (name.clone(), all.owner().name.clone())).collect()
+    })
+    .database("catalog_name")
+    .column("schema_name", Name, |(_, (name, _))| name.clone())
+    .column("schema_owner", Name, |(_, (_, owner))| owner.clone())
+    .null("default_character_set_catalog default_character_set_schema default_character_set_name", Name)
+    .null("sql_path", Text)
+    .finish()
+}
+
+fn relations() -> Arc<dyn SystemTable> {
+    listing("information_schema.tables", shown)
+        .table_name(|class| class)
+        .column("table_type", Text, |(_, class)| match class.kind {
+            _ if class.is_temporary() => "LOCAL TEMPORARY",
+            Kind::Table => "BASE TABLE",
+            _ => "VIEW",
+        })
+        .null("self_referencing_column_name reference_generation", Name)
+        .null("user_defined_type_catalog user_defined_type_schema user_defined_type_name", Name)
+        .column("is_insertable_into", Text, |(_, class)| {
+            yes_or_no(class.is_table() && class.privileges.contains(&"INSERT"))
+        })
+        .fixed("is_typed", Text, "NO")
+        .null("commit_action", Text)
+        .finish()
+}
+
+fn views() -> Arc<dyn SystemTable> {
+    listing("information_schema.views", |all| {
+        shown(all).into_iter().filter(|class| !class.is_table()).collect()
+    })
+    .table_name(|view| view)
+    .column("view_definition", Text, |(_, view)| view.definition())
+    .fixed("check_option", Text, "NONE")
+    .fixed("is_updatable is_insertable_into", Text, "NO")
+    .fixed("is_trigger_updatable is_trigger_deletable is_trigger_insertable_into", Text, "NO")
+    .finish()
+}
+
+fn columns() -> Arc<dyn SystemTable> {
+    let of_type =
+        |read: fn(SqlType) -> Option<u32>| move |(_, it): &(String, Attribute)| read(it.column().sql_type);
+    listing("information_schema.columns", |all| Attribute::all(shown(all)))
+        .table_name(|it| &it.class)
+        .column("column_name", Name, |(_, it)| it.column().name.clone())
+        .column("ordinal_position", Int4, |(_, it)| it.number)
+        .column("column_default", Text, |(_, it)| it.column().default.clone())
+        .column("is_nullable", Text, |(_, it)| yes_or_no(!it.column().not_null))
+        .column("data_type", Text, |(_, it)| match it.column().sql_type {
+            array if array.element().is_some() => "ARRAY".to_owned(),
+            plain => plain.unconstrained().to_string(),
+        })
+        .column("character_maximum_length", Int4, of_type(length))
+        .column("character_octet_length", Int4, of_type(octets))
+        .column("numeric_precision", Int4, of_type(precision))
+        .column("numeric_precision_radix", Int4, of_type(radix))
+        .column("numeric_scale", Int4, of_type(scale))
+        .column("datetime_precision", Int4, of_type(digits_of_second))
+        .null("interval_type", Text)
+        .null("interval_precision", Int4)
+        .null("character_set_catalog character_set_schema character_set_name", Name)
+        .null(
+            "collation_catalog collation_schema collation_name domain_catalog domain_schema domain_name",
+            Name,
+        )
+        .database("udt_catalog")
+        .fixed("udt_schema", Name, "pg_catalog")
+        .column("udt_name", Name, |(_, it)| catalog_name(it.column().sql_type))
+        .null("scope_catalog scope_schema scope_name", Name)
+        .null("maximum_cardinality", Int4)
+        .column("dtd_identifier", Name, |(_, it)| it.number)
+        .fixed("is_self_referencing is_identity", Text, "NO")
+        .null("identity_generation identity_start identity_increment identity_maximum identity_minimum", Text)
+        .fixed("identity_cycle", Text, "NO")
+        .fixed("is_generated", Text, "NEVER")
+        .null("generation_expression", Text)
+        .column("is_updatable", Text, |(_, it)| yes_or_no(it.class.is_table()))
+        .finish()
+}
+
+fn length(sql_type: SqlType) -> Option<u32> {
+    match sql_type {
+        SqlType::Varchar(length) | SqlType::Char(length) => length,
+        _ => None,
+    }
+}
+
+fn octets(sql_type: SqlType) -> Option<u32> {
+    matches!(sql_type, Text | SqlType::Varchar(_) | SqlType::Char(_))
+        .then(|| length(sql_type).map_or(1 << 30, |characters| characters * 4))
+}
+
+fn precision(sql_type: SqlType) -> Option<u32> {
+    match sql_type {
+        SqlType::Decimal { precision, .. } => Some(precision.into()),
+        SqlType::Float4 => Some(f32::MANTISSA_DIGITS),
+        SqlType::Float8 => Some(f64::MANTISSA_DIGITS),
+        _ => sql_type.is_integer().then(|| sql_type.size() as u32 * 8),
+    }
+}
+
+fn radix(sql_type: SqlType) -> Option<u32> {
+    sql_type.is_number().then_some(if sql_type.unconstrained() == SqlType::Numeric { 10 } else { 2 })
+}
+
+fn scale(sql_type: SqlType) -> Option<u32> {
+    match sql_type {
+        SqlType::Decimal { scale, .. } => Some(scale as u32),
+        _ => sql_type.is_integer().then_some(0),
+    }
+}
+
+fn digits_of_second(sql_type: SqlType) -> Option<u32> {
+    match sql_type {
+        SqlType::Date => Some(0),
+        SqlType::Time | SqlType::Timestamp | SqlType::TimestampTz | SqlType::Interval => Some(6),
+        _ => None,
+    }
+}
+
+fn table_constraints() -> Arc<dyn SystemTable> {
+    listing("information_schema.table_constraints", |all| Constrained::all(shown(all)))
+        .constraint_name(|it| it)
+        .table_name(|it| &it.class)
+        .column("constraint_type", Text, |(_, it)| it.condition().map_or("PRIMARY KEY", |_| "CHECK"))
+        .fixed("is_deferrable initially_deferred", Text, "NO")
+        .fixed("enforced", Text, "YES")
+        .null("nulls_distinct", Text)
+        .finish()
+}
+
+/// A constraint, and a column's place among those that it uses.
+struct Usage(Constrained, usize);
+
+impl Usage {
+    fn all(inventory: &Inventory) -> Vec<Usage> {
+        let of =
+            |it: Constrained| (0..it.constraint().columns.len()).map(move |place| Usage(it.clone(), place));
+        Constrained::all(shown(inventory)).into_iter().flat_map(of).collect()
+    }
+
+    fn column_name(&self) -> Option<String> {
+        Some(self.0.class.column(self.0.constraint().columns[self.1])?.name.clone())
+    }
+}
+
+fn key_columns() -> Arc<dyn SystemTable> {
+    let of_keys =
+        |all: &Inventory| Usage::all(all).into_iter().filter(|usage| usage.0.condition().is_none()).collect();
+    listing::<Usage>("information_schema.key_column_usage", of_keys)
+        .constraint_name(|usage| &usage.0)
+        .table_name(|usage| &usage.0.class)
+        .column("column_name", Name, |(_, usage)| usage.column_name())
+        .column("ordinal_position", Int4, |(_, usage)| usage.1 + 1)
+        .null("position_in_unique_constraint", Int4)
+        .finish()
+}
+
+fn constraint_columns() -> Arc<dyn SystemTable> {
+    listing("information_schema.constraint_column_usage", Usage::all)
+        .table_name(|usage| &usage.0.class)
+        .column("column_name", Name, |(_, usage)| usage.column_name())
+        .constraint_name(|usage| &usage.0)
+        .finish()
+}
+
+fn checks() -> Arc<dyn SystemTable> {
+    let list = |all: &Inventory| {
+        Constrained::all(shown(all)).into_iter().filter(|it| it.condition().is_some()).collect()
+    };
+    listing::<Constrained>("information_schema.check_constraints", list)
+        .constraint_name(|it| it)
+        .column("check_clause", Text, |(_, it)| it.condition().map(|condition| format!("(({condition}))")))
+        .finish()
+}

@@ -1,0 +1,35 @@
+//! `COMMENT ON`. A comment is an entry of its own, so that writing one disturbs nobody who is using the table.
+
+use understudy_dialect::{Result, SqlError, SqlState};
+
+use crate::catalog::{self, Subject};
+use crate::syntax::{Kind, Name};
+use crate::work::Work;
+
+impl Work<'_> {
+    /// Without a `kind`, the name is a column's.
+    pub(super) fn comment(&mut self, kind: Option<Kind>, name: &Name, text: Option<&str>) -> Result<()> {
+        let scope = self.scope();
+        let subject = match (kind, name.as_slice()) {
+            (Some(Kind::Schema), _) => Subject::Object(scope.schema_oid(&name.join("."))?),
+            (Some(kind), _) => {
+                let relation = scope.require(name)?;
+                relation.expect_kind(kind)?;
+                Subject::Object(relation.oid)
+            }
+            (None, [relation @ .., column]) if !relation.is_empty() => {
+                let relation = scope.require(relation)?;
+                let found = relation.column_names().into_iter().find(|(_, name)| name == column);
+                let message =
+                    || format!("column \"{column}\" of relation \"{}\" does not exist", relation.name);
+                Subject::Column(
+                    relation.oid,
+                    found.ok_or_else(|| SqlState::UNDEFINED_COLUMN.error(message()))?.0,
+                )
+            }
+            (None, _) => return Err(SqlError::syntax("column name must be qualified")),
+        };
+        catalog::set_comment(self.transaction, subject, text.filter(|text| !text.is_empty()));
+        Ok(())
+    }
+}

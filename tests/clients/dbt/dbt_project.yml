@@ -1,0 +1,4 @@
+name: grocery
+profile: grocery
+flags:
+  send_anonymous_usage_stats: false

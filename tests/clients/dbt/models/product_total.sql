@@ -1,0 +1,3 @@
+{{ config(materialized='table') }}
+
+select name, sum(amount) as amount from {{ ref('priced_sale') }} group by name

@@ -1,0 +1,54 @@
+"""asyncpg, which speaks only the binary format and looks types up in the catalog. It passes on PostgreSQL too."""
+
+import asyncio
+import datetime
+import sys
+from decimal import Decimal
+
+import asyncpg
+
+URL = sys.argv[1]
+ROW = (
+    1, 2**40, 1.5, Decimal("12345.67"), "crème fraîche", True, datetime.date(2026, 12, 31),
+    datetime.datetime(2026, 12, 31, 23, 59, 58, 123456, datetime.timezone.utc), datetime.timedelta(days=3, seconds=5),
+)
+
+
+async def main():
+    connection = await asyncpg.connect(URL)
+    await connection.execute(
+        """CREATE TABLE item (id int PRIMARY KEY, big bigint, weight double precision, price numeric(12,2),
+           name text, fresh boolean, sold date, seen timestamptz, keeps interval)"""
+    )
+    assert tuple(await connection.fetchrow("INSERT INTO item VALUES ($1,$2,$3,$4,$5,$6,$7,$8,$9) RETURNING *", *ROW)) == ROW
+    await connection.executemany("INSERT INTO item (id, big) VALUES ($1, $2)", [(n, n) for n in range(2, 100)])
+    records = [(n, f"item {n}") for n in range(100, 5_000)]
+    assert await connection.copy_records_to_table("item", records=records, columns=["id", "name"]) == "COPY 4900"
+
+    statement = await connection.prepare("SELECT name, price FROM item WHERE id = $1")
+    assert [parameter.name for parameter in statement.get_parameters()] == ["int4"]
+    assert [column.type.name for column in statement.get_attributes()] == ["text", "numeric"]
+    assert await statement.fetchval(100) == "item 100"
+
+    # The first array of a type makes asyncpg walk pg_type with a recursive query.
+    assert await connection.fetchval("SELECT count(*) FROM item WHERE id = ANY($1)", [1, 2, -3]) == 2
+    assert await connection.fetchval("SELECT array_agg(sold) FROM item WHERE id = 1") == [ROW[6]]
+
+    async with connection.transaction():
+        cursor = connection.cursor("SELECT id FROM item ORDER BY id", prefetch=700)
+        assert [record["id"] async for record in cursor] == list(range(1, 5_000))
+        try:
+            async with connection.transaction():
+                await connection.execute("INSERT INTO item (id) VALUES (0), (1)")
+            raise AssertionError("a duplicate key was accepted")
+        except asyncpg.UniqueViolationError:
+            assert await connection.fetchval("SELECT min(id) FROM item") == 1
+    await connection.close()
+
+    # A pool resets each connection that it takes back.
+    async with asyncpg.create_pool(URL, min_size=2, max_size=4) as pool:
+        names = await asyncio.gather(*(pool.fetchval("SELECT name FROM item WHERE id = $1", n) for n in range(100, 120)))
+        assert names == [name for _, name in records[:20]]
+
+
+asyncio.run(main())

@@ -1,0 +1,38 @@
+"""dbt builds the project in dbt/ twice, with new sales in between. It passes on PostgreSQL too."""
+
+import json
+import os
+import subprocess
+import sys
+import tempfile
+from pathlib import Path
+
+import psycopg
+
+PROJECT = Path(__file__).parent / "dbt"
+
+with psycopg.connect(sys.argv[1], autocommit=True) as connection, tempfile.TemporaryDirectory() as scratch:
+    info = connection.info
+    os.environ.update(PGHOST=info.host, PGPORT=str(info.port), PGUSER=info.user, PGDATABASE=info.dbname)
+    os.environ.update(DBT_TARGET_PATH=scratch, DBT_LOG_PATH=scratch)
+
+    def dbt(*command):
+        subprocess.run([Path(sys.executable).with_name("dbt"), *command], cwd=PROJECT, check=True)
+
+    def amounts(model):
+        return [amount for amount, in connection.execute(f"SELECT amount FROM mart.{model} ORDER BY 1")]
+
+    connection.execute("CREATE TABLE sale (sold_on date, sku int, quantity int)")
+    connection.execute("INSERT INTO sale VALUES ('2026-12-29', 1, 4), ('2026-12-30', 2, 3)")
+    dbt("build")
+    assert amounts("priced_sale") == amounts("product_total") == amounts("daily_total") == [5, 7.5]
+
+    # The incremental model goes back only to its last day, and so misses the first of these.
+    connection.execute("INSERT INTO sale VALUES ('2026-12-29', 1, 8), ('2026-12-30', 2, 1), ('2026-12-31', 1, 16)")
+    dbt("build")
+    assert amounts("product_total") == [10, 35]
+    assert amounts("daily_total") == [5, 10, 20]
+
+    dbt("docs", "generate")
+    columns = json.loads(Path(scratch, "catalog.json").read_text())["nodes"]["model.grocery.daily_total"]["columns"]
+    assert {name: column["type"] for name, column in columns.items()} == {"sold_on": "date", "amount": "double precision"}
