@@ -27,6 +27,7 @@ pub struct Observed {
     commits: BTreeMap<String, Timestamp>,
     /// Nodes whose disks have misbehaved, and which therefore have something to complain of.
     excused: Vec<NodeId>,
+    expects_damage: bool,
     ambush: Option<oneshot::Sender<NodeId>>,
 }
 
@@ -72,6 +73,10 @@ pub fn count(name: &str) {
     observed(|observed| *observed.counts.entry(name.to_owned()).or_default() += 1);
 }
 
+pub fn expect_damage() {
+    observed(|observed| observed.expects_damage = true);
+}
+
 pub fn excuse(node: NodeId) {
     observed(|observed| observed.excused.push(node));
 }
@@ -115,7 +120,10 @@ impl Subscriber for Observer {
             if let Some((transaction, at)) = fields.get("transaction").zip(fields.get("committed_at")) {
                 observed.commits.insert(transaction.to_owned(), Timestamp(at.parse().expect("a timestamp")));
             }
-            if level == Level::ERROR && !node.is_some_and(|node| observed.excused.contains(&node)) {
+            let is_failure = level == Level::ERROR && !node.is_some_and(|node| observed.excused.contains(&node));
+            // The other copy would hide a file that was deleted too soon, or never synced.
+            let is_damage = fields.get("probe").is_some_and(|probe| probe.contains("damage"));
+            if is_failure || is_damage && !observed.expects_damage {
                 observed.unexpected_error.get_or_insert_with(|| format!("{name}:{fields}"));
             }
             if PRINTED_LEVEL.get().is_some_and(|printed| level <= *printed) {

@@ -29,6 +29,10 @@ pub async fn inject(system: &Arc<System>) -> Result<(), Violation> {
     let mut faults =
         Faults { system: system.clone(), world, dice, backups: BTreeMap::new(), lag_ms: Cell::new(0) };
     for _ in 0..faults.dice.roll(1..=3) {
+        if faults.dice.percent(1) {
+            // Long enough for deep compactions, and for the council to trim its own log.
+            faults.work(3_000..=8_000).await;
+        }
         faults.work(20..=200).await;
         faults.back_up();
         faults.work(20..=200).await;
@@ -129,7 +133,7 @@ impl Faults {
 
     /// Flips a bit in a few of the node's files, avoiding the zeros with which a log is prewritten.
     fn flip_bits(&self, node: NodeId) {
-        observer::excuse(node);
+        observer::expect_damage();
         let disk = self.world.disk(node);
         for (path, bytes) in
             self.dice.shuffled(disk.image().0).into_iter().take(self.dice.pick(&[1, 4, usize::MAX]))

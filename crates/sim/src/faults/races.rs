@@ -113,13 +113,15 @@ impl Faults {
         let cluster = self.some_cluster();
         note("the last copy returns on an old disk", Some(cluster[1]));
         self.crash(cluster[0]);
-        self.work(100..=200).await;
+        // At times so soon that it has committed nothing alone, and the copy that it evicted is still good.
+        let alone_ms = self.dice.pick(&[100..=200, 100..=200, 2..=8]);
+        self.work(alone_ms.clone()).await;
         let disk = self.world.disk(cluster[1]);
         let recent = disk.image();
-        self.work(100..=200).await;
+        self.work(alone_ms).await;
         self.world.kill(cluster[1]);
         let current = disk.image();
-        disk.restore(self.dice.pick(&[&recent, &recent, &self.backups[&cluster[1]]]).clone());
+        disk.restore(self.dice.pick(&[&recent, &self.backups[&cluster[1]]]).clone());
         self.revive(cluster[1]);
         self.wait(500..=2_000).await;
         self.revive(cluster[0]);
