@@ -120,7 +120,8 @@ impl Subscriber for Observer {
             if let Some((transaction, at)) = fields.get("transaction").zip(fields.get("committed_at")) {
                 observed.commits.insert(transaction.to_owned(), Timestamp(at.parse().expect("a timestamp")));
             }
-            let is_failure = level == Level::ERROR && !node.is_some_and(|node| observed.excused.contains(&node));
+            let is_failure =
+                level == Level::ERROR && !node.is_some_and(|node| observed.excused.contains(&node));
             // The other copy would hide a file that was deleted too soon, or never synced.
             let is_damage = fields.get("probe").is_some_and(|probe| probe.contains("damage"));
             if is_failure || is_damage && !observed.expects_damage {

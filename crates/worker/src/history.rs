@@ -66,10 +66,14 @@ impl Worker {
     fn advance_horizon(&self, horizon: Timestamp) {
         for copy in self.fallback.copies() {
             let Ok(mut state) = copy.primary(Epoch::default()) else { continue };
-            if state.rows().horizon() < horizon && state.rows().undo_bytes() > 0 {
+            let mut dropped = state.rows().tables();
+            dropped.retain(|table| self.council.is_dropped(*table));
+            // Read afterwards, so that it is past every snapshot that would find a dropped table empty.
+            let horizon = horizon.max(self.council.horizon());
+            if state.rows().horizon() < horizon && (state.rows().undo_bytes() > 0 || !dropped.is_empty()) {
                 state.append_lazily(Entry::housekeeping(Change::AdvanceHorizon(horizon)));
             }
-            for table in state.rows().tables().into_iter().filter(|table| self.council.is_dropped(*table)) {
+            for table in dropped {
                 state.append_lazily(Entry::housekeeping(Change::DropTable(table)));
             }
         }

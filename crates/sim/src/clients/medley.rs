@@ -10,6 +10,7 @@ use crate::tables::{Item, SHIFTS, Selection};
 pub async fn medley(session: &mut Session) -> Result<()> {
     let mut has_savepoint = false;
     for _ in 0..session.dice.roll(1..=6) {
+        session.think().await;
         match session.dice.roll(0..=9) {
             0 | 1 => {
                 session.savepoint().await?;

@@ -45,6 +45,13 @@ impl Session {
         self.system.history.set_kind(self.number, Kind::Contended);
     }
 
+    /// Now and then a client dawdles, so that a whole fault can come and go in the middle of its transaction.
+    pub async fn think(&self) {
+        if self.dice.percent(5) {
+            self.dice.sleep_ms(0..=self.dice.pick(&[30, 300, 300, 2_000])).await;
+        }
+    }
+
     fn note(&self, step: Step) {
         self.system.history.step(self.number, step);
     }

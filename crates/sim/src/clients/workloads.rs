@@ -103,6 +103,7 @@ impl Program {
 async fn append(session: &mut Session) -> Result<()> {
     for _ in 0..session.dice.roll(1..=4) {
         let key = session.dice.below(LIST_COUNT);
+        session.think().await;
         if session.dice.percent(40) {
             session.get(LISTS, &[key]).await?;
         } else {
@@ -116,6 +117,7 @@ async fn append(session: &mut Session) -> Result<()> {
 
 async fn transfer(session: &mut Session) -> Result<()> {
     move_money(session).await?;
+    session.think().await;
     if session.dice.percent(25) {
         session.savepoint().await?;
         move_money(session).await?;

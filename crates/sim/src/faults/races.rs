@@ -18,7 +18,7 @@ const REFUSAL_LIMIT: Duration = Duration::from_secs(10);
 
 impl Faults {
     pub(super) async fn race(&self) -> Result<(), Violation> {
-        match self.dice.roll(0..=11) {
+        match self.dice.roll(0..=13) {
             0 | 1 => self.blackout_with_one_lost().await?,
             2 => self.two_down().await?,
             3 => self.flaky_accuser().await?,
@@ -28,6 +28,8 @@ impl Faults {
             7 => self.council_forgets().await,
             8 | 9 => self.deposed_primary().await,
             10 => self.delayed_promotion().await,
+            11 => self.deposed_leader().await,
+            12 => self.both_copies_restart().await,
             _ => self.paused_gateway().await,
         }
         Ok(())
@@ -160,11 +162,43 @@ impl Faults {
         note("a deposed primary still hears gateways", Some(cluster[0]));
         let council = self.system.council_nodes();
         council.iter().chain(&cluster[1..]).for_each(|&other| self.world.cut(cluster[0], other));
+        if self.dice.percent(30) {
+            // A gateway that does not hear of it either still has its transactions to finish.
+            let gateway = self.dice.pick(&self.system.gateway_nodes());
+            council.iter().for_each(|&member| self.world.cut(gateway, member));
+        }
         self.wait(1_500..=3_000).await;
         self.work(100..=200).await;
         self.heal_network();
         council.iter().for_each(|&member| self.world.cut(cluster[0], member));
         self.work(100..=300).await;
+    }
+
+    /// The council's leader is replaced while it sleeps, and wakes to a gateway that can reach nobody else.
+    async fn deposed_leader(&self) {
+        let Some(leader) = self.system.leader().await else { return };
+        note("a deposed leader still hears a gateway", Some(leader));
+        let gateway = self.dice.pick(&self.system.gateway_nodes());
+        for member in self.system.council_nodes().into_iter().filter(|&member| member != leader) {
+            self.world.cut(leader, member);
+            self.world.cut(gateway, member);
+        }
+        self.pause(leader);
+        self.wait(1_200..=2_000).await;
+        self.work(50..=200).await;
+        self.revive(leader);
+        self.work(50..=200).await;
+    }
+
+    /// Locks are held in memory on two copies. Both lose them, and the transactions live on.
+    async fn both_copies_restart(&self) {
+        let pair = &self.some_cluster()[..2];
+        for _ in 0..self.dice.roll(1..=6) {
+            note("both copies restart at once", None);
+            pair.iter().for_each(|&worker| self.crash(worker));
+            pair.iter().for_each(|&worker| self.revive(worker));
+            self.work(100..=400).await;
+        }
     }
 
     /// The survivor's request to promote its returning peer is held up, while that peer goes away again.

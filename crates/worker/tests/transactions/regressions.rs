@@ -128,3 +128,23 @@ fn a_segment_that_is_damaged_before_it_is_shipped_is_not_copied() {
         assert_eq!(system.total().await, 60_000);
     });
 }
+
+#[test]
+fn a_snapshot_that_outlives_a_dropped_table_gets_an_error_and_not_an_empty_table() {
+    transcript(async |system| {
+        let name = async |entry| {
+            let mut change = system.begin(1).await;
+            change.change_catalog("accounts".to_owned(), entry);
+            change.commit().await.unwrap();
+        };
+        name(Some(CatalogEntry { value: "".into(), table: Some(accounts().id) })).await;
+        system.open(0..10).await;
+        sleep(Duration::from_secs(30)).await;
+        let mut sleeper = system.begin(0).await;
+        system.world.pause(GatewayId(0));
+        name(None).await;
+        sleep(Duration::from_secs(45)).await;
+        system.world.resume(GatewayId(0));
+        assert_eq!(sqlstate(sleeper.balances(&[1]).await), "72000");
+    });
+}
