@@ -126,11 +126,11 @@ impl Database {
         &self.0.coordinator
     }
 
-    pub(crate) fn council(&self) -> &Client {
+    pub fn council(&self) -> &Client {
         self.0.coordinator.council()
     }
 
-    pub(crate) fn host(&self) -> &Host {
+    pub fn host(&self) -> &Host {
         self.0.coordinator.host()
     }
 

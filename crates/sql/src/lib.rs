@@ -15,6 +15,7 @@ mod copy;
 mod database;
 mod ddl;
 mod error;
+mod image;
 mod interrupt;
 mod keyed;
 mod plan;
@@ -26,6 +27,7 @@ mod work;
 
 pub use copy::CopyOut;
 pub use database::{CancelKey, Database, Login, Settings};
+pub use image::{Image, NamedTable, Tables};
 pub use response::{Notice, Response, Rows};
 pub use session::{Prepared, Session, TransactionStatus};
 pub use syntax::Parsed;

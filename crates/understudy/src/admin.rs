@@ -1,44 +1,103 @@
-//! What a command may ask of a gateway or a worker.
+//! What a command, or another node on its behalf, may ask of a gateway or a worker.
+//!
+//! Some of it reads and writes the server's files. Whoever can send it holds the nodes' own credentials.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use understudy_fallback::Comparison;
 use understudy_host::{Host, Service};
-use understudy_placement::{NodeId, SliceId};
+use understudy_placement::{NodeId, SliceId, WorkerId};
+use understudy_sql::Database;
 use understudy_worker::Worker;
+
+use crate::backup::{BackupError, FileTask, FileWork, Job, Jobs, Progress, Summary};
+
+pub const SILENCE_LIMIT: Duration = Duration::from_secs(5);
 
 #[derive(Serialize, Deserialize)]
 pub enum Request {
     Status,
+    /// Asks only for a sign of life.
+    Nothing,
+
     CompareCopies,
     VouchForDisk,
+    File(Box<FileTask>),
+
+    Run(Job),
+    Progress,
 }
 
 #[derive(Serialize, Deserialize)]
 pub enum Reply {
     /// Alive, but waiting for the council or reading its disk.
     Starting,
-    Gateway,
+    /// To a request for nothing, or for what another kind of node does.
+    Nothing,
+
     Worker(understudy_worker::Status),
     Compared(Vec<(SliceId, Result<Comparison, String>)>),
+    File(Result<Option<Summary>, BackupError>),
+
+    Gateway,
+    Finished(Result<Progress, BackupError>),
+    Progress(Progress),
 }
 
 pub async fn ask(host: &Host, node: NodeId, request: Request, limit: Duration) -> Option<Reply> {
     tokio::time::timeout(limit, host.call(node, Service::Admin, &request)).await.ok()?.ok()
 }
 
+/// For work that may take hours: the node is waited for as long as it shows signs of life.
+pub async fn ask_patiently(host: &Host, node: NodeId, request: Request) -> Option<Reply> {
+    let fell_silent = async {
+        loop {
+            tokio::time::sleep(Duration::from_secs(1)).await;
+            ask(host, node, Request::Nothing, SILENCE_LIMIT).await?;
+        }
+    };
+    tokio::select! {
+        reply = ask(host, node, request, Duration::MAX) => reply,
+        none = fell_silent => none,
+    }
+}
+
+pub async fn work_on_file(
+    host: &Host,
+    worker: WorkerId,
+    task: FileTask,
+) -> Result<Option<Summary>, BackupError> {
+    match ask_patiently(host, worker.into(), Request::File(Box::new(task))).await {
+        Some(Reply::File(outcome)) => outcome,
+        _ => Err(BackupError::Unavailable(format!("{worker} does not answer"))),
+    }
+}
+
 pub fn serve_starting(host: &Host) {
     host.serve(Service::Admin, |_, _: Request| async { Reply::Starting });
 }
 
-pub fn serve_gateway(host: &Host) {
-    host.serve(Service::Admin, |_, _: Request| async { Reply::Gateway });
+pub fn serve_gateway(host: &Host, database: Database) {
+    let jobs = Arc::new(Jobs::default());
+    host.serve(Service::Admin, move |_, request| {
+        let (database, jobs) = (database.clone(), jobs.clone());
+        async move {
+            match request {
+                Request::Status => Reply::Gateway,
+                Request::Run(job) => Reply::Finished(jobs.run(&database, job).await),
+                Request::Progress => Reply::Progress(jobs.progress()),
+                _ => Reply::Nothing,
+            }
+        }
+    });
 }
 
 pub fn serve_worker(host: &Host, worker: Worker) {
+    let files = Arc::new(FileWork::new(worker.clone()));
     host.serve(Service::Admin, move |_, request| {
-        let worker = worker.clone();
+        let (worker, files) = (worker.clone(), files.clone());
         async move {
             match request {
                 Request::Status => Reply::Worker(worker.status()),
@@ -54,6 +113,8 @@ pub fn serve_worker(host: &Host, worker: Worker) {
                             .collect(),
                     )
                 }
+                Request::File(task) => Reply::File(files.run(*task).await),
+                _ => Reply::Nothing,
             }
         }
     });

@@ -6,7 +6,8 @@ use clap::{Args, Parser, Subcommand};
 use nix::sys::resource::{Resource::RLIMIT_NOFILE, getrlimit, setrlimit};
 use understudy_placement::NodeId;
 
-use crate::commands::{check, demo, down, plan, start, status, up, vouch};
+use crate::backup::Job;
+use crate::commands::{backup, check, demo, down, plan, start, status, up, vouch};
 use crate::credentials::Credentials;
 use crate::error::{Context, Result};
 use crate::system::System;
@@ -59,6 +60,22 @@ enum Command {
     Down(Directory),
     /// Compare the two copies of every slice
     Check(Directory),
+    /// Write one snapshot of everything, as Parquet
+    Backup {
+        #[command(flatten)]
+        directory: Directory,
+        /// A new or empty directory, which every machine sees at this path
+        #[arg(long, value_name = "PATH", value_parser = absolute)]
+        to: PathBuf,
+    },
+    /// Load a backup into a running, empty system of any size
+    Restore {
+        #[command(flatten)]
+        directory: Directory,
+        /// A backup, which every machine sees at this path
+        #[arg(long, value_name = "PATH", value_parser = absolute)]
+        from: PathBuf,
+    },
     /// Let a bare majority of the council start, or a worker's last copies serve, on your word that their
     /// disks are current
     Vouch {
@@ -107,6 +124,10 @@ impl Cli {
             Command::Start { directory, nodes } => block_on(start::run(&directory.open()?, &nodes)),
             Command::Down(directory) => block_on(down::run(&directory.open()?)),
             Command::Check(directory) => block_on(check::run(&directory.open()?)),
+            Command::Backup { directory, to } => block_on(backup::run(&directory.open()?, Job::Backup(to))),
+            Command::Restore { directory, from } => {
+                block_on(backup::run(&directory.open()?, Job::Restore(from)))
+            }
             Command::Vouch { directory, worker } => block_on(vouch::run(&directory.open()?, worker)),
             Command::Plan(options) => plan::run(&options),
             Command::Credentials { to, hosts } => Ok(Credentials::create(&to, hosts)?),
@@ -117,6 +138,11 @@ impl Cli {
             }
         }
     }
+}
+
+/// The nodes have working directories of their own.
+fn absolute(path: &str) -> std::io::Result<PathBuf> {
+    std::path::absolute(path)
 }
 
 fn block_on(command: impl Future<Output = Result<()>>) -> Result<()> {

@@ -40,6 +40,14 @@ pub enum Error {
     TimedOut(String),
     #[error("{0} of the slices could not be shown to have equal copies")]
     CopiesDiffer(usize),
+    #[error("no gateway is serving")]
+    NoGateway,
+    #[error(
+        "{0} stopped answering; a backup is whole only if it has a manifest, and a restore is all or nothing"
+    )]
+    JobLost(NodeId),
+    #[error(transparent)]
+    Backup(#[from] crate::backup::BackupError),
     #[error("cannot {doing}: {source}")]
     Io { doing: String, source: io::Error },
     #[error(transparent)]

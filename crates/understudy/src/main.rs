@@ -1,6 +1,7 @@
 //! The one binary: the commands that an operator types, and the nodes that they start.
 
 mod admin;
+mod backup;
 mod cli;
 mod commands;
 mod console;

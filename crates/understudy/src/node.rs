@@ -104,9 +104,9 @@ async fn start_gateway(system: &System, seat: &Seat<'_>, host: &Host) -> Result<
     };
     tokio::spawn(understudy_gateway::serve(
         listen_for_clients(&sql_address).await?,
-        Gateway { database, access },
+        Gateway { database: database.clone(), access },
     ));
-    admin::serve_gateway(host);
+    admin::serve_gateway(host, database);
     Ok(())
 }
 

@@ -121,7 +121,7 @@ pub fn sweep_schemas(database: &Database, is_abandoned: impl Fn(&str) -> bool + 
     });
 }
 
-fn remove_within(transaction: &mut Transaction, is_doomed: impl Fn(&str) -> bool) -> Result<()> {
+pub fn remove_within(transaction: &mut Transaction, is_doomed: impl Fn(&str) -> bool) -> Result<()> {
     let relations = catalog::relations(transaction.catalog())?;
     for relation in relations.iter().filter(|relation| is_doomed(&relation.schema)) {
         catalog::remove(transaction, relation);

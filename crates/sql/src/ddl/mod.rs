@@ -12,7 +12,7 @@ mod drop;
 
 use understudy_dialect::{Result, SqlState};
 
-pub use drop::sweep_schemas;
+pub use drop::{remove_within, sweep_schemas};
 
 use crate::catalog::{self, Oid, Relation, Table};
 use crate::error::failed;

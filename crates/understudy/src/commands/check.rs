@@ -1,7 +1,6 @@
 //! `understudy check`: each acting primary digests its own copy and its standby's at one log position.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
 use futures::future::join_all;
 use understudy_fallback::Comparison;
@@ -11,8 +10,6 @@ use understudy_placement::{SliceId, WorkerId};
 use crate::admin::{self, Reply, Request};
 use crate::error::{Error, Result};
 use crate::system::System;
-
-const SILENCE_LIMIT: Duration = Duration::from_secs(5);
 
 pub async fn run(system: &System) -> Result<()> {
     let (host, layout) = (system.operator()?, system.topology.layout()?);
@@ -36,18 +33,9 @@ pub async fn run(system: &System) -> Result<()> {
     Ok(())
 }
 
-/// Reading everything may take hours, so the worker is waited for as long as it shows signs of life.
 async fn compare(host: &Host, worker: WorkerId) -> Vec<(SliceId, std::result::Result<Comparison, String>)> {
-    let fell_silent = async {
-        while admin::ask(host, worker.into(), Request::Status, SILENCE_LIMIT).await.is_some() {
-            tokio::time::sleep(Duration::from_secs(1)).await;
-        }
-    };
-    tokio::select! {
-        reply = admin::ask(host, worker.into(), Request::CompareCopies, Duration::MAX) => match reply {
-            Some(Reply::Compared(findings)) => findings,
-            _ => Vec::new(),
-        },
-        () = fell_silent => Vec::new(),
+    match admin::ask_patiently(host, worker.into(), Request::CompareCopies).await {
+        Some(Reply::Compared(findings)) => findings,
+        _ => Vec::new(),
     }
 }

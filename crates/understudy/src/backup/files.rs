@@ -1,0 +1,223 @@
+//! A worker's part: one slice of a table into a Parquet file, or one file into a table.
+//!
+//! The files are for other tools too. They have the columns' names and plain Parquet types, and no hidden row id,
+//! which a restore makes anew. Parquet's interval is too coarse, so one is stored as its three parts.
+
+use std::fs::File;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, AsArray, IntervalMonthDayNanoArray, RecordBatch, StructArray};
+use arrow::compute::cast;
+use arrow::datatypes::{
+    DataType, Field, Fields, Int32Type, Int64Type, IntervalMonthDayNano, IntervalMonthDayNanoType, Schema,
+    SchemaRef,
+};
+use arrow::error::ArrowError;
+use parquet::arrow::ArrowWriter;
+use parquet::arrow::arrow_reader::{ArrowReaderOptions, ParquetRecordBatchReaderBuilder};
+use parquet::arrow::arrow_writer::ArrowWriterOptions;
+use parquet::basic::{Compression, ZstdLevel};
+use parquet::file::properties::WriterProperties;
+use serde::{Deserialize, Serialize};
+use tokio::sync::{Semaphore, mpsc};
+use understudy_placement::{Epoch, SliceId};
+use understudy_rows::{ColumnType, Filter, TableShape};
+use understudy_sql::NamedTable;
+use understudy_transaction::{BulkAction, BulkGrant, BulkWriter, ReadView, TransactionError};
+use understudy_worker::Worker;
+
+use super::manifest::{Summary, damaged};
+use super::{At, BackupError, Result, aside, database_error};
+
+/// The rest of a worker's cores are left to its clients.
+const FILES_AT_ONCE: usize = 2;
+const BUFFER_BYTES: usize = 64 << 20;
+const BATCH_ROWS: usize = 8192;
+
+#[derive(Serialize, Deserialize)]
+pub struct FileTask {
+    pub path: PathBuf,
+    pub columns: Columns,
+    pub direction: Direction,
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum Direction {
+    Write { slice: SliceId, epoch: Epoch, view: ReadView, even_if_empty: bool },
+    Read { expected: Summary, grant: BulkGrant },
+}
+
+/// The positions and names of the columns that a table's files hold.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Columns {
+    table: Arc<TableShape>,
+    saved: Vec<(usize, String)>,
+}
+
+pub struct FileWork {
+    worker: Worker,
+    turns: Semaphore,
+}
+
+impl FileWork {
+    pub fn new(worker: Worker) -> FileWork {
+        FileWork { worker, turns: Semaphore::new(FILES_AT_ONCE) }
+    }
+
+    /// Describes the file, if there is one.
+    pub async fn run(&self, FileTask { path, columns, direction }: FileTask) -> Result<Option<Summary>> {
+        let (_turn, worker) = (self.turns.acquire().await, self.worker.clone());
+        match direction {
+            Direction::Write { slice, epoch, view, even_if_empty } => {
+                let all = Filter::default();
+                let view = worker.open_view(slice, epoch, view, columns.table.clone(), &all).await;
+                let view = view.map_err(unreadable)?;
+                aside(move || {
+                    let positions: Vec<_> = columns.saved.iter().map(|(position, _)| *position).collect();
+                    let batches = view.scan(&positions, &all);
+                    let mut batches = batches
+                        .map(|batch| batch.map_err(|error| unreadable(worker.scan_failed(slice, error))))
+                        .peekable();
+                    (even_if_empty || batches.peek().is_some())
+                        .then(|| write(&path, &columns, batches))
+                        .transpose()
+                })
+                .await
+            }
+            Direction::Read { expected, grant } => {
+                let (sender, mut batches) = mpsc::channel(2);
+                let summary = expected.clone();
+                let reading = aside(move || read(&path, &columns, &summary, &sender));
+                let writing = async move {
+                    let mut writer =
+                        BulkWriter::new(worker.host().clone(), worker.council().clone(), grant, BUFFER_BYTES);
+                    while let Some(batch) = batches.recv().await {
+                        writer.write(BulkAction::Insert, batch).await?;
+                    }
+                    writer.finish().await
+                };
+                let (read, written) = tokio::join!(reading, writing);
+                match (written.map_err(database_error)?, read?) {
+                    (rows, ()) if rows == expected.rows => Ok(Some(expected)),
+                    (rows, ()) => {
+                        Err(database_error(format!("{rows} of a file's {} rows arrived", expected.rows)))
+                    }
+                }
+            }
+        }
+    }
+}
+
+fn unreadable(error: TransactionError) -> BackupError {
+    match error.try_other_copy() || error.sqlstate() == "58000" {
+        true => BackupError::Unavailable(error.to_string()),
+        false => database_error(error),
+    }
+}
+
+fn write(
+    path: &Path,
+    columns: &Columns,
+    batches: impl Iterator<Item = Result<RecordBatch>>,
+) -> Result<Summary> {
+    let properties = WriterProperties::builder().set_compression(Compression::ZSTD(ZstdLevel::default()));
+    let options =
+        ArrowWriterOptions::new().with_properties(properties.build()).with_skip_arrow_metadata(true);
+    let (file, schema) = (File::create_new(path).at(path)?, columns.schema());
+    let mut writer = ArrowWriter::try_new_with_options(&file, schema.clone(), options).at(path)?;
+    let mut rows = 0;
+    for batch in batches {
+        let batch = batch?;
+        let arrays = batch.columns().iter().zip(schema.fields());
+        let arrays = arrays.map(|(array, field)| convert(array, field.data_type()).at(path));
+        writer
+            .write(&RecordBatch::try_new(schema.clone(), arrays.collect::<Result<_>>()?).at(path)?)
+            .at(path)?;
+        if writer.memory_size() > BUFFER_BYTES {
+            writer.flush().at(path)?;
+            // A backup that has ended or failed takes its unfinished files away, which is the word to stop.
+            std::fs::metadata(path).at(path)?;
+        }
+        rows += batch.num_rows() as u64;
+    }
+    writer.close().at(path)?;
+    file.sync_all().at(path)?;
+    Summary::of(path, rows)
+}
+
+/// Nothing is decoded until the whole file has matched its checksum.
+fn read(path: &Path, columns: &Columns, expected: &Summary, rows: &mpsc::Sender<RecordBatch>) -> Result<()> {
+    if Summary::of(path, expected.rows)? != *expected {
+        return Err(damaged(path, "does not match its checksum"));
+    }
+    let options = ArrowReaderOptions::new().with_schema(columns.schema());
+    let reader = ParquetRecordBatchReaderBuilder::try_new_with_options(File::open(path).at(path)?, options);
+    for batch in reader.at(path)?.with_batch_size(BATCH_ROWS).build().at(path)? {
+        let whole = batch.and_then(|batch| columns.whole_rows(&batch)).at(path)?;
+        if rows.blocking_send(whole).is_err() {
+            break;
+        }
+    }
+    Ok(())
+}
+
+impl Columns {
+    pub fn of(table: &NamedTable) -> Columns {
+        // Parquet cannot count the rows of a table with no columns, so that one keeps its row ids.
+        let saved = table.columns.iter().enumerate().filter(|(_, it)| !it.hidden || table.columns.len() == 1);
+        Columns { table: table.shape.clone(), saved: saved.map(|(at, it)| (at, it.name.clone())).collect() }
+    }
+
+    fn schema(&self) -> SchemaRef {
+        let field = |(position, name): &(usize, String)| {
+            let stored = match self.table.columns[*position].column_type {
+                ColumnType::Interval => DataType::Struct(interval_parts()),
+                // Parquet allows no scale below zero or beyond the precision.
+                ColumnType::Numeric { precision, scale } if !(0..=precision as i8).contains(&scale) => {
+                    DataType::Decimal128(38, scale.max(0))
+                }
+                other => other.arrow(),
+            };
+            Field::new(name, stored, true)
+        };
+        Arc::new(Schema::new(self.saved.iter().map(field).collect::<Fields>()))
+    }
+
+    fn whole_rows(&self, batch: &RecordBatch) -> std::result::Result<RecordBatch, ArrowError> {
+        let arrays = self.table.columns.iter().enumerate().map(|(position, column)| {
+            match self.saved.iter().position(|(saved, _)| *saved == position) {
+                Some(index) => convert(batch.column(index), &column.column_type.arrow()),
+                None => Ok(understudy_query::row_ids(batch.num_rows())),
+            }
+        });
+        RecordBatch::try_new(self.table.schema(), arrays.collect::<std::result::Result<_, _>>()?)
+    }
+}
+
+fn interval_parts() -> Fields {
+    let parts = [("months", DataType::Int32), ("days", DataType::Int32), ("nanoseconds", DataType::Int64)];
+    parts.into_iter().map(|(name, data_type)| Field::new(name, data_type, true)).collect()
+}
+
+fn convert(array: &ArrayRef, to: &DataType) -> std::result::Result<ArrayRef, ArrowError> {
+    if let Some(intervals) = array.as_primitive_opt::<IntervalMonthDayNanoType>() {
+        let parts: Vec<ArrayRef> = vec![
+            Arc::new(intervals.unary::<_, Int32Type>(|interval| interval.months)),
+            Arc::new(intervals.unary::<_, Int32Type>(|interval| interval.days)),
+            Arc::new(intervals.unary::<_, Int64Type>(|interval| interval.nanoseconds)),
+        ];
+        Ok(Arc::new(StructArray::try_new(interval_parts(), parts, array.nulls().cloned())?))
+    } else if let Some(parts) = array.as_struct_opt() {
+        let [months, days] = [0, 1].map(|part| parts.column(part).as_primitive::<Int32Type>());
+        let nanoseconds = parts.column(2).as_primitive::<Int64Type>();
+        let interval =
+            |row| IntervalMonthDayNano::new(months.value(row), days.value(row), nanoseconds.value(row));
+        Ok(Arc::new(IntervalMonthDayNanoArray::new(
+            (0..array.len()).map(interval).collect(),
+            array.nulls().cloned(),
+        )))
+    } else {
+        cast(array, to)
+    }
+}

@@ -1,0 +1,131 @@
+//! Backup and restore.
+//!
+//! ```text
+//! manifest.json                          the catalog, and every file with its size and SHA-256
+//! tables/SCHEMA.TABLE/slice-N.parquet    one slice's rows of one table
+//! ```
+//!
+//! A gateway holds the transaction and hands out the work, and the workers read and write the files, so every
+//! machine must see the backup at the same path. The manifest is written last: a directory without one is not a
+//! backup. A restore is one transaction, so it leaves everything or nothing.
+
+mod files;
+mod manifest;
+mod restoring;
+mod saving;
+
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use understudy_sql::Database;
+
+pub use files::{FileTask, FileWork};
+pub use manifest::Summary;
+
+/// A job stops when the command that started it has not asked how it is going for this long.
+const ABANDONED_AFTER: Duration = Duration::from_secs(15);
+
+#[derive(Clone, Debug, Serialize, Deserialize, thiserror::Error)]
+pub enum BackupError {
+    #[error("{} is not empty", .0.display())]
+    Occupied(PathBuf),
+    #[error("{} holds no complete backup: it has no manifest", .0.display())]
+    Incomplete(PathBuf),
+    #[error("the backup is damaged: {} {flaw}", path.display())]
+    Damaged { path: PathBuf, flaw: String },
+    #[error("the backup has format {0}, and this version reads only format {expected}", expected = manifest::FORMAT)]
+    Format(u32),
+    #[error("cannot use {}: {reason} (every machine must see the backup at the same path)", path.display())]
+    File { path: PathBuf, reason: String },
+    #[error("{0}")]
+    Unavailable(String),
+    #[error("{0}")]
+    Database(String),
+    #[error("this gateway is already running a backup or a restore")]
+    Busy,
+    #[error("the command stopped asking for progress")]
+    Abandoned,
+}
+
+type Result<T> = std::result::Result<T, BackupError>;
+
+fn database_error(error: impl std::fmt::Display) -> BackupError {
+    BackupError::Database(error.to_string())
+}
+
+trait At<T> {
+    fn at(self, path: &Path) -> Result<T>;
+}
+
+impl<T, E: std::fmt::Display> At<T> for std::result::Result<T, E> {
+    fn at(self, path: &Path) -> Result<T> {
+        self.map_err(|error| BackupError::File { path: path.to_owned(), reason: error.to_string() })
+    }
+}
+
+/// Files may be on a slow or hung mount, which must hold up no thread that anything else needs.
+async fn aside<T: Send + 'static>(work: impl FnOnce() -> Result<T> + Send + 'static) -> Result<T> {
+    tokio::task::spawn_blocking(work).await.map_err(database_error)?
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Job {
+    Backup(PathBuf),
+    Restore(PathBuf),
+}
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Progress {
+    pub tables: usize,
+    pub files: u64,
+    pub total_files: u64,
+    pub rows: u64,
+    pub bytes: u64,
+}
+
+/// Runs one job at a time on a gateway.
+#[derive(Default)]
+pub struct Jobs {
+    turn: tokio::sync::Mutex<()>,
+    progress: Mutex<Progress>,
+    last_asked: Mutex<Option<Instant>>,
+}
+
+impl Jobs {
+    pub async fn run(&self, database: &Database, job: Job) -> Result<Progress> {
+        let _turn = self.turn.try_lock().map_err(|_| BackupError::Busy)?;
+        (*self.progress.lock(), *self.last_asked.lock()) = (Progress::default(), Some(Instant::now()));
+        let abandoned = async {
+            while self.last_asked.lock().is_some_and(|asked| asked.elapsed() < ABANDONED_AFTER) {
+                tokio::time::sleep(Duration::from_secs(1)).await;
+            }
+        };
+        let work = async {
+            match &job {
+                Job::Backup(to) => saving::run(database, to, &self.progress).await,
+                Job::Restore(from) => restoring::run(database, from, &self.progress).await,
+            }
+        };
+        let outcome = tokio::select! {
+            outcome = work => outcome.map(|()| self.progress()),
+            () = abandoned => Err(BackupError::Abandoned),
+        };
+        tracing::info!(?job, ?outcome, "a job ended");
+        outcome
+    }
+
+    pub fn progress(&self) -> Progress {
+        *self.last_asked.lock() = Some(Instant::now());
+        *self.progress.lock()
+    }
+}
+
+impl Progress {
+    fn count(&mut self, file: Option<&Summary>) {
+        self.files += 1;
+        self.rows += file.map_or(0, |file| file.rows);
+        self.bytes += file.map_or(0, |file| file.bytes);
+    }
+}

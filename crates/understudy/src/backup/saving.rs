@@ -1,0 +1,132 @@
+//! A backup, as its gateway runs it.
+//!
+//! Either copy of a slice can write its file, so a dead worker costs only time. A worker writes under a name of its
+//! own in `unfinished/`, and the gateway moves the file into place: one that was given up on can finish late and
+//! disturb nothing.
+
+use std::fs::{self, File};
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use futures::future::try_join_all;
+use parking_lot::Mutex;
+use understudy_placement::SliceId;
+use understudy_sql::{Database, NamedTable, Tables};
+use understudy_transaction::ReadView;
+
+use super::files::{Columns, Direction};
+use super::manifest::{Manifest, SavedTable, Summary};
+use super::{At, BackupError, FileTask, Progress, Result, aside, database_error};
+use crate::admin;
+
+/// With the pause, about as long as a statement waits for a failover.
+const ATTEMPTS: usize = 20;
+const PAUSE: Duration = Duration::from_millis(500);
+
+pub async fn run(database: &Database, to: &Path, progress: &Mutex<Progress>) -> Result<()> {
+    let (image, Tables { mut transaction, tables }) =
+        database.begin_backup().await.map_err(database_error)?;
+    let view = transaction.view(&[]).await.map_err(database_error)?;
+    let (mut manifest, layout) = (Manifest::new(image), database.council().map().layout.clone());
+    let total_files = (tables.len() * layout.slices().len()) as u64;
+    *progress.lock() = Progress { tables: tables.len(), total_files, ..Progress::default() };
+
+    let root = to.to_owned();
+    let unfinished = aside(move || Unfinished::create(&root)).await?;
+    for table in &tables {
+        let directory =
+            Path::new("tables").join(format!("{}.{}", escape(&table.schema), escape(&table.name)));
+        let save = async |slice: SliceId| {
+            let saved = save_slice(database, table, slice, view, &unfinished.0).await?;
+            progress.lock().count(saved.as_ref().map(|(_, summary)| summary));
+            let name = directory.join(format!("slice-{}.parquet", slice.0));
+            Ok::<_, BackupError>(saved.map(|(written, summary)| (written, name, summary)))
+        };
+        let saved = try_join_all(layout.slices().iter().map(|slice| save(slice.id))).await?;
+        let root = to.to_owned();
+        let files = aside(move || move_into_place(&root, &directory, saved.into_iter().flatten())).await?;
+        manifest.tables.push(SavedTable { schema: table.schema.clone(), name: table.name.clone(), files });
+    }
+    let root = to.to_owned();
+    aside(move || {
+        drop(unfinished);
+        sync(&root.join("tables"))?;
+        root.parent().map_or(Ok(()), sync)?;
+        manifest.write(&root)
+    })
+    .await
+}
+
+async fn save_slice(
+    database: &Database,
+    table: &NamedTable,
+    slice: SliceId,
+    view: ReadView,
+    directory: &Path,
+) -> Result<Option<(PathBuf, Summary)>> {
+    let (host, council) = (database.host(), database.council());
+    let mut attempt = 0;
+    loop {
+        let roles = *council.map().roles(slice);
+        let worker = roles.standby.filter(|_| attempt % 2 == 1).unwrap_or(roles.acting).worker;
+        let path = directory.join(format!("{:016x}", host.random()));
+        // Even an empty table gets one file, which shows its columns.
+        let direction = Direction::Write { slice, epoch: roles.epoch, view, even_if_empty: slice.0 == 0 };
+        let task = FileTask { path: path.clone(), columns: Columns::of(table), direction };
+        attempt += 1;
+        match admin::work_on_file(host, worker, task).await {
+            Err(BackupError::Unavailable(_)) if attempt < ATTEMPTS => tokio::time::sleep(PAUSE).await,
+            saved => return Ok(saved?.map(|summary| (path, summary))),
+        }
+        council.refresh_map().await.map_err(database_error)?;
+    }
+}
+
+fn move_into_place(
+    root: &Path,
+    directory: &Path,
+    saved: impl Iterator<Item = (PathBuf, PathBuf, Summary)>,
+) -> Result<Vec<(PathBuf, Summary)>> {
+    let (directory, mut files) = (root.join(directory), Vec::new());
+    fs::create_dir(&directory).at(&directory)?;
+    for (written, name, summary) in saved {
+        fs::rename(&written, root.join(&name)).at(&written)?;
+        files.push((name, summary));
+    }
+    sync(&directory).map(|()| files)
+}
+
+fn sync(directory: &Path) -> Result<()> {
+    File::open(directory).and_then(|directory| directory.sync_all()).at(directory)
+}
+
+/// A name may hold any character, and must stay one harmless part of a path.
+fn escape(name: &str) -> String {
+    let escaped = |character: char| match character.is_alphanumeric() || character == '_' {
+        true => character.to_string(),
+        false => character.to_string().bytes().map(|byte| format!("%{byte:02X}")).collect(),
+    };
+    name.chars().map(escaped).collect()
+}
+
+/// Removed with all that is in it, however the backup ends.
+struct Unfinished(PathBuf);
+
+impl Unfinished {
+    fn create(root: &Path) -> Result<Unfinished> {
+        if fs::create_dir_all(root).and_then(|()| fs::read_dir(root)).at(root)?.next().is_some() {
+            return Err(BackupError::Occupied(root.to_owned()));
+        }
+        let unfinished = root.join("unfinished");
+        fs::create_dir(root.join("tables")).and_then(|()| fs::create_dir(&unfinished)).at(root)?;
+        Ok(Unfinished(unfinished))
+    }
+}
+
+impl Drop for Unfinished {
+    fn drop(&mut self) {
+        if let Err(error) = fs::remove_dir_all(&self.0) {
+            tracing::warn!(%error, path = %self.0.display(), "unfinished files are left in a backup");
+        }
+    }
+}

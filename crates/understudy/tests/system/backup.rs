@@ -1,0 +1,128 @@
+//! Backup and restore.
+
+use std::path::Path;
+use std::process::Command;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use nix::sys::signal::Signal;
+use tempfile::TempDir;
+
+use crate::support::{System, fail, refusal, repository, rows, succeed};
+
+const SHOP: &str = "
+    CREATE SCHEMA shop;
+    CREATE TABLE shop.account (id int PRIMARY KEY, balance numeric(12,2) CHECK (balance >= 0));
+    INSERT INTO shop.account SELECT n, 100 FROM generate_series(1, 20000) n;
+    CREATE TABLE \"odd/../name\" (flag boolean, small smallint, ratio float8, note text, raw bytea, day date,
+        moment time, local timestamp, instant timestamptz, span interval, gone int);
+    INSERT INTO \"odd/../name\" VALUES (true, 1, 'NaN', 'crème', '\\x00ff', '2024-02-29', '12:34:56.789012',
+        '2024-02-29 01:02:03', '2024-02-29 01:02:03+02', '1 mon -2 days 00:00:00.000003', 1);
+    INSERT INTO \"odd/../name\" (gone) VALUES (2), (3);
+    ALTER TABLE \"odd/../name\" DROP COLUMN gone, ADD COLUMN later int DEFAULT 7;
+    CREATE TABLE empty (id bigint PRIMARY KEY);
+    CREATE VIEW total AS SELECT count(*), sum(balance) FROM shop.account";
+const ODD_ROWS: &str = "SELECT * FROM \"odd/../name\" ORDER BY flag";
+
+fn backup(system: &System, to: &Path) -> Command {
+    let mut command = system.command("backup");
+    command.arg("--to").arg(to);
+    command
+}
+
+fn restore(system: &System, from: &Path) -> Command {
+    let mut command = system.command("restore");
+    command.arg("--from").arg(from);
+    command
+}
+
+async fn succeed_aside(mut command: Command) -> String {
+    tokio::task::spawn_blocking(move || succeed(&mut command)).await.unwrap()
+}
+
+#[tokio::test]
+async fn a_backup_under_load_and_faults_restores_into_a_system_of_another_size() {
+    let (old, new, saved) = (System::start(&[]), System::start(&["--workers", "3"]), TempDir::new().unwrap());
+    let client = old.connect().await;
+    rows(&client, SHOP).await;
+    rows(&client, "CREATE TEMP TABLE scratch AS SELECT 1 AS one").await;
+    let uncommitted = old.connect().await;
+    rows(&uncommitted, "BEGIN; INSERT INTO empty VALUES (1)").await;
+
+    let done = AtomicBool::new(false);
+    let transfers = async {
+        for from in (1..10_000).take_while(|_| !done.load(Ordering::Relaxed)) {
+            let change =
+                |id, by| format!("UPDATE shop.account SET balance = balance + {by} WHERE id = {id};");
+            rows(&client, &(change(from, -1) + &change(from + 10_000, 1))).await;
+        }
+    };
+    let saving = async {
+        old.kill("worker-1");
+        old.signal("worker-6", Signal::SIGSTOP);
+        let report = succeed_aside(backup(&old, saved.path())).await;
+        done.store(true, Ordering::Relaxed);
+        assert!(report.contains("3 tables (20,003 rows"), "{report}");
+    };
+    tokio::join!(transfers, saving);
+    assert!(fail(&mut backup(&old, saved.path())).contains("not empty"));
+
+    let restored = new.connect().await;
+    rows(&restored, "CREATE TABLE dropped (id int); DROP TABLE dropped").await;
+    new.signal("worker-2", Signal::SIGSTOP);
+    succeed(&mut restore(&new, saved.path()));
+    new.signal("worker-2", Signal::SIGCONT);
+    rows(&restored, "CREATE TABLE a (id int); CREATE TABLE b (id int); CREATE VIEW c AS SELECT 1").await;
+    assert_eq!(rows(&restored, "SELECT * FROM total").await, ["20000 2000000.00"]);
+    assert_eq!(rows(&restored, ODD_ROWS).await, rows(&client, ODD_ROWS).await);
+    assert_eq!(rows(&restored, "SELECT count(*) FROM empty").await, ["0"]);
+    assert_eq!(refusal(&restored, "INSERT INTO shop.account VALUES (77, 1)").await.0, "23505");
+    assert_eq!(refusal(&restored, "INSERT INTO shop.account VALUES (0, -1)").await.0, "23514");
+    assert!(fail(&mut restore(&new, saved.path())).contains("not empty"));
+    new.wait_until_serving();
+    new.check();
+
+    let mut python = Command::new(repository().join("target/clients/bin/python"));
+    succeed(python.arg(repository().join("tests/clients/read_backup.py")).arg(saved.path()));
+}
+
+#[tokio::test]
+async fn an_incomplete_or_damaged_backup_leaves_nothing() {
+    let (system, saved) = (System::start(&["--workers", "4"]), TempDir::new().unwrap());
+    let client = system.connect().await;
+    rows(&client, SHOP).await;
+    succeed(&mut backup(&system, saved.path()));
+    rows(&client, "DROP SCHEMA shop CASCADE; DROP TABLE empty, \"odd/../name\"").await;
+
+    type Harm = fn(Vec<u8>) -> Option<Vec<u8>>;
+    let flip: Harm = |mut bytes| {
+        let middle = bytes.len() / 2;
+        bytes[middle] ^= 1;
+        Some(bytes)
+    };
+    let file = "tables/shop.account/slice-7.parquet";
+    let harms: [(&str, Harm, &str); 6] = [
+        (file, flip, "does not match its checksum"),
+        (file, |bytes| Some(bytes[1..].to_vec()), "has the wrong size"),
+        (file, |_| None, "is missing"),
+        ("manifest.json", flip, "damaged"),
+        (
+            "manifest.json",
+            |bytes| Some(String::from_utf8(bytes).ok()?.replacen(": 1", ": 9", 1).into()),
+            "format 9",
+        ),
+        ("manifest.json", |_| None, "no complete backup"),
+    ];
+    for (name, harm, expected) in harms {
+        let path = saved.path().join(name);
+        let whole = std::fs::read(&path).unwrap();
+        harm(whole.clone())
+            .map_or_else(|| std::fs::remove_file(&path), |bytes| std::fs::write(&path, bytes))
+            .unwrap();
+        let complaint = fail(&mut restore(&system, saved.path()));
+        assert!(complaint.contains(expected), "{complaint}");
+        assert_eq!(refusal(&client, "SELECT * FROM empty").await.0, "42P01");
+        std::fs::write(&path, whole).unwrap();
+    }
+    succeed(&mut restore(&system, saved.path()));
+    assert_eq!(rows(&client, "SELECT * FROM total").await, ["20000 2000000.00"]);
+}
