@@ -31,7 +31,7 @@ public class WithJdbc {
         expect("public", database.getConnection().getSchema());
         expect(63, database.getMaxColumnNameLength());
         expect(List.of("stock TABLE", "cheap VIEW"),
-            rows(database.getTables(null, null, "%", new String[] {"TABLE", "VIEW"}), "TABLE_NAME", "TABLE_TYPE"));
+            rows(database.getTables(null, "public", "%", new String[] {"TABLE", "VIEW"}), "TABLE_NAME", "TABLE_TYPE"));
         expect(
             List.of("store int4 10 NO null", "sku int8 19 NO null", "name varchar 40 NO null",
                 "price numeric 12 YES null", "counted date 13 YES null", "seen timestamp 29 YES null",

@@ -57,6 +57,8 @@ pub enum Kind {
         query: String,
         uses: Vec<Oid>,
     },
+    /// A system table outside `pg_catalog`, so that tools do not take it for one of the user's tables.
+    SystemView,
     /// Of a primary key. `columns` are the table's column numbers.
     Index {
         table: Oid,
@@ -105,6 +107,10 @@ impl Schema {
 impl Relation {
     pub fn is_table(&self) -> bool {
         matches!(self.kind, Kind::Table)
+    }
+
+    pub fn is_view(&self) -> bool {
+        matches!(self.kind, Kind::View { .. } | Kind::SystemView)
     }
 
     pub fn is_index(&self) -> bool {

@@ -113,7 +113,7 @@ impl Inventory {
             oid,
             schema: schema.to_owned(),
             name: name.to_owned(),
-            kind: Kind::Table,
+            kind: if schema == "pg_catalog" { Kind::Table } else { Kind::SystemView },
             columns: table
                 .columns()
                 .iter()

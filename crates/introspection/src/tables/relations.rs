@@ -49,12 +49,12 @@ fn classes() -> Arc<dyn SystemTable> {
         .column("relowner", Oid, |class| class.owner.oid)
         .column("relkind", Letter, |class| match class.kind {
             Kind::Table => "r",
-            Kind::View { .. } => "v",
+            Kind::View { .. } | Kind::SystemView => "v",
             Kind::Index { .. } => "i",
         })
         .column("relam", Oid, |class| match class.kind {
             Kind::Table => TABLE_METHOD,
-            Kind::View { .. } => 0,
+            Kind::View { .. } | Kind::SystemView => 0,
             Kind::Index { .. } => INDEX_METHOD,
         })
         .column("relpersistence", Letter, |class| if class.is_temporary() { "t" } else { "p" })

@@ -24,7 +24,7 @@ fn all_tables() -> Arc<dyn SystemTable> {
 }
 
 fn views() -> Arc<dyn SystemTable> {
-    Table::new("pg_views", |all| all.classes_where(|class| matches!(class.kind, Kind::View { .. })))
+    Table::new("pg_views", |all| all.classes_where(|class| class.is_view()))
         .column("schemaname", Name, |view| view.schema.clone())
         .column("viewname", Name, |view| view.name.clone())
         .column("viewowner", Name, |view| view.owner.name.clone())
