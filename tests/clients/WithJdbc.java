@@ -29,6 +29,7 @@ public class WithJdbc {
         expect(true, rows(database.getCatalogs(), "TABLE_CAT").contains(database.getConnection().getCatalog()));
         expect(true, rows(database.getTypeInfo(), "TYPE_NAME").contains("timestamptz"));
         expect("public", database.getConnection().getSchema());
+        expect(true, database.getSQLKeywords().contains("ilike"));
         expect(63, database.getMaxColumnNameLength());
         expect(List.of("stock TABLE", "cheap VIEW"),
             rows(database.getTables(null, "public", "%", new String[] {"TABLE", "VIEW"}), "TABLE_NAME", "TABLE_TYPE"));

@@ -32,7 +32,9 @@ with psycopg.connect(sys.argv[1], autocommit=True) as connection, tempfile.Tempo
     dbt("build")
     assert amounts("product_total") == [10, 35]
     assert amounts("daily_total") == [5, 10, 20]
+    assert amounts("product_history") == [5, 7.5, 10, 35]
 
     dbt("docs", "generate")
-    columns = json.loads(Path(scratch, "catalog.json").read_text())["nodes"]["model.grocery.daily_total"]["columns"]
-    assert {name: column["type"] for name, column in columns.items()} == {"sold_on": "date", "amount": "double precision"}
+    model = json.loads(Path(scratch, "catalog.json").read_text())["nodes"]["model.grocery.daily_total"]
+    assert model["metadata"]["comment"] == "Each day's takings"
+    assert [column["type"] for column in model["columns"].values()] == ["date", "double precision"]

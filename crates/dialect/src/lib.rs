@@ -19,7 +19,7 @@ pub use datafusion::sql::sqlparser::ast;
 pub use error::{Result, SqlError, SqlState};
 pub use functions::quote_identifier;
 pub use optimizer::install;
-pub use parse::{Tokens, identifier, name_parts, parse_expression, parse_name, parse_query};
+pub use parse::{Tokens, identifier, name_parts, parse_expression, parse_name, parse_query, reserved_words};
 pub use plan::{
     Catalog, ForeignFunction, PlannedQuery, Planner, Relation, RelationColumn, ResultColumn, Typed,
     assign_value, assignment_cast, column_name,

@@ -52,6 +52,8 @@ const DEFINITIONS: &[Definition] = &[
         Some(tables::UTF8) => answer("UTF8"),
         _ => Err(SqlError::unsupported("an encoding other than UTF8")),
     }),
+    Definition("getdatabaseencoding pg_client_encoding", &[], 0, Name, |_, _| answer("UTF8")),
+    Definition("pg_tablespace_location", &[OID], 0, Text, |_, _| answer("")),
     Definition("obj_description", &[OID, Name], 1, Text, |all, it| answer(object_comment(all, it))),
     Definition("col_description", &[OID, Int4], 0, Text, |all, it| {
         answer(all.class(it).and_then(|class| class.column(it.oid(1) as usize)?.comment.clone()))
@@ -80,12 +82,12 @@ const DEFINITIONS: &[Definition] = &[
     Definition("pg_table_size pg_relation_size pg_total_relation_size pg_indexes_size", &[RegClass], 0, Int8, nothing),
     Definition("pg_database_size", &[Name], 0, Int8, nothing),
     // No object of these kinds exists.
-    Definition("pg_function_is_visible", &[OID], 0, Bool, nothing),
+    Definition("pg_function_is_visible pg_statistics_obj_is_visible", &[OID], 0, Bool, nothing),
     Definition("pg_get_serial_sequence", &[Text, Text], 0, Text, nothing),
     Definition("shobj_description", &[OID, Name], 0, Text, nothing),
     Definition(
         "pg_get_function_result pg_get_function_arguments pg_get_function_identity_arguments pg_get_functiondef \
-         pg_get_triggerdef pg_get_partkeydef pg_get_statisticsobjdef_columns",
+         pg_get_function_sqlbody pg_get_triggerdef pg_get_partkeydef pg_get_statisticsobjdef_columns",
         &[OID, Bool], 1, Text, nothing,
     ),
     // Nor can an advisory lock be held.

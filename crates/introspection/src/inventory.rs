@@ -105,6 +105,11 @@ impl Inventory {
         Some(Source { table: table.clone(), inventory: self.clone() }.into_relation())
     }
 
+    /// What `pg_get_keywords()` gives.
+    pub fn keywords(self: &Arc<Self>) -> dialect::Relation {
+        Source { table: tables::keywords(), inventory: self.clone() }.into_relation()
+    }
+
     fn add_system_table(&mut self, table: &dyn SystemTable) {
         let (schema, name) = table.name();
         let known = WELL_KNOWN_TABLES.iter().find(|known| known.1 == name);

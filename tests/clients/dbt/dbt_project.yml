@@ -2,3 +2,5 @@ name: grocery
 profile: grocery
 flags:
   send_anonymous_usage_stats: false
+models:
+  +persist_docs: {relation: true, columns: true}

@@ -181,7 +181,7 @@ fn split_part<'t>(text: &'t str, delimiter: &str, field: i32) -> Result<&'t str>
 pub fn quote_identifier(name: &str) -> String {
     let plain = name.starts_with(|c| matches!(c, 'a'..='z' | '_'))
         && name.chars().all(|c| matches!(c, 'a'..='z' | '0'..='9' | '_'))
-        && !crate::parse::is_reserved(name);
+        && !crate::reserved_words().any(|reserved| reserved == name);
     if plain { name.to_owned() } else { format!("\"{}\"", name.replace('"', "\"\"")) }
 }
 

@@ -42,15 +42,15 @@ fn whole<T: ast::VisitMut>(sql: &str, step: fn(&mut Parser<'static>) -> Result<T
     })
 }
 
-/// Whether a word in lower case must be quoted to serve as a name.
-pub(crate) fn is_reserved(word: &str) -> bool {
+/// The words that must be quoted to serve as names.
+pub fn reserved_words() -> impl Iterator<Item = &'static str> {
     const RESERVED: &str = "all analyse analyze and any array as asc asymmetric both case cast check collate column \
         constraint create cross current_catalog current_date current_role current_schema current_time current_timestamp \
         current_user default deferrable desc distinct do else end except false fetch for foreign from full grant group \
         having ilike in initially inner intersect into is join lateral leading left like limit localtime localtimestamp \
         natural not null offset on only or order outer placing primary references returning right select session_user \
         similar some symmetric table then to trailing true union unique user using variadic when where window with";
-    RESERVED.split(' ').any(|reserved| reserved == word)
+    RESERVED.split(' ')
 }
 
 /// An identifier as the catalog knows it: in lower case unless quoted.

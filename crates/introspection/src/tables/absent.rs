@@ -8,8 +8,18 @@ use crate::Table;
 /// Each table's columns, in groups of one type.
 const ABSENT: &[(&str, &str)] = &[
     ("pg_auth_members", "oid: roleid member grantor; bool: admin_option"),
+    ("pg_db_role_setting", "oid: setdatabase setrole; text[]: setconfig"),
+    ("pg_default_acl", "oid: oid defaclrole defaclnamespace; \"char\": defaclobjtype; text[]: defaclacl"),
     ("pg_enum", "oid: oid enumtypid; float4: enumsortorder; name: enumlabel"),
+    (
+        "pg_event_trigger",
+        "oid: oid evtowner evtfoid; name: evtname evtevent; \"char\": evtenabled; text[]: evttags",
+    ),
     ("pg_extension", "oid: oid extowner extnamespace; name: extname; bool: extrelocatable; text: extversion"),
+    (
+        "pg_foreign_data_wrapper",
+        "oid: oid fdwowner fdwhandler fdwvalidator; name: fdwname; text[]: fdwacl fdwoptions",
+    ),
     (
         "pg_foreign_server",
         "oid: oid srvowner srvfdw; name: srvname; text: srvtype srvversion; text[]: srvacl srvoptions",

@@ -9,7 +9,7 @@ mod views;
 
 use std::sync::{Arc, LazyLock};
 
-pub use server::UTF8;
+pub use server::{UTF8, keywords};
 pub use types::COLLATIONS;
 
 use crate::inventory::Class;

@@ -86,3 +86,11 @@ fn settings() -> Arc<dyn SystemTable> {
         .null("unit category short_desc extra_desc context vartype source min_val max_val", Text)
         .finish()
 }
+
+pub fn keywords() -> Arc<dyn SystemTable> {
+    Table::new("pg_get_keywords", |_| understudy_dialect::reserved_words().collect())
+        .column("word", Text, |word| *word)
+        .fixed("catcode", Letter, "R")
+        .fixed("catdesc", Text, "reserved")
+        .finish()
+}

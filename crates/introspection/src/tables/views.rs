@@ -2,14 +2,14 @@
 
 use std::sync::Arc;
 
-use understudy_dialect::SqlType::{Bool, Name, Text};
+use understudy_dialect::SqlType::{Bool, Int8, Name, Oid, Text, TimestampTz};
 
 use super::Tables;
 use crate::inventory::Class;
-use crate::{Kind, SystemTable, Table};
+use crate::{Kind, SYSTEM_SCHEMAS, SystemTable, Table};
 
 pub fn tables() -> Tables {
-    vec![all_tables(), views(), indexes()]
+    vec![all_tables(), views(), indexes(), table_statistics()]
 }
 
 fn all_tables() -> Arc<dyn SystemTable> {
@@ -46,4 +46,16 @@ fn indexes() -> Arc<dyn SystemTable> {
     .null("tablespace", Name)
     .column("indexdef", Text, |(index, table)| index.index_definition(&table.full_name()))
     .finish()
+}
+
+/// Tools join it to find row counts. None of its counters is kept, so each is null.
+fn table_statistics() -> Arc<dyn SystemTable> {
+    let is_users = |class: &Class| class.is_table() && !SYSTEM_SCHEMAS.contains(&class.schema.as_str());
+    Table::new("pg_stat_user_tables", move |all| all.classes_where(is_users))
+        .column("relid", Oid, |table| table.oid)
+        .column("schemaname", Name, |table| table.schema.clone())
+        .column("relname", Name, |table| table.name.clone())
+        .null("seq_scan idx_scan n_tup_ins n_tup_upd n_tup_del n_live_tup n_dead_tup", Int8)
+        .null("last_vacuum last_autovacuum last_analyze last_autoanalyze", TimestampTz)
+        .finish()
 }

@@ -49,7 +49,7 @@ impl Scope {
         }
     }
 
-    fn inventory(&self) -> Result<Arc<Inventory>> {
+    pub(super) fn inventory(&self) -> Result<Arc<Inventory>> {
         if let Some(inventory) = &self.notes.lock().inventory {
             return Ok(inventory.clone());
         }

@@ -263,7 +263,13 @@ impl dialect::Catalog for Scope {
         name: &[String],
         arguments: &[(ScalarValue, SqlType)],
     ) -> Result<Option<dialect::Relation>> {
-        (name == ["understudy", "locate"]).then(|| self.locate(arguments)).transpose()
+        match name.join(".").as_str() {
+            "understudy.locate" => self.locate(arguments).map(Some),
+            "pg_get_keywords" | "pg_catalog.pg_get_keywords" if arguments.is_empty() => {
+                Ok(Some(self.inventory()?.keywords()))
+            }
+            _ => Ok(None),
+        }
     }
 
     fn session_function(

@@ -130,6 +130,7 @@ impl<'t> Reader<'t> {
             Token::SingleQuotedString(text) | Token::EscapedStringLiteral(text) if sign.is_empty() => {
                 text.clone()
             }
+            Token::DollarQuotedString(text) if sign.is_empty() => text.value.clone(),
             _ => return Err(self.unexpected()),
         };
         self.tokens.parser.advance_token();

@@ -6,6 +6,7 @@ sources:
       - name: sale
 models:
   - name: daily_total
+    description: Each day's takings
     columns:
       - name: sold_on
         data_tests: [unique, not_null]
