@@ -15,24 +15,25 @@ type Graph = BTreeMap<usize, BTreeSet<usize>>;
 pub fn check(history: &[Record]) -> Result<(), Violation> {
     let mut writers = BTreeMap::new();
     for record in history {
-        for step in &record.steps {
-            if let Step::Put { table: LISTS, item } = step {
-                writers.extend(item.elements().pop().map(|element| (element, record)));
-            }
-        }
+        writers.extend(appends(record).filter_map(|item| Some((item.elements().pop()?, record))));
     }
     let mut orders: BTreeMap<i64, Vec<&str>> = BTreeMap::new();
     for record in history {
-        for (key, seen) in reads(record) {
-            // Its own appends are no evidence of what committed.
-            let is_own =
-                |element: &&str| writers.get(element).is_some_and(|writer| writer.number == record.number);
-            let seen: Vec<_> = seen.into_iter().filter(|element| !is_own(element)).collect();
+        let mut lists = reads(record);
+        // Its own appends are evidence of the order only once they have been acknowledged.
+        let is_own =
+            |element: &str| writers.get(element).is_some_and(|writer| writer.number == record.number);
+        lists.iter_mut().for_each(|(_, seen)| seen.retain(|element| !is_own(element)));
+        lists.extend(
+            appends(record).filter(|_| is_acknowledged(record)).map(|item| (item.key, item.elements())),
+        );
+        for (key, seen) in lists {
             let order = orders.entry(key).or_default();
-            if !seen.starts_with(order) && !order.starts_with(&seen) {
+            if seen.starts_with(order) {
+                *order = seen;
+            } else if !order.starts_with(&seen) {
                 return Err(Violation::WrongAnswer(format!("list {key} was both {order:?} and {seen:?}")));
             }
-            *order = seen.max(order.clone());
         }
     }
 
@@ -80,6 +81,13 @@ pub fn check(history: &[Record]) -> Result<(), Violation> {
 
 fn is_acknowledged(record: &Record) -> bool {
     matches!(record.ending, Ending::Committed(_))
+}
+
+fn appends(record: &Record) -> impl Iterator<Item = &Item> {
+    record.steps.iter().filter_map(|step| match step {
+        Step::Put { table: LISTS, item } => Some(item),
+        _ => None,
+    })
 }
 
 /// Each list that the transaction read, with what it held.
