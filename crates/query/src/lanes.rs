@@ -19,6 +19,7 @@ use nix::time::ClockId;
 use serde::{Deserialize, Serialize};
 use tokio::runtime::{Builder, Runtime};
 use tokio::sync::mpsc;
+use understudy_host::real::Priority;
 
 use crate::failure::Failure;
 
@@ -36,11 +37,11 @@ pub(crate) enum Lane {
 }
 
 impl Lane {
-    fn niceness(self) -> i32 {
+    fn priority(self) -> Priority {
         match self {
-            Lane::Quick => 0,
-            Lane::Steady => 10,
-            Lane::Heavy => 19,
+            Lane::Quick => Priority::Quick,
+            Lane::Steady => Priority::Steady,
+            Lane::Heavy => Priority::Spare,
         }
     }
 
@@ -160,7 +161,7 @@ impl Lanes {
                 .thread_stack_size(STACK_BYTES)
                 .on_thread_start(move || {
                     CURRENT.set(Some(lane));
-                    understudy_host::real::lower_priority(lane.niceness());
+                    lane.priority().adopt();
                 })
                 // Work arrives from other threads, and must not wait while long work takes turn after turn.
                 .global_queue_interval(1)

@@ -3,7 +3,8 @@
 use tokio::net::TcpListener;
 use tracing_subscriber::EnvFilter;
 use understudy_gateway::{Access, Gateway};
-use understudy_host::{Host, real};
+use understudy_host::Host;
+use understudy_host::real::{self, Priority};
 use understudy_placement::NodeId;
 use understudy_sql::Database;
 use understudy_worker::Worker;
@@ -30,6 +31,7 @@ pub fn run(system: &System, node: NodeId) -> Result<()> {
         .init();
 
     // These threads carry heartbeats, replication and commits. Queries and compaction have their own.
+    Priority::Protocol.adopt();
     let mut runtime = tokio::runtime::Builder::new_multi_thread();
     match node {
         NodeId::Gateway(_) => {

@@ -5,6 +5,7 @@ mod directory;
 mod frame;
 mod listener;
 mod network;
+mod priority;
 mod threads;
 
 use std::io;
@@ -15,7 +16,7 @@ use tokio::net::TcpListener;
 use understudy_placement::NodeId;
 
 pub use network::{Peers, Tls};
-pub use threads::lower_priority;
+pub use priority::Priority;
 
 use crate::Host;
 use directory::Directory;

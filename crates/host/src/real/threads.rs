@@ -7,11 +7,8 @@ use futures::future::BoxFuture;
 use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::task::AbortHandle;
 
-use super::OpenError;
+use super::{OpenError, Priority};
 use crate::Tasks;
-
-/// Below commits and short queries, but not so low that flushes starve behind long ones.
-const COMPUTE_NICENESS: i32 = 8;
 
 pub struct Threads {
     protocol: Handle,
@@ -24,7 +21,7 @@ impl Threads {
         let compute = Builder::new_current_thread()
             .max_blocking_threads(std::thread::available_parallelism().map_or(2, |cores| cores.get().max(2)))
             .thread_name("compute")
-            .on_thread_start(|| lower_priority(COMPUTE_NICENESS))
+            .on_thread_start(|| Priority::Compute.adopt())
             .build()
             .map_err(OpenError::Threads)?;
         Ok(Threads { protocol: Handle::current(), compute: Some(compute) })
@@ -63,12 +60,4 @@ impl Drop for Threads {
             compute.shutdown_background();
         }
     }
-}
-
-/// Lets the operating system prefer other threads to this one. `niceness` runs from 0 to 19.
-#[allow(unsafe_code)]
-pub fn lower_priority(niceness: i32) {
-    // SAFETY: the call takes only integers. On Linux, process 0 means the calling thread alone. Failure
-    // leaves the priority as it was, which costs only time.
-    unsafe { libc::setpriority(libc::PRIO_PROCESS, 0, niceness) };
 }

@@ -1,0 +1,49 @@
+//! How each kind of thread asks Linux to schedule it.
+//!
+//! A commit passes through some twenty threads, and a dashboard through a few on every worker, each for
+//! microseconds. What they need is to run the moment that they wake, and niceness alone does not give that: it
+//! sets shares, and a woken thread still waits for the running one's time slice to end. Since Linux 6.12 a thread
+//! that asks for shorter slices than the running one preempts it. Older kernels ignore the request.
+
+use std::time::Duration;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Priority {
+    /// Heartbeats, replication and commits.
+    Protocol,
+    /// Queries, for their first few milliseconds.
+    Quick,
+    /// Flushes and bulk writes, which must not starve behind long queries.
+    Compute,
+    Steady,
+    /// Only cores that nothing else wants.
+    Spare,
+}
+
+impl Priority {
+    /// Applies to the calling thread, and to any that it starts. A thread can never raise its priority again.
+    #[allow(unsafe_code)]
+    pub fn adopt(self) {
+        let default_slice = Duration::ZERO;
+        let (policy, niceness, slice) = match self {
+            Priority::Protocol => (libc::SCHED_OTHER, 0, Duration::from_micros(100)),
+            Priority::Quick => (libc::SCHED_OTHER, 0, Duration::from_micros(700)),
+            Priority::Compute => (libc::SCHED_BATCH, 8, default_slice),
+            Priority::Steady => (libc::SCHED_BATCH, 10, default_slice),
+            Priority::Spare => (libc::SCHED_IDLE, 19, default_slice),
+        };
+        let attributes = libc::sched_attr {
+            size: size_of::<libc::sched_attr>() as u32,
+            sched_policy: policy as u32,
+            sched_flags: 0,
+            sched_nice: niceness,
+            sched_priority: 0,
+            sched_runtime: slice.as_nanos() as u64,
+            sched_deadline: 0,
+            sched_period: 0,
+        };
+        // SAFETY: the kernel only reads `attributes`, whose size it is told. Thread 0 is the caller. A failure
+        // leaves the scheduling as it was, which costs only time.
+        unsafe { libc::syscall(libc::SYS_sched_setattr, 0, &raw const attributes, 0) };
+    }
+}
