@@ -164,7 +164,8 @@ pub struct Primary<'c, M: Machine> {
 impl<M: Machine> Primary<'_, M> {
     /// Logs the entry, applies it here, and sends it on its way to counting.
     pub fn append(&mut self, entry: M::Entry) -> Ticket {
-        let ticket = self.append_own(self.body_of(&entry));
+        let body = self.body_of(&entry);
+        let ticket = self.append_own(body);
         self.state.machine.apply(entry);
         ticket
     }
@@ -186,11 +187,12 @@ impl<M: Machine> Primary<'_, M> {
         self.ticket()
     }
 
-    fn body_of(&self, entry: &M::Entry) -> Body {
+    fn body_of(&mut self, entry: &M::Entry) -> Body {
         let named = M::files_of_entry(entry);
         if !named.is_empty() {
             let unshipped = self.copy.files.lock().name(named);
             assert!(unshipped.is_empty(), "an entry names {unshipped:?}, which were not shipped");
+            self.state.tenure.as_mut().expect("a primary has a tenure").files_named_at = self.state.last.index + 1;
         }
         Body::Machine(codec::encode(entry))
     }

@@ -94,6 +94,8 @@ pub struct Tenure {
     pub counted: Mark,
     /// The entries up to here are to be synced without delay.
     pub urgent: u64,
+    /// The last entry that names new files.
+    pub files_named_at: u64,
     last: Position,
     /// The entries that are not yet secured, or that the follower has not yet received.
     tail: VecDeque<Entry>,
@@ -117,6 +119,7 @@ impl Tenure {
             secured: durable,
             counted: Mark::default(),
             urgent: last.index + 1,
+            files_named_at: 0,
             last,
             tail: VecDeque::new(),
             tail_bytes: 0,
@@ -229,11 +232,17 @@ impl Tenure {
         })
     }
 
+    /// A copy must be able to complete its log from the witness, which keeps no files. So the witness gets an
+    /// entry that names some only once the standby has taken it, and so has shown that it holds them.
+    fn may_send_entries_to(&self, witness: Witness) -> bool {
+        witness != Witness::Council && self.received.index >= self.files_named_at
+    }
+
     fn owes_witness(&self, witness: Witness) -> bool {
         let stream = &self.witness;
-        let may_send = match witness {
-            Witness::Worker(_) => stream.has_room(),
-            Witness::Council => stream.is_idle() && stream.sent < self.secured.index,
+        let may_send = match self.may_send_entries_to(witness) {
+            true => stream.has_room(),
+            false => stream.is_idle() && stream.sent < self.secured.index,
         };
         may_send && self.is_established() && stream.sent < self.urgent
     }
@@ -257,7 +266,7 @@ impl Tenure {
         self.owes_witness(roles.witness).then(|| {
             let known = self.witness.sent.max(self.secured.index);
             let entries =
-                if roles.witness == Witness::Council { Vec::new() } else { self.entries_after(known) };
+                if self.may_send_entries_to(roles.witness) { self.entries_after(known) } else { Vec::new() };
             let upto = entries.last().map_or(known, |entry| entry.position.index);
             let note = Note { slice, epoch: roles.epoch, secured: self.secured, entries, upto };
             (note, self.witness.dispatch(upto, true))
@@ -285,5 +294,36 @@ impl Tenure {
             stream.tick(if in_backlog { crowded } else { stream.durable < self.urgent });
         }
         self.witness.tick(established && self.witness.durable < self.urgent.min(self.secured.index));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use understudy_placement::{Epoch, Incarnation, WorkerId};
+
+    use super::*;
+    use crate::entry::Body;
+
+    #[test]
+    fn the_witness_gets_no_entry_whose_files_the_standby_may_lack() {
+        let member = |worker| Member { worker: WorkerId(worker), incarnation: Incarnation(1) };
+        let (slice, start, witness) = (SliceId(0), Position::default(), Witness::Worker(member(2)));
+        let roles = Roles { epoch: Epoch(1), acting: member(0), standby: Some(member(1)), witness, floor: start };
+        let mut tenure = Tenure::begin(&roles, start, start);
+        let append = |tenure: &mut Tenure| {
+            tenure.push(Entry::after(tenure.last, roles.epoch, Body::Blank));
+            tenure.urgent = tenure.last.index;
+            tenure.next_append(slice, roles).unwrap().2
+        };
+        let opening = append(&mut tenure);
+        tenure.take_receipt(opening, Ok(()));
+        tenure.advance(1);
+
+        let naming_files = append(&mut tenure);
+        tenure.files_named_at = 2;
+        assert!(tenure.next_note(slice, &roles).is_none_or(|(note, _)| note.entries.is_empty()));
+        tenure.take_receipt(naming_files, Ok(()));
+        tenure.advance(1);
+        assert_eq!(tenure.next_note(slice, &roles).unwrap().0.entries.len(), 1);
     }
 }
