@@ -192,7 +192,8 @@ impl<M: Machine> Primary<'_, M> {
         if !named.is_empty() {
             let unshipped = self.copy.files.lock().name(named);
             assert!(unshipped.is_empty(), "an entry names {unshipped:?}, which were not shipped");
-            self.state.tenure.as_mut().expect("a primary has a tenure").files_named_at = self.state.last.index + 1;
+            self.state.tenure.as_mut().expect("a primary has a tenure").files_named_at =
+                self.state.last.index + 1;
         }
         Body::Machine(codec::encode(entry))
     }

@@ -204,9 +204,9 @@ impl Tenure {
         }
     }
 
-    /// The planted bug: counts what the standby has in memory only.
+    /// The planted bug: counts what only this copy is known to have synced.
     pub fn count_too_soon(&mut self, durable: u64) {
-        self.counted.raise(durable.min(self.received.index));
+        self.counted.raise(durable);
     }
 
     fn position_at(&self, index: u64) -> Position {
@@ -308,7 +308,8 @@ mod tests {
     fn the_witness_gets_no_entry_whose_files_the_standby_may_lack() {
         let member = |worker| Member { worker: WorkerId(worker), incarnation: Incarnation(1) };
         let (slice, start, witness) = (SliceId(0), Position::default(), Witness::Worker(member(2)));
-        let roles = Roles { epoch: Epoch(1), acting: member(0), standby: Some(member(1)), witness, floor: start };
+        let roles =
+            Roles { epoch: Epoch(1), acting: member(0), standby: Some(member(1)), witness, floor: start };
         let mut tenure = Tenure::begin(&roles, start, start);
         let append = |tenure: &mut Tenure| {
             tenure.push(Entry::after(tenure.last, roles.epoch, Body::Blank));
