@@ -65,6 +65,8 @@ pub enum Work {
     MoveStock,
     ReadStock,
     StreamStock,
+    ReplaceTable,
+    ReadTable,
     Increment,
     ReadCounter,
     /// Reads everything, once the faults and the other clients have stopped.
@@ -112,6 +114,8 @@ pub enum ListId {
     Row(i64),
     /// The tickets of one queue: rows on many slices, which only a predicate finds.
     Queue(i64),
+    /// The rows of a table that each writer replaces.
+    Table,
 }
 
 /// The stock rows that the same batch wrote last.

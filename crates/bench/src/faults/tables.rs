@@ -21,6 +21,8 @@ pub const BATCHES: ListId = ListId::Row(0);
 /// Replaces whatever an earlier run left.
 pub async fn create(server: &Arc<Server>, options: &Options) -> Result<Setup, BenchError> {
     let stock = "id bigint PRIMARY KEY, batch bigint, changes bigint, quantity bigint";
+    // With no key, so that a row which is sent twice is there twice.
+    let stock_copy = stock.replace(" PRIMARY KEY", "");
     let opening_stock = format!("n, 0, 0, {OPENING_QUANTITY}");
     let tables = [
         ("list", "id bigint PRIMARY KEY, elements text", 1, "n, ''".into()),
@@ -40,7 +42,8 @@ pub async fn create(server: &Arc<Server>, options: &Options) -> Result<Setup, Be
         ),
         ("transfer", "id bigint PRIMARY KEY", 0, String::new()),
         ("stock", stock, options.batch_rows, opening_stock.clone()),
-        ("stock_copy", stock, options.batch_rows, opening_stock),
+        ("stock_copy", &stock_copy, options.batch_rows, opening_stock),
+        ("replaced", "element bigint", 0, String::new()),
         ("counter", "id bigint PRIMARY KEY, value bigint", COUNTERS as i64, "n, 0".into()),
     ];
     let mut connection = server.connect().await?;

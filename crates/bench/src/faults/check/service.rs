@@ -49,7 +49,9 @@ fn is_excused(history: &History, faults: &[&Fault], transaction: &Transaction, c
 
 /// Readers never conflict, the batch always wins, and the rest write only rows of their own.
 fn may_conflict(work: Work) -> bool {
-    matches!(work, Work::Append | Work::TakeTicket | Work::SwapShift | Work::Transfer | Work::MoveStock)
+    use Work::*;
+    // A table's last replacement may still be committing, if its client vanished.
+    matches!(work, Append | TakeTicket | SwapShift | Transfer | MoveStock | ReplaceTable)
 }
 
 /// Whether the fault took both copies of the transaction's rows. That is known only of the counters.

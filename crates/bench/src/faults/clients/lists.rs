@@ -35,7 +35,7 @@ pub async fn append(session: &mut Session) -> Outcome {
             }
             10 => append_and_undo(session, list).await?,
             11 => scan(session, list..list + 3).await?,
-            _ => read_one(session, list).await?,
+            _ => drop(read_one(session, list).await?),
         }
     }
     session.end_somehow().await
@@ -98,10 +98,11 @@ async fn append_and_undo(session: &mut Session, list: i64) -> Result<(), Failure
     session.command("ROLLBACK TO SAVEPOINT before_mistake").await
 }
 
-pub async fn read_one(session: &mut Session, list: i64) -> Result<(), Failure> {
+/// Returns its length.
+pub async fn read_one(session: &mut Session, list: i64) -> Result<usize, Failure> {
     let rows = session.query(format!("SELECT elements FROM faults_list WHERE id = {list}"), None).await?;
     session.saw(Fact::List(ListId::Row(list), rows.concat()));
-    Ok(())
+    Ok(rows.iter().map(Vec::len).sum())
 }
 
 /// A list that the scan does not return was read as empty, and one returned twice has its elements twice.

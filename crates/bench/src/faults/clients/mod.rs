@@ -1,6 +1,7 @@
 //! The clients. Each repeats one kind of work, and never tries a transaction again: every attempt is evidence.
 
 mod bank;
+mod catalog;
 mod counters;
 mod lists;
 mod predicates;
@@ -18,7 +19,7 @@ use tokio_util::sync::CancellationToken;
 use self::session::{Outcome, Session};
 use super::Options;
 use super::history::{Ending, Recorder, Setup, Work};
-use crate::connection::Server;
+use crate::connection::{Engine, Server};
 use crate::random::{Purpose, Random};
 
 /// What all the clients of a run share.
@@ -64,6 +65,7 @@ impl Clients {
             sessions += 1;
             Session::new(server, shared.clone(), rank, Random::new(setup.seed, Purpose::Clients, sessions))
         };
+        let on_understudy = u32::from(setup.engine == Engine::Understudy);
         let mut running = JoinSet::new();
         // Each kind of work, its clients, and the mean of their rest in milliseconds.
         for (work, clients, rest) in [
@@ -78,6 +80,8 @@ impl Clients {
             (Work::MoveStock, 2, 5),
             (Work::ReadStock, 2, 30),
             (Work::StreamStock, 1, 10),
+            (Work::ReplaceTable, on_understudy, 200),
+            (Work::ReadTable, on_understudy, 10),
             (Work::Increment, many, 5),
             (Work::ReadCounter, many, 5),
         ] {
@@ -130,6 +134,8 @@ async fn attempt(session: &mut Session, work: Work) -> Option<Ending> {
         Work::MoveStock => stock::move_some(session).await,
         Work::ReadStock => stock::read(session).await,
         Work::StreamStock => stock::stream(session).await,
+        Work::ReplaceTable => catalog::replace_table(session).await,
+        Work::ReadTable => catalog::read(session).await,
         Work::Increment => counters::increment(session).await,
         Work::ReadCounter => counters::read(session).await,
         Work::Audit => audit(session).await,
@@ -143,6 +149,7 @@ async fn audit(session: &mut Session) -> Outcome {
     predicates::audit(session).await?;
     bank::audit(session).await?;
     stock::read_both_tables(session).await?;
+    catalog::read_table(session).await?;
     counters::audit(session).await?;
     session.commit().await
 }

@@ -9,7 +9,8 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use futures::TryStreamExt;
+use bytes::Bytes;
+use futures::{SinkExt, TryStreamExt};
 use tokio::time::{sleep, timeout};
 use tokio_postgres::SimpleQueryMessage;
 
@@ -75,7 +76,7 @@ impl Session {
             Ending::Vanished { .. } => false,
             Ending::Failed { code, .. } if code == "connection" || code == "timeout" => false,
             Ending::Failed { .. } => {
-                matches!(timeout(self.shared.patience, self.connection.command("ROLLBACK")).await, Ok(Ok(_)))
+                within(self.shared.patience, self.connection.command("ROLLBACK")).await.is_ok()
             }
         };
         if !is_usable {
@@ -114,10 +115,8 @@ impl Session {
             }
             Ok(count)
         };
-        let patience = self.shared.patience;
-        let outcome = timeout(patience, exchange).await.unwrap_or(Err(Failure::Timeout(patience)));
-        let took = self.shared.recorder.now() - sent;
-        self.statements.push(Statement { sql, took, facts: intent.into_iter().collect() });
+        let outcome = within(self.shared.patience, exchange).await;
+        self.note(sql, sent, intent);
         outcome
     }
 
@@ -151,6 +150,25 @@ impl Session {
 
     pub async fn command(&mut self, sql: &str) -> Result<(), Failure> {
         self.stream(sql.to_owned(), None, |_| None).await.map(drop)
+    }
+
+    pub async fn copy_in(&mut self, sql: &str, text: String) -> Result<(), Failure> {
+        let sent = self.shared.recorder.now();
+        let exchange = async {
+            let mut sink = pin!(self.connection.client().await?.copy_in(sql).await?);
+            for piece in text.as_bytes().chunks(64 << 10) {
+                sink.send(Bytes::copy_from_slice(piece)).await?;
+            }
+            Ok(sink.finish().await?)
+        };
+        let outcome = within(self.shared.patience, exchange).await;
+        self.note(sql.to_owned(), sent, None);
+        outcome.map(drop)
+    }
+
+    fn note(&mut self, sql: String, sent: Micros, intent: Option<Fact>) {
+        let took = self.shared.recorder.now() - sent;
+        self.statements.push(Statement { sql, took, facts: intent.into_iter().collect() });
     }
 
     /// Notes what the last statement's answer showed.
@@ -192,6 +210,10 @@ impl Session {
     pub async fn think(&mut self, at_most_ms: u64) {
         sleep(Duration::from_millis(self.random.below(at_most_ms))).await;
     }
+}
+
+async fn within(patience: Duration, exchange: impl Future<Output = Result<u64, Failure>>) -> Result<u64, Failure> {
+    timeout(patience, exchange).await.unwrap_or(Err(Failure::Timeout(patience)))
 }
 
 pub fn fixed<const N: usize>(numbers: Numbers) -> Result<[i64; N], Failure> {

@@ -10,6 +10,7 @@ use super::lists;
 use super::session::{Numbers, Outcome, Session, fixed};
 use crate::error::Failure;
 use crate::faults::history::{Ending, Fact, StockGroup};
+use crate::faults::tables::OPENING_QUANTITY;
 
 /// A streamed result is read in this many gulps, over about two seconds.
 const GULPS: i64 = 20;
@@ -28,8 +29,13 @@ pub async fn batch(session: &mut Session) -> Outcome {
         session.command("ROLLBACK TO SAVEPOINT before_mistake").await?;
     }
     session.change(rows, "DELETE FROM faults_stock_copy".into(), None).await?;
-    session.change(rows, "INSERT INTO faults_stock_copy SELECT * FROM faults_stock".into(), None).await?;
-    lists::read_one(session, 0).await?;
+    let changes = lists::read_one(session, 0).await?;
+    if session.random.chance(0.3) {
+        let text: String = (0..rows).map(|row| format!("{row}\t{id}\t{changes}\t{OPENING_QUANTITY}\n")).collect();
+        session.copy_in("COPY faults_stock_copy FROM STDIN", text).await?;
+    } else {
+        session.change(rows, "INSERT INTO faults_stock_copy SELECT * FROM faults_stock".into(), None).await?;
+    }
     read_both_tables(session).await?;
     match session.random.below(10) {
         0..4 => {
@@ -65,7 +71,7 @@ pub async fn read(session: &mut Session) -> Outcome {
 
 pub async fn read_both_tables(session: &mut Session) -> Result<(), Failure> {
     let sums = "a.batch, a.changes, count(*), sum(a.id), sum(a.quantity)";
-    // The second join is on no table's key, so rows must travel between the workers.
+    // For the first join one side must travel between the workers, and for the second both.
     let joins = ["", "", "JOIN faults_stock b ON b.id = a.id", "JOIN faults_stock b ON b.id + 1 = a.id + 1"];
     for (table, join) in [("faults_stock", ""), ("faults_stock_copy", *session.random.pick(&joins))] {
         let groups =

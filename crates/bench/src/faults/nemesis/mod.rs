@@ -31,6 +31,8 @@ pub enum Kind {
     /// Bring them back on an earlier copy of their disks.
     OldDisk,
     EmptyDisk,
+    /// Erase the disks of one set of workers after another, each the moment that the last is said to be serving.
+    RollingReplace,
     /// Flip bits in their logs, checkpoints or segments.
     FlippedBit,
     /// Kill them again and again as they recover and catch up.
@@ -54,6 +56,7 @@ pub enum Kind {
     LoseMajority,
     /// Kill two workers of one cluster.
     TwoDown,
+    TwoPaused,
     /// Kill a worker, let its peer write alone, kill the peer, and bring back the first.
     StaleReturn,
 }

@@ -21,7 +21,7 @@ impl Nemesis<'_> {
         let (workers, gateway) = (self.workers(1).concat(), self.one(|node| node.role == "gateway"));
         let follower = self.one(|node| node.leader == Some(false));
         let (severity, nodes) = match kind {
-            KillWorker | PauseWorker | RestartWorker | OldDisk | EmptyDisk | FlippedBit | CrashInCatchUp
+            KillWorker | PauseWorker | RestartWorker | OldDisk | EmptyDisk | RollingReplace | FlippedBit | CrashInCatchUp
             | CrashInUndo => (Tolerated, workers.clone()),
             KillGateway | PauseGateway => (Tolerated, gateway),
             KillFollower => (Tolerated, follower),
@@ -31,10 +31,10 @@ impl Nemesis<'_> {
             LoseMajority => {
                 (Outage, self.named(|node| node.leader.is_some() && !follower.contains(&node.name)))
             }
-            Kind::TwoDown | StaleReturn => {
+            Kind::TwoDown | TwoPaused | StaleReturn => {
                 let pairs = self.workers(2);
                 let pair = self.random.pick(&pairs);
-                return self.two_down(name.get_name(), pair, kind == StaleReturn).await;
+                return self.two_down(name.get_name(), pair, kind).await;
             }
         };
         if matches!(kind, CrashInUndo | KillEverythingInUndo) {
@@ -53,6 +53,7 @@ impl Nemesis<'_> {
             RestartWorker => {}
             OldDisk => self.age_disks(&nodes).await?,
             EmptyDisk => self.among(&nodes).try_for_each(disks::erase)?,
+            RollingReplace => return self.replace_in_turn(nodes).await,
             FlippedBit => return self.flip_bits(&nodes).await,
             CouncilDisk => match self.random.below(3) {
                 0 => self.age_disks(&nodes).await?,
@@ -89,6 +90,17 @@ impl Nemesis<'_> {
         copies.into_iter().try_for_each(disks::Backup::restore)
     }
 
+    async fn replace_in_turn(&mut self, mut dead: Vec<String>) -> Done {
+        for _ in 0..5 {
+            self.among(&dead).try_for_each(disks::erase)?;
+            self.start(&dead).await?;
+            self.until_serving(&[]).await?;
+            dead = self.workers(1).concat();
+            self.kill(&dead).await?;
+        }
+        self.start(&dead).await
+    }
+
     /// Damage must be found and repaired before the next fault, which may take the other copy.
     async fn flip_bits(&mut self, nodes: &[String]) -> Done {
         for node in self.nodes.iter().filter(|node| nodes.contains(&node.name)) {
@@ -117,21 +129,26 @@ impl Nemesis<'_> {
         self.start(lost).await
     }
 
-    async fn two_down(&mut self, name: &str, pair: &[String], first_returns_stale: bool) -> Done {
-        let (first, second) = pair.split_at(1);
-        if first_returns_stale {
-            self.begin("kill-worker", Tolerated, first);
-            self.kill(first).await?;
+    async fn two_down(&mut self, name: &str, pair: &[String], kind: Kind) -> Done {
+        let (returning, last) = pair.split_at(usize::from(kind == Kind::StaleReturn));
+        if kind == Kind::StaleReturn {
+            self.begin("kill-worker", Tolerated, returning);
+            self.kill(returning).await?;
             self.wait(2000..=3000).await;
         }
-        // Until both are surely dead, their rows may be answered or refused.
-        self.begin(name, Outage, pair);
-        self.kill(if first_returns_stale { second } else { pair }).await?;
+        // Until both have surely stopped, their rows may be answered or refused.
+        self.begin("second-going-down", Outage, pair);
+        if kind == Kind::TwoPaused {
+            self.pause(last)?;
+            self.wait(100..=100).await;
+        } else {
+            self.kill(last).await?;
+        }
         self.begin(name, TwoDown, pair);
-        if first_returns_stale {
-            self.start(first).await?;
+        if kind == Kind::StaleReturn {
+            self.start(returning).await?;
         }
         self.wait(OUTLAST_REFUSAL_MS..=OUTLAST_REFUSAL_MS).await;
-        self.start(if first_returns_stale { second } else { pair }).await
+        if kind == Kind::TwoPaused { self.resume(last) } else { self.start(last).await }
     }
 }
