@@ -12,7 +12,7 @@ suspect. Silence is three waits in a row rather than a second on the clock, so a
 not wake up and accuse everybody. The council corroborates either.
 
 A stalled disk is different: the worker answers, and says itself how long its syncs take. It is left behind after four
-seconds, but only by a peer whose own syncs have taken under one.
+seconds, but only by a peer whose own syncs have taken under one, or after two seconds by a peer that is eight times as fast.
 
 **What failed.** A worker at first remembered only its single slowest recent sync. When that one aged out, the worker
 looked healthy for a moment and evicted a peer that was no slower than itself; the simulated test in which every disk takes

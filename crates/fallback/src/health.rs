@@ -173,7 +173,10 @@ impl Node {
     }
 
     fn take_pulse(&self, worker: WorkerId, Pulse { incarnation, slowness, disk_full }: Pulse) {
-        let trouble = (slowness > self.settings.stall() && self.is_brisk()).then_some(Trouble::SlowDisk);
+        // A commit waits for several syncs in a row, so a disk far slower than this one is given up sooner.
+        let is_outpaced = slowness > self.settings.stall() / 2 && self.log.slowness() < slowness / 8;
+        let is_slow = is_outpaced || (slowness > self.settings.stall() && self.is_brisk());
+        let trouble = is_slow.then_some(Trouble::SlowDisk);
         let reported = Condition { incarnation, trouble, disk_full };
         self.revise(worker, |known| if incarnation >= known.incarnation { reported } else { known });
     }

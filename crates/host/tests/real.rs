@@ -58,3 +58,21 @@ async fn a_directory_and_a_port_have_one_owner() {
     let third = real::open(WORKER, other.path(), &address, peers(1, &address)).await;
     assert!(matches!(third, Err(OpenError::Listen { .. })));
 }
+
+#[tokio::test]
+async fn a_node_that_cannot_be_reached_is_called_through_another_machine() {
+    const RELAY: NodeId = NodeId::Worker(WorkerId(1));
+    let (address, relay_address) = (free_address(), free_address().replace("127.0.0.1", "127.0.0.2"));
+    let peers = |worker: &str| {
+        let addresses = [(WORKER, worker.to_owned()), (RELAY, relay_address.clone())];
+        Peers { system: 1, addresses: Arc::new(addresses.into()), tls: None }
+    };
+    let directories = [(); 2].map(|()| tempfile::tempdir().unwrap());
+    let worker = real::open(WORKER, directories[0].path(), &address, peers(&address)).await.unwrap();
+    worker.serve(Service::Admin, |from, ()| async move { from });
+    let _relay = real::open(RELAY, directories[1].path(), &relay_address, peers(&address)).await.unwrap();
+
+    // TCP can never reach a multicast address.
+    let caller = real::operator(directories[0].path(), peers("224.0.0.1:7400")).unwrap();
+    assert_eq!(caller.call(WORKER, Service::Admin, &()).await, Ok(NodeId::Operator));
+}

@@ -109,6 +109,13 @@ impl Router {
         TransactionError::Unavailable { slice, primary: place.primary, fallback: place.fallback }
     }
 
+    /// Ends when the slice's acting primary does not answer.
+    pub async fn until_silent(&self, slice: SliceId) {
+        while !self.liveness.is_silent(&self.host, self.council.map().roles(slice).acting.worker) {
+            sleep(LONG_PAUSE).await;
+        }
+    }
+
     /// Sends one message, and gives an attempt for each request in it.
     fn post(&self, map: &Map, route: Route, requests: &[(SliceId, &Request)]) -> Vec<Attempt> {
         let addressed = requests.iter().map(|&(slice, request)| (slice, map.roles(slice).epoch, request));

@@ -1,5 +1,6 @@
 //! The life of one node's process: its host, its role's crates wired together, and then nothing more to do.
 
+use nix::sys::socket::{Backlog, listen, setsockopt, sockopt};
 use tokio::net::TcpListener;
 use tracing_subscriber::EnvFilter;
 use understudy_gateway::{Access, Gateway};
@@ -116,7 +117,12 @@ async fn start_gateway(system: &System, seat: &Seat<'_>, host: &Host) -> Result<
 async fn listen_for_clients(address: &str) -> Result<TcpListener> {
     let listening = async {
         let listener = TcpListener::bind(address).await?;
-        nix::sys::socket::listen(&listener, nix::sys::socket::Backlog::MAXCONN)?;
+        listen(&listener, Backlog::MAXCONN)?;
+        // Connections inherit these. A client whose machine vanishes loses its locks after half a minute.
+        setsockopt(&listener, sockopt::KeepAlive, &true)?;
+        setsockopt(&listener, sockopt::TcpKeepIdle, &15)?;
+        setsockopt(&listener, sockopt::TcpKeepInterval, &3)?;
+        setsockopt(&listener, sockopt::TcpKeepCount, &5)?;
         Ok(listener)
     };
     listening.await.map_err(|source| Error::PortTaken { address: address.to_owned(), source })

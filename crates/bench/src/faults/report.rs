@@ -6,7 +6,7 @@ use std::fmt;
 use serde::Serialize;
 
 use super::check::{self, Breach, Promise};
-use super::history::{Ending, Fault, History, Work};
+use super::history::{Ending, History, Severity, Work};
 use crate::error::BenchError;
 
 const BREACHES_SHOWN: usize = 8;
@@ -49,7 +49,8 @@ impl Report {
             };
             *endings.entry(transaction.work).or_default().entry(ending.to_owned()).or_default() += 1;
 
-            let fault: Option<&Fault> = history.faults.iter().find(|fault| fault.overlaps(transaction));
+            let overlapping = history.faults.iter().filter(|fault| fault.overlaps(transaction));
+            let fault = overlapping.max_by_key(|fault| fault.severity != Severity::Tolerated);
             if fault.is_some_and(|fault| fault.struck_gateway_of(transaction)) {
                 continue;
             }

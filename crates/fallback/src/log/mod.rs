@@ -6,12 +6,13 @@
 mod files;
 mod format;
 
+use std::pin::pin;
 use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, watch};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 use understudy_host::{Host, probe};
 use understudy_placement::{Incarnation, SliceId};
 
@@ -49,7 +50,8 @@ impl Buffer {
 
 #[derive(Default)]
 struct Pace {
-    syncing_since: Option<Instant>,
+    /// Of the sync under way. It is counted in waits, so that a pause of the process is not blamed on the disk.
+    waited: Duration,
     /// How long each of the recent slow syncs took, and when it ended.
     slow: Vec<(Duration, Instant)>,
 }
@@ -109,7 +111,7 @@ impl Log {
     /// The longest that a sync has lately taken, or is taking.
     pub fn slowness(&self) -> Duration {
         let pace = self.pace.lock();
-        pace.slowest_lately().max(pace.syncing_since.map_or(Duration::ZERO, |since| since.elapsed()))
+        pace.slowest_lately().max(pace.waited)
     }
 
     /// Runs for the life of the process. Each slice with entries in a batch is told the number of the batch's
@@ -119,7 +121,7 @@ impl Log {
             self.hurried.notified().await;
             let Some(batch) = self.take_batch() else { continue };
             let (name, file, offset) = self.files.allocate(batch.bytes.len() as u64, &batch.contents);
-            self.write(&*file, offset, format::frame(batch.bytes, name, batch.first)).await;
+            self.timed(self.write(&*file, offset, format::frame(batch.bytes, name, batch.first))).await;
             let last = batch.next.number - 1;
             batch.contents.slices().for_each(|slice| synced(slice, last));
             self.durable.send_replace(last);
@@ -132,8 +134,6 @@ impl Log {
     }
 
     async fn write(&self, file: &dyn understudy_host::File, offset: u64, batch: Bytes) {
-        let began = Instant::now();
-        self.pace.lock().syncing_since = Some(began);
         while let Err(error) = file.write_and_sync(offset, batch.clone()).await {
             if !is_full(&error) {
                 return self.host.halt(format!("cannot sync the log: {error}")).await;
@@ -143,11 +143,18 @@ impl Log {
             probe!("the log waits for disk space");
             sleep(FULL_DISK_RETRY).await;
         }
-        let (mut pace, took) = (self.pace.lock(), began.elapsed());
-        pace.syncing_since = None;
+    }
+
+    async fn timed(&self, sync: impl Future<Output = ()>) {
+        let mut sync = pin!(sync);
+        while timeout(SLOW, &mut sync).await.is_err() {
+            self.pace.lock().waited += SLOW;
+        }
+        let mut pace = self.pace.lock();
+        let took = std::mem::take(&mut pace.waited);
         if took >= SLOW {
             pace.slow.retain(|(_, ended)| ended.elapsed() < SLOWNESS_REMEMBERED);
-            pace.slow.push((took, began + took));
+            pace.slow.push((took, Instant::now()));
         }
     }
 }

@@ -8,19 +8,18 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use rustls::pki_types::ServerName;
-use tokio::net::TcpStream;
 use tokio::runtime::Handle;
-use tokio::sync::{mpsc, oneshot};
-use tokio_rustls::TlsConnector;
+use tokio::sync::{Notify, mpsc, oneshot};
+use tokio::time::sleep;
 use understudy_placement::NodeId;
 
-use super::Tls;
-use super::frame::{self, Frame, FrameReader, Greeting, MAX_BODY_BYTES, Status, Stream};
-use crate::NetworkError;
+use super::Peers;
+use super::detour::{self, Opened};
+use super::frame::{self, Frame, FrameReader, Greeting, MAX_BODY_BYTES, NO_CALL, Status};
+use crate::{NetworkError, Service};
 
 const MAX_QUEUED_CALLS: usize = 32_768;
-const CONNECT_LIMIT: Duration = Duration::from_secs(3);
+const TEST_AFTER: Duration = Duration::from_millis(500);
 
 type Reply = Result<Bytes, NetworkError>;
 
@@ -29,6 +28,7 @@ pub struct Connection {
     to: NodeId,
     queue: mpsc::Sender<Frame>,
     calls: Arc<Mutex<Calls>>,
+    called: Arc<Notify>,
 }
 
 #[derive(Default)]
@@ -51,19 +51,30 @@ impl Drop for Waiting {
 }
 
 impl Connection {
-    pub fn open(runtime: &Handle, address: String, greeting: Greeting, tls: Option<Tls>) -> Connection {
+    /// The connections to one node share `cut_off`. When one times out they all end, so that the rest need not
+    /// each take as long to find out.
+    pub fn open(runtime: &Handle, peers: Peers, greeting: Greeting, cut_off: Arc<Notify>) -> Connection {
         let (queue, mut queued) = mpsc::channel(MAX_QUEUED_CALLS);
-        queue.try_send(greeting.frame()).unwrap_or_else(|_| unreachable!("the queue is new"));
-        let (to, calls) = (greeting.to, Arc::<Mutex<Calls>>::default());
-        let connection = Connection { to, queue, calls: calls.clone() };
+        let (to, calls, called) = (greeting.to, Arc::<Mutex<Calls>>::default(), Arc::<Notify>::default());
+        let tests = queue.downgrade();
+        let connection = Connection { to, queue, calls: calls.clone(), called: called.clone() };
         runtime.spawn(async move {
             let ended = async {
-                let stream = tokio::time::timeout(CONNECT_LIMIT, connect(&address, tls)).await??;
+                let Opened { stream, is_detour } = detour::open(&peers, &greeting).await?;
                 let (source, sink) = tokio::io::split(stream);
-                tokio::select! {
+                // Calls to the council wait long by design, and are sent again if they wait longer.
+                let is_tested = greeting.service != Service::Council;
+                let ended = tokio::select! {
                     ended = frame::write_all(sink, &mut queued) => ended,
                     ended = read_replies(FrameReader::new(source), to, &calls) => ended,
+                    () = test_while_waiting(tests, &calls, &called), if is_tested => Ok(()),
+                    () = detour::direct_way_reopens(&peers, to), if is_detour => Ok(()),
+                    () = cut_off.notified(), if !is_detour => Ok(()),
+                };
+                if ended.as_ref().is_err_and(|error| error.kind() == io::ErrorKind::TimedOut) {
+                    cut_off.notify_waiters();
                 }
+                ended
             };
             let failure = match ended.await {
                 Err(error) if error.kind() == io::ErrorKind::ConnectionRefused => NetworkError::Refused(to),
@@ -106,16 +117,25 @@ impl Connection {
             .map_err(|_| NetworkError::Congested(self.to))?;
         let (caller, reply) = oneshot::channel();
         calls.waiting.insert(call, caller);
+        self.called.notify_one();
         Ok((Waiting { call, calls: self.calls.clone() }, reply))
     }
 }
 
-async fn connect(address: &str, tls: Option<Tls>) -> io::Result<Box<dyn Stream>> {
-    let socket = TcpStream::connect(address).await?;
-    frame::tune(&socket)?;
-    let Some(tls) = tls else { return Ok(Box::new(socket)) };
-    let name = ServerName::try_from(Tls::NAME).expect("a valid name");
-    Ok(Box::new(TlsConnector::from(tls.client).connect(name, socket).await?))
+/// TCP notices a dead connection only by sending. Without this, a caller whose reply was lost in a partition would
+/// wait on long after it had healed, since the other end has given the connection up in silence.
+async fn test_while_waiting(queue: mpsc::WeakSender<Frame>, calls: &Mutex<Calls>, called: &Notify) {
+    loop {
+        if calls.lock().waiting.is_empty() {
+            called.notified().await;
+        }
+        let latest = calls.lock().latest;
+        sleep(TEST_AFTER).await;
+        let is_quiet = |calls: &Calls| calls.latest == latest && !calls.waiting.is_empty();
+        if let Some(queue) = queue.upgrade().filter(|_| is_quiet(&calls.lock())) {
+            _ = queue.try_send(Frame { call: NO_CALL, status: Status::Ok, body: Bytes::new() });
+        }
+    }
 }
 
 async fn read_replies(

@@ -20,13 +20,16 @@ pub const MAX_BODY_BYTES: usize = 1 << 30;
 const MAX_GREETING_BYTES: usize = 128;
 const HEADER_BYTES: usize = 4 + 8 + 1;
 
+/// Calls are numbered from 1. A request with this number only tests the connection, and gets no reply.
+pub const NO_CALL: u64 = 0;
+
 /// Frames are gathered into one write up to this size, and larger bodies are written in place.
 const GATHER_BYTES: usize = 64 << 10;
 const IDLE_BUFFER_BYTES: usize = 4 << 10;
 
 /// How long sent bytes may go unacknowledged. Without a limit TCP backs off during a partition, and then
-/// stays silent long after it has healed.
-const UNACKNOWLEDGED_LIMIT: Duration = Duration::from_secs(5);
+/// stays silent long after it has healed. It is also how long a partial partition lasts before a detour.
+const UNACKNOWLEDGED_LIMIT: Duration = Duration::from_secs(2);
 
 pub trait Stream: AsyncRead + AsyncWrite + Send + Unpin {}
 impl<T: AsyncRead + AsyncWrite + Send + Unpin> Stream for T {}
@@ -54,15 +57,16 @@ pub struct Frame {
 }
 
 impl Greeting {
-    pub fn frame(&self) -> Frame {
-        Frame { call: 0, status: Status::Ok, body: codec::seal(self) }
+    /// In place of a call's number, it says whether the receiver is asked to be a relay.
+    pub fn frame(&self, to_relay: bool) -> Frame {
+        Frame { call: to_relay.into(), status: Status::Ok, body: codec::seal(self) }
     }
 }
 
 pub fn tune(socket: &TcpStream) -> io::Result<()> {
     socket.set_nodelay(true)?;
     setsockopt(socket, sockopt::TcpUserTimeout, &(UNACKNOWLEDGED_LIMIT.as_millis() as u32))?;
-    // Probes notice a peer that lost power while we were only waiting for its reply.
+    // Probes notice a peer that lost power while the connection was idle.
     setsockopt(socket, sockopt::KeepAlive, &true)?;
     setsockopt(socket, sockopt::TcpKeepIdle, &30)?;
     setsockopt(socket, sockopt::TcpKeepInterval, &5)?;
@@ -79,9 +83,15 @@ impl<R: AsyncRead + Unpin> FrameReader<R> {
         FrameReader { source, buffer: BytesMut::new() }
     }
 
-    pub async fn greeting(&mut self) -> io::Result<Greeting> {
+    /// Also gives whether it is to be relayed.
+    pub async fn greeting(&mut self) -> io::Result<(Greeting, bool)> {
         let frame = self.frame_within(MAX_GREETING_BYTES).await?;
-        codec::unseal(&frame.body).map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error))
+        let greeting = codec::unseal(&frame.body);
+        Ok((greeting.map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error))?, frame.call != 0))
+    }
+
+    pub fn into_source(self) -> R {
+        self.source
     }
 
     pub async fn frame(&mut self) -> io::Result<Frame> {
@@ -119,6 +129,20 @@ impl<R: AsyncRead + Unpin> FrameReader<R> {
     }
 }
 
+fn put_header(bytes: &mut Vec<u8>, call: u64, status: Status, body: &[u8]) {
+    bytes.extend((body.len() as u32).to_le_bytes());
+    bytes.extend(call.to_le_bytes());
+    bytes.push(status as u8);
+}
+
+pub async fn write_one(mut sink: impl AsyncWrite + Unpin, frame: Frame) -> io::Result<()> {
+    let mut bytes = Vec::new();
+    put_header(&mut bytes, frame.call, frame.status, &frame.body);
+    bytes.extend_from_slice(&frame.body);
+    sink.write_all(&bytes).await?;
+    sink.flush().await
+}
+
 /// Writes frames until the queue closes, gathering those that are waiting into one system call.
 pub async fn write_all(
     mut sink: impl AsyncWrite + Unpin,
@@ -128,9 +152,7 @@ pub async fn write_all(
         let mut gathered = Vec::with_capacity(HEADER_BYTES + first.body.len().min(GATHER_BYTES));
         let mut next = Some(first);
         while let Some(Frame { call, status, body }) = next {
-            gathered.extend((body.len() as u32).to_le_bytes());
-            gathered.extend(call.to_le_bytes());
-            gathered.push(status as u8);
+            put_header(&mut gathered, call, status, &body);
             if gathered.len() + body.len() <= GATHER_BYTES {
                 gathered.extend_from_slice(&body);
             } else {

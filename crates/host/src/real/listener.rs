@@ -13,7 +13,8 @@ use tokio::sync::mpsc;
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 
-use super::frame::{self, Frame, FrameReader, Greeting, MAX_BODY_BYTES, Status, Stream};
+use super::detour;
+use super::frame::{self, Frame, FrameReader, Greeting, MAX_BODY_BYTES, NO_CALL, Status, Stream};
 use super::network::TcpNetwork;
 use super::threads::halt;
 use crate::Service;
@@ -53,10 +54,13 @@ async fn answer(socket: TcpStream, network: &TcpNetwork) -> io::Result<()> {
     };
     let (source, sink) = tokio::io::split(stream);
     let mut requests = FrameReader::new(source);
-    let greeting = timeout(GREETING_LIMIT, requests.greeting()).await??;
-    if greeting.system != network.peers.system || greeting.to != network.node {
+    let (greeting, to_relay) = timeout(GREETING_LIMIT, requests.greeting()).await??;
+    if greeting.system != network.peers.system || (greeting.to == network.node) == to_relay {
         let complaint = format!("{} of system {:x} wanted {}", greeting.from, greeting.system, greeting.to);
         return Err(io::Error::new(io::ErrorKind::InvalidData, complaint));
+    }
+    if to_relay {
+        return detour::relay(requests.into_source().unsplit(sink), &network.peers, &greeting).await;
     }
     let (replies, mut queued) = mpsc::channel(MAX_UNANSWERED);
     tokio::select! {
@@ -74,6 +78,9 @@ async fn dispatch(
     loop {
         let slot = replies.clone().reserve_owned().await.map_err(io::Error::other)?;
         let Frame { call, body, .. } = requests.frame().await?;
+        if call == NO_CALL {
+            continue;
+        }
         let Some(handler) = network.handler(greeting.service) else {
             slot.send(Frame { call, status: Status::Starting, body: Bytes::new() });
             continue;

@@ -7,6 +7,7 @@ use bytes::Bytes;
 use futures::future::BoxFuture;
 use parking_lot::{Mutex, RwLock};
 use tokio::runtime::Handle;
+use tokio::sync::Notify;
 use understudy_placement::NodeId;
 
 use super::connection::Connection;
@@ -40,13 +41,14 @@ pub struct TcpNetwork {
     /// Connections live on the node's own runtime, whichever thread first called.
     runtime: Handle,
     connections: Mutex<HashMap<(NodeId, Service), Connection>>,
+    cut_off: Mutex<HashMap<NodeId, Arc<Notify>>>,
     handlers: RwLock<HashMap<Service, Handler>>,
 }
 
 impl TcpNetwork {
     pub fn new(node: NodeId, peers: Peers) -> Arc<TcpNetwork> {
-        let (connections, handlers) = Default::default();
-        Arc::new(TcpNetwork { node, peers, runtime: Handle::current(), connections, handlers })
+        let (connections, cut_off, handlers) = Default::default();
+        Arc::new(TcpNetwork { node, peers, runtime: Handle::current(), connections, cut_off, handlers })
     }
 
     pub fn handler(&self, service: Service) -> Option<Handler> {
@@ -61,12 +63,10 @@ impl Network for TcpNetwork {
         service: Service,
         request: Bytes,
     ) -> BoxFuture<'static, Result<Bytes, NetworkError>> {
-        let Some(address) = self.peers.addresses.get(&to) else {
-            return Box::pin(async move { Err(NetworkError::Refused(to)) });
-        };
         let open = || {
             let greeting = Greeting { system: self.peers.system, from: self.node, to, service };
-            Connection::open(&self.runtime, address.clone(), greeting, self.peers.tls.clone())
+            let cut_off = self.cut_off.lock().entry(to).or_default().clone();
+            Connection::open(&self.runtime, self.peers.clone(), greeting, cut_off)
         };
         let connection = {
             let mut connections = self.connections.lock();

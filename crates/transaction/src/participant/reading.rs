@@ -6,11 +6,10 @@
 //! before taking its timestamp is skipped. Only a transaction whose gateway is gone is forced to an outcome.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::{Either, select, try_join_all};
+use futures::future::try_join_all;
 use tokio::time::{sleep, timeout};
 use understudy_council::CouncilError;
 use understudy_host::probe;
@@ -164,16 +163,24 @@ impl Visit<'_> {
         writer: TransactionId,
         home: Home,
     ) -> Result<Option<Timestamp>> {
-        let (resolved, asked) =
-            (pin!(self.await_resolution(writer)), pin!(self.ask_after(reader, table, writer, home)));
-        match timeout(GIVE_UP_AFTER, select(resolved, asked)).await {
-            Ok(Either::Left((resolved, _))) => resolved.map(|()| None),
-            Ok(Either::Right((asked, _))) => asked,
-            Err(_) => Err(match home {
-                Home::Slice(home) => self.participant.0.router.unavailable(home),
-                Home::Council => CouncilError::Unavailable { down: Vec::new() }.into(),
-            }),
+        tokio::select! {
+            biased;
+            resolved = self.await_resolution(writer) => resolved.map(|()| None),
+            asked = self.ask_after(reader, table, writer, home) => asked,
+            error = self.give_up_on(home) => Err(error),
         }
+    }
+
+    /// A home that answers is given longer: a commit that is merely slow must not fail those who wait for it.
+    async fn give_up_on(&self, home: Home) -> TransactionError {
+        let Home::Slice(home) = home else {
+            sleep(GIVE_UP_AFTER).await;
+            return CouncilError::Unavailable { down: Vec::new() }.into();
+        };
+        let router = &self.participant.0.router;
+        sleep(GIVE_UP_AFTER).await;
+        _ = timeout(3 * GIVE_UP_AFTER, router.until_silent(home)).await;
+        router.unavailable(home)
     }
 
     async fn await_resolution(&self, writer: TransactionId) -> Result<()> {

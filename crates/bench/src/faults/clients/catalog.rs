@@ -14,7 +14,9 @@ pub async fn replace_table(session: &mut Session) -> Outcome {
     session.begin().await?;
     lists::append_to(session, COMPANION).await?;
     session.command("CREATE TABLE faults_next AS SELECT element FROM faults_replaced").await?;
-    session.change(1, format!("INSERT INTO faults_next VALUES ({id})"), Some(Fact::Append(ListId::Table))).await?;
+    session
+        .change(1, format!("INSERT INTO faults_next VALUES ({id})"), Some(Fact::Append(ListId::Table)))
+        .await?;
     session.command("DROP TABLE faults_replaced").await?;
     session.command("ALTER TABLE faults_next RENAME TO faults_replaced").await?;
     session.end_somehow().await

@@ -212,7 +212,10 @@ impl Session {
     }
 }
 
-async fn within(patience: Duration, exchange: impl Future<Output = Result<u64, Failure>>) -> Result<u64, Failure> {
+async fn within(
+    patience: Duration,
+    exchange: impl Future<Output = Result<u64, Failure>>,
+) -> Result<u64, Failure> {
     timeout(patience, exchange).await.unwrap_or(Err(Failure::Timeout(patience)))
 }
 

@@ -31,7 +31,8 @@ pub async fn batch(session: &mut Session) -> Outcome {
     session.change(rows, "DELETE FROM faults_stock_copy".into(), None).await?;
     let changes = lists::read_one(session, 0).await?;
     if session.random.chance(0.3) {
-        let text: String = (0..rows).map(|row| format!("{row}\t{id}\t{changes}\t{OPENING_QUANTITY}\n")).collect();
+        let text: String =
+            (0..rows).map(|row| format!("{row}\t{id}\t{changes}\t{OPENING_QUANTITY}\n")).collect();
         session.copy_in("COPY faults_stock_copy FROM STDIN", text).await?;
     } else {
         session.change(rows, "INSERT INTO faults_stock_copy SELECT * FROM faults_stock".into(), None).await?;

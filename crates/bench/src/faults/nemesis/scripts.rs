@@ -21,8 +21,8 @@ impl Nemesis<'_> {
         let (workers, gateway) = (self.workers(1).concat(), self.one(|node| node.role == "gateway"));
         let follower = self.one(|node| node.leader == Some(false));
         let (severity, nodes) = match kind {
-            KillWorker | PauseWorker | RestartWorker | OldDisk | EmptyDisk | RollingReplace | FlippedBit | CrashInCatchUp
-            | CrashInUndo => (Tolerated, workers.clone()),
+            KillWorker | PauseWorker | RestartWorker | OldDisk | EmptyDisk | RollingReplace | FlippedBit
+            | CrashInCatchUp | CrashInUndo => (Tolerated, workers.clone()),
             KillGateway | PauseGateway => (Tolerated, gateway),
             KillFollower => (Tolerated, follower),
             KillLeader | PauseLeader | CouncilDisk => (Tolerated, leader),
