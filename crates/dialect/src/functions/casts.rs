@@ -42,7 +42,11 @@ pub(super) fn declare(library: &mut Library) {
         "cast"(time: Time) -> Interval { Interval::new(0, 0, time.0)? }
         "cast"(span: Interval) -> Time { Timestamp(span.microseconds).time() }
     }
-    library.internal("or_default", Returns::LikeFirst, |call| {
+    library.internal("first_present", Returns::LikeFirst, |call| {
+let first = call.column(0)?;
+Ok(arrow::compute::kernels::zip::zip(&arrow::compute::is_not_null(&first)?, &first, &call.column(1)?)?)
+});
+library.internal("or_default", Returns::LikeFirst, |call| {
         let (values, default) =
             (call.column(0)?, datafusion::common::ScalarValue::new_default(call.result)?.to_scalar()?);
         Ok(arrow::compute::kernels::zip::zip(&arrow::compute::is_not_null(&values)?, &values, &default)?)

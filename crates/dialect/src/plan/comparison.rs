@@ -17,6 +17,9 @@ use crate::functions::{self, call};
 use crate::types::MAX_PRECISION;
 use crate::{Result, SqlError, SqlState, SqlType, ast};
 
+/// An ordering of rows nests once for each field.
+const MAX_ROW_WIDTH: usize = 64;
+
 pub fn operator(symbol: &str) -> Option<Operator> {
     Some(match symbol {
         "=" => Operator::Eq,
@@ -119,7 +122,8 @@ impl Planner<'_> {
         operator: Operator,
         rights: Vec<Typed>,
     ) -> Result<Expr> {
-        if lefts.len() != rights.len() || lefts.is_empty() {
+        if lefts.len() > MAX_ROW_WIDTH { return Err(crate::parse::too_deep()); }
+if lefts.len() != rights.len() || lefts.is_empty() {
             return Err(SqlError::syntax("unequal number of entries in row expressions"));
         }
         let mut pairs = lefts.into_iter().zip(rights);

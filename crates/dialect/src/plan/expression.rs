@@ -10,8 +10,16 @@ use crate::functions::call;
 use crate::{Result, SqlError, SqlState, SqlType};
 
 /// Some forms repeat an operand, so nesting them doubles the tree at each level.
-const MAX_NODES: usize = 500_000;
-const COUNT_NODES_EVERY: usize = 6;
+const MAX_NODES: usize = 200_000;
+
+fn check_size(expr: &Expr) -> Result<()> {
+    let mut nodes = 0;
+    expr.apply(|_| {
+        nodes += 1;
+        Ok(TreeNodeRecursion::Continue)
+    })?;
+    if nodes <= MAX_NODES { Ok(()) } else { Err(crate::parse::too_deep()) }
+}
 
 pub fn negated_if(negated: bool, expr: Expr) -> Typed {
     Typed::boolean(if negated { not(expr) } else { expr })
@@ -27,20 +35,11 @@ pub fn unparenthesized(mut expr: &ast::Expr) -> &ast::Expr {
 impl Planner<'_> {
     #[recursive::recursive]
     pub(super) fn bind(&mut self, expr: &ast::Expr) -> Result<Typed> {
-        self.expression_depth += 1;
-        let bound = self.bind_form(expr);
-        self.expression_depth -= 1;
-        if let (Ok(bound), 0) = (&bound, (self.expression_depth + 1) % COUNT_NODES_EVERY) {
-            let mut nodes = 0;
-            bound.expr.apply(|_| {
-                nodes += 1;
-                Ok(TreeNodeRecursion::Continue)
-            })?;
-            if nodes > MAX_NODES / COUNT_NODES_EVERY {
-                return Err(crate::parse::too_deep());
-            }
+        let bound = self.bind_form(expr)?;
+        if !matches!(expr, ast::Expr::Value(_) | ast::Expr::Identifier(_) | ast::Expr::Nested(_)) {
+            check_size(&bound.expr)?;
         }
-        bound
+        Ok(bound)
     }
 
     pub(super) fn bind_all<'e>(
