@@ -3,9 +3,10 @@
 use std::sync::Arc;
 
 use datafusion::common::Result;
-use datafusion::common::tree_node::Transformed;
+use datafusion::common::tree_node::{Transformed, TreeNode};
 use datafusion::execution::SessionStateBuilder;
-use datafusion::logical_expr::{Expr, LogicalPlan};
+use datafusion::logical_expr::{Expr, JoinType, LogicalPlan};
+use datafusion::optimizer::eliminate_cross_join::EliminateCrossJoin;
 use datafusion::optimizer::push_down_filter::PushDownFilter;
 use datafusion::optimizer::{ApplyOrder, OptimizerConfig, OptimizerRule};
 
@@ -19,11 +20,9 @@ pub fn install(mut builder: SessionStateBuilder) -> SessionStateBuilder {
     // The check fails where the logical plan knows, and the physical one does not, that `x IS FALSE` is never null.
     builder.config().get_or_insert_default().options_mut().execution.skip_physical_aggregate_schema_check =
         true;
-    let careful = Arc::new(KeepFiltersAboveTotals(PushDownFilter::new()));
+    let corrected: [Arc<dyn OptimizerRule + Send + Sync>; 2] = [Arc::new(KeepFiltersAboveTotals(PushDownFilter::new())), Arc::new(KeepWideJoinKeys(EliminateCrossJoin::new()))];
     for rule in &mut builder.optimizer().get_or_insert_default().rules {
-        if rule.name() == careful.name() {
-            *rule = careful.clone();
-        }
+        if let Some(replacement) = corrected.iter().find(|replacement| replacement.name() == rule.name()) { *rule = replacement.clone(); }
     }
     builder
 }
@@ -56,4 +55,38 @@ impl OptimizerRule for KeepFiltersAboveTotals {
             _ => self.0.rewrite(plan, config),
         }
     }
+}
+
+/// Rearranges inner joins as DataFusion does, unless a key such as `a.x + b.y` spans tables that it might pull
+/// apart. It would then find no join to put that key on, and drop it.
+#[derive(Debug)]
+struct KeepWideJoinKeys(EliminateCrossJoin);
+
+impl OptimizerRule for KeepWideJoinKeys {
+    fn name(&self) -> &str {
+        self.0.name()
+    }
+
+    fn rewrite(&self, plan: LogicalPlan, config: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
+        let has_wide_key = |node: &LogicalPlan| match node {
+            LogicalPlan::Join(join) if join.join_type == JoinType::Inner => {
+                Ok(join.on.iter().any(|(left, right)| spans_tables(left, &join.left) || spans_tables(right, &join.right)))
+            }
+            _ => Ok(false),
+        };
+        if plan.exists(has_wide_key)? { Ok(Transformed::no(plan)) } else { self.0.rewrite(plan, config) }
+    }
+}
+
+fn spans_tables(key: &Expr, mut side: &LogicalPlan) -> bool {
+    let columns = key.column_refs();
+    while let LogicalPlan::Join(join) = side
+        && join.join_type == JoinType::Inner
+    {
+        match side.inputs().into_iter().find(|input| columns.iter().all(|column| input.schema().has_column(column))) {
+            Some(input) => side = input,
+            None => return true,
+        }
+    }
+    false
 }

@@ -152,7 +152,8 @@ impl Generator {
         let (ours, theirs) = (&ours[..ours.len().min(reach)], &theirs[..theirs.len().min(reach)]);
         let kind = if reach == 2 { ours[0].kind } else { kind };
         let operator = self.pick(&["=", "=", "=", "=", "=", "=", "<", "<>", "IS NOT DISTINCT FROM"]);
-        format!("({} {operator} {})", self.leaf(kind, ours), self.leaf(kind, theirs))
+        let depth = self.pick(&[0, 0, 0, 1]);
+format!("({} {operator} {})", self.leaf(kind, ours), self.expression(kind, theirs, depth))
     }
 
     pub fn from(&mut self, joins: u32) -> (String, Vec<Column>) {

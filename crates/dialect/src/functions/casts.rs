@@ -42,7 +42,10 @@ pub(super) fn declare(library: &mut Library) {
         "cast"(time: Time) -> Interval { Interval::new(0, 0, time.0)? }
         "cast"(span: Interval) -> Time { Timestamp(span.microseconds).time() }
     }
-    library.internal("first_present", Returns::LikeFirst, |call| {
+    library.internal("unchanged", Returns::LikeFirst, |call| call.column(0));
+let varying = |call: &Call| Ok(arrow::array::new_null_array(call.result, call.length));
+library.add(Kernel::new("varying".to_owned(), Returns::Always(SqlType::Bool), varying).volatile());
+library.internal("first_present", Returns::LikeFirst, |call| {
 let first = call.column(0)?;
 Ok(arrow::compute::kernels::zip::zip(&arrow::compute::is_not_null(&first)?, &first, &call.column(1)?)?)
 });

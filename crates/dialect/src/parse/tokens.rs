@@ -1,6 +1,5 @@
 //! Queries and expressions, read from the midst of a caller's own grammar.
 
-use datafusion::sql::sqlparser::dialect::PostgreSqlDialect;
 use datafusion::sql::sqlparser::parser::{Parser, ParserError};
 use datafusion::sql::sqlparser::tokenizer::{Token, Tokenizer};
 
@@ -18,7 +17,7 @@ pub struct Tokens<'t> {
 
 impl<'t> Tokens<'t> {
     pub fn new(text: &'t str) -> Result<Tokens<'t>> {
-        let tokens = Tokenizer::new(&PostgreSqlDialect {}, text).tokenize_with_location();
+        let tokens = Tokenizer::new(&super::grammar::Grammar, text).tokenize_with_location();
         let mut tokens = tokens.map_err(|error| with_position(error.into(), text))?;
         tokens.retain(|token| !matches!(token.token, Token::Whitespace(_)));
         precedence::disguise_listed_subqueries(&mut tokens);
@@ -27,7 +26,7 @@ impl<'t> Tokens<'t> {
             may_be_deep |= depth::check_tokens(statement)?;
         }
         let may_be_misread = precedence::may_be_misread(&tokens);
-        let parser = Parser::new(&PostgreSqlDialect {}).with_recursion_limit(depth::MAX_TREE_DEPTH);
+        let parser = Parser::new(&super::grammar::Grammar).with_recursion_limit(depth::MAX_TREE_DEPTH);
         Ok(Tokens { parser: parser.with_tokens_with_locations(tokens), text, may_be_deep, may_be_misread })
     }
 

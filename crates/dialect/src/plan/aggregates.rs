@@ -99,7 +99,7 @@ impl Gathering {
     }
 
     fn count(&self, value: &Typed) -> Result<Typed> {
-        let counted = if self.distinct { key(value)? } else { value.expr.clone() };
+        let counted = if self.distinct { sort_key(value)? } else { value.expr.clone() };
         Ok(Typed::new(self.of(count::count_udaf(), vec![counted]), SqlType::Int8))
     }
 }
@@ -265,10 +265,9 @@ impl Planner<'_> {
                 self.cast(Typed::new(total, SqlType::Float8), float, Coercion::Explicit)?
             }
             (_, Some((whole, scale))) if whole + scale + SPARE_DIGITS <= crate::types::MAX_PRECISION => {
-                Typed::new(
-                    plain(self.coerce(value, decimal(whole, scale))?),
-                    decimal(whole + SPARE_DIGITS, scale),
-                )
+                // The optimiser may split the sum in two, which widens it again, so its type is pinned.
+let (total, sql_type) = (plain(self.coerce(value, decimal(whole, scale))?), decimal(whole + SPARE_DIGITS, scale));
+Typed::new(call("decimal_from_decimal", [total, nodes::witness(sql_type)]), sql_type)
             }
             (SqlType::Interval, _) if gathering.distinct => {
                 return Err(SqlError::unsupported("a sum of distinct intervals"));

@@ -421,7 +421,7 @@ impl Planner<'_> {
 }
 
 fn domain<'p>(plan: &LogicalPlan, outer: &'p LogicalPlan) -> Result<Domain<'p>> {
-    if nodes::plan_contains(outer, Expr::is_volatile_node) {
+    if nodes::plan_contains(outer, super::padding::is_unrepeatable) {
         return Err(SqlError::unsupported(
             "this correlated subquery over rows that a volatile function makes",
         ));

@@ -25,6 +25,7 @@ mod literals;
 mod logic;
 mod nodes;
 mod overloads;
+mod padding;
 mod query;
 mod scope;
 mod select;

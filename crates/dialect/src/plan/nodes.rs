@@ -67,7 +67,8 @@ pub fn join(
 }
 
 pub fn aggregate(input: LogicalPlan, keys: Vec<Expr>, aggregates: Vec<Expr>) -> Result<LogicalPlan> {
-    Ok(LogicalPlan::Aggregate(Aggregate::try_new(Arc::new(input), keys, aggregates)?))
+    let input = super::padding::shield(input, &keys)?;
+Ok(LogicalPlan::Aggregate(Aggregate::try_new(Arc::new(input), keys, aggregates)?))
 }
 
 pub fn union_all(mut inputs: Vec<LogicalPlan>) -> Result<LogicalPlan> {

@@ -90,13 +90,9 @@ pub fn work_table(name: &str, first: &LogicalPlan) -> Arc<dyn TableSource> {
     provider_as_source(Arc::new(CteWorkTable::new(name, Arc::new(schema))))
 }
 
-pub fn sorted(input: LogicalPlan, keys: Vec<SortExpr>) -> LogicalPlan {
-    if keys.is_empty() {
-        input
-    } else {
-        LogicalPlan::Sort(Sort { expr: keys, input: Arc::new(input), fetch: None })
-    }
-}
+pub fn sorted(input: LogicalPlan, keys: Vec<SortExpr>) -> Result<LogicalPlan> {
+let input = super::padding::shield(input, keys.iter().map(|key| &key.expr))?;
+Ok(if keys.is_empty() { input } else { LogicalPlan::Sort(Sort { expr: keys, input: Arc::new(input), fetch: None }) }) }
 
 impl Planner<'_> {
     #[recursive::recursive]
@@ -205,7 +201,7 @@ impl Planner<'_> {
                 })
                 .collect()
         })?;
-        Ok(Rows { plan: sorted(rows.plan, keys), ..rows })
+        Ok(Rows { plan: sorted(rows.plan, keys)?, ..rows })
     }
 
     fn limit(&mut self, input: LogicalPlan, query: &ast::Query) -> Result<LogicalPlan> {
@@ -349,7 +345,7 @@ impl Planner<'_> {
         let rows = self.projected(
             rows?.renamed(&name, table.alias.columns.iter().map(|column| identifier(&column.name)))?,
         )?;
-        if uses > 1 && nodes::plan_contains(&rows.plan, Expr::is_volatile_node) {
+        if uses > 1 && nodes::plan_contains(&rows.plan, super::padding::is_unrepeatable) {
             return Err(SqlError::unsupported(
                 "naming more than once a WITH query that calls a volatile function",
             ));

@@ -217,7 +217,7 @@ impl Planner<'_> {
         nodes::rewrite_each(results.iter_mut().map(|output| &mut output.value.expr), |expr| {
             nodes::substitute(expr, &computed)
         })?;
-        Ok(sorted(nodes::extend(plan, added)?, keys))
+        sorted(nodes::extend(plan, added)?, keys)
     }
 
     /// A volatile result that is also a sort key must have one value for both.

@@ -277,7 +277,8 @@ impl Planner<'_> {
 }
 
 pub fn window_node(input: LogicalPlan, calls: Vec<Expr>) -> Result<LogicalPlan> {
-    Ok(LogicalPlan::Window(datafusion::logical_expr::Window::try_new(calls, Arc::new(input))?))
+    let input = super::padding::shield(input, &calls)?;
+Ok(LogicalPlan::Window(datafusion::logical_expr::Window::try_new(calls, Arc::new(input))?))
 }
 
 fn reference_to(name: ast::Ident) -> ast::WindowSpec {

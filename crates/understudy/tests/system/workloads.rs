@@ -12,3 +12,9 @@ async fn the_demonstration_runs_and_leaves_a_system_to_explore() {
     assert!(printed.contains(&format!("psql {}", system.url())), "{printed}");
     assert!(!rows(&system.connect().await, understudy_bench::demo::QUERIES_TO_TRY).await.is_empty());
 }
+
+#[test]
+fn random_statements_get_the_answers_that_postgresql_gives() {
+    let arguments = ["bench", "differential", "--seed", "1", "--statements", "2000"];
+    succeed(std::process::Command::new(env!("CARGO_BIN_EXE_understudy")).args(arguments));
+}
