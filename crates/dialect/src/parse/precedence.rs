@@ -53,6 +53,16 @@ pub fn disguise_listed_subqueries(tokens: &mut Vec<TokenWithSpan>) {
     }
 }
 
+/// `sqlparser` would take the `ISNULL` of `SELECT x ISNULL` for the column's alias.
+pub fn spell_out_isnull(tokens: &mut Vec<TokenWithSpan>) {
+    let is = |token: &TokenWithSpan, text: &str| matches!(&token.token, Token::Word(word) if word.quote_style.is_none() && word.value.eq_ignore_ascii_case(text));
+    for at in (1..tokens.len()).rev() {
+        if is(&tokens[at], "isnull") && !is(&tokens[at - 1], "as") && tokens[at - 1] != Token::Period {
+            tokens.splice(at..=at, ["IS", "NULL"].map(|word| TokenWithSpan::wrap(Token::make_keyword(word))));
+        }
+    }
+}
+
 pub struct Repair;
 
 impl VisitorMut for Repair {
