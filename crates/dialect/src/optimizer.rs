@@ -20,9 +20,14 @@ pub fn install(mut builder: SessionStateBuilder) -> SessionStateBuilder {
     // The check fails where the logical plan knows, and the physical one does not, that `x IS FALSE` is never null.
     builder.config().get_or_insert_default().options_mut().execution.skip_physical_aggregate_schema_check =
         true;
-    let corrected: [Arc<dyn OptimizerRule + Send + Sync>; 2] = [Arc::new(KeepFiltersAboveTotals(PushDownFilter::new())), Arc::new(KeepWideJoinKeys(EliminateCrossJoin::new()))];
+    let corrected: [Arc<dyn OptimizerRule + Send + Sync>; 2] = [
+        Arc::new(KeepFiltersAboveTotals(PushDownFilter::new())),
+        Arc::new(KeepWideJoinKeys(EliminateCrossJoin::new())),
+    ];
     for rule in &mut builder.optimizer().get_or_insert_default().rules {
-        if let Some(replacement) = corrected.iter().find(|replacement| replacement.name() == rule.name()) { *rule = replacement.clone(); }
+        if let Some(replacement) = corrected.iter().find(|replacement| replacement.name() == rule.name()) {
+            *rule = replacement.clone();
+        }
     }
     builder
 }
@@ -69,9 +74,10 @@ impl OptimizerRule for KeepWideJoinKeys {
 
     fn rewrite(&self, plan: LogicalPlan, config: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
         let has_wide_key = |node: &LogicalPlan| match node {
-            LogicalPlan::Join(join) if join.join_type == JoinType::Inner => {
-                Ok(join.on.iter().any(|(left, right)| spans_tables(left, &join.left) || spans_tables(right, &join.right)))
-            }
+            LogicalPlan::Join(join) if join.join_type == JoinType::Inner => Ok(join
+                .on
+                .iter()
+                .any(|(left, right)| spans_tables(left, &join.left) || spans_tables(right, &join.right))),
             _ => Ok(false),
         };
         if plan.exists(has_wide_key)? { Ok(Transformed::no(plan)) } else { self.0.rewrite(plan, config) }
@@ -83,7 +89,11 @@ fn spans_tables(key: &Expr, mut side: &LogicalPlan) -> bool {
     while let LogicalPlan::Join(join) = side
         && join.join_type == JoinType::Inner
     {
-        match side.inputs().into_iter().find(|input| columns.iter().all(|column| input.schema().has_column(column))) {
+        match side
+            .inputs()
+            .into_iter()
+            .find(|input| columns.iter().all(|column| input.schema().has_column(column)))
+        {
             Some(input) => side = input,
             None => return true,
         }

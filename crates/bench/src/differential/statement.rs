@@ -153,7 +153,7 @@ impl Generator {
         let kind = if reach == 2 { ours[0].kind } else { kind };
         let operator = self.pick(&["=", "=", "=", "=", "=", "=", "<", "<>", "IS NOT DISTINCT FROM"]);
         let depth = self.pick(&[0, 0, 0, 1]);
-format!("({} {operator} {})", self.leaf(kind, ours), self.expression(kind, theirs, depth))
+        format!("({} {operator} {})", self.leaf(kind, ours), self.expression(kind, theirs, depth))
     }
 
     pub fn from(&mut self, joins: u32) -> (String, Vec<Column>) {

@@ -43,13 +43,17 @@ pub(super) fn declare(library: &mut Library) {
         "cast"(span: Interval) -> Time { Timestamp(span.microseconds).time() }
     }
     library.internal("unchanged", Returns::LikeFirst, |call| call.column(0));
-let varying = |call: &Call| Ok(arrow::array::new_null_array(call.result, call.length));
-library.add(Kernel::new("varying".to_owned(), Returns::Always(SqlType::Bool), varying).volatile());
-library.internal("first_present", Returns::LikeFirst, |call| {
-let first = call.column(0)?;
-Ok(arrow::compute::kernels::zip::zip(&arrow::compute::is_not_null(&first)?, &first, &call.column(1)?)?)
-});
-library.internal("or_default", Returns::LikeFirst, |call| {
+    let varying = |call: &Call| Ok(arrow::array::new_null_array(call.result, call.length));
+    library.add(Kernel::new("varying".to_owned(), Returns::Always(SqlType::Bool), varying).volatile());
+    library.internal("first_present", Returns::LikeFirst, |call| {
+        let first = call.column(0)?;
+        Ok(arrow::compute::kernels::zip::zip(
+            &arrow::compute::is_not_null(&first)?,
+            &first,
+            &call.column(1)?,
+        )?)
+    });
+    library.internal("or_default", Returns::LikeFirst, |call| {
         let (values, default) =
             (call.column(0)?, datafusion::common::ScalarValue::new_default(call.result)?.to_scalar()?);
         Ok(arrow::compute::kernels::zip::zip(&arrow::compute::is_not_null(&values)?, &values, &default)?)

@@ -27,21 +27,37 @@ impl Dialect for Grammar {
         POSTGRESQL.dialect()
     }
 
-    fn identifier_quote_style(&self, identifier: &str) -> Option<char>  { POSTGRESQL.identifier_quote_style(identifier) }
+    fn identifier_quote_style(&self, identifier: &str) -> Option<char> {
+        POSTGRESQL.identifier_quote_style(identifier)
+    }
 
-    fn is_delimited_identifier_start(&self, ch: char) -> bool  { POSTGRESQL.is_delimited_identifier_start(ch) }
+    fn is_delimited_identifier_start(&self, ch: char) -> bool {
+        POSTGRESQL.is_delimited_identifier_start(ch)
+    }
 
-    fn is_identifier_start(&self, ch: char) -> bool  { POSTGRESQL.is_identifier_start(ch) }
+    fn is_identifier_start(&self, ch: char) -> bool {
+        POSTGRESQL.is_identifier_start(ch)
+    }
 
-    fn is_identifier_part(&self, ch: char) -> bool  { POSTGRESQL.is_identifier_part(ch) }
+    fn is_identifier_part(&self, ch: char) -> bool {
+        POSTGRESQL.is_identifier_part(ch)
+    }
 
-    fn is_reserved_for_identifier(&self, kw: Keyword) -> bool  { POSTGRESQL.is_reserved_for_identifier(kw) }
+    fn is_reserved_for_identifier(&self, kw: Keyword) -> bool {
+        POSTGRESQL.is_reserved_for_identifier(kw)
+    }
 
-    fn is_custom_operator_part(&self, ch: char) -> bool  { POSTGRESQL.is_custom_operator_part(ch) }
+    fn is_custom_operator_part(&self, ch: char) -> bool {
+        POSTGRESQL.is_custom_operator_part(ch)
+    }
 
-    fn get_next_precedence(&self, parser: &Parser) -> Option<Result<u8, ParserError>>  { POSTGRESQL.get_next_precedence(parser) }
+    fn get_next_precedence(&self, parser: &Parser) -> Option<Result<u8, ParserError>> {
+        POSTGRESQL.get_next_precedence(parser)
+    }
 
-    fn prec_value(&self, prec: Precedence) -> u8  { POSTGRESQL.prec_value(prec) }
+    fn prec_value(&self, prec: Precedence) -> u8 {
+        POSTGRESQL.prec_value(prec)
+    }
 
     as_in_postgresql! {
         supports_unicode_string_literal supports_filter_during_aggregation supports_group_by_expr

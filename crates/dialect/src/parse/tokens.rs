@@ -21,7 +21,7 @@ impl<'t> Tokens<'t> {
         let mut tokens = tokens.map_err(|error| with_position(error.into(), text))?;
         tokens.retain(|token| !matches!(token.token, Token::Whitespace(_)));
         precedence::disguise_listed_subqueries(&mut tokens);
-precedence::spell_out_isnull(&mut tokens);
+        precedence::spell_out_isnull(&mut tokens);
         let mut may_be_deep = false;
         for statement in tokens.split(|token| token.token == Token::SemiColon) {
             may_be_deep |= depth::check_tokens(statement)?;

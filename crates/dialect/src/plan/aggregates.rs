@@ -266,8 +266,9 @@ impl Planner<'_> {
             }
             (_, Some((whole, scale))) if whole + scale + SPARE_DIGITS <= crate::types::MAX_PRECISION => {
                 // The optimiser may split the sum in two, which widens it again, so its type is pinned.
-let (total, sql_type) = (plain(self.coerce(value, decimal(whole, scale))?), decimal(whole + SPARE_DIGITS, scale));
-Typed::new(call("decimal_from_decimal", [total, nodes::witness(sql_type)]), sql_type)
+                let (total, sql_type) =
+                    (plain(self.coerce(value, decimal(whole, scale))?), decimal(whole + SPARE_DIGITS, scale));
+                Typed::new(call("decimal_from_decimal", [total, nodes::witness(sql_type)]), sql_type)
             }
             (SqlType::Interval, _) if gathering.distinct => {
                 return Err(SqlError::unsupported("a sum of distinct intervals"));

@@ -122,8 +122,10 @@ impl Planner<'_> {
         operator: Operator,
         rights: Vec<Typed>,
     ) -> Result<Expr> {
-        if lefts.len() > MAX_ROW_WIDTH { return Err(crate::parse::too_deep()); }
-if lefts.len() != rights.len() || lefts.is_empty() {
+        if lefts.len() > MAX_ROW_WIDTH {
+            return Err(crate::parse::too_deep());
+        }
+        if lefts.len() != rights.len() || lefts.is_empty() {
             return Err(SqlError::syntax("unequal number of entries in row expressions"));
         }
         let mut pairs = lefts.into_iter().zip(rights);
@@ -360,9 +362,9 @@ pub fn one_of(tests: Vec<Expr>) -> Expr {
         .map(|(_, item)| item)
         .partition(|item| item.as_literal().is_some_and(ScalarValue::is_null));
     // A list compares the bits of floats, in which there are two zeros.
-    let other_zero = |item: &Expr| match item.as_literal()? {
-        &ScalarValue::Float64(Some(zero @ 0.0)) => Some(lit(-zero)),
-        &ScalarValue::Float32(Some(zero @ 0.0)) => Some(lit(-zero)),
+    let other_zero = |item: &Expr| match *item.as_literal()? {
+        ScalarValue::Float64(Some(zero @ 0.0)) => Some(lit(-zero)),
+        ScalarValue::Float32(Some(zero @ 0.0)) => Some(lit(-zero)),
         _ => None,
     };
     let items: Vec<Expr> = items.iter().filter_map(other_zero).chain(items.iter().cloned()).collect();

@@ -69,6 +69,9 @@ type Freed = (LogicalPlan, Vec<Expr>);
 /// A plan, and its columns that hold the domain's values.
 type Spread = (LogicalPlan, Vec<Expr>);
 
+/// A plan, the keys of its groups, and conditions over those keys and the outer columns.
+type Keyed = (LogicalPlan, Vec<Expr>, Vec<Expr>);
+
 struct Domain<'p> {
     outer: &'p DFSchema,
     references: Vec<Expr>,
@@ -225,7 +228,7 @@ impl Planner<'_> {
         input: LogicalPlan,
         mut tests: Vec<Expr>,
         outer: &DFSchema,
-    ) -> Result<Option<(LogicalPlan, Vec<Expr>, Vec<Expr>)>> {
+    ) -> Result<Option<Keyed>> {
         let (mut computed, mut keys) = (Vec::new(), Vec::new());
         for test in tests.iter_mut().filter(|test| test.any_column_refs()) {
             let Expr::BinaryExpr(equality) = &*test else { return Ok(None) };

@@ -176,21 +176,23 @@ impl Planner<'_> {
             }
             None => keys.clone(),
         };
-        let (mut plan, results) = self.aggregate_node(nodes::extend(input, computed)?, group_exprs, aggregates)?;
+        let (mut plan, results) =
+            self.aggregate_node(nodes::extend(input, computed)?, group_exprs, aggregates)?;
 
         let mut pairs: Vec<(Expr, Expr)> = written.into_iter().zip(results).collect();
         for (written, column) in grouping.keys.iter().zip(keys) {
             let value = match written.sql_type {
                 sql_type if has_many_forms(sql_type) => {
                     let shown = nodes::substitute(representative(written), &pairs)?;
-                    let shown = nodes::case(vec![(column.is_not_null(), shown)], lit(written.sql_type.null()));
-let Some(Column { relation, name, .. }) = written.expr.try_as_col().cloned() else {
-pairs.push((written.expr.clone(), shown));
-continue;
-};
-// A column keeps its name, by which subqueries refer to it.
-plan = nodes::extend(plan, vec![shown.alias_qualified(relation, name)])?;
-written.expr.clone()
+                    let shown =
+                        nodes::case(vec![(column.is_not_null(), shown)], lit(written.sql_type.null()));
+                    let Some(Column { relation, name, .. }) = written.expr.try_as_col().cloned() else {
+                        pairs.push((written.expr.clone(), shown));
+                        continue;
+                    };
+                    // A column keeps its name, by which subqueries refer to it.
+                    plan = nodes::extend(plan, vec![shown.alias_qualified(relation, name)])?;
+                    written.expr.clone()
                 }
                 _ if written.expr.as_literal().is_some() && grouping.sets.is_none() => continue,
                 _ => column,

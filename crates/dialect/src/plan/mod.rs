@@ -112,7 +112,7 @@ pub struct Planner<'a> {
     names_made: usize,
     queries_bound: usize,
     query_depth: usize,
-    
+
     /// Set where only a number's value can matter, not its scale, so that `0` may be held as `0.00`.
     may_pad_scale: bool,
 }
@@ -138,7 +138,7 @@ impl<'a> Planner<'a> {
             names_made: 0,
             queries_bound: 0,
             query_depth: 0,
-            
+
             may_pad_scale: false,
         }
     }

@@ -68,7 +68,7 @@ pub fn join(
 
 pub fn aggregate(input: LogicalPlan, keys: Vec<Expr>, aggregates: Vec<Expr>) -> Result<LogicalPlan> {
     let input = super::padding::shield(input, &keys)?;
-Ok(LogicalPlan::Aggregate(Aggregate::try_new(Arc::new(input), keys, aggregates)?))
+    Ok(LogicalPlan::Aggregate(Aggregate::try_new(Arc::new(input), keys, aggregates)?))
 }
 
 pub fn union_all(mut inputs: Vec<LogicalPlan>) -> Result<LogicalPlan> {

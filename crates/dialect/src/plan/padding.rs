@@ -15,12 +15,15 @@ const VARYING: &str = "varying";
 
 /// The same rows under the same names, safe to sort or group by `keys`.
 pub fn shield<'e>(plan: LogicalPlan, keys: impl IntoIterator<Item = &'e Expr>) -> Result<LogicalPlan> {
-    let padded = nodes::find_all(keys, |part| part.try_as_col().is_some_and(|column| may_be_padded(&plan, column)));
+    let padded =
+        nodes::find_all(keys, |part| part.try_as_col().is_some_and(|column| may_be_padded(&plan, column)));
     if padded.is_empty() {
         return Ok(plan);
     }
     let hide = |column: Column| match Expr::Column(column.clone()) {
-        value if padded.contains(&value) => call("unchanged", [value, call(VARYING, [])]).alias_qualified(column.relation, column.name),
+        value if padded.contains(&value) => {
+            call("unchanged", [value, call(VARYING, [])]).alias_qualified(column.relation, column.name)
+        }
         value => value,
     };
     let exprs = plan.schema().columns().into_iter().map(hide).collect();
@@ -39,15 +42,18 @@ fn may_be_padded(plan: &LogicalPlan, column: &Column) -> bool {
         LogicalPlan::Join(join) => {
             let is_left = join.left.schema().has_column(column);
             let padding = if is_left { JoinType::Right } else { JoinType::Left };
-            [padding, JoinType::Full].contains(&join.join_type) || may_be_padded(if is_left { &join.left } else { &join.right }, column)
+            [padding, JoinType::Full].contains(&join.join_type)
+                || may_be_padded(if is_left { &join.left } else { &join.right }, column)
         }
         LogicalPlan::Projection(projection) => {
             let expr = &projection.expr[position];
-            !expr.is_volatile() && expr.column_refs().into_iter().any(|source| may_be_padded(&projection.input, source))
+            !expr.is_volatile()
+                && expr.column_refs().into_iter().any(|source| may_be_padded(&projection.input, source))
         }
-        LogicalPlan::Union(_) | LogicalPlan::SubqueryAlias(_) | LogicalPlan::RecursiveQuery(_) => {
-            plan.inputs().into_iter().any(|input| may_be_padded(input, &Column::from(input.schema().qualified_field(position))))
-        }
+        LogicalPlan::Union(_) | LogicalPlan::SubqueryAlias(_) | LogicalPlan::RecursiveQuery(_) => plan
+            .inputs()
+            .into_iter()
+            .any(|input| may_be_padded(input, &Column::from(input.schema().qualified_field(position)))),
         _ => plan.inputs().into_iter().any(|input| may_be_padded(input, column)),
     }
 }

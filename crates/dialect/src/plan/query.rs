@@ -91,8 +91,13 @@ pub fn work_table(name: &str, first: &LogicalPlan) -> Arc<dyn TableSource> {
 }
 
 pub fn sorted(input: LogicalPlan, keys: Vec<SortExpr>) -> Result<LogicalPlan> {
-let input = super::padding::shield(input, keys.iter().map(|key| &key.expr))?;
-Ok(if keys.is_empty() { input } else { LogicalPlan::Sort(Sort { expr: keys, input: Arc::new(input), fetch: None }) }) }
+    let input = super::padding::shield(input, keys.iter().map(|key| &key.expr))?;
+    Ok(if keys.is_empty() {
+        input
+    } else {
+        LogicalPlan::Sort(Sort { expr: keys, input: Arc::new(input), fetch: None })
+    })
+}
 
 impl Planner<'_> {
     #[recursive::recursive]

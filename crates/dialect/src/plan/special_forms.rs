@@ -112,11 +112,11 @@ impl Planner<'_> {
         let upper = || name.to_ascii_uppercase();
         Ok(Some(match (name, arguments) {
             // With nothing to be lazy about in the second choice, the first need not be computed twice.
-("coalesce", [_, second]) if matches!(second.expr, Expr::Literal(..) | Expr::Column(_)) => {
-let (values, sql_type) = self.unify(arguments.to_vec(), &upper())?;
-Typed::new(call("first_present", values), sql_type)
-}
-("coalesce", [_, ..]) => {
+            ("coalesce", [_, second]) if matches!(second.expr, Expr::Literal(..) | Expr::Column(_)) => {
+                let (values, sql_type) = self.unify(arguments.to_vec(), &upper())?;
+                Typed::new(call("first_present", values), sql_type)
+            }
+            ("coalesce", [_, ..]) => {
                 let (mut values, sql_type) = self.unify(arguments.to_vec(), &upper())?;
                 let last = values.pop().expect("there is at least one");
                 Typed::new(

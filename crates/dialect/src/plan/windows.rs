@@ -278,7 +278,7 @@ impl Planner<'_> {
 
 pub fn window_node(input: LogicalPlan, calls: Vec<Expr>) -> Result<LogicalPlan> {
     let input = super::padding::shield(input, &calls)?;
-Ok(LogicalPlan::Window(datafusion::logical_expr::Window::try_new(calls, Arc::new(input))?))
+    Ok(LogicalPlan::Window(datafusion::logical_expr::Window::try_new(calls, Arc::new(input))?))
 }
 
 fn reference_to(name: ast::Ident) -> ast::WindowSpec {
