@@ -3,10 +3,10 @@
 use std::sync::Arc;
 
 use tokio_rustls::rustls::ServerConfig;
+use understudy_dialect::SqlError;
+use understudy_sql::{ADMINISTRATOR, Account, Actor, Database};
 
-use crate::scram;
-
-const ADMINISTRATOR: &str = "understudy";
+use crate::{Gateway, scram};
 
 /// What a gateway with credentials demands of clients: TLS, and a password. Without, it is on loopback.
 #[derive(Clone)]
@@ -21,11 +21,40 @@ impl Access {
         Access { tls, administrator_verifier: verifier.into() }
     }
 
-    pub fn admits(&self, user: &str, password: &str) -> bool {
-        self.verifier_of(user).is_some_and(|verifier| scram::password_matches(verifier, password))
+    /// For a client that sends its password whole, as a browser does. Until the gateway has a database, it knows
+    /// only the administrator.
+    pub async fn admit(
+        &self,
+        database: Option<&Database>,
+        user: &str,
+        password: String,
+    ) -> Result<Option<Actor>, SqlError> {
+        let known = match database {
+            _ if user == ADMINISTRATOR => {
+                Some((Actor::administrator(), self.administrator_verifier.to_string()))
+            }
+            Some(database) => {
+                let account = database.account(user).await?.filter(|account| account.may_log_in().is_ok());
+                account.and_then(|account| Some((account.actor, account.verifier?)))
+            }
+            None => None,
+        };
+        // The same work is done for a stranger, so that the time taken does not tell which users exist.
+        let (actor, verifier) = known.unzip();
+        let verifier = verifier.unwrap_or_else(|| self.administrator_verifier.to_string());
+        let check = tokio::task::spawn_blocking(move || scram::password_matches(&verifier, &password));
+        let matches = check.await.map_err(SqlError::internal)?;
+        Ok(actor.filter(|_| matches))
     }
+}
 
-    pub(crate) fn verifier_of(&self, user: &str) -> Option<&str> {
-        (user == ADMINISTRATOR).then_some(&self.administrator_verifier)
+impl Gateway {
+    /// The user's account, with the verifier that holds on this gateway.
+    pub(crate) async fn account(&self, user: &str) -> Result<Option<Account>, SqlError> {
+        let mut account = self.database.account(user).await?;
+        if let (ADMINISTRATOR, Some(account), Some(access)) = (user, &mut account, &self.access) {
+            account.verifier = Some(access.administrator_verifier.to_string());
+        }
+        Ok(account)
     }
 }

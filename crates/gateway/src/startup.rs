@@ -11,7 +11,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio_rustls::TlsAcceptor;
 use understudy_dialect::{SqlError, SqlState};
-use understudy_sql::{CancelKey, Login, Session};
+use understudy_sql::{Account, CancelKey, Login, Session};
 
 use crate::inbox::{Inbox, Stage, violation};
 use crate::outbox::Outbox;
@@ -75,26 +75,32 @@ impl Newcomer<'_> {
         if !self.has_place {
             return refuse(SqlState::TOO_MANY_CONNECTIONS, "sorry, too many clients already");
         }
-        if let Some(access) = &gateway.access {
-            if !self.encrypted {
-                return refuse(
-                    SqlState::INVALID_AUTHORIZATION_SPECIFICATION,
-                    "this system accepts only TLS connections",
-                );
-            }
-            let verifier = access.verifier_of(&login.user).and_then(Verifier::parse);
-            if !self.authenticate(verifier.unwrap_or_else(|| Verifier::decoy(&login.user))).await? {
-                return refuse(
-                    SqlState::INVALID_PASSWORD,
-                    format!("password authentication failed for user \"{}\"", login.user),
-                );
-            }
-        }
-        let session = gateway.database.connect(login).map_err(Interruption::Fatal)?;
+        let account = self.identify(&login.user, gateway).await?;
+        let session = gateway.database.connect(login, account).map_err(Interruption::Fatal)?;
         let CancelKey { process_id, secret } = session.cancel_key();
         self.outbox.put(Authentication::Ok)?;
         self.outbox.put(BackendKeyData::new(process_id, SecretKey::I32(secret)))?;
         Ok(Some(session))
+    }
+
+    /// With credentials everybody must prove a password. Without, only a role that has one.
+    async fn identify(&mut self, user: &str, gateway: &Gateway) -> Result<Account> {
+        let unauthorized = SqlState::INVALID_AUTHORIZATION_SPECIFICATION;
+        if gateway.access.is_some() && !self.encrypted {
+            return refuse(unauthorized, "this system accepts only TLS connections");
+        }
+        let account = gateway.account(user).await.map_err(Interruption::Fatal)?;
+        let verifier = account.as_ref().and_then(|account| account.verifier.as_deref());
+        if gateway.access.is_some() || verifier.is_some() {
+            let verifier = verifier.and_then(Verifier::parse).unwrap_or_else(|| Verifier::decoy(user));
+            if !self.authenticate(verifier).await? {
+                return refuse(
+                    SqlState::INVALID_PASSWORD,
+                    format!("password authentication failed for user \"{user}\""),
+                );
+            }
+        }
+        account.map_or_else(|| refuse(unauthorized, format!("role \"{user}\" does not exist")), Ok)
     }
 
     fn negotiate(&mut self, startup: Startup) -> Result<Login> {

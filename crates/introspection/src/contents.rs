@@ -1,5 +1,6 @@
 //! What the SQL layer tells this crate: the objects that one statement can see, and who is looking.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use understudy_dialect::SqlType;
@@ -12,8 +13,7 @@ pub type Oid = u64;
 pub struct Contents {
     pub database: String,
     pub user: String,
-    /// The first is [`Role::OWNER`].
-    pub roles: Vec<Role>,
+    pub access: Access,
     /// Those that were created. The built-in and temporary ones are added.
     pub schemas: Vec<Schema>,
     pub relations: Vec<Relation>,
@@ -29,7 +29,25 @@ pub struct Contents {
 pub struct Role {
     pub oid: Oid,
     pub name: String,
+    pub can_login: bool,
     pub is_superuser: bool,
+    pub member_of: Vec<Oid>,
+}
+
+/// Who owns what, and what the user may do with it.
+#[derive(Default)]
+pub struct Access {
+    /// The first is [`Role::OWNER`].
+    pub roles: Vec<Role>,
+    pub database: Vec<&'static str>,
+    /// Without the temporary ones.
+    pub schemas: BTreeMap<String, Standing>,
+    pub relations: BTreeMap<Oid, Standing>,
+}
+
+pub struct Standing {
+    pub owner: Oid,
+    pub privileges: Vec<&'static str>,
 }
 
 #[derive(Clone)]
@@ -88,7 +106,7 @@ pub enum Rule {
 }
 
 impl Role {
-    /// The oid of the role that owns every object.
+    /// The oid of the role that owns whatever no other does.
     pub const OWNER: Oid = 10;
 }
 

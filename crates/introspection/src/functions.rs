@@ -138,7 +138,7 @@ impl Inventory {
     }
 
     fn role_name(&self, oid: &Arguments) -> Option<&str> {
-        self.roles.iter().find(|role| role.oid == oid.oid(0)).map(|role| role.name.as_str())
+        self.access.roles.iter().find(|role| role.oid == oid.oid(0)).map(|role| role.name.as_str())
     }
 
     fn relation_named(&self, text: &str) -> Result<Option<Oid>> {
@@ -151,7 +151,7 @@ impl Inventory {
 
     fn role_named(&self, text: &str) -> Result<Option<Oid>> {
         let name = parse_name(text)?.join(".");
-        Ok(self.roles.iter().find(|role| role.name == name).map(|role| role.oid))
+        Ok(self.access.roles.iter().find(|role| role.name == name).map(|role| role.oid))
     }
 }
 

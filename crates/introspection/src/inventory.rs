@@ -11,7 +11,10 @@ use std::sync::Arc;
 use understudy_dialect::{self as dialect, quote_identifier};
 
 use crate::table::Source;
-use crate::{Column, Constraint, Contents, Kind, Oid, Relation, Role, Rule, Schema, SystemTable, tables};
+use crate::{
+    Access, Column, Constraint, Contents, Kind, Oid, Relation, Role, Rule, Schema, Standing, SystemTable,
+    tables,
+};
 
 /// The schemas that hold system tables.
 pub const SYSTEM_SCHEMAS: [&str; 3] = ["pg_catalog", "information_schema", "understudy"];
@@ -41,7 +44,7 @@ const FIRST_HASHED: Oid = 1 << 30;
 pub struct Inventory {
     pub database: String,
     pub user: String,
-    pub(crate) roles: Vec<Role>,
+    pub(crate) access: Access,
     pub(crate) schemas: BTreeMap<String, Schema>,
     pub(crate) search_path: Vec<String>,
     pub(crate) temporary_schema: String,
@@ -81,7 +84,7 @@ impl Inventory {
         let mut inventory = Inventory {
             database: contents.database,
             user: contents.user,
-            roles: contents.roles,
+            access: contents.access,
             schemas: schemas.map(|schema| (schema.name.clone(), schema)).collect(),
             search_path: contents.search_path,
             temporary_schema: contents.temporary_schema,
@@ -151,7 +154,9 @@ impl Inventory {
         if !relation.is_index() || !self.by_name.contains_key(&name) {
             self.by_name.insert(name, relation.oid);
         }
-        let (namespace, owner) = (self.schemas[&relation.schema].oid, self.owner().clone());
+        let owned = if let Kind::Index { table, .. } = relation.kind { table } else { relation.oid };
+        let (namespace, owner) =
+            (self.schemas[&relation.schema].oid, self.owner(self.access.relations.get(&owned)).clone());
         self.classes.insert(
             relation.oid,
             Arc::new(Class { relation, namespace, owner, constraint_oids, default_oids }),
@@ -166,8 +171,9 @@ impl Inventory {
         FIRST_HASHED + offset
     }
 
-    pub(crate) fn owner(&self) -> &Role {
-        &self.roles[0]
+    pub(crate) fn owner(&self, object: Option<&Standing>) -> &Role {
+        let roles = &self.access.roles;
+        object.and_then(|object| roles.iter().find(|role| role.oid == object.owner)).unwrap_or(&roles[0])
     }
 
     pub(crate) fn classes_where(&self, wanted: impl Fn(&Class) -> bool) -> Vec<Arc<Class>> {

@@ -15,7 +15,7 @@ mod table;
 mod tables;
 
 pub use cell::Cell;
-pub use contents::{Column, Constraint, Contents, Kind, Oid, Relation, Role, Rule, Schema};
+pub use contents::{Access, Column, Constraint, Contents, Kind, Oid, Relation, Role, Rule, Schema, Standing};
 pub use function::{Arguments, function};
 pub use functions::catalog_function;
 pub use inventory::{Inventory, SYSTEM_SCHEMAS};

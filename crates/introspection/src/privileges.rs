@@ -19,16 +19,17 @@ impl Inventory {
         match arguments.text(first) {
             name if SYSTEM_SCHEMAS.contains(&name) => self.holds_any(&["USAGE"], arguments, first),
             name if self.is_others_temporary(name) => self.holds_any(&[], arguments, first),
-            name if self.schemas.contains_key(name) => self.holds_any(&["USAGE", "CREATE"], arguments, first),
+            name if self.schemas.contains_key(name) => match self.access.schemas.get(name) {
+                Some(standing) => self.holds_any(&standing.privileges, arguments, first),
+                None => self.holds_any(&["USAGE", "CREATE"], arguments, first),
+            },
             name => Err(SqlState::INVALID_SCHEMA_NAME.error(format!("schema \"{name}\" does not exist"))),
         }
     }
 
     pub(crate) fn may_use_database(&self, arguments: &Arguments, first: usize) -> Answer {
         match arguments.text(first) {
-            name if name == self.database => {
-                self.holds_any(&["CONNECT", "CREATE", "TEMP", "TEMPORARY"], arguments, first)
-            }
+            name if name == self.database => self.holds_any(&self.access.database, arguments, first),
             name => Err(SqlState::INVALID_CATALOG_NAME.error(format!("database \"{name}\" does not exist"))),
         }
     }

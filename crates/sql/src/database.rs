@@ -19,7 +19,7 @@ use crate::catalog::{Identity, TEMPORARY_PREFIX};
 use crate::error::failed;
 use crate::interrupt::Interrupt;
 use crate::plan::{PlanCache, Query};
-use crate::{Session, ddl};
+use crate::{Account, Session, ddl};
 
 /// A system holds one database.
 const DATABASE_NAME: &str = "understudy";
@@ -93,7 +93,9 @@ impl Database {
         Ok(database)
     }
 
-    pub fn connect(&self, login: Login) -> Result<Session> {
+    /// For a client that has proved whatever its account asks.
+    pub fn connect(&self, login: Login, account: Account) -> Result<Session> {
+        account.may_log_in()?;
         if login.database != DATABASE_NAME {
             let message = format!("database \"{}\" does not exist", login.database);
             return Err(SqlState::INVALID_CATALOG_NAME
@@ -103,8 +105,14 @@ impl Database {
         let process_id = self.0.last_process_id.fetch_add(1, Ordering::Relaxed).wrapping_add(1) & i32::MAX;
         let key = CancelKey { process_id, secret: self.host().random() as i32 };
         let temporary_schema = format!("{}{process_id}", self.0.temporary_prefix).into();
-        let identity =
-            Identity { user: login.user.into(), database: login.database, process_id, temporary_schema };
+        let identity = Identity {
+            user: login.user.into(),
+            role: account.role.id,
+            is_superuser: account.role.is_superuser,
+            database: login.database,
+            process_id,
+            temporary_schema,
+        };
         let interrupt = Arc::new(Interrupt::default());
         let session = Session::new(self.clone(), identity, &login.parameters, key, interrupt.clone())?;
         self.0.sessions.lock().insert(key, interrupt);

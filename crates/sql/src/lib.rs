@@ -7,8 +7,9 @@
 //! Inside, `syntax` reads a statement, `catalog` says what its names mean, and `plan` chooses one of two paths.
 //! A statement that names its rows takes the `keyed` one, and is evaluated here. Any other becomes a query for
 //! the workers, which also write the rows of a `bulk` change. `work` follows a plan inside the transaction that
-//! the `session` keeps open. `ddl` changes the catalog, and `copy` streams tables in and out.
+//! the `session` keeps open. `ddl` changes the catalog, `copy` streams tables in and out, and `access` says who may.
 
+mod access;
 mod bulk;
 mod catalog;
 mod copy;
@@ -25,6 +26,7 @@ mod syntax;
 mod variables;
 mod work;
 
+pub use access::{ADMINISTRATOR, Account, Actor};
 pub use copy::CopyOut;
 pub use database::{CancelKey, Database, Login, Settings};
 pub use image::{Image, NamedTable, Tables};

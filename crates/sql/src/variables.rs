@@ -61,6 +61,7 @@ const VARIABLES: &[Variable] = &[
     Variable("lock_timeout", "0", false, NO_TIMEOUT),
     Variable("max_identifier_length", "63", false, Rule::Fixed),
     Variable("max_index_keys", "32", false, Rule::Fixed),
+    Variable("password_encryption", "scram-sha-256", false, Rule::SatisfiedBy(&["scram-sha-256"])),
     Variable("search_path", "\"$user\", public", false, Rule::Any),
     Variable("server_encoding", "UTF8", true, Rule::Fixed),
     Variable("server_version", SERVER_VERSION, true, Rule::Fixed),
@@ -85,9 +86,11 @@ pub struct Variables {
 }
 
 impl Variables {
-    pub fn new(user: &str) -> Variables {
+    pub fn new(user: &str, is_superuser: bool) -> Variables {
+        let fixed =
+            [("session_authorization", user), ("is_superuser", if is_superuser { "on" } else { "off" })];
         Variables {
-            changed: Arc::new([("session_authorization".to_owned(), user.to_owned())].into()),
+            changed: Arc::new(fixed.map(|(name, value)| (name.to_owned(), value.to_owned())).into()),
             search_path: ["$user".to_owned(), "public".to_owned()].into(),
             time_zone: TimeZone::default(),
             statement_timeout: None,

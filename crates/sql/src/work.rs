@@ -179,8 +179,10 @@ impl Work<'_> {
 
     pub async fn lock_tables(&mut self, names: &[Name], mode: Option<LockMode>) -> Result<()> {
         for name in names {
-            let table = Table::new(self.scope().require(name)?)?;
+            let (scope, relation) = (self.scope(), self.scope().require(name)?);
+            let table = Table::new(relation.clone())?;
             if let Some(mode) = mode {
+                scope.may_lock(&relation)?;
                 self.may_write("LOCK TABLE", Some(&table))?;
                 self.lock_table(&table, mode).await?;
             }

@@ -24,6 +24,8 @@ pub fn run(system: &System, node: NodeId) -> Result<()> {
     let _claim = system.claim(&node.to_string())?;
     let filter = EnvFilter::try_from_env("UNDERSTUDY_LOG")
         .unwrap_or_else(|_| "warn,understudy=info,openraft=off".into());
+    // The parser logs the text that it reads, passwords and all.
+    let filter = filter.add_directive("sqlparser=off".parse().expect("the directive is valid"));
     tracing_subscriber::fmt()
         .json()
         .flatten_event(true)

@@ -31,7 +31,10 @@ fn every_class(inventory: &Arc<Inventory>) -> Vec<Arc<Class>> {
 
 fn namespaces() -> Arc<dyn SystemTable> {
     Table::new("pg_namespace", |all| {
-        all.schemas.values().map(|schema| (schema.clone(), all.owner().oid)).collect()
+        all.schemas
+            .values()
+            .map(|schema| (schema.clone(), all.owner(all.access.schemas.get(&schema.name)).oid))
+            .collect()
     })
     .column("oid", Oid, |(schema, _)| schema.oid)
     .column("nspname", Name, |(schema, _)| schema.name.clone())

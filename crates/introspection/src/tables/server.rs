@@ -14,7 +14,7 @@ const DATABASE: u32 = 5;
 const TABLESPACE: u32 = 1663;
 
 pub fn tables() -> Tables {
-    vec![database(), tablespace(), access_methods(), roles(), users(), settings()]
+    vec![database(), tablespace(), access_methods(), roles(), memberships(), users(), settings()]
 }
 
 fn database() -> Arc<dyn SystemTable> {
@@ -53,12 +53,13 @@ fn access_methods() -> Arc<dyn SystemTable> {
 }
 
 fn roles() -> Arc<dyn SystemTable> {
-    Table::new("pg_roles", |all| all.roles.clone())
+    Table::new("pg_roles", |all| all.access.roles.clone())
         .column("oid", Oid, |role| role.oid)
         .column("rolname", Name, |role| role.name.clone())
         .column("rolsuper", Bool, |role| role.is_superuser)
         .column("rolcreaterole", Bool, |role| role.is_superuser)
-        .fixed("rolinherit rolcanlogin", Bool, true)
+        .column("rolcanlogin", Bool, |role| role.can_login)
+        .fixed("rolinherit", Bool, true)
         .fixed("rolcreatedb rolreplication rolbypassrls", Bool, false)
         .fixed("rolconnlimit", Int4, -1)
         .fixed("rolpassword", Text, "********")
@@ -67,16 +68,28 @@ fn roles() -> Arc<dyn SystemTable> {
         .finish()
 }
 
-fn users() -> Arc<dyn SystemTable> {
-    Table::new("pg_user", |all| all.roles.clone())
-        .column("usename", Name, |role| role.name.clone())
-        .column("usesysid", Oid, |role| role.oid)
-        .column("usesuper", Bool, |role| role.is_superuser)
-        .fixed("usecreatedb userepl usebypassrls", Bool, false)
-        .fixed("passwd", Text, "********")
-        .null("valuntil", TimestampTz)
-        .null("useconfig", Text.array())
+fn memberships() -> Arc<dyn SystemTable> {
+    let pairs = |role: &Role| Vec::from_iter(role.member_of.iter().map(|group| (*group, role.oid)));
+    Table::new("pg_auth_members", move |all| all.access.roles.iter().flat_map(pairs).collect())
+        .column("roleid", Oid, |(group, _)| *group)
+        .column("member", Oid, |(_, member)| *member)
+        .fixed("grantor", Oid, Role::OWNER)
+        .fixed("admin_option", Bool, false)
         .finish()
+}
+
+fn users() -> Arc<dyn SystemTable> {
+    Table::new("pg_user", |all| {
+        all.access.roles.iter().filter(|role| role.can_login).cloned().collect::<Vec<_>>()
+    })
+    .column("usename", Name, |role| role.name.clone())
+    .column("usesysid", Oid, |role| role.oid)
+    .column("usesuper", Bool, |role| role.is_superuser)
+    .fixed("usecreatedb userepl usebypassrls", Bool, false)
+    .fixed("passwd", Text, "********")
+    .null("valuntil", TimestampTz)
+    .null("useconfig", Text.array())
+    .finish()
 }
 
 fn settings() -> Arc<dyn SystemTable> {

@@ -57,7 +57,10 @@ fn yes_or_no(answer: bool) -> &'static str {
 
 fn schemata() -> Arc<dyn SystemTable> {
     listing("information_schema.schemata", |all| {
-        all.schemas.keys().map(|name| (name.clone(), all.owner().name.clone())).collect()
+        all.schemas
+            .keys()
+            .map(|name| (name.clone(), all.owner(all.access.schemas.get(name)).name.clone()))
+            .collect()
     })
     .database("catalog_name")
     .column("schema_name", Name, |(_, (name, _))| name.clone())

@@ -23,7 +23,7 @@ use crate::syntax::{Action, Arm, Change, Effect, build};
 const CARRIED: &str = "carried columns";
 
 pub fn lower(compiler: &mut Compiler, change: &Change) -> Result<Lowered> {
-    let table = compiler.scope.writable_table(&change.table)?;
+    let table = compiler.scope.writable_table(&change.table, change.privileges())?;
     // By its full name, which no query in `WITH` can hide.
     let target = build::table(&[table.schema.clone(), table.name.clone()], Some(&change.alias));
     let lowering = |from, condition, arms, twice| Lowering {

@@ -6,12 +6,10 @@
 use std::sync::Arc;
 
 use understudy_dialect::{self as dialect, ForeignFunction, Result, ast, quote_identifier};
-use understudy_introspection::{self as shown, Contents, Inventory, Role, Rule, SYSTEM_SCHEMAS, SystemTable};
+use understudy_introspection::{self as shown, Contents, Inventory, Rule, SYSTEM_SCHEMAS, SystemTable};
 use understudy_rows::ColumnId;
 
 use super::{Body, Relation, Scope, Subject, TableDefinition};
-
-const TABLE_PRIVILEGES: [&str; 5] = ["SELECT", "INSERT", "UPDATE", "DELETE", "TRUNCATE"];
 
 impl Scope {
     /// The system table that a name means, unless a relation of the user's comes first.
@@ -61,6 +59,7 @@ impl Scope {
 
     fn contents(&self) -> Result<Contents> {
         let user = self.identity.user.to_string();
+        let access = crate::access::shown_access(&self.catalog, &self.identity.role)?;
         let schema = |(name, oid): (String, super::Oid)| shown::Schema {
             oid: oid.0,
             comment: super::comment(&self.catalog, Subject::Object(oid)),
@@ -68,21 +67,25 @@ impl Scope {
         };
         Ok(Contents {
             database: self.identity.database.clone(),
-            roles: vec![Role { oid: Role::OWNER, name: user.clone(), is_superuser: true }],
             user,
             schemas: super::schemas(&self.catalog)?.into_iter().map(schema).collect(),
             relations: super::relations(&self.catalog)?
                 .into_iter()
-                .map(|relation| self.show(relation))
+                .map(|relation| self.show(relation, &access))
                 .collect(),
             search_path: self.schemas_searched(true).map(str::to_owned).collect(),
             temporary_schema: self.identity.temporary_schema.to_string(),
             settings: self.variables.all().map(|(name, value)| (name.to_owned(), value.to_owned())).collect(),
+            access,
             system_tables: self.live_tables(),
         })
     }
 
-    fn show(&self, Relation { oid, schema, name, body }: Relation) -> shown::Relation {
+    fn show(
+        &self,
+        Relation { oid, schema, name, body }: Relation,
+        access: &shown::Access,
+    ) -> shown::Relation {
         let column = |id: ColumnId, name: &str, sql_type| shown::Column {
             comment: super::comment(&self.catalog, Subject::Column(oid, id)),
             ..shown::Column::new(name, sql_type)
@@ -106,7 +109,7 @@ impl Scope {
             }
         };
         let comment = super::comment(&self.catalog, Subject::Object(oid));
-        let privileges = TABLE_PRIVILEGES.to_vec();
+        let privileges = access.relations.get(&oid.0).map(|it| it.privileges.clone()).unwrap_or_default();
         shown::Relation { oid: oid.0, schema, name, kind, columns, constraints, comment, privileges }
     }
 }

@@ -7,6 +7,8 @@
 //! | `relation/OID` | the [`Relation`]; a table's entry owns its stored rows |
 //! | `comment/OID/`, `comment/OID/COLUMN` | the text of a `COMMENT ON` |
 //!
+//! Roles and rights have entries too: see [`access`](crate::access).
+//!
 //! A name is an entry of its own so that a view can follow a table through a rename, and so that two
 //! transactions that take one name conflict. Temporary relations are here too, in a schema for each session,
 //! which makes them transactional like any other.
@@ -46,7 +48,7 @@ fn relation_key(oid: Oid) -> String {
     format!("relation/{}", oid.0)
 }
 
-fn decode<T: serde::de::DeserializeOwned>(bytes: &[u8]) -> Result<T> {
+pub fn decode<T: serde::de::DeserializeOwned>(bytes: &[u8]) -> Result<T> {
     codec::decode(bytes)
         .map_err(|error| SqlError::internal(format!("a catalog entry is unreadable: {error}")))
 }

@@ -21,12 +21,16 @@ use understudy_transaction::{Catalog, Transaction};
 
 use super::{BUILT_IN_SCHEMAS, Binding, Body, Oid, Relation, TEMPORARY_PREFIX, Table, decode};
 use crate::Database;
+use crate::access::{Privileges, RoleId};
 use crate::variables::{Requests, Variables};
 
 /// What stays the same throughout a session.
 #[derive(Debug)]
 pub struct Identity {
     pub user: Arc<str>,
+    pub role: RoleId,
+    /// At login. Checks go by the catalog.
+    pub is_superuser: bool,
     pub database: String,
     pub process_id: i32,
     pub temporary_schema: Arc<str>,
@@ -36,6 +40,7 @@ pub struct Identity {
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Environment {
     pub user: Arc<str>,
+    pub role: Oid,
     pub search_path: Arc<[String]>,
     /// Present once the session has put something in it.
     pub temporary_schema: Option<Arc<str>>,
@@ -85,6 +90,8 @@ pub struct Notes {
     /// The relations that the statement itself names.
     pub bindings: Vec<Binding>,
     provided: HashMap<String, (LogicalPlan, Vec<RelationColumn>)>,
+    /// The statement locks the rows that it reads, which takes more than `SELECT`.
+    pub locks_rows: bool,
     pub(super) inventory: Option<Arc<Inventory>>,
 }
 
@@ -132,12 +139,12 @@ impl Scope {
     }
 
     /// A table whose rows are to be changed.
-    pub fn writable_table(&self, name: &[String]) -> Result<Arc<Table>> {
+    pub fn writable_table(&self, name: &[String], needed: Privileges) -> Result<Arc<Table>> {
         match self.require(name)? {
             Relation { body: Body::View(_), .. } => {
                 Err(SqlError::unsupported("changing rows through a view"))
             }
-            table => Table::new(table),
+            table => self.may_use(&table, needed).and_then(|()| Table::new(table)),
         }
     }
 
@@ -181,6 +188,7 @@ impl Scope {
                 SqlState::INSUFFICIENT_PRIVILEGE.error(format!("permission denied for schema {schema}"))
             );
         }
+        self.may_in_schema(schema, Privileges::CREATE)?;
         Ok((schema.to_owned(), name.to_owned()))
     }
 
@@ -219,7 +227,7 @@ impl Scope {
         }
     }
 
-    fn entry(&self, key: String) -> Option<Bytes> {
+    pub fn entry(&self, key: String) -> Option<Bytes> {
         let value = self.catalog.get(&key).map(|entry| entry.value.clone());
         let entries = &mut self.notes.lock().dependencies.entries;
         if entries.iter().all(|(noted, _)| *noted != key) {
@@ -253,7 +261,8 @@ impl dialect::Catalog for Scope {
         }
         let Some(relation) = self.find(name)? else { return Ok(None) };
         let binding = Binding { written: name.to_vec(), oid: relation.oid, columns: relation.column_names() };
-        let described = self.describe(relation, &binding.columns, 0)?;
+        let described = self.describe(relation.clone(), &binding.columns, 0)?;
+        self.may_read(&relation)?;
         self.notes.lock().bindings.push(binding);
         Ok(Some(described))
     }

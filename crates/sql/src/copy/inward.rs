@@ -14,6 +14,7 @@ use super::blocks::Cutter;
 use super::fields::Fields;
 use super::{malformed, named_by};
 use crate::Database;
+use crate::access::Privileges;
 use crate::catalog::Scope;
 use crate::error::failed;
 use crate::keyed::{Arguments, Compiler, Formula, Inputs, Rules};
@@ -155,7 +156,8 @@ async fn write(
 
 impl Decoder {
     fn new(scope: &Scope, table: &Name, columns: &[String], options: &CopyOptions) -> Result<Decoder> {
-        let (table, compiler) = (scope.writable_table(table)?, &mut Compiler::new(scope, &[]));
+        let (table, compiler) =
+            (scope.writable_table(table, Privileges::INSERT)?, &mut Compiler::new(scope, &[]));
         let positions = table.positions(columns)?;
         let names: Vec<_> = positions.iter().map(|&position| &*table.columns[position].name).collect();
         let forced = named_by(&options.force_null, &names)?

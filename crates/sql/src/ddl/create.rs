@@ -7,6 +7,7 @@ use understudy_dialect::{PlannedQuery, Planner, Result, SqlError, SqlState, SqlT
 use understudy_rows::Value;
 
 use super::columns::default_formula;
+use crate::access::Object;
 use crate::bulk::{BulkWrite, Lowered, whole_rows};
 use crate::catalog::{self, Body, Oid, Relation, Scope, Table, TableDefinition, ViewDefinition};
 use crate::error::{failed, no_parameter};
@@ -44,6 +45,7 @@ impl Work<'_> {
         let relation =
             Relation { oid: Oid::numbered(definition.id.0), schema, name, body: Body::Table(definition) };
         self.store(&relation);
+        self.own(&relation);
         match planned.filter(|_| !new.with_no_data) {
             Some(planned) => self.fill(Table::new(relation)?, planned.plan).await.map(Some),
             None => Ok(None),
@@ -90,19 +92,31 @@ impl Work<'_> {
             columns: result_columns(&planned, &new.column_names)?,
             bindings,
         };
-        let oid = match scope.find_in(&schema, &name)?.filter(|_| new.or_replace) {
-            Some(old) => ensure_replaceable(&old, &view).map(|()| old.oid)?,
+        let old = scope.find_in(&schema, &name)?.filter(|_| new.or_replace);
+        let oid = match &old {
+            Some(old) => {
+                scope.must_own_relation(old).and(ensure_replaceable(old, &view)).map(|()| old.oid)?
+            }
             None => {
                 self.ensure_free(&schema, &name)?;
                 self.new_oid().await?
             }
         };
-        self.store(&Relation { oid, schema, name: name.clone(), body: Body::View(view.clone()) });
+        let relation = Relation { oid, schema, name: name.clone(), body: Body::View(view.clone()) };
+        self.store(&relation);
+        if old.is_none() {
+            self.own(&relation);
+        }
         // A replacement may have closed a circle of views.
         self.scope().bind_view(&name, &view, 0).map(drop)
     }
 
-    pub(super) async fn create_schema(&mut self, name: &str, if_not_exists: bool) -> Result<()> {
+    pub(super) async fn create_schema(
+        &mut self,
+        name: &str,
+        if_not_exists: bool,
+        owner: Option<&str>,
+    ) -> Result<()> {
         if self.scope().has_schema(name) {
             let taken = SqlState::DUPLICATE_SCHEMA.error(format!("schema \"{name}\" already exists"));
             return self.client.excuse(taken, if_not_exists);
@@ -110,7 +124,9 @@ impl Work<'_> {
             return Err(SqlState::new("42939").error(format!("unacceptable schema name \"{name}\"")));
         }
         let oid = self.new_oid().await?;
+        let owner = self.scope().new_owner(owner.unwrap_or("current_user"))?;
         catalog::add_schema(self.transaction, name, oid);
+        Object::Schema(name).give_to(self.transaction, owner);
         Ok(())
     }
 }

@@ -7,6 +7,7 @@ use understudy_dialect::{Result, SqlError, SqlState};
 use understudy_transaction::{LockMode, Transaction};
 
 use crate::Database;
+use crate::access::Object;
 use crate::catalog::{self, BUILT_IN_SCHEMAS, Body, Relation, Table};
 use crate::error::failed;
 use crate::syntax::{Kind, Name};
@@ -53,6 +54,7 @@ impl Work<'_> {
         }
         let oid = self.scope().schema_oid(schema)?;
         catalog::remove_comments(self.transaction, oid);
+        Object::Schema(schema).forget(self.transaction);
         self.transaction.change_catalog(catalog::schema_key(schema), None);
         Ok(members)
     }
@@ -70,6 +72,7 @@ impl Work<'_> {
             }
             catalog::remove(self.transaction, &relation);
             catalog::remove_comments(self.transaction, relation.oid);
+            Object::Relation(relation.oid).forget(self.transaction);
             if relation.kind() == Kind::Table {
                 self.lock_table(&*Table::new(relation)?, LockMode::Exclusive).await?;
             }

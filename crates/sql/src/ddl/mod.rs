@@ -14,6 +14,7 @@ use understudy_dialect::{Result, SqlState};
 
 pub use drop::{remove_within, sweep_schemas};
 
+use crate::access::Object;
 use crate::catalog::{self, Oid, Relation, Table};
 use crate::error::failed;
 use crate::syntax::Definition;
@@ -24,15 +25,17 @@ impl Work<'_> {
     pub async fn define(&mut self, definition: &Definition) -> Result<String> {
         let tag = definition.tag();
         self.may_write(&tag, None)?;
+        self.scope().may_define(definition)?;
         match definition {
+            Definition::Access(change) => self.change_access(change).await?,
             Definition::CreateTable(table) => {
                 if let Some(count) = self.create_table(table).await? {
                     return Ok(format!("SELECT {count}"));
                 }
             }
             Definition::CreateView(view) => self.create_view(view).await?,
-            Definition::CreateSchema { name, if_not_exists } => {
-                self.create_schema(name, *if_not_exists).await?
+            Definition::CreateSchema { name, if_not_exists, owner } => {
+                self.create_schema(name, *if_not_exists, owner.as_deref()).await?
             }
             Definition::Alter { kind, name, if_exists, alterations } => {
                 self.alter(*kind, name, *if_exists, alterations).await?;
@@ -51,7 +54,7 @@ impl Work<'_> {
         Ok(tag)
     }
 
-    async fn new_oid(&self) -> Result<Oid> {
+    pub async fn new_oid(&self) -> Result<Oid> {
         Ok(Oid::numbered(self.database.council().allocate_ids(1).await.map_err(failed)?.start))
     }
 
@@ -59,6 +62,13 @@ impl Work<'_> {
         match self.scope().find_in(schema, name)? {
             Some(_) => Err(SqlState::DUPLICATE_TABLE.error(format!("relation \"{name}\" already exists"))),
             None => Ok(()),
+        }
+    }
+
+    /// Makes the user the owner of a relation that it has just created.
+    fn own(&mut self, relation: &Relation) {
+        if !relation.is_temporary() {
+            Object::Relation(relation.oid).give_to(self.transaction, self.client.identity.role.clone());
         }
     }
 

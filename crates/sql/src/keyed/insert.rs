@@ -39,7 +39,7 @@ impl Insert {
         let Some(written) = source.as_deref().map_or(Some(vec![&[][..]]), build::rows_of_values) else {
             return Ok(None);
         };
-        let table = compiler.scope.writable_table(&change.table)?;
+        let table = compiler.scope.writable_table(&change.table, change.privileges())?;
         let row = targets::RowPattern::new(&table, columns, written[0].len())?;
         let assigned: Vec<_> = (0..table.columns.len()).map(|position| table.target(position)).collect();
         let mut compile = |cells| -> Result<Vec<Formula>> {

@@ -36,7 +36,9 @@ impl Select {
         let Some((name, alias)) = build::plain_table(from).filter(|_| build::is_plain(select)) else {
             return Ok(None);
         };
-        let table = Table::new(compiler.scope.require(&name)?)?;
+        let relation = compiler.scope.require(&name)?;
+        let table = Table::new(relation.clone())?;
+        compiler.scope.may_read(&relation)?;
         let Some(search) = Search::compile(compiler, (table, &alias), None, Some(condition))? else {
             return Ok(None);
         };

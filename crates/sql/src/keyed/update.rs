@@ -29,7 +29,7 @@ pub struct Assignments(Vec<(usize, Formula)>);
 impl Update {
     pub fn compile(compiler: &mut Compiler, change: &Change) -> Result<Option<Update>> {
         let Action::Search { effect, from, condition } = &change.action else { return Ok(None) };
-        let table = compiler.scope.writable_table(&change.table)?;
+        let table = compiler.scope.writable_table(&change.table, change.privileges())?;
         let source = match from.as_slice() {
             [] => None,
             [from] => match Source::compile(compiler, from)? {

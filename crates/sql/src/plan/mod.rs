@@ -59,6 +59,7 @@ impl Query {
 impl Plan {
     /// `None` unless the statement can take the keyed path. Cheap enough to try on any thread.
     pub fn keyed(scope: &Scope, command: &Command, declared: &[Option<SqlType>]) -> Option<Plan> {
+        scope.notes.lock().locks_rows = lock_of(command).is_some();
         let mut compiler = Compiler::new(scope, declared);
         let keyed = Keyed::compile(&mut compiler, command).ok()??;
         let columns = keyed.shown().map(|list| list.columns.clone());
@@ -72,6 +73,7 @@ impl Plan {
         declared: &[Option<SqlType>],
         values: Option<&[ScalarValue]>,
     ) -> Result<Plan> {
+        scope.notes.lock().locks_rows = lock_of(command).is_some();
         let mut compiler = Compiler::new(scope, declared);
         if let Some(values) = values {
             compiler.planner = compiler.planner.with_values(values);

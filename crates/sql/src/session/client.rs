@@ -25,7 +25,7 @@ impl Client {
         parameters: &[(String, String)],
         interrupt: Arc<Interrupt>,
     ) -> Result<Client> {
-        let mut variables = Variables::new(&identity.user);
+        let mut variables = Variables::new(&identity.user, identity.is_superuser);
         for (name, value) in parameters {
             match name.as_str() {
                 "options" => {
@@ -48,6 +48,7 @@ impl Client {
     pub fn environment(&self) -> Environment {
         Environment {
             user: self.identity.user.clone(),
+            role: self.identity.role.oid,
             search_path: self.variables.search_path.clone(),
             temporary_schema: self.has_temporary_schema.then(|| self.identity.temporary_schema.clone()),
             time_zone: self.variables.time_zone,

@@ -6,10 +6,10 @@ use datafusion::sql::sqlparser::tokenizer::Token;
 use understudy_dialect::{Result, SqlError};
 use understudy_transaction::LockMode;
 
-use super::{Command, Control, Discard, Parsed, Reader};
+use super::{Command, Control, Definition, Discard, Parsed, Reader};
 
 /// First words of PostgreSQL's other statements, which deserve `0A000` and not a syntax error.
-const OTHER_STATEMENTS: &str = "CALL CHECKPOINT CLUSTER DO GRANT IMPORT LISTEN LOAD NOTIFY REASSIGN REFRESH REINDEX REVOKE \
+const OTHER_STATEMENTS: &str = "CALL CHECKPOINT CLUSTER DO IMPORT LISTEN LOAD NOTIFY REASSIGN REFRESH REINDEX \
      SECURITY";
 
 impl Reader<'_> {
@@ -19,10 +19,17 @@ impl Reader<'_> {
 
     pub(super) fn parsed(&mut self, step: impl FnOnce(&mut Self) -> Result<Command>) -> Result<Parsed> {
         let (command, text) = self.with_text(step)?;
-        Ok(Parsed { text: text.into(), command: Arc::new(command) })
+        let harmless = match &command {
+            Command::Define(definition) => definition.harmless_text(),
+            _ => None,
+        };
+        Ok(Parsed { text: harmless.as_deref().unwrap_or(text).into(), command: Arc::new(command) })
     }
 
     fn command(&mut self) -> Result<Command> {
+        if let Some(change) = self.access_change()? {
+            return Ok(Command::Define(Box::new(Definition::Access(change))));
+        }
         let first = match self.token() {
             Token::Word(word) if word.quote_style.is_none() => word.value.to_ascii_uppercase(),
             _ => return self.data_command(),

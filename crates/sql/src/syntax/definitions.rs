@@ -6,7 +6,7 @@ use datafusion::sql::sqlparser::dialect::{Dialect, PostgreSqlDialect, Precedence
 use datafusion::sql::sqlparser::tokenizer::Token;
 use understudy_dialect::{Result, SqlError, SqlState, SqlType, ast};
 
-use super::{Name, Reader};
+use super::{AccessChange, Name, Reader, Target};
 
 /// A statement that changes the catalog.
 #[derive(Debug)]
@@ -16,6 +16,7 @@ pub enum Definition {
     CreateSchema {
         name: String,
         if_not_exists: bool,
+        owner: Option<String>,
     },
     Alter {
         kind: Kind,
@@ -30,6 +31,7 @@ pub enum Definition {
         cascade: bool,
     },
     Truncate(Vec<Name>),
+    Access(AccessChange),
     /// Of a column, if there is no `kind`.
     Comment {
         kind: Option<Kind>,
@@ -130,6 +132,7 @@ impl Definition {
             Definition::CreateSchema { .. } => "CREATE SCHEMA".to_owned(),
             Definition::Alter { kind, .. } => format!("alter {kind}").to_uppercase(),
             Definition::Drop { kind, .. } => format!("drop {kind}").to_uppercase(),
+            Definition::Access(change) => change.tag(),
             Definition::Truncate(_) => "TRUNCATE TABLE".to_owned(),
             Definition::Comment { .. } => "COMMENT".to_owned(),
             Definition::CreateIndex { .. } => "CREATE INDEX".to_owned(),
@@ -158,9 +161,14 @@ impl Reader<'_> {
         } else if !or_replace && !temporary && self.take("SCHEMA") {
             let if_not_exists = self.take("IF NOT EXISTS");
             self.refuse(&["AUTHORIZATION"], "CREATE SCHEMA")?;
-            let name = self.identifier()?;
-            self.refuse(&["AUTHORIZATION", "CREATE", "GRANT"], "CREATE SCHEMA")?;
-            Ok(Definition::CreateSchema { name, if_not_exists })
+            let name = (!self.sees("AUTHORIZATION")).then(|| self.identifier()).transpose()?;
+            let owner = self.after("AUTHORIZATION", Self::identifier)?;
+            self.refuse(&["CREATE", "GRANT"], "CREATE SCHEMA")?;
+            Ok(Definition::CreateSchema {
+                name: name.or(owner.clone()).unwrap_or_default(),
+                if_not_exists,
+                owner,
+            })
         } else if !or_replace && !temporary && self.take("INDEX") {
             self.create_index()
         } else if self.sees("UNIQUE INDEX") {
@@ -331,6 +339,13 @@ impl Reader<'_> {
         };
         let if_exists = self.take("IF EXISTS");
         let name = self.table_name()?;
+        if !if_exists && let Some(owner) = self.after("OWNER TO", Self::identifier)? {
+            return Ok(Definition::Access(AccessChange::Owner {
+                kind,
+                of: Target::Relations(vec![name]),
+                owner,
+            }));
+        }
         Ok(Definition::Alter { kind, name, if_exists, alterations: self.list(Self::alteration)? })
     }
 

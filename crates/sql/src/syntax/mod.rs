@@ -5,6 +5,7 @@
 //! and each one that a caller forgets to look at is silently ignored; here a clause that is not read is an
 //! error by construction.
 
+mod access;
 pub mod build;
 mod changes;
 mod commands;
@@ -18,6 +19,7 @@ use std::sync::Arc;
 use understudy_dialect::{Result, SqlType, ast};
 use understudy_transaction::LockMode;
 
+pub use access::{AccessChange, Password, RoleOption, Target};
 pub use changes::{Action, Arm, Assignment, Change, Conflict, ConflictTarget, Effect};
 pub use copy::{CopyFormat, CopyOptions};
 pub use definitions::{Alteration, ColumnSpec, Constraint, Definition, Kind, NewTable, NewView};

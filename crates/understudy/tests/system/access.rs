@@ -4,6 +4,7 @@ use std::process::Command;
 
 use tempfile::TempDir;
 
+use crate::roles::url_for;
 use crate::support::{System, fail, succeed, understudy};
 
 fn credentials() -> TempDir {
@@ -30,6 +31,11 @@ fn with_credentials_clients_need_tls_and_the_password() {
         fail(&mut psql(&stranger, password.trim(), "require")).contains("password authentication failed")
     );
     assert!(fail(&mut psql(&system.url(), password.trim(), "disable")).contains("TLS"));
+
+    let create = ["-c", "CREATE USER ann PASSWORD 'own'; CREATE USER bob"];
+    succeed(psql(&system.url(), password.trim(), "require").args(create));
+    assert_eq!(succeed(&mut psql(&url_for(&system, "ann"), "own", "require")), "42\n");
+    assert!(fail(&mut psql(&url_for(&system, "bob"), "own", "require")).contains("authentication failed"));
 
     // With another authority's certificate, no node answers.
     let forged = credentials();

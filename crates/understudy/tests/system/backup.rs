@@ -7,7 +7,8 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use nix::sys::signal::Signal;
 use tempfile::TempDir;
 
-use crate::support::{System, fail, refusal, repository, rows, succeed};
+use crate::roles::url_for;
+use crate::support::{System, connect, fail, refusal, repository, rows, succeed};
 
 const SHOP: &str = "
     CREATE SCHEMA shop;
@@ -21,6 +22,7 @@ const SHOP: &str = "
     ALTER TABLE \"odd/../name\" DROP COLUMN gone, ADD COLUMN later int DEFAULT 7;
     CREATE TABLE empty (id bigint PRIMARY KEY);
     CREATE VIEW total AS SELECT count(*), sum(balance) FROM shop.account";
+const ROLES: &str = "CREATE USER ann PASSWORD 'secret'; GRANT SELECT ON total TO ann";
 const ODD_ROWS: &str = "SELECT * FROM \"odd/../name\" ORDER BY flag";
 
 fn backup(system: &System, to: &Path) -> Command {
@@ -44,6 +46,7 @@ async fn a_backup_under_load_and_faults_restores_into_a_system_of_another_size()
     let (old, new, saved) = (System::start(&[]), System::start(&["--workers", "3"]), TempDir::new().unwrap());
     let client = old.connect().await;
     rows(&client, SHOP).await;
+    rows(&client, ROLES).await;
     rows(&client, "CREATE TEMP TABLE scratch AS SELECT 1 AS one").await;
     let uncommitted = old.connect().await;
     rows(&uncommitted, "BEGIN; INSERT INTO empty VALUES (1)").await;
@@ -72,7 +75,9 @@ async fn a_backup_under_load_and_faults_restores_into_a_system_of_another_size()
     succeed(&mut restore(&new, saved.path()));
     new.signal("worker-2", Signal::SIGCONT);
     rows(&restored, "CREATE TABLE a (id int); CREATE TABLE b (id int); CREATE VIEW c AS SELECT 1").await;
-    assert_eq!(rows(&restored, "SELECT * FROM total").await, ["20000 2000000.00"]);
+    let ann = connect(&url_for(&new, "ann:secret")).await;
+    assert_eq!(rows(&ann, "SELECT * FROM total").await, ["20000 2000000.00"]);
+    assert_eq!(refusal(&ann, "SELECT * FROM empty").await.0, "42501");
     assert_eq!(rows(&restored, ODD_ROWS).await, rows(&client, ODD_ROWS).await);
     assert_eq!(rows(&restored, "SELECT count(*) FROM empty").await, ["0"]);
     assert_eq!(refusal(&restored, "INSERT INTO shop.account VALUES (77, 1)").await.0, "23505");

@@ -7,6 +7,7 @@ mod commands;
 mod copy;
 mod faults;
 mod protocol;
+mod roles;
 mod sessions;
 mod sql;
 mod support;

@@ -1,0 +1,149 @@
+//! What each statement needs. A temporary relation needs nothing: only its own session can name it.
+
+use understudy_dialect::{Result, SqlState};
+
+use super::{Actor, Object, Privileges, denied};
+use crate::catalog::{Body, Relation, Scope, TEMPORARY_PREFIX};
+use crate::syntax::{Action, Change, Definition, Effect, Kind, Name};
+
+impl Scope {
+    pub fn actor(&self) -> Result<Actor> {
+        Actor::of(self, &self.identity.role)
+    }
+
+    /// The user, unless nothing can be refused to it.
+    fn limited_actor(&self) -> Result<Option<Actor>> {
+        Ok(Some(self.actor()?).filter(|actor| !actor.is_superuser))
+    }
+
+    /// A view must have been bound first, which shows that its nesting ends.
+    pub fn may_use(&self, relation: &Relation, needed: Privileges) -> Result<()> {
+        let Some(actor) = self.limited_actor()? else { return Ok(()) };
+        self.may_in_schema(&relation.schema, Privileges::USAGE)?;
+        self.may_use_as(&actor, relation, needed)
+    }
+
+    pub fn may_read(&self, relation: &Relation) -> Result<()> {
+        let locks = self.notes.lock().locks_rows;
+        self.may_use(
+            relation,
+            Privileges::SELECT.with(if locks { Privileges::UPDATE } else { Privileges::NONE }),
+        )
+    }
+
+    /// A view reads what is under it with its owner's privileges.
+    fn may_use_as(&self, actor: &Actor, relation: &Relation, needed: Privileges) -> Result<()> {
+        let rights =
+            (!relation.is_temporary()).then(|| Object::Relation(relation.oid).rights(self)).transpose()?;
+        if rights.as_ref().is_some_and(|rights| !actor.holds(rights).include(needed)) {
+            return Err(denied(format_args!("for {} {}", relation.kind(), relation.name)));
+        }
+        let Body::View(view) = &relation.body else { return Ok(()) };
+        let owner = Actor::of(self, rights.as_ref().map_or(&self.identity.role, |rights| &rights.owner))?;
+        for binding in &view.bindings {
+            self.find_oid(binding.oid)?.map_or(Ok(()), |under| self.may_use_as(&owner, &under, needed))?;
+        }
+        Ok(())
+    }
+
+    pub fn may_in_schema(&self, schema: &str, needed: Privileges) -> Result<()> {
+        match schema.starts_with(TEMPORARY_PREFIX) {
+            true if needed == Privileges::USAGE => Ok(()),
+            true => {
+                self.may(Object::Database, Privileges::TEMPORARY, || "to create temporary tables".to_owned())
+            }
+            false => self.may(Object::Schema(schema), needed, || format!("for schema {schema}")),
+        }
+    }
+
+    fn may(&self, object: Object, needed: Privileges, what: impl FnOnce() -> String) -> Result<()> {
+        match self.limited_actor()? {
+            Some(actor) if !actor.holds(&object.rights(self)?).include(needed) => Err(denied(what())),
+            _ => Ok(()),
+        }
+    }
+
+    /// A lock keeps writers out, so it is for those who could have done that by writing.
+    pub fn may_lock(&self, table: &Relation) -> Result<()> {
+        let may = |needed| self.may_use(table, needed);
+        may(Privileges::UPDATE).or_else(|_| may(Privileges::DELETE)).or_else(|_| may(Privileges::TRUNCATE))
+    }
+
+    pub(super) fn must_own(&self, object: Object, what: &str) -> Result<()> {
+        match self.limited_actor()? {
+            Some(actor) if !actor.acts_for(&object.rights(self)?.owner) => {
+                Err(SqlState::INSUFFICIENT_PRIVILEGE.error(format!("must be owner of {what}")))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    pub fn must_own_relation(&self, relation: &Relation) -> Result<()> {
+        match relation.is_temporary() {
+            true => Ok(()),
+            false => self
+                .must_own(Object::Relation(relation.oid), &format!("{} {}", relation.kind(), relation.name)),
+        }
+    }
+
+    /// What does not exist passes, for the statement itself to report. A new relation's schema is checked
+    /// when it is chosen.
+    pub fn may_define(&self, definition: &Definition) -> Result<()> {
+        if self.limited_actor()?.is_none() {
+            return Ok(());
+        }
+        let must_own = |kind: Option<Kind>, name: &[String]| match (kind, name.join(".")) {
+            (Some(Kind::Schema), schema) if !self.has_schema(&schema) => Ok(()),
+            (Some(Kind::Schema), schema) => {
+                self.must_own(Object::Schema(&schema), &format!("schema {schema}"))
+            }
+            _ if name.is_empty() => Ok(()),
+            _ => self.find(name)?.map_or(Ok(()), |relation| self.must_own_relation(&relation)),
+        };
+        match definition {
+            Definition::CreateTable(_) | Definition::CreateView(_) | Definition::Access(_) => Ok(()),
+            Definition::CreateSchema { .. } => self.may(Object::Database, Privileges::CREATE, || {
+                format!("for database {}", self.identity.database)
+            }),
+            Definition::Alter { name, .. } | Definition::CreateIndex { table: name, .. } => {
+                must_own(None, name)
+            }
+            Definition::Drop { kind, names, .. } => {
+                names.iter().try_for_each(|name| must_own(Some(*kind), name))
+            }
+            Definition::Comment { kind: None, name, .. } => must_own(None, &name[..name.len() - 1]),
+            Definition::Comment { kind, name, .. } => must_own(*kind, name),
+            Definition::Truncate(names) => {
+                names.iter().try_for_each(|name: &Name| match self.find(name)? {
+                    Some(table) if table.kind() == Kind::Table => self.may_use(&table, Privileges::TRUNCATE),
+                    _ => Ok(()),
+                })
+            }
+        }
+    }
+}
+
+impl Change {
+    /// Anything but a plain `INSERT` looks at the table's rows, and so needs `SELECT` too.
+    pub fn privileges(&self) -> Privileges {
+        let of = |effect: &Effect| {
+            Privileges::SELECT.with(match effect {
+                Effect::Insert { .. } => Privileges::INSERT,
+                Effect::Update(_) => Privileges::UPDATE,
+                Effect::Delete => Privileges::DELETE,
+                Effect::Nothing => Privileges::NONE,
+            })
+        };
+        match &self.action {
+            Action::Insert { conflict: Some(conflict), .. } => {
+                Privileges::INSERT.with(of(&conflict.arm.effect))
+            }
+            Action::Insert { .. } if self.returning.is_empty() => Privileges::INSERT,
+            Action::Insert { .. } => Privileges::INSERT.with(Privileges::SELECT),
+            Action::Search { effect, .. } => of(effect),
+            Action::Merge { arms, .. } => {
+                arms.iter().map(|arm| of(&arm.effect)).fold(Privileges::SELECT, Privileges::with)
+            }
+        }
+    }
+}

@@ -1,0 +1,46 @@
+//! Roles and rights as `pg_catalog` shows them. The transaction is not taken to rely on them.
+
+use understudy_dialect::Result;
+use understudy_introspection::{self as shown, Access};
+use understudy_transaction::Catalog;
+
+use super::{Actor, Object, Privileges, Role, RoleId, all_roles};
+use crate::catalog::{self, BUILT_IN_SCHEMAS};
+
+/// What `user` may do, and who owns what.
+pub fn shown_access(catalog: &Catalog, user: &RoleId) -> Result<Access> {
+    let actor = Actor::of(catalog, user)?;
+    let standing = |object: Object, kind| {
+        object.rights(catalog).map(|rights| shown::Standing {
+            owner: rights.owner.oid.0,
+            privileges: actor.holds(&rights).names(kind),
+        })
+    };
+    let role = |Role { id, can_login, is_superuser, member_of }| shown::Role {
+        oid: id.oid.0,
+        name: id.name,
+        can_login,
+        is_superuser,
+        member_of: member_of.iter().map(|group| group.oid.0).collect(),
+    };
+    let mut access = Access {
+        roles: all_roles(catalog)?.into_iter().map(role).collect(),
+        database: standing(Object::Database, Privileges::OF_DATABASE)?.privileges,
+        ..Access::default()
+    };
+    let created = catalog::schemas(catalog)?.into_iter().map(|(name, _)| name);
+    for schema in created.chain(BUILT_IN_SCHEMAS.map(str::to_owned)) {
+        access.schemas.insert(schema.clone(), standing(Object::Schema(&schema), Privileges::OF_SCHEMAS)?);
+    }
+    for relation in catalog::relations(catalog)? {
+        let standing = match relation.is_temporary() {
+            true => shown::Standing {
+                owner: user.oid.0,
+                privileges: Privileges::ALL.names(Privileges::OF_TABLES),
+            },
+            false => standing(Object::Relation(relation.oid), Privileges::OF_TABLES)?,
+        };
+        access.relations.insert(relation.oid.0, standing);
+    }
+    Ok(access)
+}
