@@ -22,8 +22,11 @@ use crate::lanes::Lane;
 use crate::node::{Node, Settings};
 use crate::operators::{Output, Sink};
 use crate::planning::Sizes;
-use crate::running::{Admission, Query, Setbacks};
+use crate::running::{Admission, Kept, Query, Setbacks};
 use crate::transport::{QueryId, WhichEnded};
+
+/// Small tables are kept between queries in up to this fraction more than a gateway's memory for queries.
+const KEPT_SHARE: usize = 32;
 
 /// Runs one gateway's queries. Clones share everything.
 #[derive(Clone)]
@@ -34,6 +37,7 @@ pub(crate) struct Gateway {
     pub tuning: Tuning,
     pub sizes: Sizes,
     pub admission: Admission,
+    pub kept: Kept,
 
     /// The attempts under way. A worker that asks is told that all others have ended.
     pub live: Arc<Mutex<HashSet<QueryId>>>,
@@ -49,6 +53,8 @@ pub struct Tuning {
     pub gather_bytes: f64,
     /// Up to this many bytes go to each task inside its plan.
     pub relay_bytes: f64,
+    /// What it costs to ask the workers for a side of a join before the join can start, as if it were bytes moved.
+    pub round_bytes: f64,
     /// What it costs to set up an exchange, as if it were bytes moved.
     pub exchange_bytes: f64,
     /// A task that reads no slice is worth starting for this many rows.
@@ -65,6 +71,7 @@ impl Default for Tuning {
             gather_rows: 200e3,
             gather_bytes: 256e3,
             relay_bytes: 4e6,
+            round_bytes: 2e6,
             exchange_bytes: 8e6,
             rows_per_task: 50e3,
             most_direct_tasks: 128,
@@ -122,7 +129,8 @@ impl Engine {
 
     fn assemble(node: Arc<Node>, live: Arc<Mutex<HashSet<QueryId>>>, tuning: Tuning) -> Engine {
         let (sizes, admission) = Default::default();
-        Engine(Arc::new(Gateway { node, tuning, sizes, admission, live }))
+        let kept = Kept::new(node.settings.memory_bytes / KEPT_SHARE);
+        Engine(Arc::new(Gateway { node, tuning, sizes, admission, kept, live }))
     }
 
     /// The functions and rules that every node has. Optimize plans with this, or with a copy that has more:

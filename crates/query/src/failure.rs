@@ -6,6 +6,7 @@ use datafusion::common::DataFusionError;
 use serde::{Deserialize, Serialize};
 use understudy_dialect::{SqlError, SqlState};
 use understudy_placement::WorkerId;
+use understudy_rows::TableId;
 use understudy_transaction::TransactionError;
 
 #[derive(Clone, Debug, thiserror::Error, Serialize, Deserialize)]
@@ -16,6 +17,9 @@ pub(crate) enum Failure {
     /// The worker is alive, but its copy of a slice is stale or damaged.
     #[error("{1}")]
     Refused(WorkerId, TransactionError),
+    /// Rows that the gateway had kept are not those of the snapshot.
+    #[error("{0} has changed")]
+    Outdated(TableId),
     #[error(transparent)]
     Transaction(TransactionError),
     #[error(transparent)]
@@ -27,7 +31,7 @@ impl Failure {
     pub fn culprit(&self) -> Option<WorkerId> {
         match self {
             Failure::Lost(worker) | Failure::Refused(worker, _) => Some(*worker),
-            Failure::Transaction(_) | Failure::Sql(_) => None,
+            Failure::Outdated(_) | Failure::Transaction(_) | Failure::Sql(_) => None,
         }
     }
 
@@ -63,6 +67,7 @@ impl From<Failure> for SqlError {
             Failure::Refused(_, error) | Failure::Transaction(error) => {
                 SqlState::new(error.sqlstate()).error(error.to_string())
             }
+            Failure::Outdated(_) => SqlError::internal(failure),
             Failure::Sql(error) => error,
         }
     }

@@ -48,7 +48,7 @@ impl Lane {
     /// The processor time that work may use in this lane, and the lane to which it then moves.
     fn allowance(self) -> Option<(Duration, Lane)> {
         match self {
-            Lane::Quick => Some((Duration::from_millis(15), Lane::Steady)),
+            Lane::Quick => Some((Duration::from_millis(5), Lane::Steady)),
             Lane::Steady => Some((Duration::from_millis(300), Lane::Heavy)),
             Lane::Heavy => None,
         }

@@ -107,6 +107,9 @@ impl Node {
             let mut config = SessionConfig::new().with_target_partitions(1);
             let options = config.options_mut();
             options.optimizer.enable_dynamic_filter_pushdown = false;
+            // A join on one integer looks its keys up in an array, even if a filter has left few of them.
+            options.execution.perfect_hash_join_small_build_threshold = 1 << 16;
+            options.execution.perfect_hash_join_min_key_density = 0.03;
             options.execution.sort_spill_reservation_bytes = (memory_bytes / 64).min(8 << 20);
             let builder = SessionStateBuilder::new().with_config(config).with_runtime_env(runtime);
             let mut builder = builder.with_default_features();

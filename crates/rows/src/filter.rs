@@ -133,12 +133,14 @@ impl Filter {
     /// Every combination of values that a passing row can have in the columns at `positions`, if the filter
     /// lists values for each and they make at most `limit` combinations.
     pub fn combinations(&self, shape: &TableShape, positions: &[usize], limit: usize) -> Option<Vec<Key>> {
+        let lists = positions.iter().map(|&position| self.listed_values(shape.columns[position].id));
+        // Counted first, so that nothing is built only to be thrown away.
+        let within_limit = |count: &usize| *count <= limit;
+        lists
+            .clone()
+            .try_fold(1_usize, |count, values| count.checked_mul(values?.len()).filter(within_limit))?;
         let mut combinations = vec![Key::new()];
-        for &position in positions {
-            let values = self.listed_values(shape.columns[position].id)?;
-            if combinations.len().saturating_mul(values.len()) > limit {
-                return None;
-            }
+        for values in lists.flatten() {
             combinations = (combinations.iter())
                 .flat_map(|start| {
                     values.iter().map(move |value| start.iter().chain([value]).cloned().collect())

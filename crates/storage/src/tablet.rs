@@ -32,6 +32,8 @@ pub(crate) struct Tablet {
     pub open_run: Option<PartId>,
     /// Counts writes, so that maintenance can tell when they have stopped.
     pub writes: u64,
+    /// The greatest timestamp of any commit. Unlike the parts' histories, it outlasts the horizon.
+    pub latest_commit: Timestamp,
     /// Its address tells a job whether this is the tablet that it started on, and not one restored since.
     #[serde(skip)]
     pub lineage: Arc<()>,
@@ -40,7 +42,16 @@ pub(crate) struct Tablet {
 impl Tablet {
     pub fn new(shape: Arc<TableShape>) -> Tablet {
         let (parts, journals, next_part, lineage) = Default::default();
-        Tablet { shape, parts, journals, next_part, open_run: None, writes: 0, lineage }
+        Tablet {
+            shape,
+            parts,
+            journals,
+            next_part,
+            open_run: None,
+            writes: 0,
+            latest_commit: Timestamp(0),
+            lineage,
+        }
     }
 
     pub fn write(&mut self, written: &Written) {
@@ -67,6 +78,7 @@ impl Tablet {
     }
 
     pub fn commit(&mut self, transaction: TransactionId, at: Timestamp, horizon: Timestamp) -> Removed {
+        self.latest_commit = self.latest_commit.max(at);
         let journal = self.journals.remove(&transaction).unwrap_or_default();
         for (id, entries) in &journal.parts {
             let (part, effect) = (self.part_mut(*id), entries.total.net());

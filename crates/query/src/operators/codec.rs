@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use datafusion::arrow::datatypes::Schema;
-use datafusion::common::{Result, internal_datafusion_err, not_impl_err};
+use datafusion::common::{DataFusionError, Result, internal_datafusion_err, not_impl_err};
 use datafusion::execution::TaskContext;
 use datafusion_proto::bytes::{
     physical_plan_from_bytes_with_extension_codec, physical_plan_to_bytes_with_extension_codec,
@@ -15,16 +15,24 @@ use prost::Message;
 use serde::{Deserialize, Serialize};
 use understudy_host::codec;
 
-use super::{Concat, Operation, PerPart, Plan, Relayed, Scan, Sink, StageHead};
+use xxhash_rust::xxh3::xxh3_128;
+
+use super::outline::Blank;
+use super::{Concat, Confirm, Operation, PerPart, Plan, Relayed, Scan, Sink, StageHead};
 use crate::running::Delegated;
 
-#[derive(Debug)]
-pub(crate) struct Codec;
+#[derive(Debug, PartialEq)]
+pub(crate) enum Codec {
+    Whole,
+    /// Leaves our nodes [`Blank`].
+    Outline,
+}
 
 /// The operations that run on workers.
 #[derive(Serialize, Deserialize)]
-enum Shipped {
+pub(super) enum Shipped {
     Concat,
+    Confirm(Confirm),
     Delegated(Delegated),
     PerPart(PerPart),
     Relayed(Relayed),
@@ -33,14 +41,49 @@ enum Shipped {
     StageHead(StageHead),
 }
 
-impl Codec {
-    pub fn encode(plan: &Plan) -> Result<Bytes> {
-        physical_plan_to_bytes_with_extension_codec(plan.clone(), &Codec)
+impl Shipped {
+    pub fn of(plan: &Plan) -> Option<Shipped> {
+        (Concat::of(plan).map(|_| Shipped::Concat))
+            .or_else(|| Confirm::of(plan).cloned().map(Shipped::Confirm))
+            .or_else(|| Delegated::of(plan).cloned().map(Shipped::Delegated))
+            .or_else(|| PerPart::of(plan).cloned().map(Shipped::PerPart))
+            .or_else(|| Relayed::of(plan).cloned().map(Shipped::Relayed))
+            .or_else(|| Scan::of(plan).cloned().map(Shipped::Scan))
+            .or_else(|| Sink::of(plan).cloned().map(Shipped::Sink))
+            .or_else(|| StageHead::of(plan).cloned().map(Shipped::StageHead))
     }
 
-    pub fn decode(encoded: &[u8], functions: &TaskContext) -> Result<Plan> {
-        physical_plan_from_bytes_with_extension_codec(encoded, functions, &Codec)
+    pub fn in_place_of(self, blank: &Plan, inputs: Vec<Plan>) -> Plan {
+        match self {
+            Shipped::Concat => Concat.in_place_of(blank, inputs),
+            Shipped::Confirm(operation) => operation.in_place_of(blank, inputs),
+            Shipped::Delegated(operation) => operation.in_place_of(blank, inputs),
+            Shipped::PerPart(operation) => operation.in_place_of(blank, inputs),
+            Shipped::Relayed(operation) => operation.in_place_of(blank, inputs),
+            Shipped::Scan(operation) => operation.in_place_of(blank, inputs),
+            Shipped::Sink(operation) => operation.in_place_of(blank, inputs),
+            Shipped::StageHead(operation) => operation.in_place_of(blank, inputs),
+        }
     }
+}
+
+impl Codec {
+    pub fn write(&self, plan: &Plan) -> Result<Bytes> {
+        physical_plan_to_bytes_with_extension_codec(plan.clone(), self)
+    }
+
+    pub fn read(&self, encoded: &[u8], functions: &TaskContext) -> Result<Plan> {
+        physical_plan_from_bytes_with_extension_codec(encoded, functions, self)
+    }
+
+    /// Equal only for plans that do the same to the same tables.
+    pub fn fingerprint(plan: &Plan) -> Result<u128> {
+        Ok(xxh3_128(&Codec::Whole.write(plan)?))
+    }
+}
+
+pub(super) fn garbled(error: impl std::error::Error) -> DataFusionError {
+    internal_datafusion_err!("a plan is garbled: {error}")
 }
 
 impl PhysicalExtensionCodec for Codec {
@@ -50,14 +93,10 @@ impl PhysicalExtensionCodec for Codec {
         out: &mut Vec<u8>,
         _: &dyn PhysicalProtoConverterExtension,
     ) -> Result<()> {
-        let shipped = (Concat::of(&plan).map(|_| Shipped::Concat))
-            .or_else(|| Delegated::of(&plan).cloned().map(Shipped::Delegated))
-            .or_else(|| PerPart::of(&plan).cloned().map(Shipped::PerPart))
-            .or_else(|| Relayed::of(&plan).cloned().map(Shipped::Relayed))
-            .or_else(|| Scan::of(&plan).cloned().map(Shipped::Scan))
-            .or_else(|| Sink::of(&plan).cloned().map(Shipped::Sink))
-            .or_else(|| StageHead::of(&plan).cloned().map(Shipped::StageHead));
-        let Some(shipped) = shipped else { return not_impl_err!("sending {} to a worker", plan.name()) };
+        let Some(shipped) = Shipped::of(&plan) else {
+            return not_impl_err!("sending {} to a worker", plan.name());
+        };
+        let shipped = (*self == Codec::Whole).then_some(shipped);
         let schema = Bytes::from(protobuf::Schema::try_from(plan.schema())?.encode_to_vec());
         out.extend_from_slice(&codec::encode(&(shipped, schema)));
         Ok(())
@@ -70,18 +109,9 @@ impl PhysicalExtensionCodec for Codec {
         _: &TaskContext,
         _: &dyn PhysicalProtoConverterExtension,
     ) -> Result<Plan> {
-        let garbled = |error: &dyn std::error::Error| internal_datafusion_err!("a plan is garbled: {error}");
-        let (shipped, schema): (Shipped, Bytes) = codec::decode(encoded).map_err(|error| garbled(&error))?;
-        let schema = protobuf::Schema::decode(schema).map_err(|error| garbled(&error))?;
-        let (schema, inputs) = (Arc::new(Schema::try_from(&schema)?), inputs.to_vec());
-        Ok(match shipped {
-            Shipped::Concat => Concat.plan(schema, inputs),
-            Shipped::Delegated(operation) => operation.plan(schema, inputs),
-            Shipped::PerPart(operation) => operation.plan(schema, inputs),
-            Shipped::Relayed(operation) => operation.plan(schema, inputs),
-            Shipped::Scan(operation) => operation.plan(schema, inputs),
-            Shipped::Sink(operation) => operation.plan(schema, inputs),
-            Shipped::StageHead(operation) => operation.plan(schema, inputs),
-        })
+        let (shipped, schema): (Option<Shipped>, Bytes) = codec::decode(encoded).map_err(garbled)?;
+        let schema = Schema::try_from(&protobuf::Schema::decode(schema).map_err(garbled)?)?;
+        let blank = Blank.plan(Arc::new(schema), inputs.to_vec());
+        Ok(shipped.map_or_else(|| blank.clone(), |shipped| shipped.in_place_of(&blank, inputs.to_vec())))
     }
 }

@@ -16,7 +16,7 @@ use futures::StreamExt;
 use serde::{Deserialize, Serialize};
 use understudy_placement::{Layout, SliceId};
 
-use super::{Batches, Expression, Operation, Plan, Scan, nodes_of, relabel};
+use super::{Batches, Confirm, Expression, Operation, Plan, Scan, nodes_of, relabel};
 use crate::node::provided;
 use crate::running::Attempt;
 use crate::serving::Running;
@@ -32,10 +32,12 @@ pub(crate) struct Fragment {
 }
 
 impl Fragment {
-    /// The slices that its scans must visit, in order. If it only reads from exchanges there are none.
+    /// The slices that it must visit, in order. If it only reads from exchanges there are none.
     pub fn slices(&self, layout: &Layout) -> Vec<SliceId> {
-        let scans = nodes_of(&self.plan).filter_map(Scan::of);
-        let slices = scans.flat_map(|scan| layout.slices_for_filter(&scan.table, &scan.filter));
+        let scanned = nodes_of(&self.plan).filter_map(Scan::of).map(|scan| (&scan.table, &scan.filter));
+        let premises = nodes_of(&self.plan).filter_map(Confirm::of).flat_map(|confirm| &confirm.premises);
+        let read = scanned.chain(premises.map(|premise| (&premise.table, &premise.filter)));
+        let slices = read.flat_map(|(table, filter)| layout.slices_for_filter(table, filter));
         slices.collect::<BTreeSet<_>>().into_iter().collect()
     }
 

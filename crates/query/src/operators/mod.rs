@@ -5,7 +5,9 @@
 
 mod codec;
 mod concat;
+mod confirm;
 mod edges;
+mod outline;
 mod per_part;
 mod scan;
 mod sink;
@@ -27,7 +29,9 @@ use futures::stream::BoxStream;
 
 pub(crate) use codec::Codec;
 pub(crate) use concat::Concat;
+pub(crate) use confirm::{Confirm, Premise};
 pub(crate) use edges::{Dealing, Exchange, Fragment, Gather, Relayed};
+pub(crate) use outline::{Outlines, pack};
 pub(crate) use per_part::{PartCache, PerPart};
 pub(crate) use scan::Scan;
 pub use sink::Output;
@@ -58,6 +62,11 @@ pub(crate) trait Operation: fmt::Debug + fmt::Display + Send + Sync + Sized + 's
         let properties =
             PlanProperties::new(equivalences, one, EmissionType::Incremental, Boundedness::Bounded);
         Arc::new(Operator { operation: Arc::new(self), inputs, properties: Arc::new(properties) })
+    }
+
+    /// Like [`plan`](Self::plan), with the very properties of another node, so that nodes above need not change.
+    fn in_place_of(self, other: &Plan, inputs: Vec<Plan>) -> Plan {
+        Arc::new(Operator { operation: Arc::new(self), inputs, properties: other.properties().clone() })
     }
 
     /// The operation of `plan`'s top node, if it is of this kind.

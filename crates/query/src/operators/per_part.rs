@@ -7,7 +7,7 @@
 use std::fmt;
 use std::sync::Arc;
 
-use bytes::Bytes;
+use datafusion::arrow::array::RecordBatch;
 use datafusion::arrow::datatypes::SchemaRef;
 use datafusion::common::{Result, internal_datafusion_err};
 use datafusion::execution::TaskContext;
@@ -17,15 +17,15 @@ use quick_cache::Weighter;
 use quick_cache::sync::Cache;
 use serde::{Deserialize, Serialize};
 use understudy_placement::SliceId;
-use understudy_storage::{PartIdentity, PartView};
+use understudy_storage::PartIdentity;
 
-use super::scan::ChosenParts;
+use super::scan::{ChosenParts, Parts};
 use super::{Batches, Operation, Plan, Scan, nodes_of, relabel};
 use crate::node::provided;
 use crate::serving::Running;
-use crate::transport::{decode_batches, encode_batches};
+use crate::transport::compact;
 
-/// Smaller parts are scanned faster than a plan can be started for each.
+/// Fewer rows are scanned faster than a plan can be started for each.
 const LEAST_ROWS: usize = 2048;
 const MOST_ENTRY_BYTES: usize = 1 << 20;
 const PLANS_REMEMBERED: usize = 4096;
@@ -39,20 +39,25 @@ pub(crate) struct PerPart {
 }
 
 type EntryKey = (u128, SliceId, PartIdentity);
+type Entry = Arc<[RecordBatch]>;
 
 pub(crate) struct PartCache {
     /// A plan is cached from its second run, so that queries which never repeat pay nothing and evict nothing.
     seen: Cache<u128, ()>,
-    entries: Cache<EntryKey, Bytes, ByBytes>,
+    entries: Cache<EntryKey, Entry, ByBytes>,
 }
 
 #[derive(Clone)]
 struct ByBytes;
 
-impl Weighter<EntryKey, Bytes> for ByBytes {
-    fn weight(&self, _: &EntryKey, encoded: &Bytes) -> u64 {
-        (2 * size_of::<(EntryKey, Bytes)>() + encoded.len()) as u64
+impl Weighter<EntryKey, Entry> for ByBytes {
+    fn weight(&self, _: &EntryKey, entry: &Entry) -> u64 {
+        (2 * size_of::<(EntryKey, Entry)>() + bytes_of(entry)) as u64
     }
+}
+
+fn bytes_of(entry: &Entry) -> usize {
+    entry.iter().map(RecordBatch::get_array_memory_size).sum()
 }
 
 impl PartCache {
@@ -81,37 +86,39 @@ impl Operation for PerPart {
         let batches = async move {
             let scan =
                 nodes_of(&input).find_map(Scan::of).ok_or_else(|| internal_datafusion_err!("no scan"))?;
-            let (mut cacheable, mut rest) = (Vec::new(), Vec::new());
-            for (slice, part) in scan.parts(&running).await? {
-                match part.identity().filter(|_| part.stored_rows() >= LEAST_ROWS) {
-                    Some(identity) => cacheable.push(((fingerprint, slice, identity), part)),
-                    None => rest.push((slice, part)),
+            let (mut found, mut missing, mut rest) = (Vec::new(), Vec::new(), Parts::new());
+            for (slice, parts) in scan.parts(&running).await? {
+                let mut uncached = Vec::new();
+                for part in parts {
+                    let key = part.identity().map(|identity| (fingerprint, slice, identity));
+                    // A damaged part is for the scan to report.
+                    let is_large = || part.examines_at_least(LEAST_ROWS, &scan.filter).unwrap_or(false);
+                    match key.map(|key| (key, cache.entries.get(&key))) {
+                        Some((_, Some(entry))) => found.extend(entry.iter().cloned()),
+                        Some((key, None)) if is_large() => missing.push((key, part)),
+                        _ => uncached.push(part),
+                    }
                 }
+                rest.push((slice, uncached));
             }
-            let aggregate = move |parts: Vec<(SliceId, PartView)>| -> Result<Batches> {
+            let aggregate = move |parts: Parts| -> Result<Batches> {
                 let config = context.session_config().clone().with_extension(Arc::new(ChosenParts(parts)));
                 Ok(reset_plan_states(input.clone())?.execute(0, running.line.node.context(config))?.boxed())
             };
             let rest = aggregate(rest)?;
-            let cached = futures::stream::iter(cacheable).then(move |(key, part)| {
-                let found = cache.entries.get(&key).ok_or_else(|| aggregate(vec![(key.1, part)]));
-                let cache = cache.clone();
+            let computed = futures::stream::iter(missing).then(move |(key, part)| {
+                let (computing, cache) = (aggregate(vec![(key.1, vec![part])]), cache.clone());
                 async move {
-                    let batches = match found {
-                        Ok(encoded) => decode_batches(&encoded)?,
-                        Err(computing) => {
-                            let batches: Vec<_> = computing?.try_collect().await?;
-                            let encoded = encode_batches(&batches)?;
-                            if encoded.len() <= MOST_ENTRY_BYTES {
-                                cache.entries.insert(key, Bytes::copy_from_slice(&encoded));
-                            }
-                            batches
-                        }
-                    };
+                    let batches: Vec<_> = computing?.try_collect().await?;
+                    let entry = batches.iter().map(compact).collect::<Result<Entry>>()?;
+                    if bytes_of(&entry) <= MOST_ENTRY_BYTES {
+                        cache.entries.insert(key, entry);
+                    }
                     Result::<_>::Ok(futures::stream::iter(batches).map(Ok))
                 }
             });
-            Result::<_>::Ok(rest.chain(cached.try_flatten()).map(move |batch| relabel(batch?, &schema)))
+            let all = futures::stream::iter(found).map(Ok).chain(rest).chain(computed.try_flatten());
+            Result::<_>::Ok(all.map(move |batch| relabel(batch?, &schema)))
         };
         Ok(batches.try_flatten_stream().boxed())
     }

@@ -15,7 +15,7 @@ use futures::{StreamExt, TryFutureExt};
 use serde::{Deserialize, Serialize};
 use understudy_placement::SliceId;
 use understudy_rows::{ColumnType, Filter, TableShape, Test, Value, array_of};
-use understudy_storage::PartView;
+use understudy_storage::{PartView, TableView};
 
 use super::{Batches, Operation, Plan, relabel};
 use crate::failure::Failure;
@@ -33,28 +33,36 @@ pub(crate) struct Scan {
     pub names: Option<(String, SchemaRef)>,
 }
 
+/// Some parts of each of some slices.
+pub(super) type Parts = Vec<(SliceId, Vec<PartView>)>;
+
 /// When a context provides this, its scan reads only these parts.
-pub(super) struct ChosenParts(pub Vec<(SliceId, PartView)>);
+pub(super) struct ChosenParts(pub Parts);
+
+/// The task's slices of a table, right for the rows that pass `filter`.
+pub(super) async fn open_views(
+    running: &Arc<Running>,
+    table: &Arc<TableShape>,
+    filter: &Filter,
+) -> Result<Vec<(SliceId, TableView)>, Failure> {
+    let (table, filter, owned) = (table.clone(), filter.clone(), running.clone());
+    let opening = async move {
+        let Running { worker, task, .. } = &*owned;
+        let views = task.slices.iter().map(|&(slice, epoch)| {
+            worker
+                .open_view(slice, epoch, task.view, table.clone(), &filter)
+                .map_ok(move |view| (slice, view))
+        });
+        try_join_all(views).await.map_err(|error| Failure::reading(worker.id(), error))
+    };
+    running.line.node.lanes.run_promptly(opening).await
+}
 
 impl Scan {
     /// The parts of the task's slices that may hold rows for this scan.
-    pub(super) async fn parts(&self, running: &Arc<Running>) -> Result<Vec<(SliceId, PartView)>, Failure> {
-        let (table, filter, running) = (self.table.clone(), self.filter.clone(), running.clone());
-        let lanes = running.line.node.lanes.clone();
-        let opening = async move {
-            let Running { worker, task, .. } = &*running;
-            let views = task.slices.iter().map(|&(slice, epoch)| {
-                worker
-                    .open_view(slice, epoch, task.view, table.clone(), &filter)
-                    .map_ok(move |view| (slice, view))
-            });
-            let views = try_join_all(views).await.map_err(|error| Failure::reading(worker.id(), error))?;
-            let parts = views
-                .iter()
-                .flat_map(|(slice, view)| view.parts(&filter).into_iter().map(|part| (*slice, part)));
-            Ok(parts.collect())
-        };
-        lanes.run_promptly(opening).await
+    pub(super) async fn parts(&self, running: &Arc<Running>) -> Result<Parts, Failure> {
+        let views = open_views(running, &self.table, &self.filter).await?;
+        Ok(views.into_iter().map(|(slice, view)| (slice, view.parts(&self.filter))).collect())
     }
 }
 
@@ -68,8 +76,9 @@ impl Operation for Scan {
                 Ok(chosen) => chosen.0.clone(),
                 Err(_) => self.parts(&running).await?,
             };
-            let batches = parts.into_iter().flat_map(move |(slice, part)| {
-                part.scan(&self.projection, &self.filter).map(move |batch| (slice, batch))
+            let batches = parts.into_iter().flat_map(move |(slice, parts)| {
+                let scan = PartView::scan_all(parts, &self.projection, &self.filter);
+                scan.into_iter().flatten().map(move |batch| (slice, batch))
             });
             Result::<_>::Ok(futures::stream::iter(batches).map(move |(slice, batch)| {
                 let worker = &running.worker;

@@ -2,10 +2,11 @@
 
 use std::sync::Arc;
 
-use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
+use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode, TreeNodeRecursion};
 use datafusion::common::{JoinType, Result};
 use datafusion::physical_expr::expressions::{CastExpr, Column};
 use datafusion::physical_expr::utils::collect_columns;
+use datafusion::physical_expr_common::physical_expr::is_volatile;
 use datafusion::physical_plan::aggregates::AggregateExec;
 use datafusion::physical_plan::coop::CooperativeExec;
 use datafusion::physical_plan::filter::FilterExec;
@@ -16,7 +17,7 @@ use datafusion::physical_plan::sorts::sort::SortExec;
 use datafusion::physical_plan::windows::{BoundedWindowAggExec, WindowAggExec};
 use understudy_placement::hash_alike;
 
-use crate::operators::{Expression, Operation, PerPart, Plan};
+use crate::operators::{Expression, Operation, PerPart, Plan, Scan};
 
 /// Any of DataFusion's three joins.
 pub(super) struct Join<'p> {
@@ -142,4 +143,20 @@ pub(super) fn substitute(
         None => Ok(Transformed::no(node)),
     };
     expression.clone().transform_up(replace).data()
+}
+
+/// The one scan below `plan`, if each of its rows is filtered and computed by itself.
+pub(super) fn scanned_row_by_row(plan: &Plan) -> Option<&Scan> {
+    if plan.is::<ProjectionExec>() || plan.is::<FilterExec>() {
+        return scanned_row_by_row(plan.children()[0]);
+    }
+    Scan::of(plan)
+}
+
+/// Whether a node computes the same from the same input each time.
+pub(super) fn is_steady(node: &Plan) -> bool {
+    let stop_at_volatile = &mut |expression: &Expression| {
+        Ok(if is_volatile(expression) { TreeNodeRecursion::Stop } else { TreeNodeRecursion::Continue })
+    };
+    matches!(node.apply_expressions(stop_at_volatile), Ok(TreeNodeRecursion::Continue))
 }

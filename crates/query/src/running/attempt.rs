@@ -6,16 +6,17 @@ use datafusion::common::Result;
 use datafusion::execution::TaskContext;
 use futures::StreamExt;
 use parking_lot::Mutex;
-use understudy_placement::Layout;
+use understudy_placement::{Layout, Timestamp};
 use understudy_transaction::ReadView;
 
 use super::admission::Place;
+use super::premises::Premises;
 use super::routing::Share;
-use super::{Setbacks, direct, staged};
+use super::{Kept, Relay, Setbacks, direct, staged};
 use crate::engine::{Gateway, Tuning};
 use crate::lanes::Lane;
 use crate::node::Node;
-use crate::operators::{Batches, Fragment, Gather, Plan};
+use crate::operators::{Batches, Fragment, Gather, Operation, Plan, nodes_of};
 use crate::transport::{FragmentId, Line, QueryId};
 
 /// Rows for each worker to join, sort or group, from which a query counts as steady or as heavy.
@@ -35,6 +36,7 @@ pub(crate) struct Attempt {
     pub(super) line: Line,
     pub(super) setbacks: Setbacks,
     pub(super) view: ReadView,
+    pub(super) premises: Premises,
     layout: Arc<Layout>,
     /// False for a plain `EXPLAIN`.
     executes: bool,
@@ -60,7 +62,16 @@ impl Attempt {
         gateway.live.lock().insert(query);
         let (layout, progress) = (node.council.map().layout.clone(), Mutex::default());
         let line = Line { node, query, tally: Arc::default() };
-        Arc::new(Attempt { gateway, line, setbacks, view, layout, executes, progress })
+        Arc::new(Attempt {
+            gateway,
+            line,
+            setbacks,
+            view,
+            premises: Premises::default(),
+            layout,
+            executes,
+            progress,
+        })
     }
 
     pub fn node(&self) -> &Arc<Node> {
@@ -77,6 +88,22 @@ impl Attempt {
 
     pub fn executes(&self) -> bool {
         self.executes
+    }
+
+    pub fn snapshot(&self) -> Timestamp {
+        self.view.snapshot
+    }
+
+    /// What the gateway keeps, if this attempt may use it or add to it. One that has written sees rows of its own.
+    pub fn kept(&self) -> Option<&Kept> {
+        (self.view.own.is_none() && !self.setbacks.wary).then_some(&self.gateway.kept)
+    }
+
+    /// The kept rows of a plan. Nothing more comes out of this attempt unless they prove to be right.
+    pub fn assume_kept(&self, fingerprint: u128) -> Option<Arc<Relay>> {
+        let (relay, premise) = self.kept()?.get(fingerprint, self.view.snapshot)?;
+        self.premises.assume(premise);
+        Some(relay)
     }
 
     pub fn next_fragment(&self) -> FragmentId {
@@ -104,6 +131,10 @@ impl Attempt {
         if !self.executes {
             return Ok(futures::stream::empty().boxed());
         }
+        let carries = |gather: &Gather| direct::can_confirm(self, &gather.fragment);
+        if !self.premises.are_confirmed() && !nodes_of(plan).filter_map(Gather::of).any(carries) {
+            self.confirm().await?;
+        }
         let lane = self.expected_lane();
         if self.progress.lock().admitted.as_ref().is_none_or(|(admitted, _)| *admitted < lane) {
             self.leave_admission();
@@ -111,7 +142,8 @@ impl Attempt {
             self.progress.lock().admitted = Some((lane, place));
         }
         let node = self.node();
-        Ok(plan.execute(0, node.context(node.config().with_extension(self.clone())))?.boxed())
+        let batches = plan.execute(0, node.context(node.config().with_extension(self.clone())))?.boxed();
+        Ok(if self.premises.are_confirmed() { batches } else { self.clone().once_confirmed(batches) })
     }
 
     pub(super) fn leave_admission(&self) {
@@ -119,10 +151,15 @@ impl Attempt {
     }
 
     pub fn gather(self: Arc<Self>, gather: &Gather, context: &Arc<TaskContext>) -> Result<Batches> {
-        match gather.fragment.exchanges().next() {
-            None if !self.tuning().always_staged => direct::gather(&self, gather, context),
-            _ => staged::gather(self, gather),
+        if self.is_direct(&gather.fragment) {
+            direct::gather(&self, gather, context)
+        } else {
+            staged::gather(self, gather)
         }
+    }
+
+    pub(super) fn is_direct(&self, fragment: &Fragment) -> bool {
+        fragment.exchanges().next().is_none() && !self.tuning().always_staged
     }
 
     /// How many tasks share a fragment that takes in this many rows, if it visits every slice.

@@ -7,6 +7,7 @@
 use std::collections::BTreeMap;
 use std::fmt;
 use std::sync::Arc;
+use std::task::{Poll, ready};
 
 use datafusion::arrow::datatypes::SchemaRef;
 use datafusion::common::Result;
@@ -23,7 +24,7 @@ use super::fan::{Errand, Fan, Job};
 use super::routing::Share;
 use super::{Attempt, Setbacks};
 use crate::node::provided;
-use crate::operators::{Batches, Codec, Gather, Operation, Plan, Sink, relabel};
+use crate::operators::{Batches, Confirm, Fragment, Gather, Operation, Plan, Sink, pack, relabel};
 use crate::planning::merge_again;
 use crate::serving::Running;
 use crate::transport::PAGE_BYTES;
@@ -31,12 +32,27 @@ use crate::transport::PAGE_BYTES;
 /// About how much of a large result waits at the gateway, in a page from each task.
 const BYTES_IN_FLIGHT: usize = 8 << 20;
 
-pub(super) fn gather(attempt: &Attempt, gather: &Gather, context: &Arc<TaskContext>) -> Result<Batches> {
+/// Whether a first page from each of the fragment's tasks is word from every slice. A delegate's is not.
+pub(super) fn can_confirm(attempt: &Attempt, fragment: &Fragment) -> bool {
+    let layout = attempt.layout();
+    attempt.is_direct(fragment)
+        && attempt.tasks_for(fragment.rows, false) <= attempt.tuning().most_direct_tasks
+        && fragment.slices(layout).len() == layout.slices().len()
+}
+
+pub(super) fn gather(attempt: &Arc<Attempt>, gather: &Gather, context: &Arc<TaskContext>) -> Result<Batches> {
     let fragment = &gather.fragment;
     let shares = attempt.route(fragment, false);
+    let carries = |_: &_| Confirm::of(&fragment.plan).is_none() && can_confirm(attempt, fragment);
+    let (plan, carried) = match attempt.premises.unconfirmed().filter(carries) {
+        Some((confirm, upto)) => {
+            (confirm.plan(fragment.plan.schema(), vec![fragment.plan.clone()]), Some(upto))
+        }
+        None => (fragment.plan.clone(), None),
+    };
     let job = Job {
         fragment: fragment.id,
-        plan: Codec::encode(&fragment.plan)?,
+        plan: pack(&plan)?,
         view: attempt.view,
         leader: shares[0].1.first().expect("a fragment without exchanges scans some slice").0,
         page_bytes: (BYTES_IN_FLIGHT / shares.len()).clamp(PAGE_BYTES / 16, PAGE_BYTES),
@@ -50,7 +66,20 @@ pub(super) fn gather(attempt: &Attempt, gather: &Gather, context: &Arc<TaskConte
     } else {
         shares.into_iter().map(|share| Errand { share, delegation: None }).collect()
     };
-    let streams = Fan::out(attempt.line.clone(), job, None, errands, &attempt.setbacks);
+    let mut streams = Fan::out(attempt.line.clone(), job, None, errands, &attempt.setbacks);
+    if let Some(upto) = carried {
+        let (attempt, mut failed) = (attempt.clone(), false);
+        let mut answers = streams;
+        let noting = futures::stream::poll_fn(move |context| {
+            let answer = ready!(answers.poll_next_unpin(context));
+            failed |= matches!(answer, Some(Err(_)));
+            if answer.is_none() && !failed {
+                attempt.premises.note_confirmed(upto);
+            }
+            Poll::Ready(answer)
+        });
+        streams = noting.boxed();
+    }
 
     let Some(order) = gather.order.clone() else { return Ok(streams.try_flatten_unordered(None).boxed()) };
     let (schema, context) = (fragment.plan.schema(), context.clone());
@@ -74,10 +103,7 @@ fn delegate(attempt: &Attempt, plan: &Plan, job: &Job, group: &[Share]) -> Resul
     let slices: Vec<_> = group.iter().flat_map(|(_, slices)| slices).copied().collect();
     let copies = slices.iter().map(|&(slice, _)| (slice, *map.roles(slice))).collect();
     let delegated = Delegated { job: job.clone(), copies }.plan(plan.schema(), Vec::new());
-    Ok(Errand {
-        share: (group[0].0, slices),
-        delegation: Some(Codec::encode(&merge_again(plan, delegated)?)?),
-    })
+    Ok(Errand { share: (group[0].0, slices), delegation: Some(pack(&merge_again(plan, delegated)?)?) })
 }
 
 /// On a delegate: the rows that a job gives for these slices.

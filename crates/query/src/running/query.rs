@@ -86,6 +86,11 @@ impl Query {
     }
 
     pub async fn recover(&self, setbacks: &mut Setbacks, failure: Failure) -> Result<(), Failure> {
+        if let Failure::Outdated(table) = failure {
+            self.gateway.kept.note_change(table, self.view.snapshot);
+            setbacks.wary = true;
+            return Ok(());
+        }
         let layout = self.gateway.node.council.map().layout.clone();
         let read = reads(&self.plan)
             .into_iter()
@@ -105,11 +110,16 @@ impl Query {
         let measured = join_all(tables.iter().map(|(table, _)| sizes.of(node, table, self.view))).await;
         let tables: HashMap<_, _> =
             tables.iter().zip(measured).filter_map(|((table, _), size)| Some((table.id, size?))).collect();
-        let attempt = Attempt::new(self.gateway.clone(), self.view, setbacks.clone(), executes);
+        let mut setbacks = setbacks.clone();
+        // Rows are written as they are produced, and cannot be held back until premises are confirmed.
+        setbacks.wary |= sink.is_some();
+        let attempt = Attempt::new(self.gateway.clone(), self.view, setbacks, executes);
         let estimator = Estimator::new(tables, attempt.layout().worker_count());
         let plan = DefaultPhysicalPlanner::default().create_physical_plan(&self.plan, node.state()).await?;
-        let plan = distribute(&arrange(plan, &estimator)?, sink, &estimator, &attempt).await?;
-        Ok((attempt, plan))
+        match distribute(&arrange(plan, &estimator)?, sink, &estimator, &attempt).await {
+            Ok(plan) => Ok((attempt, plan)),
+            Err(error) => Err(attempt.blame(error.into()).await),
+        }
     }
 
     /// Replaces each scalar subquery by its value, or by null if nothing is to be run, and gives those replaced.

@@ -27,6 +27,8 @@ pub(crate) struct Setbacks {
     /// When the present run of failures began, and its latest.
     streak: Option<(Instant, Instant)>,
     streaks: usize,
+    /// Whether to do without kept rows.
+    pub wary: bool,
 }
 
 impl Setbacks {

@@ -52,7 +52,7 @@ pub(super) fn gather(attempt: Arc<Attempt>, gather: &Gather) -> Result<Batches> 
         let tasks = &stages.get(&(nodes_of(event.plan).find_map(StageHead::of)?.fragment as usize))?.tasks;
         Some(Ok(RouteTasksEventResponse::new(tasks.iter().map(|(worker, _)| url_of(*worker)).collect())))
     };
-    let config = (node.config().with_distributed_user_codec(Codec))
+    let config = (node.config().with_distributed_user_codec(Codec::Whole))
         .with_distributed_channel_resolver(channels)
         .with_distributed_route_tasks_handler(route);
     let context = node.context(config);

@@ -18,7 +18,7 @@ use understudy_worker::Worker;
 use crate::failure::Failure;
 use crate::lanes::Lane;
 use crate::node::{Node, Settings};
-use crate::operators::{Batches, Codec, PartCache};
+use crate::operators::{Batches, Outlines, PartCache};
 use crate::transport::{Answer, Count, FragmentId, Line, Reply, Request, Task, Ticket, paginate};
 use ledger::{Held, Ledger};
 use stages::Stages;
@@ -37,6 +37,7 @@ pub fn serve(worker: Worker, mut settings: Settings) -> Serving {
         worker,
         cache_bytes,
         cache: OnceLock::new(),
+        outlines: OnceLock::new(),
         stages: OnceLock::new(),
     });
     let serving = Serving(server.node.clone());
@@ -61,6 +62,7 @@ struct Server {
     ledger: Arc<Ledger>,
     cache_bytes: usize,
     cache: OnceLock<Arc<PartCache>>,
+    outlines: OnceLock<Outlines>,
     stages: OnceLock<Stages>,
 }
 
@@ -128,7 +130,11 @@ impl Server {
         let batches = async move {
             let node = &server.node;
             let context = node.context(node.config().with_extension(server.running(task, claimed)));
-            Codec::decode(&plan, node.functions())?.execute(0, context)
+            server
+                .outlines
+                .get_or_init(Outlines::default)
+                .unpack(&plan, node.functions())?
+                .execute(0, context)
         };
         self.start(held, fragment, lane, page_bytes, batches.try_flatten_stream().boxed())
     }

@@ -82,7 +82,7 @@ async fn session_for_task(mut given: WorkerQueryContext) -> Result<SessionState>
     let mut config = given.builder.config().take().unwrap_or_default();
     *config.options_mut() = state.config().options().as_ref().clone();
     *state.config_mut() = config
-        .with_distributed_user_codec(Codec)
+        .with_distributed_user_codec(Codec::Whole)
         .with_distributed_channel_resolver(Channels::for_task(line, running.task.lane))
         .with_extension(node)
         .with_extension(running);

@@ -3,6 +3,7 @@
 
 mod answers;
 mod failures;
+mod kept;
 mod limits;
 mod measure;
 mod plans;

@@ -5,6 +5,7 @@
 //! are read last, and only for a block in which something passed. If that was one unbroken range, they are
 //! slices of the cached arrays, and nothing is copied.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, RecordBatch, RecordBatchOptions};
@@ -29,6 +30,9 @@ use crate::{Result, Store};
 const MOST_PREFIXES: usize = 1024;
 /// Smaller results are joined, since the query engine pays for each batch.
 const SMALL_BATCH_ROWS: usize = 2048;
+
+/// Tests, each with the index of the block's array that it applies to.
+type OpenTests<'q> = SmallVec<[(usize, &'q Test); 4]>;
 
 /// A projection and a filter, resolved against a shape.
 pub(crate) struct Query {
@@ -122,39 +126,51 @@ impl Query {
         Cursor::new(&self.store, view.part(), visible).map(Some)
     }
 
-    fn choose(&self, block: Block<'_>, visible: &Visible) -> Result<Option<Chosen>> {
-        let mut open_tests = SmallVec::<[(usize, &Test); 4]>::new();
+    pub fn examines_at_least(&self, part: &Arc<Part>, enough: usize) -> Result<bool> {
+        let (blocks, everything) = (Blocks::open(&self.store, part)?, Visible::AllBut(Arc::default()));
+        let (mut position, mut examined) = (0, 0);
+        while let Some(block) = blocks.containing(position).filter(|_| examined < enough) {
+            position = block.positions().end;
+            examined += self.search(block, &everything)?.map_or(0, |(rows, _)| rows.len());
+        }
+        Ok(examined >= enough)
+    }
+
+    /// The rows of a block that its extents and binary searches leave, and the tests that those must still pass.
+    fn search(&self, block: Block<'_>, visible: &Visible) -> Result<Option<(Range<usize>, OpenTests<'_>)>> {
+        let mut undecided = OpenTests::new();
         for (column, test) in &self.tests {
             let index = block.index_of(column);
             let absent = || Passing::all_or_none(test.passes(&column.missing));
             match index.map_or_else(absent, |index| block.extent(index).passing(test)) {
                 Passing::None => return Ok(None),
-                Passing::Some => open_tests.extend(index.map(|index| (index, test))),
+                Passing::Some => undecided.extend(index.map(|index| (index, test))),
                 Passing::All => {}
             }
         }
-        // Binary searches go first, since they shorten the work of the rest.
-        open_tests.sort_by_key(|&(index, _)| !block.extent(index).ascending);
+        let (mut rows, mut open) = (visible.span_within(block.positions()), OpenTests::new());
+        for (index, test) in undecided {
+            let mut exact = false;
+            if block.extent(index).ascending && !rows.is_empty() {
+                (rows, exact) = select::narrow(&block.array(&self.store, index)?, test, rows);
+            }
+            open.extend((!exact).then_some((index, test)));
+        }
+        Ok((!rows.is_empty()).then_some((rows, open)))
+    }
 
-        let start = block.positions().start;
-        let mut rows = visible.span_within(block.positions());
+    fn choose(&self, block: Block<'_>, visible: &Visible) -> Result<Option<Chosen>> {
+        let Some((rows, open)) = self.search(block, visible)? else { return Ok(None) };
         let mut passing: Option<BooleanBuffer> = None;
-        for (index, test) in open_tests {
-            if rows.is_empty() || passing.as_ref().is_some_and(|passing| passing.count_set_bits() == 0) {
+        for (index, test) in open {
+            if passing.as_ref().is_some_and(|passing| passing.count_set_bits() == 0) {
                 return Ok(None);
             }
             let array = block.array(&self.store, index)?;
-            if block.extent(index).ascending && passing.is_none() {
-                let exact;
-                (rows, exact) = select::narrow(&array, test, rows);
-                if exact {
-                    continue;
-                }
-            }
             let passed = select::passing(&array.slice(rows.start, rows.len()), test);
             passing = Some(passing.map_or_else(|| passed.clone(), |passing| &passing & &passed));
         }
-        Ok(visible.keep(start, rows, passing))
+        Ok(visible.keep(block.positions().start, rows, passing))
     }
 
     fn project(&self, block: Block<'_>, chosen: &Chosen) -> Result<RecordBatch> {

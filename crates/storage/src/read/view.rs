@@ -26,6 +26,7 @@ pub struct TableView {
     reader: Arc<Reader>,
     parts: Parts,
     horizon: Timestamp,
+    latest_resolved: Timestamp,
     watched: Vec<(TransactionId, Arc<UndoJournal>)>,
 }
 
@@ -86,10 +87,12 @@ impl TableView {
         snapshot: Timestamp,
     ) -> Result<TableView> {
         check_horizon(snapshot, state.horizon)?;
-        let parts = state.tablets.get(&shape.id).map(|tablet| tablet.parts.clone()).unwrap_or_default();
+        let tablet = state.tablets.get(&shape.id);
+        let parts = tablet.map(|tablet| tablet.parts.clone()).unwrap_or_default();
+        let latest_resolved = tablet.map_or(Timestamp(0), |tablet| tablet.latest_commit);
         let reader =
             Arc::new(Reader { store: store.clone(), shape, snapshot, own: None, learned: Vec::new() });
-        Ok(TableView { reader, parts, horizon: state.horizon, watched: Vec::new() })
+        Ok(TableView { reader, parts, horizon: state.horizon, latest_resolved, watched: Vec::new() })
     }
 
     pub fn shape(&self) -> &Arc<TableShape> {
@@ -139,6 +142,11 @@ impl TableView {
             }
         }
         Ok(false)
+    }
+
+    /// No commit that the view shows is later than this. It may itself be later than the snapshot.
+    pub fn latest_commit(&self) -> Timestamp {
+        self.reader.learned.iter().map(|(at, _)| *at).fold(self.latest_resolved, Timestamp::max)
     }
 
     /// The parts that may hold rows that pass `filter`. Reads nothing.
@@ -206,6 +214,17 @@ impl PartView {
     /// projection gives row counts.
     pub fn scan(&self, projection: &[usize], filter: &Filter) -> Scan {
         Scan::new(Query::new(&self.reader.store, &self.reader.shape, projection, filter), vec![self.clone()])
+    }
+
+    /// Several parts of one table as one [`scan`](Self::scan), which joins their small batches.
+    pub fn scan_all(parts: Vec<PartView>, projection: &[usize], filter: &Filter) -> Option<Scan> {
+        let Reader { store, shape, .. } = &*parts.first()?.reader;
+        Some(Scan::new(Query::new(store, shape, projection, filter), parts))
+    }
+
+    /// Whether so many rows are left for a scan to look at, once extents and binary searches have done their work.
+    pub fn examines_at_least(&self, rows: usize, filter: &Filter) -> Result<bool> {
+        Query::new(&self.reader.store, &self.reader.shape, &[], filter).examines_at_least(&self.part, rows)
     }
 
     pub(super) fn part(&self) -> &Arc<Part> {

@@ -6,18 +6,14 @@
 use std::sync::Arc;
 
 use datafusion::common::Result;
-use datafusion::common::tree_node::TreeNodeRecursion;
-use datafusion::physical_expr_common::physical_expr::is_volatile;
 use datafusion::physical_plan::aggregates::{AggregateExec, AggregateMode};
-use datafusion::physical_plan::filter::FilterExec;
-use datafusion::physical_plan::projection::ProjectionExec;
 use datafusion::physical_plan::windows::{BoundedWindowAggExec, WindowAggExec};
-use xxhash_rust::xxh3::xxh3_128;
 
 use super::Distributor;
 use super::placement::{Place, Placed, is_hashable};
-use crate::operators::{Codec, Dealing, Expression, Operation, PerPart, Plan, Scan, nodes_of};
+use crate::operators::{Codec, Dealing, Expression, Operation, PerPart, Plan, nodes_of};
 use crate::planning::early_aggregate::{is_simple_partial, reduce};
+use crate::planning::lineage::{is_steady, scanned_row_by_row};
 
 /// With more groups than this, a segment's partial aggregate is not much smaller than the segment.
 const MOST_CACHED_GROUPS: f64 = 10_000.0;
@@ -54,8 +50,10 @@ impl Distributor<'_> {
     fn partial(&self, node: &Plan, partial: &AggregateExec, input: Placed) -> Result<Placed> {
         let groups = || self.estimator.of(partial.input()).combinations(&partial.group_expr().input_exprs());
         let mut placed = input.under(node)?;
-        if is_simple_partial(partial) && reads_row_by_row(&placed.plan) && groups() <= MOST_CACHED_GROUPS {
-            let fingerprint = xxh3_128(&Codec::encode(&placed.plan)?);
+        let is_cacheable =
+            scanned_row_by_row(placed.plan.children()[0]).is_some() && nodes_of(&placed.plan).all(is_steady);
+        if is_simple_partial(partial) && is_cacheable && groups() <= MOST_CACHED_GROUPS {
+            let fingerprint = Codec::fingerprint(&placed.plan)?;
             placed.plan = reduce(partial, PerPart { fingerprint }.plan(node.schema(), vec![placed.plan]))?;
         }
         Ok(placed)
@@ -99,17 +97,4 @@ fn in_one_step(partial: &AggregateExec) -> Result<Plan> {
         partial.input().clone(),
         partial.input_schema(),
     )?))
-}
-
-/// Whether an aggregate's input is one scan, of which each row is filtered and computed by itself, the same each time.
-fn reads_row_by_row(aggregate: &Plan) -> bool {
-    let is_steady = |node: &Plan| {
-        let stop_at_volatile = &mut |expression: &Expression| {
-            Ok(if is_volatile(expression) { TreeNodeRecursion::Stop } else { TreeNodeRecursion::Continue })
-        };
-        matches!(node.apply_expressions(stop_at_volatile), Ok(TreeNodeRecursion::Continue))
-    };
-    let is_row_wise =
-        |node: &Plan| node.is::<ProjectionExec>() || node.is::<FilterExec>() || Scan::of(node).is_some();
-    nodes_of(aggregate).skip(1).all(is_row_wise) && nodes_of(aggregate).all(is_steady)
 }

@@ -42,7 +42,7 @@ impl Distributor<'_> {
 
     /// The ways to join on workers, the cheapest first.
     fn strategies(&self, join: &Join, sides: &[Placed; 2], estimates: &[Estimate; 2]) -> Vec<Strategy> {
-        let &Tuning { gather_bytes, exchange_bytes, .. } = self.attempt.tuning();
+        let &Tuning { gather_bytes, round_bytes, exchange_bytes, .. } = self.attempt.tuning();
         let bytes = [0, 1].map(|side| estimates[side].bytes(&join.sides[side].schema()));
         let on_workers = [0, 1].map(|side| sides[side].is_on_workers());
         if on_workers != [true, true] && (0..2).all(|side| !on_workers[side] || bytes[side] <= gather_bytes) {
@@ -53,7 +53,8 @@ impl Distributor<'_> {
             // Each task that gets a copy must also hash it or probe with it.
             let copies = 2.0 * bytes[side] * self.attempt.tasks_for(sides[1 - side].rows, true) as f64;
             if bytes[side] <= self.relay_bytes() {
-                costed.push((copies, Strategy::Relay(side)));
+                let needs_round = on_workers[side] && self.keepable(&sides[side]).is_none();
+                costed.push((copies + if needs_round { round_bytes } else { 0.0 }, Strategy::Relay(side)));
             }
             if on_workers[side] {
                 costed.push((copies + exchange_bytes, Strategy::Broadcast(side)));
@@ -93,7 +94,7 @@ impl Distributor<'_> {
     ) -> Result<Option<[Placed; 2]>> {
         match strategy {
             Strategy::Relay(side) => {
-                let Some((relayed, batches)) = self.relay(&sides[side], false).await? else {
+                let Some((relayed, rows)) = self.relay(&sides[side], false).await? else {
                     return Ok(None);
                 };
                 let hash_join = node.downcast_ref::<HashJoinExec>();
@@ -102,7 +103,7 @@ impl Distributor<'_> {
                 if nulls_differ && join.drops_unmatched(1 - side) && self.attempt.executes() {
                     let layout = self.attempt.layout();
                     sides[1 - side].plan =
-                        narrowing::to_matches(&sides[1 - side].plan, join, side, &batches, layout)?;
+                        narrowing::to_matches(&sides[1 - side].plan, join, side, &rows, layout)?;
                 }
                 if self.attempt.executes() {
                     self.estimator.observe(join.sides[side], relayed.rows);

@@ -11,10 +11,10 @@ mod aggregates;
 mod joins;
 mod narrowing;
 mod placement;
+mod relays;
 
 use std::sync::Arc;
 
-use datafusion::arrow::array::RecordBatch;
 use datafusion::common::Result;
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion::physical_expr::{LexOrdering, ScalarFunctionExpr};
@@ -28,24 +28,16 @@ use datafusion::physical_plan::projection::ProjectionExec;
 use datafusion::physical_plan::sorts::sort::SortExec;
 use datafusion::physical_plan::unnest::UnnestExec;
 use datafusion::physical_plan::work_table::WorkTableExec;
+use futures::FutureExt;
 use futures::future::BoxFuture;
-use futures::{FutureExt, TryStreamExt};
 
 use super::Estimator;
 use super::lineage::Join;
 use crate::operators::{
-    Concat, Dealing, Exchange, Expression, Fragment, Gather, Operation, Plan, Relayed, Scan, Sink, nodes_of,
-    with_inputs,
+    Concat, Dealing, Exchange, Expression, Fragment, Gather, Operation, Plan, Scan, Sink, with_inputs,
 };
 use crate::running::Attempt;
-use crate::transport::encode_batches;
 use placement::{Key, Place, Placed};
-
-/// The most that a relay is expected to carry to all tasks together.
-const RELAY_TOTAL_BYTES: f64 = (256 << 20) as f64;
-
-/// A relay that turns out this many times as large as any is expected to be is abandoned.
-const RELAY_OVERRUN: f64 = 4.0;
 
 /// The plan for the gateway to run, with its fragments below its leaves.
 ///
@@ -202,42 +194,6 @@ impl Distributor<'_> {
         let schema = placed.plan.schema();
         let plan = Exchange { fragment: self.close(placed), dealing }.plan(schema, Vec::new());
         Placed { plan, place: Place::Workers(key), rows }
-    }
-
-    /// The same rows on workers, unless they are at the gateway and too many to send.
-    async fn spread(&self, placed: &Placed) -> Result<Option<Placed>> {
-        if placed.is_on_workers() {
-            return Ok(Some(placed.clone()));
-        }
-        Ok(self.relay(placed, true).await?.map(|(relayed, _)| relayed))
-    }
-
-    fn relay_bytes(&self) -> f64 {
-        self.attempt.tuning().relay_bytes.min(RELAY_TOTAL_BYTES / self.estimator.workers as f64)
-    }
-
-    /// Computes the rows now, to go out inside a plan. Gives up if they are too many, or if they differ with each
-    /// step of a recursive query.
-    async fn relay(&self, placed: &Placed, once: bool) -> Result<Option<(Placed, Vec<RecordBatch>)>> {
-        let source = self.gather(placed.clone(), None).plan;
-        if nodes_of(&source).any(|node| node.is::<WorkTableExec>()) {
-            return Ok(None);
-        }
-        let (mut batches, mut bytes) = (Vec::new(), 0);
-        let mut computing = self.attempt.execute(&source).await?;
-        while let Some(batch) = computing.try_next().await? {
-            let sizes = batch.columns().iter().map(|column| column.to_data().get_slice_memory_size());
-            bytes += batch.num_rows() + sizes.sum::<Result<usize, _>>()?;
-            if bytes as f64 > self.relay_bytes() * RELAY_OVERRUN {
-                return Ok(None);
-            }
-            batches.push(batch);
-        }
-        let (schema, rows) = (source.schema(), batches.iter().map(RecordBatch::num_rows).sum::<usize>());
-        let batches = vec![datafusion::arrow::compute::concat_batches(&schema, &batches)?];
-        let relayed = Relayed { batches: encode_batches(&batches)?, once, source: Some(source) };
-        let plan = relayed.plan(schema, Vec::new());
-        Ok(Some((Placed { plan, place: Place::Workers(None), rows: rows as f64 }, batches)))
     }
 }
 

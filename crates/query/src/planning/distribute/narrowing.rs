@@ -20,25 +20,24 @@ use crate::planning::lineage::{Join, origin};
 const MOST_LISTED: usize = 32;
 const MOST_SEARCHED: usize = 1024;
 
-/// `plan` without some of the rows that match none of `batches`, which are the join's side `known`.
+/// `plan` without some of the rows that match none of `rows`, which are the join's side `known`.
 pub(super) fn to_matches(
     plan: &Plan,
     join: &Join,
     known: usize,
-    batches: &[RecordBatch],
+    rows: &RecordBatch,
     layout: &Layout,
 ) -> Result<Plan> {
     let mut plan = plan.clone();
     for (key, column) in join.keys(known).zip(join.key_columns(1 - known)) {
         let Some(column) = column else { continue };
-        let keys = batches.iter().map(|batch| key.evaluate(batch)?.into_array(batch.num_rows()));
-        plan = restrict(&plan, column, &keys.collect::<Result<Vec<_>>>()?, layout)?;
+        plan = restrict(&plan, column, &key.evaluate(rows)?.into_array(rows.num_rows())?, layout)?;
     }
     Ok(plan)
 }
 
 /// Follows a column down to its scan, through nodes for which dropping a row below drops only rows with that value above.
-fn restrict(plan: &Plan, column: usize, keys: &[ArrayRef], layout: &Layout) -> Result<Plan> {
+fn restrict(plan: &Plan, column: usize, keys: &ArrayRef, layout: &Layout) -> Result<Plan> {
     if let Some(scan) = Scan::of(plan) {
         // A fragment that visits no slice would have no task to run the rest of it.
         let narrowed = narrowed(scan, column, keys);
@@ -63,14 +62,14 @@ fn restrict(plan: &Plan, column: usize, keys: &[ArrayRef], layout: &Layout) -> R
     with_inputs(plan, inputs)
 }
 
-fn narrowed(scan: &Scan, column: usize, keys: &[ArrayRef]) -> Option<Scan> {
+fn narrowed(scan: &Scan, column: usize, keys: &ArrayRef) -> Option<Scan> {
     let position = scan.projection[column];
     let stored = &scan.table.columns[position];
-    let same_type = keys.iter().all(|keys| keys.data_type() == &stored.column_type.arrow());
+    let same_type = keys.data_type() == &stored.column_type.arrow();
     if !same_type || stored.column_type == ColumnType::Interval {
         return None;
     }
-    let values = keys.iter().flat_map(|keys| (0..keys.len()).map(|row| value_at(keys, row)));
+    let values = (0..keys.len()).map(|row| value_at(keys, row));
     let Test::OneOf(values) = Test::one_of(values.collect::<Result<Vec<Value>, _>>().ok()?) else {
         return None;
     };

@@ -1,0 +1,60 @@
+//! Checking that rows which the gateway kept from an earlier query are still the rows of this one's snapshot.
+
+use std::fmt;
+use std::sync::Arc;
+
+use datafusion::arrow::datatypes::SchemaRef;
+use datafusion::common::Result;
+use datafusion::execution::TaskContext;
+use futures::{StreamExt, TryFutureExt};
+use serde::{Deserialize, Serialize};
+use understudy_placement::Timestamp;
+use understudy_rows::{Filter, TableShape};
+
+use super::scan::open_views;
+use super::{Batches, Operation, Plan};
+use crate::failure::Failure;
+use crate::node::provided;
+use crate::serving::Running;
+
+/// That the rows of a table which pass a filter are as they were at an earlier snapshot.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Premise {
+    pub table: Arc<TableShape>,
+    pub filter: Filter,
+    pub since: Timestamp,
+}
+
+/// Fails with [`Failure::Outdated`] unless the premises hold in the task's slices. Only then does it give the rows of
+/// its input, if it has one, so any page from the task is proof.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Confirm {
+    pub premises: Vec<Premise>,
+}
+
+impl Operation for Confirm {
+    const NAME: &str = "Confirm";
+
+    fn run(self: Arc<Self>, inputs: &[Plan], _: SchemaRef, context: Arc<TaskContext>) -> Result<Batches> {
+        let (running, input) = (provided::<Running>(&context)?, inputs.first().cloned());
+        let batches = async move {
+            for Premise { table, filter, since } in &self.premises {
+                let views = open_views(&running, table, filter).await?;
+                if views.iter().any(|(_, view)| view.latest_commit() > *since) {
+                    return Err(Failure::Outdated(table.id).into());
+                }
+            }
+            Result::<Batches>::Ok(match input {
+                Some(input) => input.execute(0, context)?.boxed(),
+                None => futures::stream::empty().boxed(),
+            })
+        };
+        Ok(batches.try_flatten_stream().boxed())
+    }
+}
+
+impl fmt::Display for Confirm {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "Confirm that {} tables are unchanged", self.premises.len())
+    }
+}

@@ -1,0 +1,88 @@
+//! Plans that a worker decodes once and runs many times.
+//!
+//! Decoding a plan makes DataFusion work out every node's properties again, which takes longer than a short task's
+//! rows do. But two runs of one statement usually differ only in our own nodes: a scan's filter, some relayed rows.
+//! So a plan travels as an *outline*, in which those nodes are blank, beside a list of what fills them. A worker
+//! keeps decoded outlines by their bytes. They are never run, and hold nothing of any table, so none can go stale.
+
+use std::fmt;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use datafusion::arrow::datatypes::SchemaRef;
+use datafusion::common::{Result, internal_datafusion_err, internal_err};
+use datafusion::execution::TaskContext;
+use datafusion::physical_plan::{ChildrenPropertiesMode, ReplaceChildrenOptions};
+use quick_cache::Weighter;
+use quick_cache::sync::Cache;
+use understudy_host::codec;
+
+use super::codec::{Shipped, garbled};
+use super::{Batches, Codec, Operation, Plan, nodes_of};
+
+/// Counted in encoded bytes, of which decoded plans are about ten times the size.
+const KEPT_BYTES: u64 = 1 << 20;
+const TYPICAL_OUTLINE_BYTES: u64 = 2 << 10;
+
+/// The outline, and its blanks' operations from the top down.
+pub(crate) fn pack(plan: &Plan) -> Result<Bytes> {
+    let operations: Vec<_> = nodes_of(plan).filter_map(Shipped::of).collect();
+    Ok(codec::encode(&(Codec::Outline.write(plan)?, operations)))
+}
+
+pub(crate) struct Outlines(Cache<Bytes, Plan, ByLength>);
+
+impl Default for Outlines {
+    fn default() -> Outlines {
+        Outlines(Cache::with_weighter((KEPT_BYTES / TYPICAL_OUTLINE_BYTES) as usize, KEPT_BYTES, ByLength))
+    }
+}
+
+impl Outlines {
+    /// A plan that shares no state with any other.
+    pub fn unpack(&self, packed: &[u8], functions: &TaskContext) -> Result<Plan> {
+        let (encoded, operations): (Bytes, Vec<Shipped>) = codec::decode(packed).map_err(garbled)?;
+        let outline = self.0.get_or_insert_with(&encoded, || Codec::Outline.read(&encoded, functions))?;
+        fill(&outline, &mut operations.into_iter())
+    }
+}
+
+fn fill(outline: &Plan, operations: &mut impl Iterator<Item = Shipped>) -> Result<Plan> {
+    let missing = || internal_datafusion_err!("a plan has more blanks than operations");
+    let operation = Blank::of(outline).map(|_| operations.next().ok_or_else(missing)).transpose()?;
+    let inputs =
+        outline.children().into_iter().map(|input| fill(input, operations)).collect::<Result<_>>()?;
+    match operation {
+        Some(operation) => Ok(operation.in_place_of(outline, inputs)),
+        None => {
+            let same_properties = ReplaceChildrenOptions::new(ChildrenPropertiesMode::Keep);
+            outline.clone().replace_children(inputs, same_properties)?.reset_state()
+        }
+    }
+}
+
+#[derive(Clone)]
+struct ByLength;
+
+impl Weighter<Bytes, Plan> for ByLength {
+    fn weight(&self, encoded: &Bytes, _: &Plan) -> u64 {
+        encoded.len() as u64
+    }
+}
+
+#[derive(Debug)]
+pub(super) struct Blank;
+
+impl Operation for Blank {
+    const NAME: &str = "Blank";
+
+    fn run(self: Arc<Self>, _: &[Plan], _: SchemaRef, _: Arc<TaskContext>) -> Result<Batches> {
+        internal_err!("a blank is filled before its plan runs")
+    }
+}
+
+impl fmt::Display for Blank {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(Self::NAME)
+    }
+}

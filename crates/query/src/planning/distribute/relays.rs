@@ -1,0 +1,93 @@
+//! Small inputs that the gateway computes while planning, and sends out inside the next fragment's plan.
+//!
+//! One that only filters and projects a table is [kept](crate::running::Kept) for later queries.
+
+use std::sync::Arc;
+
+use datafusion::arrow::array::RecordBatch;
+use datafusion::arrow::compute::concat_batches;
+use datafusion::common::Result;
+use datafusion::physical_plan::work_table::WorkTableExec;
+use futures::TryStreamExt;
+
+use super::Distributor;
+use super::placement::{Place, Placed};
+use crate::operators::{Codec, Operation, Plan, Premise, Relayed, Scan, nodes_of};
+use crate::planning::lineage::{is_steady, scanned_row_by_row};
+use crate::running::Relay;
+use crate::transport::{compact, encode_batches};
+
+/// The most that a relay is expected to carry to all tasks together.
+const RELAY_TOTAL_BYTES: f64 = (256 << 20) as f64;
+
+/// A relay that turns out this many times as large as any is expected to be is abandoned.
+const RELAY_OVERRUN: f64 = 4.0;
+
+impl Distributor<'_> {
+    /// The same rows on workers, unless they are at the gateway and too many to send.
+    pub(super) async fn spread(&self, placed: &Placed) -> Result<Option<Placed>> {
+        if placed.is_on_workers() {
+            return Ok(Some(placed.clone()));
+        }
+        Ok(self.relay(placed, true).await?.map(|(relayed, _)| relayed))
+    }
+
+    pub(super) fn relay_bytes(&self) -> f64 {
+        self.attempt.tuning().relay_bytes.min(RELAY_TOTAL_BYTES / self.estimator.workers as f64)
+    }
+
+    /// The scan on which alone these rows depend, if they are worth keeping.
+    pub(super) fn keepable<'p>(&self, placed: &'p Placed) -> Option<&'p Scan> {
+        let scan = scanned_row_by_row(&placed.plan).filter(|_| nodes_of(&placed.plan).all(is_steady))?;
+        self.attempt.kept().is_some_and(|kept| kept.is_calm(scan.table.id)).then_some(scan)
+    }
+
+    /// Finds the rows now. Gives up if they are too many, or if they differ with each step of a recursive query.
+    pub(super) async fn relay(&self, placed: &Placed, once: bool) -> Result<Option<(Placed, RecordBatch)>> {
+        let source = self.gather(placed.clone(), None).plan;
+        if nodes_of(&source).any(|node| node.is::<WorkTableExec>()) {
+            return Ok(None);
+        }
+        let relay = match self.keepable(placed).filter(|_| self.attempt.executes()) {
+            Some(scan) => self.kept_or_computed(scan, Codec::fingerprint(&placed.plan)?, &source).await?,
+            None => self.compute(&source).await?,
+        };
+        let Some(relay) = relay else { return Ok(None) };
+        let (schema, rows) = (source.schema(), relay.rows.num_rows() as f64);
+        let relayed = Relayed { batches: relay.encoded.clone(), once, source: Some(source) };
+        let plan = relayed.plan(schema, Vec::new());
+        Ok(Some((Placed { plan, place: Place::Workers(None), rows }, relay.rows.clone())))
+    }
+
+    async fn kept_or_computed(
+        &self,
+        scan: &Scan,
+        fingerprint: u128,
+        source: &Plan,
+    ) -> Result<Option<Arc<Relay>>> {
+        if let Some(relay) = self.attempt.assume_kept(fingerprint) {
+            return Ok(Some(relay));
+        }
+        let relay = self.compute(source).await?;
+        if let Some((kept, relay)) = self.attempt.kept().zip(relay.clone()) {
+            let (table, filter) = (scan.table.clone(), scan.filter.clone());
+            kept.keep(fingerprint, relay, Premise { table, filter, since: self.attempt.snapshot() });
+        }
+        Ok(relay)
+    }
+
+    async fn compute(&self, source: &Plan) -> Result<Option<Arc<Relay>>> {
+        let (mut batches, mut bytes) = (Vec::new(), 0);
+        let mut computing = self.attempt.execute(source).await?;
+        while let Some(batch) = computing.try_next().await? {
+            let sizes = batch.columns().iter().map(|column| column.to_data().get_slice_memory_size());
+            bytes += batch.num_rows() + sizes.sum::<Result<usize, _>>()?;
+            if bytes as f64 > self.relay_bytes() * RELAY_OVERRUN {
+                return Ok(None);
+            }
+            batches.push(batch);
+        }
+        let rows = compact(&concat_batches(&source.schema(), &batches)?)?;
+        Ok(Some(Arc::new(Relay { encoded: encode_batches([&rows])?, rows })))
+    }
+}

@@ -1,0 +1,85 @@
+//! A small table that the gateway has kept saves a round, and is never shown to a snapshot that it does not fit.
+
+use futures::TryStreamExt;
+use understudy_placement::WorkerId;
+use understudy_query::{Engine, Tuning};
+
+use crate::shop;
+use crate::system::{System, delegating, text_of};
+
+/// Lines of stores 21 and 22 have no store, until a test adds one.
+const LABELLED: &str = "SELECT count(*), count(DISTINCT region) FROM line JOIN store USING (store)";
+
+async fn shop() -> System {
+    let mut system = System::start(4, 4).await;
+    shop::stock(&mut system, 9_200).await;
+    system
+}
+
+/// Asks until the gateway has kept the stores, which shows as their being fetched from nobody.
+async fn warm(system: &System, engine: &Engine, sql: &str) {
+    system.ask(engine, sql).await.unwrap();
+    let plan = system.explain(engine, sql, true).await;
+    assert!(plan.contains("Relay") && plan.contains("from 0 workers"), "{plan}");
+}
+
+async fn add_store(system: &System, store: i32) {
+    let row = format!("SELECT {store}::int, region || ' annex' FROM store WHERE store = 0");
+    assert_eq!(system.insert(&system.engine, "store", &row).await.unwrap(), 1);
+}
+
+#[tokio::test]
+async fn a_commit_is_seen_at_once_however_the_premise_is_checked() {
+    let system = shop().await;
+    let rows = "SELECT receipt, number, region FROM line JOIN store USING (store)";
+    let staged = Tuning { always_staged: true, ..Tuning::default() };
+    let mut askers = Vec::new();
+    for tuning in [Tuning::default(), delegating(), staged] {
+        // Each has an engine to itself, so that none learns of the change from another.
+        let (counting, listing) = (system.engine.tuned(tuning.clone()), system.engine.tuned(tuning));
+        warm(&system, &counting, LABELLED).await;
+        warm(&system, &listing, rows).await;
+        assert_eq!(system.ask(&counting, LABELLED).await.unwrap(), ["8400|4"]);
+        askers.push((counting, listing));
+    }
+    add_store(&system, 21).await;
+    for (counting, listing) in &askers {
+        assert_eq!(system.ask(counting, LABELLED).await.unwrap(), ["8800|5"]);
+        assert_eq!(system.ask(listing, rows).await.unwrap().len(), 8800);
+    }
+}
+
+/// The query's one task cannot speak for the slice that holds the store.
+#[tokio::test]
+async fn a_query_of_one_slice_hears_from_the_others() {
+    let system = shop().await;
+    let sql = "SELECT count(*) FROM line JOIN store USING (store) WHERE line.store = 22 AND receipt = 22";
+    warm(&system, &system.engine, sql).await;
+    assert_eq!(system.ask(&system.engine, sql).await.unwrap(), ["0"]);
+    add_store(&system, 22).await;
+    assert_eq!(system.ask(&system.engine, sql).await.unwrap(), ["4"]);
+}
+
+#[tokio::test]
+async fn an_old_snapshot_does_not_see_newer_kept_rows() {
+    let system = shop().await;
+    let (plan, old_view, _holder) = system.prepare(LABELLED).await;
+    add_store(&system, 21).await;
+    warm(&system, &system.engine, LABELLED).await;
+    let old: Vec<_> = system.engine.run(plan, old_view).try_collect().await.unwrap();
+    assert_eq!(text_of(&old), ["8400|4"]);
+    // The old snapshot's rows have now been kept, and are not shown to a new one either.
+    assert_eq!(system.ask(&system.engine, LABELLED).await.unwrap(), ["8800|5"]);
+}
+
+#[tokio::test]
+async fn the_other_copy_confirms_for_a_dead_worker() {
+    let mut system = shop().await;
+    warm(&system, &system.engine, LABELLED).await;
+    let unaware = system.engine.tuned(Tuning::default());
+    warm(&system, &unaware, LABELLED).await;
+    system.kill(WorkerId(1));
+    assert_eq!(system.ask(&system.engine, LABELLED).await.unwrap(), ["8400|4"]);
+    add_store(&system, 21).await;
+    assert_eq!(system.ask(&unaware, LABELLED).await.unwrap(), ["8800|5"]);
+}
