@@ -15,7 +15,7 @@ struct Arguments {
     /// Replay this seed, and print its log
     #[arg(long, conflicts_with_all = ["seeds", "from", "threads"])]
     seed: Option<u64>,
-    /// How much of a replay's log to print: `debug` adds every statement, probe and change of roles
+    /// How much of a replay's log to print: `debug` adds every statement, probe and change of roles, and `trace` Raft
     #[arg(long, default_value = "info")]
     log: Level,
     /// How many seeds to run

@@ -26,6 +26,10 @@ use super::runtime::{LogId, Snapshot, SnapshotMeta, Types, Vote};
 const RAFT_TIMEOUT: Duration = Duration::from_secs(3);
 pub(super) const TRANSFER_TIMEOUT: Duration = Duration::from_secs(20);
 
+/// Stands in a vote that only ends a term. A leader that is shown a later vote for itself, which it never asked
+/// for, neither steps down nor commits anything again, and its heartbeats keep the others from replacing it.
+const NOBODY: u32 = u32::MAX;
+
 #[derive(Serialize, Deserialize)]
 pub(super) enum Message {
     Append(AppendEntriesRequest<Types>),
@@ -95,7 +99,7 @@ pub(super) async fn answer(seat: Arc<Seat>, from: CouncilId, message: Message) -
         }
         Message::Append(request) if !admits(&request.vote).await? => {
             // A higher term is always safe to claim, and makes the fenced leader step down.
-            encode(&Appended::HigherVote(Vote::new(request.vote.leader_id.term + 1, seat.id.0)))
+            encode(&Appended::HigherVote(Vote::new(request.vote.leader_id.term + 1, NOBODY)))
         }
         Message::Vote(VoteRequest { vote, .. }) | Message::Snapshot(vote, ..) if !admits(&vote).await? => {
             return None;
@@ -146,7 +150,14 @@ impl RaftNetworkV2<Types> for Peer {
         request: AppendEntriesRequest<Types>,
         _: RPCOption,
     ) -> Result<AppendResult<Types>, RPCError<Types>> {
-        Ok(self.call::<Appended>(Message::Append(request), RAFT_TIMEOUT).await?.into())
+        let leader = request.vote.leader_id.node_id;
+        Ok(match self.call(Message::Append(request), RAFT_TIMEOUT).await? {
+            // From a campaign that its disk has forgotten.
+            Appended::HigherVote(vote) if vote.leader_id.node_id == leader => {
+                Err(AppendError::HigherVote(Vote::new(vote.leader_id.term, NOBODY)))
+            }
+            appended => appended.into(),
+        })
     }
 
     async fn vote(
