@@ -100,7 +100,8 @@ impl Subscriber for Observer {
         let has = |field| metadata.fields().field(field).is_some();
         let wanted = *metadata.level() <= *PRINTED_LEVEL.get().unwrap_or(&Level::ERROR);
         // The libraries' logs are for a close look only: Raft calls every lost message an error.
-        let is_heard = metadata.target().starts_with("understudy") || PRINTED_LEVEL.get() == Some(&Level::TRACE);
+        let is_heard =
+            metadata.target().starts_with("understudy") || PRINTED_LEVEL.get() == Some(&Level::TRACE);
         metadata.is_event() && is_heard && (wanted || has("probe") || has("committed_at"))
     }
 
@@ -121,8 +122,9 @@ impl Subscriber for Observer {
                 observed.commits.insert(transaction.to_owned(), Timestamp(at.parse().expect("a timestamp")));
             }
             let is_ours = event.metadata().target().starts_with("understudy");
-            let is_failure = is_ours &&
-                level == Level::ERROR && !node.is_some_and(|node| observed.excused.contains(&node));
+            let is_failure = is_ours
+                && level == Level::ERROR
+                && !node.is_some_and(|node| observed.excused.contains(&node));
             // The other copy would hide a file that was deleted too soon, or never synced.
             let is_damage = fields.get("probe").is_some_and(|probe| probe.contains("damage"));
             if is_failure || is_damage && !observed.expects_damage {

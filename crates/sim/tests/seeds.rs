@@ -18,7 +18,7 @@ fn every_seed_keeps_every_promise_and_the_rare_paths_run() {
 }
 
 /// These found the bugs in `journal/simulator.md`. The code has changed since, and their runs with it, so
-/// each bug also has a test that sets it up by hand.
+/// most of the bugs also have a test that sets them up by hand.
 #[test]
 fn the_seeds_that_once_failed_pass() {
     for seed in [159, 204, 319, 467, 507, 600, 903, 931, 1_437, 1_465, 2_375, 2_804, 3_053, 27_288] {

@@ -1,0 +1,66 @@
+# The simulator, and what it found
+
+How it works is in [the design note](../docs/design/simulator.md). This is the record of its choices and its results.
+
+## One checker for every workload
+
+A search for dependency cycles needs data that spells out its own history, as lists do. Predicates, deletes, bulk
+statements and savepoints do not. Instead of an invariant for each workload, the commits are replayed on a plain map in
+the order of their timestamps, and every read must be explained. The timestamps are only a hint: any order that explains
+the reads and agrees with real time is a proof. That made it free to add a workload of random statements. The search for
+cycles stays, because it takes no word from the system at all.
+
+## Cheap seeds
+
+Waiting costs almost nothing and work costs real time, so clients run flat out only around each fault. A seed is then
+about 22 simulated seconds and 0.2 s of one core (80 seeds in 14.9 s, release build, on a busy machine). The profile is
+flat: no function has 5%.
+
+## Bugs
+
+Seeds name runs of the code as it was then. Most of these are also set up by hand, in
+`crates/worker/tests/transactions/regressions.rs` or beside the fix; the tests of 1, 2 and 6 to 11 were seen to fail without theirs.
+
+| | seeds | symptom | cause | fix |
+| --- | --- | --- | --- | --- |
+| 1 | 2804 | **Both copies of a segment damaged by one flipped bit.** | The bit flipped between writing and shipping, and the standby took the file unchecked. | A file is checked before it gets its name. |
+| 2 | by reading | **A dropped table read as empty**, by a snapshot that had outlived its gateway's lease. | A slice with no before-images dropped the table without moving its horizon. | The horizon moves first, so the read gets `72000`. |
+| 3 | 27288 | **The council stopped for good**, with all its members up. | A fence deposed a leader with a vote forged in the fencer's name. When the fencer led and was shown that vote, Raft neither stepped down nor committed, and its heartbeats blocked every election. | Such a vote names nobody. |
+| 4 | 319, 467 | After a power cut that one worker did not survive, a slice never served again. | The witness's tail named files that were on the disk, but not yet in the recovered state. | They are taken as whole. The fallback's own storms found this at the same time. |
+| 5 | 3053 | The same, once in 12,000 seeds. | The standby had been promoted after the file was shipped, and really lacked it. | The witness gets such an entry only after the standby has taken it. |
+| 6 | 1437, 2375 | A transaction saw half of another before failing. | It had been taken for an orphan and lost its locks on one slice, and then locked newer rows on another. | On meeting newer rows it confirms its locks, unless under 500 ms have passed with no change of the map. |
+| 7 | 159 | `40001` for a healthy transaction when one worker could not reach its gateway. | The worker took the gateway for dead. | It asks through its peers too. |
+| 8 | 903, 1465 | Writes stood still for as long as one worker could not reach the council. | It needed the council as its witness, or to replace one. | It asks through a peer. |
+| 9 | 600, 507 | The faulty worker won the only copy of a slice. | The leader believed an accuser that could speak but not hear; and an earlier defeat outweighed the number of quarrels. | The accuser must answer a ping; a defeat only breaks ties. |
+| 10 | 931 | With two down, `58000` took 12.5 s. | A catalog change held up every snapshot for 4.5 s while it checked its reads on the dead slice, and then the request waited its own 8 s. | Requests share what is known of an outage, and a catalog change first sees that its slices answer. |
+| 11 | 204, 1961 | `check` reported a damaged file for ever. | Only a query's read started a repair. | A comparison reads and repairs every file. |
+
+The very first seed also hung, on a lock that a worker took twice, which had been fixed by the time it was traced.
+
+## Where the simulator was changed instead
+
+- **Seed 94.** A bulk insert succeeded and was rolled back to a savepoint; another transaction inserted one of its keys and
+  committed first. Strictly, the insert had read that the key was vacant. Keeping that would mean a lock for every row, or a
+  conflict with any write to the table. It is now a documented limit, and the replay forgets such reads at the rollback.
+- **Seed 971.** A last copy restarted after its witness had lost its disk. Nothing can tell that from an old disk, so the
+  simulator now vouches, as an operator would, after 30 s, and only for a last copy witnessed by the disk that it destroyed.
+- **Seed 1140.** A 3 s sync from one round was still under way in the next, which expected healthy disks. Rounds now wait
+  for slow syncs and messages to end.
+- **Seeds 7, 14, 17.** Replacing a table that others can read may conflict. The client had wrongly expected it never to.
+
+## Does it notice?
+
+The planted early acknowledgement was first caught in 2 seeds of 300. It waited for the standby's receipt, and a receipt nearly
+always comes after the sync. Waiting for nobody, it is caught in 9 of 100. Wrong answers or cycles from the others: serving before catch-up,
+22 of 300 (most seeds trip an assertion first); skipping the read check, 159 of 200; skipping an undo, 184 of 200; accepting an old epoch,
+5 of 300.
+
+Seventeen more rules were then switched off, one at a time, for up to 400 seeds each. Ten were caught. A scenario was added for a
+deposed leader that issues timestamps, which made eleven. These six were not, so 400 seeds say nothing about them:
+
+- confirming that a copy still acts before it settles an orphan as aborted;
+- refreshing the map before a transaction reads its own writes;
+- noticing that a slice has lost a transaction's earlier requests;
+- closing an epoch when a witness testifies;
+- voiding a receipt when the epoch changed during its sync;
+- refusing late requests of a finished transaction.
