@@ -19,4 +19,4 @@ short results are never hashed.
 
 If a later attempt ends without having met every hash, the client gets an internal error, not a short result.
 
-**Not done.** A write is undone and run again as a whole. To redo only the lost task, each task's rows would have to be undoable apart from the others'.
+Writes are another matter: see [the batch](batch-beside-the-feed.md).

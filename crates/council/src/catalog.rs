@@ -143,6 +143,7 @@ impl Catalog {
 
     /// Fails if a key changed in `(snapshot, upto]`, and gives `None` while that hangs on a prepared change.
     /// A transaction that has itself prepared fails instead of waiting, since two such could wait for ever.
+    /// A key that ends in `*` stands for all that begin as it does.
     pub fn check(
         &self,
         transaction: TransactionId,
@@ -245,7 +246,10 @@ impl Catalog {
 }
 
 fn disjoint(changes: &[CatalogChange], keys: &[String]) -> Result<(), CouncilError> {
-    match changes.iter().find(|change| keys.contains(&change.key)) {
+    let names = |key: &String, changed: &String| {
+        key == changed || key.strip_suffix('*').is_some_and(|prefix| changed.starts_with(prefix))
+    };
+    match changes.iter().find(|change| keys.iter().any(|key| names(key, &change.key))) {
         Some(change) => Err(CouncilError::Conflict { key: change.key.clone() }),
         None => Ok(()),
     }

@@ -22,7 +22,7 @@ use crate::lanes::Lane;
 use crate::node::{Node, Settings};
 use crate::operators::{Output, Sink};
 use crate::planning::Sizes;
-use crate::running::{Admission, Kept, Query, Setbacks};
+use crate::running::{Admission, Kept, Query, Restarts, Setbacks};
 use crate::transport::{QueryId, WhichEnded};
 
 /// Small tables are kept between queries in up to this fraction more than a gateway's memory for queries.
@@ -149,7 +149,7 @@ impl Engine {
     }
 
     /// Writes the rows of an optimized plan from the nodes that produce them, and counts the rows written.
-    /// If one of those nodes is lost, the statement is undone and run again.
+    /// If one of those nodes is lost, its share is undone and run again, or where that cannot be told apart, all.
     pub async fn write(
         &self,
         plan: LogicalPlan,
@@ -160,8 +160,14 @@ impl Engine {
     ) -> Result<u64, WriteError> {
         let (mut query, mut setbacks) = (self.query(plan, view), Setbacks::default());
         loop {
-            let sink = Sink { grant: grant.clone(), outputs: outputs.clone() };
-            match self.0.node.lanes.run(Lane::Quick, query.clone().write(sink, setbacks.clone())).await {
+            let (restarts, serving) = Restarts::serve(transaction, &grant);
+            let sink = Sink { grant: grant.clone(), outputs: outputs.clone(), restarts: Some(restarts) };
+            let writing = self.0.node.lanes.run(Lane::Quick, query.clone().write(sink, setbacks.clone()));
+            let outcome = tokio::select! {
+                outcome = writing => outcome,
+                error = serving => return Err(error.into()),
+            };
+            match outcome {
                 Ok(written) => {
                     self.forget_size(grant.table.id);
                     return Ok(written);

@@ -30,5 +30,5 @@ pub use engine::{Engine, Rows, Tuning, WriteError};
 pub use node::Settings;
 pub use operators::Output;
 pub use planning::{StoredTable, filter_of, reads};
-pub use row_functions::{new_row_id, require, row_ids};
+pub use row_functions::{new_row_id, require, required_value, row_ids};
 pub use serving::{Serving, serve};

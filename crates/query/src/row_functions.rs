@@ -51,6 +51,12 @@ pub fn require(value: Expr, tests: Vec<(Expr, SqlError)>, naming: Vec<(&str, Exp
     REQUIRE.call(arguments)
 }
 
+/// The value that a call of [`require`] gives.
+pub fn required_value(expr: &Expr) -> Option<&Expr> {
+    let Expr::ScalarFunction(call) = expr else { return None };
+    call.args.first().filter(|_| call.func == *REQUIRE)
+}
+
 #[derive(Debug, PartialEq, Eq, Hash)]
 struct RowId(Signature);
 

@@ -58,7 +58,7 @@ const VARIABLES: &[Variable] = &[
     Variable("jit", "off", false, ONLY_OFF),
     Variable("lc_collate", "C", false, Rule::Fixed),
     Variable("lc_ctype", "C", false, Rule::Fixed),
-    Variable("lock_timeout", "0", false, NO_TIMEOUT),
+    Variable("lock_timeout", "0", false, Rule::Milliseconds),
     Variable("max_identifier_length", "63", false, Rule::Fixed),
     Variable("max_index_keys", "32", false, Rule::Fixed),
     Variable("password_encryption", "scram-sha-256", false, Rule::SatisfiedBy(&["scram-sha-256"])),
@@ -83,6 +83,7 @@ pub struct Variables {
     pub search_path: Arc<[String]>,
     pub time_zone: TimeZone,
     pub statement_timeout: Option<Duration>,
+    pub lock_timeout: Option<Duration>,
 }
 
 impl Variables {
@@ -94,6 +95,7 @@ impl Variables {
             search_path: ["$user".to_owned(), "public".to_owned()].into(),
             time_zone: TimeZone::default(),
             statement_timeout: None,
+            lock_timeout: None,
         }
     }
 
@@ -160,7 +162,9 @@ impl Variables {
             Rule::Boolean => if boolean(value).ok_or_else(invalid)? { "on" } else { "off" }.to_owned(),
             Rule::Milliseconds => {
                 let milliseconds = milliseconds(value).ok_or_else(invalid)?;
-                self.statement_timeout = (milliseconds > 0).then(|| Duration::from_millis(milliseconds));
+                let timeout =
+                    if name == "lock_timeout" { &mut self.lock_timeout } else { &mut self.statement_timeout };
+                *timeout = (milliseconds > 0).then(|| Duration::from_millis(milliseconds));
                 show_milliseconds(milliseconds)
             }
             Rule::TimeZone => {

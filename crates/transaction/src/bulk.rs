@@ -19,7 +19,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 use tokio::task::AbortHandle;
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use understudy_council::Client;
 use understudy_host::{Host, Service};
 use understudy_placement::{MapVersion, SliceId, Statement, Timestamp, TransactionId, buckets_of};
@@ -45,11 +45,13 @@ pub struct BulkGrant {
     pub(crate) statement: Statement,
     pub(crate) birth: Turn,
     pub(crate) map_version: MapVersion,
+    pub(crate) lock_timeout: Option<Duration>,
 }
 
 /// Sends one producer's rows to their slices. A statement may have any number of writers, on any nodes, but
 /// each row must be given to one of them once: if one is lost, use
-/// [`Transaction::restart_statement`](crate::Transaction::restart_statement).
+/// [`Transaction::restart_statement`](crate::Transaction::restart_statement), or
+/// [`Transaction::restart_slices`](crate::Transaction::restart_slices).
 pub struct BulkWriter {
     courier: Arc<Courier>,
     lot_bytes: usize,
@@ -210,7 +212,8 @@ impl Courier {
         let BulkGrant { transaction, statement, mut birth, once_only, ref table, .. } = self.grant;
         let blocked =
             |blockers| Question::Blocked { transaction, writer: self.writer ^ u64::from(slice.0), blockers };
-        let mut waited = false;
+        let (mut waited, began) = (false, Instant::now());
+        let is_overdue = || self.grant.lock_timeout.is_some_and(|limit| began.elapsed() >= limit);
         loop {
             let (table, rows) = (table.clone(), rows.clone());
             let request = BulkRequest {
@@ -230,6 +233,9 @@ impl Courier {
                         self.ask_gateway::<Advice>(&blocked(Vec::new())).await?;
                     }
                     return Ok(count);
+                }
+                Answer::Waiting(blockers) if !blockers.is_empty() && is_overdue() => {
+                    return Err(TransactionError::LockTimeout);
                 }
                 Answer::Waiting(blockers) => match self.ask_gateway(&blocked(blockers)).await? {
                     Advice::Wait | Advice::AskAgainSoon => waited = true,

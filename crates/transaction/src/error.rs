@@ -17,6 +17,8 @@ pub enum TransactionError {
     Lost(SliceId),
     #[error("deadlock detected")]
     Deadlock,
+    #[error("canceling statement due to lock timeout")]
+    LockTimeout,
     #[error("duplicate key")]
     DuplicateKey { table: TableId, key: Key },
     /// A bulk statement gave two new values for one row.
@@ -53,6 +55,7 @@ impl TransactionError {
         match self {
             Self::Conflict { .. } | Self::Lost(_) => "40001",
             Self::Deadlock => "40P01",
+            Self::LockTimeout => "55P03",
             Self::DuplicateKey { .. } => "23505",
             Self::ChangedTwice { .. } => "21000",
             Self::Unavailable { .. } | Self::TryOtherCopy { .. } | Self::GatewayUnreachable(_) => "58000",

@@ -1,7 +1,8 @@
 //! Queries and expressions, read from the midst of a caller's own grammar.
 
+use datafusion::sql::sqlparser::keywords::Keyword;
 use datafusion::sql::sqlparser::parser::{Parser, ParserError};
-use datafusion::sql::sqlparser::tokenizer::{Token, Tokenizer};
+use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan, Tokenizer};
 
 use super::{depth, precedence, with_position};
 use crate::{Result, ast};
@@ -22,6 +23,7 @@ impl<'t> Tokens<'t> {
         tokens.retain(|token| !matches!(token.token, Token::Whitespace(_)));
         precedence::disguise_listed_subqueries(&mut tokens);
         precedence::spell_out_isnull(&mut tokens);
+        strengthen_row_locks(&mut tokens);
         let mut may_be_deep = false;
         for statement in tokens.split(|token| token.token == Token::SemiColon) {
             may_be_deep |= depth::check_tokens(statement)?;
@@ -44,5 +46,16 @@ impl<'t> Tokens<'t> {
             tree.visit(&mut depth::Limit::default()).break_value().map_or(Ok(()), Err)?;
         }
         Ok(tree)
+    }
+}
+
+/// `sqlparser` knows neither `FOR NO KEY UPDATE` nor `FOR KEY SHARE`. Each is read as the next stronger lock.
+fn strengthen_row_locks(tokens: &mut Vec<TokenWithSpan>) {
+    use Keyword::{FOR, KEY, NO, SHARE, UPDATE};
+    let is = |(token, keyword): (&TokenWithSpan, &Keyword)| matches!(&token.token, Token::Word(word) if word.keyword == *keyword);
+    for phrase in [&[FOR, NO, KEY, UPDATE][..], &[FOR, KEY, SHARE]] {
+        while let Some(at) = tokens.windows(phrase.len()).position(|words| words.iter().zip(phrase).all(is)) {
+            tokens.drain(at + 1..at + phrase.len() - 1);
+        }
     }
 }

@@ -115,6 +115,8 @@ pub struct Planner<'a> {
 
     /// Set where only a number's value can matter, not its scale, so that `0` may be held as `0.00`.
     may_pad_scale: bool,
+    /// What the outermost select list stands for.
+    outermost_list: Clause,
 }
 
 impl<'a> Planner<'a> {
@@ -140,6 +142,7 @@ impl<'a> Planner<'a> {
             query_depth: 0,
 
             may_pad_scale: false,
+            outermost_list: Clause::Results,
         }
     }
 
@@ -151,6 +154,20 @@ impl<'a> Planner<'a> {
     /// `FOR UPDATE` and `INTO` are refused: the caller takes them out first.
     pub fn query(&mut self, query: &ast::Query) -> Result<PlannedQuery> {
         self.query_into(query, &[])
+    }
+
+    /// As [`Planner::query_into`], for a select list that stands for the values that `command` gives to each row,
+    /// and so may hold no aggregate, window or set.
+    pub fn assignments(
+        &mut self,
+        command: &'static str,
+        query: &ast::Query,
+        targets: &[Option<ResultColumn>],
+    ) -> Result<PlannedQuery> {
+        self.outermost_list = Clause::Plain(command);
+        let planned = self.query_into(query, targets);
+        self.outermost_list = Clause::Results;
+        planned
     }
 
     /// A query whose results are assigned to columns, as for `INSERT` and `UPDATE`: each column that has a

@@ -120,8 +120,9 @@ impl Planner<'_> {
     ) -> Result<Rows> {
         // Parameters take their types in the order that PostgreSQL meets them.
         let mut columns = Vec::new();
+        let clause = if self.query_depth == 1 { self.outermost_list } else { Clause::Results };
         for item in &select.projection {
-            columns.extend(self.select_item(item)?);
+            columns.extend(self.in_clause(clause, |planner| planner.select_item(item))?);
         }
         if let Some(condition) = &select.selection {
             let condition = self.row_condition(condition, "WHERE")?;

@@ -11,11 +11,13 @@ use datafusion::execution::TaskContext;
 use datafusion::execution::memory_pool::MemoryConsumer;
 use futures::{FutureExt, StreamExt, TryStreamExt};
 use serde::{Deserialize, Serialize};
+use understudy_rows::TableShape;
 use understudy_transaction::{BulkAction, BulkGrant, BulkWriter};
 
 use super::{Batches, Operation, Plan};
 use crate::failure::Failure;
 use crate::node::{Node, provided};
+use crate::running::Restarts;
 
 const MOST_BUFFERED_BYTES: usize = 64 << 20;
 
@@ -29,11 +31,25 @@ pub struct Output {
     pub when: Option<usize>,
 }
 
-/// Gives one row: how many it wrote. A task with a sink must not run twice within one statement.
+impl Output {
+    /// The query's column that gives the value at a position of the table.
+    pub(crate) fn column_for(&self, table: &TableShape, position: usize) -> Option<usize> {
+        let at = match self.action {
+            BulkAction::Delete => table.key.iter().position(|&part| part == position)?,
+            BulkAction::Insert | BulkAction::Replace => position,
+        };
+        self.columns.get(at).copied()
+    }
+}
+
+/// Gives one row: how many it wrote. A task with a sink may run again only once its rows have been undone.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Sink {
     pub grant: BulkGrant,
     pub outputs: Vec<Output>,
+    /// At the gateway, and only if each task writes to no slices but those that it reads.
+    #[serde(skip)]
+    pub restarts: Option<Restarts>,
 }
 
 impl Sink {

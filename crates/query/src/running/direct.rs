@@ -22,7 +22,7 @@ use understudy_placement::{Roles, SliceId};
 
 use super::fan::{Errand, Fan, Job};
 use super::routing::Share;
-use super::{Attempt, Setbacks};
+use super::{Attempt, Setbacks, redo};
 use crate::node::provided;
 use crate::operators::{Batches, Confirm, Fragment, Gather, Operation, Plan, Sink, pack, relabel};
 use crate::planning::merge_again;
@@ -58,6 +58,9 @@ pub(super) fn gather(attempt: &Arc<Attempt>, gather: &Gather, context: &Arc<Task
         page_bytes: (BYTES_IN_FLIGHT / shares.len()).clamp(PAGE_BYTES / 16, PAGE_BYTES),
         repeatable: Sink::of(&fragment.plan).is_none(),
     };
+    if let Some(restarts) = Sink::of(&fragment.plan).and_then(|sink| sink.restarts.clone()) {
+        return Ok(redo::gather(attempt, fragment.plan.clone(), job, restarts, shares));
+    }
     let sorts_everything = gather.order.is_some() && fragment.plan.fetch().is_none();
     let errands = if shares.len() > attempt.tuning().most_direct_tasks && job.repeatable && !sorts_everything
     {

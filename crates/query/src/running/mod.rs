@@ -6,6 +6,8 @@
 //! - A task that talks only to the gateway, and of whose rows none has been used, is replaced by itself (`fan`).
 //! - Otherwise the whole query starts a new `attempt`, which avoids the lost worker. `delivery` makes sure that the
 //!   client still gets each row once.
+//!
+//! A task that writes is replaced by itself only if its rows can be undone apart from the others' (`redo`).
 
 mod admission;
 mod attempt;
@@ -16,6 +18,7 @@ mod fan;
 mod kept;
 mod premises;
 mod query;
+mod redo;
 mod routing;
 mod spool;
 mod staged;
@@ -26,4 +29,5 @@ pub(crate) use direct::Delegated;
 pub(crate) use fan::Hedges;
 pub(crate) use kept::{Kept, Relay};
 pub(crate) use query::Query;
+pub(crate) use redo::Restarts;
 pub(crate) use routing::Setbacks;

@@ -170,7 +170,7 @@ impl Lowering<'_> {
 
         let query =
             build::within(self.change.with.as_ref(), build::select(list.items, self.from, self.condition));
-        let planned = compiler.planner.query_into(&query, &list.targets)?;
+        let planned = compiler.planner.assignments(self.change.verb(), &query, &list.targets)?;
         let carried = planned.columns[first_carried..].iter().enumerate();
         let carried: Vec<_> = carried
             .map(|(index, column)| RelationColumn {

@@ -6,6 +6,8 @@
 mod chain;
 mod layout;
 mod lower;
+mod matching;
+mod narrow;
 mod returning;
 mod write;
 

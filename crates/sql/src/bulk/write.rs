@@ -16,6 +16,7 @@ use understudy_rows::{Column, ColumnId, ColumnType, TableShape, Value};
 use understudy_transaction::{BulkAction, LockMode, TransactionError};
 
 use super::layout::{Lowered, Twice, name_at};
+use super::narrow::narrow;
 use super::returning::Returning;
 use crate::catalog::Table;
 use crate::error::{UPSERT, affected_twice, failed};
@@ -55,14 +56,13 @@ impl BulkWrite {
             self.apply(work, &staged).await?;
             return Ok((staged.count, self.returned(work, &staged).await?));
         }
-        self.lock(work).await?;
-        Ok((self.step(work, &self.table().shape, &self.query, self.lowered.outputs.clone()).await?, None))
+        let query = self.lock(work).await?;
+        Ok((self.step(work, &self.table().shape, &query, self.lowered.outputs.clone()).await?, None))
     }
 
     /// Runs the query, and changes nothing yet.
     pub async fn stage(&self, work: &mut Work<'_>) -> Result<Staged> {
-        self.lock(work).await?;
-        let Query { plan, reads } = self.query.clone();
+        let Query { plan, reads } = self.lock(work).await?;
         let (staging, scan) = staging_table(work, &plan).await?;
         let all =
             Output { action: BulkAction::Insert, columns: (0..staging.columns.len()).collect(), when: None };
@@ -86,14 +86,17 @@ impl BulkWrite {
         work.stream(&query).await.map(Some)
     }
 
-    async fn lock(&self, work: &mut Work<'_>) -> Result<()> {
-        let shape = &self.table().shape;
-        if self.lowered.twice != Twice::Duplicate {
-            for (_, filter) in self.query.reads.iter().filter(|(read, _)| read.id == shape.id) {
-                work.transaction.lock_where(shape, filter, LockMode::Exclusive).await.map_err(failed)?;
-            }
+    /// Gives the query to run, which reads no more of the table than has been locked.
+    async fn lock(&self, work: &mut Work<'_>) -> Result<Query> {
+        if self.lowered.twice == Twice::Duplicate {
+            return Ok(self.query.clone());
         }
-        Ok(())
+        let shape = &self.table().shape;
+        let query = narrow(work, &self.query, shape.id).await?;
+        for (_, filter) in query.reads.iter().filter(|(read, _)| read.id == shape.id) {
+            work.transaction.lock_where(shape, filter, LockMode::Exclusive).await.map_err(failed)?;
+        }
+        Ok(query)
     }
 
     /// One step, which sees those before it.

@@ -5,6 +5,7 @@
 //! | `schema/S` | its [`Oid`] |
 //! | `name/S.R` | the [`Oid`] of the relation with that name |
 //! | `relation/OID` | the [`Relation`]; a table's entry owns its stored rows |
+//! | `use/OID/VIEW` | nothing: it is there so that dropping a relation conflicts with making a view of it |
 //! | `comment/OID/`, `comment/OID/COLUMN` | the text of a `COMMENT ON` |
 //!
 //! Roles and rights have entries too: see [`access`](crate::access).
@@ -48,6 +49,10 @@ fn relation_key(oid: Oid) -> String {
     format!("relation/{}", oid.0)
 }
 
+fn uses_prefix(used: Oid) -> String {
+    format!("use/{}/", used.0)
+}
+
 pub fn decode<T: serde::de::DeserializeOwned>(bytes: &[u8]) -> Result<T> {
     codec::decode(bytes)
         .map_err(|error| SqlError::internal(format!("a catalog entry is unreadable: {error}")))
@@ -56,6 +61,16 @@ pub fn decode<T: serde::de::DeserializeOwned>(bytes: &[u8]) -> Result<T> {
 /// Every table and view. The transaction is not taken to rely on them.
 pub fn relations(catalog: &Catalog) -> Result<Vec<Relation>> {
     catalog.scan("relation/").map(|(_, entry)| decode(&entry.value)).collect()
+}
+
+/// Makes the commit fail if another transaction puts a relation in the schema first.
+pub fn rely_on_members(catalog: &Catalog, schema: &str) {
+    catalog.rely_on_all(&format!("name/{}.", quote_identifier(schema)));
+}
+
+/// Makes the commit fail if another transaction makes a view of the relation first.
+pub fn rely_on_views_of(catalog: &Catalog, relation: Oid) {
+    catalog.rely_on_all(&uses_prefix(relation));
 }
 
 /// Every schema that was created.
@@ -106,6 +121,7 @@ pub fn add_schema(transaction: &mut Transaction, schema: &str, oid: Oid) {
 pub fn store(transaction: &mut Transaction, relation: &Relation) {
     let name = CatalogEntry { value: codec::encode(&relation.oid), table: None };
     transaction.change_catalog(name_key(&relation.schema, &relation.name), Some(name));
+    set_uses(transaction, relation, Some(CatalogEntry { value: Default::default(), table: None }));
     let table = match &relation.body {
         Body::Table(table) => Some(table.id),
         Body::View(_) => None,
@@ -119,4 +135,12 @@ pub fn store(transaction: &mut Transaction, relation: &Relation) {
 pub fn remove(transaction: &mut Transaction, relation: &Relation) {
     transaction.change_catalog(name_key(&relation.schema, &relation.name), None);
     transaction.change_catalog(relation_key(relation.oid), None);
+    set_uses(transaction, relation, None);
+}
+
+fn set_uses(transaction: &mut Transaction, relation: &Relation, entry: Option<CatalogEntry>) {
+    let Body::View(view) = &relation.body else { return };
+    for binding in &view.bindings {
+        transaction.change_catalog(format!("{}{}", uses_prefix(binding.oid), relation.oid.0), entry.clone());
+    }
 }

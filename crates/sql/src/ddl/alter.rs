@@ -186,6 +186,7 @@ impl Work<'_> {
     /// A view needed the column if it no longer binds without it.
     async fn drop_broken_views(&mut self, table: &Relation, column: &str, cascade: bool) -> Result<()> {
         let scope = self.scope();
+        catalog::rely_on_views_of(&scope.catalog, table.oid);
         let is_broken = |relation: &Relation| match &relation.body {
             Body::View(view) => {
                 relation.depends_on(table.oid) && scope.bind_view(&relation.name, view, 0).is_err()

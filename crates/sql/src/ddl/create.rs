@@ -95,7 +95,9 @@ impl Work<'_> {
         let old = scope.find_in(&schema, &name)?.filter(|_| new.or_replace);
         let oid = match &old {
             Some(old) => {
-                scope.must_own_relation(old).and(ensure_replaceable(old, &view)).map(|()| old.oid)?
+                scope.must_own_relation(old).and(ensure_replaceable(old, &view))?;
+                catalog::remove(self.transaction, old);
+                old.oid
             }
             None => {
                 self.ensure_free(&schema, &name)?;

@@ -47,6 +47,7 @@ impl Work<'_> {
             let missing = SqlState::INVALID_SCHEMA_NAME.error(format!("schema \"{schema}\" does not exist"));
             return self.client.excuse(missing, if_exists).map(|()| Vec::new());
         }
+        catalog::rely_on_members(self.transaction.catalog(), schema);
         let mut members = catalog::relations(self.transaction.catalog())?;
         members.retain(|relation| relation.schema == schema);
         if let Some(member) = members.first().filter(|_| !cascade) {
@@ -63,6 +64,7 @@ impl Work<'_> {
         let mut others = catalog::relations(self.transaction.catalog())?;
         others.retain(|other| doomed.iter().all(|relation| relation.oid != other.oid));
         while let Some(relation) = doomed.pop() {
+            catalog::rely_on_views_of(self.transaction.catalog(), relation.oid);
             for view in others.extract_if(.., |other| other.depends_on(relation.oid)) {
                 if !cascade {
                     return Err(still_needed(&format!("{} {}", relation.kind(), relation.name), &view));

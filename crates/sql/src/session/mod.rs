@@ -28,6 +28,9 @@ use crate::{CancelKey, Database};
 /// Bounds what a client can make the gateway hold by never closing its statements.
 const MOST_STATEMENTS: usize = 100_000;
 
+/// How often a transaction's first statement is run again, as after waiting for `ALTER TABLE` or `TRUNCATE`.
+const MOST_FRESH_STARTS: usize = 3;
+
 /// Dropping a session, even in the middle of a call, rolls back its transaction.
 pub struct Session {
     database: Database,
@@ -131,11 +134,18 @@ impl Session {
         values: &[ScalarValue],
     ) -> Result<Response> {
         let interrupt = self.start_statement(parsed)?;
-        match &*parsed.command {
-            Command::Control(control) => {
-                self.control(control).await.map(|tag| Response::Done(tag.to_owned()))
+        if let Command::Control(control) = &*parsed.command {
+            return self.control(control).await.map(|tag| Response::Done(tag.to_owned()));
+        }
+        let mut fresh_starts = 0..MOST_FRESH_STARTS;
+        loop {
+            let answer = interrupt.guard(self.dispatch(parsed, plan, values)).await;
+            let conflicts =
+                answer.as_ref().is_err_and(|error| error.state == SqlState::SERIALIZATION_FAILURE);
+            if !(conflicts && fresh_starts.next().is_some() && self.start_afresh()) {
+                self.note_answer();
+                return answer;
             }
-            _ => interrupt.guard(self.dispatch(parsed, plan, values)).await,
         }
     }
 

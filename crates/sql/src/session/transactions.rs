@@ -33,6 +33,8 @@ pub(super) struct Open {
     is_block: bool,
     has_failed: bool,
     has_snapshot: bool,
+    /// Whether a statement has ended since the snapshot was taken, so that the client may rely on it.
+    has_answered: bool,
     savepoints: Vec<Saved>,
     variables_before: Variables,
     /// The session's variables, but for what `SET LOCAL` did.
@@ -136,6 +138,7 @@ impl Session {
             is_block: false,
             has_failed: false,
             has_snapshot: false,
+            has_answered: false,
             savepoints: Vec::new(),
             variables_before: variables.clone(),
             variables_to_keep: variables,
@@ -157,9 +160,20 @@ impl Session {
         let Session { database, client, open: Some(open), .. } = self else {
             unreachable!("it was just opened")
         };
+        open.transaction.set_lock_timeout(client.variables.lock_timeout);
         let mut work = Work { database, transaction: &mut open.transaction, client, context };
         work.next_statement().await?;
         Ok(work)
+    }
+
+    /// Puts a new transaction in the place of one that has shown the client nothing, and says whether it did.
+    pub(super) fn start_afresh(&mut self) -> bool {
+        let unseen = self.open.as_mut().filter(|open| !open.has_answered && open.savepoints.is_empty());
+        unseen.map(|open| open.transaction = self.database.coordinator().begin()).is_some()
+    }
+
+    pub(super) fn note_answer(&mut self) {
+        self.open.iter_mut().for_each(|open| open.has_answered = open.has_snapshot);
     }
 
     pub(super) async fn control(&mut self, control: &Control) -> Result<&'static str> {

@@ -221,7 +221,9 @@ impl Reader<'_> {
         let if_not_exists = self.take("IF NOT EXISTS");
         let mut table = NewTable { if_not_exists, ..NewTable::named(self.name()?, temporary) };
         self.refuse(&["OF", "PARTITION OF"], "CREATE TABLE")?;
-        if matches!(self.tokens.parser.peek_nth_token_ref(2).token, Token::Comma | Token::RParen) {
+        if *self.token() == Token::LParen && self.tokens.parser.peek_nth_token_ref(1).token == Token::RParen {
+            return Err(SqlError::unsupported("a table without columns"));
+        } else if matches!(self.tokens.parser.peek_nth_token_ref(2).token, Token::Comma | Token::RParen) {
             table.column_names = self.optional_list(Self::identifier)?;
         } else {
             self.optional_list(|reader| reader.table_element(&mut table))?;
@@ -257,7 +259,7 @@ impl Reader<'_> {
             if self.take("DISTRIBUTED BY") {
                 table.distributed_by = self.columns()?;
             } else if self.take("ORDER BY") {
-                table.order_by = self.columns()?;
+                table.order_by = self.parenthesized(|reader| reader.list(Self::ascending_column))?;
             } else if self.take("WITH") {
                 self.parenthesized(|reader| reader.list(Self::fill_factor))?;
                 table.has_fill_factor = true;
@@ -265,6 +267,12 @@ impl Reader<'_> {
                 return Ok(());
             }
         }
+    }
+
+    fn ascending_column(&mut self) -> Result<String> {
+        let name = self.identifier()?;
+        self.take("ASC");
+        self.refuse(&["DESC", "NULLS", "COLLATE", "USING"], "a table's ORDER BY").map(|()| name)
     }
 
     /// `pgbench -i` cannot be told to leave this one storage parameter out.

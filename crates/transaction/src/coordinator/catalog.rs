@@ -34,6 +34,11 @@ impl Catalog {
         }
     }
 
+    /// Notes that the transaction relies on no entry under `prefix` being added, changed or removed.
+    pub fn rely_on_all(&self, prefix: &str) {
+        self.rely_on(&format!("{prefix}*"));
+    }
+
     /// The entry, with no note made.
     pub fn peek(&self, key: &str) -> Option<&CatalogEntry> {
         self.own.get(key).map_or_else(|| self.committed.get(key), Option::as_ref)

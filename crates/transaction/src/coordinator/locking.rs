@@ -69,7 +69,7 @@ impl Transaction {
         spread: &Spread<'_>,
     ) -> Result<Vec<(SliceId, Answer)>> {
         self.identify();
-        let mut times_overtaken = 0;
+        let (mut times_overtaken, mut met_range) = (0, false);
         loop {
             let (turn, snapshot) = (self.coordinator.next_turn(), self.snapshot);
             let key_lock = |caller, keys| KeyLock { caller, turn, snapshot, table: table.clone(), keys };
@@ -88,6 +88,7 @@ impl Transaction {
                 }
                 Some(&(slice, Answer::Obstructed)) => {
                     probe!("transaction: a lock call waits for a range");
+                    met_range = true;
                     self.release_open_call().await?;
                     let part = spread.parts().filter(|(other, _)| *other == slice);
                     let requests =
@@ -96,6 +97,10 @@ impl Transaction {
                 }
                 _ => {
                     self.open_call = None;
+                    if met_range {
+                        // Its owner may have changed the table's definition, and now a retry costs least.
+                        self.check_catalog(self.coordinator.timestamp().await?).await?;
+                    }
                     return Ok(answers);
                 }
             }
@@ -189,7 +194,7 @@ impl Transaction {
     }
 
     /// Whether nobody else can change the rows that pass `filter`, or for `Exclusive`, lock them.
-    pub(super) fn is_guarded(&self, table: TableId, filter: &Filter, mode: LockMode) -> bool {
+    pub fn is_guarded(&self, table: TableId, filter: &Filter, mode: LockMode) -> bool {
         let covers = |(locked, wider, held): &(TableId, Filter, LockMode)| {
             *locked == table
                 && *held >= mode

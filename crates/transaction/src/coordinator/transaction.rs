@@ -43,6 +43,7 @@ pub struct Transaction {
     pub(super) reads: Reads,
     pub(super) ranges: Vec<(TableId, Filter, LockMode)>,
     pub(super) reads_lock: bool,
+    pub(super) lock_timeout: Option<Duration>,
 
     /// What the next write is stamped with. It may move several times within one statement of SQL.
     pub(super) statement: Statement,
@@ -90,6 +91,7 @@ impl Transaction {
             reads: Reads::default(),
             ranges: Vec::new(),
             reads_lock: false,
+            lock_timeout: None,
             statement: Statement::default(),
             statement_began: Statement::default(),
             buffer: Buffer::default(),
@@ -124,6 +126,11 @@ impl Transaction {
         }
         self.statement_began = self.advance_statement();
         Ok(())
+    }
+
+    /// Limits each later wait for another transaction. The limit is noticed within a tenth of a second.
+    pub fn set_lock_timeout(&mut self, timeout: Option<Duration>) {
+        self.lock_timeout = timeout;
     }
 
     /// `None` until the transaction first locks or writes.
@@ -208,6 +215,7 @@ impl Transaction {
         let (id, coordinator) = (self.identify(), self.coordinator.clone());
         let mut answered = Vec::with_capacity(requests.len());
         let (mut waiting, mut patience) = (None, FIRST_PATIENCE);
+        let began = Instant::now();
         loop {
             let (round_began, mut blockers, mut gives_way) = (answered.len(), Vec::new(), false);
             let mut answers = coordinator.router().ask_all(&requests);
@@ -230,6 +238,10 @@ impl Transaction {
             if requests.is_empty() {
                 return Ok(answered);
             }
+            let time_left = self.lock_timeout.map(|timeout| timeout.saturating_sub(began.elapsed()));
+            if time_left == Some(Duration::ZERO) && !blockers.is_empty() {
+                return Err(TransactionError::LockTimeout);
+            }
             waiting.get_or_insert_with(|| Waiting(&coordinator, id));
             match coordinator.advise(id, None, blockers).await {
                 Advice::Wait => patience = LONGEST_PATIENCE.min(2 * patience),
@@ -237,6 +249,7 @@ impl Transaction {
                 Advice::GiveUp => return Err(TransactionError::Deadlock),
                 Advice::PassBarriers => self.birth = Turn::default(),
             }
+            patience = time_left.map_or(patience, |left| left.clamp(FIRST_PATIENCE, patience));
             for caller in requests.values_mut().filter_map(Request::caller) {
                 (caller.birth, caller.patience) = (self.birth, patience);
             }

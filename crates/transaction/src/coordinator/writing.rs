@@ -65,7 +65,8 @@ impl Transaction {
             });
         });
         let map_version = self.coordinator.council().map().version;
-        BulkGrant { table, once_only, transaction, statement, birth: self.birth, map_version }
+        let Transaction { birth, lock_timeout, .. } = *self;
+        BulkGrant { table, once_only, transaction, statement, birth, map_version, lock_timeout }
     }
 
     /// Refuses further bulk writers, and learns where those so far have sent rows.
@@ -90,6 +91,19 @@ impl Transaction {
     ) -> Result<(BulkGrant, ReadView)> {
         self.undo(grant.statement).await?;
         Ok((self.open_grant(grant.table.clone(), grant.once_only), view))
+    }
+
+    /// Undoes what the statement that began with `grant` has written to these slices, and gives the grant with
+    /// which to write them again. They refuse older grants from now on, while the other slices go on taking them,
+    /// so no writer that is still wanted may have rows for these.
+    pub async fn restart_slices(&mut self, grant: &BulkGrant, slices: &[SliceId]) -> Result<BulkGrant> {
+        let (from, next) = (grant.statement, self.advance_statement());
+        // If this is cut short, the rollback must go there too, and so make a late copy of this request stale.
+        slices.iter().for_each(|&slice| self.note_rows_sent(slice, from));
+        let slices = slices.iter().map(|&slice| (slice, ()));
+        let requests = self.address(slices, |caller, ()| Request::Undo { caller, from, next });
+        self.insist(requests).await?;
+        Ok(self.open_grant(grant.table.clone(), grant.once_only))
     }
 
     pub fn savepoint(&mut self) -> Savepoint {

@@ -2,6 +2,7 @@
 
 mod access;
 mod backup;
+mod batch;
 mod clients;
 mod commands;
 mod copy;

@@ -104,3 +104,46 @@ async fn a_scratch_table_neither_conflicts_with_the_feed_nor_holds_it_up() {
     run(&analyst, "COMMIT").await;
     assert_eq!(rows(&analyst, "SELECT scratch.n + earlier.n FROM scratch, earlier").await, ["2"]);
 }
+
+#[tokio::test]
+async fn nothing_outlives_what_it_depends_on_whichever_commits_first() {
+    let system = System::start(&["--workers", "2"]);
+    let (first, second) = (system.connect().await, system.connect().await);
+    let races = [
+        ("DROP TABLE s.t", "CREATE VIEW v AS SELECT n FROM s.t"),
+        ("ALTER TABLE s.t DROP COLUMN n", "CREATE VIEW v AS SELECT n FROM s.t"),
+        ("DROP SCHEMA s CASCADE", "CREATE TABLE s.other (k int)"),
+    ];
+    for (earlier, later) in races.into_iter().flat_map(|(one, other)| [(one, other), (other, one)]) {
+        run(&first, "CREATE SCHEMA s; CREATE TABLE s.t (k int PRIMARY KEY, n int)").await;
+        run(&second, &format!("BEGIN; {later}")).await;
+        run(&first, earlier).await;
+        assert_eq!(refusal(&second, "COMMIT").await.0, "40001", "{earlier}, then {later}");
+        run(&first, "DROP SCHEMA IF EXISTS s CASCADE").await;
+    }
+
+    run(&first, "CREATE TABLE t (k int)").await;
+    run(&second, "BEGIN; CREATE VIEW one AS SELECT * FROM t").await;
+    run(&first, "CREATE VIEW other AS SELECT * FROM t").await;
+    run(&second, "COMMIT").await;
+}
+
+#[tokio::test]
+async fn a_writer_waits_for_truncate_and_then_writes_to_the_new_table() {
+    let system = System::start(&["--workers", "2"]);
+    let [owner, keyed, bulk] = [system.connect().await, system.connect().await, system.connect().await];
+    run(&owner, "CREATE TABLE t (k int PRIMARY KEY, n int); INSERT INTO t VALUES (1, 1)").await;
+    run(&owner, "BEGIN; TRUNCATE t; INSERT INTO t VALUES (2, 2)").await;
+    let commit = async {
+        // This waits as long as they do, so by the time that it gives up they have met the lock.
+        let impatient = system.connect().await;
+        assert_eq!(refusal(&impatient, "SET lock_timeout = '2s'; DELETE FROM t").await.0, "55P03");
+        run(&owner, "COMMIT").await;
+    };
+    tokio::join!(
+        run(&keyed, "INSERT INTO t VALUES (1, 10)"),
+        run(&bulk, "UPDATE t SET n = 20 WHERE n < 5"),
+        commit
+    );
+    assert_eq!(rows(&owner, "SELECT n FROM t ORDER BY k").await, ["10", "20"]);
+}

@@ -51,7 +51,8 @@ pub(crate) async fn distribute(
 ) -> Result<Plan> {
     let distributor = Distributor { estimator, attempt, ordered: sink.is_none() };
     let mut placed = distributor.place(plan).await?;
-    if let Some(sink) = sink {
+    if let Some(mut sink) = sink {
+        sink.restarts.take_if(|_| !placed.writes_in_place(&sink.grant.table, &sink.outputs));
         placed.plan = sink.over(placed.plan);
     }
     Ok(distributor.gather(placed, None).plan)

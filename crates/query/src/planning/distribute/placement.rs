@@ -2,10 +2,10 @@
 
 use datafusion::arrow::datatypes::{DataType, TimeUnit};
 use datafusion::common::Result;
-use understudy_rows::{Test, Value};
+use understudy_rows::{TableShape, Test, Value};
 
 use super::rebuild;
-use crate::operators::{Expression, Plan, Scan};
+use crate::operators::{Expression, Output, Plan, Scan};
 use crate::planning::lineage::{as_column, origin};
 
 #[derive(Clone)]
@@ -59,6 +59,18 @@ impl Placed {
             part.constant.is_some() || part.columns.iter().any(|held| columns.contains(held))
         };
         !self.is_on_workers() || self.key().is_some_and(|key| key.0.iter().all(is_fixed))
+    }
+
+    /// Whether each row, written as these outputs say, is sure to go to a slice of the task that has it.
+    pub fn writes_in_place(&self, table: &TableShape, outputs: &[Output]) -> bool {
+        let Some(Key(parts)) = self.key().filter(|key| key.0.len() == table.distribution.len()) else {
+            return false;
+        };
+        outputs.iter().all(|output| {
+            parts.iter().zip(&table.distribution).all(|(part, &position)| {
+                output.column_for(table, position).is_some_and(|column| part.columns.contains(&column))
+            })
+        })
     }
 
     /// Runs `node` over these rows, where they are.

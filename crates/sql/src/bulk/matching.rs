@@ -1,0 +1,148 @@
+//! Finding, in a change's optimized plan, which values a row of its table must have in order to matter.
+//!
+//! Where the table is joined on `table.column = source.value`, and its rows without a partner go no further, only
+//! rows whose column is among the source's values matter. The source itself may be costly, or give other rows each
+//! time that it is run. So the value is followed down to a part of the plan that is *steady*: it gives the same rows
+//! at every run, in one pass. That part has all of the source's values, and perhaps more.
+
+use datafusion::arrow::datatypes::DataType;
+use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
+use datafusion::common::{Column, NullEquality, Result};
+use datafusion::datasource::source_as_provider;
+use datafusion::functions_table::generate_series::GenerateSeriesTable;
+use datafusion::logical_expr::{Expr, ExprSchemable, Join, JoinType, LogicalPlan, TableScan};
+use understudy_query::{StoredTable, required_value};
+use understudy_rows::TableId;
+
+/// A row of the table matters only if its `column` equals `value` for some row of `source`.
+pub struct Match<'p> {
+    pub column: Column,
+    pub source: &'p LogicalPlan,
+    pub value: Expr,
+    pub value_type: DataType,
+}
+
+pub fn is_scan_of(scan: &TableScan, table: TableId) -> bool {
+    StoredTable::scanned_by(scan).is_some_and(|stored| stored.shape().id == table)
+}
+
+/// None if the table is scanned twice, since what bounds one scan need not bound the other.
+pub fn matches(plan: &LogicalPlan, table: TableId) -> Result<Vec<Match<'_>>> {
+    let mut scans = 0;
+    plan.apply_with_subqueries(|node| {
+        scans += usize::from(matches!(node, LogicalPlan::TableScan(scan) if is_scan_of(scan, table)));
+        Ok(TreeNodeRecursion::Continue)
+    })?;
+    let mut found = Vec::new();
+    if scans == 1 {
+        plan.apply(|node| {
+            if let LogicalPlan::Join(join) = node {
+                found.extend(matches_of(join, table));
+            }
+            Ok(TreeNodeRecursion::Continue)
+        })?;
+    }
+    Ok(found)
+}
+
+fn matches_of(join: &Join, table: TableId) -> impl Iterator<Item = Match<'_>> {
+    use JoinType::{Inner, Left, LeftSemi, Right, RightSemi};
+    let may_narrow = match join.join_type {
+        _ if join.null_equality == NullEquality::NullEqualsNull => [false, false],
+        Inner | LeftSemi | RightSemi => [true, true],
+        Left => [false, true],
+        Right => [true, false],
+        _ => [false, false],
+    };
+    join.on.iter().flat_map(move |(left, right)| {
+        let sides = [(&*join.left, left), (&*join.right, right)];
+        [0, 1].into_iter().filter(move |&side| may_narrow[side]).filter_map(move |side| {
+            let ((ours, key), (theirs, value)) = (sides[side], sides[1 - side]);
+            let (column, (source, value)) = (stored_column(ours, key, table)?, steady_origin(theirs, value)?);
+            let value_type = value.get_type(source.schema()).ok().filter(is_equal_by_order)?;
+            Some(Match { column, source, value, value_type })
+        })
+    })
+}
+
+/// The table's column that `expr` is, if leaving out rows of the table only leaves out the rows made from them.
+fn stored_column(plan: &LogicalPlan, expr: &Expr, table: TableId) -> Option<Column> {
+    let column = bare(plan, expr).try_as_col()?;
+    match plan {
+        LogicalPlan::TableScan(scan) => return is_scan_of(scan, table).then(|| column.clone()),
+        LogicalPlan::Projection(_) | LogicalPlan::SubqueryAlias(_) | LogicalPlan::Filter(_) => {}
+        LogicalPlan::Join(join) if join.join_type == JoinType::Inner => {}
+        _ => return None,
+    }
+    let (input, expr) = one_step_down(plan, column)?;
+    stored_column(input, &expr, table)
+}
+
+fn steady_origin<'p>(plan: &'p LogicalPlan, expr: &Expr) -> Option<(&'p LogicalPlan, Expr)> {
+    let expr = bare(plan, expr);
+    if is_steady(plan) {
+        return is_repeatable(expr).then(|| (plan, expr.clone()));
+    }
+    let (input, expr) = one_step_down(plan, expr.try_as_col()?)?;
+    steady_origin(input, &expr)
+}
+
+/// The input and expression from which a column takes all its values, other than null.
+fn one_step_down<'p>(plan: &'p LogicalPlan, column: &Column) -> Option<(&'p LogicalPlan, Expr)> {
+    let index = plan.schema().maybe_index_of_column(column)?;
+    match plan {
+        LogicalPlan::Projection(projection) => Some((&projection.input, projection.expr[index].clone())),
+        LogicalPlan::SubqueryAlias(alias) => {
+            Some((&alias.input, alias.input.schema().qualified_field(index).into()))
+        }
+        LogicalPlan::Aggregate(aggregate) if !matches!(aggregate.group_expr[..], [Expr::GroupingSet(_)]) => {
+            Some((&aggregate.input, aggregate.group_expr.get(index)?.clone()))
+        }
+        LogicalPlan::Filter(_) | LogicalPlan::Join(_) | LogicalPlan::Window(_) => {
+            let mut holders = plan.inputs().into_iter().filter(|input| input.schema().has_column(column));
+            let only = holders.next().filter(|_| holders.next().is_none())?;
+            Some((only, Expr::Column(column.clone())))
+        }
+        _ => None,
+    }
+}
+
+/// Takes off whatever leaves the value as it is.
+fn bare<'e>(plan: &LogicalPlan, expr: &'e Expr) -> &'e Expr {
+    let is_integer = |expr: &Expr| expr.get_type(plan.schema()).is_ok_and(|given| given.is_integer());
+    match expr {
+        Expr::Alias(alias) => bare(plan, &alias.expr),
+        Expr::Cast(cast) if is_integer(expr) && is_integer(&cast.expr) => bare(plan, &cast.expr),
+        _ => required_value(expr).map_or(expr, |value| bare(plan, value)),
+    }
+}
+
+fn is_steady(plan: &LogicalPlan) -> bool {
+    use LogicalPlan::{EmptyRelation, Filter, Projection, SubqueryAlias, TableScan, Union, Unnest, Values};
+    let is_simple = match plan {
+        TableScan(scan) => {
+            let is_series =
+                source_as_provider(&scan.source).is_ok_and(|table| table.is::<GenerateSeriesTable>());
+            scan.fetch.is_none() && (is_series || StoredTable::scanned_by(scan).is_some())
+        }
+        EmptyRelation(_) | Filter(_) | Projection(_) | SubqueryAlias(_) | Union(_) | Unnest(_)
+        | Values(_) => true,
+        _ => false,
+    };
+    is_simple && plan.inputs().into_iter().all(is_steady) && plan.expressions().iter().all(is_repeatable)
+}
+
+fn is_repeatable(expr: &Expr) -> bool {
+    let is_query =
+        |part: &Expr| Ok(matches!(part, Expr::ScalarSubquery(_) | Expr::InSubquery(_) | Expr::Exists(_)));
+    !expr.is_volatile() && matches!(expr.exists(is_query), Ok(false))
+}
+
+/// Whether joins, `min` and `max`, and storage all compare values of this type alike. Floats have two zeros.
+fn is_equal_by_order(data_type: &DataType) -> bool {
+    use DataType::{BinaryView, Date32, Decimal128, Int16, Int32, Int64, Timestamp, Utf8View};
+    matches!(
+        data_type,
+        Int16 | Int32 | Int64 | Date32 | Timestamp(..) | Decimal128(..) | Utf8View | BinaryView
+    )
+}
