@@ -13,6 +13,7 @@ use std::time::Duration;
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
+use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 use understudy_council::Client;
 use understudy_host::{Host, codec, probe};
@@ -33,6 +34,7 @@ const LONG_PAUSE: Duration = Duration::from_millis(125);
 
 /// A request that joins an outage late waits only this long: it may have been held up by the same outage already.
 const LEAST_PATIENCE: Duration = Duration::from_secs(3);
+const HELD_UP: Duration = Duration::from_secs(1);
 
 /// A worker that cannot make progress says so sooner than this. One that is alive and says nothing is busy.
 const BUSY_AFTER: Duration = Duration::from_secs(4);
@@ -45,6 +47,7 @@ pub struct Router {
     pub council: Client,
     liveness: Liveness,
     refreshing: Arc<AtomicBool>,
+    held_up: Arc<Mutex<Option<(Instant, Instant)>>>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -64,7 +67,7 @@ type Attempt = BoxFuture<'static, (Route, Option<Result<Answer>>)>;
 
 impl Router {
     pub fn new(host: Host, council: Client) -> Router {
-        Router { host, council, liveness: Liveness::default(), refreshing: Arc::default() }
+        Router { host, council, liveness: Liveness::default(), refreshing: Arc::default(), held_up: Arc::default() }
     }
 
     pub async fn ask(&self, slice: SliceId, request: &Request) -> Result<Answer> {
@@ -176,7 +179,8 @@ impl Router {
                     && sent.elapsed() > BUSY_AFTER
                     && !self.liveness.is_silent(&self.host, acting.worker)
             };
-            let is_hopeless = self.outage_of(&map, slice) >= GIVE_UP_AFTER;
+            let outage = self.outage_of(&map, slice);
+            let is_hopeless = outage >= LEAST_PATIENCE && outage + self.held_up_before(started) >= GIVE_UP_AFTER;
             let patience = if is_hopeless { LEAST_PATIENCE } else { GIVE_UP_AFTER };
             if started.elapsed() >= patience && !under_way.iter().any(busy) {
                 break;
@@ -199,6 +203,19 @@ impl Router {
         }
         probe!("transaction: a slice is unavailable");
         Err(damage.unwrap_or_else(|| self.unavailable(slice)))
+    }
+
+    /// Notes a long wait for another gateway's catalog change, which an outage may have caused unseen from here.
+    pub fn note_held_up(&self, since: Instant) {
+        if since.elapsed() > HELD_UP {
+            *self.held_up.lock() = Some((since, Instant::now()));
+        }
+    }
+
+    /// The wait that came just before a request, and so is part of its client's.
+    fn held_up_before(&self, started: Instant) -> Duration {
+        let just_before = self.held_up.lock().filter(|&(_, until)| started - until < HELD_UP);
+        just_before.map_or(Duration::ZERO, |(since, until)| until - since)
     }
 
     /// For how long neither of the slice's workers has answered this node.

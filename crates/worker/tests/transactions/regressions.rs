@@ -51,7 +51,8 @@ fn two_down_are_refused_in_time_behind_a_catalog_change_that_needed_them() {
         sleep(Duration::from_millis(100)).await;
 
         let start = Instant::now();
-        assert_eq!(sqlstate(system.begin(0).await.balances(&[0]).await), "58000");
+        let refusal = async |gateway| sqlstate(system.begin(gateway).await.balances(&[0]).await);
+        assert_eq!(tokio::join!(refusal(0), refusal(1)), ("58000", "58000"));
         assert!(start.elapsed() < Duration::from_secs(10), "it took {:?}", start.elapsed());
     });
 }
