@@ -34,6 +34,8 @@ Seeds name runs of the code as it was then. Most of these are also set up by han
 | 9 | 600, 507 | The faulty worker won the only copy of a slice. | The leader believed an accuser that could speak but not hear; and an earlier defeat outweighed the number of quarrels. | The accuser must answer a ping; a defeat only breaks ties. |
 | 10 | 931 | With two down, `58000` took 12.5 s. | A catalog change held up every snapshot for 4.5 s while it checked its reads on the dead slice, and then the request waited its own 8 s. | Requests share what is known of an outage, and a catalog change first sees that its slices answer. |
 | 11 | 204, 1961 | `check` reported a damaged file for ever. | Only a query's read started a repair. | A comparison reads and repairs every file. |
+| 12 | 42737 | As 10, through another gateway. | That gateway had seen nothing of the outage. | The wait for the snapshot counts too. |
+| 13 | 34853 | Recovery replayed a batch that had been trimmed long before, and reported damage. | In a reused log file, a write tore just after the marker, which the checksum did not cover. | It does. |
 
 The very first seed also hung, on a lock that a worker took twice, which had been fixed by the time it was traced.
 

@@ -67,7 +67,13 @@ type Attempt = BoxFuture<'static, (Route, Option<Result<Answer>>)>;
 
 impl Router {
     pub fn new(host: Host, council: Client) -> Router {
-        Router { host, council, liveness: Liveness::default(), refreshing: Arc::default(), held_up: Arc::default() }
+        Router {
+            host,
+            council,
+            liveness: Liveness::default(),
+            refreshing: Arc::default(),
+            held_up: Arc::default(),
+        }
     }
 
     pub async fn ask(&self, slice: SliceId, request: &Request) -> Result<Answer> {
@@ -180,7 +186,8 @@ impl Router {
                     && !self.liveness.is_silent(&self.host, acting.worker)
             };
             let outage = self.outage_of(&map, slice);
-            let is_hopeless = outage >= LEAST_PATIENCE && outage + self.held_up_before(started) >= GIVE_UP_AFTER;
+            let is_hopeless =
+                outage >= LEAST_PATIENCE && outage + self.held_up_before(started) >= GIVE_UP_AFTER;
             let patience = if is_hopeless { LEAST_PATIENCE } else { GIVE_UP_AFTER };
             if started.elapsed() >= patience && !under_way.iter().any(busy) {
                 break;

@@ -70,9 +70,17 @@ pub fn frame(mut batch: Vec<u8>, file: FileName, first: Serial) -> Bytes {
     batch[12..16].copy_from_slice(&length.to_le_bytes());
     batch[16..24].copy_from_slice(&first.incarnation.0.to_le_bytes());
     batch[24..32].copy_from_slice(&first.number.to_le_bytes());
-    let checksum = crc32fast::hash(&batch[CHECKED_FROM..]);
+    let checksum = checksum_of(&batch);
     batch[8..12].copy_from_slice(&checksum.to_le_bytes());
     batch.into()
+}
+
+/// Covers the marker too, or a write that tore just after it would bring back a batch of the file's earlier use.
+fn checksum_of(batch: &[u8]) -> u32 {
+    let mut hasher = crc32fast::Hasher::new();
+    hasher.update(&batch[..8]);
+    hasher.update(&batch[CHECKED_FROM..]);
+    hasher.finalize()
 }
 
 /// A batch whose checksum matched.
@@ -89,7 +97,7 @@ impl<'f> Batch<'f> {
         let word = |at: usize| u64::from_le_bytes(header[at..at + 8].try_into().expect("eight bytes"));
         let framed = contents.get(offset..offset + HEADER_BYTES + half(12) as usize)?;
         let first = Serial { incarnation: Incarnation(word(16)), number: word(24) };
-        (crc32fast::hash(&framed[CHECKED_FROM..]) == half(8)).then_some(Batch { offset, first, framed })
+        (checksum_of(framed) == half(8)).then_some(Batch { offset, first, framed })
     }
 
     pub fn records(&self) -> impl Iterator<Item = (Serial, Record)> + use<'f> {
@@ -143,6 +151,13 @@ mod tests {
             contents[bit / 8] ^= 1 << (bit % 8);
             assert_eq!(numbers(&contents), [1, 3]);
         }
+    }
+
+    #[test]
+    fn a_write_that_tears_after_the_marker_brings_back_no_old_batch() {
+        let mut contents = three_batches(FileName { marker: 5, ..FILE });
+        contents[..8].copy_from_slice(&FILE.marker.to_le_bytes());
+        assert_eq!(numbers(&contents), [0; 0]);
     }
 
     #[test]
