@@ -6,11 +6,11 @@ use parking_lot::MutexGuard;
 use tokio::sync::watch;
 use tokio::time::timeout;
 use understudy_host::{Bug, codec};
-use understudy_placement::{Epoch, Position};
+use understudy_placement::{Epoch, Position, Witness};
 
 use crate::copy::{Standing, State};
 use crate::entry::Body;
-use crate::tenure::Tenure;
+use crate::tenure::{Gate, Tenure};
 use crate::{DiskFull, Machine, NotCurrent, NotPrimary, Role, SliceCopy};
 
 /// Names an appended entry, and with it all earlier ones, to wait for.
@@ -104,6 +104,21 @@ impl<M: Machine> SliceCopy<M> {
     pub async fn confirm(&self) -> Result<(), NotPrimary> {
         let ticket = self.primary(Epoch::default())?.append_own(Body::Blank);
         self.counted(ticket).await
+    }
+
+    /// Whether entries wait only for disks: everyone whom they need answers, and nothing hangs on the council.
+    pub fn waits_only_for_disks(&self) -> bool {
+        let (roles, is_open) = {
+            let state = self.state.lock();
+            (state.roles, state.tenure.as_ref().is_some_and(|tenure| tenure.gate == Gate::Open))
+        };
+        let is_well = |member| self.node.health.borrow().trouble(member).is_none();
+        let witness_is_well = match roles.witness {
+            Witness::Worker(member) => is_well(member),
+            // The council is not watched, so only a slow disk here speaks for it.
+            Witness::Council => !self.node.is_brisk(),
+        };
+        is_open && witness_is_well && roles.standby.is_none_or(is_well)
     }
 
     /// To be awaited before taking on new writes, though not before finishing old ones. It waits while too

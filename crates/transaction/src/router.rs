@@ -26,6 +26,9 @@ use crate::{Result, TransactionError};
 /// How long a slice may be without a current copy before its requests fail.
 pub const GIVE_UP_AFTER: Duration = Duration::from_secs(8);
 
+/// How long a slice whose workers all answer may take over its syncs. Slow disks are no outage.
+pub const SLOW_DISK_PATIENCE: Duration = Duration::from_secs(60);
+
 /// The delay before a read is hedged, and before a request that was refused or lost is sent again.
 const SHORT_PAUSE: Duration = Duration::from_millis(20);
 

@@ -19,7 +19,7 @@ use understudy_storage::TableView;
 
 use super::visit::{FEW_KEYS, Visit};
 use crate::protocol::{Answer, Fate, Home, ReadView, TableReads};
-use crate::router::GIVE_UP_AFTER;
+use crate::router::{GIVE_UP_AFTER, SLOW_DISK_PATIENCE};
 use crate::{Result, TransactionError};
 
 /// A read waits this long for an outcome before it asks, and then twice as long each time.
@@ -179,7 +179,7 @@ impl Visit<'_> {
         };
         let router = &self.participant.0.router;
         sleep(GIVE_UP_AFTER).await;
-        _ = timeout(3 * GIVE_UP_AFTER, router.until_silent(home)).await;
+        _ = timeout(SLOW_DISK_PATIENCE, router.until_silent(home)).await;
         router.unavailable(home)
     }
 

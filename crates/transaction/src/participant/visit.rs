@@ -1,5 +1,6 @@
 //! One request's dealings with one copy of a slice, and the ways in which it may have to wait.
 
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -12,6 +13,7 @@ use understudy_storage::StorageError;
 
 use super::{Participant, SliceState};
 use crate::protocol::{Answer, Blocker};
+use crate::router::SLOW_DISK_PATIENCE;
 use crate::{Result, TransactionError};
 
 /// How long a request waits for the other copy before telling its caller to ask again.
@@ -94,7 +96,19 @@ impl<'p> Visit<'p> {
     }
 
     pub async fn replicated(&self, wait: impl Future<Output = Result<(), NotPrimary>>) -> Result<()> {
-        timeout(REPLICATION_PATIENCE, wait).await.ok().and_then(Result::ok).ok_or_else(|| self.elsewhere())
+        self.patiently(wait).await?.map_err(|_| self.elsewhere())
+    }
+
+    /// A request that is sent again waits for the newest entry, so if slow disks ended the wait it might never finish.
+    async fn patiently<T>(&self, wait: impl Future<Output = T>) -> Result<T> {
+        let (mut wait, began) = (pin!(wait), Instant::now());
+        loop {
+            match timeout(REPLICATION_PATIENCE, &mut wait).await {
+                Ok(outcome) => return Ok(outcome),
+                Err(_) if self.copy.waits_only_for_disks() && began.elapsed() < SLOW_DISK_PATIENCE => {}
+                Err(_) => return Err(self.elsewhere()),
+            }
+        }
     }
 
     pub async fn received(&self, ticket: Ticket) -> Result<()> {
@@ -107,8 +121,7 @@ impl<'p> Visit<'p> {
 
     /// Waits until the log can take new rows.
     pub async fn room(&self) -> Result<()> {
-        let room = timeout(REPLICATION_PATIENCE, self.copy.room()).await.map_err(|_| self.elsewhere())?;
-        room.map_err(|full| TransactionError::DiskFull(full.0))
+        self.patiently(self.copy.room()).await?.map_err(|full| TransactionError::DiskFull(full.0))
     }
 
     /// Runs work that may read segments: here if there is little of it, and otherwise on another thread.

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use tokio::time::{sleep, timeout};
+use understudy_host::simulated::DiskFaults;
 use understudy_placement::{GatewayId, WorkerId};
 use understudy_rows::Filter;
 
@@ -184,5 +185,25 @@ fn a_reader_skips_a_transaction_that_is_stuck_half_prepared() {
         assert_eq!(timeout(Duration::from_millis(400), system.total()).await, Ok(4_000));
         committing.join().await.unwrap();
         assert_eq!(system.balances(&[0, elsewhere]).await, [99, 101]);
+    });
+}
+
+#[test]
+fn slow_disks_fail_neither_a_commit_nor_its_readers() {
+    transcript(async |system| {
+        system.open(0..10).await;
+        let mut writer = system.begin(0).await;
+        writer.add(&[(1, -10)]).await.unwrap();
+        let set_disks = |faults: DiskFaults| {
+            (0..WORKERS).for_each(|worker| system.world.disk(WorkerId(worker)).set_faults(faults.clone()));
+        };
+        set_disks(DiskFaults { sync_ms: 5_000..=5_000, ..DiskFaults::default() });
+        let committing = on(system.gateway(0).host(), writer.commit());
+        for _ in 0..100 {
+            assert!([990, 1_000].contains(&system.total().await));
+            sleep(Duration::from_millis(200)).await;
+        }
+        committing.join().await.unwrap();
+        set_disks(DiskFaults::default());
     });
 }
