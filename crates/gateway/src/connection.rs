@@ -48,9 +48,16 @@ pub async fn converse(socket: TcpStream, gateway: &Gateway, place: Option<OwnedS
         let greeting = timeout(STARTUP_LIMIT, newcomer.greet(gateway));
         let Some(session) = greeting.await.map_err(std::io::Error::from)?? else { return Ok(()) };
         let portals = HashMap::new();
-        Connection { session, outbox: &mut outbox, portals, expecting: Expecting::Anything, script: None }
-            .run(&mut inbox)
-            .await
+        let terminated = session.terminated();
+        let connection = Connection { session, outbox: &mut outbox, portals, expecting: Expecting::Anything, script: None };
+        tokio::select! {
+            biased;
+            () = terminated => {
+                let reason = "terminating connection due to administrator command";
+                Err(Interruption::Fatal(SqlState::ADMIN_SHUTDOWN.error(reason)))
+            }
+            ended = connection.run(&mut inbox) => ended,
+        }
     };
     let ended = conversation.await;
     if let Err(Interruption::Fatal(error) | Interruption::Statement(error)) = &ended {
@@ -156,6 +163,7 @@ impl Connection<'_> {
             TransactionStatus::InTransaction => WireStatus::Transaction,
             TransactionStatus::Failed => WireStatus::Error,
         };
+        self.session.rest();
         self.outbox.put(ReadyForQuery::new(status))?;
         self.outbox.flush().await
     }

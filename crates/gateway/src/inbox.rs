@@ -83,12 +83,39 @@ fn decode(mut bytes: BytesMut, stage: Stage) -> Result<Message> {
     context.awaiting_frontend_ssl = false;
     if stage == Stage::LoggedIn {
         require_utf8(&bytes)?;
+        pass_fields(bytes[0], &bytes[5..]).ok_or_else(|| violation("insufficient data left in message"))?;
     }
-    // The library panics on a message that ends before its fields do.
     match catch_unwind(AssertUnwindSafe(|| Message::decode(&mut bytes, &context))) {
         Ok(Ok(Some(message))) => Ok(message),
         Ok(Err(error)) => Err(violation(error.to_string())),
         Ok(Ok(None)) | Err(_) => Err(violation("insufficient data left in message")),
+    }
+}
+
+/// `None` if a message ends before its fields do, on which the library would panic and fill the log.
+fn pass_fields(kind: u8, mut body: &[u8]) -> Option<()> {
+    fn take<const N: usize>(body: &mut &[u8]) -> Option<[u8; N]> {
+        body.split_off(..N)?.try_into().ok()
+    }
+    let text = |body: &mut &[u8]| body.split_off(..=body.iter().position(|&byte| byte == 0)?).map(drop);
+    let list = |body: &mut &[u8], width: usize| {
+        let count = usize::from(u16::from_be_bytes(take(body)?));
+        body.split_off(..count * width).map(drop)
+    };
+    let body = &mut body;
+    match kind {
+        b'C' | b'D' => take::<1>(body).and_then(|_| text(body)),
+        b'E' => text(body).and_then(|()| take::<4>(body)).map(drop),
+        b'P' => text(body).and_then(|()| text(body)).and_then(|()| list(body, 4)),
+        b'B' => {
+            text(body).and_then(|()| text(body)).and_then(|()| list(body, 2))?;
+            for _ in 0..u16::from_be_bytes(take(body)?) {
+                let length = i32::from_be_bytes(take(body)?).max(0) as usize;
+                body.split_off(..length)?;
+            }
+            list(body, 2)
+        }
+        _ => Some(()),
     }
 }
 

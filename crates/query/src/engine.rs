@@ -22,7 +22,7 @@ use crate::lanes::Lane;
 use crate::node::{Node, Settings};
 use crate::operators::{Output, Sink};
 use crate::planning::Sizes;
-use crate::running::{Admission, Kept, Query, Restarts, Setbacks};
+use crate::running::{Admission, Kept, Query, Queueing, Restarts, Setbacks};
 use crate::transport::{QueryId, WhichEnded};
 
 /// Small tables are kept between queries in up to this fraction more than a gateway's memory for queries.
@@ -30,7 +30,7 @@ const KEPT_SHARE: usize = 32;
 
 /// Runs one gateway's queries. Clones share everything.
 #[derive(Clone)]
-pub struct Engine(Arc<Gateway>);
+pub struct Engine(Arc<Gateway>, Queueing);
 
 pub(crate) struct Gateway {
     pub node: Arc<Node>,
@@ -127,10 +127,15 @@ impl Engine {
         Engine::assemble(self.0.node.clone(), self.0.live.clone(), tuning)
     }
 
+    /// The same engine, which tells `queueing` when its queries must wait for room to run.
+    pub fn watched(&self, queueing: &Queueing) -> Engine {
+        Engine(self.0.clone(), queueing.clone())
+    }
+
     fn assemble(node: Arc<Node>, live: Arc<Mutex<HashSet<QueryId>>>, tuning: Tuning) -> Engine {
         let (sizes, admission) = Default::default();
         let kept = Kept::new(node.settings.memory_bytes / KEPT_SHARE);
-        Engine(Arc::new(Gateway { node, tuning, sizes, admission, kept, live }))
+        Engine(Arc::new(Gateway { node, tuning, sizes, admission, kept, live }), Queueing::default())
     }
 
     /// The functions and rules that every node has. Optimize plans with this, or with a copy that has more:
@@ -194,6 +199,6 @@ impl Engine {
     }
 
     fn query(&self, plan: LogicalPlan, view: ReadView) -> Query {
-        Query { gateway: self.0.clone(), plan, view }
+        Query { gateway: self.0.clone(), plan, view, queueing: self.1.clone() }
     }
 }

@@ -1,8 +1,8 @@
 //! What all the sessions of one gateway share.
 
 use std::path::PathBuf;
-use std::sync::Arc;
-use std::sync::atomic::{AtomicI32, Ordering};
+use std::sync::{Arc, OnceLock};
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use datafusion::logical_expr::LogicalPlan;
 use foldhash::HashMap;
@@ -11,10 +11,11 @@ use tokio::sync::Semaphore;
 use understudy_council::Client;
 use understudy_dialect::{Result, SqlError, SqlState};
 use understudy_host::Host;
-use understudy_placement::Incarnation;
+use understudy_placement::{Incarnation, NodeId};
 use understudy_query::Engine;
 use understudy_transaction::Coordinator;
 
+use crate::activity::{Activity, Lookout, Waits, process_id};
 use crate::catalog::{Identity, TEMPORARY_PREFIX};
 use crate::error::failed;
 use crate::interrupt::Interrupt;
@@ -60,8 +61,11 @@ struct Shared {
     planners: Arc<Semaphore>,
     /// How the names of this process's temporary schemas begin.
     temporary_prefix: String,
-    last_process_id: AtomicI32,
-    sessions: Mutex<HashMap<CancelKey, Arc<Interrupt>>>,
+    connections: AtomicU64,
+    /// By process id, with the secret of each one's cancel key.
+    sessions: Mutex<HashMap<i32, (i32, Arc<Activity>)>>,
+    waits: Waits,
+    lookout: OnceLock<Arc<dyn Lookout>>,
 }
 
 impl Database {
@@ -83,7 +87,9 @@ impl Database {
             plans: PlanCache::new(),
             planners: Arc::new(Semaphore::new(threads.div_ceil(2))),
             temporary_prefix: of_process.clone(),
-            last_process_id: AtomicI32::new(0),
+            connections: AtomicU64::default(),
+waits: Waits::default(),
+lookout: OnceLock::new(),
             sessions: Mutex::default(),
         }));
         // The sessions of this gateway's earlier processes had no chance to clear up.
@@ -102,9 +108,16 @@ impl Database {
                 .error(message)
                 .with_hint(format!("Connect to \"{DATABASE_NAME}\".")));
         }
-        let process_id = self.0.last_process_id.fetch_add(1, Ordering::Relaxed).wrapping_add(1) & i32::MAX;
+        let NodeId::Gateway(gateway) = self.host().node else { unreachable!("only a gateway has a database") };
+        // The ids go round, and must pass over those of sessions that have lasted since the last time.
+        let (connection, process_id) = loop {
+            let connection = self.0.connections.fetch_add(1, Ordering::Relaxed);
+            if self.activity(process_id(gateway, connection)).is_none() {
+                break (connection, process_id(gateway, connection));
+            }
+        };
         let key = CancelKey { process_id, secret: self.host().random() as i32 };
-        let temporary_schema = format!("{}{process_id}", self.0.temporary_prefix).into();
+        let temporary_schema = format!("{}{connection}", self.0.temporary_prefix).into();
         let identity = Identity {
             user: login.user.into(),
             role: account.role.id,
@@ -114,20 +127,41 @@ impl Database {
             temporary_schema,
         };
         let interrupt = Arc::new(Interrupt::default());
-        let session = Session::new(self.clone(), identity, &login.parameters, key, interrupt.clone())?;
-        self.0.sessions.lock().insert(key, interrupt);
+        let session = Session::new(self.clone(), identity, &login.parameters, key, interrupt)?;
+        self.0.sessions.lock().insert(process_id, (key.secret, session.activity().clone()));
         Ok(session)
     }
 
     /// Fails the statement that the session is running, if any, with `57014`. A wrong key does nothing.
     pub fn cancel(&self, key: CancelKey) {
-        if let Some(interrupt) = self.0.sessions.lock().get(&key) {
-            interrupt.cancel();
+        if let Some((secret, activity)) = self.0.sessions.lock().get(&key.process_id) && *secret == key.secret {
+            activity.interrupt.cancel();
         }
     }
 
     pub(crate) fn disconnect(&self, key: CancelKey) {
-        self.0.sessions.lock().remove(&key);
+        self.0.sessions.lock().remove(&key.process_id);
+    }
+
+    /// Gives statements the system tables that show other nodes. Only the first call counts.
+    pub fn see_through(&self, lookout: Arc<dyn Lookout>) {
+        self.0.lookout.get_or_init(|| lookout);
+    }
+
+    pub(crate) fn lookout(&self) -> Option<Arc<dyn Lookout>> {
+        self.0.lookout.get().cloned()
+    }
+
+    pub(crate) fn activity(&self, process_id: i32) -> Option<Arc<Activity>> {
+        self.0.sessions.lock().get(&process_id).map(|(_, activity)| activity.clone())
+    }
+
+    pub(crate) fn activities(&self) -> Vec<Arc<Activity>> {
+        self.0.sessions.lock().values().map(|(_, activity)| activity.clone()).collect()
+    }
+
+    pub(crate) fn waits(&self) -> &Waits {
+        &self.0.waits
     }
 
     pub(crate) fn coordinator(&self) -> &Coordinator {

@@ -10,6 +10,7 @@
 //! the `session` keeps open. `ddl` changes the catalog, `copy` streams tables in and out, and `access` says who may.
 
 mod access;
+mod activity;
 mod bulk;
 mod catalog;
 mod copy;
@@ -27,6 +28,7 @@ mod variables;
 mod work;
 
 pub use access::{ADMINISTRATOR, Account, Actor};
+pub use activity::{Histogram, Lookout, Report, SessionReport, Signal, Viewer, Waits, gateway_of};
 pub use copy::CopyOut;
 pub use database::{CancelKey, Database, Login, Settings};
 pub use image::{Image, NamedTable, Tables};

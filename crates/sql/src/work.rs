@@ -6,6 +6,7 @@ use arrow::array::{ArrayRef, RecordBatch, StringViewArray};
 use datafusion::common::ScalarValue;
 use futures::StreamExt;
 use understudy_dialect::{Context, Result, ResultColumn, SqlError, SqlState, SqlType};
+use understudy_query::Engine;
 use understudy_rows::Filter;
 use understudy_transaction::{LockMode, Transaction};
 
@@ -46,6 +47,10 @@ impl Work<'_> {
             context: self.context,
             notes: Default::default(),
         }
+    }
+
+    pub fn engine(&self) -> Engine {
+        self.database.engine().watched(&self.client.activity.queueing)
     }
 
     pub fn can_use(&self, plan: &Plan) -> bool {
@@ -130,6 +135,7 @@ impl Work<'_> {
         };
         let Some((count, batches)) = done else {
             let bound = self.bind(statement, plan, values).await?;
+            self.client.activity.follow(&bound);
             return Box::pin(self.follow(statement, &bound, values)).await;
         };
         // The zero is where PostgreSQL once gave the new row's oid.
@@ -166,7 +172,7 @@ impl Work<'_> {
 
     pub async fn stream(&mut self, query: &Query) -> Result<Batches> {
         let view = self.transaction.view(&query.reads).await.map_err(failed)?;
-        Ok(self.database.engine().run(query.plan.clone(), view).boxed())
+        Ok(self.engine().run(query.plan.clone(), view).boxed())
     }
 
     pub async fn lock_table(&mut self, table: &Table, mode: LockMode) -> Result<()> {
@@ -250,7 +256,7 @@ impl Work<'_> {
 
     async fn explain_query(&mut self, query: &Query, analyze: bool) -> Result<Vec<String>> {
         let view = self.transaction.view(if analyze { &query.reads } else { &[] }).await.map_err(failed)?;
-        self.database.engine().explain(query.plan.clone(), view, analyze).await
+        self.engine().explain(query.plan.clone(), view, analyze).await
     }
 }
 

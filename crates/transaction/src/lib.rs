@@ -23,7 +23,7 @@ mod protocol;
 mod router;
 
 pub use bulk::{BulkGrant, BulkWriter};
-pub use coordinator::{Catalog, Coordinator, Savepoint, Transaction};
+pub use coordinator::{Catalog, Coordinator, OpenTransaction, Savepoint, Transaction};
 pub use error::{Result, TransactionError};
 pub use participant::{Entry, Participant, SliceState, UndoUsage};
 pub use protocol::{LockMode, ReadView};

@@ -253,7 +253,7 @@ pub enum Question {
     Waits(Vec<TransactionId>),
     /// A bulk writer is about to send rows to these slices. Answered with the snapshot, or with nothing if the
     /// statement is over.
-    Enlist { transaction: TransactionId, statement: Statement, slices: Vec<SliceId> },
+    Enlist { transaction: TransactionId, statement: Statement, slices: Vec<SliceId>, rows: u64 },
     /// A bulk writer is held up, or with no blockers, no longer is. Answered with an [`Advice`].
     Blocked { transaction: TransactionId, writer: u64, blockers: Vec<Blocker> },
 }

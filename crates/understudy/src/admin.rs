@@ -2,6 +2,7 @@
 //!
 //! Some of it reads and writes the server's files. Whoever can send it holds the nodes' own credentials.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -9,7 +10,10 @@ use serde::{Deserialize, Serialize};
 use understudy_fallback::Comparison;
 use understudy_host::{Host, Service};
 use understudy_placement::{NodeId, SliceId, WorkerId};
-use understudy_sql::Database;
+use understudy_dialect::SqlError;
+use understudy_rows::TableId;
+use understudy_sql::{Actor, Database, Report, Signal};
+use understudy_transaction::TableSize;
 use understudy_worker::Worker;
 
 use crate::backup::{BackupError, FileTask, FileWork, Job, Jobs, Progress, Summary};
@@ -24,10 +28,14 @@ pub enum Request {
 
     CompareCopies,
     VouchForDisk,
+    TableSizes,
     File(Box<FileTask>),
 
     Run(Job),
     Progress,
+    Report(Actor),
+    Plan(i32, Actor),
+    Signal(Signal),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -39,11 +47,15 @@ pub enum Reply {
 
     Worker(understudy_worker::Status),
     Compared(Vec<(SliceId, Result<Comparison, String>)>),
+    TableSizes(BTreeMap<TableId, TableSize>),
     File(Result<Option<Summary>, BackupError>),
 
     Gateway,
     Finished(Result<Progress, BackupError>),
     Progress(Progress),
+    Report(Box<Report>),
+    Plan(Result<Vec<String>, SqlError>),
+    Signalled(Result<bool, SqlError>),
 }
 
 pub async fn ask(host: &Host, node: NodeId, request: Request, limit: Duration) -> Option<Reply> {
@@ -88,6 +100,9 @@ pub fn serve_gateway(host: &Host, database: Database) {
                 Request::Status => Reply::Gateway,
                 Request::Run(job) => Reply::Finished(jobs.run(&database, job).await),
                 Request::Progress => Reply::Progress(jobs.progress()),
+                Request::Report(viewer) => Reply::Report(Box::new(database.report(&viewer))),
+                Request::Plan(process_id, viewer) => Reply::Plan(database.plan_of(process_id, &viewer).await),
+                Request::Signal(signal) => Reply::Signalled(database.obey(signal)),
                 _ => Reply::Nothing,
             }
         }
@@ -113,6 +128,7 @@ pub fn serve_worker(host: &Host, worker: Worker) {
                             .collect(),
                     )
                 }
+                Request::TableSizes => Reply::TableSizes(worker.table_sizes()),
                 Request::File(task) => Reply::File(files.run(*task).await),
                 _ => Reply::Nothing,
             }

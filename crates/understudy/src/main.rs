@@ -7,6 +7,7 @@ mod commands;
 mod console;
 mod credentials;
 mod error;
+mod lookout;
 mod node;
 mod settings;
 mod supervisor;

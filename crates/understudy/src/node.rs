@@ -1,6 +1,8 @@
 //! The life of one node's process: its host, its role's crates wired together, and then nothing more to do.
 
 use nix::sys::socket::{Backlog, listen, setsockopt, sockopt};
+use std::sync::{Arc, OnceLock};
+
 use tokio::net::TcpListener;
 use tracing_subscriber::EnvFilter;
 use understudy_gateway::{Access, Gateway};
@@ -10,6 +12,8 @@ use understudy_placement::NodeId;
 use understudy_sql::Database;
 use understudy_worker::Worker;
 
+use crate::console::Console;
+use crate::lookout::Lookout;
 use crate::error::{Context, Error, Result};
 use crate::settings::machine_memory_bytes;
 use crate::system::System;
@@ -93,7 +97,9 @@ async fn start_gateway(system: &System, seat: &Seat<'_>, host: &Host) -> Result<
         None => None,
     };
     // The console comes first, because it is most wanted when the council is not answering.
-    tokio::spawn(console::serve(listen(console_address).await?, system.clone(), host.clone()));
+    let lookout = Lookout::new(system, host)?;
+    let console = Arc::new(Console { lookout: lookout.clone(), access: access.clone(), database: OnceLock::new() });
+    tokio::spawn(console::serve(listen(console_address).await?, console.clone()));
 
     let settings = understudy_sql::Settings {
         memory_bytes: (machine_memory_bytes() / 8 / u64::from(system.machine.gateways)) as usize,
@@ -107,6 +113,8 @@ async fn start_gateway(system: &System, seat: &Seat<'_>, host: &Host) -> Result<
         }
         tokio::time::sleep(std::time::Duration::from_millis(200)).await;
     };
+    database.see_through(lookout);
+    console.database.get_or_init(|| database.clone());
     tokio::spawn(understudy_gateway::serve(
         listen_for_clients(&sql_address).await?,
         Gateway { database: database.clone(), access },

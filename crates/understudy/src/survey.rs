@@ -1,6 +1,7 @@
 //! The state of every node, found by asking them all at once.
 
 use std::path::PathBuf;
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -16,7 +17,7 @@ use crate::system::System;
 use crate::topology::Seat;
 
 /// A node that is silent for this long is shown as down.
-const ANSWER_LIMIT: Duration = Duration::from_millis(1_500);
+pub const ANSWER_LIMIT: Duration = Duration::from_millis(1_500);
 
 #[derive(Debug, Serialize)]
 pub struct Survey {
@@ -51,6 +52,7 @@ pub enum State {
 #[derive(Clone, Debug, Default, PartialEq, Serialize)]
 pub struct WorkerFacts {
     pub cluster: u32,
+    pub current_copies: usize,
     pub undo_bytes: u64,
     pub missed_change_bytes: u64,
     pub log_bytes: u64,
@@ -84,6 +86,11 @@ impl Surveyor {
         Ok(Surveyor { council: Client::new(&host, system.council_config()?), system: system.clone(), host })
     }
 
+    /// As of the last survey.
+    pub fn map(&self) -> Arc<Map> {
+        self.council.map()
+    }
+
     pub async fn everything(&self) -> Survey {
         let seats = self.system.topology.seats();
         let nodes = self.nodes(&seats).await;
@@ -92,7 +99,8 @@ impl Surveyor {
         let gateways: Vec<_> = gateways.collect();
         let console =
             gateways.iter().min_by_key(|(_, state)| *state == State::Down).map(|((_, console), _)| console);
-        let console = console.map(|address| format!("http://{address}")).unwrap_or_default();
+        let scheme = if self.system.topology.credentials.is_some() { "https" } else { "http" };
+        let console = console.map(|address| format!("{scheme}://{address}")).unwrap_or_default();
         Survey { sql: gateways.iter().map(|((sql, _), _)| sql_url(sql)).collect(), console, nodes }
     }
 
@@ -166,6 +174,7 @@ impl Surveyor {
         });
         let facts = WorkerFacts {
             cluster,
+            current_copies: status.fallback.current_copies,
             undo_bytes: status.undo_bytes,
             missed_change_bytes: status.fallback.missed_change_bytes,
             log_bytes: status.fallback.log_bytes,

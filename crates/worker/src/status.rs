@@ -1,10 +1,12 @@
 //! What a worker tells an operator.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use understudy_fallback::{CompareError, Comparison, Role};
 use understudy_placement::SliceId;
+use understudy_rows::TableId;
+use understudy_storage::TableSize;
 
 use crate::Worker;
 
@@ -39,6 +41,22 @@ impl Worker {
             }
         }
         Status { open_transactions: open.len(), ..status }
+    }
+
+    /// In the slices of which this worker is the home primary, so that a failover does not look like skew.
+    pub fn table_sizes(&self) -> BTreeMap<TableId, TableSize> {
+        let (layout, mut sizes) = (self.council.map().layout.clone(), BTreeMap::<_, TableSize>::new());
+        for copy in self.fallback.copies().into_iter().filter(|copy| layout.slice(copy.slice()).primary == self.id) {
+            let state = copy.inspect();
+            for table in state.rows().tables() {
+                let (total, size) = (sizes.entry(table).or_default(), state.rows().size(table));
+                total.rows += size.rows;
+                total.bytes += size.bytes;
+                total.segments += size.segments;
+                total.recent_rows += size.recent_rows;
+            }
+        }
+        sizes
     }
 
     /// Digests both copies of each slice of which this worker is the acting primary.

@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use understudy_placement::{Layout, Timestamp};
 use understudy_transaction::ReadView;
 
-use super::admission::Place;
+use super::admission::{Place, Queueing};
 use super::premises::Premises;
 use super::routing::Share;
 use super::{Kept, Relay, Setbacks, direct, staged};
@@ -37,6 +37,7 @@ pub(crate) struct Attempt {
     pub(super) setbacks: Setbacks,
     pub(super) view: ReadView,
     pub(super) premises: Premises,
+    queueing: Queueing,
     layout: Arc<Layout>,
     /// False for a plain `EXPLAIN`.
     executes: bool,
@@ -54,6 +55,7 @@ impl Attempt {
     pub(super) fn new(
         gateway: Arc<Gateway>,
         view: ReadView,
+        queueing: Queueing,
         setbacks: Setbacks,
         executes: bool,
     ) -> Arc<Attempt> {
@@ -68,6 +70,7 @@ impl Attempt {
             setbacks,
             view,
             premises: Premises::default(),
+            queueing,
             layout,
             executes,
             progress,
@@ -138,7 +141,7 @@ impl Attempt {
         let lane = self.expected_lane();
         if self.progress.lock().admitted.as_ref().is_none_or(|(admitted, _)| *admitted < lane) {
             self.leave_admission();
-            let place = self.gateway.admission.enter(&self.node().host, lane).await;
+            let place = self.gateway.admission.enter(&self.node().host, lane, &self.queueing).await;
             self.progress.lock().admitted = Some((lane, place));
         }
         let node = self.node();

@@ -24,6 +24,7 @@ mod spool;
 mod staged;
 
 pub(crate) use admission::Admission;
+pub use admission::Queueing;
 pub(crate) use attempt::Attempt;
 pub(crate) use direct::Delegated;
 pub(crate) use fan::Hedges;

@@ -18,7 +18,7 @@ use understudy_placement::SliceId;
 use understudy_transaction::ReadView;
 
 use super::delivery::Delivery;
-use super::{Attempt, Setbacks, explain};
+use super::{Attempt, Queueing, Setbacks, explain};
 use crate::engine::Gateway;
 use crate::failure::Failure;
 use crate::operators::{Plan, Sink};
@@ -32,6 +32,7 @@ pub(crate) struct Query {
     pub gateway: Arc<Gateway>,
     pub plan: LogicalPlan,
     pub view: ReadView,
+    pub queueing: Queueing,
 }
 
 impl Query {
@@ -113,7 +114,7 @@ impl Query {
         let mut setbacks = setbacks.clone();
         // Rows are written as they are produced, and cannot be held back until premises are confirmed.
         setbacks.wary |= sink.is_some();
-        let attempt = Attempt::new(self.gateway.clone(), self.view, setbacks, executes);
+        let attempt = Attempt::new(self.gateway.clone(), self.view, self.queueing.clone(), setbacks, executes);
         let estimator = Estimator::new(tables, attempt.layout().worker_count());
         let plan = DefaultPhysicalPlanner::default().create_physical_plan(&self.plan, node.state()).await?;
         match distribute(&arrange(plan, &estimator)?, sink, &estimator, &attempt).await {

@@ -115,7 +115,7 @@ impl BulkWrite {
         }
         grant.once_only = matches!(self.lowered.twice, Twice::Fail(_));
         let view = work.transaction.view(&query.reads).await.map_err(failed)?;
-        let engine = work.database.engine();
+        let engine = work.engine();
         let written = engine.write(query.plan.clone(), outputs, work.transaction, grant, view).await;
         engine.forget_size(into.id);
         written.map_err(|error| self.explain_failure(error, work))

@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use understudy_dialect::{self as dialect, ForeignFunction, Result, ast, quote_identifier};
-use understudy_introspection::{self as shown, Contents, Inventory, Rule, SYSTEM_SCHEMAS, SystemTable};
+use understudy_introspection::{self as shown, Contents, Inventory, Rule, SYSTEM_SCHEMAS};
 use understudy_rows::ColumnId;
 
 use super::{Body, Relation, Scope, Subject, TableDefinition};
@@ -35,13 +35,8 @@ impl Scope {
         shown::built_in_tables().iter().chain(&self.live_tables()).any(|table| table.name() == (schema, name))
     }
 
-    /// The system tables that show more than the catalog.
-    fn live_tables(&self) -> Vec<Arc<dyn SystemTable>> {
-        Vec::new()
-    }
-
     pub(super) fn catalog_function(&self, name: &str, arguments: usize) -> Result<Option<ForeignFunction>> {
-        match self.settings_function(name) {
+        match self.settings_function(name).or_else(|| self.signal_function(name)) {
             Some(function) => Ok(Some(function)),
             None => shown::catalog_function(name, arguments, || self.inventory()),
         }

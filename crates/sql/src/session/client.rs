@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use understudy_dialect::{Result, SqlError, SqlState};
 
+use crate::activity::Activity;
 use crate::catalog::{Environment, Identity};
 use crate::interrupt::Interrupt;
 use crate::response::Notice;
@@ -17,6 +18,7 @@ pub struct Client {
     pub has_temporary_schema: bool,
     pub notices: Vec<Notice>,
     pub interrupt: Arc<Interrupt>,
+    pub activity: Arc<Activity>,
 }
 
 impl Client {
@@ -35,8 +37,10 @@ impl Client {
                 _ => variables.set(name, value)?,
             }
         }
+        let identity = Arc::new(identity);
         Ok(Client {
-            identity: Arc::new(identity),
+            activity: Arc::new(Activity::new(identity.clone(), interrupt.clone(), variables.clone())),
+            identity,
             variables,
             requests: Requests::default(),
             has_temporary_schema: false,

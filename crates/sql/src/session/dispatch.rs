@@ -56,6 +56,7 @@ impl Session {
             Command::Select { .. } | Command::Change(_) | Command::Chain(_) => {
                 let mut work = self.work().await?;
                 let plan = current_plan(&mut work, parsed, plan).await?;
+                work.client.activity.follow(&plan);
                 work.follow(parsed, &plan, values).await
             }
             // Boxed, so that the futures of the common statements stay small.

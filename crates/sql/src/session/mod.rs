@@ -14,8 +14,10 @@ use understudy_dialect::{Context, Result, ResultColumn, SqlError, SqlState, SqlT
 
 pub(crate) use client::Client;
 use transactions::Open;
+pub(crate) use transactions::now;
 pub use transactions::TransactionStatus;
 
+use crate::activity::Activity;
 use crate::catalog::Identity;
 use crate::copy::CopyIn;
 use crate::interrupt::Interrupt;
@@ -90,6 +92,21 @@ impl Session {
         self.cancel_key
     }
 
+    /// Ends when somebody has terminated the session, which should then be dropped.
+    pub fn terminated(&self) -> impl Future<Output = ()> + use<> {
+        self.activity().termination.clone().cancelled_owned()
+    }
+
+    /// The client is being told that it may send its next request.
+    pub fn rest(&self) {
+        self.activity().end_statement(self.database.waits());
+        self.activity().rest(self.status(), &self.client.variables);
+    }
+
+    pub(crate) fn activity(&self) -> &Arc<Activity> {
+        &self.client.activity
+    }
+
     /// The reported parameters that changed since the last call; all of them at the first.
     pub fn take_parameter_changes(&mut self) -> Vec<(&'static str, String)> {
         let told = self.reported_variables.replace(self.client.variables.clone());
@@ -102,7 +119,7 @@ impl Session {
 
     /// What decoding parameters and encoding results depend on.
     pub fn context(&self) -> Context {
-        let now = self.open.as_ref().map_or_else(transactions::now, |open| open.started);
+        let now = self.open.as_ref().map_or_else(now, |open| open.started);
         Context { time_zone: self.client.variables.time_zone, now }
     }
 
@@ -134,6 +151,8 @@ impl Session {
         values: &[ScalarValue],
     ) -> Result<Response> {
         let interrupt = self.start_statement(parsed)?;
+        let transaction_began = self.open.as_ref().map(|open| open.started);
+        self.activity().begin_statement(parsed, transaction_began, self.database.waits());
         if let Command::Control(control) = &*parsed.command {
             return self.control(control).await.map(|tag| Response::Done(tag.to_owned()));
         }

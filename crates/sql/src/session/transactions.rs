@@ -4,7 +4,7 @@
 //! the next [`Session::sync`]. An error ends an implicit transaction and *fails* a block, which then takes only
 //! `ROLLBACK`, in whole or to a savepoint. Variables and cursors go back with the rows.
 
-use std::time::{SystemTime, UNIX_EPOCH};
+use std::time::{Instant, SystemTime, UNIX_EPOCH};
 
 use understudy_dialect::{Result, SqlError, SqlState};
 use understudy_transaction::{Savepoint, Transaction};
@@ -60,7 +60,7 @@ impl Open {
     }
 }
 
-pub(super) fn now() -> i64 {
+pub fn now() -> i64 {
     SystemTime::now().duration_since(UNIX_EPOCH).map_or(0, |since| since.as_micros() as i64)
 }
 
@@ -133,7 +133,7 @@ impl Session {
         }
         Ok(Open {
             cursors: Vec::new(),
-            transaction: self.database.coordinator().begin(),
+            transaction: self.database.coordinator().begin_for(self.client.identity.process_id),
             started: now(),
             is_block: false,
             has_failed: false,
@@ -169,7 +169,8 @@ impl Session {
     /// Puts a new transaction in the place of one that has shown the client nothing, and says whether it did.
     pub(super) fn start_afresh(&mut self) -> bool {
         let unseen = self.open.as_mut().filter(|open| !open.has_answered && open.savepoints.is_empty());
-        unseen.map(|open| open.transaction = self.database.coordinator().begin()).is_some()
+        let session = self.client.identity.process_id;
+        unseen.map(|open| open.transaction = self.database.coordinator().begin_for(session)).is_some()
     }
 
     pub(super) fn note_answer(&mut self) {
@@ -244,7 +245,12 @@ impl Session {
             return Ok(());
         };
         drop(cursors);
+        self.activity().end_statement(self.database.waits());
+        let began = Instant::now();
         let outcome = transaction.commit().await;
+        if outcome.as_ref().is_ok_and(Option::is_some) {
+            self.database.waits().commits.record(began.elapsed());
+        }
         self.client.variables = if outcome.is_ok() { variables_to_keep } else { variables_before };
         outcome.map(drop).map_err(failed)
     }

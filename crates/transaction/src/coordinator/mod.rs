@@ -25,6 +25,7 @@ use understudy_host::{Host, Service, codec};
 use understudy_placement::{Incarnation, NodeId, Timestamp};
 
 pub use catalog::Catalog;
+pub use registry::OpenTransaction;
 pub use transaction::Transaction;
 pub use writing::Savepoint;
 
@@ -76,6 +77,18 @@ impl Coordinator {
         Transaction::new(self.clone())
     }
 
+    /// The same, with a number by which [`open_transactions`](Self::open_transactions) tells whose it is.
+    pub fn begin_for(&self, session: i32) -> Transaction {
+        let mut transaction = self.begin();
+        transaction.session = Some(session);
+        transaction
+    }
+
+    /// Those that have locked or written, and have not ended.
+    pub fn open_transactions(&self) -> Vec<OpenTransaction> {
+        self.registry().open_transactions()
+    }
+
     pub fn host(&self) -> &Host {
         &self.0.router.host
     }
@@ -104,8 +117,8 @@ impl Coordinator {
                 codec::encode(&transactions.into_iter().map(|id| registry.fate(id)).collect::<Vec<_>>())
             }
             Question::Waits(transactions) => codec::encode(&self.registry().waiters(&transactions)),
-            Question::Enlist { transaction, statement, slices } => {
-                codec::encode(&self.registry().enlist(transaction, statement, slices))
+            Question::Enlist { transaction, statement, slices, rows } => {
+                codec::encode(&self.registry().enlist(transaction, statement, slices, rows))
             }
             Question::Blocked { transaction, writer, blockers } => {
                 codec::encode(&self.advise(transaction, Some(writer), blockers).await)

@@ -4,9 +4,10 @@
 //! will for it. Its fate moves to [`Fate::Stamping`] before its timestamp is asked for, which is what lets a
 //! reader trust [`Fate::Open`].
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
+use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 use understudy_placement::{GatewayId, Incarnation, SliceId, Statement, Timestamp, TransactionId};
 
@@ -23,6 +24,7 @@ pub struct Registry {
 }
 
 pub struct Standing {
+    pub session: Option<i32>,
     pub fate: Fate,
     pub birth: Turn,
     pub heavy: bool,
@@ -44,6 +46,20 @@ pub struct BulkStatement {
     pub snapshot: Timestamp,
     /// Every slice that may have got rows, with the last statement that sent any.
     pub enlisted: BTreeMap<SliceId, Statement>,
+    /// How many its writers have begun to send. Only for showing: a message that is sent again counts again.
+    pub rows: u64,
+}
+
+/// What an operator is shown of a transaction.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct OpenTransaction {
+    pub id: TransactionId,
+    pub session: Option<i32>,
+    pub is_heavy: bool,
+    pub is_committing: bool,
+    /// Sent so far, while a bulk statement runs.
+    pub bulk_rows: Option<u64>,
+    pub blockers: BTreeSet<TransactionId>,
 }
 
 impl Registry {
@@ -55,10 +71,10 @@ impl Registry {
         self.open.len()
     }
 
-    pub fn enter(&mut self, birth: Turn) -> TransactionId {
+    pub fn enter(&mut self, birth: Turn, session: Option<i32>) -> TransactionId {
         let sequence = self.next_sequence;
         self.next_sequence += 1;
-        let standing = Standing { fate: Fate::Open, birth, heavy: false, waits: BTreeMap::new(), bulk: None };
+        let standing = Standing { session, fate: Fate::Open, birth, heavy: false, waits: BTreeMap::new(), bulk: None };
         self.open.insert(sequence, standing);
         TransactionId { gateway: self.gateway, incarnation: self.incarnation, sequence }
     }
@@ -111,12 +127,28 @@ impl Registry {
         transactions.iter().map(waiter).collect()
     }
 
+    pub fn open_transactions(&self) -> Vec<OpenTransaction> {
+        let describe = |(&sequence, standing): (&u64, &Standing)| {
+            let waits = standing.waits.values().filter(|wait| wait.reported.elapsed() < WAIT_LAPSES_AFTER);
+            OpenTransaction {
+                id: TransactionId { gateway: self.gateway, incarnation: self.incarnation, sequence },
+                session: standing.session,
+                is_heavy: standing.heavy,
+                is_committing: !matches!(standing.fate, Fate::Open),
+                bulk_rows: standing.bulk.as_ref().map(|bulk| bulk.rows),
+                blockers: waits.flat_map(|wait| &wait.blockers).map(|blocker| blocker.transaction).collect(),
+            }
+        };
+        self.open.iter().filter(|(_, standing)| !matches!(standing.fate, Fate::Ended(_))).map(describe).collect()
+    }
+
     /// Gives the snapshot, unless the writer has outlived its statement.
     pub fn enlist(
         &mut self,
         transaction: TransactionId,
         statement: Statement,
         slices: Vec<SliceId>,
+        rows: u64,
     ) -> Option<Timestamp> {
         self.update(transaction, |standing| {
             let bulk = standing.bulk.as_mut().filter(|bulk| bulk.first <= statement)?;
@@ -124,6 +156,7 @@ impl Registry {
                 let last = bulk.enlisted.entry(slice).or_default();
                 *last = statement.max(*last);
             }
+            bulk.rows += rows;
             Some(bulk.snapshot)
         })?
     }

@@ -31,6 +31,7 @@ pub struct Transaction {
     /// Given when it first locks or writes, and taken by whatever ends it.
     pub(super) id: Option<TransactionId>,
     pub(super) birth: Turn,
+    pub(super) session: Option<i32>,
 
     pub(super) snapshot: Timestamp,
     /// On the first snapshot, which a cursor may still be reading after the snapshot has moved.
@@ -83,6 +84,7 @@ impl Transaction {
             locks_confirmed: (Instant::now(), coordinator.council().map().version),
             coordinator,
             id: None,
+            session: None,
             birth: Turn::default(),
             snapshot: Timestamp::default(),
             hold: None,
@@ -179,7 +181,7 @@ impl Transaction {
     pub(super) fn identify(&mut self) -> TransactionId {
         *self.id.get_or_insert_with(|| {
             self.birth = self.coordinator.next_turn();
-            self.coordinator.registry().enter(self.birth)
+            self.coordinator.registry().enter(self.birth, self.session)
         })
     }
 

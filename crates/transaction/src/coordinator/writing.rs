@@ -62,6 +62,7 @@ impl Transaction {
                 first: statement,
                 snapshot: self.snapshot,
                 enlisted,
+                rows: 0,
             });
         });
         let map_version = self.coordinator.council().map().version;

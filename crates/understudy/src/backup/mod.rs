@@ -19,6 +19,7 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use understudy_host::real::Priority;
 use understudy_sql::Database;
 
 pub use files::{FileTask, FileWork};
@@ -65,9 +66,15 @@ impl<T, E: std::fmt::Display> At<T> for std::result::Result<T, E> {
     }
 }
 
-/// Files may be on a slow or hung mount, which must hold up no thread that anything else needs.
+/// On a thread of its own, of low priority: files may be on a slow or hung mount, which must hold up nothing else.
 async fn aside<T: Send + 'static>(work: impl FnOnce() -> Result<T> + Send + 'static) -> Result<T> {
-    tokio::task::spawn_blocking(work).await.map_err(database_error)?
+    let (sender, receiver) = tokio::sync::oneshot::channel();
+    let run = move || {
+        Priority::Compute.adopt();
+        drop(sender.send(work()));
+    };
+    std::thread::Builder::new().name("backup".to_owned()).spawn(run).map_err(database_error)?;
+    receiver.await.map_err(|_| database_error("the work on a file panicked"))?
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -1,28 +1,84 @@
-//! A survey, in Prometheus's text format.
+//! The whole system, in Prometheus's text format. Any one gateway gives all of it.
 
+use prometheus_client::encoding::{EncodeMetric, MetricEncoder, NoLabelSet};
+use prometheus_client::metrics::MetricType;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
+use understudy_sql::{Report, SessionReport};
 
-use crate::survey::{Node, State, Survey};
+use crate::lookout::{Cover, Sighting};
+use crate::survey::{State, WorkerFacts};
 
-pub fn render(survey: &Survey) -> String {
+pub fn render(sighting: &Sighting, reports: Vec<Report>) -> String {
     let mut registry = Registry::with_prefix("understudy");
-    let mut gauge = |name: &str, help: &str, value: fn(&Node) -> Option<u64>| {
+    let mut gauge = |name: &str, help: &str, label: &'static str, values: &mut dyn Iterator<Item = (String, u64)>| {
         let family = Family::<[(&str, String); 1], Gauge>::default();
-        for (node, value) in survey.nodes.iter().filter_map(|node| Some((node, value(node)?))) {
-            family.get_or_create(&[("node", node.name.clone())]).set(value as i64);
+        for (key, value) in values {
+            family.get_or_create(&[(label, key)]).set(value as i64);
         }
         registry.register(name, help, family);
     };
-    gauge("serving", "Whether the node is serving", |node| Some((node.state == State::Serving).into()));
-    gauge("undo_bytes", "The undo journal and its before-images", |node| {
-        Some(node.worker.as_ref()?.undo_bytes)
+
+    let mut serving = sighting.nodes.iter().map(|node| (node.name.clone(), (node.state == State::Serving).into()));
+    gauge("serving", "Whether the node is serving", "node", &mut serving);
+    let covers = sighting.covers();
+    let count = |wanted| covers.iter().filter(|cover| **cover == wanted).count() as u64;
+    let named = [("two_copies", Cover::TwoCopies), ("one_copy", Cover::OneCopy), ("refusing", Cover::Refusing)];
+    let mut clusters = named.into_iter().map(|(name, cover)| (name.to_owned(), count(cover)));
+    gauge("clusters", "Clusters, by the state of their worst slice", "cover", &mut clusters);
+
+    let mut of_workers = |name, help, value: fn(&WorkerFacts) -> u64| {
+        let alive = sighting.workers().filter(|(node, _)| node.state != State::Down);
+        gauge(name, help, "node", &mut alive.map(|(node, facts)| (node.name.clone(), value(facts))));
+    };
+    of_workers("undo_bytes", "The undo journal and its before-images", |it| it.undo_bytes);
+    of_workers("missed_change_bytes", "Changes kept for absent peers", |it| it.missed_change_bytes);
+    of_workers("log_bytes", "The physical log", |it| it.log_bytes);
+    of_workers("stored_bytes", "The rows of all the worker's copies", |it| it.stored_bytes);
+    of_workers("rows", "Rows for which the worker is the acting primary", |it| it.rows);
+    of_workers("failovers", "Copies left alone since the worker started", |it| it.failovers);
+    of_workers("catch_up_bytes_left", "What the worker has yet to copy", |it| {
+        it.catch_up.as_ref().map_or(0, |progress| progress.total_bytes.saturating_sub(progress.copied_bytes))
     });
-    gauge("missed_change_bytes", "Changes kept for absent peers", |node| {
-        Some(node.worker.as_ref()?.missed_change_bytes)
-    });
+
+    let mut of_sessions = |name, help, counts: fn(&SessionReport) -> bool| {
+        let count = |report: &Report| report.sessions.iter().filter(|session| counts(session)).count() as u64;
+        gauge(name, help, "node", &mut reports.iter().map(|report| (report.gateway.to_string(), count(report))));
+    };
+    of_sessions("sessions", "Connected clients", |_| true);
+    of_sessions("active_sessions", "Clients that await an answer", SessionReport::is_active);
+    of_sessions("queued_queries", "Queries that wait for room to run", |it| it.is_queued);
+    of_sessions("lock_waits", "Statements that wait for a lock", SessionReport::is_blocked);
+
+    for (index, kind) in ["query", "change", "commit"].into_iter().enumerate() {
+        let waits = reports.iter().map(|report| {
+            let (_, histogram) = report.waits.by_kind()[index];
+            (report.gateway.to_string(), histogram.total_seconds(), histogram.buckets())
+        });
+        let help = format!("How long clients waited for a {kind}");
+        registry.register(format!("{kind}_wait_seconds"), help, Histograms(waits.collect()));
+    }
     let mut text = String::new();
     prometheus_client::encoding::text::encode(&mut text, &registry).expect("writing to a string cannot fail");
     text
+}
+
+type Buckets = Vec<(f64, u64)>;
+
+/// Each gateway's name, sum and buckets. They were counted elsewhere, so the library's own histogram will not do.
+#[derive(Debug)]
+struct Histograms(Vec<(String, f64, Buckets)>);
+
+impl EncodeMetric for Histograms {
+    fn encode(&self, mut encoder: MetricEncoder) -> std::fmt::Result {
+        self.0.iter().try_for_each(|(node, sum, buckets)| {
+            let count = buckets.iter().map(|(_, count)| count).sum();
+            encoder.encode_family(&[("node", node.as_str())])?.encode_histogram::<NoLabelSet>(*sum, count, buckets, None)
+        })
+    }
+
+    fn metric_type(&self) -> MetricType {
+        MetricType::Histogram
+    }
 }

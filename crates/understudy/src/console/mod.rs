@@ -1,30 +1,131 @@
 //! The console: what a gateway tells browsers and Prometheus.
+//!
+//! The page is three static files that poll two addresses. Every request passes the `guard` first, which names the
+//! user, and what that user may see or stop is decided as it is in SQL.
 
+mod guard;
 mod metrics;
+mod tls;
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
-use axum::extract::State;
-use axum::routing::get;
-use axum::{Json, Router};
+use axum::extract::{Path, State};
+use axum::http::StatusCode;
+use axum::http::header::CONTENT_TYPE;
+use axum::routing::{get, post};
+use axum::{Extension, Json, Router};
+use serde_json::{Value, json};
 use tokio::net::TcpListener;
-use understudy_host::Host;
+use understudy_dialect::{SqlError, SqlState};
+use understudy_gateway::Access;
+use understudy_sql::{Actor, Database, SessionReport, Signal};
 
 use crate::error::{Context, Result};
-use crate::survey::{Survey, Surveyor};
-use crate::system::System;
+use crate::lookout::{Lookout, Sighting};
 
-pub async fn serve(listener: TcpListener, system: System, host: Host) -> Result<()> {
-    let routes = Router::new().route("/", get(status)).route("/metrics", get(metrics));
-    axum::serve(listener, routes.with_state(Arc::new(Surveyor::new(&system, host)?)))
-        .await
-        .doing("serve the console")
+/// The longest-running are the ones that are listed.
+const MOST_QUERIES: usize = 100;
+/// However many are watching, a gateway asks no more workers than this in a second.
+const SURVEYED_PER_SECOND: u64 = 800;
+
+pub struct Console {
+    pub lookout: Arc<Lookout>,
+    pub access: Option<Access>,
+    /// Set once the council has answered.
+    pub database: OnceLock<Database>,
 }
 
-async fn status(State(surveyor): State<Arc<Surveyor>>) -> Json<Survey> {
-    Json(surveyor.everything().await)
+type Shared = State<Arc<Console>>;
+type Answer = std::result::Result<Json<Value>, (StatusCode, String)>;
+
+pub async fn serve(listener: TcpListener, console: Arc<Console>) -> Result<()> {
+    let file = |kind: &'static str, text: &'static str| get(move || async move { ([(CONTENT_TYPE, kind)], text) });
+    let routes = Router::new()
+        .route("/", file("text/html; charset=utf-8", include_str!("page/index.html")))
+        .route("/console.css", file("text/css; charset=utf-8", include_str!("page/console.css")))
+        .route("/console.js", file("text/javascript; charset=utf-8", include_str!("page/console.js")))
+        .route("/metrics", get(metrics))
+        .route("/api/map", get(map))
+        .route("/api/activity", get(activity))
+        .route("/api/sessions/{pid}/plan", get(plan))
+        .route("/api/sessions/{pid}/cancel", post(cancel))
+        .layer(axum::middleware::from_fn_with_state(console.clone(), guard::guard))
+        .with_state(console.clone());
+    match &console.access {
+        Some(access) => axum::serve(tls::Listener::new(listener, access.tls.clone()), routes).await,
+        None => axum::serve(listener, routes).await,
+    }
+    .doing("serve the console")
 }
 
-async fn metrics(State(surveyor): State<Arc<Surveyor>>) -> String {
-    metrics::render(&surveyor.everything().await)
+impl Console {
+    async fn sighting(&self) -> Arc<Sighting> {
+        self.lookout.sighting(self.refresh()).await
+    }
+
+    fn refresh(&self) -> Duration {
+        let workers: u64 = self.lookout.system.topology.machines.iter().map(|it| u64::from(it.workers)).sum();
+        Duration::from_millis(workers * 1000 / SURVEYED_PER_SECOND)
+    }
+}
+
+async fn metrics(State(console): Shared, Extension(user): Extension<Actor>) -> String {
+    let (sighting, reports) = tokio::join!(console.sighting(), console.lookout.reports(&user));
+    metrics::render(&sighting, reports)
+}
+
+async fn map(State(console): Shared) -> Json<Value> {
+    let (sighting, topology) = (console.sighting().await, &console.lookout.system.topology);
+    Json(json!({
+        "name": topology.name,
+        "refresh_seconds": console.refresh().as_secs_f64(),
+        "undo_budget": topology.settings.undo_budget_bytes(),
+        "missed_change_budget": topology.settings.missed_change_budget_bytes(),
+        "clusters": sighting.covers(),
+        "nodes": sighting.nodes,
+    }))
+}
+
+async fn activity(State(console): Shared, Extension(user): Extension<Actor>) -> Json<Value> {
+    let reports = console.lookout.reports(&user).await;
+    let sessions = reports.iter().flat_map(|report| &report.sessions);
+    let mut active: Vec<_> = sessions.clone().filter(|session| session.is_active()).collect();
+    active.sort_by_key(|session| session.statement_began);
+    let query = |session: &&SessionReport| {
+        json!({
+            "pid": session.process_id,
+            "began": session.statement_began,
+            "user": session.role.name,
+            "state": session.progress(),
+            "seconds": session.seconds_since(session.statement_began),
+            "rows_written": session.transaction.as_ref().and_then(|transaction| transaction.bulk_rows),
+            "text": session.text,
+            "is_own": user.acts_for(&session.role),
+        })
+    };
+    let waits = reports.iter().map(|report| {
+        let kinds = report.waits.by_kind().map(|(kind, histogram)| (kind, json!(histogram.buckets())));
+        (report.gateway.to_string(), Value::from_iter(kinds))
+    });
+    Json(json!({
+        "sessions": sessions.count(),
+        "active": active.len(),
+        "queries": Value::from_iter(active.iter().take(MOST_QUERIES).map(query)),
+        "waits": Value::from_iter(waits),
+    }))
+}
+
+async fn plan(State(console): Shared, Extension(user): Extension<Actor>, Path(process_id): Path<i32>) -> Answer {
+    console.lookout.plan_of(process_id, user).await.map(|lines| Json(json!(lines))).map_err(refusal)
+}
+
+async fn cancel(State(console): Shared, Extension(from): Extension<Actor>, Path(process_id): Path<i32>) -> Answer {
+    let found = console.lookout.signal(Signal { process_id, terminates: false, from }).await;
+    found.map(|found| Json(json!(found))).map_err(refusal)
+}
+
+fn refusal(error: SqlError) -> (StatusCode, String) {
+    let is_denied = error.state == SqlState::INSUFFICIENT_PRIVILEGE;
+    (if is_denied { StatusCode::FORBIDDEN } else { StatusCode::SERVICE_UNAVAILABLE }, error.message)
 }

@@ -7,7 +7,7 @@ use tempfile::TempDir;
 use crate::roles::url_for;
 use crate::support::{System, fail, succeed, understudy};
 
-fn credentials() -> TempDir {
+pub fn credentials() -> TempDir {
     let directory = TempDir::new().unwrap();
     succeed(understudy().args(["credentials", "--host", "127.0.0.1", "--to"]).arg(directory.path()));
     directory

@@ -9,6 +9,7 @@ mod copy;
 mod faults;
 mod protocol;
 mod roles;
+mod seeing;
 mod sessions;
 mod sql;
 mod support;

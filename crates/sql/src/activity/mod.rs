@@ -1,0 +1,109 @@
+//! What sessions are doing, for those who watch or stop them.
+//!
+//! Each session keeps its own [`Activity`] up to date, under a lock that only a watcher ever contends for. A
+//! gateway knows only its own sessions. The [`Lookout`] gathers the other nodes' [`Report`]s into system tables.
+
+mod lookout;
+mod report;
+mod waits;
+
+use std::sync::Arc;
+use std::time::Instant;
+
+use parking_lot::Mutex;
+use tokio_util::sync::CancellationToken;
+use understudy_query::Queueing;
+
+pub use lookout::{Lookout, Signal, Viewer};
+pub use report::{Report, SessionReport, gateway_of, process_id};
+pub use waits::{Histogram, Waits};
+
+use crate::TransactionStatus;
+use crate::catalog::Identity;
+use crate::interrupt::Interrupt;
+use crate::plan::Plan;
+use crate::session::now;
+use crate::syntax::{Command, Parsed};
+use crate::variables::Variables;
+
+pub(crate) struct Activity {
+    pub identity: Arc<Identity>,
+    pub interrupt: Arc<Interrupt>,
+    pub termination: CancellationToken,
+    pub queueing: Queueing,
+    connected: i64,
+    state: Mutex<State>,
+}
+
+/// Times are in microseconds since 1970.
+#[derive(Clone)]
+struct State {
+    /// `None` while the client is waiting for an answer.
+    resting: Option<TransactionStatus>,
+    changed: i64,
+    transaction_began: Option<i64>,
+    /// The last one, and when it began.
+    statement: Option<(Arc<str>, i64)>,
+    timed: Option<(Kind, Instant)>,
+    plan: Option<Arc<Plan>>,
+    variables: Variables,
+}
+
+#[derive(Clone, Copy)]
+enum Kind {
+    Query,
+    Change,
+}
+
+impl Activity {
+    pub fn new(identity: Arc<Identity>, interrupt: Arc<Interrupt>, variables: Variables) -> Activity {
+        let (connected, (termination, queueing)) = (now(), Default::default());
+        let state = Mutex::new(State {
+            resting: Some(TransactionStatus::Idle),
+            changed: connected,
+            transaction_began: None,
+            statement: None,
+            timed: None,
+            plan: None,
+            variables,
+        });
+        Activity { identity, interrupt, termination, queueing, connected, state }
+    }
+
+    pub fn begin_statement(&self, statement: &Parsed, transaction_began: Option<i64>, waits: &Waits) {
+        self.end_statement(waits);
+        let kind = match &*statement.command {
+            Command::Select { .. } | Command::CopyTo { .. } => Some(Kind::Query),
+            Command::Change(_) | Command::Chain(_) | Command::CopyFrom { .. } => Some(Kind::Change),
+            _ => None,
+        };
+        let (now, state) = (now(), &mut *self.state.lock());
+        (state.resting, state.changed) = (None, now);
+        state.transaction_began = transaction_began.or(Some(now));
+        state.statement = Some((statement.text.clone(), now));
+        state.timed = kind.map(|kind| (kind, Instant::now()));
+    }
+
+    pub fn follow(&self, plan: &Arc<Plan>) {
+        self.state.lock().plan = Some(plan.clone());
+    }
+
+    /// A statement's rows are sent after it has been run, so it lasts until whatever the session does next.
+    pub fn end_statement(&self, waits: &Waits) {
+        let state = &mut *self.state.lock();
+        state.plan = None;
+        match state.timed.take() {
+            Some((Kind::Query, began)) => waits.queries.record(began.elapsed()),
+            Some((Kind::Change, began)) => waits.changes.record(began.elapsed()),
+            None => {}
+        }
+    }
+
+    pub fn rest(&self, status: TransactionStatus, variables: &Variables) {
+        let state = &mut *self.state.lock();
+        if state.resting.replace(status) != Some(status) {
+            (state.changed, state.variables) = (now(), variables.clone());
+            state.transaction_began = state.transaction_began.filter(|_| status != TransactionStatus::Idle);
+        }
+    }
+}

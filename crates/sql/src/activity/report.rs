@@ -1,0 +1,136 @@
+//! One gateway's sessions and transactions at one moment, as other nodes are told of them.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+use understudy_dialect::Result;
+use understudy_placement::{GatewayId, NodeId};
+use understudy_transaction::OpenTransaction;
+
+use super::{Activity, Waits};
+use crate::access::{Actor, RoleId};
+use crate::error::failed;
+use crate::plan::Route;
+use crate::session::now;
+use crate::{Database, TransactionStatus};
+
+const LONGEST_TEXT: usize = 4096;
+const HIDDEN_TEXT: &str = "<insufficient privilege>";
+
+/// A process id begins with its gateway's number, so it names one session in the whole system.
+const IDS_PER_GATEWAY: u32 = 1_000_000;
+
+pub fn process_id(gateway: GatewayId, connection: u64) -> i32 {
+    let own = 1 + connection % u64::from(IDS_PER_GATEWAY - 1);
+    ((u64::from(gateway.0) * u64::from(IDS_PER_GATEWAY) + own) % (1 << 31)) as i32
+}
+
+pub fn gateway_of(process_id: i32) -> Option<GatewayId> {
+    Some(GatewayId((u32::try_from(process_id).ok()? / IDS_PER_GATEWAY).try_into().ok()?))
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Report {
+    pub gateway: NodeId,
+    pub sessions: Vec<SessionReport>,
+    pub waits: Waits,
+}
+
+/// Times are in microseconds since 1970, by its gateway's clock.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct SessionReport {
+    pub process_id: i32,
+    pub gateway: NodeId,
+    pub role: RoleId,
+    pub application: String,
+    /// In the words of `pg_stat_activity`.
+    pub state: String,
+    pub is_queued: bool,
+    pub text: String,
+    pub connected: i64,
+    pub transaction_began: Option<i64>,
+    pub statement_began: Option<i64>,
+    pub state_changed: i64,
+    pub now: i64,
+    /// Once it has locked or written.
+    pub transaction: Option<OpenTransaction>,
+}
+
+impl SessionReport {
+    pub fn is_active(&self) -> bool {
+        self.state == "active"
+    }
+
+    pub fn is_blocked(&self) -> bool {
+        self.transaction.as_ref().is_some_and(|transaction| !transaction.blockers.is_empty())
+    }
+
+    /// What an active session's statement is doing.
+    pub fn progress(&self) -> &'static str {
+        match &self.transaction {
+            _ if self.is_queued => "queued",
+            _ if self.is_blocked() => "waiting for a lock",
+            Some(transaction) if transaction.is_committing => "committing",
+            _ => "running",
+        }
+    }
+
+    pub fn seconds_since(&self, moment: Option<i64>) -> Option<f64> {
+        moment.map(|moment| (self.now - moment) as f64 / 1e6)
+    }
+}
+
+impl Database {
+    /// Shows the text of a statement only if `viewer` acts for its user.
+    pub fn report(&self, viewer: &Actor) -> Report {
+        let open = self.coordinator().open_transactions().into_iter();
+        let mut open: BTreeMap<_, _> = open.filter_map(|open| Some((open.session?, open))).collect();
+        let gateway = self.host().node;
+        let describe = |activity: &Activity| {
+            let (identity, state) = (&activity.identity, activity.state.lock().clone());
+            let text = state.statement.as_ref().map_or("", |(text, _)| &text[..text.floor_char_boundary(LONGEST_TEXT)]);
+            let words = match state.resting {
+                None => "active",
+                Some(TransactionStatus::Idle) => "idle",
+                Some(TransactionStatus::InTransaction) => "idle in transaction",
+                Some(TransactionStatus::Failed) => "idle in transaction (aborted)",
+            };
+            let application = state.variables.get("application_name").map_or("", |(_, name)| name);
+            SessionReport {
+                process_id: identity.process_id,
+                gateway,
+                role: identity.role.clone(),
+                application: application[..application.floor_char_boundary(LONGEST_TEXT)].to_owned(),
+                state: words.to_owned(),
+                is_queued: activity.queueing.is_waiting(),
+                text: if viewer.acts_for(&identity.role) { text } else { HIDDEN_TEXT }.to_owned(),
+                connected: activity.connected,
+                transaction_began: state.transaction_began,
+                statement_began: state.statement.as_ref().map(|(_, began)| *began),
+                state_changed: state.changed,
+                now: now(),
+                transaction: open.remove(&identity.process_id),
+            }
+        };
+        let sessions = self.activities().iter().map(|activity| &**activity).map(describe).collect();
+        Report { gateway, sessions, waits: self.waits().copy() }
+    }
+
+    /// The plan of the statement that a session is running, if it has one and `viewer` acts for its user.
+    pub async fn plan_of(&self, process_id: i32, viewer: &Actor) -> Result<Vec<String>> {
+        let activity = self.activity(process_id).filter(|activity| viewer.acts_for(&activity.identity.role));
+        let Some(plan) = activity.and_then(|activity| activity.state.lock().plan.clone()) else {
+            return Ok(Vec::new());
+        };
+        let query = match &plan.route {
+            Route::Keyed(keyed) => return Ok(vec![format!("Keyed, on {}: {}", keyed.table().name, keyed.explain())]),
+            Route::Query(query) => query,
+            Route::Bulk(write) => &write.query,
+            Route::Unbound | Route::Chain => return Ok(Vec::new()),
+        };
+        let mut transaction = self.coordinator().begin();
+        transaction.next_statement().await.map_err(failed)?;
+        let view = transaction.view(&[]).await.map_err(failed)?;
+        self.engine().explain(query.plan.clone(), view, false).await
+    }
+}

@@ -1,0 +1,252 @@
+// Polls the gateway and draws what it says. Text from the server only ever becomes text nodes.
+
+const POLL_SECONDS = 1;
+const HISTORY = 60;
+// Rates and waits are taken over this many polls.
+const WINDOW = 5;
+const MOST_LABELLED_WORKERS = 48;
+const MOST_LISTED = 5;
+
+const STATES = { serving: "serving", catching_up: "catching up", down: "down" };
+const COVERS = { two_copies: "two copies", one_copy: "one failure from refusing rows", refusing: "refusing rows" };
+const KINDS = { query: "Queries", change: "Changes", commit: "Commits" };
+
+const find = (selector) => document.querySelector(selector);
+const sum = (numbers) => numbers.reduce((a, b) => a + b, 0);
+const count = new Intl.NumberFormat("en", { notation: "compact", maximumSignificantDigits: 3 }).format;
+const plural = (number, noun) => `${number.toLocaleString("en")} ${noun}${number === 1 ? "" : "s"}`;
+
+function bytes(number) {
+  const power = Math.floor(Math.log2(Math.max(number, 1)) / 10);
+  return `${+(number / 1024 ** power).toPrecision(3)} ${["B", "KiB", "MiB", "GiB", "TiB", "PiB"][power]}`;
+}
+
+function duration(seconds) {
+  if (seconds < 1) return `${+(seconds * 1000).toPrecision(2)} ms`;
+  return seconds < 120 ? `${seconds.toFixed(1)} s` : `${Math.round(seconds / 60)} min`;
+}
+
+// make("p.quiet", ...children)
+function make(description, ...children) {
+  const [tag, ...classes] = description.split(".");
+  const element = document.createElement(tag);
+  element.classList.add(...classes);
+  element.append(...children);
+  return element;
+}
+
+function bar(fraction) {
+  const filled = make("div");
+  filled.style.width = `${100 * Math.min(fraction || 0, 1)}%`;
+  return make("div.bar", filled);
+}
+
+async function ask(path, method = "GET") {
+  // Relative to the origin, since fetch refuses an address that holds a password.
+  const response = await fetch(new URL(path, location.origin + location.pathname), {
+    method,
+    headers: { "X-Understudy-Console": "1" },
+  });
+  if (!response.ok) throw new Error((await response.text()) || response.statusText);
+  return response.json();
+}
+
+// The map
+
+function drawSystem(system) {
+  const workers = system.nodes.filter((node) => node.role === "worker");
+  const others = system.nodes.filter((node) => node.role !== "worker");
+  find("#name").textContent = system.name;
+  find("#census").textContent = [
+    `${plural(workers.length, "worker")} in ${plural(system.clusters.length, "cluster")}`,
+    `${count(sum(workers.map((worker) => worker.rows)))} rows`,
+    `${bytes(sum(workers.map((worker) => worker.stored_bytes)))} stored`,
+  ].join(" · ");
+  drawVerdict(...judge(system.clusters, others));
+  drawMap(system.clusters, workers);
+  drawOthers(others);
+  drawAbsent(workers.filter((worker) => worker.state !== "serving"));
+  drawJournals(workers.filter((worker) => worker.state !== "down"), system);
+}
+
+function judge(covers, others) {
+  const clusters = (cover) => {
+    const number = covers.filter((each) => each === cover).length;
+    return number ? [`${plural(number, "cluster")} ${number === 1 ? "is" : "are"} ${COVERS[cover]}`] : [];
+  };
+  const [refusing, exposed] = [clusters("refusing"), clusters("one_copy")];
+  if (!others.some((node) => node.leader)) return ["refusing", "The council has no leader"];
+  if (refusing.length) return ["refusing", [...refusing, ...exposed].join("; ")];
+  return exposed.length ? ["one_copy", exposed[0]] : ["two_copies", "Every row has two current copies"];
+}
+
+function drawVerdict(tone, words) {
+  Object.assign(find("#verdict"), { className: tone, textContent: words });
+}
+
+function drawMap(covers, workers) {
+  const map = find("#map");
+  const dense = workers.length > MOST_LABELLED_WORKERS;
+  const members = Map.groupBy(workers, (worker) => worker.cluster);
+  map.classList.toggle("dense", dense);
+  map.style.setProperty("--square", `${Math.max(6, Math.min(28, Math.floor(430 / Math.sqrt(workers.length))))}px`);
+  map.style.setProperty("--columns", Math.ceil(Math.sqrt(members.get(0).length)));
+
+  const drawWorker = (worker) => {
+    const tile = make(`div.worker.${worker.state}`);
+    tile.title = `${worker.name} on ${worker.host}: ${STATES[worker.state]}\ncluster ${worker.cluster}: ${COVERS[covers[worker.cluster]]}`;
+    const facts = [`${count(worker.rows)} rows`, `${bytes(worker.stored_bytes)} stored`, `${bytes(worker.undo_bytes)} of undo`];
+    const lines = worker.state === "serving" ? facts : [STATES[worker.state]];
+    if (!dense) tile.append(make("b", worker.name), ...lines.map((line) => make("p", line)));
+    if (!dense && worker.catch_up) tile.append(bar(copied(worker)));
+    return tile;
+  };
+  map.replaceChildren(
+    ...covers.map((cover, number) => {
+      const heading = dense ? [] : [make("h3", `Cluster ${number}`, make("span", COVERS[cover]))];
+      return make(`div.cluster.${cover}`, ...heading, make("div.workers", ...members.get(number).map(drawWorker)));
+    }),
+  );
+}
+
+function drawOthers(nodes) {
+  const isNotable = (node) => node.role === "council" || node.state !== "serving";
+  const [named, rest] = nodes.length > 12 ? [nodes.filter(isNotable), nodes.filter((node) => !isNotable(node))] : [nodes, []];
+  const note = (node) => (node.leader ? ", leader" : node.state === "serving" ? "" : `, ${STATES[node.state]}`);
+  const chips = named.map((node) => make(`span.chip.${node.state}`, node.name + note(node)));
+  if (rest.length) chips.push(make("span.chip.serving", plural(rest.length, "gateway")));
+  find("#others").replaceChildren(...chips);
+}
+
+const copied = ({ catch_up }) => catch_up.copied_bytes / catch_up.total_bytes;
+
+function meter(tone, name, words, fraction) {
+  const label = make("div.label", name, make("span", words));
+  return make(`div.${tone}`, label, ...(fraction === undefined ? [] : [bar(fraction)]));
+}
+
+function drawAbsent(workers) {
+  const draw = (worker) => {
+    const progress = worker.catch_up;
+    if (!progress) return meter(worker.state, worker.name, `${STATES[worker.state]}, on ${worker.host}`);
+    const left = progress.seconds_left === null ? "" : `, ${duration(progress.seconds_left)} left`;
+    return meter(worker.state, worker.name, `${bytes(progress.copied_bytes)} of ${bytes(progress.total_bytes)}${left}`, copied(worker));
+  };
+  const listed = workers.toSorted((a, b) => a.state.localeCompare(b.state)).slice(0, MOST_LISTED).map(draw);
+  if (workers.length > MOST_LISTED) listed.push(make("p.quiet", `and ${workers.length - MOST_LISTED} more`));
+  find("#absent").replaceChildren(...(listed.length ? listed : [make("p.quiet", "Every worker is serving.")]));
+}
+
+function drawJournals(workers, system) {
+  const journals = workers.flatMap((worker) => [
+    [`${worker.name} undo`, worker.undo_bytes, system.undo_budget],
+    [`${worker.name} missed changes`, worker.missed_change_bytes, system.missed_change_budget],
+  ]);
+  const fullest = journals.filter(([, used]) => used > 0).sort((a, b) => b[1] / b[2] - a[1] / a[2]).slice(0, MOST_LISTED);
+  const draw = ([name, used, budget]) =>
+    meter(used > 0.8 * budget ? "one_copy" : "serving", name, `${bytes(used)} of ${bytes(budget)}`, used / budget);
+  find("#journals").replaceChildren(...(fullest.length ? fullest.map(draw) : [make("p.quiet", "All are empty.")]));
+}
+
+// Waits and throughput
+
+const samples = [];
+
+// The buckets of what happened between two samples. A gateway that is missing from one, or has restarted, is left out.
+function between(earlier, later, kind) {
+  const totals = new Map();
+  for (const [gateway, kinds] of Object.entries(later.waits)) {
+    const before = earlier.waits[gateway]?.[kind];
+    const added = before ? kinds[kind].map(([bound, number], at) => [bound, number - before[at][1]]) : [];
+    if (added.some(([, number]) => number < 0)) continue;
+    for (const [bound, number] of added) totals.set(bound, (totals.get(bound) ?? 0) + number);
+  }
+  const total = sum([...totals.values()]);
+  return { buckets: [...totals], total, rate: total / ((later.at - earlier.at) / 1000) || 0 };
+}
+
+function quantile({ buckets, total }, fraction) {
+  let passed = 0;
+  const [bound] = buckets.find(([, number]) => (passed += number) >= total * fraction);
+  return bound === null ? `over ${duration(buckets.at(-2)[0])}` : `within ${duration(bound)}`;
+}
+
+function sparkline(values) {
+  const svg = (tag, attributes) => {
+    const element = document.createElementNS("http://www.w3.org/2000/svg", tag);
+    Object.entries(attributes).forEach(([name, value]) => element.setAttribute(name, value));
+    return element;
+  };
+  const top = Math.max(...values, 1) * 1.1;
+  const points = values.map((value, at) => `${(100 * at) / Math.max(values.length - 1, 1)},${99 - (98 * value) / top}`).join(" ");
+  const chart = svg("svg", { viewBox: "0 0 100 100", preserveAspectRatio: "none" });
+  chart.append(svg("polygon", { points: `0,100 ${points} 100,100` }), svg("polyline", { points }));
+  return chart;
+}
+
+function drawWaits(waits) {
+  samples.push({ at: performance.now(), waits });
+  samples.splice(0, samples.length - HISTORY);
+  const draw = ([kind, title]) => {
+    const recent = between(samples.at(-1 - WINDOW) ?? samples[0], samples.at(-1), kind);
+    const words = recent.total ? `half ${quantile(recent, 0.5)}, 99% ${quantile(recent, 0.99)}` : "none lately";
+    const history = samples.slice(1).map((sample, at) => between(samples[at], sample, kind).rate);
+    return make("section", make("h2", title), make("strong", count(recent.rate), make("small", "a second")), sparkline(history), make("p.quiet", words));
+  };
+  find("#waits").replaceChildren(...Object.entries(KINDS).map(draw));
+}
+
+// Running queries. Rows are kept from one poll to the next, so that a click or an open plan is not lost.
+
+const queryRows = new Map();
+
+function queryRow(query) {
+  const [state, time, details] = [make("td"), make("td"), make("pre")];
+  const [plan, cancel] = [make("button", "Plan"), make("button.down", "Cancel")];
+  const below = make("tr", Object.assign(make("td", details), { colSpan: 6 }));
+  const show = (text) => {
+    details.textContent = `${query.text}\n\n${text}`;
+    body.append(below);
+    plan.ariaExpanded = true;
+  };
+  const failed = (error) => show(error.message);
+  plan.disabled = cancel.disabled = !query.is_own;
+  plan.onclick = () => {
+    if (!below.isConnected) return ask(`api/sessions/${query.pid}/plan`).then((lines) => show(lines.join("\n") || "It has no plan now."), failed);
+    below.remove();
+    plan.ariaExpanded = false;
+  };
+  cancel.onclick = () => ask(`api/sessions/${query.pid}/cancel`, "POST").catch(failed);
+  const body = make("tbody", make("tr", make("td", query.pid), make("td", query.user), state, time, make("td.statement", query.text), make("td", plan, cancel)));
+  const update = (now) => {
+    state.textContent = now.state + (now.rows_written ? `, ${count(now.rows_written)} rows written` : "");
+    state.className = now.state === "running" || now.state === "committing" ? "" : "one_copy";
+    time.textContent = duration(now.seconds);
+  };
+  find("table").append(body);
+  return { body, update };
+}
+
+function drawActivity({ sessions, active, queries, waits }) {
+  drawWaits(waits);
+  const running = new Map(queries.map((query) => [`${query.pid} ${query.began}`, query]));
+  for (const [key, row] of queryRows) {
+    if (!running.has(key) && queryRows.delete(key)) row.body.remove();
+  }
+  for (const [key, query] of running) {
+    if (!queryRows.has(key)) queryRows.set(key, queryRow(query));
+    queryRows.get(key).update(query);
+  }
+  find("#sessions").textContent = `${active} of ${plural(sessions, "session")}`;
+  find("#no-queries").hidden = active > 0;
+}
+
+async function poll(path, draw) {
+  const answer = await ask(path).catch((error) => drawVerdict("refusing", `No news from the gateway: ${error.message}`));
+  document.body.classList.toggle("stale", !answer);
+  setTimeout(() => poll(path, draw), 1000 * Math.max(POLL_SECONDS, answer?.refresh_seconds ?? 0));
+  if (answer) draw(answer);
+}
+
+poll("api/map", drawSystem);
+poll("api/activity", drawActivity);

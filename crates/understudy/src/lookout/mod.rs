@@ -1,0 +1,141 @@
+//! A gateway's view of the whole system, from which the system tables, the metrics and the console are drawn.
+//!
+//! Nothing is collected until somebody looks. A node that does not answer is shown as down, or left out, so that
+//! looking works best when it is most needed.
+
+mod session_tables;
+mod worker_tables;
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use futures::FutureExt;
+use futures::future::{BoxFuture, join_all};
+use serde::Serialize;
+use understudy_dialect::{SqlError, SqlState};
+use understudy_host::Host;
+use understudy_introspection::SystemTable;
+use understudy_placement::{Map, NodeId, SliceId, WorkerId};
+use understudy_sql::{Actor, Report, Signal, Viewer, gateway_of};
+
+use crate::admin::{self, Reply, Request, SILENCE_LIMIT};
+use crate::error::Result;
+use crate::survey::{ANSWER_LIMIT, Node, State, Surveyor, WorkerFacts};
+use crate::system::System;
+
+pub struct Lookout {
+    pub system: System,
+    host: Host,
+    gateways: Vec<NodeId>,
+    surveyor: Surveyor,
+    last: tokio::sync::Mutex<Option<Arc<Sighting>>>,
+}
+
+pub struct Sighting {
+    /// Workers are in the order of their numbers.
+    pub nodes: Vec<Node>,
+    pub map: Arc<Map>,
+    workers: Vec<usize>,
+    began: Instant,
+}
+
+/// How many more failures some rows can stand.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Cover {
+    Refusing,
+    OneCopy,
+    TwoCopies,
+}
+
+impl Lookout {
+    pub fn new(system: &System, host: &Host) -> Result<Arc<Lookout>> {
+        let nodes = system.topology.seats().into_iter().map(|seat| seat.node);
+        Ok(Arc::new(Lookout {
+            gateways: nodes.filter(|node| matches!(node, NodeId::Gateway(_))).collect(),
+            surveyor: Surveyor::new(system, host.clone())?,
+            system: system.clone(),
+            host: host.clone(),
+            last: Default::default(),
+        }))
+    }
+
+    /// Those who ask together share one survey, and one that is no older than `tolerance` is used again.
+    pub async fn sighting(&self, tolerance: Duration) -> Arc<Sighting> {
+        let asked = Instant::now();
+        let mut last = self.last.lock().await;
+        if let Some(sighting) = last.as_ref().filter(|sighting| sighting.began + tolerance >= asked) {
+            return sighting.clone();
+        }
+        let began = Instant::now();
+        let nodes = self.surveyor.nodes(&self.system.topology.seats()).await;
+        let workers = (0..nodes.len()).filter(|&index| nodes[index].worker.is_some()).collect();
+        last.insert(Arc::new(Sighting { nodes, map: self.surveyor.map(), workers, began })).clone()
+    }
+
+    /// Those of the gateways that answer.
+    pub async fn reports(&self, viewer: &Actor) -> Vec<Report> {
+        let ask = |&gateway| admin::ask(&self.host, gateway, Request::Report(viewer.clone()), ANSWER_LIMIT);
+        let replies = join_all(self.gateways.iter().map(ask)).await.into_iter();
+        replies.filter_map(|reply| if let Some(Reply::Report(report)) = reply { Some(*report) } else { None }).collect()
+    }
+
+    pub async fn plan_of(&self, process_id: i32, viewer: Actor) -> std::result::Result<Vec<String>, SqlError> {
+        match self.ask_about(process_id, Request::Plan(process_id, viewer)).await? {
+            Some(Reply::Plan(lines)) => lines,
+            _ => Ok(Vec::new()),
+        }
+    }
+
+    pub async fn signal(&self, signal: Signal) -> std::result::Result<bool, SqlError> {
+        match self.ask_about(signal.process_id, Request::Signal(signal)).await? {
+            Some(Reply::Signalled(outcome)) => outcome,
+            _ => Ok(false),
+        }
+    }
+
+    /// Asks a session's gateway, if there is such a gateway.
+    async fn ask_about(&self, process_id: i32, request: Request) -> std::result::Result<Option<Reply>, SqlError> {
+        let gateway = gateway_of(process_id).map(NodeId::from).filter(|it| self.gateways.contains(it));
+        let Some(gateway) = gateway else { return Ok(None) };
+        let reply = admin::ask(&self.host, gateway, request, SILENCE_LIMIT).await;
+        reply.map(Some).ok_or_else(|| SqlState::SYSTEM_ERROR.error(format!("{gateway} does not answer")))
+    }
+}
+
+impl understudy_sql::Lookout for Lookout {
+    fn tables(self: Arc<Self>, viewer: Viewer) -> Vec<Arc<dyn SystemTable>> {
+        [session_tables::all(&self, &viewer), worker_tables::all(&self, &viewer)].concat()
+    }
+
+    fn signal(self: Arc<Self>, signal: Signal) -> BoxFuture<'static, std::result::Result<bool, SqlError>> {
+        async move { Lookout::signal(&self, signal).await }.boxed()
+    }
+}
+
+impl Sighting {
+    pub fn worker(&self, id: WorkerId) -> &Node {
+        &self.nodes[self.workers[id.0 as usize]]
+    }
+
+    pub fn workers(&self) -> impl Iterator<Item = (&Node, &WorkerFacts)> {
+        self.nodes.iter().filter_map(|node| Some((node, node.worker.as_ref()?)))
+    }
+
+    /// The council names a last copy for ever, and may not yet know of a death, so each worker must also answer.
+    pub fn live_copies(&self, slice: SliceId) -> usize {
+        let is_live = |node: &Node| node.state != State::Down && node.worker.as_ref().is_some_and(|it| it.current_copies > 0);
+        self.map.roles(slice).copies().filter(|copy| is_live(self.worker(copy.worker))).count()
+    }
+
+    /// That of each cluster's worst slice.
+    pub fn covers(&self) -> Vec<Cover> {
+        let layout = &self.map.layout;
+        let mut covers = vec![Cover::TwoCopies; layout.clusters().len()];
+        for slice in layout.slices() {
+            let cover = &mut covers[layout.cluster_of(slice.primary).0 as usize];
+            *cover = [Cover::Refusing, Cover::OneCopy, Cover::TwoCopies][self.live_copies(slice.id)].min(*cover);
+        }
+        covers
+    }
+}

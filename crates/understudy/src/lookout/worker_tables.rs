@@ -1,0 +1,143 @@
+//! The system tables that show the workers. What a dead worker cannot say is null.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use understudy_dialect::SqlType::{Float8, Int4, Int8, Name, Text};
+use understudy_introspection::{SystemTable, Table};
+use understudy_placement::WorkerId;
+use understudy_rows::TableId;
+use understudy_sql::Viewer;
+use understudy_transaction::TableSize;
+
+use super::{Lookout, Sighting};
+use crate::admin::{self, Reply, Request};
+use crate::survey::{ANSWER_LIMIT, CatchUp, Node, State, WorkerFacts};
+
+pub fn all(lookout: &Arc<Lookout>, viewer: &Viewer) -> Vec<Arc<dyn SystemTable>> {
+    vec![workers(lookout), slices(lookout), journals(lookout), catch_up(lookout), skew(lookout, viewer)]
+}
+
+fn sighted<T: Send + 'static>(lookout: &Arc<Lookout>, name: &'static str, rows: fn(&Sighting) -> Vec<T>) -> Table<T> {
+    let lookout = lookout.clone();
+    Table::awaited(name, move |_| {
+        let lookout = lookout.clone();
+        async move { Ok(rows(&*lookout.sighting(Duration::ZERO).await)) }
+    })
+}
+
+fn of_workers(lookout: &Arc<Lookout>, name: &'static str) -> Table<Node> {
+    sighted(lookout, name, |sighting| sighting.workers().map(|(node, _)| node.clone()).collect())
+        .column("worker", Text, |node| node.name.clone())
+}
+
+fn told(node: &Node) -> Option<&WorkerFacts> {
+    node.worker.as_ref().filter(|_| node.state != State::Down)
+}
+
+fn workers(lookout: &Arc<Lookout>) -> Arc<dyn SystemTable> {
+    of_workers(lookout, "understudy.workers")
+        .column("cluster", Int4, |node| Some(node.worker.as_ref()?.cluster))
+        .column("host", Text, |node| node.host.clone())
+        .column("state", Text, |node| match node.state {
+            State::Serving => "serving",
+            State::CatchingUp => "catching_up",
+            State::Down => "down",
+        })
+        .column("row_count", Int8, |node| Some(told(node)?.rows))
+        .column("stored_bytes", Int8, |node| Some(told(node)?.stored_bytes))
+        .column("segments", Int8, |node| Some(told(node)?.segments))
+        .column("failovers", Int8, |node| Some(told(node)?.failovers))
+        .finish()
+}
+
+fn slices(lookout: &Arc<Lookout>) -> Arc<dyn SystemTable> {
+    sighted(lookout, "understudy.slices", |sighting| {
+        let (map, layout) = (&sighting.map, &sighting.map.layout);
+        let slices = layout.slices().iter();
+        slices.map(|it| (*it, layout.cluster_of(it.primary), *map.roles(it.id), sighting.live_copies(it.id))).collect()
+    })
+    .column("slice", Int4, |(slice, ..)| slice.id.0)
+    .column("cluster", Int4, |(_, cluster, ..)| cluster.0)
+    .column("primary_worker", Text, |(slice, ..)| slice.primary.to_string())
+    .column("fallback_worker", Text, |(slice, ..)| slice.fallback.to_string())
+    .column("acting_worker", Text, |(.., roles, _)| roles.acting.worker.to_string())
+    .column("epoch", Int8, |(.., roles, _)| roles.epoch.0)
+    .column("live_copies", Int4, |(.., copies)| *copies)
+    .finish()
+}
+
+fn journals(lookout: &Arc<Lookout>) -> Arc<dyn SystemTable> {
+    let settings = &lookout.system.topology.settings;
+    of_workers(lookout, "understudy.journals")
+        .column("undo_bytes", Int8, |node| Some(told(node)?.undo_bytes))
+        .fixed("undo_budget", Int8, settings.undo_budget_bytes())
+        .column("missed_change_bytes", Int8, |node| Some(told(node)?.missed_change_bytes))
+        .fixed("missed_change_budget", Int8, settings.missed_change_budget_bytes())
+        .column("log_bytes", Int8, |node| Some(told(node)?.log_bytes))
+        .column("open_transactions", Int8, |node| Some(told(node)?.open_transactions))
+        .finish()
+}
+
+fn catch_up(lookout: &Arc<Lookout>) -> Arc<dyn SystemTable> {
+    sighted::<(String, Option<CatchUp>)>(lookout, "understudy.catch_up", |sighting| {
+        let behind = sighting.workers().filter(|(node, _)| node.state == State::CatchingUp);
+        behind.map(|(node, facts)| (node.name.clone(), facts.catch_up.clone())).collect()
+    })
+    .column("worker", Text, |(name, _)| name.clone())
+    .column("copied_bytes", Int8, |(_, progress)| Some(progress.as_ref()?.copied_bytes))
+    .column("total_bytes", Int8, |(_, progress)| Some(progress.as_ref()?.total_bytes))
+    .column("seconds_left", Float8, |(_, progress)| progress.as_ref()?.seconds_left)
+    .finish()
+}
+
+/// One table's size on each worker that answered.
+struct Spread {
+    schema: String,
+    name: String,
+    sizes: Vec<(WorkerId, TableSize)>,
+}
+
+impl Spread {
+    fn rows(&self) -> impl Iterator<Item = u64> {
+        self.sizes.iter().map(|(_, size)| size.rows)
+    }
+}
+
+fn skew(lookout: &Arc<Lookout>, viewer: &Viewer) -> Arc<dyn SystemTable> {
+    let (lookout, viewer) = (lookout.clone(), viewer.clone());
+    Table::awaited("understudy.table_skew", move |_| {
+        let (lookout, tables) = (lookout.clone(), viewer.tables());
+        async move {
+            let workers = table_sizes(&lookout).await;
+            let spread = |(schema, name, id)| {
+                let sizes = workers.iter().map(|(worker, sizes)| (*worker, sizes.get(&id).copied().unwrap_or_default()));
+                Spread { schema, name, sizes: sizes.collect() }
+            };
+            Ok(tables?.into_iter().map(spread).collect())
+        }
+    })
+    .column("schema_name", Name, |table: &Spread| table.schema.clone())
+    .column("table_name", Name, |table| table.name.clone())
+    .column("workers_counted", Int4, |table| table.sizes.len())
+    .column("row_count", Int8, |table| table.rows().sum::<u64>())
+    .column("stored_bytes", Int8, |table| table.sizes.iter().map(|(_, size)| size.bytes).sum::<u64>())
+    .column("fewest_rows", Int8, |table| table.rows().min())
+    .column("most_rows", Int8, |table| table.rows().max())
+    .column("fullest_worker", Text, |table| Some(table.sizes.iter().max_by_key(|(_, size)| size.rows)?.0.to_string()))
+    .column("skew", Float8, |table| {
+        let most = table.rows().max().filter(|&most| most > 0)?;
+        Some(most as f64 * table.sizes.len() as f64 / table.rows().sum::<u64>() as f64)
+    })
+    .finish()
+}
+
+async fn table_sizes(lookout: &Lookout) -> Vec<(WorkerId, BTreeMap<TableId, TableSize>)> {
+    let ask = async |worker: WorkerId| match admin::ask(&lookout.host, worker.into(), Request::TableSizes, ANSWER_LIMIT).await {
+        Some(Reply::TableSizes(sizes)) => Some((worker, sizes)),
+        _ => None,
+    };
+    join_all(lookout.surveyor.map().layout.workers().map(ask)).await.into_iter().flatten().collect()
+}
