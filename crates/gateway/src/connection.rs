@@ -49,7 +49,13 @@ pub async fn converse(socket: TcpStream, gateway: &Gateway, place: Option<OwnedS
         let Some(session) = greeting.await.map_err(std::io::Error::from)?? else { return Ok(()) };
         let portals = HashMap::new();
         let terminated = session.terminated();
-        let connection = Connection { session, outbox: &mut outbox, portals, expecting: Expecting::Anything, script: None };
+        let connection = Connection {
+            session,
+            outbox: &mut outbox,
+            portals,
+            expecting: Expecting::Anything,
+            script: None,
+        };
         tokio::select! {
             biased;
             () = terminated => {

@@ -1,8 +1,8 @@
 //! What all the sessions of one gateway share.
 
 use std::path::PathBuf;
-use std::sync::{Arc, OnceLock};
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::{Arc, OnceLock};
 
 use datafusion::logical_expr::LogicalPlan;
 use foldhash::HashMap;
@@ -88,8 +88,8 @@ impl Database {
             planners: Arc::new(Semaphore::new(threads.div_ceil(2))),
             temporary_prefix: of_process.clone(),
             connections: AtomicU64::default(),
-waits: Waits::default(),
-lookout: OnceLock::new(),
+            waits: Waits::default(),
+            lookout: OnceLock::new(),
             sessions: Mutex::default(),
         }));
         // The sessions of this gateway's earlier processes had no chance to clear up.
@@ -108,7 +108,9 @@ lookout: OnceLock::new(),
                 .error(message)
                 .with_hint(format!("Connect to \"{DATABASE_NAME}\".")));
         }
-        let NodeId::Gateway(gateway) = self.host().node else { unreachable!("only a gateway has a database") };
+        let NodeId::Gateway(gateway) = self.host().node else {
+            unreachable!("only a gateway has a database")
+        };
         // The ids go round, and must pass over those of sessions that have lasted since the last time.
         let (connection, process_id) = loop {
             let connection = self.0.connections.fetch_add(1, Ordering::Relaxed);
@@ -134,7 +136,9 @@ lookout: OnceLock::new(),
 
     /// Fails the statement that the session is running, if any, with `57014`. A wrong key does nothing.
     pub fn cancel(&self, key: CancelKey) {
-        if let Some((secret, activity)) = self.0.sessions.lock().get(&key.process_id) && *secret == key.secret {
+        if let Some((secret, activity)) = self.0.sessions.lock().get(&key.process_id)
+            && *secret == key.secret
+        {
             activity.interrupt.cancel();
         }
     }

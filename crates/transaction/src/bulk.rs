@@ -180,7 +180,8 @@ impl Courier {
         }
         let slices: BTreeSet<_> =
             lot.actions.iter().flat_map(|gathered| gathered.places.keys().copied()).collect();
-        let rows = lot.actions.iter().flat_map(|gathered| &gathered.batches).map(|it| it.num_rows() as u64).sum();
+        let rows =
+            lot.actions.iter().flat_map(|gathered| &gathered.batches).map(|it| it.num_rows() as u64).sum();
         let enlist = Question::Enlist { transaction, statement, slices: slices.into_iter().collect(), rows };
         let snapshot =
             self.ask_gateway::<Option<Timestamp>>(&enlist).await?.ok_or(TransactionError::Cancelled)?;

@@ -7,10 +7,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use understudy_dialect::SqlError;
 use understudy_fallback::Comparison;
 use understudy_host::{Host, Service};
 use understudy_placement::{NodeId, SliceId, WorkerId};
-use understudy_dialect::SqlError;
 use understudy_rows::TableId;
 use understudy_sql::{Actor, Database, Report, Signal};
 use understudy_transaction::TableSize;

@@ -13,8 +13,8 @@ use understudy_sql::Database;
 use understudy_worker::Worker;
 
 use crate::console::Console;
-use crate::lookout::Lookout;
 use crate::error::{Context, Error, Result};
+use crate::lookout::Lookout;
 use crate::settings::machine_memory_bytes;
 use crate::system::System;
 use crate::topology::Seat;
@@ -98,7 +98,8 @@ async fn start_gateway(system: &System, seat: &Seat<'_>, host: &Host) -> Result<
     };
     // The console comes first, because it is most wanted when the council is not answering.
     let lookout = Lookout::new(system, host)?;
-    let console = Arc::new(Console { lookout: lookout.clone(), access: access.clone(), database: OnceLock::new() });
+    let console =
+        Arc::new(Console { lookout: lookout.clone(), access: access.clone(), database: OnceLock::new() });
     tokio::spawn(console::serve(listen(console_address).await?, console.clone()));
 
     let settings = understudy_sql::Settings {

@@ -46,7 +46,7 @@ impl Worker {
     /// In the slices of which this worker is the home primary, so that a failover does not look like skew.
     pub fn table_sizes(&self) -> BTreeMap<TableId, TableSize> {
         let (layout, mut sizes) = (self.council.map().layout.clone(), BTreeMap::<_, TableSize>::new());
-        for copy in self.fallback.copies().into_iter().filter(|copy| layout.slice(copy.slice()).primary == self.id) {
+        for copy in self.fallback.copies().filter(|copy| layout.slice(copy.slice()).primary == self.id) {
             let state = copy.inspect();
             for table in state.rows().tables() {
                 let (total, size) = (sizes.entry(table).or_default(), state.rows().size(table));

@@ -123,6 +123,7 @@ impl Work<'_> {
                 .error(format!("role \"{}\" is in use, and cannot be dropped", id.name)));
         }
         let catalog = self.transaction.catalog().clone();
+        catalog.rely_on_all("rights/");
         for (_, entry) in catalog.scan("rights/") {
             let Rights { owner, grants } = catalog::decode(&entry.value)?;
             if owner == *id || grants.iter().any(|(to, _)| *to == id.oid) {

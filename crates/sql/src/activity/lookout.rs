@@ -49,7 +49,9 @@ impl Viewer {
         let (actor, mut tables) = (self.actor()?, Vec::new());
         for relation in catalog::relations(&self.catalog)? {
             if let Body::Table(table) = relation.body
-                && actor.holds(&Object::Relation(relation.oid).rights(&self.catalog)?).include(Privileges::SELECT)
+                && actor
+                    .holds(&Object::Relation(relation.oid).rights(&self.catalog)?)
+                    .include(Privileges::SELECT)
             {
                 tables.push((relation.schema, relation.name, table.id));
             }
@@ -63,16 +65,23 @@ impl Database {
     pub fn obey(&self, Signal { process_id, terminates, from }: Signal) -> Result<bool> {
         let Some(activity) = self.activity(process_id) else { return Ok(false) };
         if !from.acts_for(&activity.identity.role) || (activity.identity.is_superuser && !from.is_superuser) {
-            return Err(SqlState::INSUFFICIENT_PRIVILEGE.error("permission denied to stop another user's session"));
+            return Err(
+                SqlState::INSUFFICIENT_PRIVILEGE.error("permission denied to stop another user's session")
+            );
         }
         tracing::info!(process_id, terminates, "a session is told to stop");
-        if terminates { activity.termination.cancel() } else { activity.interrupt.cancel() }
+        if terminates {
+            activity.termination.cancel()
+        } else {
+            activity.interrupt.cancel()
+        }
         Ok(true)
     }
 
     /// A function cannot await, so for another gateway's session this holds up its thread for a round trip.
     fn send(&self, signal: Signal) -> Result<bool> {
-        let is_elsewhere = gateway_of(signal.process_id).is_some_and(|gateway| self.host().node != gateway.into());
+        let is_elsewhere =
+            gateway_of(signal.process_id).is_some_and(|gateway| self.host().node != gateway.into());
         let Some(lookout) = self.lookout().filter(|_| is_elsewhere) else { return self.obey(signal) };
         let (sender, receiver) = std::sync::mpsc::channel();
         let wait = || {

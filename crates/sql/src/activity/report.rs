@@ -26,7 +26,7 @@ pub fn process_id(gateway: GatewayId, connection: u64) -> i32 {
 }
 
 pub fn gateway_of(process_id: i32) -> Option<GatewayId> {
-    Some(GatewayId((u32::try_from(process_id).ok()? / IDS_PER_GATEWAY).try_into().ok()?))
+    Some(GatewayId(u32::try_from(process_id).ok()? / IDS_PER_GATEWAY))
 }
 
 #[derive(Serialize, Deserialize)]
@@ -88,7 +88,10 @@ impl Database {
         let gateway = self.host().node;
         let describe = |activity: &Activity| {
             let (identity, state) = (&activity.identity, activity.state.lock().clone());
-            let text = state.statement.as_ref().map_or("", |(text, _)| &text[..text.floor_char_boundary(LONGEST_TEXT)]);
+            let text = state
+                .statement
+                .as_ref()
+                .map_or("", |(text, _)| &text[..text.floor_char_boundary(LONGEST_TEXT)]);
             let words = match state.resting {
                 None => "active",
                 Some(TransactionStatus::Idle) => "idle",
@@ -123,7 +126,9 @@ impl Database {
             return Ok(Vec::new());
         };
         let query = match &plan.route {
-            Route::Keyed(keyed) => return Ok(vec![format!("Keyed, on {}: {}", keyed.table().name, keyed.explain())]),
+            Route::Keyed(keyed) => {
+                return Ok(vec![format!("Keyed, on {}: {}", keyed.table().name, keyed.explain())]);
+            }
             Route::Query(query) => query,
             Route::Bulk(write) => &write.query,
             Route::Unbound | Route::Chain => return Ok(Vec::new()),

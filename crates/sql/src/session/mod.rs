@@ -14,8 +14,8 @@ use understudy_dialect::{Context, Result, ResultColumn, SqlError, SqlState, SqlT
 
 pub(crate) use client::Client;
 use transactions::Open;
-pub(crate) use transactions::now;
 pub use transactions::TransactionStatus;
+pub(crate) use transactions::now;
 
 use crate::activity::Activity;
 use crate::catalog::Identity;

@@ -74,7 +74,8 @@ impl Registry {
     pub fn enter(&mut self, birth: Turn, session: Option<i32>) -> TransactionId {
         let sequence = self.next_sequence;
         self.next_sequence += 1;
-        let standing = Standing { session, fate: Fate::Open, birth, heavy: false, waits: BTreeMap::new(), bulk: None };
+        let standing =
+            Standing { session, fate: Fate::Open, birth, heavy: false, waits: BTreeMap::new(), bulk: None };
         self.open.insert(sequence, standing);
         TransactionId { gateway: self.gateway, incarnation: self.incarnation, sequence }
     }
@@ -139,7 +140,11 @@ impl Registry {
                 blockers: waits.flat_map(|wait| &wait.blockers).map(|blocker| blocker.transaction).collect(),
             }
         };
-        self.open.iter().filter(|(_, standing)| !matches!(standing.fate, Fate::Ended(_))).map(describe).collect()
+        self.open
+            .iter()
+            .filter(|(_, standing)| !matches!(standing.fate, Fate::Ended(_)))
+            .map(describe)
+            .collect()
     }
 
     /// Gives the snapshot, unless the writer has outlived its statement.

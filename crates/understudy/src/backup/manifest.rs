@@ -105,8 +105,8 @@ impl Manifest {
                 Ok(found) if found.len() != summary.bytes => {
                     return Err(damaged(&path, "has the wrong size"));
                 }
-                found => drop(found.at(&path)?),
-            }
+                found => found.at(&path)?,
+            };
         }
         Ok(manifest)
     }

@@ -6,7 +6,7 @@
 
 use std::fs::{self, File};
 use std::path::{Path, PathBuf};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures::future::try_join_all;
 use parking_lot::Mutex;
@@ -19,8 +19,9 @@ use super::manifest::{Manifest, SavedTable, Summary};
 use super::{At, BackupError, FileTask, Progress, Result, aside, database_error};
 use crate::admin;
 
-/// With the pause, about as long as a statement waits for a failover.
-const ATTEMPTS: usize = 20;
+/// A slice is given up when each copy has been tried twice, and for as long as a statement waits for a failover.
+const ATTEMPTS: usize = 4;
+const PATIENCE: Duration = Duration::from_secs(10);
 const PAUSE: Duration = Duration::from_millis(500);
 
 pub async fn run(database: &Database, to: &Path, progress: &Mutex<Progress>) -> Result<()> {
@@ -65,7 +66,7 @@ async fn save_slice(
     directory: &Path,
 ) -> Result<Option<(PathBuf, Summary)>> {
     let (host, council) = (database.host(), database.council());
-    let mut attempt = 0;
+    let (mut attempt, began) = (0, Instant::now());
     loop {
         let roles = *council.map().roles(slice);
         let worker = roles.standby.filter(|_| attempt % 2 == 1).unwrap_or(roles.acting).worker;
@@ -75,7 +76,9 @@ async fn save_slice(
         let task = FileTask { path: path.clone(), columns: Columns::of(table), direction };
         attempt += 1;
         match admin::work_on_file(host, worker, task).await {
-            Err(BackupError::Unavailable(_)) if attempt < ATTEMPTS => tokio::time::sleep(PAUSE).await,
+            Err(BackupError::Unavailable(_)) if attempt < ATTEMPTS || began.elapsed() < PATIENCE => {
+                tokio::time::sleep(PAUSE).await
+            }
             saved => return Ok(saved?.map(|summary| (path, summary))),
         }
         council.refresh_map().await.map_err(database_error)?;

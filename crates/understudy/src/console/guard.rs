@@ -19,7 +19,8 @@ use understudy_sql::Actor;
 use super::{Console, Shared, refusal};
 
 const OWN_HEADER: &str = "x-understudy-console";
-const POLICY: &str = "default-src 'self'; img-src data:; base-uri 'none'; form-action 'none'; frame-ancestors 'none'";
+const POLICY: &str =
+    "default-src 'self'; img-src data:; base-uri 'none'; form-action 'none'; frame-ancestors 'none'";
 
 pub async fn guard(State(console): Shared, mut request: Request, next: Next) -> Response {
     let headers = request.headers();

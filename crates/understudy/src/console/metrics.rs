@@ -12,19 +12,22 @@ use crate::survey::{State, WorkerFacts};
 
 pub fn render(sighting: &Sighting, reports: Vec<Report>) -> String {
     let mut registry = Registry::with_prefix("understudy");
-    let mut gauge = |name: &str, help: &str, label: &'static str, values: &mut dyn Iterator<Item = (String, u64)>| {
-        let family = Family::<[(&str, String); 1], Gauge>::default();
-        for (key, value) in values {
-            family.get_or_create(&[(label, key)]).set(value as i64);
-        }
-        registry.register(name, help, family);
-    };
+    let mut gauge =
+        |name: &str, help: &str, label: &'static str, values: &mut dyn Iterator<Item = (String, u64)>| {
+            let family = Family::<[(&str, String); 1], Gauge>::default();
+            for (key, value) in values {
+                family.get_or_create(&[(label, key)]).set(value as i64);
+            }
+            registry.register(name, help, family);
+        };
 
-    let mut serving = sighting.nodes.iter().map(|node| (node.name.clone(), (node.state == State::Serving).into()));
+    let mut serving =
+        sighting.nodes.iter().map(|node| (node.name.clone(), (node.state == State::Serving).into()));
     gauge("serving", "Whether the node is serving", "node", &mut serving);
     let covers = sighting.covers();
     let count = |wanted| covers.iter().filter(|cover| **cover == wanted).count() as u64;
-    let named = [("two_copies", Cover::TwoCopies), ("one_copy", Cover::OneCopy), ("refusing", Cover::Refusing)];
+    let named =
+        [("two_copies", Cover::TwoCopies), ("one_copy", Cover::OneCopy), ("refusing", Cover::Refusing)];
     let mut clusters = named.into_iter().map(|(name, cover)| (name.to_owned(), count(cover)));
     gauge("clusters", "Clusters, by the state of their worst slice", "cover", &mut clusters);
 
@@ -44,7 +47,12 @@ pub fn render(sighting: &Sighting, reports: Vec<Report>) -> String {
 
     let mut of_sessions = |name, help, counts: fn(&SessionReport) -> bool| {
         let count = |report: &Report| report.sessions.iter().filter(|session| counts(session)).count() as u64;
-        gauge(name, help, "node", &mut reports.iter().map(|report| (report.gateway.to_string(), count(report))));
+        gauge(
+            name,
+            help,
+            "node",
+            &mut reports.iter().map(|report| (report.gateway.to_string(), count(report))),
+        );
     };
     of_sessions("sessions", "Connected clients", |_| true);
     of_sessions("active_sessions", "Clients that await an answer", SessionReport::is_active);
@@ -74,7 +82,9 @@ impl EncodeMetric for Histograms {
     fn encode(&self, mut encoder: MetricEncoder) -> std::fmt::Result {
         self.0.iter().try_for_each(|(node, sum, buckets)| {
             let count = buckets.iter().map(|(_, count)| count).sum();
-            encoder.encode_family(&[("node", node.as_str())])?.encode_histogram::<NoLabelSet>(*sum, count, buckets, None)
+            encoder
+                .encode_family(&[("node", node.as_str())])?
+                .encode_histogram::<NoLabelSet>(*sum, count, buckets, None)
         })
     }
 

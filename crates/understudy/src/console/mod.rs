@@ -40,7 +40,8 @@ type Shared = State<Arc<Console>>;
 type Answer = std::result::Result<Json<Value>, (StatusCode, String)>;
 
 pub async fn serve(listener: TcpListener, console: Arc<Console>) -> Result<()> {
-    let file = |kind: &'static str, text: &'static str| get(move || async move { ([(CONTENT_TYPE, kind)], text) });
+    let file =
+        |kind: &'static str, text: &'static str| get(move || async move { ([(CONTENT_TYPE, kind)], text) });
     let routes = Router::new()
         .route("/", file("text/html; charset=utf-8", include_str!("page/index.html")))
         .route("/console.css", file("text/css; charset=utf-8", include_str!("page/console.css")))
@@ -116,11 +117,19 @@ async fn activity(State(console): Shared, Extension(user): Extension<Actor>) -> 
     }))
 }
 
-async fn plan(State(console): Shared, Extension(user): Extension<Actor>, Path(process_id): Path<i32>) -> Answer {
+async fn plan(
+    State(console): Shared,
+    Extension(user): Extension<Actor>,
+    Path(process_id): Path<i32>,
+) -> Answer {
     console.lookout.plan_of(process_id, user).await.map(|lines| Json(json!(lines))).map_err(refusal)
 }
 
-async fn cancel(State(console): Shared, Extension(from): Extension<Actor>, Path(process_id): Path<i32>) -> Answer {
+async fn cancel(
+    State(console): Shared,
+    Extension(from): Extension<Actor>,
+    Path(process_id): Path<i32>,
+) -> Answer {
     let found = console.lookout.signal(Signal { process_id, terminates: false, from }).await;
     found.map(|found| Json(json!(found))).map_err(refusal)
 }

@@ -77,10 +77,16 @@ impl Lookout {
     pub async fn reports(&self, viewer: &Actor) -> Vec<Report> {
         let ask = |&gateway| admin::ask(&self.host, gateway, Request::Report(viewer.clone()), ANSWER_LIMIT);
         let replies = join_all(self.gateways.iter().map(ask)).await.into_iter();
-        replies.filter_map(|reply| if let Some(Reply::Report(report)) = reply { Some(*report) } else { None }).collect()
+        replies
+            .filter_map(|reply| if let Some(Reply::Report(report)) = reply { Some(*report) } else { None })
+            .collect()
     }
 
-    pub async fn plan_of(&self, process_id: i32, viewer: Actor) -> std::result::Result<Vec<String>, SqlError> {
+    pub async fn plan_of(
+        &self,
+        process_id: i32,
+        viewer: Actor,
+    ) -> std::result::Result<Vec<String>, SqlError> {
         match self.ask_about(process_id, Request::Plan(process_id, viewer)).await? {
             Some(Reply::Plan(lines)) => lines,
             _ => Ok(Vec::new()),
@@ -95,7 +101,11 @@ impl Lookout {
     }
 
     /// Asks a session's gateway, if there is such a gateway.
-    async fn ask_about(&self, process_id: i32, request: Request) -> std::result::Result<Option<Reply>, SqlError> {
+    async fn ask_about(
+        &self,
+        process_id: i32,
+        request: Request,
+    ) -> std::result::Result<Option<Reply>, SqlError> {
         let gateway = gateway_of(process_id).map(NodeId::from).filter(|it| self.gateways.contains(it));
         let Some(gateway) = gateway else { return Ok(None) };
         let reply = admin::ask(&self.host, gateway, request, SILENCE_LIMIT).await;
@@ -124,7 +134,9 @@ impl Sighting {
 
     /// The council names a last copy for ever, and may not yet know of a death, so each worker must also answer.
     pub fn live_copies(&self, slice: SliceId) -> usize {
-        let is_live = |node: &Node| node.state != State::Down && node.worker.as_ref().is_some_and(|it| it.current_copies > 0);
+        let is_live = |node: &Node| {
+            node.state != State::Down && node.worker.as_ref().is_some_and(|it| it.current_copies > 0)
+        };
         self.map.roles(slice).copies().filter(|copy| is_live(self.worker(copy.worker))).count()
     }
 
@@ -134,7 +146,8 @@ impl Sighting {
         let mut covers = vec![Cover::TwoCopies; layout.clusters().len()];
         for slice in layout.slices() {
             let cover = &mut covers[layout.cluster_of(slice.primary).0 as usize];
-            *cover = [Cover::Refusing, Cover::OneCopy, Cover::TwoCopies][self.live_copies(slice.id)].min(*cover);
+            *cover =
+                [Cover::Refusing, Cover::OneCopy, Cover::TwoCopies][self.live_copies(slice.id)].min(*cover);
         }
         covers
     }

@@ -25,15 +25,25 @@ struct LockWait {
 }
 
 impl Source<'_> {
-    fn table<T: Send + 'static>(&self, name: &'static str, rows: fn(Vec<SessionReport>) -> Vec<T>) -> Table<T> {
+    fn table<T: Send + 'static>(
+        &self,
+        name: &'static str,
+        rows: fn(Vec<SessionReport>) -> Vec<T>,
+    ) -> Table<T> {
         let (lookout, viewer) = (self.0.clone(), self.1.clone());
         Table::awaited(name, move |_| {
             let (lookout, actor) = (lookout.clone(), viewer.actor());
-            async move { Ok(rows(lookout.reports(&actor?).await.into_iter().flat_map(|it| it.sessions).collect())) }
+            async move {
+                Ok(rows(lookout.reports(&actor?).await.into_iter().flat_map(|it| it.sessions).collect()))
+            }
         })
     }
 
-    fn sessions(&self, name: &'static str, rows: fn(Vec<SessionReport>) -> Vec<SessionReport>) -> Table<SessionReport> {
+    fn sessions(
+        &self,
+        name: &'static str,
+        rows: fn(Vec<SessionReport>) -> Vec<SessionReport>,
+    ) -> Table<SessionReport> {
         self.table(name, rows)
             .column("pid", Int4, |session| session.process_id)
             .column("gateway", Text, |session| session.gateway.to_string())
@@ -79,13 +89,15 @@ impl Source<'_> {
     }
 
     fn transactions(&self) -> Arc<dyn SystemTable> {
-        self.sessions("understudy.transactions", |all| all.into_iter().filter(|it| it.transaction_began.is_some()).collect())
-            .column("transaction_id", Text, |session| id_of(session).map(|id| id.to_string()))
-            .column("state", Text, |session| session.state.clone())
-            .column("seconds", Float8, |session| session.seconds_since(session.transaction_began))
-            .column("is_bulk", Bool, |session| session.transaction.as_ref().is_some_and(|it| it.is_heavy))
-            .column("query", Text, |session| session.text.clone())
-            .finish()
+        self.sessions("understudy.transactions", |all| {
+            all.into_iter().filter(|it| it.transaction_began.is_some()).collect()
+        })
+        .column("transaction_id", Text, |session| id_of(session).map(|id| id.to_string()))
+        .column("state", Text, |session| session.state.clone())
+        .column("seconds", Float8, |session| session.seconds_since(session.transaction_began))
+        .column("is_bulk", Bool, |session| session.transaction.as_ref().is_some_and(|it| it.is_heavy))
+        .column("query", Text, |session| session.text.clone())
+        .finish()
     }
 
     fn lock_waits(&self) -> Arc<dyn SystemTable> {
@@ -101,7 +113,8 @@ impl Source<'_> {
 }
 
 fn lock_waits(sessions: Vec<SessionReport>) -> Vec<LockWait> {
-    let holders: BTreeMap<_, _> = sessions.iter().filter_map(|session| Some((id_of(session)?, session))).collect();
+    let holders: BTreeMap<_, _> =
+        sessions.iter().filter_map(|session| Some((id_of(session)?, session))).collect();
     let waits = sessions.iter().flat_map(|waiter| {
         waiter.transaction.iter().flat_map(|transaction| &transaction.blockers).map(|blocker| LockWait {
             waiter: waiter.clone(),

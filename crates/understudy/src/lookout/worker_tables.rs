@@ -20,7 +20,11 @@ pub fn all(lookout: &Arc<Lookout>, viewer: &Viewer) -> Vec<Arc<dyn SystemTable>>
     vec![workers(lookout), slices(lookout), journals(lookout), catch_up(lookout), skew(lookout, viewer)]
 }
 
-fn sighted<T: Send + 'static>(lookout: &Arc<Lookout>, name: &'static str, rows: fn(&Sighting) -> Vec<T>) -> Table<T> {
+fn sighted<T: Send + 'static>(
+    lookout: &Arc<Lookout>,
+    name: &'static str,
+    rows: fn(&Sighting) -> Vec<T>,
+) -> Table<T> {
     let lookout = lookout.clone();
     Table::awaited(name, move |_| {
         let lookout = lookout.clone();
@@ -29,8 +33,11 @@ fn sighted<T: Send + 'static>(lookout: &Arc<Lookout>, name: &'static str, rows: 
 }
 
 fn of_workers(lookout: &Arc<Lookout>, name: &'static str) -> Table<Node> {
-    sighted(lookout, name, |sighting| sighting.workers().map(|(node, _)| node.clone()).collect())
-        .column("worker", Text, |node| node.name.clone())
+    sighted(lookout, name, |sighting| sighting.workers().map(|(node, _)| node.clone()).collect()).column(
+        "worker",
+        Text,
+        |node| node.name.clone(),
+    )
 }
 
 fn told(node: &Node) -> Option<&WorkerFacts> {
@@ -57,7 +64,9 @@ fn slices(lookout: &Arc<Lookout>) -> Arc<dyn SystemTable> {
     sighted(lookout, "understudy.slices", |sighting| {
         let (map, layout) = (&sighting.map, &sighting.map.layout);
         let slices = layout.slices().iter();
-        slices.map(|it| (*it, layout.cluster_of(it.primary), *map.roles(it.id), sighting.live_copies(it.id))).collect()
+        slices
+            .map(|it| (*it, layout.cluster_of(it.primary), *map.roles(it.id), sighting.live_copies(it.id)))
+            .collect()
     })
     .column("slice", Int4, |(slice, ..)| slice.id.0)
     .column("cluster", Int4, |(_, cluster, ..)| cluster.0)
@@ -113,7 +122,9 @@ fn skew(lookout: &Arc<Lookout>, viewer: &Viewer) -> Arc<dyn SystemTable> {
         async move {
             let workers = table_sizes(&lookout).await;
             let spread = |(schema, name, id)| {
-                let sizes = workers.iter().map(|(worker, sizes)| (*worker, sizes.get(&id).copied().unwrap_or_default()));
+                let sizes = workers
+                    .iter()
+                    .map(|(worker, sizes)| (*worker, sizes.get(&id).copied().unwrap_or_default()));
                 Spread { schema, name, sizes: sizes.collect() }
             };
             Ok(tables?.into_iter().map(spread).collect())
@@ -126,7 +137,9 @@ fn skew(lookout: &Arc<Lookout>, viewer: &Viewer) -> Arc<dyn SystemTable> {
     .column("stored_bytes", Int8, |table| table.sizes.iter().map(|(_, size)| size.bytes).sum::<u64>())
     .column("fewest_rows", Int8, |table| table.rows().min())
     .column("most_rows", Int8, |table| table.rows().max())
-    .column("fullest_worker", Text, |table| Some(table.sizes.iter().max_by_key(|(_, size)| size.rows)?.0.to_string()))
+    .column("fullest_worker", Text, |table| {
+        Some(table.sizes.iter().max_by_key(|(_, size)| size.rows)?.0.to_string())
+    })
     .column("skew", Float8, |table| {
         let most = table.rows().max().filter(|&most| most > 0)?;
         Some(most as f64 * table.sizes.len() as f64 / table.rows().sum::<u64>() as f64)
@@ -135,7 +148,14 @@ fn skew(lookout: &Arc<Lookout>, viewer: &Viewer) -> Arc<dyn SystemTable> {
 }
 
 async fn table_sizes(lookout: &Lookout) -> Vec<(WorkerId, BTreeMap<TableId, TableSize>)> {
-    let ask = async |worker: WorkerId| match admin::ask(&lookout.host, worker.into(), Request::TableSizes, ANSWER_LIMIT).await {
+    let ask = async |worker: WorkerId| match admin::ask(
+        &lookout.host,
+        worker.into(),
+        Request::TableSizes,
+        ANSWER_LIMIT,
+    )
+    .await
+    {
         Some(Reply::TableSizes(sizes)) => Some((worker, sizes)),
         _ => None,
     };

@@ -35,7 +35,8 @@ fn start_restocking(client: Client) -> JoinHandle<String> {
 
 /// The status and the body.
 fn fetch(url: &str, options: &[&str]) -> (String, String) {
-    let text = succeed(Command::new("curl").args(["-s", "--noproxy", "*", "-w", "%{http_code}", url]).args(options));
+    let text =
+        succeed(Command::new("curl").args(["-s", "--noproxy", "*", "-w", "%{http_code}", url]).args(options));
     let (body, status) = text.split_at(text.len() - 3);
     (status.to_owned(), body.to_owned())
 }
@@ -47,7 +48,8 @@ fn console_of(system: &System) -> String {
 #[tokio::test]
 async fn sessions_are_seen_and_stopped_across_gateways_by_those_who_may() {
     let system = System::start(&["--workers", "2", "--gateways", "2"]);
-    let far = |user: &str| system.status()["sql"][1].as_str().unwrap().replace("understudy@", &format!("{user}@"));
+    let far =
+        |user: &str| system.status()["sql"][1].as_str().unwrap().replace("understudy@", &format!("{user}@"));
     let (root, holder) = (system.connect().await, system.connect().await);
     rows(&root, STOCK).await;
     rows(&root, "CREATE USER ann; CREATE USER bob; GRANT ALL ON stock TO ann").await;
@@ -55,14 +57,18 @@ async fn sessions_are_seen_and_stopped_across_gateways_by_those_who_may() {
     let waiter = connect(&far("ann")).await;
     let (holding, waiting) = (pid_of(&holder).await, pid_of(&waiter).await);
 
-    rows(&holder, "BEGIN; UPDATE stock SET on_hand = 0 WHERE sku = 7; ALTER USER bob PASSWORD 'hunter2'").await;
+    rows(&holder, "BEGIN; UPDATE stock SET on_hand = 0 WHERE sku = 7; ALTER USER bob PASSWORD 'hunter2'")
+        .await;
     let restocking = start_restocking(waiter);
     let waits = "SELECT pid, blocking_pid, blocking_query FROM understudy.lock_waits";
     until(&root, waits, &[&format!("{waiting} {holding} ALTER ROLE bob ...")]).await;
-    let queries = format!("SELECT gateway, user_name, state, query FROM understudy.queries WHERE pid = {waiting}");
+    let queries =
+        format!("SELECT gateway, user_name, state, query FROM understudy.queries WHERE pid = {waiting}");
     assert_eq!(rows(&ann, &queries).await, [format!("gateway-1 ann waiting for a lock {RESTOCK}")]);
     assert_eq!(rows(&bob, &queries).await, ["gateway-1 ann waiting for a lock <insufficient privilege>"]);
-    let activity = format!("SELECT usename, state, xact_start <= query_start FROM pg_stat_activity WHERE pid = {holding}");
+    let activity = format!(
+        "SELECT usename, state, xact_start <= query_start FROM pg_stat_activity WHERE pid = {holding}"
+    );
     assert_eq!(rows(&bob, &activity).await, ["understudy idle in transaction t"]);
     let writers = "SELECT count(transaction_id) FROM understudy.transactions";
     assert_eq!(rows(&root, writers).await, ["2"]);
@@ -90,7 +96,8 @@ async fn a_long_bulk_statement_shows_its_progress() {
     let (root, loader) = (system.connect().await, system.connect().await);
     let endless = "CREATE TABLE endless AS SELECT n FROM generate_series(1, 100000000000) n";
     let loading = tokio::spawn(async move { refusal(&loader, endless).await.0 });
-    until(&root, "SELECT pg_cancel_backend(pid) FROM understudy.queries WHERE rows_written > 0", &["t"]).await;
+    until(&root, "SELECT pg_cancel_backend(pid) FROM understudy.queries WHERE rows_written > 0", &["t"])
+        .await;
     assert_eq!(loading.await.unwrap(), "57014");
 }
 
@@ -145,10 +152,13 @@ fn with_credentials_the_console_needs_tls_and_a_password() {
         assert_eq!(status(path, &["-u", &format!("understudy:{password}")]), "200");
         assert_eq!(status(path, &["-u", "ann:hunter2"]), "200");
     }
-    for stranger in ["understudy:guess", "ann:guess", "bob:", "staff:hunter2", &format!("nobody:{password}")] {
+    for stranger in ["understudy:guess", "ann:guess", "bob:", "staff:hunter2", &format!("nobody:{password}")]
+    {
         assert_eq!(status("/metrics", &["-u", stranger]), "401", "{stranger}");
     }
-    assert!(!Command::new("curl").args(["-sf", &console.replace("https", "http")]).status().unwrap().success());
+    assert!(
+        !Command::new("curl").args(["-sf", &console.replace("https", "http")]).status().unwrap().success()
+    );
 
     let log = std::fs::read_to_string(system.directory.path().join("logs/gateway-0.log")).unwrap();
     assert!(!log.contains("hunter2") && !log.contains(&password));
