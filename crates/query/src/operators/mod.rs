@@ -24,7 +24,10 @@ use datafusion::execution::{SendableRecordBatchStream, TaskContext};
 use datafusion::physical_expr::{EquivalenceProperties, LexOrdering, PhysicalExpr};
 use datafusion::physical_plan::execution_plan::{Boundedness, EmissionType};
 use datafusion::physical_plan::stream::RecordBatchStreamAdapter;
-use datafusion::physical_plan::{DisplayAs, DisplayFormatType, ExecutionPlan, Partitioning, PlanProperties};
+use datafusion::physical_plan::{
+    ChildrenPropertiesMode, DisplayAs, DisplayFormatType, ExecutionPlan, Partitioning, PlanProperties,
+    ReplaceChildrenOptions,
+};
 use futures::stream::BoxStream;
 
 pub(crate) use codec::Codec;
@@ -132,11 +135,17 @@ pub(crate) fn relabel(batch: RecordBatch, schema: &SchemaRef) -> Result<RecordBa
 
 /// `plan`'s top node over other inputs.
 pub(crate) fn with_inputs(plan: &Plan, inputs: Vec<Plan>) -> Result<Plan> {
-    use datafusion::physical_plan::{ChildrenPropertiesMode, ReplaceChildrenOptions};
     if plan.children().into_iter().zip(&inputs).all(|(old, new)| Arc::ptr_eq(old, new)) {
         return Ok(plan.clone());
     }
     plan.clone().replace_children(inputs, ReplaceChildrenOptions::new(ChildrenPropertiesMode::Recompute))
+}
+
+/// A fresh copy of `plan`'s top node, over inputs with the properties that its own have. Much the cheaper.
+fn with_like_inputs(plan: &Plan, inputs: Vec<Plan>) -> Result<Plan> {
+    plan.clone()
+        .replace_children(inputs, ReplaceChildrenOptions::new(ChildrenPropertiesMode::Keep))?
+        .reset_state()
 }
 
 /// Every node of one fragment, from the top down.

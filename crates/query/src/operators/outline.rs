@@ -12,13 +12,12 @@ use bytes::Bytes;
 use datafusion::arrow::datatypes::SchemaRef;
 use datafusion::common::{Result, internal_datafusion_err, internal_err};
 use datafusion::execution::TaskContext;
-use datafusion::physical_plan::{ChildrenPropertiesMode, ReplaceChildrenOptions};
 use quick_cache::Weighter;
 use quick_cache::sync::Cache;
 use understudy_host::codec;
 
 use super::codec::{Shipped, garbled};
-use super::{Batches, Codec, Operation, Plan, nodes_of};
+use super::{Batches, Codec, Operation, Plan, nodes_of, with_like_inputs};
 
 /// Counted in encoded bytes, of which decoded plans are about ten times the size.
 const KEPT_BYTES: u64 = 1 << 20;
@@ -54,10 +53,7 @@ fn fill(outline: &Plan, operations: &mut impl Iterator<Item = Shipped>) -> Resul
         outline.children().into_iter().map(|input| fill(input, operations)).collect::<Result<_>>()?;
     match operation {
         Some(operation) => Ok(operation.in_place_of(outline, inputs)),
-        None => {
-            let same_properties = ReplaceChildrenOptions::new(ChildrenPropertiesMode::Keep);
-            outline.clone().replace_children(inputs, same_properties)?.reset_state()
-        }
+        None => with_like_inputs(outline, inputs),
     }
 }
 

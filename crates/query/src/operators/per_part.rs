@@ -13,6 +13,7 @@ use datafusion::common::{Result, internal_datafusion_err};
 use datafusion::execution::TaskContext;
 use datafusion::physical_plan::execution_plan::reset_plan_states;
 use futures::{StreamExt, TryFutureExt, TryStreamExt};
+use parking_lot::Mutex;
 use quick_cache::Weighter;
 use quick_cache::sync::Cache;
 use serde::{Deserialize, Serialize};
@@ -20,7 +21,7 @@ use understudy_placement::SliceId;
 use understudy_storage::PartIdentity;
 
 use super::scan::{ChosenParts, Parts};
-use super::{Batches, Operation, Plan, Scan, nodes_of, relabel};
+use super::{Batches, Operation, Plan, Scan, nodes_of, relabel, with_like_inputs};
 use crate::node::provided;
 use crate::serving::Running;
 use crate::transport::compact;
@@ -30,11 +31,11 @@ const LEAST_ROWS: usize = 2048;
 const MOST_ENTRY_BYTES: usize = 1 << 20;
 const PLANS_REMEMBERED: usize = 4096;
 
-/// Its input is a partial aggregate over one scan, with nothing between them that is volatile or looks at more
-/// than one row. A group may come out once for each part.
+/// Its input merges the states of a partial aggregate over one scan, with nothing between those two that is volatile or
+/// looks at more than one row. The merging is run only if there are several parts' states to merge.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct PerPart {
-    /// A hash of the encoded input.
+    /// A hash of the encoded partial aggregate.
     pub fingerprint: u128,
 }
 
@@ -76,12 +77,13 @@ impl Operation for PerPart {
         schema: SchemaRef,
         context: Arc<TaskContext>,
     ) -> Result<Batches> {
-        let (running, input, fingerprint) =
+        let (running, merging, fingerprint) =
             (provided::<Running>(&context)?, inputs[0].clone(), self.fingerprint);
+        let input = merging.children()[0].clone();
         let cache = running.cache.clone();
         if cache.seen.get(&fingerprint).is_none() {
             cache.seen.insert(fingerprint, ());
-            return Ok(input.execute(0, context)?.boxed());
+            return Ok(input.execute(0, context)?.map(move |batch| relabel(batch?, &schema)).boxed());
         }
         let batches = async move {
             let scan =
@@ -101,11 +103,15 @@ impl Operation for PerPart {
                 }
                 rest.push((slice, uncached));
             }
+            let (partial, merging_context) = (input.clone(), context.clone());
             let aggregate = move |parts: Parts| -> Result<Batches> {
                 let config = context.session_config().clone().with_extension(Arc::new(ChosenParts(parts)));
                 Ok(reset_plan_states(input.clone())?.execute(0, running.line.node.context(config))?.boxed())
             };
             let rest = aggregate(rest)?;
+            if found.is_empty() && missing.is_empty() {
+                return Ok(rest);
+            }
             let computed = futures::stream::iter(missing).then(move |(key, part)| {
                 let (computing, cache) = (aggregate(vec![(key.1, vec![part])]), cache.clone());
                 async move {
@@ -118,14 +124,40 @@ impl Operation for PerPart {
                 }
             });
             let all = futures::stream::iter(found).map(Ok).chain(rest).chain(computed.try_flatten());
-            Result::<_>::Ok(all.map(move |batch| relabel(batch?, &schema)))
+            let states = States(Mutex::new(Some(all.boxed()))).in_place_of(&partial, Vec::new());
+            Result::<Batches>::Ok(
+                with_like_inputs(&merging, vec![states])?.execute(0, merging_context)?.boxed(),
+            )
         };
-        Ok(batches.try_flatten_stream().boxed())
+        Ok(batches.try_flatten_stream().map(move |batch| relabel(batch?, &schema)).boxed())
     }
 }
 
 impl fmt::Display for PerPart {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         formatter.write_str("Cached for each segment")
+    }
+}
+
+/// Stands in for the partial aggregate, and gives the states of all the parts. It runs once.
+struct States(Mutex<Option<Batches>>);
+
+impl Operation for States {
+    const NAME: &str = "States";
+
+    fn run(self: Arc<Self>, _: &[Plan], _: SchemaRef, _: Arc<TaskContext>) -> Result<Batches> {
+        self.0.lock().take().ok_or_else(|| internal_datafusion_err!("the parts' states were read twice"))
+    }
+}
+
+impl fmt::Display for States {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(Self::NAME)
+    }
+}
+
+impl fmt::Debug for States {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        fmt::Display::fmt(self, formatter)
     }
 }

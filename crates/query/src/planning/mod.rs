@@ -35,7 +35,7 @@ pub(crate) use sizes::{ColumnSample, Sample, Sizes};
 pub(crate) use subqueries::{first_subquery, push_down_conditions, replace_subquery};
 pub use table::{StoredTable, reads};
 
-use crate::operators::{Concat, Operation, Plan, with_inputs};
+use crate::operators::{Concat, Operation, PerPart, Plan, with_inputs};
 
 /// The passes that do not depend on where the rows are.
 pub(crate) fn arrange(plan: Plan, estimator: &Estimator) -> Result<Plan> {
@@ -52,6 +52,7 @@ pub(crate) fn merge_again(fragment: &Plan, outputs: Plan) -> Result<Plan> {
         Some(reducing) if *reducing.mode() == AggregateMode::PartialReduce => {
             with_inputs(fragment, vec![outputs])
         }
+        _ if PerPart::of(fragment).is_some() => merge_again(fragment.children()[0], outputs),
         _ if fragment.is::<SortExec>() || fragment.is::<LocalLimitExec>() => {
             with_inputs(fragment, vec![outputs])
         }

@@ -31,6 +31,9 @@ async fn add_store(system: &System, store: i32) {
 #[tokio::test]
 async fn a_commit_is_seen_at_once_however_the_premise_is_checked() {
     let system = shop().await;
+    let sums = "SELECT region, count(*) FROM line JOIN store USING (store) GROUP BY region";
+    let summing = system.engine.tuned(Tuning::default());
+    warm(&system, &summing, sums).await;
     let rows = "SELECT receipt, number, region FROM line JOIN store USING (store)";
     let staged = Tuning { always_staged: true, ..Tuning::default() };
     let mut askers = Vec::new();
@@ -43,6 +46,7 @@ async fn a_commit_is_seen_at_once_however_the_premise_is_checked() {
         askers.push((counting, listing));
     }
     add_store(&system, 21).await;
+    assert_eq!(system.ask(&summing, sums).await.unwrap().len(), 5);
     for (counting, listing) in &askers {
         assert_eq!(system.ask(counting, LABELLED).await.unwrap(), ["8800|5"]);
         assert_eq!(system.ask(listing, rows).await.unwrap().len(), 8800);

@@ -54,7 +54,7 @@ impl Distributor<'_> {
             scanned_row_by_row(placed.plan.children()[0]).is_some() && nodes_of(&placed.plan).all(is_steady);
         if is_simple_partial(partial) && is_cacheable && groups() <= MOST_CACHED_GROUPS {
             let fingerprint = Codec::fingerprint(&placed.plan)?;
-            placed.plan = reduce(partial, PerPart { fingerprint }.plan(node.schema(), vec![placed.plan]))?;
+            placed.plan = PerPart { fingerprint }.plan(node.schema(), vec![reduce(partial, placed.plan)?]);
         }
         Ok(placed)
     }

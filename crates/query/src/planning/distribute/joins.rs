@@ -2,13 +2,15 @@
 //!
 //! Sides that are placed by keys which the join equates have met already. Otherwise one side is copied to all of
 //! the other's tasks, or rows are shuffled by key; and a side that lies by a key stays, while the other is shuffled
-//! to it. Only what allows none of these, such as a full join without keys, is done at the gateway.
+//! to it. At the gateway are done what allows none of these, such as a full join without keys, and the labelling
+//! of a few groups from a table that it keeps.
 
 use datafusion::common::{JoinType, NullEquality, Result};
+use datafusion::physical_plan::aggregates::AggregateExec;
 use datafusion::physical_plan::joins::HashJoinExec;
 
 use super::placement::{Key, KeyPart, Place, Placed, is_hashable};
-use super::{Distributor, narrowing, rebuild};
+use super::{Distributor, rebuild};
 use crate::Tuning;
 use crate::operators::{Dealing, Plan};
 use crate::planning::estimate::Estimate;
@@ -32,12 +34,41 @@ impl Distributor<'_> {
         if have_met(&join, &sides) {
             return join_on_workers(node, &join, sides);
         }
+        if let Some(labels) = self.labels_at_gateway(&join, &sides, &estimates)
+            && let Some((kept, _)) = self.relay(&sides[labels], false).await?
+        {
+            let mut inputs = vec![self.gather(sides[1 - labels].clone(), None).plan];
+            inputs.insert(labels, kept.plan);
+            return Ok(Placed::at_gateway(rebuild(node, inputs)?));
+        }
         for strategy in self.strategies(&join, &sides, &estimates) {
             if let Some(moved) = self.apply(strategy, node, &join, sides.clone(), &estimates).await? {
                 return join_on_workers(node, &join, moved);
             }
         }
         Ok(Placed::at_gateway(rebuild(node, sides.map(|side| self.gather(side, None).plan).into())?))
+    }
+
+    /// The side that the gateway can keep, if the other has been aggregated down to less than copies of it would be.
+    /// Other rows stay on their workers, since a wrong estimate of them could flood the gateway.
+    fn labels_at_gateway(
+        &self,
+        join: &Join,
+        sides: &[Placed; 2],
+        estimates: &[Estimate; 2],
+    ) -> Option<usize> {
+        let bytes = |side: usize| estimates[side].bytes(&join.sides[side].schema());
+        (0..2).find(|&labels| {
+            let groups = 1 - labels;
+            let copies = bytes(labels) * self.estimator.workers as f64;
+            join.kind == JoinType::Inner
+                && join.sides[groups].is::<AggregateExec>()
+                && bytes(labels) <= self.relay_bytes()
+                && bytes(groups) <= self.relay_bytes().min(2.0 * copies)
+                && estimates[groups].combinations(join.keys(groups)) * self.estimator.workers as f64
+                    <= self.attempt.tuning().gather_rows
+                && self.keepable(&sides[labels]).is_some()
+        })
     }
 
     /// The ways to join on workers, the cheapest first.
@@ -101,9 +132,8 @@ impl Distributor<'_> {
                 let nulls_differ =
                     hash_join.is_some_and(|join| join.null_equality() == NullEquality::NullEqualsNothing);
                 if nulls_differ && join.drops_unmatched(1 - side) && self.attempt.executes() {
-                    let layout = self.attempt.layout();
                     sides[1 - side].plan =
-                        narrowing::to_matches(&sides[1 - side].plan, join, side, &rows, layout)?;
+                        self.narrow_to_matches(&sides[1 - side].plan, join, side, &rows)?;
                 }
                 if self.attempt.executes() {
                     self.estimator.observe(join.sides[side], relayed.rows);

@@ -9,9 +9,9 @@ use datafusion::physical_plan::aggregates::AggregateExec;
 use datafusion::physical_plan::coop::CooperativeExec;
 use datafusion::physical_plan::filter::FilterExec;
 use datafusion::physical_plan::projection::ProjectionExec;
-use understudy_placement::Layout;
 use understudy_rows::{ColumnType, Condition, Test, Value, value_at};
 
+use super::Distributor;
 use crate::operators::{Exchange, Operation, Plan, Scan, with_inputs};
 use crate::planning::conditions::narrow;
 use crate::planning::lineage::{Join, origin};
@@ -20,49 +20,63 @@ use crate::planning::lineage::{Join, origin};
 const MOST_LISTED: usize = 32;
 const MOST_SEARCHED: usize = 1024;
 
-/// `plan` without some of the rows that match none of `rows`, which are the join's side `known`.
-pub(super) fn to_matches(
-    plan: &Plan,
-    join: &Join,
-    known: usize,
-    rows: &RecordBatch,
-    layout: &Layout,
-) -> Result<Plan> {
-    let mut plan = plan.clone();
-    for (key, column) in join.keys(known).zip(join.key_columns(1 - known)) {
-        let Some(column) = column else { continue };
-        plan = restrict(&plan, column, &key.evaluate(rows)?.into_array(rows.num_rows())?, layout)?;
-    }
-    Ok(plan)
-}
+/// Testing every row, and copying those that pass, costs more than a wider range would save the join.
+const MOST_PASSING_A_RANGE: f64 = 0.5;
 
-/// Follows a column down to its scan, through nodes for which dropping a row below drops only rows with that value above.
-fn restrict(plan: &Plan, column: usize, keys: &ArrayRef, layout: &Layout) -> Result<Plan> {
-    if let Some(scan) = Scan::of(plan) {
+impl Distributor<'_> {
+    /// `plan` without some of the rows that match none of `rows`, which are the join's side `known`.
+    pub(super) fn narrow_to_matches(
+        &self,
+        plan: &Plan,
+        join: &Join,
+        known: usize,
+        rows: &RecordBatch,
+    ) -> Result<Plan> {
+        let mut plan = plan.clone();
+        for (key, column) in join.keys(known).zip(join.key_columns(1 - known)) {
+            let Some(column) = column else { continue };
+            plan = self.restrict(&plan, column, &key.evaluate(rows)?.into_array(rows.num_rows())?)?;
+        }
+        Ok(plan)
+    }
+
+    /// Follows a column down to its scan, through nodes for which dropping a row below drops only rows with that
+    /// value above.
+    fn restrict(&self, plan: &Plan, column: usize, keys: &ArrayRef) -> Result<Plan> {
+        if let Some(scan) = Scan::of(plan) {
+            return Ok(self.restrict_scan(plan, scan, column, keys).unwrap_or_else(|| plan.clone()));
+        }
+        if let Some(exchange) = Exchange::of(plan) {
+            let mut exchange = exchange.clone();
+            exchange.fragment.plan = self.restrict(&exchange.fragment.plan, column, keys)?;
+            return Ok(exchange.plan(plan.schema(), Vec::new()));
+        }
+        // This stops at a cached aggregate, whose fingerprint stands for its scan as it is.
+        let passes = plan.is::<ProjectionExec>()
+            || plan.is::<FilterExec>()
+            || plan.is::<CooperativeExec>()
+            || plan.is::<AggregateExec>()
+            || Join::of(plan).is_some_and(|join| join.kind == JoinType::Inner);
+        let Some((input, column)) = origin(plan, column).filter(|_| passes) else { return Ok(plan.clone()) };
+        let mut inputs: Vec<_> = plan.children().into_iter().cloned().collect();
+        inputs[input] = self.restrict(&inputs[input], column, keys)?;
+        with_inputs(plan, inputs)
+    }
+
+    fn restrict_scan(&self, plan: &Plan, scan: &Scan, column: usize, keys: &ArrayRef) -> Option<Plan> {
+        let condition = condition_for(scan, column, keys)?;
+        let is_list = matches!(condition.test, Test::OneOf(_));
+        let mut scan = scan.clone();
+        narrow(&mut scan.filter, condition);
         // A fragment that visits no slice would have no task to run the rest of it.
-        let narrowed = narrowed(scan, column, keys);
-        let narrowed =
-            narrowed.filter(|scan| !layout.slices_for_filter(&scan.table, &scan.filter).is_empty());
-        return Ok(narrowed.map_or_else(|| plan.clone(), |scan| scan.plan(plan.schema(), Vec::new())));
+        let visits_any = !self.attempt.layout().slices_for_filter(&scan.table, &scan.filter).is_empty();
+        let narrowed = scan.plan(plan.schema(), Vec::new());
+        let passing = self.estimator.of(&narrowed).rows / self.estimator.of(plan).rows;
+        (visits_any && (is_list || passing <= MOST_PASSING_A_RANGE)).then_some(narrowed)
     }
-    if let Some(exchange) = Exchange::of(plan) {
-        let mut exchange = exchange.clone();
-        exchange.fragment.plan = restrict(&exchange.fragment.plan, column, keys, layout)?;
-        return Ok(exchange.plan(plan.schema(), Vec::new()));
-    }
-    // This stops at a cached aggregate, whose fingerprint stands for its scan as it is.
-    let passes = plan.is::<ProjectionExec>()
-        || plan.is::<FilterExec>()
-        || plan.is::<CooperativeExec>()
-        || plan.is::<AggregateExec>()
-        || Join::of(plan).is_some_and(|join| join.kind == JoinType::Inner);
-    let Some((input, column)) = origin(plan, column).filter(|_| passes) else { return Ok(plan.clone()) };
-    let mut inputs: Vec<_> = plan.children().into_iter().cloned().collect();
-    inputs[input] = restrict(&inputs[input], column, keys, layout)?;
-    with_inputs(plan, inputs)
 }
 
-fn narrowed(scan: &Scan, column: usize, keys: &ArrayRef) -> Option<Scan> {
+fn condition_for(scan: &Scan, column: usize, keys: &ArrayRef) -> Option<Condition> {
     let position = scan.projection[column];
     let stored = &scan.table.columns[position];
     let same_type = keys.data_type() == &stored.column_type.arrow();
@@ -87,7 +101,5 @@ fn narrowed(scan: &Scan, column: usize, keys: &ArrayRef) -> Option<Scan> {
         }
         _ => Test::OneOf(values),
     };
-    let mut scan = scan.clone();
-    narrow(&mut scan.filter, Condition { column: stored.id, test });
-    Some(scan)
+    Some(Condition { column: stored.id, test })
 }
