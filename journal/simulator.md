@@ -66,3 +66,21 @@ deposed leader that issues timestamps, which made eleven. These six were not, so
 - closing an epoch when a witness testifies;
 - voiding a receipt when the epoch changed during its sync;
 - refusing late requests of a finished transaction.
+
+## Totals
+
+| code | seeds | failed |
+| --- | --- | --- |
+| the first version | 3,000 | 20 |
+| after 4, 6 and 10 | 2,500 | 5 |
+| after 7, 8 and half of 9 | 3,000 | 0 |
+| with late tasks and random statements | 2,500 | 4 |
+| after 9 and 11 | 8,000 | 1 |
+| after 1 and 2, with more races | 12,000 | 1 |
+| after 5 | 15,000 | 2 |
+| after 3 | 10,000 | 1 |
+| after 12 and 13 | 12,000 | 1 |
+
+The first six rows start at seed 0, and the last three at 20,000, 40,000 and 60,000. The last covered 73 simulated hours, 204,239
+faults and 1,841,166 transactions. **The run of 100,000 seeds on one version has yet to be made**, and at the rate of the rows
+before the last it should be expected to find more.
