@@ -84,3 +84,7 @@ deposed leader that issues timestamps, which made eleven. These six were not, so
 The first six rows start at seed 0, and the last three at 20,000, 40,000 and 60,000. The last covered 73 simulated hours, 204,239
 faults and 1,841,166 transactions. **The run of 100,000 seeds on one version has yet to be made**, and at the rate of the rows
 before the last it should be expected to find more.
+
+**Open: seed 66265**, the one failure in the last row. A worker that was cut off from its peers evicted one of them without
+the 600 ms hearing, and then died, so a slice had no current copy while it was down. The likely cause is that its accusation
+from a partition that had just healed was still open, and so counted as kept up.
