@@ -12,7 +12,7 @@ use futures::stream::BoxStream;
 use futures::{FutureExt, Stream, StreamExt};
 use parking_lot::Mutex;
 use understudy_council::Client;
-use understudy_dialect::SqlError;
+use understudy_dialect::{SqlError, SqlState};
 use understudy_host::{Host, Service};
 use understudy_rows::TableId;
 use understudy_transaction::{BulkGrant, ReadView, Transaction, TransactionError};
@@ -164,9 +164,10 @@ impl Engine {
         view: ReadView,
     ) -> Result<u64, WriteError> {
         let (mut query, mut setbacks) = (self.query(plan, view), Setbacks::default());
+        let mut spills_joins = false;
         loop {
             let (restarts, serving) = Restarts::serve(transaction, &grant);
-            let sink = Sink { grant: grant.clone(), outputs: outputs.clone(), restarts: Some(restarts) };
+            let sink = Sink { grant: grant.clone(), outputs: outputs.clone(), spills_joins, restarts: Some(restarts) };
             let writing = self.0.node.lanes.run(Lane::Quick, query.clone().write(sink, setbacks.clone()));
             let outcome = tokio::select! {
                 outcome = writing => outcome,
@@ -176,6 +177,9 @@ impl Engine {
                 Ok(written) => {
                     self.forget_size(grant.table.id);
                     return Ok(written);
+                }
+                Err(Failure::Sql(error)) if error.state == SqlState::OUT_OF_MEMORY && !spills_joins => {
+                    spills_joins = true;
                 }
                 Err(failure) => query.recover(&mut setbacks, failure).await?,
             }

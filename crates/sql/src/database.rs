@@ -32,6 +32,8 @@ pub struct Settings {
     pub memory_bytes: usize,
     /// Where those parts spill.
     pub spill_directory: PathBuf,
+    /// The memory of the workers together, which bounds how much a `COPY` sends them at once.
+    pub all_workers_bytes: u64,
 }
 
 /// What a client says when it connects.
@@ -58,6 +60,7 @@ struct Shared {
     coordinator: Coordinator,
     engine: Engine,
     plans: PlanCache,
+    all_workers_bytes: u64,
     planners: Arc<Semaphore>,
     /// How the names of this process's temporary schemas begin.
     temporary_prefix: String,
@@ -74,7 +77,7 @@ impl Database {
     pub async fn start(host: &Host, council: Client, settings: Settings) -> Result<Database> {
         let incarnation: Incarnation = council.register().await.map_err(failed)?;
         let threads = std::thread::available_parallelism().map_or(2, usize::from);
-        let Settings { memory_bytes, spill_directory } = settings;
+        let Settings { memory_bytes, spill_directory, all_workers_bytes } = settings;
         let of_gateway = format!("{TEMPORARY_PREFIX}{}_", host.node).replace('-', "_");
         let of_process = format!("{of_gateway}{incarnation}_");
         let database = Database(Arc::new(Shared {
@@ -85,6 +88,7 @@ impl Database {
                 understudy_query::Settings { memory_bytes, spill_directory, threads },
             ),
             plans: PlanCache::new(),
+            all_workers_bytes,
             planners: Arc::new(Semaphore::new(threads.div_ceil(2))),
             temporary_prefix: of_process.clone(),
             connections: AtomicU64::default(),
@@ -197,6 +201,10 @@ impl Database {
         let permit = self.0.planners.clone().acquire_owned().await.map_err(SqlError::internal)?;
         let planned = tokio::task::spawn_blocking(move || (work(), permit).0);
         planned.await.map_err(|panic| SqlError::internal(format!("planning failed: {panic}")))?
+    }
+
+    pub(crate) fn all_workers_bytes(&self) -> u64 {
+        self.0.all_workers_bytes
     }
 
     pub(crate) async fn optimize(&self, plan: LogicalPlan) -> Result<Query> {

@@ -75,7 +75,7 @@ async fn start_worker(system: &System, seat: &Seat<'_>, host: &Host) -> Result<(
         .flat_map(|(number, machine)| std::iter::repeat_n(number, machine.workers as usize))
         .collect();
     // The last tenth is for recent rows, locks and buffers.
-    settings.storage.cache_bytes = memory_bytes / 2;
+    settings.storage.fit_to(memory_bytes);
     let queries = understudy_query::Settings {
         memory_bytes: (memory_bytes * 2 / 5) as usize,
         spill_directory: system.directory_of(seat).join("spill"),
@@ -102,7 +102,9 @@ async fn start_gateway(system: &System, seat: &Seat<'_>, host: &Host) -> Result<
         Arc::new(Console { lookout: lookout.clone(), access: access.clone(), database: OnceLock::new() });
     tokio::spawn(console::serve(listen(console_address).await?, console.clone()));
 
+    let workers: u64 = system.topology.machines.iter().map(|machine| u64::from(machine.workers)).sum();
     let settings = understudy_sql::Settings {
+        all_workers_bytes: workers * system.topology.settings.worker_memory_bytes(system.machine.workers.max(1)),
         memory_bytes: (machine_memory_bytes() / 8 / u64::from(system.machine.gateways)) as usize,
         spill_directory: system.directory_of(seat).join("spill"),
     };

@@ -75,6 +75,11 @@ impl Settings {
         Ok(())
     }
 
+    /// Whether the operator has given workers so little that keeping to it matters more than speed.
+    pub fn has_little_memory(&self) -> bool {
+        self.worker_memory.is_some_and(|size| size.0.as_u64() < bytesize::GIB)
+    }
+
     pub fn undo_budget_bytes(&self) -> u64 {
         self.undo_budget.map_or(DEFAULT_UNDO_BUDGET, |size| size.0).as_u64()
     }

@@ -157,6 +157,10 @@ impl System {
         let mut command = self.command("node", &node.to_string())?;
         // In a group of its own, so that a terminal's Ctrl-C reaches only the supervisor.
         command.arg(node.to_string()).process_group(0);
+        if matches!(node, NodeId::Worker(_)) && self.topology.settings.has_little_memory() {
+            // The allocator would otherwise keep several times that much for reuse. It reads this as it starts.
+            command.env("MIMALLOC_PURGE_DELAY", "0").env("MIMALLOC_ALLOW_THP", "0");
+        }
         Ok(command)
     }
 

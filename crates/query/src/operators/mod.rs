@@ -11,6 +11,7 @@ mod outline;
 mod per_part;
 mod scan;
 mod sink;
+mod spilled_join;
 mod stage_head;
 
 use std::fmt;

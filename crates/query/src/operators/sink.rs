@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 use understudy_rows::TableShape;
 use understudy_transaction::{BulkAction, BulkGrant, BulkWriter};
 
+use super::spilled_join::with_spilled_joins;
 use super::{Batches, Operation, Plan};
 use crate::failure::Failure;
 use crate::node::{Node, provided};
@@ -47,6 +48,8 @@ impl Output {
 pub(crate) struct Sink {
     pub grant: BulkGrant,
     pub outputs: Vec<Output>,
+    /// Set once an attempt has run out of memory.
+    pub spills_joins: bool,
     /// At the gateway, and only if each task writes to no slices but those that it reads.
     #[serde(skip)]
     pub restarts: Option<Restarts>,
@@ -68,7 +71,8 @@ impl Operation for Sink {
         context: Arc<TaskContext>,
     ) -> Result<Batches> {
         let node = provided::<Node>(&context)?;
-        let mut batches = inputs[0].execute(0, context.clone())?;
+        let input = if self.spills_joins { with_spilled_joins(inputs[0].clone())? } else { inputs[0].clone() };
+        let mut batches = input.execute(0, context.clone())?;
         let written = async move {
             // With less memory the rows go in smaller batches, which is slower but as right.
             let reservation = MemoryConsumer::new(Self::NAME).register(context.memory_pool());

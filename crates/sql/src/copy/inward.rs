@@ -82,8 +82,10 @@ impl CopyIn {
         scope.notes.lock().dependencies.declare_private(work.transaction);
         let grant = work.transaction.bulk_grant(&table.shape).await.map_err(failed)?;
         let database = work.database.clone();
+        // A worker holds each batch several times over while it decodes, sorts and encodes it.
+        let held_back = WRITER_BYTES.min((database.all_workers_bytes() / 16) as usize);
         let writer =
-            BulkWriter::new(database.host().clone(), database.council().clone(), grant, WRITER_BYTES);
+            BulkWriter::new(database.host().clone(), database.council().clone(), grant, held_back);
         let (blocks, decoded) = mpsc::channel(BLOCKS_IN_FLIGHT);
         let writer = AbortOnDropHandle::new(tokio::spawn(write(decoder.clone(), decoded, writer)));
         Ok(CopyIn {

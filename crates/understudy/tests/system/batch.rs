@@ -179,3 +179,19 @@ async fn a_batch_whose_client_goes_away_leaves_nothing() {
     eventually("nothing is left to undo", || system.undo_bytes() == 0);
     assert_eq!(other.execute("UPDATE t SET v = 2 WHERE v = 0", &[]).await.unwrap(), ROWS);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_batch_joins_tables_that_are_larger_than_memory() {
+    const MANY: u64 = 30 * ROWS;
+    let system = System::start(&["--workers", "2", "--set", "worker_memory=64MiB"]);
+    let client = system.connect().await;
+    rows(&client, "CREATE TABLE t (k bigint PRIMARY KEY, v int, note text)").await;
+    rows(&client, &format!("INSERT INTO t SELECT n, 0, md5(n::text) FROM generate_series(1, {MANY}) AS n")).await;
+    rows(&client, "CREATE TABLE staged DISTRIBUTED BY (k) AS SELECT k + 10 AS k, note FROM t").await;
+    let update = "UPDATE t SET v = v + 1, note = staged.note FROM staged WHERE staged.k = t.k";
+    assert_eq!(client.execute(update, &[]).await.unwrap(), MANY - 10);
+    let upsert = "INSERT INTO t SELECT k, 5, note FROM staged ON CONFLICT (k) DO UPDATE SET v = t.v + 1";
+    assert_eq!(client.execute(upsert, &[]).await.unwrap(), MANY);
+    let counts = rows(&client, "SELECT v, count(*) FROM t GROUP BY v ORDER BY v").await;
+    assert_eq!(counts, ["0 10".to_owned(), format!("2 {}", MANY - 10), "5 10".to_owned()]);
+}

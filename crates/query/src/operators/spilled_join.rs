@@ -1,0 +1,132 @@
+//! A hash join done in pieces, for a writing query whose hash tables have not fitted in memory.
+//!
+//! Both sides are dealt to files by the hash of their keys, so rows that match are in files of one number. The files
+//! are then joined a few at a time. The sink puts this into its own plan on the worker, so no planner knows of it.
+
+use std::fmt;
+use std::sync::Arc;
+
+use datafusion::arrow::datatypes::SchemaRef;
+use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
+use datafusion::common::{DataFusionError, Result};
+use datafusion::execution::{SpillFile, TaskContext};
+use datafusion::physical_plan::joins::HashJoinExec;
+use datafusion::physical_plan::metrics::{ExecutionPlanMetricsSet, SpillMetrics, Time};
+use datafusion::physical_plan::repartition::BatchPartitioner;
+use datafusion::physical_plan::{ExecutionPlanProperties, SpillManager};
+use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
+
+use super::{Batches, Expression, Operation, Plan, with_inputs};
+use crate::node::{Node, provided};
+
+/// A side's files are all open at once, in each of a worker's tasks.
+const FILES: usize = 64;
+
+/// A piece's left side is kept to this fraction of the memory for queries, as far as single files allow. Its hash
+/// table may be several times as large, and other tasks have theirs.
+const PIECE_SHARE: usize = 32;
+
+pub(super) fn with_spilled_joins(plan: Plan) -> Result<Plan> {
+    let replace = |node: Plan| {
+        // `NOT IN` must see all of a side at once, and a node above may rely on the order that a join passes on.
+        let has_pieces = node.downcast_ref::<HashJoinExec>().is_some_and(|join| !join.null_aware);
+        if !has_pieces || node.output_ordering().is_some() || node.fetch().is_some() {
+            return Ok(Transformed::no(node));
+        }
+        let (schema, sides) = (node.schema(), node.children().into_iter().cloned().collect());
+        Ok(Transformed::yes(SpilledJoin(node).plan(schema, sides)))
+    };
+    plan.transform_up(replace).data()
+}
+
+/// Holds the hash join that is run on each piece.
+#[derive(Debug)]
+struct SpilledJoin(Plan);
+
+/// The rows of some files.
+struct Spilled {
+    files: Vec<Arc<dyn SpillFile>>,
+    bytes: usize,
+}
+
+impl Operation for SpilledJoin {
+    const NAME: &str = "SpilledJoin";
+
+    fn run(self: Arc<Self>, inputs: &[Plan], _: SchemaRef, context: Arc<TaskContext>) -> Result<Batches> {
+        let most_bytes = provided::<Node>(&context)?.settings.memory_bytes / PIECE_SHARE;
+        let (left, right) = (inputs[0].clone(), inputs[1].clone());
+        let joined = async move {
+            let join = self.0.downcast_ref::<HashJoinExec>().expect("only a hash join is spilled");
+            let (left_keys, right_keys) = join.on().iter().cloned().unzip();
+            let dealt = deal(&left, left_keys, &context).await?.into_iter().zip(deal(&right, right_keys, &context).await?);
+            let join_piece = move |(ours, theirs): (Spilled, Spilled)| {
+                let sides = vec![ours.plan(left.schema(), Vec::new()), theirs.plan(right.schema(), Vec::new())];
+                with_inputs(&self.0, sides)?.reset_state()?.execute(0, context.clone())
+            };
+            Ok::<_, DataFusionError>(stream::iter(pieces(dealt, most_bytes)).map(join_piece).try_flatten())
+        };
+        Ok(joined.try_flatten_stream().boxed())
+    }
+}
+
+async fn deal(side: &Plan, keys: Vec<Expression>, context: &Arc<TaskContext>) -> Result<Vec<Spilled>> {
+    let spills = spill_manager(context, side.schema());
+    let mut files =
+        (0..FILES).map(|_| Ok((spills.create_in_progress_file(SpilledJoin::NAME)?, 0))).collect::<Result<Vec<_>>>()?;
+    let mut dealer = BatchPartitioner::new_hash_partitioner(keys, FILES, Time::new())?;
+    let mut batches = side.execute(0, context.clone())?;
+    while let Some(batch) = batches.try_next().await? {
+        dealer.partition(batch, |number, rows| {
+            let (file, bytes) = &mut files[number];
+            file.append_batch(&rows).map(|more| *bytes += more)
+        })?;
+    }
+    files.into_iter().map(|(mut file, bytes)| Ok(Spilled { files: Vec::from_iter(file.finish()?), bytes })).collect()
+}
+
+fn pieces(dealt: impl Iterator<Item = (Spilled, Spilled)>, most_bytes: usize) -> Vec<(Spilled, Spilled)> {
+    let mut pieces: Vec<(Spilled, Spilled)> = Vec::new();
+    for (left, right) in dealt {
+        match pieces.last_mut().filter(|(held, _)| held.bytes + left.bytes <= most_bytes) {
+            Some((held, streamed)) => {
+                held.bytes += left.bytes;
+                held.files.extend(left.files);
+                streamed.files.extend(right.files);
+            }
+            None => pieces.push((left, right)),
+        }
+    }
+    pieces
+}
+
+fn spill_manager(context: &TaskContext, schema: SchemaRef) -> SpillManager {
+    SpillManager::new(context.runtime_env(), SpillMetrics::new(&ExecutionPlanMetricsSet::new(), 0), schema)
+}
+
+impl Operation for Spilled {
+    const NAME: &str = "Spilled";
+
+    fn run(self: Arc<Self>, _: &[Plan], schema: SchemaRef, context: Arc<TaskContext>) -> Result<Batches> {
+        let spills = spill_manager(&context, schema);
+        let read = move |file| spills.read_spill_as_stream_unbuffered(file, None);
+        Ok(stream::iter(self.files.clone()).map(read).try_flatten().boxed())
+    }
+}
+
+impl fmt::Display for SpilledJoin {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(Self::NAME)
+    }
+}
+
+impl fmt::Debug for Spilled {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "{self}: {} files", self.files.len())
+    }
+}
+
+impl fmt::Display for Spilled {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(Self::NAME)
+    }
+}
