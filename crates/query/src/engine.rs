@@ -30,7 +30,15 @@ const KEPT_SHARE: usize = 32;
 
 /// Runs one gateway's queries. Clones share everything.
 #[derive(Clone)]
-pub struct Engine(Arc<Gateway>, Queueing);
+pub struct Engine(Arc<Gateway>, Queueing, Reuse);
+
+/// Whether a query may use, and leave behind, partial aggregates and relayed rows. Answers are the same either way.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Reuse {
+    Allowed,
+    /// For measuring what a query costs the first time, with its data in memory.
+    Forbidden,
+}
 
 pub(crate) struct Gateway {
     pub node: Arc<Node>,
@@ -129,13 +137,17 @@ impl Engine {
 
     /// The same engine, which tells `queueing` when its queries must wait for room to run.
     pub fn watched(&self, queueing: &Queueing) -> Engine {
-        Engine(self.0.clone(), queueing.clone())
+        Engine(self.0.clone(), queueing.clone(), self.2)
     }
 
     fn assemble(node: Arc<Node>, live: Arc<Mutex<HashSet<QueryId>>>, tuning: Tuning) -> Engine {
         let (sizes, admission) = Default::default();
         let kept = Kept::new(node.settings.memory_bytes / KEPT_SHARE);
-        Engine(Arc::new(Gateway { node, tuning, sizes, admission, kept, live }), Queueing::default())
+        Engine(Arc::new(Gateway { node, tuning, sizes, admission, kept, live }), Queueing::default(), Reuse::Allowed)
+    }
+
+    pub fn with_reuse(self, reuse: Reuse) -> Engine {
+        Engine(self.0, self.1, reuse)
     }
 
     /// The functions and rules that every node has. Optimize plans with this, or with a copy that has more:
@@ -203,6 +215,6 @@ impl Engine {
     }
 
     fn query(&self, plan: LogicalPlan, view: ReadView) -> Query {
-        Query { gateway: self.0.clone(), plan, view, queueing: self.1.clone() }
+        Query { gateway: self.0.clone(), plan, view, queueing: self.1.clone(), reuse: self.2 }
     }
 }

@@ -26,7 +26,7 @@ mod running;
 mod serving;
 mod transport;
 
-pub use engine::{Engine, Rows, Tuning, WriteError};
+pub use engine::{Engine, Reuse, Rows, Tuning, WriteError};
 pub use node::Settings;
 pub use operators::Output;
 pub use planning::{StoredTable, filter_of, reads};

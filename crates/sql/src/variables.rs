@@ -50,6 +50,7 @@ const VARIABLES: &[Variable] = &[
     Variable("default_transaction_read_only", "off", true, Rule::Boolean),
     // Any positive number asks for the shortest text that reads back exactly.
     Variable("extra_float_digits", "1", false, Rule::OneOf(&["1", "2", "3"])),
+    Variable("forbid_result_reuse", "off", false, Rule::Boolean),
     Variable("idle_in_transaction_session_timeout", "0", false, NO_TIMEOUT),
     Variable("in_hot_standby", "off", true, Rule::Fixed),
     Variable("integer_datetimes", "on", true, Rule::Fixed),

@@ -6,8 +6,8 @@ use arrow::array::{ArrayRef, RecordBatch, StringViewArray};
 use datafusion::common::ScalarValue;
 use futures::StreamExt;
 use understudy_dialect::{Context, Result, ResultColumn, SqlError, SqlState, SqlType};
-use understudy_query::Engine;
 use understudy_rows::Filter;
+use understudy_query::{Engine, Reuse};
 use understudy_transaction::{LockMode, Transaction};
 
 use crate::Database;
@@ -50,7 +50,9 @@ impl Work<'_> {
     }
 
     pub fn engine(&self) -> Engine {
-        self.database.engine().watched(&self.client.activity.queueing)
+        let is_forbidden = self.client.variables.is_on("forbid_result_reuse");
+        let reuse = if is_forbidden { Reuse::Forbidden } else { Reuse::Allowed };
+        self.database.engine().watched(&self.client.activity.queueing).with_reuse(reuse)
     }
 
     pub fn can_use(&self, plan: &Plan) -> bool {

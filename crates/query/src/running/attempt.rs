@@ -13,7 +13,7 @@ use super::admission::{Place, Queueing};
 use super::premises::Premises;
 use super::routing::Share;
 use super::{Kept, Relay, Setbacks, direct, staged};
-use crate::engine::{Gateway, Tuning};
+use crate::engine::{Gateway, Reuse, Tuning};
 use crate::lanes::Lane;
 use crate::node::Node;
 use crate::operators::{Batches, Fragment, Gather, Operation, Plan, nodes_of};
@@ -39,6 +39,7 @@ pub(crate) struct Attempt {
     pub(super) premises: Premises,
     queueing: Queueing,
     layout: Arc<Layout>,
+    reuse: Reuse,
     /// False for a plain `EXPLAIN`.
     executes: bool,
     progress: Mutex<Progress>,
@@ -56,6 +57,7 @@ impl Attempt {
         gateway: Arc<Gateway>,
         view: ReadView,
         queueing: Queueing,
+        reuse: Reuse,
         setbacks: Setbacks,
         executes: bool,
     ) -> Arc<Attempt> {
@@ -72,6 +74,7 @@ impl Attempt {
             premises: Premises::default(),
             queueing,
             layout,
+            reuse,
             executes,
             progress,
         })
@@ -97,9 +100,13 @@ impl Attempt {
         self.view.snapshot
     }
 
+    pub fn may_reuse(&self) -> bool {
+        self.reuse == Reuse::Allowed
+    }
+
     /// What the gateway keeps, if this attempt may use it or add to it. One that has written sees rows of its own.
     pub fn kept(&self) -> Option<&Kept> {
-        (self.view.own.is_none() && !self.setbacks.wary).then_some(&self.gateway.kept)
+        (self.may_reuse() && self.view.own.is_none() && !self.setbacks.wary).then_some(&self.gateway.kept)
     }
 
     /// The kept rows of a plan. Nothing more comes out of this attempt unless they prove to be right.

@@ -19,7 +19,7 @@ use understudy_transaction::ReadView;
 
 use super::delivery::Delivery;
 use super::{Attempt, Queueing, Setbacks, explain};
-use crate::engine::Gateway;
+use crate::engine::{Gateway, Reuse};
 use crate::failure::Failure;
 use crate::operators::{Plan, Sink};
 use crate::planning::{
@@ -33,6 +33,7 @@ pub(crate) struct Query {
     pub plan: LogicalPlan,
     pub view: ReadView,
     pub queueing: Queueing,
+    pub reuse: Reuse,
 }
 
 impl Query {
@@ -115,7 +116,7 @@ impl Query {
         // Rows are written as they are produced, and cannot be held back until premises are confirmed.
         setbacks.wary |= sink.is_some();
         let attempt =
-            Attempt::new(self.gateway.clone(), self.view, self.queueing.clone(), setbacks, executes);
+            Attempt::new(self.gateway.clone(), self.view, self.queueing.clone(), self.reuse, setbacks, executes);
         let estimator = Estimator::new(tables, attempt.layout().worker_count());
         let plan = DefaultPhysicalPlanner::default().create_physical_plan(&self.plan, node.state()).await?;
         match distribute(&arrange(plan, &estimator)?, sink, &estimator, &attempt).await {
