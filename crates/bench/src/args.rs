@@ -29,6 +29,8 @@ pub enum Command {
     Faults(Box<crate::faults::Options>),
     /// Send random queries and changes to Understudy and to PostgreSQL, and compare the answers.
     Differential(crate::differential::Options),
+    /// Time the 22 queries of TPC-H, warm and one at a time, and check their answers.
+    Tpch(Box<crate::tpch::Options>),
 }
 
 #[derive(Debug, clap::Subcommand)]

@@ -11,6 +11,7 @@
 //! 5. `report` gives the waits, for people, as JSON, or as a plot.
 //!
 //! `faults` is a run of another kind, which measures little and checks the system's promises under failure.
+//! `tpch` times the standard analytical queries instead of the chain's, beside DuckDB.
 //!
 //! [`run`] is the whole of `understudy bench`. [`demo`] has the pieces of a short, friendly run.
 
@@ -36,6 +37,7 @@ mod target;
 mod tests;
 mod tls;
 mod totals;
+mod tpch;
 
 use std::sync::Arc;
 
@@ -55,6 +57,7 @@ pub async fn run(args: Args) -> Result<(), BenchError> {
     match args.command {
         Command::Workload(workload) => interruptible(run_workload(*workload)).await,
         Command::Differential(options) => interruptible(differential::run(options)).await,
+        Command::Tpch(options) => interruptible(tpch::run(&options)).await,
         Command::Faults(options) => interruptible(faults::run(&options)).await,
     }
 }

@@ -68,7 +68,7 @@ impl Target {
     }
 }
 
-fn temporary_dir(parent: Option<&Path>) -> Result<TempDir, BenchError> {
+pub fn temporary_dir(parent: Option<&Path>) -> Result<TempDir, BenchError> {
     let parent = parent.map_or_else(std::env::temp_dir, Path::to_owned);
     let action = format!("create a directory in {}", parent.display());
     tempfile::Builder::new().prefix("understudy-bench-").tempdir_in(parent).map_err(BenchError::io(action))
@@ -91,7 +91,7 @@ fn free_ports(count: u16) -> Result<u16, BenchError> {
 }
 
 /// Runs a program to its end, and returns what it printed.
-fn output(command: &mut Command) -> Result<String, BenchError> {
+pub fn output(command: &mut Command) -> Result<String, BenchError> {
     let words = [command.get_program()].into_iter().chain(command.get_args());
     let line = words.map(|word| word.to_string_lossy()).collect::<Vec<_>>().join(" ");
     let output = command.stdin(Stdio::null()).output().map_err(BenchError::io(format!("run `{line}`")))?;

@@ -12,5 +12,6 @@ mod roles;
 mod seeing;
 mod sessions;
 mod sql;
+mod standard_queries;
 mod support;
 mod workloads;
