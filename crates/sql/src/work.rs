@@ -6,8 +6,8 @@ use arrow::array::{ArrayRef, RecordBatch, StringViewArray};
 use datafusion::common::ScalarValue;
 use futures::StreamExt;
 use understudy_dialect::{Context, Result, ResultColumn, SqlError, SqlState, SqlType};
-use understudy_rows::Filter;
 use understudy_query::{Engine, Reuse};
+use understudy_rows::Filter;
 use understudy_transaction::{LockMode, Transaction};
 
 use crate::Database;

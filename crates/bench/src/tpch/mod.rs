@@ -82,7 +82,8 @@ pub async fn run(options: &Options) -> Result<(), BenchError> {
     };
     // Only a temporary PostgreSQL looks at the size, to make room in its buffers.
     let size = Size { sale_lines: (scale * 8e6) as u64, ..Profile::SMALL.size };
-    let target = Target::sized(&options.target, Profile::SMALL.workers, size, options.loaders + 1, &say).await?;
+    let target =
+        Target::sized(&options.target, Profile::SMALL.workers, size, options.loaders + 1, &say).await?;
     let server = Server::identify(&target.urls).await?;
     if !options.reuse {
         say(&format!("Loading scale factor {scale}"));

@@ -107,7 +107,8 @@ fn compare(expected: &Answer, found: &Answer, same: impl Fn(usize, &str, &str) -
         expected.len() == found.len()
             && (0..found.len()).all(|column| same(column, expected[column].trim(), found[column].trim()))
     };
-    let (expected, found) = expected.iter().zip(found).find(|(expected, found)| !same_row(expected, found))?;
+    let (expected, found) =
+        expected.iter().zip(found).find(|(expected, found)| !same_row(expected, found))?;
     Some(format!("{found:?} instead of {expected:?}"))
 }
 

@@ -38,7 +38,10 @@ impl Times {
         let mean = |logarithms: f64| (logarithms / outcomes.len() as f64).exp();
         Self {
             seconds: mean(times().map(|times| times.seconds.ln()).sum()),
-            duckdb_seconds: times().map(|times| times.duckdb_seconds.map(f64::ln)).sum::<Option<f64>>().map(mean),
+            duckdb_seconds: times()
+                .map(|times| times.duckdb_seconds.map(f64::ln))
+                .sum::<Option<f64>>()
+                .map(mean),
         }
     }
 }
@@ -66,7 +69,11 @@ impl fmt::Display for Times {
 
 impl fmt::Display for Report {
     fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
-        writeln!(out, "TPC-H at scale factor {} on {} cores: {}\n", self.scale_factor, self.cores, self.server)?;
+        writeln!(
+            out,
+            "TPC-H at scale factor {} on {} cores: {}\n",
+            self.scale_factor, self.cores, self.server
+        )?;
         for Outcome { query, rows, median, wrong } in &self.queries {
             let complaint = wrong.as_ref().map(|how| format!("   WRONG: {how}")).unwrap_or_default();
             writeln!(out, "Q{query:<2} {rows:6} rows{median}{complaint}")?;

@@ -32,7 +32,9 @@ pub struct Table {
 
 macro_rules! generate {
     ($generator:ident, $row:ident) => {
-        |scale, piece, pieces| lines(generators::$generator::new(scale, piece, pieces).iter().map(csv::$row::new))
+        |scale, piece, pieces| {
+            lines(generators::$generator::new(scale, piece, pieces).iter().map(csv::$row::new))
+        }
     };
 }
 
@@ -181,7 +183,8 @@ pub async fn load(server: &Arc<Server>, scale: f64, streams: usize) -> Result<u6
         let copied = piece.copy(&mut server.connect_later()).await;
         copied.map_err(BenchError::sql(format!("load {}", piece.table.name)))
     };
-    let counts: Vec<u64> = stream::iter(Piece::all(scale)).map(copy).buffer_unordered(streams).try_collect().await?;
+    let counts: Vec<u64> =
+        stream::iter(Piece::all(scale)).map(copy).buffer_unordered(streams).try_collect().await?;
     if server.engine == Engine::Postgres {
         // Without it, the correlated subqueries of Q17 and Q20 scan the table once for each outer row.
         connection.set_up("CREATE INDEX ON lineitem (l_partkey, l_suppkey)").await?;

@@ -50,8 +50,9 @@ impl Distributor<'_> {
     fn partial(&self, node: &Plan, partial: &AggregateExec, input: Placed) -> Result<Placed> {
         let groups = || self.estimator.of(partial.input()).combinations(&partial.group_expr().input_exprs());
         let mut placed = input.under(node)?;
-        let is_cacheable = self.attempt.may_reuse() &&
-            scanned_row_by_row(placed.plan.children()[0]).is_some() && nodes_of(&placed.plan).all(is_steady);
+        let is_cacheable = self.attempt.may_reuse()
+            && scanned_row_by_row(placed.plan.children()[0]).is_some()
+            && nodes_of(&placed.plan).all(is_steady);
         if is_simple_partial(partial) && is_cacheable && groups() <= MOST_CACHED_GROUPS {
             let fingerprint = Codec::fingerprint(&placed.plan)?;
             placed.plan = PerPart { fingerprint }.plan(node.schema(), vec![reduce(partial, placed.plan)?]);
