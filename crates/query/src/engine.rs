@@ -143,7 +143,11 @@ impl Engine {
     fn assemble(node: Arc<Node>, live: Arc<Mutex<HashSet<QueryId>>>, tuning: Tuning) -> Engine {
         let (sizes, admission) = Default::default();
         let kept = Kept::new(node.settings.memory_bytes / KEPT_SHARE);
-        Engine(Arc::new(Gateway { node, tuning, sizes, admission, kept, live }), Queueing::default(), Reuse::Allowed)
+        Engine(
+            Arc::new(Gateway { node, tuning, sizes, admission, kept, live }),
+            Queueing::default(),
+            Reuse::Allowed,
+        )
     }
 
     pub fn with_reuse(self, reuse: Reuse) -> Engine {
@@ -179,7 +183,12 @@ impl Engine {
         let mut spills_joins = false;
         loop {
             let (restarts, serving) = Restarts::serve(transaction, &grant);
-            let sink = Sink { grant: grant.clone(), outputs: outputs.clone(), spills_joins, restarts: Some(restarts) };
+            let sink = Sink {
+                grant: grant.clone(),
+                outputs: outputs.clone(),
+                spills_joins,
+                restarts: Some(restarts),
+            };
             let writing = self.0.node.lanes.run(Lane::Quick, query.clone().write(sink, setbacks.clone()));
             let outcome = tokio::select! {
                 outcome = writing => outcome,

@@ -26,6 +26,12 @@ use crate::failure::Failure;
 /// How long work may keep a thread before it lets others in its lane have a turn.
 const TURN: Duration = Duration::from_micros(500);
 
+/// The processor time that work may use before it leaves the quick lane. A worker has one task of many, and a gateway
+/// has the whole query's planning and merging.
+pub(crate) const QUICK_FOR_A_TASK: Duration = Duration::from_millis(5);
+pub(crate) const QUICK_FOR_A_QUERY: Duration = Duration::from_millis(15);
+const STEADY_ALLOWANCE: Duration = Duration::from_millis(300);
+
 /// Plans are trees, and are walked by recursion.
 const STACK_BYTES: usize = 16 << 20;
 
@@ -44,15 +50,6 @@ impl Lane {
             Lane::Heavy => Priority::Spare,
         }
     }
-
-    /// The processor time that work may use in this lane, and the lane to which it then moves.
-    fn allowance(self) -> Option<(Duration, Lane)> {
-        match self {
-            Lane::Quick => Some((Duration::from_millis(5), Lane::Steady)),
-            Lane::Steady => Some((Duration::from_millis(300), Lane::Heavy)),
-            Lane::Heavy => None,
-        }
-    }
 }
 
 thread_local! {
@@ -61,6 +58,7 @@ thread_local! {
 
 pub(crate) struct Lanes {
     threads: usize,
+    quick_allowance: Duration,
     runtimes: [OnceLock<Runtime>; 3],
 }
 
@@ -75,8 +73,8 @@ impl Drop for Work {
 }
 
 impl Lanes {
-    pub fn new(threads: usize) -> Arc<Lanes> {
-        Arc::new(Lanes { threads: threads.max(1), runtimes: Default::default() })
+    pub fn new(threads: usize, quick_allowance: Duration) -> Arc<Lanes> {
+        Arc::new(Lanes { threads: threads.max(1), quick_allowance, runtimes: Default::default() })
     }
 
     pub fn spawn(self: &Arc<Self>, lane: Lane, work: impl Future<Output = ()> + Send + 'static) -> Work {
@@ -131,8 +129,10 @@ impl Lanes {
     }
 
     fn enter(self: &Arc<Self>, lane: Lane, mut work: BoxFuture<'static, ()>) {
-        let Some((allowance, lower)) = lane.allowance() else {
-            return drop(self.runtime(lane).spawn(work));
+        let (allowance, lower) = match lane {
+            Lane::Quick => (self.quick_allowance, Lane::Steady),
+            Lane::Steady => (STEADY_ALLOWANCE, Lane::Heavy),
+            Lane::Heavy => return drop(self.runtime(lane).spawn(work)),
         };
         let lanes = Arc::downgrade(self);
         self.runtime(lane).spawn(async move {
@@ -214,7 +214,7 @@ mod tests {
 
     #[tokio::test]
     async fn work_that_goes_on_and_on_sinks_to_the_heavy_lane() {
-        let lanes = Lanes::new(1);
+        let lanes = Lanes::new(1, QUICK_FOR_A_TASK);
         let visited = lanes.run(Lane::Quick, async {
             let mut visited = Vec::new();
             let mut lanes = taking_turns(futures::stream::repeat_with(|| CURRENT.get())).boxed();
@@ -229,7 +229,8 @@ mod tests {
 
     #[tokio::test]
     async fn a_panic_is_an_error() {
-        let outcome: Result<(), _> = Lanes::new(1).run(Lane::Quick, async { panic!("on purpose") }).await;
+        let outcome: Result<(), _> =
+            Lanes::new(1, QUICK_FOR_A_TASK).run(Lane::Quick, async { panic!("on purpose") }).await;
         assert!(outcome.unwrap_err().to_string().contains("on purpose"));
     }
 }

@@ -10,8 +10,9 @@ use datafusion::execution::{SessionState, SessionStateBuilder, TaskContext};
 use datafusion::prelude::SessionConfig;
 use understudy_council::Client;
 use understudy_host::Host;
+use understudy_placement::NodeId;
 
-use crate::lanes::Lanes;
+use crate::lanes::{Lanes, QUICK_FOR_A_QUERY, QUICK_FOR_A_TASK};
 use crate::memory::Pool;
 use crate::planning::OnePartition;
 use crate::running::Hedges;
@@ -43,7 +44,8 @@ impl Node {
     pub fn new(host: Host, council: Client, settings: Settings) -> Arc<Node> {
         // Usually there is no such directory, and if it cannot be emptied only space is lost.
         let _ = std::fs::remove_dir_all(&settings.spill_directory);
-        let (lanes, peers) = (Lanes::new(settings.threads), Peers::new(host.clone()));
+        let quick = if matches!(host.node, NodeId::Worker(_)) { QUICK_FOR_A_TASK } else { QUICK_FOR_A_QUERY };
+        let (lanes, peers) = (Lanes::new(settings.threads, quick), Peers::new(host.clone()));
         Arc::new(Node {
             host,
             council,

@@ -104,7 +104,8 @@ async fn start_gateway(system: &System, seat: &Seat<'_>, host: &Host) -> Result<
 
     let workers: u64 = system.topology.machines.iter().map(|machine| u64::from(machine.workers)).sum();
     let settings = understudy_sql::Settings {
-        all_workers_bytes: workers * system.topology.settings.worker_memory_bytes(system.machine.workers.max(1)),
+        all_workers_bytes: workers
+            * system.topology.settings.worker_memory_bytes(system.machine.workers.max(1)),
         memory_bytes: (machine_memory_bytes() / 8 / u64::from(system.machine.gateways)) as usize,
         spill_directory: system.directory_of(seat).join("spill"),
     };

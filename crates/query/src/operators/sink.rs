@@ -71,7 +71,8 @@ impl Operation for Sink {
         context: Arc<TaskContext>,
     ) -> Result<Batches> {
         let node = provided::<Node>(&context)?;
-        let input = if self.spills_joins { with_spilled_joins(inputs[0].clone())? } else { inputs[0].clone() };
+        let input =
+            if self.spills_joins { with_spilled_joins(inputs[0].clone())? } else { inputs[0].clone() };
         let mut batches = input.execute(0, context.clone())?;
         let written = async move {
             // With less memory the rows go in smaller batches, which is slower but as right.

@@ -58,9 +58,13 @@ impl Operation for SpilledJoin {
         let joined = async move {
             let join = self.0.downcast_ref::<HashJoinExec>().expect("only a hash join is spilled");
             let (left_keys, right_keys) = join.on().iter().cloned().unzip();
-            let dealt = deal(&left, left_keys, &context).await?.into_iter().zip(deal(&right, right_keys, &context).await?);
+            let dealt = deal(&left, left_keys, &context)
+                .await?
+                .into_iter()
+                .zip(deal(&right, right_keys, &context).await?);
             let join_piece = move |(ours, theirs): (Spilled, Spilled)| {
-                let sides = vec![ours.plan(left.schema(), Vec::new()), theirs.plan(right.schema(), Vec::new())];
+                let sides =
+                    vec![ours.plan(left.schema(), Vec::new()), theirs.plan(right.schema(), Vec::new())];
                 with_inputs(&self.0, sides)?.reset_state()?.execute(0, context.clone())
             };
             Ok::<_, DataFusionError>(stream::iter(pieces(dealt, most_bytes)).map(join_piece).try_flatten())
@@ -71,8 +75,9 @@ impl Operation for SpilledJoin {
 
 async fn deal(side: &Plan, keys: Vec<Expression>, context: &Arc<TaskContext>) -> Result<Vec<Spilled>> {
     let spills = spill_manager(context, side.schema());
-    let mut files =
-        (0..FILES).map(|_| Ok((spills.create_in_progress_file(SpilledJoin::NAME)?, 0))).collect::<Result<Vec<_>>>()?;
+    let mut files = (0..FILES)
+        .map(|_| Ok((spills.create_in_progress_file(SpilledJoin::NAME)?, 0)))
+        .collect::<Result<Vec<_>>>()?;
     let mut dealer = BatchPartitioner::new_hash_partitioner(keys, FILES, Time::new())?;
     let mut batches = side.execute(0, context.clone())?;
     while let Some(batch) = batches.try_next().await? {
@@ -81,7 +86,10 @@ async fn deal(side: &Plan, keys: Vec<Expression>, context: &Arc<TaskContext>) ->
             file.append_batch(&rows).map(|more| *bytes += more)
         })?;
     }
-    files.into_iter().map(|(mut file, bytes)| Ok(Spilled { files: Vec::from_iter(file.finish()?), bytes })).collect()
+    files
+        .into_iter()
+        .map(|(mut file, bytes)| Ok(Spilled { files: Vec::from_iter(file.finish()?), bytes }))
+        .collect()
 }
 
 fn pieces(dealt: impl Iterator<Item = (Spilled, Spilled)>, most_bytes: usize) -> Vec<(Spilled, Spilled)> {

@@ -115,8 +115,14 @@ impl Query {
         let mut setbacks = setbacks.clone();
         // Rows are written as they are produced, and cannot be held back until premises are confirmed.
         setbacks.wary |= sink.is_some();
-        let attempt =
-            Attempt::new(self.gateway.clone(), self.view, self.queueing.clone(), self.reuse, setbacks, executes);
+        let attempt = Attempt::new(
+            self.gateway.clone(),
+            self.view,
+            self.queueing.clone(),
+            self.reuse,
+            setbacks,
+            executes,
+        );
         let estimator = Estimator::new(tables, attempt.layout().worker_count());
         let plan = DefaultPhysicalPlanner::default().create_physical_plan(&self.plan, node.state()).await?;
         match distribute(&arrange(plan, &estimator)?, sink, &estimator, &attempt).await {

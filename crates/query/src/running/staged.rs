@@ -35,7 +35,8 @@ use crate::operators::{
 use crate::transport::{Channels, StageTasks, Task, url_of};
 
 pub(super) fn gather(attempt: Arc<Attempt>, gather: &Gather) -> Result<Batches> {
-    let (node, lane) = (attempt.node().clone(), attempt.expected_lane());
+    // The library's tasks are never demoted, so a wrong estimate must not leave them beside the short queries.
+    let (node, lane) = (attempt.node().clone(), attempt.expected_lane().max(Lane::Steady));
     let run = Uuid::from_u64_pair(attempt.line.query.number, node.host.random());
     let mut lowering = Lowering { attempt: &attempt, run, lane, stages: HashMap::new() };
     let (top, tasks) = lowering.stage(&gather.fragment, Vec::new(), None)?;

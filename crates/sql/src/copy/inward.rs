@@ -84,8 +84,7 @@ impl CopyIn {
         let database = work.database.clone();
         // A worker holds each batch several times over while it decodes, sorts and encodes it.
         let held_back = WRITER_BYTES.min((database.all_workers_bytes() / 16) as usize);
-        let writer =
-            BulkWriter::new(database.host().clone(), database.council().clone(), grant, held_back);
+        let writer = BulkWriter::new(database.host().clone(), database.council().clone(), grant, held_back);
         let (blocks, decoded) = mpsc::channel(BLOCKS_IN_FLIGHT);
         let writer = AbortOnDropHandle::new(tokio::spawn(write(decoder.clone(), decoded, writer)));
         Ok(CopyIn {

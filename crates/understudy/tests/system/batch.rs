@@ -186,7 +186,8 @@ async fn a_batch_joins_tables_that_are_larger_than_memory() {
     let system = System::start(&["--workers", "2", "--set", "worker_memory=64MiB"]);
     let client = system.connect().await;
     rows(&client, "CREATE TABLE t (k bigint PRIMARY KEY, v int, note text)").await;
-    rows(&client, &format!("INSERT INTO t SELECT n, 0, md5(n::text) FROM generate_series(1, {MANY}) AS n")).await;
+    rows(&client, &format!("INSERT INTO t SELECT n, 0, md5(n::text) FROM generate_series(1, {MANY}) AS n"))
+        .await;
     rows(&client, "CREATE TABLE staged DISTRIBUTED BY (k) AS SELECT k + 10 AS k, note FROM t").await;
     let update = "UPDATE t SET v = v + 1, note = staged.note FROM staged WHERE staged.k = t.k";
     assert_eq!(client.execute(update, &[]).await.unwrap(), MANY - 10);
