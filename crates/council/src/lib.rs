@@ -20,4 +20,4 @@ pub use catalog::{CatalogChange, CatalogEntry, CatalogVersion, CatalogView};
 pub use client::{Client, Hold};
 pub use error::CouncilError;
 pub use member::{Config, serve};
-pub use protocol::{Change, Decision, MemberState, MemberStatus, Refusal, Stamp, Verdict};
+pub use protocol::{Accusation, Change, Decision, MemberState, MemberStatus, Refusal, Stamp, Verdict};

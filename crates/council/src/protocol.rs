@@ -51,7 +51,7 @@ pub(crate) enum Question {
     /// The gateway is alive, and will read nothing below `oldest`.
     Report { gateway: GatewayId, incarnation: Incarnation, oldest: Timestamp },
     /// Gives a [`Verdict`] for each change.
-    Reconfigure { from: Member, changes: Vec<Change>, accused: Option<WorkerId> },
+    Reconfigure { from: Member, changes: Vec<Change>, accusation: Option<Accusation> },
     /// Gives a `Result<(), CouncilError>`.
     PrepareCatalog { transaction: TransactionId, snapshot: Timestamp, changes: Vec<CatalogChange> },
     /// Gives a `Position`.
@@ -67,7 +67,7 @@ impl Question {
     pub fn delay(&self) -> Duration {
         match self {
             Question::Watch { .. } => WATCH_HOLD,
-            Question::Reconfigure { accused: Some(_), .. } => PROBE_TIMEOUT,
+            Question::Reconfigure { accusation: Some(_), .. } => PROBE_TIMEOUT,
             _ => Duration::ZERO,
         }
     }
@@ -91,6 +91,14 @@ pub struct Change {
     pub from_epoch: Epoch,
     /// The council sets the epoch to the one after `from_epoch`.
     pub roles: Roles,
+}
+
+/// A worker's word that it cannot hear another.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Accusation {
+    pub accused: WorkerId,
+    /// Rises each time that the accuser hears from the accused again, so that two outages are not taken for one.
+    pub episode: u32,
 }
 
 /// What became of one [`Change`].

@@ -144,7 +144,8 @@ impl<M: Machine> SliceCopy<M> {
     async fn submit(&self, claimed: Roles, accused: Option<WorkerId>) -> Result<(), &'static str> {
         let (node, slice) = (&self.node, self.slice.id);
         let change = Change { slice, from_epoch: claimed.epoch, roles: claimed };
-        let verdicts = node.council.reconfigure(node.me, vec![change], accused).await;
+        let accusation = accused.map(|accused| node.health.borrow().accusation(accused));
+        let verdicts = node.council.reconfigure(node.me, vec![change], accusation).await;
         for verdict in verdicts.map_err(|_| "the council is unavailable")? {
             if verdict.refusal.is_none() && claimed.standby.is_none() {
                 probe!("a restarted copy serves alone");

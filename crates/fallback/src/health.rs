@@ -13,6 +13,7 @@ use bytes::Bytes;
 use futures::FutureExt;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
+use understudy_council::Accusation;
 use understudy_host::{NetworkError, Service, codec};
 use understudy_placement::{Incarnation, Member, WorkerId};
 
@@ -62,6 +63,8 @@ pub struct Condition {
     pub incarnation: Incarnation,
     pub trouble: Option<Trouble>,
     pub disk_full: bool,
+    /// How many of its troubles have ended.
+    recoveries: u32,
 }
 
 /// The condition of each watched worker.
@@ -81,13 +84,17 @@ impl Health {
 
     /// The worker's running incarnation, if it is known to be well.
     pub fn fit(&self, worker: WorkerId) -> Option<Member> {
-        let Condition { incarnation, trouble, disk_full } = *self.0.get(&worker)?;
+        let Condition { incarnation, trouble, disk_full, .. } = *self.0.get(&worker)?;
         (incarnation != Incarnation::default() && trouble.is_none() && !disk_full)
             .then_some(Member { worker, incarnation })
     }
 
     pub fn is_unreachable(&self, worker: WorkerId) -> bool {
         self.0.get(&worker).and_then(|condition| condition.trouble).is_some_and(Trouble::needs_corroboration)
+    }
+
+    pub fn accusation(&self, accused: WorkerId) -> Accusation {
+        Accusation { accused, episode: self.0.get(&accused).map_or(0, |condition| condition.recoveries) }
     }
 
     pub fn is_full(&self, worker: WorkerId) -> bool {
@@ -121,7 +128,11 @@ impl Node {
 
     fn revise(&self, worker: WorkerId, revised: impl FnOnce(Condition) -> Condition) {
         self.health.send_if_modified(|health| {
-            health.0.get_mut(&worker).is_some_and(|known| std::mem::replace(known, revised(*known)) != *known)
+            let Some(known) = health.0.get_mut(&worker) else { return false };
+            let (old, new) = (*known, revised(*known));
+            let has_recovered = old.trouble.is_some() && new.trouble.is_none();
+            *known = Condition { recoveries: old.recoveries + u32::from(has_recovered), ..new };
+            *known != old
         });
     }
 
@@ -177,8 +188,10 @@ impl Node {
         let is_outpaced = slowness > self.settings.stall() / 2 && self.log.slowness() < slowness / 8;
         let is_slow = is_outpaced || (slowness > self.settings.stall() && self.is_brisk());
         let trouble = is_slow.then_some(Trouble::SlowDisk);
-        let reported = Condition { incarnation, trouble, disk_full };
-        self.revise(worker, |known| if incarnation >= known.incarnation { reported } else { known });
+        self.revise(worker, |known| match incarnation >= known.incarnation {
+            true => Condition { incarnation, trouble, disk_full, ..known },
+            false => known,
+        });
     }
 
     /// Whether this worker's own disk is doing well enough for it to blame another's. When all the disks are

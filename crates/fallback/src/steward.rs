@@ -8,7 +8,7 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use tokio::time::{MissedTickBehavior, interval, sleep};
-use understudy_council::Change;
+use understudy_council::{Accusation, Change};
 use understudy_host::probe;
 use understudy_placement::{SliceId, WorkerId};
 
@@ -50,29 +50,31 @@ impl<M: Machine> Fallback<M> {
                 () = self.node.review_roles.notified() => {}
             }
             let health = health.borrow_and_update().clone();
-            let mut by_accused: BTreeMap<_, Vec<_>> = BTreeMap::new();
+            let mut by_accusation: BTreeMap<_, Vec<_>> = BTreeMap::new();
             for copy in self.copies() {
                 if !asking.contains(&copy.slice())
                     && let Some(proposal) = copy.propose(&health)
                 {
                     asking.insert(copy.slice());
-                    by_accused.entry(proposal.reason.accused()).or_default().push((copy.slice(), proposal));
+                    let accusation = proposal.reason.accused().map(|accused| health.accusation(accused));
+                    by_accusation.entry(accusation).or_default().push((copy.slice(), proposal));
                 }
             }
-            requests
-                .extend(by_accused.into_iter().map(|(accused, proposals)| self.request(accused, proposals)));
+            requests.extend(
+                by_accusation.into_iter().map(|(accusation, proposals)| self.request(accusation, proposals)),
+            );
         }
     }
 
     /// Gives the slices that may be asked about again.
     async fn request(
         &self,
-        accused: Option<WorkerId>,
+        accusation: Option<Accusation>,
         proposals: Vec<(SliceId, Proposal)>,
     ) -> BTreeSet<SliceId> {
         let change = |&(slice, Proposal { roles, .. }): &_| Change { slice, from_epoch: roles.epoch, roles };
         let changes = proposals.iter().map(change).collect();
-        let verdicts = self.node.council.reconfigure(self.node.me, changes, accused).await;
+        let verdicts = self.node.council.reconfigure(self.node.me, changes, accusation).await;
         let mut moved = 0;
         for ((slice, proposal), verdict) in proposals.iter().zip(verdicts.iter().flatten()) {
             self.copies[slice].learn(verdict.roles);

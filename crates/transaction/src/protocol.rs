@@ -216,10 +216,10 @@ pub struct BulkRequest {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Answer {
     Done,
-    /// `changed` if any of the rows is newer than the snapshot.
+    /// If any of the rows is newer than the snapshot, none is newer than `changed_by`.
     Locked {
         rows: Vec<Option<Row>>,
-        changed: bool,
+        changed_by: Option<Timestamp>,
     },
     /// Ask again.
     Waiting(Vec<Blocker>),

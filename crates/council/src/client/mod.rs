@@ -17,7 +17,7 @@ use tokio::time::sleep;
 use understudy_host::{Host, probe};
 use understudy_placement::{
     CouncilId, Epoch, GatewayId, Incarnation, Map, Member, NodeId, Outcome, Position, SliceId, Timestamp,
-    TransactionId, WorkerId,
+    TransactionId,
 };
 use understudy_rows::TableId;
 
@@ -31,7 +31,8 @@ use crate::news::{Interest, News};
 use crate::protocol::{Question, REPORT_PERIOD, Request};
 use crate::state::{Command, Registration, fingerprint};
 use crate::{
-    CatalogChange, CatalogView, Change, Config, CouncilError, Decision, MemberStatus, Stamp, Verdict,
+    Accusation, CatalogChange, CatalogView, Change, Config, CouncilError, Decision, MemberStatus, Stamp,
+    Verdict,
 };
 
 /// Clones share everything. Every call finds the leader and retries by itself, and gives
@@ -139,20 +140,25 @@ impl Client {
     }
 
     /// Changes each slice's roles by compare-and-swap, and gives a verdict for each, which `map` also learns.
-    /// Name the worker as `accused` when dropping a copy or a witness that has not agreed to it: the leader
+    /// Make an `accusation` when dropping a copy or a witness that has not agreed to it: the leader
     /// then makes sure for itself. After an error the changes may still be made, at any later time.
     pub async fn reconfigure(
         &self,
         from: Member,
         changes: Vec<Change>,
-        accused: Option<WorkerId>,
+        accusation: Option<Accusation>,
     ) -> Result<Vec<Verdict>, CouncilError> {
         let slices: Vec<_> = changes.iter().map(|change| change.slice).collect();
-        let verdicts: Vec<Verdict> = self.ask(Question::Reconfigure { from, changes, accused }).await?;
+        let verdicts: Vec<Verdict> = self.ask(Question::Reconfigure { from, changes, accusation }).await?;
         assert_eq!(verdicts.len(), slices.len(), "every slice named is in the layout");
         let roles: Vec<_> = slices.into_iter().zip(verdicts.iter().map(|verdict| verdict.roles)).collect();
         self.knowledge.learn_roles(&roles, None);
         Ok(verdicts)
+    }
+
+    /// Moves the map's version, so that whoever gets a later timestamp can tell that something has happened.
+    pub async fn advance_map_version(&self) -> Result<(), CouncilError> {
+        self.propose(Command::AdvanceMapVersion).await
     }
 
     /// Durably notes how far a slice's log has got. False if the slice has left `epoch`.

@@ -5,11 +5,14 @@
 //! leader must be kept up for a while, which also lets a busy moment pass. Then the worker in more quarrels
 //! loses, and keeps losing for a time, so that all the slices of one pair go the same way.
 
+use std::cmp::Ordering;
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tokio::time::Instant;
-use understudy_placement::WorkerId;
+use understudy_placement::{Incarnation, Member, WorkerId};
+
+use crate::Accusation;
 
 /// How long an accusation must be kept up.
 const HEARING: Duration = Duration::from_millis(600);
@@ -21,7 +24,10 @@ const DEADLOCKED: Duration = Duration::from_secs(4);
 const WITHDRAWN: Duration = Duration::from_millis(1_500);
 const DISGRACE: Duration = Duration::from_secs(5);
 
-struct Accusation {
+#[derive(Clone, Copy)]
+struct Case {
+    /// The accuser's, which counts episodes anew in each incarnation.
+    episode: (Incarnation, u32),
     first_made: Instant,
     last_made: Instant,
 }
@@ -29,19 +35,29 @@ struct Accusation {
 #[derive(Default)]
 pub(super) struct Accusations {
     /// By accuser and accused.
-    open: BTreeMap<(WorkerId, WorkerId), Accusation>,
+    open: BTreeMap<(WorkerId, WorkerId), Case>,
     lost_at: BTreeMap<WorkerId, Instant>,
 }
 
 impl Accusations {
     /// Notes an accusation of a live worker, and says whether to act on it now.
-    pub fn uphold(&mut self, accuser: WorkerId, accused: WorkerId, now: Instant) -> bool {
-        self.open.retain(|_, accusation| now - accusation.last_made < WITHDRAWN);
+    pub fn uphold(
+        &mut self,
+        from: Member,
+        Accusation { accused, episode }: Accusation,
+        now: Instant,
+    ) -> bool {
+        self.open.retain(|_, case| now - case.last_made < WITHDRAWN);
         self.lost_at.retain(|_, lost_at| now - *lost_at < DISGRACE);
-        let accusation =
-            self.open.entry((accuser, accused)).or_insert(Accusation { first_made: now, last_made: now });
-        accusation.last_made = now;
-        let kept_up = now - accusation.first_made;
+        let (accuser, episode) = (from.worker, (from.incarnation, episode));
+        let fresh = Case { episode, first_made: now, last_made: now };
+        let case = self.open.entry((accuser, accused)).or_insert(fresh);
+        match episode.cmp(&case.episode) {
+            Ordering::Less => return false,
+            Ordering::Equal => case.last_made = now,
+            Ordering::Greater => *case = fresh,
+        }
+        let kept_up = now - case.first_made;
         let needed = match self.suspicion(accuser) <= self.suspicion(accused) {
             true => HEARING,
             false if self.open.contains_key(&(accused, accuser)) => DEADLOCKED,
@@ -67,13 +83,19 @@ impl Accusations {
 mod tests {
     use super::*;
 
+    impl Accusations {
+        fn hear(&mut self, accuser: u32, accused: u32, episode: u32, now: Instant) -> bool {
+            let from = Member { worker: WorkerId(accuser), incarnation: Incarnation(1) };
+            self.uphold(from, Accusation { accused: WorkerId(accused), episode }, now)
+        }
+    }
+
     /// Repeats the accusations every 100 ms, and gives those upheld in the first round that upholds any.
     fn first_upheld(accusations: &[(u32, u32)]) -> (u64, Vec<(u32, u32)>) {
         let (mut court, start) = (Accusations::default(), Instant::now());
         let round = |milliseconds| {
             let now = start + Duration::from_millis(milliseconds);
-            let upheld =
-                |&(accuser, accused): &(u32, u32)| court.uphold(WorkerId(accuser), WorkerId(accused), now);
+            let upheld = |&(accuser, accused): &(u32, u32)| court.hear(accuser, accused, 0, now);
             (milliseconds, accusations.iter().copied().filter(upheld).collect::<Vec<_>>())
         };
         (0..10_000).step_by(100).map(round).find(|(_, upheld)| !upheld.is_empty()).unwrap()
@@ -94,9 +116,7 @@ mod tests {
     fn an_earlier_defeat_does_not_outweigh_the_number_of_quarrels() {
         let (mut court, start) = (Accusations::default(), Instant::now());
         court.lost_at.insert(WorkerId(1), start);
-        let mut round = |now| {
-            [(0, 1), (0, 2), (1, 0), (2, 0)].map(|(by, of)| court.uphold(WorkerId(by), WorkerId(of), now))
-        };
+        let mut round = |now| [(0, 1), (0, 2), (1, 0), (2, 0)].map(|(by, of)| court.hear(by, of, 0, now));
         round(start);
         assert_eq!(round(start + HEARING), [false, false, true, true]);
     }
@@ -107,12 +127,18 @@ mod tests {
     }
 
     #[test]
+    fn an_outage_that_has_ended_counts_nothing_towards_the_next() {
+        let (mut court, start) = (Accusations::default(), Instant::now());
+        let again = start + Duration::from_millis(1_200);
+        assert!(!court.hear(0, 1, 0, start));
+        assert!(!court.hear(0, 1, 1, again));
+        assert!(!court.hear(0, 1, 0, again + HEARING), "a late message of the first");
+        assert!(court.hear(0, 1, 1, again + HEARING));
+    }
+
+    #[test]
     fn occasional_accusations_evict_nobody() {
         let (mut court, start) = (Accusations::default(), Instant::now());
-        assert!((0..100).all(|nth| !court.uphold(
-            WorkerId(0),
-            WorkerId(1),
-            start + Duration::from_secs(2 * nth)
-        )));
+        assert!((0..100).all(|nth| !court.hear(0, 1, 0, start + Duration::from_secs(2 * nth))));
     }
 }

@@ -191,3 +191,34 @@ impl RaftNetworkV2<Types> for Peer {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use tokio::time::sleep;
+    use understudy_host::simulated;
+    use understudy_placement::{Layout, NodeId};
+
+    use super::*;
+    use crate::{Client, Config, serve};
+
+    /// Chance needed 27,000 seeds to get such a vote onto a disk, so here one member only plays the part.
+    #[test]
+    fn a_leader_that_is_shown_a_later_vote_for_itself_does_not_stop_the_council() {
+        simulated::run(1, async |world| {
+            let config = Config { members: 3, layout: Arc::new(Layout::even(4, 4).unwrap()) };
+            (0..3).for_each(|member| serve(&world.boot(CouncilId(member)), config.clone()));
+            let client = Client::new(&world.boot(NodeId::Operator), config);
+            client.allocate_ids(1).await.unwrap();
+            let status = client.status().await[0].unwrap();
+            let leader = status.leader.unwrap().0;
+
+            let forged = Vote::new(status.term + 1, leader);
+            world.boot(CouncilId((leader + 1) % 3)).serve(Service::Raft, move |_, message| async move {
+                matches!(message, Message::Append(request) if request.vote < forged)
+                    .then(|| encode(&Appended::HigherVote(forged)))
+            });
+            sleep(Duration::from_secs(1)).await;
+            client.allocate_ids(1).await.unwrap();
+        });
+    }
+}

@@ -30,7 +30,7 @@ use crate::batcher::Batcher;
 use crate::news::{Cursor, Interest};
 use crate::protocol::{PROBE_TIMEOUT, Question, REPORT_PERIOD, WATCH_HOLD};
 use crate::state::{Command, TIMESTAMPS_PER_CEILING};
-use crate::{Change, Refusal, Verdict};
+use crate::{Accusation, Change, Refusal, Verdict};
 
 const CONFIRM_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -117,8 +117,8 @@ impl Tenure {
                 self.gateways.lock().report(gateway, incarnation, oldest);
                 Some(encode(&()))
             }
-            Question::Reconfigure { from, ref changes, accused } => {
-                self.reconfigure(from, changes, accused).await
+            Question::Reconfigure { from, ref changes, accusation } => {
+                self.reconfigure(from, changes, accusation).await
             }
             Question::PrepareCatalog { transaction, snapshot, ref changes } => {
                 let (above, changes) = (self.last_issued(), changes.clone());
@@ -152,11 +152,11 @@ impl Tenure {
         &self,
         from: Member,
         changes: &[Change],
-        accused: Option<WorkerId>,
+        accusation: Option<Accusation>,
     ) -> Option<Bytes> {
-        if let Some(accused) = accused.filter(|&accused| self.evicts_newest(changes, accused))
-            && self.ping(accused.into()).await == Some(Ok(()))
-            && !self.upholds(from.worker, accused).await
+        if let Some(accusation) = accusation.filter(|it| self.evicts_newest(changes, it.accused))
+            && self.ping(accusation.accused.into()).await == Some(Ok(()))
+            && !self.upholds(from, accusation).await
         {
             probe!("council: an accusation was not corroborated");
             self.confirmations.call(()).await?;
@@ -173,9 +173,9 @@ impl Tenure {
     }
 
     /// An accuser that can speak but not hear would win every copy, and serve none of them.
-    async fn upholds(&self, accuser: WorkerId, accused: WorkerId) -> bool {
-        self.ping(accuser.into()).await == Some(Ok(()))
-            && self.accusations.lock().uphold(accuser, accused, Instant::now())
+    async fn upholds(&self, accuser: Member, accusation: Accusation) -> bool {
+        self.ping(accuser.worker.into()).await == Some(Ok(()))
+            && self.accusations.lock().uphold(accuser, accusation, Instant::now())
     }
 
     /// Whether a change removes a copy held by the accused's newest incarnation. An older incarnation is dead

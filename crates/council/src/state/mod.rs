@@ -68,6 +68,7 @@ pub(crate) enum Command {
         lapsed: bool,
     },
     AdvanceHorizon(Timestamp),
+    AdvanceMapVersion,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -114,6 +115,7 @@ impl State {
                 return encode(&self.prepare_catalog(transaction, snapshot, above, changes));
             }
             Command::Decide(transaction, proposed) => return encode(&self.decide(transaction, proposed)),
+            Command::AdvanceMapVersion => self.slices.advance_version(),
             Command::Forget(transaction) => self.decisions.forget(transaction),
             Command::DiscardTables(tables) => self.dropped.extend(tables),
             Command::SetLapsed { gateway, incarnation, lapsed } => {

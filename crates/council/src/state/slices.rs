@@ -40,6 +40,10 @@ impl Slices {
         self.map.version
     }
 
+    pub fn advance_version(&mut self) {
+        self.map.version = self.map.version.next();
+    }
+
     pub fn roles(&self, slice: SliceId) -> Option<Roles> {
         ((slice.0 as usize) < self.layout().slices().len()).then(|| *self.map.roles(slice))
     }
@@ -74,7 +78,7 @@ impl Slices {
             return Some(Verdict { roles: old, refusal: Some(refusal) });
         }
         self.map.learn(slice, new);
-        self.map.version = self.map.version.next();
+        self.advance_version();
         if let Some(before) = self.last_changed.insert(slice, self.map.version) {
             self.by_version.remove(&(before, slice));
         }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tokio::time::{sleep, timeout};
-use understudy_council::{Change, Client, Refusal};
+use understudy_council::{Accusation, Change, Client, Refusal};
 use understudy_placement::{Epoch, Incarnation, Member, Position, Roles, SliceId, Witness, WorkerId};
 
 use crate::{System, simulate};
@@ -15,13 +15,17 @@ fn change(from_epoch: u64, acting: Member, standby: Option<Member>, floor: Posit
     vec![Change { slice: SLICE, from_epoch: Epoch(from_epoch), roles }]
 }
 
+fn accusation_of(worker: u32) -> Accusation {
+    Accusation { accused: WorkerId(worker), episode: 0 }
+}
+
 async fn refusal(
     client: &Client,
     from: Member,
     changes: Vec<Change>,
     accused: Option<u32>,
 ) -> Option<Refusal> {
-    client.reconfigure(from, changes, accused.map(WorkerId)).await.unwrap()[0].refusal
+    client.reconfigure(from, changes, accused.map(accusation_of)).await.unwrap()[0].refusal
 }
 
 /// Both copies current, in epoch 1.
@@ -83,8 +87,11 @@ fn an_accuser_that_can_speak_but_not_hear_wins_nothing() {
         let [(client, primary), _] = pair(&system).await;
         system.members().for_each(|member| system.world.cut_one_way(member, primary.worker));
         for _ in 0..10 {
-            let accusation =
-                client.reconfigure(primary, change(1, primary, None, Position::default()), Some(WorkerId(1)));
+            let accusation = client.reconfigure(
+                primary,
+                change(1, primary, None, Position::default()),
+                Some(accusation_of(1)),
+            );
             assert!(timeout(Duration::from_millis(500), accusation).await.is_err());
         }
         assert_eq!(system.operator.refresh_map().await.unwrap().roles(SLICE).epoch, Epoch(1));

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use futures::future::join_all;
-use understudy_council::{Change, Client, Config, serve};
+use understudy_council::{Accusation, Change, Client, Config, serve};
 use understudy_host::simulated;
 use understudy_placement::{CouncilId, Layout, Member, NodeId, Roles, Slice};
 
@@ -29,7 +29,10 @@ fn a_whole_system_registering_and_800_failovers_take_few_entries() {
             };
             let shared =
                 config.layout.slices_on(me.worker).filter(|slice| slice.peer_of(me.worker) == accused);
-            client.reconfigure(*me, shared.map(alone).collect(), Some(accused)).await.unwrap();
+            client
+                .reconfigure(*me, shared.map(alone).collect(), Some(Accusation { accused, episode: 0 }))
+                .await
+                .unwrap();
         }))
         .await;
 

@@ -13,9 +13,9 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::time::{Instant, sleep};
+use tokio::time::sleep;
 use understudy_host::probe;
-use understudy_placement::SliceId;
+use understudy_placement::{SliceId, Timestamp};
 use understudy_rows::{Filter, Key, Row, TableId, TableShape};
 
 use super::Transaction;
@@ -23,9 +23,6 @@ use super::reading::Spread;
 use crate::Result;
 use crate::protocol::{Answer, KeyLock, LockMode, Range, RangeRequest, Request, RequestNumber};
 use crate::router::unexpected;
-
-/// Well under the silence after which a gateway's transactions are taken for orphans.
-const LOCKS_SAFE_FOR: Duration = Duration::from_millis(500);
 
 /// Calls are numbered from 1, so releasing this one gives nothing back.
 const NO_CALL: RequestNumber = RequestNumber(0);
@@ -44,17 +41,17 @@ impl Transaction {
         }
         let spread = Spread::new(&self.coordinator.council().map().layout, table, keys);
         let mut rows = vec![None; keys.len()];
-        let mut newer = false;
+        let mut newest = None;
         for (slice, answer) in self.queue_for(table, &spread).await? {
-            let Answer::Locked { rows: found, changed } = answer else { return Err(unexpected(answer)) };
+            let Answer::Locked { rows: found, changed_by } = answer else { return Err(unexpected(answer)) };
             spread.place(slice, found, &mut rows);
-            newer |= changed;
+            newest = newest.max(changed_by);
         }
-        if newer && !self.private.contains(&table.id) {
+        if let Some(newest) = newest.filter(|_| !self.private.contains(&table.id)) {
             self.snapshot_is_behind = true;
             // These rows must not be seen beside older ones that have changed since.
             if self.reads.is_empty() {
-                self.confirm_locks().await?;
+                self.confirm_locks(newest).await?;
             } else {
                 self.catch_up().await?;
             }
@@ -108,12 +105,17 @@ impl Transaction {
     }
 
     /// Fails if a slice has dropped the transaction's locks, since what was read under them may then be older
-    /// than what is about to be. The commit would fail in any case: this only spares the client a mixed view on
-    /// the way there. So the round is skipped when nothing that takes locks away can have happened yet.
-    pub(super) async fn confirm_locks(&mut self) -> Result<()> {
-        let (now, map_version) = (Instant::now(), self.coordinator.council().map().version);
-        let (then, map_then) = self.locks_confirmed;
-        if now - then < LOCKS_SAFE_FOR && map_version == map_then && !self.has_sent_rows() {
+    /// than the commits `upto`, which it is about to see. Its own commit would fail in any case: this only spares
+    /// the client a mixed view on the way there.
+    ///
+    /// It nearly always sends nothing. A lock is lost only to an eviction or a change of roles, and either moves the
+    /// map's version before anybody else can have the row, and so before the timestamp of any change to it.
+    pub(super) async fn confirm_locks(&mut self, upto: Timestamp) -> Result<()> {
+        if self.coordinator.newest_timestamp() < upto {
+            self.coordinator.timestamp().await?;
+        }
+        let map_version = self.coordinator.council().map().version;
+        if map_version == self.locks_confirmed {
             return Ok(());
         }
         let locked = self.slices.iter().filter(|(_, touched)| touched.acknowledged > NO_CALL);
@@ -122,7 +124,7 @@ impl Transaction {
             let requests = self.address(locked, |caller, ()| Request::Release { caller, call: NO_CALL });
             self.insist(requests).await?;
         }
-        self.locks_confirmed = (now, map_version);
+        self.locks_confirmed = map_version;
         Ok(())
     }
 

@@ -173,7 +173,7 @@ impl Transaction {
         probe!("transaction: a snapshot moves");
         let now = self.coordinator.timestamp().await?;
         self.check_reads(now).await?;
-        self.confirm_locks().await?;
+        self.confirm_locks(now).await?;
         self.check_catalog(now).await?;
         self.catalog.committed = self.coordinator.council().catalog_at(now).await?;
         (self.snapshot, self.snapshot_is_behind) = (now, false);

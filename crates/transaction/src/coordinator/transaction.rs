@@ -52,8 +52,8 @@ pub struct Transaction {
     pub(super) statement_began: Statement,
     pub(super) buffer: Buffer,
     pub(super) slices: BTreeMap<SliceId, Touched>,
-    /// When, and under which map, it last knew that it had lost no lock.
-    pub(super) locks_confirmed: (Instant, MapVersion),
+    /// Under which map it last knew that it had lost no lock.
+    pub(super) locks_confirmed: MapVersion,
     last_request: RequestNumber,
     /// A lock call that has not completed, and the slices that it went to.
     pub(super) open_call: Option<(RequestNumber, Vec<SliceId>)>,
@@ -81,7 +81,7 @@ pub(super) struct Touched {
 impl Transaction {
     pub(super) fn new(coordinator: Coordinator) -> Transaction {
         Transaction {
-            locks_confirmed: (Instant::now(), coordinator.council().map().version),
+            locks_confirmed: coordinator.council().map().version,
             coordinator,
             id: None,
             session: None,

@@ -81,6 +81,8 @@ impl Visit<'_> {
         };
         // Its locks must not pass on until the doom counts, or a failover could bring it back to life.
         self.counted(ticket).await?;
+        // Nor until its gateway is bound to notice, on meeting the work of whoever gets them: see `confirm_locks`.
+        self.participant.0.router.council.advance_map_version().await?;
         self.resolve_if_acting(transaction, Outcome::Aborted);
         Ok(())
     }

@@ -124,10 +124,11 @@ impl Visit<'_> {
         if let Some(blocked) = Blocked::by(&mut state, writers) {
             return Ok(Tried::Blocked(blocked));
         }
-        let changed = since > request.snapshot || found.iter().any(|current| current.changed_at.is_some());
+        let forgotten = Some(since).filter(|since| *since > request.snapshot);
+        let changed_by = found.iter().filter_map(|current| current.changed_at).max().or(forgotten);
         Ok(Tried::Done(Answer::Locked {
             rows: found.into_iter().map(|current| current.row).collect(),
-            changed,
+            changed_by,
         }))
     }
 

@@ -35,6 +35,32 @@ fn a_transaction_that_lost_its_locks_is_not_shown_half_of_the_one_that_took_them
 }
 
 #[test]
+fn nor_is_one_that_lost_them_a_moment_ago_and_has_heard_nothing_of_it() {
+    transcript(async |system| {
+        system.open(0..40).await;
+        let lost = system.slice_of(1);
+        let holders = [lost.primary, lost.fallback];
+        let apart = |id: &i64| [system.slice_of(*id).primary, system.slice_of(*id).fallback];
+        let elsewhere = (2..40).find(|id| apart(id).iter().all(|it| !holders.contains(it))).unwrap();
+        let mut unaware = system.begin(0).await;
+        unaware.add(&[(1, 0)]).await.unwrap();
+        (0..3).for_each(|member| system.world.cut(GatewayId(0), CouncilId(member)));
+        holders.into_iter().for_each(|worker| system.world.cut_power(worker));
+        tokio::join!(system.start_worker(holders[0]), system.start_worker(holders[1]));
+        let rival = add_and_commit(system.begin(1).await, vec![(1, -5), (elsewhere, 5)]);
+        // The lock may have reached a disk, and then the rival waits for it.
+        if timeout(Duration::from_millis(400), rival).await.is_ok() {
+            let changes = [(elsewhere, 0)];
+            let heal = async {
+                sleep(Duration::from_millis(200)).await;
+                system.world.heal();
+            };
+            assert_eq!(sqlstate(tokio::join!(unaware.add(&changes), heal).0), "40001");
+        }
+    });
+}
+
+#[test]
 fn two_down_are_refused_in_time_behind_a_catalog_change_that_needed_them() {
     transcript(async |system| {
         system.open(0..40).await;
