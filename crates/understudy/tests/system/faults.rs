@@ -221,7 +221,7 @@ fn forge(worker: &Path, original: &[u8], forged: &[u8]) {
             // A batch starts with the file's marker, its checksum and its length, in a header of 32 bytes.
             let batch = log[..at].windows(8).rposition(|bytes| bytes == &log[..8]).unwrap();
             let length = u32::from_le_bytes(log[batch + 12..batch + 16].try_into().unwrap()) as usize;
-            let checksum = crc32fast::hash(&log[batch + 12..batch + 32 + length]);
+            let checksum = crc32fast::hash(&[&log[..8], &log[batch + 12..batch + 32 + length]].concat());
             log[batch + 8..batch + 12].copy_from_slice(&checksum.to_le_bytes());
         }
         std::fs::write(path, log).unwrap();
