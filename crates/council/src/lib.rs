@@ -14,6 +14,7 @@ mod error;
 mod member;
 mod news;
 mod protocol;
+mod relay;
 mod state;
 
 pub use catalog::{CatalogChange, CatalogEntry, CatalogVersion, CatalogView};

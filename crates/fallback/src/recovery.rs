@@ -60,6 +60,11 @@ pub async fn recover<M: Machine>(
     if let Some((file, offset, batch)) = recovered.last_batch.take() {
         host.disk.open(&file.path())?.write_and_sync(offset, batch).await?;
     }
+    // Only now is the summary that let these go sure to outlast them.
+    let first_file = recovered.first_file;
+    for trimmed in recovered.log_files.extract_if(.., |file| file.name.number < first_file) {
+        host.disk.remove(&trimmed.name.path())?;
+    }
     let with_files = recovered.copies.values().filter(|copy| !copy.files.is_empty());
     let mut directories: Vec<_> = with_files.map(|copy| directory_of(copy.slice.id)).collect();
     directories.push(checkpoint::DIRECTORY.to_owned());
@@ -232,10 +237,6 @@ impl<M: Machine> Recovered<M> {
         }
         if let Some(writer) = self.damaged {
             self.book.copies_were_damaged(writer);
-        }
-        let first_file = self.first_file;
-        for trimmed in self.log_files.extract_if(.., |file| file.name.number < first_file) {
-            disk.remove(&trimmed.name.path())?;
         }
         for copy in self.copies.values_mut() {
             let directory = directory_of(copy.slice.id);

@@ -34,9 +34,9 @@ const LONGEST_PAUSE: Duration = Duration::from_millis(250);
 
 pub(super) struct Link {
     pub host: Host,
-    members: u32,
+    pub members: u32,
     /// For a worker, the others of its cluster.
-    peers: Vec<WorkerId>,
+    pub peers: Vec<WorkerId>,
     route: Mutex<Route>,
 }
 
@@ -96,6 +96,7 @@ impl Link {
     }
 
     pub fn relay_for_peers(self: &Arc<Link>) {
+        crate::relay::serve(&self.host);
         let link = self.clone();
         self.host.serve(Service::Council, move |_, question: Question| {
             let link = link.clone();

@@ -9,7 +9,9 @@ mod link;
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
+use bytes::Bytes;
 use futures::FutureExt;
 use serde::de::DeserializeOwned;
 use tokio::sync::watch;
@@ -186,6 +188,18 @@ impl Client {
             .gateways
             .get(&transaction.gateway)
             .is_some_and(|standing| standing.orphans(transaction))
+    }
+
+    /// Puts a worker's question to a gateway through other nodes. `None` means that for `patience` the gateway did
+    /// not answer them either. While they themselves cannot be heard, this does not return.
+    pub async fn ask_through_others(
+        &self,
+        gateway: GatewayId,
+        question: Bytes,
+        patience: Duration,
+    ) -> Option<Bytes> {
+        let Link { host, peers, members, .. } = &*self.link;
+        crate::relay::ask(host, (peers, *members), (gateway, question), patience).await
     }
 
     /// Whether no snapshot can reach this table's rows any more. Known to workers only.

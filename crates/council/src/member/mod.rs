@@ -152,6 +152,7 @@ impl Seat {
         });
         let seat = self.clone();
         self.host.serve(Service::Council, move |_, request| seat.clone().reply(request));
+        crate::relay::serve(&self.host);
     }
 
     async fn follow_elections(self: &Arc<Seat>, raft: &Raft) -> Result<Infallible, Failure> {

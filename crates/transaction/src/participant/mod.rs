@@ -91,7 +91,6 @@ impl Participant {
                 }
             });
         }
-        participant.relay_for_peers();
         host.spawn(participant.clone().settle_orphans());
         participant
     }

@@ -7,12 +7,10 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use futures::StreamExt;
-use futures::stream::FuturesUnordered;
-use tokio::time::{sleep, timeout};
+use tokio::time::sleep;
 use understudy_council::CouncilError;
-use understudy_host::{NetworkError, Service, probe};
-use understudy_placement::{Epoch, GatewayId, Outcome, SliceId, Timestamp, TransactionId, WorkerId};
+use understudy_host::{NetworkError, Service, codec, probe};
+use understudy_placement::{Epoch, GatewayId, Outcome, SliceId, Timestamp, TransactionId};
 
 use super::deciding::NO_LOW_WATER;
 use super::visit::Visit;
@@ -22,7 +20,7 @@ use crate::router::unexpected;
 use crate::{Result, TransactionError};
 
 const SWEEP_EVERY: Duration = Duration::from_millis(200);
-const ASK_PEERS_AFTER: Duration = Duration::from_millis(300);
+const ASK_OTHERS_AFTER: Duration = Duration::from_millis(300);
 
 /// A transaction that holds nobody up is asked after only on every so many sweeps.
 const SWEEPS_BETWEEN_ROLL_CALLS: u64 = 25;
@@ -91,7 +89,7 @@ impl Participant {
         }
     }
 
-    /// Fails at once if the gateway is dead, and otherwise only after it has been silent for a while.
+    /// Fails at once if the gateway is dead, and otherwise only after it has been silent for a while, to others too.
     pub(super) async fn ask_fates(
         &self,
         gateway: GatewayId,
@@ -106,39 +104,20 @@ impl Participant {
                 }
             }
         };
-        let either = async {
-            tokio::select! {
-                biased;
-                fates = asking => fates,
-                fates = self.ask_fates_through_peers(gateway, &question) => Ok(fates),
-            }
+        // The fault may be in this worker's own links, which must cost no transaction its locks.
+        let through_others = async {
+            sleep(ASK_OTHERS_AFTER).await;
+            let (question, patience) = (codec::encode(&question), GATEWAY_SILENCE - ASK_OTHERS_AFTER);
+            let answer = self.0.router.council.ask_through_others(gateway, question, patience).await;
+            let answer = answer.ok_or(NetworkError::Broken(gateway.into()))?;
+            probe!("transaction: a gateway is asked through a peer");
+            codec::decode(&answer).map_err(|_| NetworkError::Garbled(gateway.into()))
         };
-        timeout(GATEWAY_SILENCE, either).await.unwrap_or(Err(NetworkError::Broken(gateway.into())))
-    }
-
-    /// The fault may be in this worker's own link to the gateway, which must cost no transaction its locks.
-    async fn ask_fates_through_peers(&self, gateway: GatewayId, question: &Question) -> Vec<Fate> {
-        sleep(ASK_PEERS_AFTER).await;
-        let (me, layout) = (self.0.member.worker, self.0.router.council.map().layout.clone());
-        let peers = layout.members(layout.cluster_of(me)).iter().filter(|peer| **peer != me);
-        let ask =
-            |&peer: &WorkerId| self.host().call(peer.into(), Service::Coordinator, &(gateway, question));
-        let mut answers: FuturesUnordered<_> = peers.map(ask).collect();
-        while let Some(answer) = answers.next().await {
-            if let Ok(Some(fates)) = answer {
-                probe!("transaction: a gateway is asked through a peer");
-                return fates;
-            }
+        tokio::select! {
+            biased;
+            fates = asking => fates,
+            fates = through_others => fates,
         }
-        std::future::pending().await
-    }
-
-    pub(super) fn relay_for_peers(&self) {
-        let host = self.host().clone();
-        self.host().serve(Service::Coordinator, move |_, (gateway, question): (GatewayId, Question)| {
-            let fates = host.call::<_, Vec<Fate>>(gateway.into(), Service::Coordinator, &question);
-            async move { timeout(GATEWAY_SILENCE, fates).await.ok()?.ok() }
-        });
     }
 }
 

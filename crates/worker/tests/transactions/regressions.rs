@@ -99,6 +99,25 @@ fn a_worker_that_cannot_reach_a_gateway_does_not_take_its_transactions_for_orpha
 }
 
 #[test]
+fn nor_does_a_worker_that_hears_nobody_at_all() {
+    transcript(async |system| {
+        system.open(0..2).await;
+        let (deaf, mut holder) = (system.slice_of(1).primary, system.begin(0).await);
+        holder.add(&[(1, 1)]).await.unwrap();
+        let rival = system.spawn(1, |transaction| add_and_commit(transaction, vec![(1, 10)]));
+        sleep(Duration::from_millis(50)).await;
+        // With no leader, nobody takes its slices away before it has had time to judge.
+        (0..3).for_each(|member| system.world.pause(CouncilId(member)));
+        system.world.running().into_iter().for_each(|other| system.world.cut_one_way(other, deaf));
+        sleep(Duration::from_secs(3)).await;
+        system.world.heal();
+        (0..3).for_each(|member| system.world.resume(CouncilId(member)));
+        holder.commit().await.unwrap();
+        rival.join().await.unwrap();
+    });
+}
+
+#[test]
 fn a_worker_that_cannot_reach_the_council_still_replaces_its_witness() {
     transcript_with(in_pairs(), async |system| {
         system.open(0..2).await;

@@ -1,0 +1,66 @@
+//! Putting a worker's question to a gateway through others.
+//!
+//! A worker that hears nothing from a gateway cannot tell whose fault that is, and if it guessed wrong a healthy
+//! transaction would lose its locks. So it asks through the workers of its cluster, and then through the council's
+//! members. The gateway counts as silent only on their word: silence from them too says that the asker is cut off.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use tokio::time::{sleep, timeout};
+use understudy_host::{Host, Service};
+use understudy_placement::{CouncilId, GatewayId, NodeId, WorkerId};
+
+/// Time for a relay's own two messages.
+const SLACK: Duration = Duration::from_secs(1);
+
+/// Passes questions on to gateways, and answers `None` for one that does not answer in time.
+pub(crate) fn serve(host: &Host) {
+    let network = host.network.clone();
+    host.serve(
+        Service::Coordinator,
+        move |_, (gateway, question, patience): (GatewayId, Bytes, Duration)| {
+            let answer = network.call(gateway.into(), Service::Coordinator, question);
+            async move { timeout(patience, answer).await.ok()?.ok() }
+        },
+    );
+}
+
+/// The gateway's answer, or `None` once `patience` is over and a peer, or most of the members, got none either.
+pub(crate) async fn ask(
+    host: &Host,
+    (peers, members): (&[WorkerId], u32),
+    (gateway, question): (GatewayId, Bytes),
+    patience: Duration,
+) -> Option<Bytes> {
+    let majority = members / 2 + 1;
+    let through = async |relay: NodeId, after: Duration, weight: u32| {
+        sleep(after).await;
+        let request = (gateway, &question, patience - after);
+        let reply = host.call::<_, Option<Bytes>>(relay, Service::Coordinator, &request);
+        (timeout(patience - after + SLACK, reply).await.ok().and_then(Result::ok), weight)
+    };
+    loop {
+        let peers = peers.iter().map(|&peer| through(peer.into(), Duration::ZERO, majority));
+        // The council is few and the workers many, so it is spared the questions that are merely slow.
+        let members = (0..members).map(|member| through(CouncilId(member).into(), patience / 2, 1));
+        let mut replies: FuturesUnordered<_> = peers.chain(members).collect();
+        let (mut patience_ends, mut is_over, mut silences) = (std::pin::pin!(sleep(patience)), false, 0);
+        while !(is_over && replies.is_empty()) {
+            tokio::select! {
+                biased;
+                Some((reply, weight)) = replies.next() => match reply {
+                    Some(Some(answer)) => return Some(answer),
+                    Some(None) => silences += weight,
+                    None => {}
+                },
+                () = &mut patience_ends, if !is_over => is_over = true,
+            }
+            if is_over && silences >= majority {
+                return None;
+            }
+        }
+    }
+}
