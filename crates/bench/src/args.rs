@@ -111,6 +111,9 @@ pub struct TargetOptions {
     /// Its gateways.
     #[arg(long, value_name = "G", conflicts_with = "server")]
     pub gateways: Option<u32>,
+    /// Give the temporary system credentials, so that its nodes and its clients all use TLS.
+    #[arg(long, conflicts_with = "server")]
+    pub tls: bool,
     /// A setting of the temporary server, of either kind.
     #[arg(long, value_name = "KEY=VALUE", conflicts_with_all = ["url", "dir"])]
     pub set: Vec<String>,

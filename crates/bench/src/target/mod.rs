@@ -56,7 +56,7 @@ impl Target {
                 System::temporary(target, workers)?
             }
         };
-        Ok(Self { urls: system.status().await?.sql, system: Some(system), postgres: None })
+        Ok(Self { urls: system.urls().await?, system: Some(system), postgres: None })
     }
 
     /// Lets a temporary PostgreSQL finish the work that loading left it, so that the run does not pay for it.

@@ -16,6 +16,8 @@ pub struct System {
     dir: PathBuf,
     /// Present if the system was started for this run, and goes with it.
     temporary: Option<TempDir>,
+    /// Of a temporary system with credentials.
+    password: Option<String>,
 }
 
 /// What the bench needs of `understudy status --json`.
@@ -48,12 +50,13 @@ impl System {
             Some(program) => program.to_owned(),
             None => std::env::current_exe().map_err(BenchError::io("find this program"))?,
         };
-        Ok(Self { program, dir: dir.to_owned(), temporary: None })
+        Ok(Self { program, dir: dir.to_owned(), temporary: None, password: None })
     }
 
     pub fn temporary(options: &TargetOptions, workers: u32) -> Result<Self, BenchError> {
         let parent = temporary_dir(options.temp_dir.as_deref())?;
         let mut system = Self::running(&parent.path().join("system"), options.program.as_deref())?;
+        let credentials = parent.path().join("credentials");
         system.temporary = Some(parent);
         let port = free_ports(options.gateways.unwrap_or(1).min(100) as u16)?;
         let mut up = system.command("up");
@@ -68,8 +71,21 @@ impl System {
             up.args(number.iter().flat_map(|number| [option.to_owned(), number.to_string()]));
         }
         up.args(options.set.iter().flat_map(|setting| ["--set", setting]));
+        if options.tls {
+            output(Command::new(&system.program).args(["credentials", "--to"]).arg(&credentials))?;
+            let password = std::fs::read_to_string(credentials.join("password"));
+            system.password = Some(password.map_err(BenchError::io("read the password"))?.trim().to_owned());
+            up.arg("--credentials").arg(credentials);
+        }
         output(&mut up)?;
         Ok(system)
+    }
+
+    /// One for each gateway.
+    pub async fn urls(&self) -> Result<Vec<String>, BenchError> {
+        let query =
+            self.password.as_ref().map(|password| format!("?password={password}")).unwrap_or_default();
+        Ok(self.status().await?.sql.into_iter().map(|url| url + &query).collect())
     }
 
     pub async fn status(&self) -> Result<Status, BenchError> {
