@@ -8,8 +8,6 @@ use futures::FutureExt;
 use pgwire::messages::PgWireFrontendMessage as Message;
 use pgwire::messages::response::{ReadyForQuery, TransactionStatus as WireStatus};
 use pgwire::messages::startup::ParameterStatus;
-use tokio::net::TcpStream;
-use tokio::sync::OwnedSemaphorePermit;
 use tokio::time::timeout;
 use understudy_dialect::{SqlError, SqlState};
 use understudy_sql::{Parsed, Session, TransactionStatus};
@@ -18,7 +16,7 @@ use crate::extended::Portal;
 use crate::inbox::{Inbox, Stage, violation};
 use crate::outbox::Outbox;
 use crate::startup::{self, Newcomer};
-use crate::{Gateway, Interruption, Result};
+use crate::{Gateway, Interruption, Result, Socket};
 
 const STARTUP_LIMIT: Duration = Duration::from_secs(60);
 
@@ -39,12 +37,11 @@ pub enum Expecting {
     Sync,
 }
 
-pub async fn converse(socket: TcpStream, gateway: &Gateway, place: Option<OwnedSemaphorePermit>) -> Result {
+pub async fn converse(socket: impl Socket, gateway: &Gateway, has_place: bool) -> Result {
     let secured = timeout(STARTUP_LIMIT, startup::secure(socket, gateway.access.as_ref())).await;
     let (mut inbox, mut outbox, encrypted) = secured.map_err(std::io::Error::from)??;
     let conversation = async {
-        let newcomer =
-            Newcomer { inbox: &mut inbox, outbox: &mut outbox, encrypted, has_place: place.is_some() };
+        let newcomer = Newcomer { inbox: &mut inbox, outbox: &mut outbox, encrypted, has_place };
         let greeting = timeout(STARTUP_LIMIT, newcomer.greet(gateway));
         let Some(session) = greeting.await.map_err(std::io::Error::from)?? else { return Ok(()) };
         let portals = HashMap::new();

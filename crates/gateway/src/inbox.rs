@@ -1,7 +1,6 @@
 //! Messages from the client.
 
 use std::io;
-use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::time::Duration;
 
 use bytes::BytesMut;
@@ -81,18 +80,15 @@ fn decode(mut bytes: BytesMut, stage: Stage) -> Result<Message> {
     let mut context = DecodeContext::new(ProtocolVersion::PROTOCOL3_0);
     context.awaiting_frontend_startup = stage == Stage::Greeting;
     context.awaiting_frontend_ssl = false;
-    if stage == Stage::LoggedIn {
+    if stage != Stage::Greeting {
         require_utf8(&bytes)?;
         pass_fields(bytes[0], &bytes[5..]).ok_or_else(|| violation("insufficient data left in message"))?;
     }
-    match catch_unwind(AssertUnwindSafe(|| Message::decode(&mut bytes, &context))) {
-        Ok(Ok(Some(message))) => Ok(message),
-        Ok(Err(error)) => Err(violation(error.to_string())),
-        Ok(Ok(None)) | Err(_) => Err(violation("insufficient data left in message")),
-    }
+    let message = Message::decode(&mut bytes, &context).map_err(|error| violation(error.to_string()))?;
+    message.ok_or_else(|| violation("insufficient data left in message"))
 }
 
-/// `None` if a message ends before its fields do, on which the library would panic and fill the log.
+/// `None` if a message ends before its fields do, on which the library would panic.
 fn pass_fields(kind: u8, mut body: &[u8]) -> Option<()> {
     fn take<const N: usize>(body: &mut &[u8]) -> Option<[u8; N]> {
         body.split_off(..N)?.try_into().ok()

@@ -27,8 +27,8 @@ pub use access::Access;
 
 const MAX_CONNECTIONS: usize = 10_000;
 
-trait Socket: AsyncRead + AsyncWrite + Send + Sync + Unpin {}
-impl<T: AsyncRead + AsyncWrite + Send + Sync + Unpin> Socket for T {}
+pub trait Socket: AsyncRead + AsyncWrite + Send + Sync + Unpin + 'static {}
+impl<T: AsyncRead + AsyncWrite + Send + Sync + Unpin + 'static> Socket for T {}
 
 /// Why handling a message stopped early.
 #[derive(Debug, thiserror::Error)]
@@ -51,6 +51,11 @@ pub struct Gateway {
     pub access: Option<Access>,
 }
 
+/// Serves one client that has no network in between, until it leaves.
+pub async fn serve_one(socket: impl Socket, gateway: &Gateway) {
+    _ = connection::converse(socket, gateway, true).await;
+}
+
 /// Serves clients for ever.
 pub async fn serve(listener: TcpListener, gateway: Gateway) {
     let places = Arc::new(Semaphore::new(MAX_CONNECTIONS));
@@ -59,7 +64,8 @@ pub async fn serve(listener: TcpListener, gateway: Gateway) {
             Ok((socket, client)) => {
                 let (gateway, place) = (gateway.clone(), places.clone().try_acquire_owned().ok());
                 tokio::spawn(async move {
-                    if let Err(reason) = connection::converse(socket, &gateway, place).await {
+                    _ = socket.set_nodelay(true);
+                    if let Err(reason) = connection::converse(socket, &gateway, place.is_some()).await {
                         tracing::debug!(%client, %reason, "a connection ended");
                     }
                 });

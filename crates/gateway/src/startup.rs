@@ -8,7 +8,6 @@ use pgwire::messages::startup::{
     Authentication, BackendKeyData, NegotiateProtocolVersion, PasswordMessageFamily, SecretKey, Startup,
 };
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use tokio::net::TcpStream;
 use tokio_rustls::TlsAcceptor;
 use understudy_dialect::{SqlError, SqlState};
 use understudy_sql::{Account, CancelKey, Login, Session};
@@ -24,12 +23,11 @@ const KERBEROS_REQUEST: [u8; 8] = [0, 0, 0, 8, 0x04, 0xd2, 0x16, 0x30];
 
 /// Answers any requests for encryption, and says whether it was agreed. It reads not a byte more than those,
 /// so nothing sent in the clear can pass for having been sent under TLS.
-pub async fn secure(mut socket: TcpStream, access: Option<&Access>) -> io::Result<(Inbox, Outbox, bool)> {
+pub async fn secure(mut socket: impl Socket, access: Option<&Access>) -> io::Result<(Inbox, Outbox, bool)> {
     let halves = |socket: Box<dyn Socket>, unread: &[u8], encrypted| {
         let (source, sink) = tokio::io::split(socket);
         Ok((Inbox::new(source, unread), Outbox::new(sink), encrypted))
     };
-    socket.set_nodelay(true)?;
     loop {
         let mut opening = [0; 8];
         socket.read_exact(&mut opening).await?;
