@@ -36,6 +36,8 @@ enum Setback {
     NotAdmitted,
     #[error("its own disk is full or has stalled")]
     Unfit,
+    #[error("its worker is being drained")]
+    Leaving,
     #[error("its log does not lead into the missed-change record")]
     Diverged,
     #[error("the primary gave up on it")]
@@ -82,6 +84,9 @@ impl<M: Machine> SliceCopy<M> {
 
     async fn catch_up(self: &Arc<Self>, roles: Roles, diverged: bool) -> Result<(), Setback> {
         let node = &self.node;
+        if node.is_leaving() {
+            return Err(Setback::Leaving);
+        }
         if node.is_disk_full() || node.log.slowness() > node.settings.stall() {
             return Err(Setback::Unfit);
         }

@@ -38,6 +38,16 @@ pub enum StartError {
 }
 
 #[derive(Debug, thiserror::Error)]
+pub enum DrainError {
+    #[error("it has the only current copy of {slice}, which it shares with {peer}")]
+    LastCopy { slice: SliceId, peer: WorkerId },
+    #[error("its peers have not taken over, as happens when the council has no majority")]
+    NotRelieved,
+    #[error("it is being drained already")]
+    Underway,
+}
+
+#[derive(Debug, thiserror::Error)]
 pub enum CompareError {
     #[error(transparent)]
     NotPrimary(#[from] NotPrimary),

@@ -35,6 +35,8 @@ pub enum Trouble {
     SlowDisk,
     Stalled,
     Refusing,
+    /// An operator is draining it.
+    Leaving,
 }
 
 impl Trouble {
@@ -53,6 +55,7 @@ impl fmt::Display for Trouble {
             Trouble::SlowDisk => "reports that its disk has stalled",
             Trouble::Stalled => "answers heartbeats but makes nothing durable",
             Trouble::Refusing => "refuses the log",
+            Trouble::Leaving => "is being drained",
         })
     }
 }
@@ -183,11 +186,11 @@ impl Node {
         }
     }
 
-    fn take_pulse(&self, worker: WorkerId, Pulse { incarnation, slowness, disk_full }: Pulse) {
+    fn take_pulse(&self, worker: WorkerId, Pulse { incarnation, slowness, disk_full, leaving }: Pulse) {
         // A commit waits for several syncs in a row, so a disk far slower than this one is given up sooner.
         let is_outpaced = slowness > self.settings.stall() / 2 && self.log.slowness() < slowness / 8;
         let is_slow = is_outpaced || (slowness > self.settings.stall() && self.is_brisk());
-        let trouble = is_slow.then_some(Trouble::SlowDisk);
+        let trouble = leaving.then_some(Trouble::Leaving).or(is_slow.then_some(Trouble::SlowDisk));
         self.revise(worker, |known| match incarnation >= known.incarnation {
             true => Condition { incarnation, trouble, disk_full, ..known },
             false => known,
@@ -214,7 +217,8 @@ impl Node {
                     sleep(node.settings.silence / LINGER_FRACTION).await;
                 }
                 let (slowness, disk_full) = (node.log.slowness(), node.is_disk_full());
-                Some(codec::encode(&Pulse { incarnation: node.me.incarnation, slowness, disk_full }))
+                let (incarnation, leaving) = (node.me.incarnation, node.is_leaving());
+                Some(codec::encode(&Pulse { incarnation, slowness, disk_full, leaving }))
             };
             answering.boxed()
         };

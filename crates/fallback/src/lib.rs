@@ -7,7 +7,7 @@
 //! | to follow | read |
 //! | --- | --- |
 //! | an entry, until it counts | `access`, `copy`, `tenure`, `sending`, `receiving`, `witness`, `log` |
-//! | a failover | `health`, `failover`, `steward`, `missed_changes` |
+//! | a failover | `health`, `failover`, `steward`, `missed_changes`; `drain` for a planned one |
 //! | a worker's return | `recovery`, then `catch_up` and `backlog`, or `claim` if no current copy is left |
 //! | a file | `transfer`, `files` |
 //! | the disk being freed | `housekeeping`, `checkpoint` |
@@ -19,6 +19,7 @@ mod checkpoint;
 mod claim;
 mod compare;
 mod copy;
+mod drain;
 mod durable;
 mod entry;
 mod error;
@@ -47,7 +48,7 @@ mod witness;
 pub use access::{Locked, Primary, Ticket};
 pub use compare::Comparison;
 pub use copy::SliceCopy;
-pub use error::{CompareError, DiskFull, FileError, NotCurrent, NotPrimary, StartError};
+pub use error::{CompareError, DiskFull, DrainError, FileError, NotCurrent, NotPrimary, StartError};
 pub use files::Pinned;
 pub use machine::{FilePath, Machine, MachineError, Role, directory_of};
 pub use settings::Settings;

@@ -24,6 +24,7 @@ pub struct Pulse {
     /// The longest that a sync of the log has lately taken.
     pub slowness: Duration,
     pub disk_full: bool,
+    pub leaving: bool,
 }
 
 /// On the `Replication` service: what one worker has for another. The answer is a [`Receipt`] for each item,

@@ -37,6 +37,8 @@ pub struct Node {
     /// Some slice's roles may need to change.
     pub review_roles: Notify,
     pub disk_full: AtomicBool,
+    /// An operator is draining this worker.
+    pub leaving: AtomicBool,
     pub operator_vouches: AtomicBool,
     pub failovers: AtomicU64,
 }
@@ -58,6 +60,10 @@ impl Node {
 
     pub fn is_disk_full(&self) -> bool {
         self.disk_full.load(Relaxed)
+    }
+
+    pub fn is_leaving(&self) -> bool {
+        self.leaving.load(Relaxed)
     }
 
     pub fn measure_disk(&self) {

@@ -62,6 +62,7 @@ impl<M: Machine> Fallback<M> {
             appended_lazily: Default::default(),
             review_roles: Default::default(),
             disk_full: Default::default(),
+            leaving: Default::default(),
             operator_vouches: Default::default(),
             failovers: Default::default(),
         });

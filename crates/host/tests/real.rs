@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
-use understudy_host::real::{self, OpenError, Peers};
-use understudy_host::{NetworkError, Service};
+use understudy_host::real::{self, AddressBook, OpenError, Peers};
+use understudy_host::{Host, NetworkError, Service};
 use understudy_placement::{NodeId, WorkerId};
 
 const WORKER: NodeId = NodeId::Worker(WorkerId(0));
@@ -75,4 +75,41 @@ async fn a_node_that_cannot_be_reached_is_called_through_another_machine() {
     // TCP can never reach a multicast address.
     let caller = real::operator(directories[0].path(), peers("224.0.0.1:7400")).unwrap();
     assert_eq!(caller.call(WORKER, Service::Admin, &()).await, Ok(NodeId::Operator));
+}
+
+#[tokio::test]
+async fn another_format_is_refused_by_name_on_disk_and_on_the_wire() {
+    let (directory, address) = (tempfile::tempdir().unwrap(), free_address());
+    std::fs::create_dir(directory.path().join("format-999")).unwrap();
+    let open = || real::open(WORKER, directory.path(), &address, peers(1, &address));
+    assert!(open().await.err().unwrap().to_string().contains("written in format 999"));
+    std::fs::remove_dir(directory.path().join("format-999")).unwrap();
+    let _worker = open().await.unwrap();
+
+    let version = 999_u32.to_le_bytes();
+    let greeting = [&8_u32.to_le_bytes()[..], &[0; 9], &version, &crc32fast::hash(&version).to_le_bytes()];
+    let (mut socket, mut answer) = (tokio::net::TcpStream::connect(&address).await.unwrap(), Vec::new());
+    socket.write_all(&greeting.concat()).await.unwrap();
+    socket.read_to_end(&mut answer).await.unwrap();
+    assert!(String::from_utf8_lossy(&answer).contains("written in format 999"));
+}
+
+#[tokio::test]
+async fn a_node_that_has_been_replaced_is_no_longer_heard() {
+    const MOVER: NodeId = NodeId::Worker(WorkerId(1));
+    let [address, old, new] = [(); 3].map(|()| free_address());
+    let peers = |mover: &str| {
+        let addresses = [(WORKER, address.clone()), (MOVER, mover.to_owned())];
+        Peers { system: 1, addresses: Arc::new(addresses.into()), tls: None }
+    };
+    let (directories, book) =
+        ([(); 3].map(|()| tempfile::tempdir().unwrap()), AddressBook::from(peers(&old)));
+    let worker = real::open(WORKER, directories[0].path(), &address, book.clone()).await.unwrap();
+    worker.serve(Service::Admin, |_, ()| async {});
+    let before = real::open(MOVER, directories[1].path(), &old, peers(&old)).await.unwrap();
+    let after = real::open(MOVER, directories[2].path(), &new, peers(&new)).await.unwrap();
+    let is_heard = async |host: &Host| host.call::<_, ()>(WORKER, Service::Admin, &()).await.is_ok();
+    assert!(is_heard(&before).await && !is_heard(&after).await);
+    book.replace(peers(&new));
+    assert!(is_heard(&after).await && !is_heard(&before).await);
 }

@@ -17,6 +17,8 @@ use understudy_transaction::TableSize;
 use understudy_worker::Worker;
 
 use crate::backup::{BackupError, FileTask, FileWork, Job, Jobs, Progress, Summary};
+use crate::topology::Machine;
+use crate::upkeep::{Departure, Upkeep};
 
 pub const SILENCE_LIMIT: Duration = Duration::from_secs(5);
 
@@ -25,6 +27,10 @@ pub enum Request {
     Status,
     /// Asks only for a sign of life.
     Nothing,
+    /// A worker is drained first.
+    Depart(Departure),
+    IsDeparting,
+    Adopt(Vec<Machine>),
 
     CompareCopies,
     VouchForDisk,
@@ -44,6 +50,8 @@ pub enum Reply {
     Starting,
     /// To a request for nothing, or for what another kind of node does.
     Nothing,
+    Done(Result<(), String>),
+    IsDeparting(bool),
 
     Worker(understudy_worker::Status),
     Compared(Vec<(SliceId, Result<Comparison, String>)>),
@@ -87,13 +95,47 @@ pub async fn work_on_file(
     }
 }
 
-pub fn serve_starting(host: &Host) {
-    host.serve(Service::Admin, |_, _: Request| async { Reply::Starting });
+/// Answers what any node can, and leaves the rest to `role`, which may also refuse a departure.
+fn serve<Replying: Future<Output = Reply> + Send + 'static>(
+    host: &Host,
+    upkeep: Arc<Upkeep>,
+    role: impl Fn(Request) -> Replying + Send + Sync + 'static,
+) {
+    let role = Arc::new(role);
+    host.serve(Service::Admin, move |_, request| {
+        let (upkeep, role) = (upkeep.clone(), role.clone());
+        async move {
+            match request {
+                Request::IsDeparting => Reply::IsDeparting(upkeep.is_departing()),
+                Request::Adopt(machines) => {
+                    let adopting = tokio::task::spawn_blocking(move || upkeep.adopt(machines));
+                    Reply::Done(adopting.await.map_err(words).and_then(|adopted| adopted.map_err(words)))
+                }
+                Request::Depart(departure) => match role(request).await {
+                    refusal @ Reply::Done(Err(_)) => refusal,
+                    _ => {
+                        upkeep.depart_soon(departure);
+                        Reply::Done(Ok(()))
+                    }
+                },
+                _ => role(request).await,
+            }
+        }
+    });
 }
 
-pub fn serve_gateway(host: &Host, database: Database) {
+fn words(error: impl ToString) -> String {
+    error.to_string()
+}
+
+/// A council member goes on answering this way, and is asked for its status through the council's own service.
+pub fn serve_starting(host: &Host, upkeep: Arc<Upkeep>) {
+    serve(host, upkeep, |_| async { Reply::Starting });
+}
+
+pub fn serve_gateway(host: &Host, upkeep: Arc<Upkeep>, database: Database) {
     let jobs = Arc::new(Jobs::default());
-    host.serve(Service::Admin, move |_, request| {
+    serve(host, upkeep, move |request| {
         let (database, jobs) = (database.clone(), jobs.clone());
         async move {
             match request {
@@ -109,24 +151,21 @@ pub fn serve_gateway(host: &Host, database: Database) {
     });
 }
 
-pub fn serve_worker(host: &Host, worker: Worker) {
+pub fn serve_worker(host: &Host, upkeep: Arc<Upkeep>, worker: Worker) {
     let files = Arc::new(FileWork::new(worker.clone()));
-    host.serve(Service::Admin, move |_, request| {
+    serve(host, upkeep, move |request| {
         let (worker, files) = (worker.clone(), files.clone());
         async move {
             match request {
                 Request::Status => Reply::Worker(worker.status()),
+                Request::Depart(_) => Reply::Done(worker.drain().await.map_err(words)),
                 Request::VouchForDisk => {
                     worker.vouch_for_disk();
                     Reply::Worker(worker.status())
                 }
                 Request::CompareCopies => {
                     let compared = worker.compare_copies().await.into_iter();
-                    Reply::Compared(
-                        compared
-                            .map(|(slice, result)| (slice, result.map_err(|error| error.to_string())))
-                            .collect(),
-                    )
+                    Reply::Compared(compared.map(|(slice, result)| (slice, result.map_err(words))).collect())
                 }
                 Request::TableSizes => Reply::TableSizes(worker.table_sizes()),
                 Request::File(task) => Reply::File(files.run(*task).await),

@@ -7,7 +7,7 @@ use nix::sys::resource::{Resource::RLIMIT_NOFILE, getrlimit, setrlimit};
 use understudy_placement::NodeId;
 
 use crate::backup::Job;
-use crate::commands::{backup, check, demo, down, plan, start, status, up, vouch};
+use crate::commands::{backup, check, demo, down, plan, replace, restart, start, status, up, vouch};
 use crate::credentials::Credentials;
 use crate::error::{Context, Result};
 use crate::system::System;
@@ -55,6 +55,29 @@ enum Command {
         /// Names such as worker-3
         #[arg(required = true)]
         nodes: Vec<NodeId>,
+    },
+    /// Hand a worker's slices to its peers and stop it, unless it has the only current copy of one
+    Drain {
+        #[command(flatten)]
+        directory: Directory,
+        /// A name such as worker-3, on any machine
+        worker: NodeId,
+    },
+    /// Restart the whole system while it serves: one worker of each cluster at a time, and then the council
+    Restart {
+        #[command(flatten)]
+        directory: Directory,
+        /// Restart the gateways too, one at a time, which breaks their clients' connections
+        #[arg(long)]
+        gateways: bool,
+    },
+    /// Tell the running nodes that a dead machine has been replaced by one at another address
+    Replace {
+        #[command(flatten)]
+        directory: Directory,
+        /// The system's topology, with the new machine in the old one's place
+        #[arg(long, value_name = "FILE")]
+        topology: PathBuf,
     },
     /// Stop every node on this machine
     Down(Directory),
@@ -122,6 +145,9 @@ impl Cli {
             Command::Up(options) => block_on(up::run(options)),
             Command::Status { directory, json } => block_on(status::run(&directory.open()?, json)),
             Command::Start { directory, nodes } => block_on(start::run(&directory.open()?, &nodes)),
+            Command::Drain { directory, worker } => block_on(restart::drain(&directory.open()?, worker)),
+            Command::Restart { directory, gateways } => block_on(restart::run(&directory.open()?, gateways)),
+            Command::Replace { directory, topology } => block_on(replace::run(&directory.open()?, &topology)),
             Command::Down(directory) => block_on(down::run(&directory.open()?)),
             Command::Check(directory) => block_on(check::run(&directory.open()?)),
             Command::Backup { directory, to } => block_on(backup::run(&directory.open()?, Job::Backup(to))),
@@ -146,6 +172,13 @@ fn absolute(path: &str) -> std::io::Result<PathBuf> {
 }
 
 fn block_on(command: impl Future<Output = Result<()>>) -> Result<()> {
+    // A node that turns a command away says why, as when it is of another version.
+    tracing_subscriber::fmt()
+        .with_env_filter("understudy_host=warn")
+        .with_writer(std::io::stderr)
+        .without_time()
+        .with_target(false)
+        .init();
     tokio::runtime::Runtime::new().doing("start threads")?.block_on(command)
 }
 

@@ -32,6 +32,18 @@ pub enum Error {
     UnknownNode(NodeId),
     #[error("{0} is not a running worker")]
     NotARunningWorker(NodeId),
+    #[error("{0} does not answer")]
+    Silent(NodeId),
+    #[error("{node} stays: {reason}")]
+    Stays { node: NodeId, reason: String },
+    #[error("a restart begins only when every node is serving, and these are not: {0}")]
+    NotWhole(String),
+    #[error("this topology cannot be taken while the system runs: {0}")]
+    NotAReplacement(String),
+    #[error(
+        "{0} of the nodes still have the old addresses; give their machines the new topology as they start"
+    )]
+    NotTold(usize),
     #[error("{0} is already running")]
     AlreadyRunning(String),
     #[error("{name} stopped as it started: {last_words} (its log is {})", log.display())]

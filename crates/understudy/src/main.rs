@@ -14,6 +14,7 @@ mod supervisor;
 mod survey;
 mod system;
 mod topology;
+mod upkeep;
 
 use std::process::ExitCode;
 

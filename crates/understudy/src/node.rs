@@ -1,8 +1,8 @@
 //! The life of one node's process: its host, its role's crates wired together, and then nothing more to do.
 
-use nix::sys::socket::{Backlog, listen, setsockopt, sockopt};
 use std::sync::{Arc, OnceLock};
 
+use nix::sys::socket::{Backlog, listen, setsockopt, sockopt};
 use tokio::net::TcpListener;
 use tracing_subscriber::EnvFilter;
 use understudy_gateway::{Access, Gateway};
@@ -18,6 +18,7 @@ use crate::lookout::Lookout;
 use crate::settings::machine_memory_bytes;
 use crate::system::System;
 use crate::topology::Seat;
+use crate::upkeep::Upkeep;
 use crate::{admin, console};
 
 /// Planning and the query engine recurse over statements, whose depth the parser bounds.
@@ -47,13 +48,19 @@ pub fn run(system: &System, node: NodeId) -> Result<()> {
         _ => runtime.worker_threads((cores() / system.machine.workers.max(1) as usize).clamp(1, 2)),
     };
     runtime.thread_name("protocol").enable_all().build().doing("start threads")?.block_on(async {
-        let host = real::open(node, &system.directory_of(&seat), &seat.address(), system.peers()?).await?;
+        let upkeep = Upkeep::new(system, node)?;
+        let host =
+            real::open(node, &system.directory_of(&seat), &seat.address(), upkeep.addresses.clone()).await?;
         tracing::info!(%node, address = seat.address(), version = env!("CARGO_PKG_VERSION"), "starting");
-        admin::serve_starting(&host);
+        admin::serve_starting(&host, upkeep.clone());
         match node {
             NodeId::Council(_) => understudy_council::serve(&host, system.council_config()?),
-            NodeId::Gateway(_) => start_gateway(system, &seat, &host).await?,
-            NodeId::Worker(_) => start_worker(system, &seat, &host).await?,
+            NodeId::Gateway(_) => {
+                admin::serve_gateway(&host, upkeep, start_gateway(system, &seat, &host).await?)
+            }
+            NodeId::Worker(_) => {
+                admin::serve_worker(&host, upkeep, start_worker(system, &seat, &host).await?)
+            }
             NodeId::Operator => return Err(Error::UnknownNode(node)),
         }
         std::future::pending().await
@@ -64,7 +71,7 @@ fn cores() -> usize {
     std::thread::available_parallelism().map_or(1, usize::from)
 }
 
-async fn start_worker(system: &System, seat: &Seat<'_>, host: &Host) -> Result<()> {
+async fn start_worker(system: &System, seat: &Seat<'_>, host: &Host) -> Result<Worker> {
     let chosen = &system.topology.settings;
     let memory_bytes = chosen.worker_memory_bytes(system.machine.workers);
     let mut settings = understudy_worker::Settings::new(system.council_config()?);
@@ -83,11 +90,10 @@ async fn start_worker(system: &System, seat: &Seat<'_>, host: &Host) -> Result<(
     };
     let worker = Worker::start(host.clone(), settings).await?;
     understudy_query::serve(worker.clone(), queries);
-    admin::serve_worker(host, worker);
-    Ok(())
+    Ok(worker)
 }
 
-async fn start_gateway(system: &System, seat: &Seat<'_>, host: &Host) -> Result<()> {
+async fn start_gateway(system: &System, seat: &Seat<'_>, host: &Host) -> Result<Database> {
     let (sql_address, console_address) = seat.client_addresses().ok_or(Error::UnknownNode(seat.node))?;
     let listen = async |address: String| {
         TcpListener::bind(&address).await.map_err(|source| Error::PortTaken { address, source })
@@ -123,8 +129,7 @@ async fn start_gateway(system: &System, seat: &Seat<'_>, host: &Host) -> Result<
         listen_for_clients(&sql_address).await?,
         Gateway { database: database.clone(), access },
     ));
-    admin::serve_gateway(host, database);
-    Ok(())
+    Ok(database)
 }
 
 /// With a longer queue than the default, since every analyst may reconnect at once.

@@ -75,7 +75,8 @@ impl Ward {
             let Ok(Some(exit)) = child.try_wait() else { return };
             eprintln!("{} ended with {exit}", self.node);
             self.child = None;
-            self.failed(restart);
+            // Only a node that was drained ends with success.
+            self.failed(restart && !exit.success());
         }
         let asked = std::fs::remove_file(start_request(system, self.node)).is_ok();
         if (asked || self.due.is_some_and(|due| due <= Instant::now())) && system.pid_of(self.node).is_none()

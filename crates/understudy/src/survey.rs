@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use futures::future::join_all;
 use serde::Serialize;
@@ -12,12 +12,15 @@ use understudy_host::Host;
 use understudy_placement::{Map, NodeId, WorkerId};
 
 use crate::admin::{self, Reply, Request};
-use crate::error::Result;
+use crate::error::{Error, Result};
 use crate::system::System;
 use crate::topology::Seat;
 
 /// A node that is silent for this long is shown as down.
 pub const ANSWER_LIMIT: Duration = Duration::from_millis(1_500);
+
+/// How long nodes are waited for while none of them changes state or catches up any further.
+const STALL_LIMIT: Duration = Duration::from_secs(180);
 
 #[derive(Debug, Serialize)]
 pub struct Survey {
@@ -75,6 +78,13 @@ pub fn sql_url(address: &str) -> String {
     format!("postgresql://understudy@{address}/understudy")
 }
 
+/// The names of the first few, if there are any.
+pub fn not_serving(nodes: &[Node]) -> Option<String> {
+    let waiting = nodes.iter().filter(|node| node.state != State::Serving);
+    let names: Vec<_> = waiting.take(8).map(|node| node.name.as_str()).collect();
+    (!names.is_empty()).then(|| names.join(", "))
+}
+
 pub struct Surveyor {
     system: System,
     host: Host,
@@ -99,8 +109,7 @@ impl Surveyor {
         let gateways: Vec<_> = gateways.collect();
         let console =
             gateways.iter().min_by_key(|(_, state)| *state == State::Down).map(|((_, console), _)| console);
-        let scheme = if self.system.topology.credentials.is_some() { "https" } else { "http" };
-        let console = console.map(|address| format!("{scheme}://{address}")).unwrap_or_default();
+        let console = console.map(|address| self.system.console_url(address)).unwrap_or_default();
         Survey { sql: gateways.iter().map(|((sql, _), _)| sql_url(sql)).collect(), console, nodes }
     }
 
@@ -142,6 +151,28 @@ impl Surveyor {
             Node { name, role, host, pid: self.pid_of(seat), dir, state, leader, worker }
         };
         seats.iter().zip(replies).map(node).collect()
+    }
+
+    /// Gives up if `check` fails, or if nothing has changed for a long time.
+    pub async fn wait_until_serving(
+        &self,
+        seats: &[Seat<'_>],
+        mut check: impl FnMut() -> Result<()>,
+    ) -> Result<()> {
+        let (mut last, mut changed) = (Vec::new(), Instant::now());
+        loop {
+            check()?;
+            let mut waiting = self.nodes(seats).await;
+            waiting.retain(|node| node.state != State::Serving);
+            let Some(names) = not_serving(&waiting) else { return Ok(()) };
+            if waiting != last {
+                (last, changed) = (waiting, Instant::now());
+            } else if changed.elapsed() > STALL_LIMIT {
+                let logs = self.system.directory.join("logs");
+                return Err(Error::TimedOut(format!("{names}; see {}", logs.display())));
+            }
+            tokio::time::sleep(Duration::from_millis(50 + seats.len() as u64)).await;
+        }
     }
 
     fn pid_of(&self, seat: &Seat) -> Option<i32> {

@@ -60,9 +60,26 @@ impl System {
         Ok(System { directory, machine: topology.machine(host)?.clone(), topology })
     }
 
+    /// The same nodes, some of the other machines' at new addresses.
+    pub fn with_machines(&self, machines: Vec<Machine>) -> Result<System> {
+        let share = |machine: &Machine| (machine.councils, machine.gateways, machine.workers);
+        let place = |machines: &[Machine]| machines.iter().position(|machine| *machine == self.machine);
+        if !machines.iter().map(share).eq(self.topology.machines.iter().map(share)) {
+            return Err(Error::NotAReplacement("every machine must keep its place and its nodes".into()));
+        }
+        if place(&machines) != place(&self.topology.machines) {
+            return Err(Error::NotAReplacement(format!(
+                "{} is running, and cannot change",
+                self.machine.host
+            )));
+        }
+        System::new(&self.directory, Topology { machines, ..self.topology.clone() }, &self.machine.host)
+    }
+
     pub fn save(&self) -> Result<()> {
         let replace = |name: &str, text: String| {
-            let temporary = self.directory.join(format!("{name}.new"));
+            // All of a machine's nodes may be saving at once.
+            let temporary = self.directory.join(format!("{name}.{}", std::process::id()));
             let mut file = File::create(&temporary)?;
             file.write_all(text.as_bytes())?;
             file.sync_all()?;
@@ -99,6 +116,10 @@ impl System {
             None if self.machine.is_loopback() => Ok(None),
             None => Err(Error::NoCredentials(self.machine.host.clone())),
         }
+    }
+
+    pub fn console_url(&self, address: &str) -> String {
+        format!("{}://{address}", if self.topology.credentials.is_some() { "https" } else { "http" })
     }
 
     pub fn peers(&self) -> Result<Peers> {

@@ -17,7 +17,7 @@ mod status;
 use std::sync::Arc;
 
 use understudy_council::{Client, CouncilError};
-use understudy_fallback::Fallback;
+use understudy_fallback::{DrainError, Fallback};
 use understudy_host::Host;
 use understudy_placement::{Epoch, Member, NodeId, SliceId, WorkerId};
 use understudy_rows::{Filter, TableShape};
@@ -110,6 +110,11 @@ impl Worker {
     /// See [`Fallback::vouch_for_disk`].
     pub fn vouch_for_disk(&self) {
         self.fallback.vouch_for_disk();
+    }
+
+    /// See [`Fallback::drain`].
+    pub async fn drain(&self) -> Result<(), DrainError> {
+        self.fallback.drain().await
     }
 
     /// Takes an error met while scanning a view. A damaged file is replaced from the other copy in the background.

@@ -13,7 +13,7 @@ use tokio::sync::{Notify, mpsc, oneshot};
 use tokio::time::sleep;
 use understudy_placement::NodeId;
 
-use super::Peers;
+use super::AddressBook;
 use super::detour::{self, Opened};
 use super::frame::{self, Frame, FrameReader, Greeting, MAX_BODY_BYTES, NO_CALL, Status};
 use crate::{NetworkError, Service};
@@ -53,13 +53,14 @@ impl Drop for Waiting {
 impl Connection {
     /// The connections to one node share `cut_off`. When one times out they all end, so that the rest need not
     /// each take as long to find out.
-    pub fn open(runtime: &Handle, peers: Peers, greeting: Greeting, cut_off: Arc<Notify>) -> Connection {
+    pub fn open(runtime: &Handle, book: AddressBook, greeting: Greeting, cut_off: Arc<Notify>) -> Connection {
         let (queue, mut queued) = mpsc::channel(MAX_QUEUED_CALLS);
         let (to, calls, called) = (greeting.to, Arc::<Mutex<Calls>>::default(), Arc::<Notify>::default());
         let tests = queue.downgrade();
         let connection = Connection { to, queue, calls: calls.clone(), called: called.clone() };
         runtime.spawn(async move {
             let ended = async {
+                let peers = book.peers();
                 let Opened { stream, is_detour } = detour::open(&peers, &greeting).await?;
                 let (source, sink) = tokio::io::split(stream);
                 // Calls to the council wait long by design, and are sent again if they wait longer.
@@ -69,6 +70,7 @@ impl Connection {
                     ended = read_replies(FrameReader::new(source), to, &calls) => ended,
                     () = test_while_waiting(tests, &calls, &called), if is_tested => Ok(()),
                     () = detour::direct_way_reopens(&peers, to), if is_detour => Ok(()),
+                    () = book.moved(to, &peers) => Ok(()),
                     () = cut_off.notified(), if !is_detour => Ok(()),
                 };
                 if ended.as_ref().is_err_and(|error| error.kind() == io::ErrorKind::TimedOut) {
@@ -145,13 +147,18 @@ async fn read_replies(
 ) -> io::Result<()> {
     loop {
         let Frame { call, status, body } = replies.frame().await?;
+        let reply = match status {
+            Status::Ok => Ok(body),
+            Status::Starting => Err(NetworkError::Starting(from)),
+            Status::Garbled => Err(NetworkError::Garbled(from)),
+            Status::Unwelcome => {
+                tracing::warn!("{from} refuses this process: {}", String::from_utf8_lossy(&body));
+                continue;
+            }
+        };
         let caller = calls.lock().waiting.remove(&call);
         if let Some(caller) = caller {
-            drop(caller.send(match status {
-                Status::Ok => Ok(body),
-                Status::Starting => Err(NetworkError::Starting(from)),
-                Status::Garbled => Err(NetworkError::Garbled(from)),
-            }));
+            drop(caller.send(reply));
         }
     }
 }

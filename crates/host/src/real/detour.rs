@@ -75,7 +75,9 @@ pub async fn relay(mut caller: impl Stream, peers: &Peers, greeting: &Greeting) 
 /// Nothing more is sent until the relay says that it is through.
 async fn through(relay: NodeId, peers: &Peers, greeting: &Greeting) -> io::Result<Box<dyn Stream>> {
     let mut stream = greet(peers, relay, greeting).await?;
-    stream.read_u8().await?;
+    if stream.read_u8().await? != 0 {
+        return Err(io::Error::other(format!("{relay} refuses this process")));
+    }
     tracing::info!(to = %greeting.to, service = ?greeting.service, "connected through {relay}");
     Ok(stream)
 }

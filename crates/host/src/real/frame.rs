@@ -14,7 +14,8 @@ use tokio::net::TcpStream;
 use tokio::sync::mpsc;
 use understudy_placement::NodeId;
 
-use crate::{Service, codec};
+use crate::Service;
+use crate::codec::{self, DecodeError};
 
 pub const MAX_BODY_BYTES: usize = 1 << 30;
 const MAX_GREETING_BYTES: usize = 128;
@@ -39,6 +40,8 @@ impl<T: AsyncRead + AsyncWrite + Send + Unpin> Stream for T {}
 pub struct Greeting {
     pub system: u64,
     pub from: NodeId,
+    /// See [`Peers::seat_of`](super::Peers::seat_of).
+    pub seat: u32,
     pub to: NodeId,
     pub service: Service,
 }
@@ -48,6 +51,8 @@ pub enum Status {
     Ok = 0,
     Starting = 1,
     Garbled = 2,
+    /// The answer to a greeting that is refused. Its body says why, in words, and so must stay as it is in every format.
+    Unwelcome = 3,
 }
 
 pub struct Frame {
@@ -84,10 +89,9 @@ impl<R: AsyncRead + Unpin> FrameReader<R> {
     }
 
     /// Also gives whether it is to be relayed.
-    pub async fn greeting(&mut self) -> io::Result<(Greeting, bool)> {
+    pub async fn greeting(&mut self) -> io::Result<(Result<Greeting, DecodeError>, bool)> {
         let frame = self.frame_within(MAX_GREETING_BYTES).await?;
-        let greeting = codec::unseal(&frame.body);
-        Ok((greeting.map_err(|error| io::Error::new(io::ErrorKind::InvalidData, error))?, frame.call != 0))
+        Ok((codec::unseal(&frame.body), frame.call != 0))
     }
 
     pub fn into_source(self) -> R {
@@ -105,6 +109,7 @@ impl<R: AsyncRead + Unpin> FrameReader<R> {
             0 if length <= limit => Status::Ok,
             1 if length == 0 => Status::Starting,
             2 if length == 0 => Status::Garbled,
+            3 if length <= limit => Status::Unwelcome,
             _ => return Err(io::Error::new(io::ErrorKind::InvalidData, "not a message from a node")),
         };
         self.fill(length).await?;

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
-use tokio::io::AsyncRead;
+use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::mpsc;
 use tokio::time::{sleep, timeout};
@@ -22,6 +22,8 @@ use crate::Service;
 /// Past this many unanswered requests the connection is no longer read, and TCP holds the caller back.
 const MAX_UNANSWERED: usize = 32_768;
 const GREETING_LIMIT: Duration = Duration::from_secs(10);
+/// A caller that is turned away calls again as soon as the connection ends, and would fill both logs.
+const REFUSAL_PAUSE: Duration = Duration::from_secs(1);
 
 pub async fn accept_all(listener: TcpListener, network: Arc<TcpNetwork>) {
     loop {
@@ -46,7 +48,8 @@ pub async fn accept_all(listener: TcpListener, network: Arc<TcpNetwork>) {
 
 async fn answer(socket: TcpStream, network: &TcpNetwork) -> io::Result<()> {
     frame::tune(&socket)?;
-    let stream: Box<dyn Stream> = match &network.peers.tls {
+    let peers = network.book.peers();
+    let stream: Box<dyn Stream> = match &peers.tls {
         Some(tls) => {
             Box::new(timeout(GREETING_LIMIT, TlsAcceptor::from(tls.server.clone()).accept(socket)).await??)
         }
@@ -55,18 +58,35 @@ async fn answer(socket: TcpStream, network: &TcpNetwork) -> io::Result<()> {
     let (source, sink) = tokio::io::split(stream);
     let mut requests = FrameReader::new(source);
     let (greeting, to_relay) = timeout(GREETING_LIMIT, requests.greeting()).await??;
-    if greeting.system != network.peers.system || (greeting.to == network.node) == to_relay {
-        let complaint = format!("{} of system {:x} wanted {}", greeting.from, greeting.system, greeting.to);
-        return Err(io::Error::new(io::ErrorKind::InvalidData, complaint));
+    let greeting = match greeting {
+        Ok(greeting) => greeting,
+        Err(error) => return turn_away(sink, format!("the caller's greeting: {error}")).await,
+    };
+    let Greeting { from, to, .. } = greeting;
+    if greeting.system != peers.system {
+        return turn_away(sink, format!("{from} belongs to another system")).await;
+    } else if (to == network.node) == to_relay {
+        return turn_away(sink, format!("{from} wanted {to}, and this is {}", network.node)).await;
+    } else if greeting.seat != peers.seat_of(from) {
+        // Were a machine that has been replaced to come back, the council would have two members with one vote.
+        return turn_away(sink, format!("the topology has {from} at another address")).await;
     }
     if to_relay {
-        return detour::relay(requests.into_source().unsplit(sink), &network.peers, &greeting).await;
+        return detour::relay(requests.into_source().unsplit(sink), &peers, &greeting).await;
     }
     let (replies, mut queued) = mpsc::channel(MAX_UNANSWERED);
     tokio::select! {
         ended = frame::write_all(sink, &mut queued) => ended,
         ended = dispatch(requests, &greeting, network, replies) => ended,
+        () = network.book.moved(from, &peers) => Ok(()),
     }
+}
+
+async fn turn_away(mut sink: impl AsyncWrite + Unpin, reason: String) -> io::Result<()> {
+    let refusal = Frame { call: NO_CALL, status: Status::Unwelcome, body: reason.clone().into() };
+    frame::write_one(&mut sink, refusal).await?;
+    sleep(REFUSAL_PAUSE).await;
+    Err(io::Error::new(io::ErrorKind::InvalidData, reason))
 }
 
 async fn dispatch(

@@ -16,10 +16,11 @@ use std::sync::Arc;
 use tokio::net::TcpListener;
 use understudy_placement::NodeId;
 
-pub use network::{Peers, Tls};
+pub use network::{AddressBook, Peers, Tls};
 pub use priority::Priority;
 
 use crate::Host;
+use crate::codec::DecodeError;
 use directory::Directory;
 use network::TcpNetwork;
 use threads::Threads;
@@ -30,6 +31,8 @@ pub enum OpenError {
     DirectoryInUse(PathBuf),
     #[error("cannot use the directory {}: {source}", path.display())]
     Directory { path: PathBuf, source: io::Error },
+    #[error("the directory {} was {source}", path.display())]
+    Format { path: PathBuf, source: DecodeError },
     #[error("{node} cannot listen on {address}: {source}")]
     Listen { node: NodeId, address: String, source: io::Error },
     #[error("cannot start threads: {0}")]
@@ -37,11 +40,16 @@ pub enum OpenError {
 }
 
 /// The host of a node that owns `directory` and listens on `address`. Its tasks run on the caller's runtime.
-pub async fn open(node: NodeId, directory: &Path, address: &str, peers: Peers) -> Result<Host, OpenError> {
+pub async fn open(
+    node: NodeId,
+    directory: &Path,
+    address: &str,
+    peers: impl Into<AddressBook>,
+) -> Result<Host, OpenError> {
     let disk = Directory::claim(directory)?;
     let socket = TcpListener::bind(address).await;
     let socket = socket.map_err(|source| OpenError::Listen { node, address: address.to_owned(), source })?;
-    let network = TcpNetwork::new(node, peers);
+    let network = TcpNetwork::new(node, peers.into());
     tokio::spawn(listener::accept_all(socket, network.clone()));
     Ok(Host::new(node, Arc::new(disk), network, Arc::new(Threads::start()?), rand::random()))
 }
@@ -49,7 +57,13 @@ pub async fn open(node: NodeId, directory: &Path, address: &str, peers: Peers) -
 /// The host of a command that calls nodes from outside. It listens nowhere and claims no directory.
 pub fn operator(directory: &Path, peers: Peers) -> Result<Host, OpenError> {
     let (node, disk) = (NodeId::Operator, Arc::new(Directory::unclaimed(directory)));
-    Ok(Host::new(node, disk, TcpNetwork::new(node, peers), Arc::new(Threads::start()?), rand::random()))
+    Ok(Host::new(
+        node,
+        disk,
+        TcpNetwork::new(node, peers.into()),
+        Arc::new(Threads::start()?),
+        rand::random(),
+    ))
 }
 
 /// A directory by itself, for tests and benchmarks of code that needs nothing else from a host.

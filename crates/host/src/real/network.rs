@@ -7,7 +7,7 @@ use bytes::Bytes;
 use futures::future::BoxFuture;
 use parking_lot::{Mutex, RwLock};
 use tokio::runtime::Handle;
-use tokio::sync::Notify;
+use tokio::sync::{Notify, watch};
 use understudy_placement::NodeId;
 
 use super::connection::Connection;
@@ -24,6 +24,39 @@ pub struct Peers {
     pub tls: Option<Tls>,
 }
 
+impl Peers {
+    /// Tells the process at a node's address from one that used to be that node, at another.
+    pub(super) fn seat_of(&self, node: NodeId) -> u32 {
+        self.addresses.get(&node).map_or(0, |address| crc32fast::hash(address.as_bytes()))
+    }
+}
+
+/// A running node's [`Peers`], which change when a machine is replaced. Clones share everything.
+#[derive(Clone)]
+pub struct AddressBook(watch::Sender<Peers>);
+
+impl From<Peers> for AddressBook {
+    fn from(peers: Peers) -> AddressBook {
+        AddressBook(watch::Sender::new(peers))
+    }
+}
+
+impl AddressBook {
+    /// Ends the connections to and from every node whose address this changes.
+    pub fn replace(&self, peers: Peers) {
+        self.0.send_replace(peers);
+    }
+
+    pub(super) fn peers(&self) -> Peers {
+        self.0.borrow().clone()
+    }
+
+    /// Resolves once `node` is no longer where `known` has it.
+    pub(super) async fn moved(&self, node: NodeId, known: &Peers) {
+        _ = self.0.subscribe().wait_for(|peers| peers.seat_of(node) != known.seat_of(node)).await;
+    }
+}
+
 /// Mutual authentication. Every node's certificate bears [`Tls::NAME`], so a node can move to a new address.
 #[derive(Clone)]
 pub struct Tls {
@@ -37,7 +70,7 @@ impl Tls {
 
 pub struct TcpNetwork {
     pub node: NodeId,
-    pub peers: Peers,
+    pub book: AddressBook,
     /// Connections live on the node's own runtime, whichever thread first called.
     runtime: Handle,
     connections: Mutex<HashMap<(NodeId, Service), Connection>>,
@@ -46,9 +79,9 @@ pub struct TcpNetwork {
 }
 
 impl TcpNetwork {
-    pub fn new(node: NodeId, peers: Peers) -> Arc<TcpNetwork> {
+    pub fn new(node: NodeId, book: AddressBook) -> Arc<TcpNetwork> {
         let (connections, cut_off, handlers) = Default::default();
-        Arc::new(TcpNetwork { node, peers, runtime: Handle::current(), connections, cut_off, handlers })
+        Arc::new(TcpNetwork { node, book, runtime: Handle::current(), connections, cut_off, handlers })
     }
 
     pub fn handler(&self, service: Service) -> Option<Handler> {
@@ -64,9 +97,10 @@ impl Network for TcpNetwork {
         request: Bytes,
     ) -> BoxFuture<'static, Result<Bytes, NetworkError>> {
         let open = || {
-            let greeting = Greeting { system: self.peers.system, from: self.node, to, service };
+            let (peers, from) = (self.book.peers(), self.node);
+            let greeting = Greeting { system: peers.system, from, seat: peers.seat_of(from), to, service };
             let cut_off = self.cut_off.lock().entry(to).or_default().clone();
-            Connection::open(&self.runtime, self.peers.clone(), greeting, cut_off)
+            Connection::open(&self.runtime, self.book.clone(), greeting, cut_off)
         };
         let connection = {
             let mut connections = self.connections.lock();

@@ -5,6 +5,8 @@ pub mod check;
 pub mod demo;
 pub mod down;
 pub mod plan;
+pub mod replace;
+pub mod restart;
 pub mod start;
 pub mod status;
 pub mod up;

@@ -10,7 +10,7 @@ use super::{down, within};
 use crate::cli::Directory;
 use crate::error::{Context, Error, Result};
 use crate::supervisor;
-use crate::survey::{State, Surveyor, sql_url};
+use crate::survey::{Surveyor, sql_url};
 use crate::system::{SUPERVISOR, System};
 use crate::topology::{DEFAULT_CONSOLE_PORT, DEFAULT_SQL_PORT, Machine, Topology};
 
@@ -18,9 +18,6 @@ const LOOPBACK: &str = "127.0.0.1";
 
 /// Above the well-known ports, and below those that Linux gives to outgoing connections.
 const PRIVATE_PORTS: std::ops::Range<u32> = 10_000..32_768;
-
-/// How long nodes may go without any of them changing state or catching up before `up` gives up.
-const STALL_LIMIT: Duration = Duration::from_secs(180);
 
 const LAUNCH_LIMIT: Duration = Duration::from_secs(20);
 
@@ -95,7 +92,7 @@ pub async fn run(options: Options) -> Result<()> {
 pub fn print_addresses(system: &System) {
     if let Some((sql, console)) = system.topology.seats().iter().find_map(|seat| seat.client_addresses()) {
         println!("Connect with:  psql {}", sql_url(&sql));
-        println!("Console:       http://{console}");
+        println!("Console:       {}", system.console_url(&console));
     }
     println!("Stop with:     understudy down --dir {}", system.directory.display());
 }
@@ -229,37 +226,22 @@ fn require_same_layout(existing: &System, new: &Topology) -> Result<()> {
     Ok(())
 }
 
-/// Waits until this machine's nodes all serve.
+/// Waits until this machine's nodes all serve, and fails if one of them dies first.
 async fn wait_until_serving(system: &System, mut supervised: impl FnMut() -> bool) -> Result<()> {
-    let (surveyor, seats) = (Surveyor::new(system, system.operator()?)?, system.local_seats());
-    let (mut last, mut changed) = (Vec::new(), Instant::now());
+    let (seats, began) = (system.local_seats(), Instant::now());
     let mut seen = vec![None; seats.len()];
-    loop {
+    let all_alive = || {
         if !supervised() {
             return Err(system.stillborn(SUPERVISOR));
         }
         for (seat, seen) in seats.iter().zip(&mut seen) {
             let pid = system.pid_of(seat.node);
-            let never_seen = pid.is_none() && changed.elapsed() > LAUNCH_LIMIT;
+            let never_seen = pid.is_none() && began.elapsed() > LAUNCH_LIMIT;
             if std::mem::replace(seen, pid).map_or(never_seen, |before| pid != Some(before)) {
                 return Err(system.stillborn(seat.node));
             }
         }
-        let nodes = surveyor.nodes(&seats).await.into_iter();
-        let waiting: Vec<_> = nodes.filter(|node| node.state != State::Serving).collect();
-        if waiting.is_empty() {
-            return Ok(());
-        }
-        if waiting != last {
-            (last, changed) = (waiting, Instant::now());
-        } else if changed.elapsed() > STALL_LIMIT {
-            let names: Vec<_> = last.iter().take(8).map(|node| node.name.as_str()).collect();
-            return Err(Error::TimedOut(format!(
-                "{}; see {}",
-                names.join(", "),
-                system.directory.join("logs").display()
-            )));
-        }
-        tokio::time::sleep(Duration::from_millis(50 + seats.len() as u64)).await;
-    }
+        Ok(())
+    };
+    Surveyor::new(system, system.operator()?)?.wait_until_serving(&seats, all_alive).await
 }

@@ -68,7 +68,9 @@ impl Lookout {
             return sighting.clone();
         }
         let began = Instant::now();
-        let nodes = self.surveyor.nodes(&self.system.topology.seats()).await;
+        // A machine may have been replaced since this process started.
+        let latest = System::open(&self.system.directory);
+        let nodes = self.surveyor.nodes(&latest.as_ref().unwrap_or(&self.system).topology.seats()).await;
         let workers = (0..nodes.len()).filter(|&index| nodes[index].worker.is_some()).collect();
         last.insert(Arc::new(Sighting { nodes, map: self.surveyor.map(), workers, began })).clone()
     }

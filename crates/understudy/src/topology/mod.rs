@@ -61,7 +61,7 @@ pub struct Topology {
     pub machines: Vec<Machine>,
 }
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Machine {
     pub host: String,

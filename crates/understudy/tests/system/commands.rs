@@ -114,33 +114,3 @@ fn misuse_is_named() {
     assert!(complaint(&["start", "worker"]).contains("not a node's name"));
     assert!(complaint(&["status"]).contains("there is no system"));
 }
-
-/// Each loopback address stands in for a machine.
-#[tokio::test]
-async fn machines_run_their_shares_of_a_topology() {
-    let port = free_port();
-    let machines: Vec<_> = (0..3).map(|_| System { directory: TempDir::new().unwrap(), port }).collect();
-    let mut topology = String::from("name = \"three machines\"\ncluster_size = 3\n");
-    for (number, machine) in (1..).zip(&machines) {
-        let (directory, gateways, console_port) =
-            (machine.directory.path(), u8::from(number == 1), free_port());
-        topology += &format!(
-            "[[machine]]\nhost = \"127.0.0.{number}\"\ndirectory = {directory:?}\ncouncils = 1\ngateways = {gateways}\n\
-             workers = 2\nnode_port = {}\nsql_port = {port}\nconsole_port = {console_port}\n",
-            free_port()
-        );
-    }
-    let file = tempfile::NamedTempFile::new().unwrap();
-    std::fs::write(&file, topology).unwrap();
-    let up = |host| {
-        succeed(understudy().args(["up", "--detach", "--machine", host, "--topology"]).arg(file.path()))
-    };
-    std::thread::scope(|scope| {
-        drop(["127.0.0.1", "127.0.0.2", "127.0.0.3"].map(|host| scope.spawn(move || up(host))))
-    });
-
-    let client = machines[0].connect().await;
-    rows(&client, TABLE).await;
-    succeed(&mut machines[2].command("down"));
-    assert_eq!(rows(&client, "UPDATE t SET v = 1; SELECT sum(v) FROM t").await, ["1000"]);
-}

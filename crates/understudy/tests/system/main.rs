@@ -14,4 +14,5 @@ mod sessions;
 mod sql;
 mod standard_queries;
 mod support;
+mod upkeep;
 mod workloads;

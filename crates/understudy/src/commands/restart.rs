@@ -1,0 +1,72 @@
+//! `understudy drain` and `understudy restart`: stopping nodes on purpose, without a failed request.
+
+use std::time::{Duration, Instant};
+
+use futures::future::try_join_all;
+use understudy_host::Host;
+use understudy_placement::NodeId;
+
+use crate::admin::{self, Reply, Request, SILENCE_LIMIT};
+use crate::error::{Error, Result};
+use crate::survey::{Surveyor, not_serving};
+use crate::system::System;
+use crate::upkeep::Departure;
+
+const DEPARTURE_LIMIT: Duration = Duration::from_secs(60);
+
+pub async fn drain(system: &System, worker: NodeId) -> Result<()> {
+    if !matches!(worker, NodeId::Worker(_)) {
+        return Err(Error::NotARunningWorker(worker));
+    }
+    send_off(&system.operator()?, worker, Departure::Stop).await?;
+    println!("{worker} has handed its slices to its peers and stopped. `understudy start` brings it back.");
+    Ok(())
+}
+
+pub async fn run(system: &System, gateways_too: bool) -> Result<()> {
+    let (host, seats, layout) = (system.operator()?, system.topology.seats(), system.topology.layout()?);
+    let surveyor = Surveyor::new(system, host.clone())?;
+    let nodes = surveyor.nodes(&seats).await;
+    if let Some(names) = not_serving(&nodes) {
+        return Err(Error::NotWhole(names));
+    }
+    let mut rounds: Vec<Vec<NodeId>> = Vec::new();
+    for worker in layout.workers() {
+        let turn =
+            layout.members(layout.cluster_of(worker)).iter().take_while(|peer| **peer != worker).count();
+        rounds.resize(rounds.len().max(turn + 1), Vec::new());
+        rounds[turn].push(worker.into());
+    }
+    // The leader goes after the other members, so that there is only one election.
+    let mut others: Vec<_> = seats.iter().zip(&nodes).filter(|(_, node)| node.worker.is_none()).collect();
+    others.retain(|(seat, _)| gateways_too || !matches!(seat.node, NodeId::Gateway(_)));
+    others.sort_by_key(|(_, node)| (node.leader.is_none(), node.leader));
+    rounds.extend(others.iter().map(|(seat, _)| vec![seat.node]));
+
+    for round in rounds {
+        match &round[..] {
+            [node] => println!("Restarting {node}"),
+            _ => println!("Restarting {} workers, one in a cluster", round.len()),
+        }
+        try_join_all(round.iter().map(|&node| send_off(&host, node, Departure::Restart))).await?;
+        surveyor.wait_until_serving(&seats, || Ok(())).await?;
+    }
+    println!("Every node is serving.");
+    Ok(())
+}
+
+/// Returns once the node's process has gone and, for a restart, another answers in its place.
+async fn send_off(host: &Host, node: NodeId, departure: Departure) -> Result<()> {
+    match admin::ask_patiently(host, node, Request::Depart(departure)).await {
+        Some(Reply::Done(done)) => done.map_err(|reason| Error::Stays { node, reason })?,
+        _ => return Err(Error::Silent(node)),
+    }
+    let began = Instant::now();
+    while began.elapsed() < DEPARTURE_LIMIT {
+        match (departure, admin::ask(host, node, Request::IsDeparting, SILENCE_LIMIT).await) {
+            (Departure::Stop, None) | (_, Some(Reply::IsDeparting(false))) => return Ok(()),
+            _ => tokio::time::sleep(Duration::from_millis(50)).await,
+        }
+    }
+    Err(Error::TimedOut(format!("{node}; see its log")))
+}

@@ -1,0 +1,67 @@
+//! What an operator may ask of any node's process: to stop, to start again, or to take note of a new machine.
+
+use std::os::unix::process::CommandExt;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use understudy_host::real::AddressBook;
+use understudy_placement::NodeId;
+
+use crate::error::{Context, Result};
+use crate::system::System;
+use crate::topology::Machine;
+
+/// Time for the reply to be sent.
+const LAST_WORDS: Duration = Duration::from_millis(100);
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Departure {
+    /// Ends with success, which tells the supervisor not to launch it again.
+    Stop,
+    /// Becomes a new process of whatever program is now installed. That needs no supervisor.
+    Restart,
+}
+
+pub struct Upkeep {
+    system: System,
+    node: NodeId,
+    pub addresses: AddressBook,
+    departing: AtomicBool,
+}
+
+impl Upkeep {
+    pub fn new(system: &System, node: NodeId) -> Result<Arc<Upkeep>> {
+        let (addresses, departing) = (system.peers()?.into(), AtomicBool::new(false));
+        Ok(Arc::new(Upkeep { system: system.clone(), node, addresses, departing }))
+    }
+
+    pub fn is_departing(&self) -> bool {
+        self.departing.load(Relaxed)
+    }
+
+    pub fn depart_soon(self: Arc<Self>, departure: Departure) {
+        tracing::info!(?departure, "leaving, as an operator asked");
+        self.departing.store(true, Relaxed);
+        tokio::spawn(async move {
+            tokio::time::sleep(LAST_WORDS).await;
+            if departure == Departure::Stop {
+                std::process::exit(0);
+            }
+            let command = self.system.node_command(self.node);
+            let failed: Result<()> = command.and_then(|mut it| Err(it.exec()).doing("run the program again"));
+            tracing::error!(?failed, "cannot restart");
+            std::process::exit(1);
+        });
+    }
+
+    pub fn adopt(&self, machines: Vec<Machine>) -> Result<()> {
+        let system = self.system.with_machines(machines)?;
+        let peers = system.peers()?;
+        system.save()?;
+        self.addresses.replace(peers);
+        tracing::info!("took the machines' addresses from a new topology");
+        Ok(())
+    }
+}
