@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use serde::Serialize;
 
+use crate::drive::catch_up::CatchUp;
 use crate::feed::Change;
 use crate::query::Query;
 use crate::totals::Totals;
@@ -22,6 +23,7 @@ pub struct Record {
     pub phases: Vec<(Duration, Phase)>,
     /// Every error that a client saw, even if a retry then succeeded, by SQLSTATE.
     pub errors: BTreeMap<String, Tally>,
+    pub catch_up: Option<CatchUp>,
     pub failed: Tally,
     pub wrong: Tally,
 }

@@ -35,6 +35,7 @@ mod node;
 mod receiving;
 mod recovery;
 mod requests;
+mod scrub;
 mod sending;
 mod settings;
 mod start;

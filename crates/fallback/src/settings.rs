@@ -12,6 +12,9 @@ pub struct Settings {
     pub disk_reserve: u64,
     /// A peer that answers nothing for this long is reported to the council.
     pub silence: Duration,
+    /// How fast files are read in the background to look for damage, and the rest before each pass over them all.
+    pub scrub_bytes_per_second: u64,
+    pub scrub_rest: Duration,
     /// The machine of each worker, by any numbering. A witness from outside the cluster is sought on a
     /// third machine. Empty if all share one.
     pub machines: Vec<u32>,
@@ -24,6 +27,8 @@ impl Default for Settings {
             log_bytes: 128 << 20,
             disk_reserve: 64 << 20,
             silence: Duration::from_secs(1),
+            scrub_bytes_per_second: 4 << 20,
+            scrub_rest: Duration::from_secs(600),
             machines: Vec::new(),
         }
     }

@@ -106,6 +106,7 @@ impl<M: Machine> Fallback<M> {
         host.spawn(self.clone().review_roles());
         host.spawn(self.clone().trim_log(damaged));
         host.spawn(self.clone().sweep_files());
+        host.spawn(self.clone().scrub_files());
     }
 
     /// `None` if the layout gives this worker no copy of the slice.

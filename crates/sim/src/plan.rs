@@ -1,6 +1,7 @@
 //! The shape of one run. Each seed leaves out some workloads, so that the rest meet each other more often.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use understudy_host::simulated::Scheduling;
 use understudy_placement::Layout;
@@ -30,6 +31,7 @@ pub struct Plan {
     pub log_bytes: u64,
     pub missed_change_budget: u64,
     pub undo_budget: u64,
+    pub scrub_rest: Duration,
 }
 
 impl Plan {
@@ -54,6 +56,7 @@ impl Plan {
             log_bytes: dice.pick(&[8 << 10, 32 << 10, 256 << 10]),
             missed_change_budget: dice.pick(&[1 << 10, 16 << 10, Plan::AMPLE_BYTES]),
             undo_budget: if regime == Regime::Wild && dice.percent(10) { 8 << 10 } else { Plan::AMPLE_BYTES },
+            scrub_rest: Duration::from_millis(dice.pick(&[200, 2_000, 600_000])),
         }
     }
 
@@ -68,6 +71,7 @@ impl Plan {
         settings.fallback.log_bytes = self.log_bytes;
         settings.fallback.missed_change_budget = self.missed_change_budget;
         settings.fallback.disk_reserve = 2 << 10;
+        settings.fallback.scrub_rest = self.scrub_rest;
         settings.undo_budget = self.undo_budget;
         settings
     }

@@ -9,6 +9,7 @@ use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 use tokio::time::sleep;
 
+use super::catch_up::CatchUp;
 use super::plan::{FaultKind, FaultPlan, Plan};
 use super::run::Run;
 use crate::error::BenchError;
@@ -17,12 +18,11 @@ use crate::target::{Node, System};
 
 /// How much of an outage counts as the failure itself: enough for detection, failover and their backlog.
 const FAILURE: Duration = Duration::from_secs(5);
-const STATUS_INTERVAL: Duration = Duration::from_millis(200);
 
 pub struct Fault<'a> {
     plan: &'a FaultPlan,
     system: &'a System,
-    victims: Vec<(String, Pid)>,
+    victims: Vec<(Node, Pid)>,
 }
 
 impl<'a> Fault<'a> {
@@ -37,37 +37,28 @@ impl<'a> Fault<'a> {
             system.ok_or_else(|| BenchError::Options("a fault needs an Understudy system".into()))?;
         let nodes = system.status().await?.nodes;
         let victim = |node: &Node| match node.pid {
-            Some(pid) if pid > 0 && node.is_serving() => Ok((node.name.clone(), Pid::from_raw(pid))),
+            Some(pid) if pid > 0 && node.is_serving() => Ok((node.clone(), Pid::from_raw(pid))),
             _ => Err(BenchError::Fault(format!("{} was not serving to begin with", node.name))),
         };
-        let victims =
+        let victims: Vec<_> =
             choose(&nodes, &plan.victims, seed)?.into_iter().map(victim).collect::<Result<_, _>>()?;
+        if plan.kind == FaultKind::EmptyDisk && victims.len() > 1 && plan.victims != ["each-cluster"] {
+            return Err(BenchError::Options(
+                "--fault empty-disk takes one --victim, lest it erase both copies".into(),
+            ));
+        }
         Ok(Some(Self { plan, system, victims }))
     }
 
     fn signal(&self, signal: Signal) -> Result<(), BenchError> {
-        let send = |(name, pid): &(String, Pid)| {
-            kill(*pid, signal).map_err(BenchError::io(format!("signal {name}")))
+        let send = |(node, pid): &(Node, Pid)| {
+            kill(*pid, signal).map_err(BenchError::io(format!("signal {}", node.name)))
         };
         self.victims.iter().try_for_each(send)
     }
 
     fn names(&self) -> Vec<&str> {
-        self.victims.iter().map(|(name, _)| name.as_str()).collect()
-    }
-
-    async fn wait_until_serving(&self, run: &Run) -> Result<(), BenchError> {
-        let deadline = run.now() + run.plan.patience;
-        loop {
-            sleep(STATUS_INTERVAL).await;
-            match self.system.status().await?.nodes.iter().find(|node| !node.is_serving()) {
-                None => return Ok(()),
-                Some(node) if run.now() > deadline => {
-                    return Err(BenchError::Fault(format!("{} is still {}", node.name, node.state)));
-                }
-                Some(_) => {}
-            }
-        }
+        self.victims.iter().map(|(node, _)| node.name.as_str()).collect()
     }
 }
 
@@ -86,7 +77,7 @@ pub async fn strike(fault: Option<Fault<'_>>, run: &Run, span: Duration) -> Resu
     let Some(fault) = fault else { return Ok(()) };
     let (plan, names) = (fault.plan, fault.names().join(", "));
     let (signal, struck, returned) = match plan.kind {
-        FaultKind::Kill => (Signal::SIGKILL, "Killed", "Started"),
+        FaultKind::Kill | FaultKind::EmptyDisk => (Signal::SIGKILL, "Killed", "Started"),
         FaultKind::Pause => (Signal::SIGSTOP, "Paused", "Resumed"),
     };
     sleep(plan.at.unwrap_or(span / 3)).await;
@@ -98,15 +89,21 @@ pub async fn strike(fault: Option<Fault<'_>>, run: &Run, span: Duration) -> Resu
     sleep(failure).await;
     run.enter(Phase::Degraded);
     sleep(plan.length - failure).await;
+    let mut catch_up = CatchUp::before(&fault.system.status().await?.nodes);
+    if plan.kind == FaultKind::EmptyDisk {
+        fault.victims.iter().try_for_each(|(node, _)| node.erase())?;
+    }
 
+    let back_at = run.now();
     run.enter(Phase::CatchingUp);
     match plan.kind {
-        FaultKind::Kill => fault.system.start(&fault.names()).await?,
+        FaultKind::Kill | FaultKind::EmptyDisk => fault.system.start(&fault.names()).await?,
         FaultKind::Pause => fault.signal(Signal::SIGCONT)?,
     }
     run.say(&format!(">>> {returned} {names} again"));
-    fault.wait_until_serving(run).await?;
+    catch_up.watch(fault.system, run, &fault.names(), back_at).await?;
     run.enter(Phase::Recovered);
+    run.record.lock().catch_up = Some(catch_up);
     run.say(">>> Caught up: every node is serving");
     Ok(())
 }

@@ -7,6 +7,7 @@
 
 mod analysts;
 mod attempts;
+pub mod catch_up;
 mod fault;
 mod feeders;
 pub mod night;
@@ -17,7 +18,7 @@ mod ticker;
 
 use std::sync::Arc;
 
-use futures::future::join_all;
+use futures::future::{OptionFuture, join_all};
 use tokio::time::sleep;
 
 use self::night::Night;
@@ -46,6 +47,7 @@ pub async fn measure(
         feeders.push(Pool::connect(server, plan.feeders, Order::Warmest, async |_| Ok(())).await?);
     }
     let fault = fault::Fault::aim(plan, system, data.grocery.seed).await?;
+    let failovers_before = OptionFuture::from(system.map(System::failovers)).await.transpose()?;
 
     let run = Arc::new(Run::new(server.clone(), data.clone(), plan.clone(), quiet));
     // The schedulers are threads, which would outlive an interrupted run if nothing told them.
@@ -73,6 +75,15 @@ pub async fn measure(
         record.failed.add(|| error.to_string());
     }
     let tables_compared = compare_tables(&run, &mut record).await;
+    let mut failovers = None;
+    if let Some((system, before)) = system.zip(failovers_before) {
+        failovers = Some(system.failovers().await?.saturating_sub(before));
+        if record.catch_up.is_some()
+            && let Err(error) = system.check().await
+        {
+            record.wrong.add(|| error.to_string());
+        }
+    }
     let data = data.clone();
     let (record, checked) = parallel::aside(move || {
         let (answers, wrong) = (std::mem::take(&mut record.answers), std::mem::take(&mut record.wrong));
@@ -80,7 +91,7 @@ pub async fn measure(
         (record, checked)
     })
     .await;
-    let findings = Findings { record, ended: run.ended_at(), night, checked, tables_compared };
+    let findings = Findings { record, ended: run.ended_at(), night, checked, tables_compared, failovers };
     Ok(Report::new(server, &run.data.grocery, plan, findings))
 }
 

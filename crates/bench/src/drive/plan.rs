@@ -65,6 +65,8 @@ pub enum FaultKind {
     Kill,
     /// SIGSTOP, and later SIGCONT.
     Pause,
+    /// SIGKILL, and later `understudy start` with the node's directory erased.
+    EmptyDisk,
 }
 
 impl Plan {

@@ -14,6 +14,7 @@ pub use self::waits::Wait;
 use self::waits::{Waits, longest_stall, phase_of, worst_window_p99};
 use crate::check::Checked;
 use crate::connection::{Engine, Server};
+use crate::drive::catch_up::CatchUp;
 use crate::drive::night::Night;
 use crate::drive::plan::Plan;
 use crate::error::BenchError;
@@ -41,6 +42,9 @@ pub struct Report {
     timeline: Vec<Mark>,
     /// From bringing the victims back until every node was serving.
     catch_up_seconds: Option<f64>,
+    catch_up: Option<CatchUp>,
+    /// How often a slice was left with one copy, if the system could be asked. Without a fault it should be never.
+    failovers: Option<u64>,
     night: Option<Night>,
     /// Requests that were still waiting their turn well after the end, because the server fell behind.
     unsent: usize,
@@ -77,12 +81,13 @@ pub struct Findings {
     pub night: Option<Night>,
     pub checked: Checked,
     pub tables_compared: bool,
+    pub failovers: Option<u64>,
 }
 
 impl Report {
     pub(crate) fn new(server: &Server, grocery: &Grocery, plan: &Plan, findings: Findings) -> Self {
-        let Findings { record, ended, night, checked, tables_compared } = findings;
-        let Record { mut requests, phases, errors, failed, .. } = record;
+        let Findings { record, ended, night, checked, tables_compared, failovers } = findings;
+        let Record { mut requests, phases, errors, failed, catch_up, .. } = record;
         requests.sort_unstable_by_key(|request| request.due);
         let start_of = |wanted| phases.iter().find(|(_, phase)| *phase == wanted).map(|(start, _)| *start);
         let began = start_of(Phase::Healthy).unwrap_or_default();
@@ -133,6 +138,8 @@ impl Report {
                 .collect(),
             catch_up_seconds: (start_of(Phase::CatchingUp).zip(start_of(Phase::Recovered)))
                 .map(|(returned, recovered)| (recovered - returned).as_secs_f64()),
+            catch_up,
+            failovers,
             night,
             unsent: requests.iter().filter(|request| request.attempts == 0).count(),
             errors,

@@ -3,17 +3,23 @@
 use std::fmt::{self, Formatter};
 use std::time::Duration;
 
-use indicatif::HumanCount;
+use indicatif::{DecimalBytes, HumanCount};
 
 use super::{Report, Wait, Waits};
 use crate::connection::Engine;
+use crate::drive::catch_up::CatchUp;
 use crate::drive::night::{Batch, Night};
 use crate::drive::plan::Arrivals;
+
+const PROGRESS_LINES: usize = 8;
 
 impl fmt::Display for Report {
     fn fmt(&self, out: &mut Formatter<'_>) -> fmt::Result {
         self.write_heading(out)?;
         self.write_waits(out)?;
+        if let Some((catch_up, took)) = self.catch_up.as_ref().zip(self.catch_up_seconds) {
+            self.write_catch_up(catch_up, took, out)?;
+        }
         if let Some(night) = &self.night {
             self.write_night(night, out)?;
         }
@@ -78,10 +84,17 @@ impl Report {
                 writeln!(out, "  {label:<18}{}", columns(waits))?;
             }
         }
-        if let Some(catch_up) = self.catch_up_seconds {
-            writeln!(out, "\nEvery node was serving {} after the return", seconds(catch_up))?;
-        }
         Ok(())
+    }
+
+    fn write_catch_up(&self, catch_up: &CatchUp, took: f64, out: &mut Formatter<'_>) -> fmt::Result {
+        writeln!(out, "\nEvery node was serving {} after the return", seconds(took))?;
+        let (missed, stored) =
+            (DecimalBytes(catch_up.missed_change_bytes), DecimalBytes(catch_up.stored_bytes));
+        writeln!(out, "  {missed} of missed changes had been kept, and the victims ended with {stored}")?;
+        let mut samples =
+            catch_up.progress.iter().step_by(catch_up.progress.len().div_ceil(PROGRESS_LINES).max(1));
+        samples.try_for_each(|progress| writeln!(out, "  {progress}"))
     }
 
     fn write_night(&self, night: &Night, out: &mut Formatter<'_>) -> fmt::Result {
@@ -110,6 +123,9 @@ impl Report {
         for (code, tally) in &self.errors {
             writeln!(out, "Saw {} errors of kind {code}, such as {}", tally.count, tally.examples[0])?;
         }
+        if let Some(failovers) = self.failovers {
+            writeln!(out, "Slices failed over {failovers} times")?;
+        }
         let checked = &self.checked;
         write!(
             out,
@@ -121,8 +137,9 @@ impl Report {
         }
         writeln!(
             out,
-            "; the tables were {}",
-            if self.tables_compared { "compared too" } else { "NOT compared" }
+            "; the tables were {}{}",
+            if self.tables_compared { "compared too" } else { "NOT compared" },
+            if self.catch_up.is_some() { ", and the two copies with each other" } else { "" },
         )?;
         for (label, tally) in [("FAILED", &self.failed), ("WRONG", &checked.wrong)] {
             for example in &tally.examples {

@@ -36,11 +36,30 @@ pub struct Node {
     pub state: String,
     pub cluster: Option<u32>,
     pub leader: Option<bool>,
+    #[serde(default)]
+    pub missed_change_bytes: u64,
+    #[serde(default)]
+    pub stored_bytes: u64,
+    #[serde(default)]
+    pub failovers: u64,
+    pub catch_up: Option<CatchingUp>,
+}
+
+#[derive(Clone, Copy, Deserialize)]
+pub struct CatchingUp {
+    pub copied_bytes: u64,
+    pub total_bytes: u64,
+    pub seconds_left: Option<f64>,
 }
 
 impl Node {
     pub fn is_serving(&self) -> bool {
         self.state == "serving"
+    }
+
+    /// Only for a node that is not running.
+    pub fn erase(&self) -> Result<(), BenchError> {
+        std::fs::remove_dir_all(&self.dir).map_err(BenchError::io(format!("erase {}", self.dir.display())))
     }
 }
 
@@ -98,6 +117,11 @@ impl System {
         let mut start = self.command("start");
         start.args(nodes);
         parallel::aside(move || output(&mut start)).await.map(drop)
+    }
+
+    /// How often a copy has been left alone, as counted by the workers that are running.
+    pub async fn failovers(&self) -> Result<u64, BenchError> {
+        Ok(self.status().await?.nodes.iter().map(|node| node.failovers).sum())
     }
 
     /// Fails unless the two copies of every slice agree.

@@ -152,6 +152,22 @@ fn a_comparison_reports_damage_that_no_query_has_met_and_repairs_it() {
 }
 
 #[test]
+fn damage_that_nobody_looks_for_is_repaired_in_the_background() {
+    let options = Options { scrub_rest: Some(Duration::from_secs(40)), ..Options::default() };
+    transcript_with(options, async |system| {
+        system.open(0..600).await;
+        sleep(Duration::from_secs(30)).await;
+        let disk = system.world.disk(WorkerId(1));
+        let mut segments = disk.image().0;
+        segments.retain(|path, _| path.ends_with(".parquet"));
+        segments.iter().for_each(|(path, bytes)| disk.flip_bit(path, bytes.len() / 2));
+        sleep(Duration::from_secs(15)).await;
+        let now = disk.image().0;
+        assert!(!segments.is_empty() && segments.iter().all(|(path, bytes)| now.get(path) == Some(bytes)));
+    });
+}
+
+#[test]
 fn a_segment_that_is_damaged_before_it_is_shipped_is_not_copied() {
     transcript(async |system| {
         let disk = system.world.disk(WorkerId(1));

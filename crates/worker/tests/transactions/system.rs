@@ -32,6 +32,7 @@ pub struct System {
 pub struct Options {
     pub undo_budget: Option<u64>,
     pub cluster_size: Option<usize>,
+    pub scrub_rest: Option<Duration>,
     pub bug: Option<Bug>,
 }
 
@@ -85,6 +86,7 @@ impl System {
         let mut settings = Settings::new(council);
         settings.storage = understudy_storage::Settings::tiny();
         settings.fallback.log_bytes = 1 << 20;
+        settings.fallback.scrub_rest = options.scrub_rest.unwrap_or(settings.fallback.scrub_rest);
         settings.undo_budget = options.undo_budget.unwrap_or(settings.undo_budget);
         let system = System { world, settings, workers: Arc::default(), gateways: Arc::default() };
         for worker in 0..WORKERS {

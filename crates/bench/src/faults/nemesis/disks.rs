@@ -10,10 +10,6 @@ use crate::error::BenchError;
 use crate::random::Random;
 use crate::target::Node;
 
-pub fn erase(node: &Node) -> Result<(), BenchError> {
-    fs::remove_dir_all(&node.dir).map_err(BenchError::io(format!("erase {}", node.dir.display())))
-}
-
 pub struct Backup {
     node: Node,
     copy: TempDir,
@@ -35,7 +31,7 @@ impl Backup {
 
     pub fn restore(self) -> Result<(), BenchError> {
         let from = self.copy.path().canonicalize().map_err(BenchError::io("find a copy of a disk"))?;
-        erase(&self.node)?;
+        self.node.erase()?;
         fs::rename(from, &self.node.dir)
             .map_err(BenchError::io(format!("restore {}", self.node.dir.display())))
     }

@@ -7,6 +7,7 @@ use clap::ValueEnum;
 use super::{Kind, Nemesis, disks};
 use crate::error::BenchError;
 use crate::faults::history::Severity::{Outage, Tolerated, TwoDown};
+use crate::target::Node;
 
 type Done = Result<(), BenchError>;
 
@@ -52,12 +53,12 @@ impl Nemesis<'_> {
         match kind {
             RestartWorker => {}
             OldDisk => self.age_disks(&nodes).await?,
-            EmptyDisk => self.among(&nodes).try_for_each(disks::erase)?,
+            EmptyDisk => self.among(&nodes).try_for_each(Node::erase)?,
             RollingReplace => return self.replace_in_turn(nodes).await,
             FlippedBit => return self.flip_bits(&nodes).await,
             CouncilDisk => match self.random.below(3) {
                 0 => self.age_disks(&nodes).await?,
-                1 => self.among(&nodes).try_for_each(disks::erase)?,
+                1 => self.among(&nodes).try_for_each(Node::erase)?,
                 _ => return self.flip_bits(&nodes).await,
             },
             CrashInCatchUp => {
@@ -92,7 +93,7 @@ impl Nemesis<'_> {
 
     async fn replace_in_turn(&mut self, mut dead: Vec<String>) -> Done {
         for _ in 0..5 {
-            self.among(&dead).try_for_each(disks::erase)?;
+            self.among(&dead).try_for_each(Node::erase)?;
             self.start(&dead).await?;
             self.until_serving(&[]).await?;
             dead = self.workers(1).concat();
@@ -121,7 +122,7 @@ impl Nemesis<'_> {
 
     /// Everything is dead. The rest must serve in full before these workers are replaced by empty ones.
     async fn return_without(&mut self, lost: &[String]) -> Done {
-        self.among(lost).try_for_each(disks::erase)?;
+        self.among(lost).try_for_each(Node::erase)?;
         self.start(&self.named(|node| !lost.contains(&node.name))).await?;
         self.until_serving(lost).await?;
         self.begin("never-came-back", Tolerated, lost);
