@@ -67,8 +67,10 @@ pub struct Tuning {
     pub exchange_bytes: f64,
     /// A task that reads no slice is worth starting for this many rows.
     pub rows_per_task: f64,
-    /// A fragment with more tasks than this is sent through delegates.
+    /// A fragment with more tasks than this is sent through delegates. A system with more workers is *wide*.
     pub most_direct_tasks: usize,
+    /// In a wide system, an exchange takes as many hops as keep each task to this many peers in each.
+    pub most_peers: u32,
     /// Runs even fragments without exchanges as stages, to measure what sending them straight saves.
     pub always_staged: bool,
 }
@@ -83,6 +85,7 @@ impl Default for Tuning {
             exchange_bytes: 8e6,
             rows_per_task: 50e3,
             most_direct_tasks: 128,
+            most_peers: 20,
             always_staged: false,
         }
     }

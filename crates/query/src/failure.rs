@@ -20,6 +20,9 @@ pub(crate) enum Failure {
     /// Rows that the gateway had kept are not those of the snapshot.
     #[error("{0} has changed")]
     Outdated(TableId),
+    /// The worker has not been sent a parcel, or no longer keeps it.
+    #[error("a worker lacks relayed rows")]
+    Lacking,
     #[error(transparent)]
     Transaction(TransactionError),
     #[error(transparent)]
@@ -31,7 +34,7 @@ impl Failure {
     pub fn culprit(&self) -> Option<WorkerId> {
         match self {
             Failure::Lost(worker) | Failure::Refused(worker, _) => Some(*worker),
-            Failure::Outdated(_) | Failure::Transaction(_) | Failure::Sql(_) => None,
+            Failure::Outdated(_) | Failure::Lacking | Failure::Transaction(_) | Failure::Sql(_) => None,
         }
     }
 
@@ -67,7 +70,7 @@ impl From<Failure> for SqlError {
             Failure::Refused(_, error) | Failure::Transaction(error) => {
                 SqlState::new(error.sqlstate()).error(error.to_string())
             }
-            Failure::Outdated(_) => SqlError::internal(failure),
+            Failure::Outdated(_) | Failure::Lacking => SqlError::internal(failure),
             Failure::Sql(error) => error,
         }
     }

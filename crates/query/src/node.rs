@@ -16,7 +16,10 @@ use crate::lanes::{Lanes, QUICK_FOR_A_QUERY, QUICK_FOR_A_TASK};
 use crate::memory::Pool;
 use crate::planning::OnePartition;
 use crate::running::Hedges;
-use crate::transport::Peers;
+use crate::transport::{Parcels, Peers};
+
+/// Relayed rows are kept in up to this fraction more than a node's memory for queries.
+const PARCELS_SHARE: usize = 8;
 
 /// What queries may use on one node, gateway or worker.
 #[derive(Clone, Debug)]
@@ -36,6 +39,7 @@ pub(crate) struct Node {
     pub lanes: Arc<Lanes>,
     pub peers: Arc<Peers>,
     pub hedges: Hedges,
+    pub parcels: Parcels,
     /// Built by the first query, so that an idle worker stays small.
     session: OnceLock<(SessionState, Arc<TaskContext>)>,
 }
@@ -49,6 +53,7 @@ impl Node {
         Arc::new(Node {
             host,
             council,
+            parcels: Parcels::new(settings.memory_bytes / PARCELS_SHARE),
             settings,
             lanes,
             peers,

@@ -18,7 +18,7 @@ use understudy_host::codec;
 use xxhash_rust::xxh3::xxh3_128;
 
 use super::outline::Blank;
-use super::{Concat, Confirm, Operation, PerPart, Plan, Relayed, Scan, Sink, StageHead};
+use super::{Concat, Confirm, Forwarded, Operation, PerPart, Plan, Relayed, Ring, Scan, Sink, StageHead};
 use crate::running::Delegated;
 
 #[derive(Debug, PartialEq)]
@@ -34,8 +34,10 @@ pub(super) enum Shipped {
     Concat,
     Confirm(Confirm),
     Delegated(Delegated),
+    Forwarded(Forwarded),
     PerPart(PerPart),
     Relayed(Relayed),
+    Ring(Ring),
     Scan(Scan),
     Sink(Sink),
     StageHead(StageHead),
@@ -46,8 +48,10 @@ impl Shipped {
         (Concat::of(plan).map(|_| Shipped::Concat))
             .or_else(|| Confirm::of(plan).cloned().map(Shipped::Confirm))
             .or_else(|| Delegated::of(plan).cloned().map(Shipped::Delegated))
+            .or_else(|| Forwarded::of(plan).cloned().map(Shipped::Forwarded))
             .or_else(|| PerPart::of(plan).cloned().map(Shipped::PerPart))
             .or_else(|| Relayed::of(plan).cloned().map(Shipped::Relayed))
+            .or_else(|| Ring::of(plan).cloned().map(Shipped::Ring))
             .or_else(|| Scan::of(plan).cloned().map(Shipped::Scan))
             .or_else(|| Sink::of(plan).cloned().map(Shipped::Sink))
             .or_else(|| StageHead::of(plan).cloned().map(Shipped::StageHead))
@@ -58,8 +62,10 @@ impl Shipped {
             Shipped::Concat => Concat.in_place_of(blank, inputs),
             Shipped::Confirm(operation) => operation.in_place_of(blank, inputs),
             Shipped::Delegated(operation) => operation.in_place_of(blank, inputs),
+            Shipped::Forwarded(operation) => operation.in_place_of(blank, inputs),
             Shipped::PerPart(operation) => operation.in_place_of(blank, inputs),
             Shipped::Relayed(operation) => operation.in_place_of(blank, inputs),
+            Shipped::Ring(operation) => operation.in_place_of(blank, inputs),
             Shipped::Scan(operation) => operation.in_place_of(blank, inputs),
             Shipped::Sink(operation) => operation.in_place_of(blank, inputs),
             Shipped::StageHead(operation) => operation.in_place_of(blank, inputs),

@@ -17,10 +17,11 @@ use serde::{Deserialize, Serialize};
 use understudy_placement::{Layout, SliceId};
 
 use super::{Batches, Confirm, Expression, Operation, Plan, Scan, nodes_of, relabel};
+use crate::failure::Failure;
 use crate::node::provided;
 use crate::running::Attempt;
 use crate::serving::Running;
-use crate::transport::{FragmentId, decode_batches};
+use crate::transport::{FragmentId, Parcel, ParcelName, decode_batches};
 
 /// A piece of a plan that runs on workers.
 #[derive(Clone, Debug)]
@@ -115,12 +116,30 @@ impl fmt::Display for Exchange {
 /// for each pair, and the tasks that use them stay independent of each other.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Relayed {
-    pub batches: Bytes,
+    pub load: Load,
     /// Whether only the leading task produces them, so that they appear once in all.
     pub once: bool,
     /// Where they came from, for `EXPLAIN`.
     #[serde(skip)]
     pub source: Option<Plan>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Load {
+    Inline(Bytes),
+    /// Only the name travels with the plan.
+    Parcel(ParcelName, #[serde(skip)] Option<Arc<Parcel>>),
+}
+
+impl Relayed {
+    /// At the gateway: the parcels that `plan` names.
+    pub fn parcels_of(plan: &Plan) -> Vec<Arc<Parcel>> {
+        let parcel = |relayed: &Relayed| match &relayed.load {
+            Load::Inline(_) => None,
+            Load::Parcel(_, parcel) => parcel.clone(),
+        };
+        nodes_of(plan).filter_map(Relayed::of).filter_map(parcel).collect()
+    }
 }
 
 impl Operation for Relayed {
@@ -130,7 +149,19 @@ impl Operation for Relayed {
         if self.once && !provided::<Running>(&context)?.task.leads {
             return Ok(futures::stream::empty().boxed());
         }
-        let batches = decode_batches(&self.batches)?;
+        let batches = match &self.load {
+            Load::Inline(encoded) => decode_batches(encoded)?,
+            Load::Parcel(_, Some(parcel)) => parcel.batches()?,
+            Load::Parcel(name, None) => {
+                let running = provided::<Running>(&context)?;
+                running
+                    .parcels
+                    .iter()
+                    .find(|parcel| parcel.name == *name)
+                    .ok_or(Failure::Lacking)?
+                    .batches()?
+            }
+        };
         Ok(futures::stream::iter(batches).map(move |batch| relabel(batch, &schema)).boxed())
     }
 }

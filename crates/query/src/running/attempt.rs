@@ -161,11 +161,16 @@ impl Attempt {
     }
 
     pub fn gather(self: Arc<Self>, gather: &Gather, context: &Arc<TaskContext>) -> Result<Batches> {
-        if self.is_direct(&gather.fragment) {
+        if self.is_direct(&gather.fragment) || self.is_wide() {
             direct::gather(&self, gather, context)
         } else {
             staged::gather(self, gather)
         }
+    }
+
+    /// Whether there are too many workers for each to talk to all the others, or for the gateway to talk to each.
+    pub fn is_wide(&self) -> bool {
+        self.layout.worker_count() > self.tuning().most_direct_tasks && !self.tuning().always_staged
     }
 
     pub(super) fn is_direct(&self, fragment: &Fragment) -> bool {

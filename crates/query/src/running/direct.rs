@@ -22,9 +22,9 @@ use understudy_placement::{Roles, SliceId};
 
 use super::fan::{Errand, Fan, Job};
 use super::routing::Share;
-use super::{Attempt, Setbacks, redo};
+use super::{Attempt, Setbacks, redo, wide};
 use crate::node::provided;
-use crate::operators::{Batches, Confirm, Fragment, Gather, Operation, Plan, Sink, pack, relabel};
+use crate::operators::{Batches, Confirm, Fragment, Gather, Operation, Plan, Relayed, Sink, pack, relabel};
 use crate::planning::merge_again;
 use crate::serving::Running;
 use crate::transport::PAGE_BYTES;
@@ -32,23 +32,23 @@ use crate::transport::PAGE_BYTES;
 /// About how much of a large result waits at the gateway, in a page from each task.
 const BYTES_IN_FLIGHT: usize = 8 << 20;
 
-/// Whether a first page from each of the fragment's tasks is word from every slice. A delegate's is not.
+/// Whether a first page from each of the fragment's tasks is word from every slice.
 pub(super) fn can_confirm(attempt: &Attempt, fragment: &Fragment) -> bool {
     let layout = attempt.layout();
-    attempt.is_direct(fragment)
-        && attempt.tasks_for(fragment.rows, false) <= attempt.tuning().most_direct_tasks
-        && fragment.slices(layout).len() == layout.slices().len()
+    attempt.is_direct(fragment) && fragment.slices(layout).len() == layout.slices().len()
 }
 
 pub(super) fn gather(attempt: &Arc<Attempt>, gather: &Gather, context: &Arc<TaskContext>) -> Result<Batches> {
     let fragment = &gather.fragment;
-    let shares = attempt.route(fragment, false);
+    let exchanges = !attempt.is_direct(fragment);
+    let (plan, shares) = match exchanges {
+        true => wide::lower(attempt, gather)?,
+        false => (fragment.plan.clone(), attempt.route(fragment, false)),
+    };
     let carries = |_: &_| Confirm::of(&fragment.plan).is_none() && can_confirm(attempt, fragment);
     let (plan, carried) = match attempt.premises.unconfirmed().filter(carries) {
-        Some((confirm, upto)) => {
-            (confirm.plan(fragment.plan.schema(), vec![fragment.plan.clone()]), Some(upto))
-        }
-        None => (fragment.plan.clone(), None),
+        Some((confirm, upto)) => (confirm.plan(fragment.plan.schema(), vec![plan]), Some(upto)),
+        None => (plan, None),
     };
     let job = Job {
         fragment: fragment.id,
@@ -56,15 +56,23 @@ pub(super) fn gather(attempt: &Arc<Attempt>, gather: &Gather, context: &Arc<Task
         view: attempt.view,
         leader: shares[0].1.first().expect("a fragment without exchanges scans some slice").0,
         page_bytes: (BYTES_IN_FLIGHT / shares.len()).clamp(PAGE_BYTES / 16, PAGE_BYTES),
-        repeatable: Sink::of(&fragment.plan).is_none(),
+        repeatable: Sink::of(&fragment.plan).is_none() && !exchanges,
+        confirms: carried.is_some(),
+        parcels: Relayed::parcels_of(&plan),
     };
-    if let Some(restarts) = Sink::of(&fragment.plan).and_then(|sink| sink.restarts.clone()) {
+    if let Some(restarts) =
+        Sink::of(&fragment.plan).and_then(|sink| sink.restarts.clone()).filter(|_| !exchanges)
+    {
         return Ok(redo::gather(attempt, fragment.plan.clone(), job, restarts, shares));
     }
     let sorts_everything = gather.order.is_some() && fragment.plan.fetch().is_none();
-    let errands = if shares.len() > attempt.tuning().most_direct_tasks && job.repeatable && !sorts_everything
+    let errands = if shares.len() > attempt.tuning().most_direct_tasks
+        && (job.repeatable || exchanges)
+        && !sorts_everything
     {
-        let groups = shares.chunks(shares.len().isqrt());
+        // Groups go by the workers' numbers, so that they stay the same when some are absent and connections stay few.
+        let size = attempt.layout().worker_count().isqrt() as u32;
+        let groups = shares.chunk_by(|(one, _), (other, _)| one.0 / size == other.0 / size);
         groups.map(|group| delegate(attempt, &fragment.plan, &job, group)).collect::<Result<_>>()?
     } else {
         shares.into_iter().map(|share| Errand { share, delegation: None }).collect()
@@ -100,13 +108,15 @@ pub(super) fn gather(attempt: &Arc<Attempt>, gather: &Gather, context: &Arc<Task
     Ok(merging.try_flatten_stream().boxed())
 }
 
-/// The group's first worker stands for it. Always choosing the same one keeps connections few.
+/// The group's workers take turns to stand for it, since that is more work than a task is.
 fn delegate(attempt: &Attempt, plan: &Plan, job: &Job, group: &[Share]) -> Result<Errand> {
     let map = attempt.node().council.map();
     let slices: Vec<_> = group.iter().flat_map(|(_, slices)| slices).copied().collect();
     let copies = slices.iter().map(|&(slice, _)| (slice, *map.roles(slice))).collect();
-    let delegated = Delegated { job: job.clone(), copies }.plan(plan.schema(), Vec::new());
-    Ok(Errand { share: (group[0].0, slices), delegation: Some(pack(&merge_again(plan, delegated)?)?) })
+    let delegated = Delegated { job: job.clone(), copies, shares: (!job.repeatable).then(|| group.to_vec()) }
+        .plan(plan.schema(), Vec::new());
+    let (worker, _) = group[attempt.line.query.number as usize % group.len()];
+    Ok(Errand { share: (worker, slices), delegation: Some(pack(&merge_again(plan, delegated)?)?) })
 }
 
 /// On a delegate: the rows that a job gives for these slices.
@@ -114,17 +124,26 @@ fn delegate(attempt: &Attempt, plan: &Plan, job: &Job, group: &[Share]) -> Resul
 pub(crate) struct Delegated {
     job: Job,
     copies: BTreeMap<SliceId, Roles>,
+    /// Given if the delegate may not choose among the copies.
+    shares: Option<Vec<Share>>,
 }
 
 impl Operation for Delegated {
     const NAME: &str = "Delegated";
 
     fn run(self: Arc<Self>, _: &[Plan], schema: SchemaRef, context: Arc<TaskContext>) -> Result<Batches> {
-        let (line, setbacks) = (provided::<Running>(&context)?.line.clone(), Setbacks::default());
+        let (running, setbacks) = (provided::<Running>(&context)?, Setbacks::default());
+        let copies = self.copies.iter().map(|(&slice, roles)| (slice, roles));
         let shares =
-            setbacks.choose_copies(&line.node, self.copies.iter().map(|(&slice, roles)| (slice, roles)));
+            self.shares.clone().unwrap_or_else(|| setbacks.choose_copies(&running.line.node, copies));
         let errands = shares.into_iter().map(|share| Errand { share, delegation: None }).collect();
-        let streams = Fan::out(line, self.job.clone(), Some(self.copies.clone()), errands, &setbacks);
+        let job = Job { parcels: running.parcels.clone(), ..self.job.clone() };
+        let mut streams = Fan::out(running.line.clone(), job, Some(self.copies.clone()), errands, &setbacks);
+        if self.job.confirms {
+            // The delegate's first page must be word from its whole group.
+            let all = streams.try_collect::<Vec<_>>().map_ok(|all| futures::stream::iter(all).map(Ok));
+            streams = all.try_flatten_stream().boxed();
+        }
         Ok(streams.try_flatten_unordered(None).map(move |batch| relabel(batch?, &schema)).boxed())
     }
 }

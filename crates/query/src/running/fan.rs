@@ -16,7 +16,7 @@ use futures::stream::{BoxStream, FuturesUnordered};
 use futures::{FutureExt, StreamExt, TryStreamExt};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
-use understudy_placement::{Roles, SliceId, WorkerId};
+use understudy_placement::{MAX_CLUSTER_SIZE, Roles, SliceId, WorkerId};
 use understudy_transaction::ReadView;
 
 use super::Setbacks;
@@ -24,7 +24,7 @@ use super::routing::Share;
 use crate::failure::Failure;
 use crate::lanes::Lane;
 use crate::operators::Batches;
-use crate::transport::{Cursor, FragmentId, Line, Request, Task};
+use crate::transport::{Cursor, FragmentId, Line, Parcel, Request, Task};
 
 /// How long a task is left alone before its worker is asked whether it is there, and then has to say so.
 const FIRST_PATIENCE: Duration = Duration::from_millis(8);
@@ -54,8 +54,9 @@ impl Hedges {
         self.earned.update(Ordering::Relaxed, Ordering::Relaxed, add);
     }
 
-    fn spend(&self) -> bool {
-        let subtract = |earned: usize| earned.checked_sub(TASKS_PER_HEDGE);
+    /// Hedging a delegate asks its whole group, and counts as one for each cluster's worth of tasks.
+    fn spend(&self, tasks: usize) -> bool {
+        let subtract = |earned: usize| earned.checked_sub(TASKS_PER_HEDGE * tasks.div_ceil(MAX_CLUSTER_SIZE));
         self.earned.try_update(Ordering::Relaxed, Ordering::Relaxed, subtract).is_ok()
     }
 }
@@ -69,8 +70,13 @@ pub(crate) struct Job {
     /// The slice whose task leads.
     pub leader: SliceId,
     pub page_bytes: usize,
-    /// False if the tasks write.
+    /// False if the tasks write, or exchange rows.
     pub repeatable: bool,
+    /// Whether each task confirms premises before its first page.
+    pub confirms: bool,
+    /// Those that the plan names. A delegate has been sent its own.
+    #[serde(skip)]
+    pub parcels: Vec<Arc<Parcel>>,
 }
 
 /// A first request: to a worker, for some slices.
@@ -159,7 +165,19 @@ impl Fan {
                 delegation.map_or_else(|| (slices, self.job.plan.clone()), |plan| (Vec::new(), plan));
             let leads = slices.iter().any(|&(slice, _)| slice == leader);
             let task = Task { fragment, view, slices, leads, lane: Lane::Quick };
-            self.line.open(worker, move |ticket| Request::Run { ticket, task, plan, page_bytes })
+            async move {
+                let (node, parcels) = (&self.line.node, &self.job.parcels);
+                let run = |ticket| {
+                    let parcels = parcels.iter().map(|parcel| parcel.name).collect();
+                    Request::Run { ticket, task: task.clone(), plan: plan.clone(), parcels, page_bytes }
+                };
+                loop {
+                    match self.line.open(worker, &run).await {
+                        Err(Failure::Lacking) => node.parcels.hand_over(&node.peers, worker, parcels).await?,
+                        outcome => return outcome,
+                    }
+                }
+            }
         };
         try_join_all(errands.into_iter().map(open)).boxed()
     }
@@ -175,7 +193,9 @@ impl Fan {
                 let mut avoiding = setbacks.clone();
                 avoiding.avoid(worker);
                 let elsewhere = self.errands_for(slices, &avoiding);
-                if elsewhere.iter().all(|errand| errand.share.0 != worker) && node.hedges.spend() {
+                if elsewhere.iter().all(|errand| errand.share.0 != worker)
+                    && node.hedges.spend(elsewhere.len())
+                {
                     return elsewhere;
                 }
             }

@@ -7,7 +7,6 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use datafusion::arrow::array::RecordBatch;
 use quick_cache::Weighter;
 use quick_cache::sync::Cache;
@@ -16,8 +15,10 @@ use understudy_placement::Timestamp;
 use understudy_rows::TableId;
 
 use crate::operators::Premise;
+use crate::transport::Parcel;
 
-const TYPICAL_ENTRY_BYTES: usize = 64 << 10;
+/// So few that the cache has one shard, and an entry may take any part of it.
+const EXPECTED_ENTRIES: usize = 32;
 const TABLES_REMEMBERED: usize = 1024;
 
 /// A table that has changed is likely to again, and each wrong guess wastes a round.
@@ -26,7 +27,7 @@ const DISTRUST: Duration = Duration::from_secs(10);
 /// The rows of a relay, both as they are used at the gateway and as they are sent.
 pub(crate) struct Relay {
     pub rows: RecordBatch,
-    pub encoded: Bytes,
+    pub parcel: Arc<Parcel>,
 }
 
 pub(crate) struct Kept {
@@ -38,7 +39,7 @@ pub(crate) struct Kept {
 
 impl Kept {
     pub fn new(bytes: usize) -> Kept {
-        let relays = Cache::with_weighter(bytes / TYPICAL_ENTRY_BYTES, bytes as u64, ByBytes);
+        let relays = Cache::with_weighter(EXPECTED_ENTRIES, bytes as u64, ByBytes);
         Kept { relays, changes: Cache::new(TABLES_REMEMBERED) }
     }
 
@@ -67,6 +68,6 @@ struct ByBytes;
 
 impl Weighter<u128, (Arc<Relay>, Premise)> for ByBytes {
     fn weight(&self, _: &u128, (relay, _): &(Arc<Relay>, Premise)) -> u64 {
-        (size_of::<Premise>() + relay.encoded.len() + relay.rows.get_array_memory_size()) as u64
+        (size_of::<Premise>() + relay.parcel.encoded().len() + relay.rows.get_array_memory_size()) as u64
     }
 }

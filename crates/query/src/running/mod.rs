@@ -22,6 +22,7 @@ mod redo;
 mod routing;
 mod spool;
 mod staged;
+mod wide;
 
 pub(crate) use admission::Admission;
 pub use admission::Queueing;

@@ -39,15 +39,13 @@ impl Setbacks {
         node: &Node,
         slices: impl Iterator<Item = (SliceId, &'r Roles)>,
     ) -> Vec<Share> {
-        let mut shares: BTreeMap<_, Vec<_>> = BTreeMap::new();
-        for (slice, roles) in slices {
-            let copies = roles.copies().map(|copy| copy.worker);
-            let best = copies
-                .min_by_key(|&worker| self.standing(node, worker))
-                .expect("a slice has an acting primary");
-            shares.entry(best).or_default().push((slice, roles.epoch));
-        }
-        shares.into_iter().collect()
+        share_by(slices, |worker| self.standing(node, worker))
+    }
+
+    /// Every slice, heeding failures but no passing suspicion, so that the same workers keep talking to each other.
+    pub fn share_out_all(&self, map: &Map) -> Vec<Share> {
+        let slices = map.layout.slices().iter().map(|slice| (slice.id, map.roles(slice.id)));
+        share_by(slices, |worker| self.failures.get(&worker))
     }
 
     pub fn share_out(&self, node: &Node, map: &Map, slices: impl IntoIterator<Item = SliceId>) -> Vec<Share> {
@@ -126,4 +124,18 @@ impl Setbacks {
             fallback,
         })
     }
+}
+
+/// Gives each slice to its copy of least `cost`, or at equal cost to the acting primary.
+fn share_by<'r, Cost: Ord>(
+    slices: impl Iterator<Item = (SliceId, &'r Roles)>,
+    cost: impl Fn(WorkerId) -> Cost,
+) -> Vec<Share> {
+    let mut shares: BTreeMap<_, Vec<_>> = BTreeMap::new();
+    for (slice, roles) in slices {
+        let copies = roles.copies().map(|copy| copy.worker);
+        let best = copies.min_by_key(|&worker| cost(worker)).expect("a slice has an acting primary");
+        shares.entry(best).or_default().push((slice, roles.epoch));
+    }
+    shares.into_iter().collect()
 }

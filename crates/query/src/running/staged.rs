@@ -89,25 +89,12 @@ impl Lowering<'_> {
             Some(exchange) => self.boundary(exchange, &shares).map(Transformed::yes),
             None => Ok(Transformed::no(node)),
         };
-        let mut plan = fragment.plan.clone().transform_up(lower).data()?;
+        let plan = fragment.plan.clone().transform_up(lower).data()?;
 
         assert!(nodes_of(&plan).all(|node| node.output_partitioning().partition_count() == 1));
 
-        let (width, mut computed) = (plan.schema().fields().len(), Vec::new());
-        let mut column_for = |key: Expression| match key.downcast_ref::<Column>() {
-            Some(column) => column.index(),
-            None => {
-                computed.push((key, format!("key_{}", computed.len())));
-                width + computed.len() - 1
-            }
-        };
-        let keys: Vec<_> = keys.into_iter().map(&mut column_for).collect();
-        if !computed.is_empty() {
-            plan = Arc::new(ProjectionExec::try_new(
-                first_columns(&plan, width).into_iter().chain(computed),
-                plan,
-            )?);
-        }
+        let width = plan.schema().fields().len();
+        let (plan, keys) = with_key_columns(plan, keys)?;
 
         let count = shares.len();
         let (view, lane) = (self.attempt.view, self.lane);
@@ -163,6 +150,25 @@ impl Lowering<'_> {
         (stage.query_id, stage.num) = (self.run, fragment.id as usize);
         Ok(boundary.with_input_stage(Stage::Local(stage))?)
     }
+}
+
+/// `plan`, with a further column for each key that is not one already, and the keys' columns.
+pub(super) fn with_key_columns(mut plan: Plan, keys: Vec<Expression>) -> Result<(Plan, Vec<usize>)> {
+    let (width, mut computed) = (plan.schema().fields().len(), Vec::new());
+    let mut column_for = |key: Expression| match key.downcast_ref::<Column>() {
+        Some(column) => column.index(),
+        None => {
+            computed.push((key, format!("key_{}", computed.len())));
+            width + computed.len() - 1
+        }
+    };
+    let keys: Vec<_> = keys.into_iter().map(&mut column_for).collect();
+    if !computed.is_empty() {
+        plan =
+            Arc::new(ProjectionExec::try_new(first_columns(&plan, width).into_iter().chain(computed), plan)?);
+    }
+
+    Ok((plan, keys))
 }
 
 fn first_columns(plan: &Plan, count: usize) -> Vec<(Expression, String)> {

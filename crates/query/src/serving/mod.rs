@@ -19,7 +19,9 @@ use crate::failure::Failure;
 use crate::lanes::Lane;
 use crate::node::{Node, Settings};
 use crate::operators::{Batches, Outlines, PartCache};
-use crate::transport::{Answer, Count, FragmentId, Line, Reply, Request, Task, Ticket, paginate};
+use crate::transport::{
+    Answer, Count, FragmentId, Line, Mailboxes, Parcel, Reply, Request, Task, Ticket, paginate,
+};
 use ledger::{Held, Ledger};
 use stages::Stages;
 
@@ -34,6 +36,7 @@ pub fn serve(worker: Worker, mut settings: Settings) -> Serving {
     let server = Arc::new(Server {
         ledger: Ledger::new(host.clone()),
         node: Node::new(host.clone(), worker.council().clone(), settings),
+        mailboxes: Mailboxes::new(worker.id()),
         worker,
         cache_bytes,
         cache: OnceLock::new(),
@@ -60,6 +63,7 @@ struct Server {
     node: Arc<Node>,
     worker: Worker,
     ledger: Arc<Ledger>,
+    mailboxes: Arc<Mailboxes>,
     cache_bytes: usize,
     cache: OnceLock<Arc<PartCache>>,
     outlines: OnceLock<Outlines>,
@@ -67,15 +71,23 @@ struct Server {
 }
 
 /// A task on its worker, as its operators see it.
+#[derive(Clone)]
 pub(crate) struct Running {
     pub line: Line,
     pub worker: Worker,
     pub task: Task,
     pub cache: Arc<PartCache>,
+    pub mailboxes: Arc<Mailboxes>,
+    pub parcels: Vec<Arc<Parcel>>,
     open: watch::Receiver<()>,
 }
 
 impl Running {
+    /// The same task, for the part of its plan that is another fragment.
+    pub fn counting_as(&self, fragment: FragmentId) -> Running {
+        Running { task: Task { fragment, ..self.task.clone() }, ..self.clone() }
+    }
+
     pub fn count(&self, count: Count) {
         self.line.tally.add([((self.task.fragment, self.worker.id()), count)]);
     }
@@ -94,7 +106,22 @@ impl Server {
     /// Tickets are opened and closed before this returns, and so in the order in which the caller asked.
     fn handle(self: &Arc<Self>, request: Request) -> BoxFuture<'static, Answer> {
         match request {
-            Request::Run { ticket, task, plan, page_bytes } => self.run(ticket, task, plan, page_bytes),
+            Request::Run { ticket, task, plan, parcels, page_bytes } => {
+                match parcels.into_iter().map(|name| self.node.parcels.get(name)).collect() {
+                    Ok(parcels) => self.run(ticket, task, plan, parcels, page_bytes),
+                    Err(lacking) => futures::future::err(lacking).boxed(),
+                }
+            }
+            Request::Post { address, batches, last } => {
+                self.mailboxes.clone().deliver(address, batches, last).map_ok(|()| Reply::Done).boxed()
+            }
+            Request::HasParcel(name) => {
+                std::future::ready(self.node.parcels.get(name).map(|_| Reply::Done)).boxed()
+            }
+            Request::KeepParcel(encoded) => {
+                self.node.parcels.keep(Parcel::new(encoded));
+                futures::future::ok(Reply::Done).boxed()
+            }
             Request::Install { ticket, task, key, task_count, plan } => {
                 self.install(ticket, task, key, task_count, plan)
             }
@@ -123,13 +150,14 @@ impl Server {
         ticket: Ticket,
         task: Task,
         plan: Bytes,
+        parcels: Vec<Arc<Parcel>>,
         page_bytes: usize,
     ) -> BoxFuture<'static, Answer> {
         let (held, fragment, lane) = (self.ledger.hold(ticket), task.fragment, task.lane);
         let (server, claimed) = (self.clone(), held.clone());
         let batches = async move {
             let node = &server.node;
-            let context = node.context(node.config().with_extension(server.running(task, claimed)));
+            let context = node.context(node.config().with_extension(server.running(task, parcels, claimed)));
             server
                 .outlines
                 .get_or_init(Outlines::default)
@@ -153,10 +181,23 @@ impl Server {
         self.ledger.next_page(held.ticket, self.worker.id()).boxed()
     }
 
-    fn running(&self, task: Task, Held { ticket, tally, open }: Held) -> Arc<Running> {
+    fn running(
+        &self,
+        task: Task,
+        parcels: Vec<Arc<Parcel>>,
+        Held { ticket, tally, open }: Held,
+    ) -> Arc<Running> {
         let line = Line { node: self.node.clone(), query: ticket.query, tally };
         let cache = self.cache.get_or_init(|| Arc::new(PartCache::new(self.cache_bytes))).clone();
-        Arc::new(Running { line, worker: self.worker.clone(), task, cache, open })
+        Arc::new(Running {
+            line,
+            worker: self.worker.clone(),
+            task,
+            cache,
+            mailboxes: self.mailboxes.clone(),
+            parcels,
+            open,
+        })
     }
 
     fn stages(&self) -> &Stages {

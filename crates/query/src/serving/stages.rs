@@ -100,7 +100,7 @@ impl Server {
     ) -> BoxFuture<'static, Answer> {
         let (held, server, lanes) = (self.ledger.hold(ticket), self.clone(), self.node.lanes.clone());
         let installing = async move {
-            let running = server.running(task, held);
+            let running = server.running(task, Vec::new(), held);
             let request = SetPlanRequest {
                 task_key: key.into(),
                 task_count,

@@ -5,12 +5,16 @@
 
 mod channel;
 mod cursor;
+mod mailbox;
 mod pages;
+mod parcels;
 mod peers;
 mod protocol;
 
 pub(crate) use channel::{Channels, StageTasks, url_of};
 pub(crate) use cursor::{Cursor, Line};
+pub(crate) use mailbox::{Address, Mailboxes};
 pub(crate) use pages::{PAGE_BYTES, compact, decode_batches, encode_batches, paginate};
+pub(crate) use parcels::{Parcel, ParcelName, Parcels};
 pub(crate) use peers::Peers;
 pub(crate) use protocol::*;

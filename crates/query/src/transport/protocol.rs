@@ -10,6 +10,7 @@ use understudy_placement::{Epoch, NodeId, SliceId, WorkerId};
 use understudy_rows::TableShape;
 use understudy_transaction::ReadView;
 
+use super::{Address, ParcelName};
 use crate::failure::Failure;
 use crate::lanes::Lane;
 use crate::planning::Sample;
@@ -66,6 +67,7 @@ pub(crate) enum Request {
         ticket: Ticket,
         task: Task,
         plan: Bytes,
+        parcels: Vec<ParcelName>,
         page_bytes: usize,
     },
     /// Keeps a stage's plan, for the next stage to `Open`, until the ticket is closed.
@@ -85,6 +87,14 @@ pub(crate) enum Request {
         lane: Lane,
         page_bytes: usize,
     },
+    /// Rows for a running task, and whether they are the sender's last.
+    Post {
+        address: Address,
+        batches: Bytes,
+        last: bool,
+    },
+    HasParcel(ParcelName),
+    KeepParcel(Bytes),
     Next(Ticket),
     Close(Ticket),
     Sample {

@@ -3,7 +3,7 @@
 use understudy_query::Tuning;
 
 use crate::shop;
-use crate::system::{System, delegating, exchanging};
+use crate::system::{System, delegating, exchanging, forwarding};
 
 const QUERIES: &[&str] = &[
     "SELECT 1 + 1",
@@ -99,12 +99,13 @@ const JOINS: &[(&str, &str, &str)] = &[
     ("SELECT sku AS k FROM product", "SELECT store AS k FROM store", "a.k < b.k - 10"),
 ];
 
-fn tunings() -> [Tuning; 5] {
+fn tunings() -> [Tuning; 6] {
     let relaying_only_if_it_must = Tuning { relay_bytes: 1000.0, ..exchanging() };
     [
         Tuning::default(),
         delegating(),
         exchanging(),
+        forwarding(),
         relaying_only_if_it_must,
         Tuning { always_staged: true, ..Tuning::default() },
     ]

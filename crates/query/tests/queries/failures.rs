@@ -7,7 +7,7 @@ use understudy_placement::WorkerId;
 use understudy_query::Tuning;
 
 use crate::shop;
-use crate::system::{System, delegating, exchanging, text_of};
+use crate::system::{System, delegating, exchanging, forwarding, text_of};
 
 #[derive(Clone, Copy)]
 enum Fault {
@@ -56,6 +56,12 @@ async fn a_sort_survives_after_rows_were_sent() {
 async fn a_shuffle_survives_after_rows_were_sent() {
     survives_midway(Fault::Kill, exchanging(), SHUFFLED).await;
     survives_midway(Fault::Pause, exchanging(), SHUFFLED).await;
+}
+
+#[tokio::test]
+async fn a_forwarded_shuffle_survives_after_rows_were_sent() {
+    survives_midway(Fault::Kill, forwarding(), SHUFFLED).await;
+    survives_midway(Fault::Pause, forwarding(), SHUFFLED).await;
 }
 
 #[tokio::test]

@@ -80,6 +80,11 @@ pub fn delegating() -> Tuning {
     Tuning { most_direct_tasks: 1, ..Tuning::default() }
 }
 
+/// As in a wide system: every exchange takes several hops.
+pub fn forwarding() -> Tuning {
+    Tuning { most_direct_tasks: 1, most_peers: 2, ..exchanging() }
+}
+
 impl System {
     pub async fn start(workers: usize, cluster_size: usize) -> System {
         System::with_memory(workers, cluster_size, 1 << 30).await

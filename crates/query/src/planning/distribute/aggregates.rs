@@ -14,9 +14,13 @@ use super::placement::{Place, Placed, is_hashable};
 use crate::operators::{Codec, Dealing, Expression, Operation, PerPart, Plan, nodes_of};
 use crate::planning::early_aggregate::{is_simple_partial, reduce};
 use crate::planning::lineage::{is_steady, scanned_row_by_row};
+use crate::planning::merge_again;
 
 /// With more groups than this, a segment's partial aggregate is not much smaller than the segment.
 const MOST_CACHED_GROUPS: f64 = 10_000.0;
+
+/// A wide system's exchange costs dozens of messages for each worker, so this many times more rows are gathered instead.
+const WIDE_GATHER: f64 = 8.0;
 
 impl Distributor<'_> {
     pub(super) async fn aggregate(&self, node: &Plan, aggregate: &AggregateExec) -> Result<Placed> {
@@ -44,7 +48,20 @@ impl Distributor<'_> {
             }
         };
         let groups = aggregate.group_expr().input_exprs();
-        self.bring_together(states, &groups, self.estimator.of(below).rows).under(node)
+        let rows = self.estimator.of(below).rows;
+        if self.attempt.is_wide() && states.is_on_workers() && !states.keeps_together(&groups) {
+            // Delegates merge their groups' states, so the gateway gets each group once from each of them.
+            let merges = merge_again(&states.plan, states.plan.clone())
+                .is_ok_and(|merged| merged.is::<AggregateExec>());
+            let merged = self.estimator.of(node).rows * (self.estimator.workers as f64).sqrt();
+            if (if merges { rows.min(merged) } else { rows })
+                <= self.attempt.tuning().gather_rows * WIDE_GATHER
+            {
+                self.attempt.expect_work(rows);
+                return self.gather(states, None).under(node);
+            }
+        }
+        self.bring_together(states, &groups, rows).under(node)
     }
 
     fn partial(&self, node: &Plan, partial: &AggregateExec, input: Placed) -> Result<Placed> {

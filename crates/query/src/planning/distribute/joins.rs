@@ -16,6 +16,9 @@ use crate::operators::{Dealing, Plan};
 use crate::planning::estimate::Estimate;
 use crate::planning::lineage::Join;
 
+/// A parcel is hashed but not sent, and what it is weighed against would be sent over several hops.
+const PARCEL_COST: f64 = 0.02;
+
 #[derive(Clone)]
 enum Strategy {
     /// Copies this side to every task of the other, through the gateway.
@@ -63,8 +66,8 @@ impl Distributor<'_> {
             let copies = bytes(labels) * self.estimator.workers as f64;
             join.kind == JoinType::Inner
                 && join.sides[groups].is::<AggregateExec>()
-                && bytes(labels) <= self.relay_bytes()
-                && bytes(groups) <= self.relay_bytes().min(2.0 * copies)
+                && bytes(labels) <= self.relay_bytes(&sides[labels])
+                && bytes(groups) <= self.relay_bytes(&sides[groups]).min(2.0 * copies)
                 && estimates[groups].combinations(join.keys(groups)) * self.estimator.workers as f64
                     <= self.attempt.tuning().gather_rows
                 && self.keepable(&sides[labels]).is_some()
@@ -83,7 +86,8 @@ impl Distributor<'_> {
         for side in (0..2).filter(|&side| !join.preserves(side) && on_workers[1 - side]) {
             // Each task that gets a copy must also hash it or probe with it.
             let copies = 2.0 * bytes[side] * self.attempt.tasks_for(sides[1 - side].rows, true) as f64;
-            if bytes[side] <= self.relay_bytes() {
+            if bytes[side] <= self.relay_bytes(&sides[side]) {
+                let copies = if self.goes_as_parcel(&sides[side]) { copies * PARCEL_COST } else { copies };
                 let needs_round = on_workers[side] && self.keepable(&sides[side]).is_none();
                 costed.push((copies + if needs_round { round_bytes } else { 0.0 }, Strategy::Relay(side)));
             }
@@ -91,7 +95,7 @@ impl Distributor<'_> {
                 costed.push((copies + exchange_bytes, Strategy::Broadcast(side)));
             }
         }
-        let movable = |side: usize| on_workers[side] || bytes[side] <= self.relay_bytes();
+        let movable = |side: usize| on_workers[side] || bytes[side] <= self.relay_bytes(&sides[side]);
         let mut shuffle = |sides: Vec<usize>, keys: Vec<usize>| {
             if !join.null_aware && !keys.is_empty() && sides.iter().all(|&side| movable(side)) {
                 let cost: f64 = sides.iter().map(|&side| bytes[side] + exchange_bytes).sum();

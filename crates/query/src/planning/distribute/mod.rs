@@ -32,12 +32,12 @@ use futures::FutureExt;
 use futures::future::BoxFuture;
 
 use super::Estimator;
-use super::lineage::Join;
+use super::lineage::{Join, column_of};
 use crate::operators::{
     Concat, Dealing, Exchange, Expression, Fragment, Gather, Operation, Plan, Scan, Sink, with_inputs,
 };
 use crate::running::Attempt;
-use placement::{Key, Place, Placed};
+use placement::{Key, Place, Placed, is_hashable};
 
 /// The plan for the gateway to run, with its fragments below its leaves.
 ///
@@ -52,7 +52,10 @@ pub(crate) async fn distribute(
     let distributor = Distributor { estimator, attempt, ordered: sink.is_none() };
     let mut placed = distributor.place(plan).await?;
     if let Some(mut sink) = sink {
-        sink.restarts.take_if(|_| !placed.writes_in_place(&sink.grant.table, &sink.outputs));
+        if !placed.writes_in_place(&sink.grant.table, &sink.outputs) {
+            sink.restarts = None;
+            placed = distributor.bring_to_slices(placed, &sink, estimator.of(plan).rows);
+        }
         placed.plan = sink.over(placed.plan);
     }
     Ok(distributor.gather(placed, None).plan)
@@ -100,6 +103,24 @@ impl Distributor<'_> {
 
     fn ordering(&self) -> Self {
         Distributor { ordered: true, ..*self }
+    }
+
+    /// In a wide system, shuffles many rows to the workers that will store them. Otherwise each task would write a few
+    /// rows to every slice.
+    fn bring_to_slices(&self, placed: Placed, sink: &Sink, rows: f64) -> Placed {
+        let table = &sink.grant.table;
+        let column = |&position: &usize| {
+            let column = sink.outputs.first()?.column_for(table, position)?;
+            let agreed = sink.outputs.iter().all(|output| output.column_for(table, position) == Some(column));
+            Some(column_of(&placed.plan, column)).filter(|key| agreed && is_hashable(key, &placed.plan))
+        };
+        let keys = table.distribution.iter().map(column).collect::<Option<Vec<_>>>();
+        let pays =
+            self.attempt.is_wide() && placed.is_on_workers() && rows > self.attempt.tuning().rows_per_task;
+        match keys.filter(|keys| pays && !keys.is_empty()) {
+            Some(keys) => self.exchange(placed, Dealing::Shuffle(keys), rows),
+            None => placed,
+        }
     }
 
     fn scan(&self, node: &Plan, scan: &Scan) -> Placed {

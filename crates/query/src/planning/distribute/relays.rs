@@ -5,20 +5,23 @@
 use std::sync::Arc;
 
 use datafusion::arrow::array::RecordBatch;
-use datafusion::arrow::compute::concat_batches;
+use datafusion::arrow::compute::{SortColumn, concat_batches, lexsort_to_indices, take_record_batch};
 use datafusion::common::Result;
 use datafusion::physical_plan::work_table::WorkTableExec;
 use futures::TryStreamExt;
 
 use super::Distributor;
 use super::placement::{Place, Placed};
-use crate::operators::{Codec, Operation, Plan, Premise, Relayed, Scan, nodes_of};
+use crate::operators::{Codec, Load, Operation, Plan, Premise, Relayed, Scan, nodes_of};
 use crate::planning::lineage::{is_steady, scanned_row_by_row};
 use crate::running::Relay;
-use crate::transport::{compact, encode_batches};
+use crate::transport::{Parcel, compact, encode_batches};
 
 /// The most that a relay is expected to carry to all tasks together.
 const RELAY_TOTAL_BYTES: f64 = (256 << 20) as f64;
+
+/// A wide system's workers keep rows that the gateway keeps, so those may be this many times as large as others.
+const PARCEL_ALLOWANCE: f64 = 4.0;
 
 /// A relay that turns out this many times as large as any is expected to be is abandoned.
 const RELAY_OVERRUN: f64 = 4.0;
@@ -32,7 +35,18 @@ impl Distributor<'_> {
         Ok(self.relay(placed, true).await?.map(|(relayed, _)| relayed))
     }
 
-    pub(super) fn relay_bytes(&self) -> f64 {
+    /// Whether workers would keep these rows, so that relaying them again sends nothing.
+    pub(super) fn goes_as_parcel(&self, placed: &Placed) -> bool {
+        self.attempt.is_wide()
+            && scanned_row_by_row(&placed.plan).is_some()
+            && nodes_of(&placed.plan).all(is_steady)
+    }
+
+    /// The most of these rows that may be relayed.
+    pub(super) fn relay_bytes(&self, placed: &Placed) -> f64 {
+        if self.goes_as_parcel(placed) {
+            return self.attempt.tuning().relay_bytes * PARCEL_ALLOWANCE;
+        }
         self.attempt.tuning().relay_bytes.min(RELAY_TOTAL_BYTES / self.estimator.workers as f64)
     }
 
@@ -49,12 +63,16 @@ impl Distributor<'_> {
             return Ok(None);
         }
         let relay = match self.keepable(placed).filter(|_| self.attempt.executes()) {
-            Some(scan) => self.kept_or_computed(scan, Codec::fingerprint(&placed.plan)?, &source).await?,
-            None => self.compute(&source).await?,
+            Some(scan) => self.kept_or_computed(scan, placed, &source).await?,
+            None => self.compute(placed, &source).await?,
         };
         let Some(relay) = relay else { return Ok(None) };
         let (schema, rows) = (source.schema(), relay.rows.num_rows() as f64);
-        let relayed = Relayed { batches: relay.encoded.clone(), once, source: Some(source) };
+        let load = match self.goes_as_parcel(placed) {
+            true => Load::Parcel(relay.parcel.name, Some(relay.parcel.clone())),
+            false => Load::Inline(relay.parcel.encoded().clone()),
+        };
+        let relayed = Relayed { load, once, source: Some(source) };
         let plan = relayed.plan(schema, Vec::new());
         Ok(Some((Placed { plan, place: Place::Workers(None), rows }, relay.rows.clone())))
     }
@@ -62,13 +80,14 @@ impl Distributor<'_> {
     async fn kept_or_computed(
         &self,
         scan: &Scan,
-        fingerprint: u128,
+        placed: &Placed,
         source: &Plan,
     ) -> Result<Option<Arc<Relay>>> {
+        let fingerprint = Codec::fingerprint(&placed.plan)?;
         if let Some(relay) = self.attempt.assume_kept(fingerprint) {
             return Ok(Some(relay));
         }
-        let relay = self.compute(source).await?;
+        let relay = self.compute(placed, source).await?;
         if let Some((kept, relay)) = self.attempt.kept().zip(relay.clone()) {
             let (table, filter) = (scan.table.clone(), scan.filter.clone());
             kept.keep(fingerprint, relay, Premise { table, filter, since: self.attempt.snapshot() });
@@ -76,18 +95,26 @@ impl Distributor<'_> {
         Ok(relay)
     }
 
-    async fn compute(&self, source: &Plan) -> Result<Option<Arc<Relay>>> {
+    async fn compute(&self, placed: &Placed, source: &Plan) -> Result<Option<Arc<Relay>>> {
         let (mut batches, mut bytes) = (Vec::new(), 0);
         let mut computing = self.attempt.execute(source).await?;
         while let Some(batch) = computing.try_next().await? {
             let sizes = batch.columns().iter().map(|column| column.to_data().get_slice_memory_size());
             bytes += batch.num_rows() + sizes.sum::<Result<usize, _>>()?;
-            if bytes as f64 > self.relay_bytes() * RELAY_OVERRUN {
+            if bytes as f64 > self.relay_bytes(placed) * RELAY_OVERRUN {
                 return Ok(None);
             }
             batches.push(batch);
         }
-        let rows = compact(&concat_batches(&source.schema(), &batches)?)?;
-        Ok(Some(Arc::new(Relay { encoded: encode_batches([&rows])?, rows })))
+        let rows = concat_batches(&source.schema(), &batches)?;
+        let rows = compact(&if self.goes_as_parcel(placed) { in_order(rows) } else { rows })?;
+        Ok(Some(Arc::new(Relay { parcel: Parcel::new(encode_batches([&rows])?), rows })))
     }
+}
+
+/// In one order if they can be sorted, so that every gateway makes the same parcel of the same rows.
+fn in_order(rows: RecordBatch) -> RecordBatch {
+    let columns: Vec<_> =
+        rows.columns().iter().map(|values| SortColumn { values: values.clone(), options: None }).collect();
+    lexsort_to_indices(&columns, None).and_then(|order| take_record_batch(&rows, &order)).unwrap_or(rows)
 }

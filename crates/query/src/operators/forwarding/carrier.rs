@@ -1,0 +1,95 @@
+//! One task's part in one hop: sorting rows by the peer that takes them next, and sending them.
+//!
+//! While it travels, a row has one more column: how far it has to go, or for a broadcast how many tasks it must reach.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use datafusion::arrow::array::{AsArray, RecordBatch, UInt32Array};
+use datafusion::arrow::compute::{concat_batches, take_record_batch};
+use datafusion::arrow::datatypes::UInt32Type;
+use datafusion::common::Result;
+use futures::TryStreamExt;
+use futures::future::try_join_all;
+use understudy_placement::WorkerId;
+
+use super::ring::Hop;
+use crate::failure::Failure;
+use crate::operators::Batches;
+use crate::transport::{Address, Peers, Request, encode_batches};
+
+/// About how much is sent to each peer at once.
+const LETTER_BYTES: usize = 128 << 10;
+
+/// What a value counts as, if its width varies.
+const VARYING_BYTES: usize = 64;
+
+pub(super) struct Carrier {
+    pub network: Arc<Peers>,
+    pub address: Address,
+    pub hop: Hop,
+    pub peers: Vec<WorkerId>,
+    pub broadcasts: bool,
+}
+
+impl Carrier {
+    pub async fn carry(self, mut rows: Batches) -> Result<(), Failure> {
+        let lot_bytes = LETTER_BYTES * if self.broadcasts { 1 } else { self.peers.len() };
+        let (mut lot, mut bytes) = (Vec::new(), 0);
+        while let Some(batch) = rows.try_next().await? {
+            let widths = batch
+                .columns()
+                .iter()
+                .map(|column| column.data_type().primitive_width().unwrap_or(VARYING_BYTES));
+            bytes += batch.num_rows() * widths.sum::<usize>();
+            lot.push(batch);
+            if bytes >= lot_bytes {
+                self.send(std::mem::take(&mut lot), false).await?;
+                bytes = 0;
+            }
+        }
+        drop(rows);
+        self.send(lot, true).await
+    }
+
+    async fn send(&self, lot: Vec<RecordBatch>, last: bool) -> Result<(), Failure> {
+        let letters =
+            self.peers.iter().zip(self.sort(lot)?).filter(|(_, batches)| last || !batches.is_empty());
+        let post = |(&peer, batches)| {
+            self.network.call(peer, &Request::Post { address: self.address, batches, last })
+        };
+        let posted: Vec<_> = letters.map(post).collect();
+        try_join_all(posted).await.map(drop)
+    }
+
+    /// Each peer's rows, encoded.
+    fn sort(&self, lot: Vec<RecordBatch>) -> Result<Vec<Bytes>> {
+        let Some(first) = lot.first() else { return Ok(vec![Bytes::new(); self.peers.len()]) };
+        let rows = concat_batches(first.schema_ref(), &lot)?;
+        let width = rows.num_columns() - 1;
+        let mut shares = vec![(Vec::new(), Vec::new()); self.peers.len()];
+        let mut give = |peer: u32, row: u32, rest: u32| {
+            shares[peer as usize].0.push(row);
+            shares[peer as usize].1.push(rest);
+        };
+        for (row, &to_go) in (0..).zip(rows.column(width).as_primitive::<UInt32Type>().values()) {
+            if self.broadcasts {
+                let copies =
+                    (0..self.hop.peers).filter_map(|peer| Some((peer, self.hop.spread(to_go, peer)?)));
+                copies.for_each(|(peer, rest)| give(peer, row, rest));
+            } else {
+                let (peer, rest) = self.hop.step(to_go);
+                give(peer, row, rest);
+            }
+        }
+        let encode = |(chosen, rest): (Vec<u32>, Vec<u32>)| {
+            if chosen.is_empty() {
+                return Ok(Bytes::new());
+            }
+            let (schema, mut columns, _) = take_record_batch(&rows, &UInt32Array::from(chosen))?.into_parts();
+            columns[width] = Arc::new(UInt32Array::from(rest));
+            encode_batches([&RecordBatch::try_new(schema, columns)?])
+        };
+        shares.into_iter().map(encode).collect()
+    }
+}

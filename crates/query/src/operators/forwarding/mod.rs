@@ -1,0 +1,185 @@
+//! Exchanges in a wide system, where a stream between every two tasks would be millions of streams.
+//!
+//! Every worker runs one task with the whole plan, the fragments below its exchanges included. Each exchange pushes its
+//! input's rows round a [ring], through a few hops, and gives the rows that arrive for this task. Tasks depend on each
+//! other, so none is replaced or hedged alone: when one is lost the query runs again.
+
+mod carrier;
+mod ring;
+
+use std::collections::HashMap;
+use std::fmt;
+use std::sync::Arc;
+
+use datafusion::arrow::array::{ArrayRef, RecordBatch, UInt32Array};
+use datafusion::arrow::datatypes::{DataType, Field, Schema, SchemaRef};
+use datafusion::common::{Result, internal_datafusion_err};
+use datafusion::execution::TaskContext;
+use datafusion::execution::memory_pool::MemoryConsumer;
+use futures::future::{BoxFuture, try_join_all};
+use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt, stream};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use understudy_placement::{WorkerId, buckets_of};
+
+use super::{Batches, Operation, Plan, nodes_of, relabel};
+use crate::failure::Failure;
+use crate::lanes::Lane;
+use crate::node::provided;
+use crate::serving::Running;
+use crate::transport::{Address, Count, FragmentId};
+use carrier::Carrier;
+
+/// The top of such a plan. It starts every exchange at once, since other tasks wait for this one's rows whether or not
+/// it comes to read theirs, and it ends only when they have all finished with this task.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Ring {
+    pub run: u64,
+    /// In order. A task is known by its place here.
+    pub workers: Vec<WorkerId>,
+    /// The task that has each slice.
+    pub tasks_by_slice: Vec<u32>,
+    pub most_peers: u32,
+    pub lane: Lane,
+    /// If the gateway merges the tasks' rows, it may not read this one's for a long time, and would miss its failure.
+    pub is_merged: bool,
+}
+
+/// An exchange. Its rows are the first columns of its input.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Forwarded {
+    pub fragment: FragmentId,
+    /// The input's columns that are hashed; none for a broadcast.
+    pub keys: Option<Vec<usize>>,
+}
+
+/// The rows that arrive for each exchange, until it is read.
+#[derive(Default)]
+struct Arrivals(Mutex<HashMap<FragmentId, Batches>>);
+
+type Duty = BoxFuture<'static, Result<(), Failure>>;
+
+impl Operation for Ring {
+    const NAME: &str = "Ring";
+
+    fn run(self: Arc<Self>, inputs: &[Plan], _: SchemaRef, context: Arc<TaskContext>) -> Result<Batches> {
+        let (running, arrivals) = (provided::<Running>(&context)?, Arc::<Arrivals>::default());
+        let config = context.session_config().clone().with_extension(arrivals.clone());
+        let context = running.line.node.context(config);
+        let mut duties = Vec::new();
+        for node in nodes_of(&inputs[0]) {
+            if let Some(exchange) = Forwarded::of(node) {
+                let arriving = self.start(exchange, node, &context, &mut duties)?;
+                arrivals.0.lock().insert(exchange.fragment, arriving);
+            }
+        }
+        let duties = try_join_all(duties).map_ok(drop).shared();
+        let mut rows = inputs[0].execute(0, context)?.boxed();
+        if self.is_merged {
+            let done = duties.clone();
+            rows = rows.and_then(move |batch| done.clone().map_ok(|()| batch).err_into()).boxed();
+        }
+        // What this task never read is discarded, so that its senders are not held back.
+        let discard = async move { arrivals.0.lock().clear() };
+        let rows = rows.chain(discard.into_stream().filter_map(async |()| None));
+        let failure =
+            duties.into_stream().filter_map(async |ended| ended.err().map(|failure| Err(failure.into())));
+        Ok(stream::select(rows, failure).boxed())
+    }
+}
+
+impl Ring {
+    /// Opens this task's mailbox for each hop, adds the work that goes with it to `duties`, and gives what arrives.
+    fn start(
+        self: &Arc<Self>,
+        exchange: &Forwarded,
+        node: &Plan,
+        context: &Arc<TaskContext>,
+        duties: &mut Vec<Duty>,
+    ) -> Result<Batches> {
+        let running = Arc::new(provided::<Running>(context)?.counting_as(exchange.fragment));
+        let me = self.workers.binary_search(&running.worker.id());
+        let me = me.map_err(|_| internal_datafusion_err!("a task runs outside its ring"))?;
+        let mut rows = self.departures(exchange, node, me, &running, context);
+        for (nth, hop) in ring::hops(self.workers.len() as u32, self.most_peers).into_iter().enumerate() {
+            let address = Address { run: self.run, fragment: exchange.fragment, hop: nth };
+            let memory = MemoryConsumer::new(Forwarded::NAME).register(context.memory_pool());
+            let (opened, arriving) = running.mailboxes.open(address, hop.peers as usize, memory);
+            let ahead = |peer| self.workers[(me + (peer * hop.stride) as usize) % self.workers.len()];
+            let carrier = Carrier {
+                network: running.line.node.peers.clone(),
+                address,
+                hop,
+                peers: (0..hop.peers).map(ahead).collect(),
+                broadcasts: exchange.keys.is_none(),
+            };
+            let carrying = carrier.carry(std::mem::replace(&mut rows, arriving));
+            let (lanes, lane) = (running.line.node.lanes.clone(), self.lane);
+            duties.push(async move { lanes.run(lane, carrying).await }.boxed());
+            duties.push(opened.close_when_senders_finish().map(Ok).boxed());
+        }
+        Ok(rows)
+    }
+
+    /// The exchange's input, with how far each row has to go.
+    fn departures(
+        self: &Arc<Self>,
+        exchange: &Forwarded,
+        node: &Plan,
+        me: usize,
+        running: &Arc<Running>,
+        context: &TaskContext,
+    ) -> Batches {
+        let (ring, running, keys) = (self.clone(), running.clone(), exchange.keys.clone());
+        let context =
+            running.line.node.context(context.session_config().clone().with_extension(running.clone()));
+        let (layout, tasks) = (running.line.node.council.map().layout.clone(), self.workers.len() as u32);
+        let (input, width) = (node.children()[0].clone(), node.schema().fields().len());
+        let to_go = Arc::new(Field::new("to_go", DataType::UInt32, false));
+        let schema =
+            Arc::new(Schema::new(node.schema().fields().iter().cloned().chain([to_go]).collect::<Vec<_>>()));
+        let label = move |batch: RecordBatch| {
+            let to_go = match &keys {
+                None => UInt32Array::from_value(tasks, batch.num_rows()),
+                Some(keys) => {
+                    let keys: Vec<_> = keys.iter().map(|&key| batch.column(key).clone()).collect();
+                    let slices = buckets_of(&keys)
+                        .map_err(Failure::internal)?
+                        .into_iter()
+                        .map(|it| layout.slice_for(it));
+                    let distance = |task: u32| (task + tasks - me as u32) % tasks;
+                    UInt32Array::from_iter_values(
+                        slices.map(|slice| distance(ring.tasks_by_slice[slice.0 as usize])),
+                    )
+                }
+            };
+            running.count(Count { rows_sent: batch.num_rows() as u64, ..Count::default() });
+            let columns = batch.columns()[..width].iter().cloned().chain([Arc::new(to_go) as ArrayRef]);
+            Ok(RecordBatch::try_new(schema.clone(), columns.collect())?)
+        };
+        async move { input.execute(0, context) }.try_flatten_stream().map(move |batch| label(batch?)).boxed()
+    }
+}
+
+impl Operation for Forwarded {
+    const NAME: &str = "Forwarded";
+
+    fn run(self: Arc<Self>, _: &[Plan], schema: SchemaRef, context: Arc<TaskContext>) -> Result<Batches> {
+        let arriving = provided::<Arrivals>(&context)?.0.lock().remove(&self.fragment);
+        let arriving = arriving.ok_or_else(|| internal_datafusion_err!("an exchange is read twice"))?;
+        let columns: Vec<_> = (0..schema.fields().len()).collect();
+        Ok(arriving.map(move |batch| relabel(batch?.project(&columns)?, &schema)).boxed())
+    }
+}
+
+impl fmt::Display for Ring {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "Ring of {} tasks", self.workers.len())
+    }
+}
+
+impl fmt::Display for Forwarded {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "Forward fragment {}", self.fragment)
+    }
+}
