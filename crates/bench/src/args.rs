@@ -9,9 +9,9 @@ use humantime::parse_duration;
 use crate::drive::plan::{Arrivals, Batches, FaultKind, FaultPlan, Plan, Script};
 use crate::error::BenchError;
 use crate::feed::Stream;
-use crate::grocery::Size;
 use crate::grocery::load::Loading;
 use crate::grocery::schema::Table;
+use crate::grocery::{REGIONS, Size};
 use crate::profile::Profile;
 
 /// Run a grocery chain's workload against Understudy or PostgreSQL, and check every answer.
@@ -82,6 +82,8 @@ enum ProfileName {
     Small,
     /// 16 workers, 100 million sale lines, 1,500 analysts, 300 queries and 50,000 changes a second.
     Box,
+    /// The same load on 3,200 workers, 3.2 billion sale lines and 4 billion rows of stock.
+    Full,
 }
 
 #[derive(Clone, Debug, Default, clap::Args)]
@@ -137,6 +139,10 @@ struct DataOptions {
     /// The exponent of Zipf's law for stores and products: 0 is even, and 2 is a promotion [default: 1]
     #[arg(long, value_name = "EXPONENT")]
     skew: Option<f64>,
+    /// Divide the chain into this many like districts, of which the server makes all but the first. Unless
+    /// they are given too, stores and sale lines are kept in the profile's proportion to it.
+    #[arg(long, value_name = "N", value_parser = value_parser!(i32).range(1..=2_000))]
+    districts: Option<i32>,
     /// How many COPY statements load at once.
     #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(1..))]
     loaders: Option<u32>,
@@ -154,6 +160,9 @@ struct LoadOptions {
     /// Queries a second, from all analysts together. Not for a stampede.
     #[arg(long, value_name = "N")]
     queries_per_second: Option<u32>,
+    /// Send only this fraction of the reports and ad hoc queries. The dashboards keep their rate.
+    #[arg(long, value_name = "FRACTION", default_value_t = 1.0)]
+    heavy_share: f64,
     /// Rows changed by the feed each second [default: the profile's; a tenth of it at night]
     #[arg(long, value_name = "N")]
     changes_per_second: Option<u32>,
@@ -231,6 +240,9 @@ impl Workload {
         if !is_night && options.fault.fault_at >= Some(duration) {
             return invalid("--fault-at must be within --duration");
         }
+        if !(0.0..=1.0).contains(&load.heavy_share) {
+            return invalid("--heavy-share must be from 0 to 1");
+        }
         let arrivals = match (self, load.queries_per_second) {
             (Self::Stampede(_), Some(_)) => {
                 return invalid("a stampede has no rate: leave out --queries-per-second");
@@ -260,6 +272,7 @@ impl Workload {
             duration,
             analysts: load.analysts.unwrap_or(profile.analysts),
             arrivals,
+            heavy_share: load.heavy_share,
             feed: streams.into_iter().filter(|_| each > 0.0).map(|stream| (stream, each)).collect(),
             feeders: load.feeders.unwrap_or(profile.feeders),
             tills: load.tills,
@@ -279,6 +292,7 @@ impl Options {
         match self.profile {
             ProfileName::Small => Profile::SMALL,
             ProfileName::Box => Profile::BOX,
+            ProfileName::Full => Profile::FULL,
         }
     }
 
@@ -293,12 +307,22 @@ impl Options {
         if !(0.0..=4.0).contains(&skew) {
             return Err(BenchError::Options("--skew must be from 0 to 4".into()));
         }
-        Ok(Size {
-            stores: self.data.stores.unwrap_or(usual.stores),
+        let districts = self.data.districts.unwrap_or(usual.districts);
+        let size = Size {
+            stores: self.data.stores.unwrap_or(usual.district_stores() * districts),
             products: self.data.products.unwrap_or(usual.products),
-            sale_lines: self.data.sale_lines.unwrap_or(usual.sale_lines),
+            sale_lines: self.data.sale_lines.unwrap_or(usual.district_lines() * districts as u64),
             skew,
-        })
+            districts,
+        };
+        let is_even = size.stores % (districts * REGIONS.len() as i32) == 0
+            && size.sale_lines.is_multiple_of(districts as u64);
+        if districts > 1 && !is_even {
+            return Err(BenchError::Options(
+                "districts must share the sale lines equally, and the stores in tens".into(),
+            ));
+        }
+        Ok(size)
     }
 
     pub fn loaders(&self) -> u32 {

@@ -20,7 +20,7 @@ use crate::report::Report;
 use crate::target::System;
 use crate::{drive, parallel};
 
-const SIZE: Size = Size { stores: 50, products: 1_000, sale_lines: 500_000, skew: 1.0 };
+const SIZE: Size = Size { stores: 50, products: 1_000, sale_lines: 500_000, skew: 1.0, districts: 1 };
 const SEED: u64 = 1;
 
 /// A few statements to paste into `psql`, each with a comment.
@@ -80,6 +80,7 @@ impl Demo {
             feed: vec![(Stream::Basket, 1_000.0)],
             feeders: profile.feeders,
             tills: 4,
+            heavy_share: 1.0,
             patience: Duration::from_secs(60),
             fault: Some(FaultPlan {
                 kind: FaultKind::Kill,

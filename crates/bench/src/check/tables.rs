@@ -85,7 +85,10 @@ pub(super) fn expected(data: &DataSet, ledger: &[Commit], table: Table) -> Rows 
         .iter()
         .filter_map(|commit| if let Work::Feed(change) = &commit.work { Some(change) } else { None });
     let by_store = |row: &dyn Fn(i32, i32) -> Totals| {
-        grouped(grocery.stores().map(|store| (store, grocery.skus().map(|sku| row(store, sku)).sum())))
+        let originals = 1..=grocery.size.district_stores();
+        let originals: Vec<Totals> =
+            originals.map(|store| grocery.skus().map(|sku| row(store, sku)).sum()).collect();
+        grouped(grocery.stores().zip(originals.into_iter().cycle()))
     };
     match table {
         Table::Store => grouped(
@@ -116,12 +119,16 @@ pub(super) fn expected(data: &DataSet, ledger: &[Commit], table: Table) -> Rows 
                     *sold.entry((change.store, line.sku)).or_default() += sign * i64::from(line.quantity);
                 }
             }
-            by_store(&|store, sku| {
+            let row = |store, sku, sold: i64| {
                 let stock = grocery.stock(store, sku);
                 let delivered = if batch_committed { stock.delivery } else { 0 };
-                let on_hand = i64::from(stock.on_hand + delivered) - sold.get(&(store, sku)).unwrap_or(&0);
+                let on_hand = i64::from(stock.on_hand + delivered) - sold;
                 Totals([1, on_hand, digest::stock(sku, stock.aisle, on_hand)])
-            })
+            };
+            let sales = sold
+                .into_iter()
+                .map(|((store, sku), sold)| (store.into(), row(store, sku, sold) - row(store, sku, 0)));
+            grouped(by_store(&|store, sku| row(store, sku, 0)).into_iter().chain(sales))
         }
         Table::Delivery => by_store(&|store, sku| {
             let quantity = i64::from(grocery.stock(store, sku).delivery);

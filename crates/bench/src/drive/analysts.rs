@@ -17,7 +17,7 @@ use crate::query::Query;
 use crate::query::mix::Mix;
 use crate::query::text::{SCRATCH, Sql, dashboard_statements};
 use crate::random::{Purpose, Random};
-use crate::record::{Answer, Request};
+use crate::record::{Answer, Class, Request};
 use crate::totals::Rows;
 
 pub async fn connect(server: &Arc<Server>, analysts: u32) -> Result<Arc<Pool>, BenchError> {
@@ -48,13 +48,33 @@ fn mix(run: &Run, stream: u64) -> Mix<'_> {
     Mix::new(&run.data.grocery, stream, run.plan.script != Script::Day)
 }
 
+/// Lets through every dashboard, and evenly the plan's share of the other queries.
+#[derive(Default)]
+struct Thinning {
+    owed: f64,
+}
+
+impl Thinning {
+    fn admits(&mut self, run: &Run, query: Query) -> bool {
+        if query.class() == Class::Dashboard {
+            return true;
+        }
+        let due = self.owed + run.plan.heavy_share;
+        self.owed = due.fract();
+        due >= 1.0
+    }
+}
+
 fn schedule(launcher: &Launcher, pool: &Arc<Pool>, rate: u32) {
     let mut mix = mix(&launcher.run, 0);
     let mut arrivals = Random::new(launcher.run.data.grocery.seed, Purpose::Arrivals, 0);
-    let mut due = Duration::ZERO;
+    let (mut due, mut thinning) = (Duration::ZERO, Thinning::default());
     loop {
         due += Duration::from_secs_f64(arrivals.gap() / f64::from(rate));
         let query = mix.draw(*launcher.run.recent_receipt.lock());
+        if !thinning.admits(&launcher.run, query) {
+            continue;
+        }
         let (run, pool) = (launcher.run.clone(), pool.clone());
         let request = async move {
             request(&run, &mut *pool.borrow().await, query, due).await;
@@ -67,10 +87,12 @@ fn schedule(launcher: &Launcher, pool: &Arc<Pool>, rate: u32) {
 
 async fn ask_without_pause(run: Arc<Run>, pool: Arc<Pool>, analyst: u64) {
     let mut mix = mix(&run, analyst);
-    let mut connection = pool.borrow().await;
+    let (mut connection, mut thinning) = (pool.borrow().await, Thinning::default());
     while !run.is_over_by(run.now()) {
         let query = mix.draw(*run.recent_receipt.lock());
-        request(&run, &mut connection, query, run.now()).await;
+        if thinning.admits(&run, query) {
+            request(&run, &mut connection, query, run.now()).await;
+        }
     }
 }
 

@@ -16,6 +16,8 @@ pub struct Plan {
     pub duration: Duration,
     pub analysts: u32,
     pub arrivals: Arrivals,
+    /// The fraction of the reports and ad hoc queries that are sent.
+    pub heavy_share: f64,
     /// Each stream, with its changes a second.
     pub feed: Vec<(Stream, f64)>,
     pub feeders: u32,

@@ -35,6 +35,10 @@ pub enum Stream {
 }
 
 impl Stream {
+    pub fn first_receipt(self) -> i64 {
+        FIRST_RECEIPT * (self as i64 + 1)
+    }
+
     pub fn class(self) -> Class {
         match self {
             Self::Basket => Class::Basket,
@@ -114,7 +118,7 @@ impl<'a> Transactions<'a> {
             tills,
             random: Random::new(grocery.seed, Purpose::Feed, stream as u64),
             due: Duration::ZERO,
-            next_receipt: FIRST_RECEIPT * (stream as i64 + 1),
+            next_receipt: stream.first_receipt(),
             next_till: HashMap::default(),
             amendable: HashMap::default(),
         }

@@ -3,6 +3,7 @@
 //! Lines are numbered in order of day and then store, and each store gets its share of each day. A store's
 //! day is cut into blocks of twenty lines and each block into two receipts, which gives receipts of 1 to 19
 //! lines that can still be found by arithmetic. A receipt's id is its first line's number, plus one.
+//! All this is within a district.
 
 use std::ops::Range;
 
@@ -39,36 +40,43 @@ impl Grocery {
 
     /// What one store sold on one day.
     pub fn lines(&self, day: Day, store: i32) -> impl Iterator<Item = Line> {
-        let numbers = self.line_numbers(day, store);
+        let (store, district) = self.original(store);
+        let (numbers, offset) = (self.line_numbers(day, store), self.receipt_offset(district));
         let blocks = numbers.clone().step_by(BLOCK_LINES as usize);
         blocks
             .flat_map(move |block| self.block_receipts(block, numbers.end))
-            .flat_map(|lines| self.receipt(lines))
+            .flat_map(move |lines| self.receipt(lines, offset))
     }
 
-    /// The id of the receipt that holds the line with this number, and that receipt's store.
+    /// The id of the receipt that holds the line with this number, and that receipt's store. Districts take the numbers in turn.
     pub fn receipt_holding(&self, number: u64) -> (i32, i64) {
-        let (store, lines) = self.locate(number);
-        (store, lines.start as i64 + 1)
+        let districts = self.size.districts as u64;
+        let ((store, lines), district) = (self.locate(number / districts), (number % districts) as i32);
+        (
+            store + district * self.size.district_stores(),
+            lines.start as i64 + 1 + self.receipt_offset(district),
+        )
     }
 
     /// A receipt's lines; none if history has no such receipt.
     pub fn receipt_lines(&self, store: i32, receipt: i64) -> Vec<Line> {
-        if !(1..=self.size.sale_lines as i64).contains(&receipt) {
+        let (store, district) = self.original(store);
+        let offset = self.receipt_offset(district);
+        if !(1..=self.size.district_lines() as i64).contains(&(receipt - offset)) {
             return Vec::new();
         }
-        let (holder, lines) = self.locate(receipt as u64 - 1);
-        self.receipt(lines).filter(|line| holder == store && line.receipt == receipt).collect()
+        let (holder, lines) = self.locate((receipt - offset) as u64 - 1);
+        self.receipt(lines, offset).filter(|line| holder == store && line.receipt == receipt).collect()
     }
 
     /// How many lines come before this day's.
     pub fn lines_before(&self, day: Day) -> u64 {
-        self.lines_through(day, 0)
+        self.lines_through(day, 0) * self.size.districts as u64
     }
 
     fn lines_through(&self, day: Day, store: i32) -> u64 {
-        let days = f64::from(day) + self.store_popularity.share_through(store);
-        (days / f64::from(DAYS) * self.size.sale_lines as f64) as u64
+        let days = f64::from(day) + self.store_history.share_through(store);
+        (days / f64::from(DAYS) * self.size.district_lines() as f64) as u64
     }
 
     fn line_numbers(&self, day: Day, store: i32) -> Range<u64> {
@@ -76,8 +84,9 @@ impl Grocery {
     }
 
     fn locate(&self, number: u64) -> (i32, Range<u64>) {
-        let day = first_where(0..DAYS, |day| self.lines_before(day + 1) > number);
-        let store = first_where(1..self.size.stores + 1, |store| self.lines_through(day, store) > number);
+        let day = first_where(0..DAYS, |day| self.lines_through(day + 1, 0) > number);
+        let store =
+            first_where(1..self.size.district_stores() + 1, |store| self.lines_through(day, store) > number);
         let numbers = self.line_numbers(day, store);
         let block = number - (number - numbers.start) % BLOCK_LINES;
         let [first, second] = self.block_receipts(block, numbers.end);
@@ -90,8 +99,8 @@ impl Grocery {
         [block..cut, cut..end]
     }
 
-    fn receipt(&self, numbers: Range<u64>) -> impl Iterator<Item = Line> {
-        let receipt = numbers.start as i64 + 1;
+    fn receipt(&self, numbers: Range<u64>, offset: i64) -> impl Iterator<Item = Line> {
+        let receipt = numbers.start as i64 + 1 + offset;
         numbers.zip(1..).map(move |(number, line_no)| {
             let mut random = Random::new(self.seed, Purpose::Line, number);
             let sku = self.product_popularity.draw(&mut random);
@@ -120,7 +129,8 @@ mod tests {
 
     #[test]
     fn every_line_is_found_again_by_its_number_and_its_receipt() {
-        let grocery = Grocery::new(Size { stores: 13, products: 50, sale_lines: 70_001, skew: 1.0 }, 7);
+        let grocery =
+            Grocery::new(Size { stores: 13, products: 50, sale_lines: 70_001, skew: 1.0, districts: 1 }, 7);
         let mut number = 0;
         for day in 0..DAYS {
             for store in grocery.stores() {

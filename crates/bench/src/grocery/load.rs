@@ -19,7 +19,7 @@ use tokio::task::JoinSet;
 use super::calendar::{DAYS, Day, PROVISIONAL, TODAY, date};
 use super::schema::{MARKER, Table};
 use super::sums::DataSet;
-use super::{CATEGORIES, REGIONS, region};
+use super::{CATEGORIES, REGIONS, districts, region};
 use crate::check::tables;
 use crate::connection::{Connection, Server};
 use crate::error::{BenchError, Failure};
@@ -45,6 +45,9 @@ pub struct Loaded {
     pub rows: u64,
     pub streams: usize,
     pub copy_seconds: f64,
+    /// The districts that the server made.
+    pub multiplied_rows: u64,
+    pub multiply_seconds: f64,
     /// Indexes and statistics.
     pub finish_seconds: f64,
     pub reused_history: bool,
@@ -59,10 +62,8 @@ struct Piece {
 pub async fn load(server: &Arc<Server>, data: &Arc<DataSet>, loading: Loading) -> Result<Loaded, BenchError> {
     let mut connection = server.connect().await?;
     let existing = claim_tables(&mut connection).await?;
-    let reused_history = loading.reuse
-        && existing.contains(&Table::SaleLine)
-        && restore_history(&mut connection, data).await?;
-    let is_replaced = |table: &Table| !(reused_history && *table == Table::SaleLine);
+    let kept = if loading.reuse { restore(&mut connection, data, &existing).await? } else { Vec::new() };
+    let is_replaced = |table: &Table| !kept.contains(table);
     for table in existing.into_iter().filter(is_replaced) {
         connection.set_up(&format!("DROP TABLE {}", table.name())).await?;
     }
@@ -79,6 +80,14 @@ pub async fn load(server: &Arc<Server>, data: &Arc<DataSet>, loading: Loading) -
     copy_all(server, data, pieces, loading.streams, &bar).await?;
     let copied = started.elapsed();
 
+    let mut multiplied_rows = 0;
+    for (table, statement) in tables.iter().filter_map(|table| Some((table, data.grocery.multiply(*table)?)))
+    {
+        bar.set_message(format!("multiplying {}", table.name()));
+        multiplied_rows += connection.set_up(&statement).await?;
+    }
+    let multiplied = started.elapsed();
+
     bar.set_message("indexing");
     for statement in loading.tables.iter().flat_map(|table| table.finish(server.engine)) {
         connection.set_up(&statement).await?;
@@ -88,8 +97,10 @@ pub async fn load(server: &Arc<Server>, data: &Arc<DataSet>, loading: Loading) -
         rows: bar.position(),
         streams: loading.streams,
         copy_seconds: copied.as_secs_f64(),
-        finish_seconds: (started.elapsed() - copied).as_secs_f64(),
-        reused_history,
+        multiplied_rows,
+        multiply_seconds: (multiplied - copied).as_secs_f64(),
+        finish_seconds: (started.elapsed() - multiplied).as_secs_f64(),
+        reused_history: kept.contains(&Table::SaleLine),
     })
 }
 
@@ -118,29 +129,49 @@ async fn exists(connection: &mut Connection, table: &str) -> Result<bool, BenchE
     }
 }
 
-/// Removes an earlier run's feed, and says whether what is left is this data set's history.
-async fn restore_history(connection: &mut Connection, data: &DataSet) -> Result<bool, BenchError> {
+/// Removes an earlier run's feed, and says which of the tables that are slow to make are then this data set's.
+async fn restore(
+    connection: &mut Connection,
+    data: &DataSet,
+    existing: &[Table],
+) -> Result<Vec<Table>, BenchError> {
+    if !existing.contains(&Table::SaleLine) {
+        return Ok(Vec::new());
+    }
+    let is_slow = |table: &Table| *table == Table::SaleLine || data.grocery.multiply(*table).is_some();
+    let slow: Vec<Table> = existing.iter().copied().filter(is_slow).collect();
+    if slow.contains(&Table::Stock) {
+        connection.set_up(&districts::unsell()).await?;
+    }
     let today = date(TODAY);
     connection
         .set_up(&format!(
             "DELETE FROM sale_line WHERE sold_on = DATE '{today}' AND receipt_id >= {FIRST_RECEIPT}"
         ))
         .await?;
-    Ok(tables::differences(connection, data, &[], Table::SaleLine).await?.is_empty())
+    let mut kept = Vec::new();
+    for table in slow {
+        if tables::differences(connection, data, &[], table).await?.is_empty() {
+            kept.push(table);
+        }
+    }
+    Ok(kept)
 }
 
-/// How many units a table has, and how many rows.
+/// How many units of a table are sent, and how many rows.
 fn extent(data: &DataSet, table: Table) -> (u64, u64) {
     let size = data.grocery.size;
-    let (stores, products) = (size.stores as u64, size.products as u64);
+    let (stores, products) = (size.district_stores() as u64, size.products as u64);
     match table {
-        Table::Store => (stores, stores),
+        Table::Store => (size.stores as u64, size.stores as u64),
         Table::Product => (products, products),
-        Table::SaleLine => (DAYS as u64 * stores, size.sale_lines),
-        Table::Stock | Table::Delivery => (stores, size.stock_rows()),
+        Table::SaleLine => (DAYS as u64 * stores, size.district_lines()),
+        Table::Stock | Table::Delivery => (stores, stores * products),
         Table::DailySummary => {
             let rows = |day| {
-                data.grocery.stores().filter(|store| data.loaded_summary(day, *store).lines() > 0).count()
+                (1..=size.district_stores())
+                    .filter(|store| data.loaded_summary(day, *store).lines() > 0)
+                    .count()
             };
             (PROVISIONAL as u64 + 1, (0..=PROVISIONAL).map(rows).sum::<usize>() as u64)
         }
@@ -228,7 +259,7 @@ fn write_unit(data: &DataSet, table: Table, unit: u64, out: &mut Vec<u8>) -> std
             writeln!(out, "{id},{},{category},{price}", grocery.product_name(id))
         }
         Table::SaleLine => {
-            let stores = grocery.size.stores as u64;
+            let stores = grocery.size.district_stores() as u64;
             let (day, store) = ((unit / stores) as Day, (unit % stores) as i32 + 1);
             let sold_on = date(day).to_string();
             grocery.lines(day, store).try_for_each(|line| {
@@ -245,7 +276,8 @@ fn write_unit(data: &DataSet, table: Table, unit: u64, out: &mut Vec<u8>) -> std
         }
         Table::DailySummary => {
             let sold_on = date(unit as Day);
-            let summaries = grocery.stores().map(|store| (store, data.loaded_summary(unit as Day, store)));
+            let summaries = (1..=grocery.size.district_stores())
+                .map(|store| (store, data.loaded_summary(unit as Day, store)));
             summaries.filter(|(_, sold)| sold.lines() > 0).try_for_each(|(store, sold)| {
                 writeln!(
                     out,

@@ -5,6 +5,7 @@
 //! recomputed in a microsecond.
 
 pub mod calendar;
+mod districts;
 pub mod history;
 pub mod load;
 pub mod schema;
@@ -46,9 +47,19 @@ pub struct Size {
     pub sale_lines: u64,
     /// The exponent of Zipf's law, for stores and for products.
     pub skew: f64,
+    /// How many [like parts](districts) the chain has.
+    pub districts: i32,
 }
 
 impl Size {
+    pub fn district_stores(&self) -> i32 {
+        self.stores / self.districts
+    }
+
+    pub fn district_lines(&self) -> u64 {
+        self.sale_lines / self.districts as u64
+    }
+
     pub fn stock_rows(&self) -> u64 {
         self.stores as u64 * self.products as u64
     }
@@ -74,6 +85,8 @@ pub struct Grocery {
     pub size: Size,
     pub store_popularity: Zipf,
     pub product_popularity: Zipf,
+    /// Each store's share of its district's history.
+    store_history: Zipf,
     products: Vec<Product>,
 }
 
@@ -92,6 +105,11 @@ impl Grocery {
             seed,
             size,
             store_popularity: Zipf::new(size.stores, size.skew, Random::new(seed, Purpose::StoreRanks, 0)),
+            store_history: Zipf::new(
+                size.district_stores(),
+                size.skew,
+                Random::new(seed, Purpose::StoreRanks, 0),
+            ),
             product_popularity: Zipf::new(
                 size.products,
                 size.skew,
@@ -118,9 +136,10 @@ impl Grocery {
     }
 
     pub fn stock(&self, store: i32, sku: i32) -> Stock {
+        let (store, _) = self.original(store);
         let mut random = Random::new(self.seed, Purpose::Stock, (store as u64) << 32 | sku as u64);
         // Shelves are filled in proportion to demand, so that a long run does not sell them out.
-        let demand = self.store_popularity.share(store) * self.product_popularity.share(sku);
+        let demand = self.store_history.share(store) * self.product_popularity.share(sku);
         Stock {
             aisle: random.within(1..=AISLES),
             on_hand: random.within(50..=500) + (demand * 2e8) as i32,

@@ -4,6 +4,7 @@
 //! answer to nearly any query is a few thousand additions.
 
 use super::calendar::{DAYS, Day, PROVISIONAL, Period, TODAY};
+use super::history::Line;
 use super::{AISLES, CATEGORIES, Grocery, REGIONS, region};
 use crate::check::digest;
 use crate::parallel;
@@ -38,7 +39,7 @@ pub struct StockSums {
 impl DataSet {
     pub fn new(grocery: Grocery) -> Self {
         let days = parallel::map(DAYS as usize, |day| DaySums::new(&grocery, day as Day));
-        let stocks = parallel::map(grocery.size.stores as usize, |index| {
+        let stocks = parallel::map(grocery.size.district_stores() as usize, |index| {
             let stocks = grocery.skus().map(|sku| grocery.stock(index as i32 + 1, sku));
             stocks.fold(StockSums::default(), |sums, stock| StockSums {
                 on_hand: sums.on_hand + i64::from(stock.on_hand),
@@ -46,10 +47,10 @@ impl DataSet {
             })
         });
         let mut products_today = vec![Rows::new(); grocery.size.products as usize];
-        for store in grocery.stores() {
+        for store in 1..=grocery.size.district_stores() {
             for line in grocery.lines(TODAY, store) {
                 *products_today[line.sku as usize - 1].entry(region(store).into()).or_default() +=
-                    line.totals();
+                    line.totals() * grocery.size.districts.into();
             }
         }
         Self { grocery, days, stocks, products_today }
@@ -64,7 +65,7 @@ impl DataSet {
     }
 
     pub fn stock(&self, store: i32) -> StockSums {
-        self.stocks[store as usize - 1]
+        self.stocks[(store as usize - 1) % self.stocks.len()]
     }
 
     pub fn product_today(&self, sku: i32) -> &Rows {
@@ -85,30 +86,34 @@ impl DataSet {
 impl DaySums {
     fn new(grocery: &Grocery, day: Day) -> Self {
         let mut sums = Self {
-            by_store: vec![Totals::ZERO; grocery.size.stores as usize],
+            by_store: vec![Totals::ZERO; grocery.size.district_stores() as usize],
             by_region_and_category: Default::default(),
             by_aisle: Default::default(),
             receipts_by_region: Default::default(),
             skus_by_region: std::array::from_fn(|_| vec![0; grocery.size.products as usize / 64 + 1]),
             digest: 0,
         };
-        for store in grocery.stores() {
+        let (stores, districts) = (grocery.size.district_stores(), grocery.size.districts);
+        for store in 1..=stores {
             let region = region(store) as usize;
             for line in grocery.lines(day, store) {
-                let totals = line.totals();
-                sums.by_store[store as usize - 1] += totals;
+                let totals = line.totals() * districts.into();
+                sums.by_store[store as usize - 1] += line.totals();
                 sums.by_region_and_category[region][grocery.product(line.sku).category as usize] += totals;
                 sums.by_aisle[grocery.stock(store, line.sku).aisle as usize] += totals;
-                sums.receipts_by_region[region] += i64::from(line.line_no == 1);
+                sums.receipts_by_region[region] += i64::from(line.line_no == 1) * i64::from(districts);
                 sums.skus_by_region[region][line.sku as usize / 64] |= 1 << (line.sku % 64);
-                sums.digest += digest::sale_line(store, &line);
+                for district in 0..districts {
+                    let line = Line { receipt: line.receipt + grocery.receipt_offset(district), ..line };
+                    sums.digest += digest::sale_line(store + district * stores, &line);
+                }
             }
         }
         sums
     }
 
     pub fn store(&self, store: i32) -> Totals {
-        self.by_store[store as usize - 1]
+        self.by_store[(store as usize - 1) % self.by_store.len()]
     }
 
     pub fn region(&self, region: usize) -> Totals {

@@ -42,6 +42,11 @@ impl Report {
                 load.streams,
                 match self.engine {
                     Engine::Postgres => format!(", and indexed them in {}", seconds(load.finish_seconds)),
+                    Engine::Understudy if load.multiplied_rows > 0 => format!(
+                        ", and the workers made {} more in {}",
+                        HumanCount(load.multiplied_rows),
+                        seconds(load.multiply_seconds)
+                    ),
                     Engine::Understudy => String::new(),
                 }
             )?;
