@@ -38,6 +38,10 @@ pub fn run(system: &System, node: NodeId) -> Result<()> {
         .with_writer(std::io::stderr)
         .init();
 
+    if system.has_own_session(node) {
+        // This fails for a node that was started by hand, which only leaves it less of the processors.
+        _ = nix::unistd::setsid();
+    }
     // These threads carry heartbeats, replication and commits. Queries and compaction have their own.
     Priority::Protocol.adopt();
     let mut runtime = tokio::runtime::Builder::new_multi_thread();
@@ -45,6 +49,7 @@ pub fn run(system: &System, node: NodeId) -> Result<()> {
         NodeId::Gateway(_) => {
             runtime.worker_threads((cores() / 2).clamp(2, 16)).thread_stack_size(GATEWAY_STACK_BYTES)
         }
+        NodeId::Council(_) if system.has_own_session(node) => runtime.worker_threads(cores().min(4)),
         _ => runtime.worker_threads((cores() / system.machine.workers.max(1) as usize).clamp(1, 2)),
     };
     runtime.thread_name("protocol").enable_all().build().doing("start threads")?.block_on(async {

@@ -177,12 +177,22 @@ impl System {
     pub fn node_command(&self, node: NodeId) -> Result<Command> {
         let mut command = self.command("node", &node.to_string())?;
         // In a group of its own, so that a terminal's Ctrl-C reaches only the supervisor.
-        command.arg(node.to_string()).process_group(0);
+        command.arg(node.to_string());
+        if !self.has_own_session(node) {
+            command.process_group(0);
+        }
         if matches!(node, NodeId::Worker(_)) && self.topology.settings.has_little_memory() {
             // The allocator would otherwise keep several times that much for reuse. It reads this as it starts.
             command.env("MIMALLOC_PURGE_DELAY", "0").env("MIMALLOC_ALLOW_THP", "0");
         }
         Ok(command)
+    }
+
+    /// Linux shares processors equally among sessions, and then within each. As one process among thousands, a member
+    /// of the council would miss its heartbeats just when they all need it.
+    pub fn has_own_session(&self, node: NodeId) -> bool {
+        const CROWD: u32 = 100;
+        matches!(node, NodeId::Council(_)) && self.machine.workers > CROWD
     }
 
     pub fn log_of(&self, name: &str) -> PathBuf {

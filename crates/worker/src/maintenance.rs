@@ -16,6 +16,9 @@ use understudy_transaction::{Entry, SliceState, TransactionError};
 use crate::Worker;
 
 const LOOK_EVERY: Duration = Duration::from_millis(100);
+/// Waking is most of what an idle worker costs.
+const IDLE_LOOK_EVERY: Duration = Duration::from_secs(1);
+const IDLE_AFTER: Duration = Duration::from_secs(30);
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_secs(1);
 
 #[derive(Debug, thiserror::Error)]
@@ -38,7 +41,8 @@ impl Worker {
                 .ok()
                 .and_then(|state| maintenance.next_job(state.rows(), started.elapsed()));
             let Some(job) = job else {
-                sleep(LOOK_EVERY).await;
+                let is_idle = maintenance.quiet_for(started.elapsed()) > IDLE_AFTER;
+                sleep(if is_idle { IDLE_LOOK_EVERY } else { LOOK_EVERY }).await;
                 continue;
             };
             if let Err(error) = self.run_job(&copy, job).await {

@@ -34,6 +34,11 @@ use crate::{Accusation, Change, Refusal, Verdict};
 
 const CONFIRM_TIMEOUT: Duration = Duration::from_secs(2);
 
+/// Every change wakes every worker's watch, though it concerns few. So after one that did not, a watch rests for longer
+/// the more there are, which bounds their cost however fast the changes come.
+const REST_PER_WORKER: Duration = Duration::from_micros(20);
+const SHORTEST_REST: Duration = Duration::from_millis(2);
+
 pub(super) struct Tenure {
     seat: Arc<Seat>,
     last_issued: AtomicU64,
@@ -139,9 +144,16 @@ impl Tenure {
 
     async fn await_news(&self, interest: Interest, mut known: Cursor) {
         let mut cursor = self.seat.machine.watch_cursor();
-        loop {
+        let rest = REST_PER_WORKER * self.seat.machine.state().slices.layout().worker_count() as u32;
+        for round in 0.. {
             let news = self.seat.machine.state().news(interest, known);
-            if !news.is_empty() || cursor.changed().await.is_err() {
+            if !news.is_empty() {
+                return;
+            }
+            if round > 0 && matches!(interest, Interest::Worker(_)) && rest >= SHORTEST_REST {
+                sleep(rest).await;
+            }
+            if cursor.changed().await.is_err() {
                 return;
             }
             known = news.cursor;
