@@ -13,9 +13,10 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
+use bytes::Bytes;
 use tokio::time::timeout;
 use understudy_council::Change;
-use understudy_host::probe;
+use understudy_host::{NetworkError, Service, probe};
 use understudy_placement::{Epoch, Member, Position, Roles, Slice, Witness, WorkerId};
 
 use crate::entry::Entry;
@@ -23,10 +24,10 @@ use crate::messages::{Holding, PeerTestimony, Request, WitnessTestimony};
 use crate::witness::Page;
 use crate::{Fallback, Machine, Role, SliceCopy};
 
-/// After a cold start the others are given this many silences to come up, and more in a new system, where
-/// thousands of workers may be starting and there is no hurry.
+/// After a cold start the others are given this many silences to come up. A peer that is seen to be
+/// starting gets more, and so does everybody in a new system, where thousands may be and there is no hurry.
 const PATIENCE: u32 = 2;
-const PATIENCE_WHEN_NEW: u32 = 10;
+const LONG_PATIENCE: u32 = 10;
 
 #[derive(Debug, PartialEq, Eq)]
 enum Finding {
@@ -76,7 +77,7 @@ impl<M: Machine> SliceCopy<M> {
     pub(crate) async fn claim(self: &Arc<Self>, roles: Roles) -> Result<(), &'static str> {
         let (node, slice) = (&self.node, self.slice.id);
         let is_new = roles.epoch == Epoch::default();
-        let patience = node.settings.silence * if is_new { PATIENCE_WHEN_NEW } else { PATIENCE };
+        let patience = node.settings.silence * if is_new { LONG_PATIENCE } else { PATIENCE };
         let is_patient = node.started.elapsed() < patience;
 
         let peer_is_named = roles.copies().any(|member| member.worker == self.peer);
@@ -88,7 +89,7 @@ impl<M: Machine> SliceCopy<M> {
                     self.learn(roles);
                     return Ok(());
                 }
-                Err(_) if is_patient => return Ok(()),
+                Err(_) if is_patient || self.peer_is_about_to_start().await => return Ok(()),
                 Err(_) => {}
             }
         }
@@ -107,7 +108,14 @@ impl<M: Machine> SliceCopy<M> {
         if node.operator_vouches.load(Relaxed) {
             witness.get_or_insert_default().vouched = true;
         }
-        let (acting, standby) = match judge(&self.slice, roles.floor, own, peer, witness.as_ref()) {
+        let finding = |peer| judge(&self.slice, roles.floor, own, peer, witness.as_ref());
+        if finding(peer) == Finding::Alone && peer.is_some_and(|peer| peer.vouched && peer.last < own.last) {
+            peer = self.have_peer_level(roles, own.last).await.or(peer);
+            if self.holding(&roles) != Some(own) {
+                return Ok(());
+            }
+        }
+        let (acting, standby) = match finding(peer) {
             Finding::Unconfirmed => return Err("neither its peer nor its witness can confirm its disk"),
             Finding::OldDisk => {
                 probe!("an old disk is not believed");
@@ -120,6 +128,14 @@ impl<M: Machine> SliceCopy<M> {
         };
         let claimed = Roles { acting, standby, witness: appointed, floor: own.last, ..roles };
         self.submit(claimed, (peer_is_named && peer.is_none()).then_some(self.peer)).await
+    }
+
+    /// A peer that is still reading its disk is worth waiting for, or the slice would begin with one copy.
+    async fn peer_is_about_to_start(&self) -> bool {
+        let (node, silence) = (&self.node, self.node.settings.silence);
+        let ping = || node.host.network.call(self.peer.into(), Service::Ping, Bytes::new());
+        node.started.elapsed() < silence * LONG_PATIENCE
+            && matches!(timeout(silence, ping()).await, Ok(Ok(_) | Err(NetworkError::Starting(_))))
     }
 
     /// One attempt by a copy that the roles do not name.

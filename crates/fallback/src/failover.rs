@@ -73,6 +73,12 @@ impl Candidates {
         // The next member after the fallback, which spreads the work evenly.
         insiders.sort_by_key(|insider| insider.0.wrapping_sub(slice.fallback.0));
 
+        if insiders.is_empty() {
+            // One machine of every cluster may be lost in a power cut, and a pair's outside witness could be among
+            // them. Only the council is sure to be left.
+            return Candidates { insiders, outsiders: Vec::new() };
+        }
+
         let count = layout.worker_count() as u32;
         let following = (1..count).map(|step| WorkerId((slice.fallback.0 + step) % count));
         let outside = following.filter(|worker| !members.contains(worker));

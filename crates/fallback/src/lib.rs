@@ -27,6 +27,7 @@ mod failover;
 mod files;
 mod health;
 mod housekeeping;
+mod levelling;
 mod log;
 mod machine;
 mod messages;

@@ -74,6 +74,8 @@ pub struct Session(pub u64);
 pub enum Request {
     /// To the peer of a restarted copy. Gives [`PeerTestimony`].
     AskPeer { from: Member, roles: Roles },
+    /// To a restarted peer that is behind: it takes the sender's log up to there. Gives [`PeerTestimony`].
+    Level { from: Member, roles: Roles, upto: Position },
     /// To the witness. Gives [`WitnessTestimony`].
     AskWitness { epoch: Epoch, appointed: Incarnation },
     /// Gives an optional [`Admission`]. Without a `last` position, the backlog is a snapshot.

@@ -30,6 +30,7 @@ impl<M: Machine> Fallback<M> {
                 })
             }
             Request::AskPeer { from, roles } => encode(&copy?.testify(from, roles)),
+            Request::Level { from, roles, upto } => encode(&copy?.level_with(from, roles, upto).await),
             Request::Join { from, last } => encode(&copy?.admit(from, last).await),
             Request::Replay { after, upto } => encode(&copy?.missed_changes(after, upto).await),
             Request::Report { session, ready } => encode(&copy?.take_report(session, ready)),

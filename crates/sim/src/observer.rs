@@ -28,7 +28,7 @@ pub struct Observed {
     /// Nodes whose disks have misbehaved, and which therefore have something to complain of.
     excused: Vec<NodeId>,
     expects_damage: bool,
-    ambush: Option<oneshot::Sender<NodeId>>,
+    ambush: Option<(&'static str, oneshot::Sender<NodeId>)>,
 }
 
 thread_local! {
@@ -86,10 +86,10 @@ pub fn commit_of(transaction: TransactionId) -> Option<Timestamp> {
     observed(|observed| observed.commits.get(&transaction.to_string()).copied()).flatten()
 }
 
-/// The next node to take a rare path, within the millisecond in which it does.
-pub fn next_probe() -> oneshot::Receiver<NodeId> {
+/// The next node to take a rare path whose name starts so, within the millisecond in which it does.
+pub fn next_probe(start: &'static str) -> oneshot::Receiver<NodeId> {
     let (sender, receiver) = oneshot::channel();
-    observed(|observed| observed.ambush = Some(sender));
+    observed(|observed| observed.ambush = Some((start, sender)));
     receiver
 }
 
@@ -116,7 +116,8 @@ impl Subscriber for Observer {
             let elapsed = observed.start.map(|start| start.elapsed()).unwrap_or_default();
             if let Some((probe, node)) = fields.get("probe").zip(node) {
                 (probe, node, elapsed).hash(&mut observed.trace);
-                observed.ambush.take().map(|ambush| ambush.send(node));
+                let sprung = observed.ambush.take_if(|(start, _)| probe.starts_with(*start));
+                sprung.map(|(_, ambush)| ambush.send(node));
             }
             if let Some((transaction, at)) = fields.get("transaction").zip(fields.get("committed_at")) {
                 observed.commits.insert(transaction.to_owned(), Timestamp(at.parse().expect("a timestamp")));

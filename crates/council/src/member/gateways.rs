@@ -16,6 +16,8 @@ const LAPSED_AFTER: u32 = 20;
 const SNAPSHOTS_RELEASED_AFTER: u32 = 60;
 /// Every new snapshot waits for a prepared catalog change, so it cannot be given long.
 const PREPARED_ABORTED_AFTER: u32 = 8;
+/// The same, if its gateway is missing.
+const UNATTENDED_ABORTED_AFTER: u32 = 2;
 
 #[derive(Default)]
 struct Watch {
@@ -74,7 +76,8 @@ impl Gateways {
         for (&transaction, &age) in &self.prepared_for {
             let orphan =
                 standings.get(&transaction.gateway).is_some_and(|standing| standing.orphans(transaction));
-            if orphan || age >= PREPARED_ABORTED_AFTER {
+            let is_missing = review.missing.contains(&(transaction.gateway, transaction.incarnation));
+            if orphan || age >= if is_missing { UNATTENDED_ABORTED_AFTER } else { PREPARED_ABORTED_AFTER } {
                 review.commands.push(Command::Decide(transaction, Outcome::Aborted));
             }
         }

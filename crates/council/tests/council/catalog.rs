@@ -88,7 +88,9 @@ fn a_paused_gateway_is_given_up_and_cannot_commit_afterwards() {
         paused.prepare_catalog(transaction(1), snapshot, vec![put("table/a", 1)]).await.unwrap();
         let late = Outcome::Committed(now(&paused).await);
         system.world.pause(GatewayId(0));
+        let began = tokio::time::Instant::now();
         assert!(keys(&reader, now(&reader).await).await.is_empty());
+        assert!(began.elapsed() < seconds(3), "every reader waited {:?}", began.elapsed());
         assert!(!worker.is_orphan(transaction(1)));
         sleep(seconds(10)).await;
         assert!(worker.is_orphan(transaction(1)) && worker.horizon() <= snapshot);

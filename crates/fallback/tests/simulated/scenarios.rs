@@ -14,7 +14,7 @@ const A: WorkerId = WorkerId(0);
 const B: WorkerId = WorkerId(1);
 const C: WorkerId = WorkerId(2);
 
-/// Workers, and the size of their clusters. The witness is in the cluster, outside it, or the council.
+/// Workers, and the size of their clusters. The witness is in the cluster, outside it while that has one down, or the council.
 const SHAPES: [(usize, usize); 4] = [(4, 4), (6, 3), (4, 2), (2, 2)];
 
 fn in_every_shape<Scenario: Future<Output = ()>>(scenario: impl Fn(System) -> Scenario) {
@@ -115,6 +115,30 @@ fn everything_loses_power_and_one_worker_never_returns() {
         system.boot(A);
         system.verify().await;
     });
+}
+
+#[test]
+fn everything_loses_power_twice_and_one_worker_of_every_cluster_never_returns() {
+    for (seed, shape) in (0..).zip(SHAPES.repeat(10)) {
+        run(seed, shape, async |system| {
+            let lost: Vec<_> =
+                system.layout.clusters().iter().map(|cluster| cluster[seed as usize % 2]).collect();
+            system.nodes().into_iter().for_each(|node| system.world.cut_power(node));
+            system.nodes().into_iter().for_each(|node| system.boot(node));
+            // The second time is just as the first slice comes back.
+            let is_acting =
+                |slice| system.copies(slice).iter().any(|copy| *copy.role().borrow() == Role::Acting);
+            while !system.slices().any(is_acting) {
+                sleep(milliseconds(1)).await;
+            }
+            sleep(milliseconds(system.world.roll(0..=10))).await;
+            system.nodes().into_iter().for_each(|node| system.world.cut_power(node));
+            let is_left = |node: &_| lost.iter().all(|&worker| *node != worker.into());
+            system.nodes().into_iter().filter(is_left).for_each(|node| system.boot(node));
+            sleep(seconds(8)).await;
+            assert_eq!(system.stopped_slices().await, BTreeSet::new(), "seed {seed}");
+        });
+    }
 }
 
 #[test]

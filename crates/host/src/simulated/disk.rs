@@ -83,13 +83,14 @@ impl Contents {
             match (dice.roll(0..=2), edit) {
                 (0, edit) => edit.apply(&mut self.durable),
                 (1, Edit::Write(offset, bytes)) => {
+                    crate::probe!("disk: a write is torn");
                     for (nth, sector) in bytes.chunks(SECTOR_BYTES).enumerate() {
                         let kept = [0, sector.len(), dice.roll(0..=sector.len() as u64) as usize];
                         let kept = &sector[..kept[dice.roll(0..=2) as usize]];
                         Edit::Write(offset + nth * SECTOR_BYTES, kept.to_vec()).apply(&mut self.durable);
                     }
                 }
-                _ => {}
+                _ => crate::probe!("disk: an unsynced write is lost"),
             }
         }
         self.cached = self.durable.clone();

@@ -209,8 +209,12 @@ impl Session {
     pub async fn finish_carelessly(self, statements: Result<()>) {
         match self.dice.roll(0..=24) {
             0 if statements.is_ok() => self.transaction.rollback(),
-            1 if statements.is_ok() => drop(self),
-            2 => _ = timeout(self.dice.milliseconds(0..=20), self.finish(statements)).await,
+            1 if statements.is_ok() => observer::count("clients: vanished in a transaction"),
+            2 => {
+                if timeout(self.dice.milliseconds(0..=20), self.finish(statements)).await.is_err() {
+                    observer::count("clients: vanished in a commit");
+                }
+            }
             _ => _ = self.finish(statements).await,
         }
     }

@@ -84,7 +84,7 @@ impl Faults {
     async fn ambush(&self) -> Option<NodeId> {
         let mut node = None;
         for _ in 0..self.dice.pick(&[1, 2, 4, 8, 16]) {
-            let Ok(Ok(next)) = timeout(Duration::from_millis(500), observer::next_probe()).await else {
+            let Ok(Ok(next)) = timeout(Duration::from_millis(500), observer::next_probe("")).await else {
                 break;
             };
             node = Some(next);
@@ -102,6 +102,7 @@ impl Faults {
     }
 
     fn crash(&self, node: NodeId) {
+        self.note_what_is_interrupted(node);
         if self.dice.percent(50) {
             note("kill", Some(node));
             self.world.kill(node);
@@ -111,7 +112,22 @@ impl Faults {
         }
     }
 
+    fn note_what_is_interrupted(&self, node: NodeId) {
+        let interrupted = match node {
+            _ if !self.world.is_running(node) => return,
+            NodeId::Worker(id) => match self.system.worker(id) {
+                None => "a worker that is recovering",
+                Some(worker) if !worker.status().fallback.serving => "a worker that is catching up",
+                Some(_) => "a worker that is serving",
+            },
+            NodeId::Gateway(_) => "a gateway",
+            _ => "a council member",
+        };
+        observer::count(&format!("faults: struck {interrupted}"));
+    }
+
     fn pause(&self, node: NodeId) {
+        self.note_what_is_interrupted(node);
         note("pause", Some(node));
         self.world.pause(node);
     }
@@ -139,7 +155,13 @@ impl Faults {
             self.dice.shuffled(disk.image().0).into_iter().take(self.dice.pick(&[1, 4, usize::MAX]))
         {
             if let Some(last) = bytes.iter().rposition(|&byte| byte != 0) {
-                note("flipped bit", Some(node));
+                let file = match path.split('/').next() {
+                    Some("log") => "a log",
+                    Some("checkpoints") => "a checkpoint, with its undo journal",
+                    Some("raft") => "the council's log",
+                    _ => "a segment",
+                };
+                note(&format!("flipped bit in {file}"), Some(node));
                 tracing::info!(path);
                 disk.flip_bit(&path, self.dice.roll(0..=last as u64) as usize);
             }

@@ -3,23 +3,24 @@
 use std::time::Duration;
 
 use futures::future::try_join_all;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 use understudy_host::simulated::DiskImage;
 use understudy_placement::{NodeId, Slice};
 use understudy_transaction::TransactionError;
 
 use super::{Faults, note};
 use crate::check::Violation;
-use crate::clients;
 use crate::plan::Plan;
 use crate::system::eventually;
+use crate::{clients, observer};
 
 const REFUSAL_LIMIT: Duration = Duration::from_secs(10);
+const UNDO_AWAITED: Duration = Duration::from_millis(500);
 
 impl Faults {
     pub(super) async fn race(&self) -> Result<(), Violation> {
-        match self.dice.roll(0..=13) {
-            0 | 1 => self.blackout_with_one_lost().await?,
+        match self.dice.roll(0..=15) {
+            0 | 1 | 13 => self.blackout_with_one_lost().await?,
             2 => self.two_down().await?,
             3 => self.flaky_accuser().await?,
             4 => self.damage().await.map(drop)?,
@@ -30,6 +31,7 @@ impl Faults {
             10 => self.delayed_promotion().await,
             11 => self.deposed_leader().await,
             12 => self.both_copies_restart().await,
+            14 => self.crashes_in_undo().await,
             _ => self.paused_gateway().await,
         }
         Ok(())
@@ -37,18 +39,26 @@ impl Faults {
 
     /// Promise 1 at its hardest: all that is left of a commit is what one copy had synced.
     async fn blackout_with_one_lost(&self) -> Result<(), Violation> {
-        let cluster = self.some_cluster();
-        let lost = cluster[0];
+        let mut clusters = self.dice.shuffled(self.system.layout.clusters());
+        clusters.truncate(self.dice.pick(&[1, usize::MAX]));
+        let lost: Vec<NodeId> = clusters.iter().map(|cluster| self.dice.pick(cluster).into()).collect();
         if self.dice.percent(60) {
             let longest_sync_ms = self.dice.pick(&[20, 100]);
-            let others = self.system.worker_nodes().into_iter().filter(|&node| node != lost);
+            let others = self.system.worker_nodes().into_iter().filter(|node| !lost.contains(node));
             others.filter(|_| self.dice.percent(80)).for_each(|node| self.slow_disk(node, longest_sync_ms));
             self.work(50..=400).await;
         }
-        note("every process at once, and one worker never returns", Some(lost));
-        self.system.nodes().into_iter().for_each(|node| self.world.cut_power(node));
-        self.world.disk(lost).restore(DiskImage::default());
-        self.system.nodes().into_iter().filter(|&node| node != lost).for_each(|node| self.revive(node));
+        note("every process at once, and one worker never returns", Some(lost[0]));
+        let everyone = self.system.nodes();
+        everyone.iter().for_each(|&node| self.world.cut_power(node));
+        while self.dice.percent(40) {
+            note("every process again, as they recover", None);
+            everyone.iter().for_each(|&node| self.revive(node));
+            self.ambush().await;
+            everyone.iter().for_each(|&node| self.crash(node));
+        }
+        lost.iter().for_each(|&node| self.world.disk(node).restore(DiskImage::default()));
+        everyone.into_iter().filter(|node| !lost.contains(node)).for_each(|node| self.revive(node));
         self.demand_service().await
     }
 
@@ -198,6 +208,22 @@ impl Faults {
             pair.iter().for_each(|&worker| self.crash(worker));
             pair.iter().for_each(|&worker| self.revive(worker));
             self.work(100..=400).await;
+        }
+    }
+
+    /// A copy, or its whole cluster, crashes as it undoes rows, and again as it replays that.
+    async fn crashes_in_undo(&self) {
+        self.system.tempo.stir(UNDO_AWAITED);
+        let undoing = observer::next_probe("transaction: rows are undone");
+        let Ok(Ok(NodeId::Worker(worker))) = timeout(UNDO_AWAITED, undoing).await else { return };
+        let layout = &self.system.layout;
+        let victims =
+            if self.dice.percent(50) { &[worker] } else { layout.members(layout.cluster_of(worker)) };
+        note("crashes during undo", Some(worker.into()));
+        for _ in 0..2 {
+            self.dice.sleep_ms(0..=self.dice.pick(&[0, 3, 30])).await;
+            victims.iter().for_each(|&victim| self.crash(victim.into()));
+            victims.iter().for_each(|&victim| self.revive(victim.into()));
         }
     }
 

@@ -123,6 +123,9 @@ impl Visit<'_> {
             // A deposed copy, which lacks the transaction's rows and must not hand on its locks.
             return Err(self.elsewhere());
         }
+        if outcome == Outcome::Aborted && state.rows.undo_bytes_of(transaction) > 0 {
+            probe!("transaction: rows are undone");
+        }
         if outcome == Outcome::Aborted && self.skips_this_undo() {
             let floor = prepared.map_or_else(Timestamp::default, |prepared| prepared.floor);
             outcome = Outcome::Committed(floor.max(state.rows.horizon().next()));

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use tokio::time::{Instant, sleep};
 use understudy_fallback::Ticket;
-use understudy_host::Bug;
+use understudy_host::{Bug, probe};
 use understudy_placement::Statement;
 use understudy_rows::{TableId, TableShape};
 use understudy_storage::{Attempt, Edit, StorageError, Write};
@@ -102,6 +102,7 @@ impl Visit<'_> {
         let ticket = {
             let mut state = self.primary()?;
             if state.ledger.is_new(self.slice, &caller)? {
+                probe!("transaction: rows are undone");
                 state.append(Step::Undo { number: caller.number, from, next }.of(caller.transaction));
             }
             state.ticket()

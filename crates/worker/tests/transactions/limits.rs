@@ -11,7 +11,7 @@ use understudy_transaction::BulkAction;
 use crate::bulk::{load, lock_all, many};
 use crate::system::*;
 
-const SMALL_BUDGET: Options = Options { undo_budget: Some(48 << 10), cluster_size: None, bug: None };
+const SMALL_BUDGET: Options = Options { undo_budget: Some(48 << 10), scrub_rest: None, bug: None };
 
 #[test]
 fn a_full_undo_budget_fails_the_transaction_that_fills_it() {

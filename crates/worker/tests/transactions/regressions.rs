@@ -12,10 +12,6 @@ use crate::system::*;
 
 const LONGEST_STALL: Duration = Duration::from_secs(3);
 
-fn in_pairs() -> Options {
-    Options { cluster_size: Some(2), ..Options::default() }
-}
-
 async fn roles_of(system: &System, account: i64) -> Roles {
     *system.gateway(0).council().refresh_map().await.unwrap().roles(system.slice_of(account).id)
 }
@@ -119,13 +115,13 @@ fn nor_does_a_worker_that_hears_nobody_at_all() {
 
 #[test]
 fn a_worker_that_cannot_reach_the_council_still_replaces_its_witness() {
-    transcript_with(in_pairs(), async |system| {
+    transcript(async |system| {
         system.open(0..2).await;
         sleep(Duration::from_secs(2)).await;
         let Roles { acting, witness: Witness::Worker(Member { worker: witness, .. }), .. } =
             roles_of(&system, 1).await
         else {
-            panic!("the other pair provides the witness")
+            panic!("a third worker is the witness")
         };
         (0..3).for_each(|member| system.world.cut(acting.worker, CouncilId(member)));
         system.world.kill(witness);

@@ -31,7 +31,6 @@ pub struct System {
 #[derive(Clone, Copy, Default)]
 pub struct Options {
     pub undo_budget: Option<u64>,
-    pub cluster_size: Option<usize>,
     pub scrub_rest: Option<Duration>,
     pub bug: Option<Bug>,
 }
@@ -78,7 +77,7 @@ impl<T> Task<T> {
 impl System {
     async fn start(world: World, options: Options) -> System {
         options.bug.into_iter().for_each(|bug| world.plant(bug));
-        let layout = Layout::even(WORKERS as usize, options.cluster_size.unwrap_or(4)).unwrap();
+        let layout = Layout::even(WORKERS as usize, 4).unwrap();
         let council = Config { members: 3, layout: Arc::new(layout) };
         for member in 0..council.members {
             understudy_council::serve(&world.boot(CouncilId(member)), council.clone());

@@ -1,0 +1,56 @@
+//! Making two restarted copies equal before either claims the slice.
+//!
+//! A crash usually leaves one log a few entries ahead of the other. If that copy claimed the slice alone, the
+//! other would be out of the roles until it had caught up, and to lose the first just then would strand rows that
+//! the second holds. So the copy that is ahead first has the other take what it lacks, and both are named at once.
+
+use std::sync::Arc;
+
+use tokio::time::timeout;
+use understudy_host::probe;
+use understudy_placement::{Member, Position, Roles};
+
+use crate::entry::Entry;
+use crate::messages::{Holding, PeerTestimony, Request};
+use crate::{Machine, Role, SliceCopy};
+
+impl<M: Machine> SliceCopy<M> {
+    /// Gives what the peer holds afterwards, unless it was too far behind to say in time.
+    pub(crate) async fn have_peer_level(&self, roles: Roles, upto: Position) -> Option<Holding> {
+        let request = Request::Level { from: self.node.me, roles, upto };
+        match timeout(self.node.settings.stall(), self.node.ask(self.peer, self.slice.id, request)).await {
+            Ok(Ok(PeerTestimony::Restarted(holding))) => Some(holding),
+            _ => None,
+        }
+    }
+
+    pub(crate) async fn level_with(
+        self: &Arc<Self>,
+        from: Member,
+        roles: Roles,
+        upto: Position,
+    ) -> PeerTestimony {
+        while self.take_stretch(from, roles, upto).await.is_some() {
+            probe!("a restarted copy is levelled with its peer");
+        }
+        let record = self.state.lock().last_record();
+        self.node.log.sync(record).await;
+        self.testify(from, roles)
+    }
+
+    /// `None` if there is nothing more that it can take.
+    async fn take_stretch(&self, from: Member, roles: Roles, upto: Position) -> Option<()> {
+        let after = Some(self.state.lock().last).filter(|last| last.index < upto.index)?;
+        let request = Request::Replay { after, upto: upto.index };
+        let entries: Vec<Entry> = self.node.ask(self.peer, self.slice.id, request).await.ok()?;
+        // Files first: this copy may yet be the last, and must never name one that it lacks.
+        self.pull(entries.iter().flat_map(Entry::files::<M>).collect()).await.ok()?;
+        let state = &mut *self.state.lock();
+        // A later run of the peer may have been told where this log ends, and be counting on it.
+        let is_wanted = state.roles.epoch == roles.epoch
+            && state.role == Role::Stale
+            && self.node.health.borrow().trouble(from).is_none();
+        is_wanted.then(|| self.follow(state, entries, true).ok())??;
+        (state.last != after).then_some(())
+    }
+}
