@@ -46,6 +46,8 @@ pub enum Workload {
         #[arg(long, value_enum, default_value_t = Batches::Both)]
         batch: Batches,
         #[command(flatten)]
+        extras: NightOptions,
+        #[command(flatten)]
         options: Options,
     },
 }
@@ -74,6 +76,22 @@ pub struct Options {
     fault: FaultOptions,
     #[command(flatten)]
     pub output: OutputOptions,
+}
+
+#[derive(Debug, clap::Args)]
+pub struct NightOptions {
+    /// How many times to roll the batch back, for more samples of it and of the readers beside it [default: 1]
+    #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(1..))]
+    rollbacks: Option<u32>,
+    /// At the end, kill every process in mid-batch and again during undo, and time the return of SQL.
+    #[arg(long, conflicts_with_all = ["url", "postgres"])]
+    crash: bool,
+    /// First time one stream of COPY, of about this many sale lines.
+    #[arg(long, value_name = "ROWS", value_parser = value_parser!(u64).range(1..))]
+    pub copy_rows: Option<u64>,
+    /// Afterwards time the batch on DuckDB, through a Python that has the `duckdb` package.
+    #[arg(long, value_name = "PYTHON")]
+    pub duckdb: Option<PathBuf>,
 }
 
 #[derive(Clone, Copy, Debug, clap::ValueEnum)]
@@ -228,6 +246,13 @@ impl Workload {
         }
     }
 
+    pub fn extras(&self) -> Option<&NightOptions> {
+        match self {
+            Self::Night { extras, .. } => Some(extras),
+            Self::Day(_) | Self::Stampede(_) => None,
+        }
+    }
+
     pub fn plan(&self) -> Result<Plan, BenchError> {
         let options = self.options();
         let (profile, load) = (options.profile(), &options.load);
@@ -242,6 +267,12 @@ impl Workload {
         }
         if !(0.0..=1.0).contains(&load.heavy_share) {
             return invalid("--heavy-share must be from 0 to 1");
+        }
+        if let Self::Night {
+            batch: Batches::Commit, extras: NightOptions { rollbacks: Some(_), .. }, ..
+        } = self
+        {
+            return invalid("--batch commit rolls nothing back: leave out --rollbacks");
         }
         let arrivals = match (self, load.queries_per_second) {
             (Self::Stampede(_), Some(_)) => {
@@ -277,6 +308,8 @@ impl Workload {
             feeders: load.feeders.unwrap_or(profile.feeders),
             tills: load.tills,
             patience: load.patience.unwrap_or(Duration::from_secs(if is_night { 7200 } else { 300 })),
+            rollbacks: self.extras().map_or(0, |extras| extras.rollbacks.unwrap_or(1)),
+            crashes: self.extras().is_some_and(|extras| extras.crash),
             fault: fault.fault.map(|kind| FaultPlan {
                 kind,
                 at: fault.fault_at,
@@ -361,6 +394,7 @@ mod tests {
             "day --url postgresql://localhost/grocery --seed 1 --reuse",
             "stampede --postgres --analysts 100 --set work_mem=1GB",
             "night --workers 16 --batch commit --fault pause --victim each-cluster",
+            "night --profile box --rollbacks 5 --crash --copy-rows 5000000 --duckdb python",
         ] {
             assert!(is_accepted(line), "{line}");
         }
@@ -376,6 +410,8 @@ mod tests {
             "day --fault kill --fault-at 2m",
             "day --seed 1 --reuse",
             "stampede --queries-per-second 5",
+            "night --postgres --crash",
+            "night --batch commit --rollbacks 2",
         ] {
             assert!(!is_accepted(line), "{line}");
         }

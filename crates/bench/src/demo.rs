@@ -82,6 +82,8 @@ impl Demo {
             tills: 4,
             heavy_share: 1.0,
             patience: Duration::from_secs(60),
+            rollbacks: 0,
+            crashes: false,
             fault: Some(FaultPlan {
                 kind: FaultKind::Kill,
                 at: None,

@@ -46,11 +46,12 @@ use tokio::signal::unix::{SignalKind, signal};
 pub use self::args::Args;
 use self::args::{Command, Workload};
 use self::connection::Server;
+use self::drive::night;
 pub use self::error::{BenchError, Failure};
 use self::grocery::Grocery;
 use self::grocery::sums::DataSet;
 pub use self::report::Report;
-use self::target::Target;
+use self::target::{Target, temporary_dir};
 
 /// Runs one workload and prints its report. Fails if any answer was wrong or any request failed.
 pub async fn run(args: Args) -> Result<(), BenchError> {
@@ -80,8 +81,23 @@ async fn run_workload(workload: Workload) -> Result<(), BenchError> {
     let loaded = grocery::load::load(&server, &data, options.loading(plan.tables())).await?;
     target.settle(&server).await?;
 
+    let mut copied = None;
+    if let Some(rows) = workload.extras().and_then(|extras| extras.copy_rows) {
+        say("Timing one stream of COPY");
+        copied = Some(night::copy::one_stream(&server, &data, rows).await?);
+        target.settle(&server).await?;
+    }
     let mut report = drive::measure(&server, &data, &plan, target.system.as_ref(), quiet).await?;
     report.load = Some(loaded);
+    if let Some(night) = &mut report.night {
+        night.copy = copied;
+        if let Some(python) = workload.extras().and_then(|extras| extras.duckdb.clone()) {
+            say("Running DuckDB");
+            let directory = temporary_dir(options.target.temp_dir.as_deref())?;
+            let measure = move || night::duckdb::measure(&python, directory.path(), &data);
+            night.duckdb = parallel::aside(measure).await?;
+        }
+    }
     if options.output.json {
         println!("{}", serde_json::to_string_pretty(&report).map_err(BenchError::io("write the report"))?);
     } else {

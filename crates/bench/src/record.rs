@@ -73,6 +73,8 @@ pub enum Phase {
     Degraded,
     CatchingUp,
     Recovered,
+    /// From the batch in which every process is killed, until the end.
+    Crashes,
 }
 
 impl Phase {
@@ -86,6 +88,7 @@ impl Phase {
             Self::Degraded => "degraded",
             Self::CatchingUp => "catching up",
             Self::Recovered => "recovered",
+            Self::Crashes => "crashes",
         }
     }
 }

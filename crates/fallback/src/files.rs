@@ -96,6 +96,22 @@ impl<M: Machine> SliceCopy<M> {
         Pinned { registry: self.files.clone(), files }
     }
 
+    /// The sizes of the files that nothing wants any more, and that sweeps have yet to delete.
+    pub fn unswept_files(&self) -> Vec<u64> {
+        let in_use: BTreeSet<_> = self.state.lock().machine.files_in_use().into_iter().collect();
+        let unwanted: Vec<FilePath> = {
+            let files = self.files.lock();
+            files
+                .whole
+                .iter()
+                .filter(|file| !in_use.contains(*file) && !files.is_held(file))
+                .cloned()
+                .collect()
+        };
+        let size = |file: &FilePath| self.node.host.disk.open(file).and_then(|file| file.size()).ok();
+        unwanted.iter().filter_map(size).collect()
+    }
+
     pub(crate) async fn sweep(&self) {
         if !self.is_due_for_sweep() {
             return;

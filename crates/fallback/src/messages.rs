@@ -92,6 +92,8 @@ pub enum Request {
     Read { file: FilePath, offset: u64 },
     /// Asks the other copy to fetch these files. Gives a result with [`PullFailure`].
     Pull(Vec<FilePath>),
+    /// Whether the disk can take a large write of this many bytes.
+    HasRoom(u64),
     /// Gives the digest of the state kept at this position, or why there is none.
     Digest(Position),
 }

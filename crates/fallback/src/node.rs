@@ -66,6 +66,14 @@ impl Node {
         self.leaving.load(Relaxed)
     }
 
+    /// A large write must leave a second reserve, so that it is refused while small ones still have room.
+    pub fn has_room_for(&self, bytes: u64) -> bool {
+        /// Other slices' writes are under way too, and other workers may share the disk.
+        const WRITES_AT_ONCE: u64 = 8;
+        let needed = self.settings.disk_reserve.saturating_mul(2).saturating_add(WRITES_AT_ONCE * bytes);
+        !self.host.disk.free_bytes().is_ok_and(|free| free < needed)
+    }
+
     pub fn measure_disk(&self) {
         let full = self.host.disk.free_bytes().is_ok_and(|free| free < self.settings.disk_reserve);
         if self.disk_full.swap(full, Relaxed) != full && full {

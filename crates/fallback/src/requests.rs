@@ -39,6 +39,7 @@ impl<M: Machine> Fallback<M> {
             Request::Checksum(_) => encode(&None::<u32>),
             Request::Read { file, offset } => encode(&copy?.read_chunk(file, offset).await),
             Request::Pull(files) => encode(&copy?.pull(files).await),
+            Request::HasRoom(bytes) => encode(&self.node.has_room_for(bytes)),
             Request::Digest(position) => encode(&copy?.digest_kept(position).await),
         })
     }

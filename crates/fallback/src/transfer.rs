@@ -40,6 +40,21 @@ impl Drop for Busy<'_> {
 }
 
 impl<M: Machine> SliceCopy<M> {
+    /// To be awaited before writing a large file to ship. Both disks are measured now, since a batch can fill one
+    /// between two heartbeats.
+    pub async fn room_for(&self, bytes: u64) -> Result<(), DiskFull> {
+        if !self.node.has_room_for(bytes) {
+            return Err(DiskFull(self.node.me.worker));
+        }
+        let has_standby = self.follower().is_some_and(|(_, is_standby)| is_standby);
+        if has_standby
+            && matches!(self.node.ask(self.peer, self.slice.id, Request::HasRoom(bytes)).await, Ok(false))
+        {
+            return Err(DiskFull(self.peer));
+        }
+        Ok(())
+    }
+
     /// Makes pinned, fully written files durable here and on the standby, so that an entry may name them.
     pub async fn ship(&self, files: &[FilePath]) -> Result<(), FileError> {
         if files.is_empty() {

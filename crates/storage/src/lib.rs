@@ -39,7 +39,7 @@ pub use error::{Result, StorageError};
 pub use maintenance::{FinishedJob, Job, Maintenance};
 pub use read::{PartIdentity, PartView, Scan, TableView};
 pub use settings::Settings;
-pub use slice::{SliceRows, TableSize};
+pub use slice::{SliceRows, TableSize, UndoSpace};
 pub use snapshot::{Digest, Snapshot};
 pub use store::Store;
 pub use write::{Attempt, BulkAction, Current, Edit, Lookup, Planned, Write};

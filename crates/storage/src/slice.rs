@@ -50,6 +50,28 @@ pub struct TableSize {
     pub recent_rows: u64,
 }
 
+/// What a copy spends on being able to undo, and on what has been undone.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct UndoSpace {
+    /// The sets of positions, of open transactions and of commits ahead of the horizon.
+    pub journal_bytes: u64,
+    /// The before-images that those sets name.
+    pub pinned_bytes: u64,
+    /// The new versions of open transactions.
+    pub undecided_bytes: u64,
+    /// Versions that nobody can see, and that lie among others until a compaction.
+    pub dead_rows: u64,
+}
+
+impl std::ops::AddAssign for UndoSpace {
+    fn add_assign(&mut self, other: UndoSpace) {
+        self.journal_bytes += other.journal_bytes;
+        self.pinned_bytes += other.pinned_bytes;
+        self.undecided_bytes += other.undecided_bytes;
+        self.dead_rows += other.dead_rows;
+    }
+}
+
 impl SliceRows {
     pub fn new(store: Arc<Store>, slice: SliceId) -> SliceRows {
         SliceRows::from_state(store, slice, State::default())
@@ -175,6 +197,28 @@ impl SliceRows {
             part.history.memory_bytes + part.bytes_of(part.retained_before_images(self.horizon()))
         });
         committed.chain(self.written.keys().map(|transaction| self.undo_bytes_of(*transaction))).sum()
+    }
+
+    /// [`undo_bytes`](Self::undo_bytes) taken apart, for an operator.
+    pub fn undo_space(&self) -> UndoSpace {
+        let mut space = UndoSpace::default();
+        for tablet in self.state.tablets.values() {
+            for (&id, part) in &tablet.parts {
+                let retained = part.retained_before_images(self.horizon());
+                let mut dead_rows = part.hidden.len().saturating_sub(retained);
+                space.journal_bytes += part.history.memory_bytes;
+                space.pinned_bytes += part.bytes_of(retained);
+                for (_, entries) in tablet.entries_of(id) {
+                    let created = entries.total.created.len();
+                    space.journal_bytes += entries.memory_bytes();
+                    space.pinned_bytes += part.bytes_of(entries.total.replaced.len());
+                    space.undecided_bytes += part.bytes_of(created);
+                    dead_rows = dead_rows.saturating_sub(created);
+                }
+                space.dead_rows += dead_rows;
+            }
+        }
+        space
     }
 
     pub fn undo_bytes_of(&self, transaction: TransactionId) -> u64 {

@@ -37,7 +37,7 @@ pub enum TransactionError {
     UndoBudget(WorkerId),
     #[error("snapshot {snapshot} is too old: {worker} has dropped its before-images to stay in undo_budget")]
     SnapshotTooOld { snapshot: Timestamp, worker: WorkerId },
-    #[error("the disk of {0} is full")]
+    #[error("the disk of {0} is too full for this write: free some space, or lower disk_reserve")]
     DiskFull(WorkerId),
     #[error("{worker} cannot use its stored rows: {reason}")]
     Damaged { worker: WorkerId, reason: String },

@@ -7,6 +7,7 @@ const LEAST_BUDGET: ByteSize = ByteSize::mib(1);
 const LEAST_WORKER_MEMORY: ByteSize = ByteSize::mib(8);
 const DEFAULT_UNDO_BUDGET: ByteSize = ByteSize::gib(16);
 const DEFAULT_MISSED_CHANGE_BUDGET: ByteSize = ByteSize::gib(1);
+const DEFAULT_DISK_RESERVE: ByteSize = ByteSize::mib(64);
 
 /// The rest is left to the page cache, the gateways and the operating system.
 const WORKERS_SHARE_OF_MEMORY: f64 = 0.5;
@@ -15,7 +16,9 @@ const WORKERS_SHARE_OF_MEMORY: f64 = 0.5;
 pub enum SettingError {
     #[error("\"{0}\" is not of the form KEY=VALUE")]
     Malformed(String),
-    #[error("unknown setting \"{0}\"; the settings are undo_budget, missed_change_budget and worker_memory")]
+    #[error(
+        "unknown setting \"{0}\"; the settings are undo_budget, missed_change_budget, disk_reserve and worker_memory"
+    )]
     Unknown(String),
     #[error("{name} must be a size such as 64MiB, not \"{value}\"")]
     NotASize { name: String, value: String },
@@ -28,6 +31,7 @@ pub enum SettingError {
 pub struct Settings {
     undo_budget: Option<Size>,
     missed_change_budget: Option<Size>,
+    disk_reserve: Option<Size>,
     worker_memory: Option<Size>,
 }
 
@@ -54,6 +58,7 @@ impl Settings {
         let setting = match name {
             "undo_budget" => &mut self.undo_budget,
             "missed_change_budget" => &mut self.missed_change_budget,
+            "disk_reserve" => &mut self.disk_reserve,
             "worker_memory" => &mut self.worker_memory,
             _ => return Err(SettingError::Unknown(name.into())),
         };
@@ -66,6 +71,7 @@ impl Settings {
         for (name, size, least) in [
             ("undo_budget", self.undo_budget, LEAST_BUDGET),
             ("missed_change_budget", self.missed_change_budget, LEAST_BUDGET),
+            ("disk_reserve", self.disk_reserve, LEAST_BUDGET),
             ("worker_memory", self.worker_memory, LEAST_WORKER_MEMORY),
         ] {
             if size.is_some_and(|size| size.0 < least) {
@@ -86,6 +92,10 @@ impl Settings {
 
     pub fn missed_change_budget_bytes(&self) -> u64 {
         self.missed_change_budget.map_or(DEFAULT_MISSED_CHANGE_BUDGET, |size| size.0).as_u64()
+    }
+
+    pub fn disk_reserve_bytes(&self) -> u64 {
+        self.disk_reserve.map_or(DEFAULT_DISK_RESERVE, |size| size.0).as_u64()
     }
 
     pub fn worker_memory_bytes(&self, workers_on_machine: u32) -> u64 {

@@ -6,7 +6,7 @@ use serde::{Deserialize, Serialize};
 use understudy_fallback::{CompareError, Comparison, Role};
 use understudy_placement::SliceId;
 use understudy_rows::TableId;
-use understudy_storage::TableSize;
+use understudy_storage::{TableSize, UndoSpace};
 
 use crate::Worker;
 
@@ -14,6 +14,10 @@ use crate::Worker;
 pub struct Status {
     pub fallback: understudy_fallback::Status,
     pub undo_bytes: u64,
+    pub undo_space: UndoSpace,
+    /// Files that a rollback, a commit or a compaction has left to be deleted.
+    pub unswept_files: u64,
+    pub unswept_bytes: u64,
     /// Transactions that hold locks or undecided rows here.
     pub open_transactions: usize,
     /// Commits decided here that some participant may not have logged.
@@ -30,7 +34,12 @@ impl Worker {
         let mut status = Status { fallback: self.fallback.status(), ..Status::default() };
         let mut open = BTreeSet::new();
         for copy in self.fallback.copies() {
+            for bytes in copy.unswept_files() {
+                status.unswept_files += 1;
+                status.unswept_bytes += bytes;
+            }
             let state = copy.inspect();
+            status.undo_space += state.rows().undo_space();
             open.extend(state.open_transactions());
             status.kept_decisions += state.kept_decisions();
             status.undo_bytes += state.rows().undo_bytes();

@@ -56,7 +56,7 @@ pub async fn measure(
         plan.feed.iter().zip(feeders).map(|((stream, rate), pool)| feeders::feed(&run, pool, *stream, *rate));
     let load = async { tokio::join!(analysts::ask(&run, analysts), join_all(feeds)) };
     let script = async {
-        let outcome = script(&run, fault).await;
+        let outcome = script(&run, fault, system).await;
         run.end();
         outcome
     };
@@ -95,7 +95,11 @@ pub async fn measure(
     Ok(Report::new(server, &run.data.grocery, plan, findings))
 }
 
-async fn script(run: &Run, fault: Option<fault::Fault<'_>>) -> Result<Option<Night>, BenchError> {
+async fn script(
+    run: &Run,
+    fault: Option<fault::Fault<'_>>,
+    system: Option<&System>,
+) -> Result<Option<Night>, BenchError> {
     run.enter(Phase::WarmUp);
     sleep(run.plan.warm_up).await;
     run.enter(Phase::Healthy);
@@ -106,7 +110,7 @@ async fn script(run: &Run, fault: Option<fault::Fault<'_>>) -> Result<Option<Nig
                 tokio::join!(sleep(run.plan.duration), fault::strike(fault, run, run.plan.duration));
             fault.map(|()| None)
         }
-        Script::Night(batches) => night::night(run, batches, fault).await.map(Some),
+        Script::Night(batches) => night::night(run, batches, fault, system).await.map(Some),
     }
 }
 

@@ -25,6 +25,9 @@ pub struct Plan {
     #[serde(rename = "patience_seconds", serialize_with = "seconds")]
     pub patience: Duration,
     pub fault: Option<FaultPlan>,
+    /// At night: how often the batch is rolled back, if it is, and whether every process is killed at the end.
+    pub rollbacks: u32,
+    pub crashes: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]

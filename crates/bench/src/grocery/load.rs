@@ -159,7 +159,7 @@ async fn restore(
 }
 
 /// How many units of a table are sent, and how many rows.
-fn extent(data: &DataSet, table: Table) -> (u64, u64) {
+pub fn extent(data: &DataSet, table: Table) -> (u64, u64) {
     let size = data.grocery.size;
     let (stores, products) = (size.district_stores() as u64, size.products as u64);
     match table {
@@ -245,6 +245,18 @@ async fn copy(
         stored if stored == sent => Ok(()),
         stored => Err(Failure::Wrong(format!("COPY reported {stored} rows of the {sent} sent"))),
     }
+}
+
+pub fn csv_of_units(data: &DataSet, table: Table, units: Range<u64>) -> Vec<u8> {
+    let mut text = Vec::new();
+    units.for_each(|unit| write_unit(data, table, unit, &mut text).expect("writing to memory cannot fail"));
+    text
+}
+
+/// One day's sale lines.
+pub fn csv_of_day(data: &DataSet, day: Day) -> Vec<u8> {
+    let stores = data.grocery.size.district_stores() as u64;
+    csv_of_units(data, Table::SaleLine, day as u64 * stores..(day as u64 + 1) * stores)
 }
 
 fn write_unit(data: &DataSet, table: Table, unit: u64, out: &mut Vec<u8>) -> std::io::Result<()> {

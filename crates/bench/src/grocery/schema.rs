@@ -35,8 +35,8 @@ impl Table {
         }
     }
 
-    pub fn create(self, engine: Engine) -> String {
-        let columns = match self {
+    pub fn columns(self) -> &'static str {
+        match self {
             Self::Store => "store_id int PRIMARY KEY, name text NOT NULL, region text NOT NULL",
             Self::Product => {
                 "sku int PRIMARY KEY, name text NOT NULL, category text NOT NULL, price numeric(8,2) NOT NULL"
@@ -54,7 +54,10 @@ impl Table {
                  amount numeric(16,2) NOT NULL, PRIMARY KEY (sold_on, store_id)"
             }
             Self::Delivery => "store_id int, sku int, quantity int NOT NULL, PRIMARY KEY (store_id, sku)",
-        };
+        }
+    }
+
+    pub fn create(self, engine: Engine) -> String {
         let layout = match (engine, self) {
             (Engine::Understudy, Self::SaleLine) => {
                 " DISTRIBUTED BY (store_id, receipt_id) ORDER BY (sold_on, store_id)"
@@ -64,7 +67,7 @@ impl Table {
             (Engine::Postgres, Self::Stock) => " WITH (fillfactor = 50)",
             _ => "",
         };
-        format!("CREATE TABLE {} ({columns}){layout}", self.name())
+        format!("CREATE TABLE {} ({}){layout}", self.name(), self.columns())
     }
 
     /// What to run once the rows are in.

@@ -1,5 +1,6 @@
 //! What a run found. The fields are the JSON that `--json` prints, so they are added to and never renamed.
 
+mod night;
 mod plot;
 mod table;
 mod waits;
@@ -45,7 +46,7 @@ pub struct Report {
     catch_up: Option<CatchUp>,
     /// How often a slice was left with one copy, if the system could be asked. Without a fault it should be never.
     failovers: Option<u64>,
-    night: Option<Night>,
+    pub(crate) night: Option<Night>,
     /// Requests that were still waiting their turn well after the end, because the server fell behind.
     unsent: usize,
     errors: BTreeMap<String, Tally>,

@@ -8,7 +8,6 @@ use indicatif::{DecimalBytes, HumanCount};
 use super::{Report, Wait, Waits};
 use crate::connection::Engine;
 use crate::drive::catch_up::CatchUp;
-use crate::drive::night::{Batch, Night};
 use crate::drive::plan::Arrivals;
 
 const PROGRESS_LINES: usize = 8;
@@ -21,7 +20,7 @@ impl fmt::Display for Report {
             self.write_catch_up(catch_up, took, out)?;
         }
         if let Some(night) = &self.night {
-            self.write_night(night, out)?;
+            super::night::write(night, self.engine, out)?;
         }
         self.write_checks(out)
     }
@@ -102,27 +101,6 @@ impl Report {
         samples.try_for_each(|progress| writeln!(out, "  {progress}"))
     }
 
-    fn write_night(&self, night: &Night, out: &mut Formatter<'_>) -> fmt::Result {
-        writeln!(out)?;
-        if let Some(rolled_back) = &night.rolled_back {
-            write_batch("Rolled back", "rollback", &rolled_back.batch, out)?;
-            writeln!(
-                out,
-                "  writable again after {}; a scan of stock took {} before and {} just after",
-                seconds(rolled_back.writable_after_seconds),
-                seconds(rolled_back.scan_before_seconds),
-                seconds(rolled_back.scan_after_seconds),
-            )?;
-        }
-        if let Some(committed) = &night.committed {
-            write_batch("Committed", "commit", committed, out)?;
-        }
-        if self.engine == Engine::Postgres {
-            writeln!(out, "PostgreSQL ran the batch at repeatable read, with stock locked first")?;
-        }
-        Ok(())
-    }
-
     fn write_checks(&self, out: &mut Formatter<'_>) -> fmt::Result {
         writeln!(out)?;
         for (code, tally) in &self.errors {
@@ -155,27 +133,15 @@ impl Report {
     }
 }
 
-fn write_batch(outcome: &str, ending: &str, batch: &Batch, out: &mut Formatter<'_>) -> fmt::Result {
-    let (rows, time, rate) = (HumanCount(batch.rows), seconds(batch.seconds), count(batch.rows_per_second));
-    writeln!(
-        out,
-        "{outcome} a batch of {rows} rows in {time} ({rate} a second), at attempt {}",
-        batch.attempts
-    )?;
-    let [update, merge, delete, end] =
-        [batch.update_seconds, batch.merge_seconds, batch.delete_seconds, batch.end_seconds].map(seconds);
-    writeln!(out, "  update {update}, merge {merge}, delete {delete}, {ending} {end}")
-}
-
 fn columns(waits: &Waits) -> String {
     let [p50, p99, worst] = [waits.p50_ms, waits.p99_ms, waits.worst_ms].map(|wait| wait.to_string());
     format!("{:>10}{:>9}{p50:>10}{p99:>10}{worst:>10}", waits.requests, waits.retried)
 }
 
-fn seconds(seconds: f64) -> Wait {
+pub(super) fn seconds(seconds: f64) -> Wait {
     Wait(Duration::from_secs_f64(seconds))
 }
 
-fn count(count: f64) -> HumanCount {
+pub(super) fn count(count: f64) -> HumanCount {
     HumanCount(count.round() as u64)
 }

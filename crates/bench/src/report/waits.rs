@@ -99,8 +99,11 @@ pub fn phase_of(request: &Request, phases: &[(Duration, Phase)]) -> Phase {
         before.iter().map(|(_, phase)| *phase).rfind(|phase| (*phase >= Phase::Failure) == is_fault)
     };
     let met = after.iter().take_while(|(start, _)| *start < request.done).map(|(_, phase)| *phase);
-    let met =
-        met.filter(|phase| matches!(phase, Phase::Failure | Phase::Batch | Phase::RolledBackBatch)).max();
+    let met = met
+        .filter(|phase| {
+            matches!(phase, Phase::Failure | Phase::Crashes | Phase::Batch | Phase::RolledBackBatch)
+        })
+        .max();
     match (latest(false), latest(true), met) {
         (None | Some(Phase::WarmUp), ..) => Phase::WarmUp,
         (_, _, Some(met)) => met,

@@ -32,6 +32,8 @@ const BULK_PATIENCE: Duration = Duration::from_secs(1);
 const LEAST_BULK_PATIENCE: Duration = Duration::from_millis(100);
 const WAITING_PER_BUILDING: u32 = 10;
 const SHIPPING_PATIENCE: Duration = Duration::from_secs(60);
+/// A smaller batch may use the disk as far as a small transaction may.
+const LARGE_BATCH_BYTES: usize = 32 << 10;
 
 /// A batch, ready to be compared with other transactions' locks.
 struct Footprint {
@@ -74,6 +76,10 @@ impl Visit<'_> {
     /// Gives the batch's ticket and count, or the answer for one that must be sent again.
     async fn log_batch(&self, request: &BulkRequest) -> Result<Result<(Ticket, u64), Answer>> {
         self.room().await?;
+        // A delete writes no file, and is the way to make room.
+        if request.action != BulkAction::Delete && request.rows.len() >= LARGE_BATCH_BYTES {
+            self.room_for(request.rows.len() as u64).await?;
+        }
         if !self.await_flushes(request.table.id, Instant::now() + BULK_PATIENCE).await? {
             return Ok(Err(Answer::Waiting(Vec::new())));
         }

@@ -124,6 +124,11 @@ impl<'p> Visit<'p> {
         self.patiently(self.copy.room()).await?.map_err(|full| TransactionError::DiskFull(full.0))
     }
 
+    /// Fails a large write early enough that small ones never find the disk full.
+    pub async fn room_for(&self, bytes: u64) -> Result<()> {
+        self.patiently(self.copy.room_for(bytes)).await?.map_err(|full| TransactionError::DiskFull(full.0))
+    }
+
     /// Runs work that may read segments: here if there is little of it, and otherwise on another thread.
     pub async fn read<T: Send + 'static>(
         &self,

@@ -36,6 +36,8 @@ pub fn render(sighting: &Sighting, reports: Vec<Report>) -> String {
         gauge(name, help, "node", &mut alive.map(|(node, facts)| (node.name.clone(), value(facts))));
     };
     of_workers("undo_bytes", "The undo journal and its before-images", |it| it.undo_bytes);
+    of_workers("pinned_bytes", "Those before-images alone", |it| it.pinned_bytes);
+    of_workers("unswept_bytes", "Files that wait to be deleted", |it| it.unswept_bytes);
     of_workers("missed_change_bytes", "Changes kept for absent peers", |it| it.missed_change_bytes);
     of_workers("log_bytes", "The physical log", |it| it.log_bytes);
     of_workers("stored_bytes", "The rows of all the worker's copies", |it| it.stored_bytes);

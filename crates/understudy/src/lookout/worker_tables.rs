@@ -17,7 +17,8 @@ use crate::admin::{self, Reply, Request};
 use crate::survey::{ANSWER_LIMIT, CatchUp, Node, State, WorkerFacts};
 
 pub fn all(lookout: &Arc<Lookout>, viewer: &Viewer) -> Vec<Arc<dyn SystemTable>> {
-    vec![workers(lookout), slices(lookout), journals(lookout), catch_up(lookout), skew(lookout, viewer)]
+    let tables = [workers, slices, journals, cleanup, catch_up].map(|table| table(lookout));
+    tables.into_iter().chain([skew(lookout, viewer)]).collect()
 }
 
 fn sighted<T: Send + 'static>(
@@ -87,6 +88,18 @@ fn journals(lookout: &Arc<Lookout>) -> Arc<dyn SystemTable> {
         .fixed("missed_change_budget", Int8, settings.missed_change_budget_bytes())
         .column("log_bytes", Int8, |node| Some(told(node)?.log_bytes))
         .column("open_transactions", Int8, |node| Some(told(node)?.open_transactions))
+        .column("journal_bytes", Int8, |node| Some(told(node)?.journal_bytes))
+        .column("pinned_bytes", Int8, |node| Some(told(node)?.pinned_bytes))
+        .column("undecided_bytes", Int8, |node| Some(told(node)?.undecided_bytes))
+        .finish()
+}
+
+/// All that is left of undo once a rollback has returned.
+fn cleanup(lookout: &Arc<Lookout>) -> Arc<dyn SystemTable> {
+    of_workers(lookout, "understudy.cleanup")
+        .column("files_left", Int8, |node| Some(told(node)?.unswept_files))
+        .column("bytes_left", Int8, |node| Some(told(node)?.unswept_bytes))
+        .column("dead_rows", Int8, |node| Some(told(node)?.dead_rows))
         .finish()
 }
 
