@@ -157,7 +157,24 @@ impl Keys {
 
     /// How many keys at the start of a sorted list are `before`.
     pub fn count_while(&self, before: impl Fn(&[u8]) -> bool) -> usize {
-        let (mut low, mut high) = (0, self.len());
+        self.bisect(0, self.len(), before)
+    }
+
+    /// The same, where the first `known` keys are `before` and the answer is probably not much more.
+    pub fn count_on_while(&self, known: usize, before: impl Fn(&[u8]) -> bool) -> usize {
+        let (mut low, mut stride) = (known, 1);
+        while low + stride <= self.len() && before(self.get(low + stride - 1)) {
+            (low, stride) = (low + stride, 2 * stride);
+        }
+        self.bisect(low, (low + stride - 1).min(self.len()), before)
+    }
+
+    /// Where `key` is in a sorted list.
+    pub fn position(&self, key: &[u8]) -> Option<usize> {
+        Some(self.count_while(|other| other < key)).filter(|&at| at < self.len() && self.get(at) == key)
+    }
+
+    fn bisect(&self, mut low: usize, mut high: usize, before: impl Fn(&[u8]) -> bool) -> usize {
         while low < high {
             let middle = low.midpoint(high);
             if before(self.get(middle)) { low = middle + 1 } else { high = middle }
@@ -168,6 +185,10 @@ impl Keys {
     /// `indices` in the order of their keys. Those with equal keys keep their order.
     pub fn sort(&self, indices: impl IntoIterator<Item = u32>) -> Vec<u32> {
         const HEAD_BYTES: usize = 16;
+        let indices: Vec<u32> = indices.into_iter().collect();
+        if indices.is_sorted_by_key(|&index| self.get(index as usize)) {
+            return indices;
+        }
         let mut any_long = false;
         let with_head = |index: u32| {
             let key = self.get(index as usize);
@@ -210,6 +231,15 @@ mod tests {
     use understudy_rows::{ColumnType, Float, array_of};
 
     use super::*;
+
+    #[test]
+    fn a_count_can_go_on_from_any_smaller_one() {
+        let mut keys = Keys::default();
+        (0..20).for_each(|byte| keys.push(&[byte]));
+        for (count, known) in (0..=20).flat_map(|count| (0..=count).map(move |known| (count, known))) {
+            assert_eq!(keys.count_on_while(known, |key| usize::from(key[0]) < count), count);
+        }
+    }
 
     #[test]
     fn keys_compare_as_their_values_do() {

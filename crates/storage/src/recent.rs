@@ -195,6 +195,11 @@ impl RunIndex {
         self.previous.push(self.newest.insert(SmallVec::from_slice(buffer), position));
     }
 
+    /// In no order.
+    pub fn keys(&self) -> impl ExactSizeIterator<Item = &[u8]> {
+        self.newest.keys().map(SmallVec::as_slice)
+    }
+
     /// The positions of a key's versions, newest first.
     pub fn versions(&self, key: &[u8]) -> impl Iterator<Item = u32> {
         std::iter::successors(self.newest.get(key).copied(), |&position| self.previous[position as usize])

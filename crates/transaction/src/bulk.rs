@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use arrow::array::{Array, ArrayRef, AsArray, RecordBatch};
-use arrow::compute::interleave_record_batch;
+use arrow::compute::{concat_batches, interleave_record_batch};
 use arrow::datatypes::DataType;
 use arrow::error::ArrowError;
 use arrow::ipc::writer::StreamWriter;
@@ -28,7 +28,7 @@ use understudy_storage::BulkAction;
 
 use crate::protocol::{Advice, Answer, BatchId, BulkRequest, Question, Request, Turn};
 use crate::router::{GIVE_UP_AFTER, Router, unexpected};
-use crate::{Result, TransactionError};
+use crate::{Participant, Result, TransactionError};
 
 const MAX_BATCHES_IN_FLIGHT: usize = 32;
 /// However much memory is allowed, so that no message comes near the network's limit.
@@ -82,12 +82,29 @@ struct Courier {
     router: Router,
     grant: BulkGrant,
     writer: u64,
+    /// The worker that the writer runs on, if it has been told.
+    here: Option<Participant>,
 }
 
 impl BulkWriter {
     /// Holds back about `memory_bytes` of rows at most, so as to send them in large batches.
     pub fn new(host: Host, council: Client, grant: BulkGrant, memory_bytes: usize) -> BulkWriter {
-        let courier = Courier { writer: host.random(), router: Router::new(host, council), grant };
+        BulkWriter::of(Router::new(host, council), None, grant, memory_bytes)
+    }
+
+    /// A writer on a worker. Rows for that worker's own slices are handed over, and not copied through the network.
+    pub fn beside(participant: &Participant, grant: BulkGrant, memory_bytes: usize) -> BulkWriter {
+        let Router { host, council, .. } = participant.router();
+        BulkWriter::of(
+            Router::new(host.clone(), council.clone()),
+            Some(participant.clone()),
+            grant,
+            memory_bytes,
+        )
+    }
+
+    fn of(router: Router, here: Option<Participant>, grant: BulkGrant, memory_bytes: usize) -> BulkWriter {
+        let courier = Courier { writer: router.host.random(), router, grant, here };
         BulkWriter {
             courier: Arc::new(courier),
             lot_bytes: (memory_bytes / 2).min(MAX_LOT_BYTES),
@@ -116,12 +133,23 @@ impl BulkWriter {
 
         let index = ACTIONS.iter().position(|known| *known == action).expect("every action is listed");
         let gathered = &mut self.gathering.actions[index];
-        for (row, bucket) in (0..).zip(buckets_of(&distribution)?) {
-            gathered
-                .places
-                .entry(layout.slice_for(bucket))
-                .or_default()
-                .push((gathered.batches.len() as u32, row));
+        let (buckets, number) = (buckets_of(&distribution)?, gathered.batches.len() as u32);
+        let ends =
+            [buckets.iter().min(), buckets.iter().max()].map(|end| end.map(|end| layout.slice_for(*end)));
+        match ends {
+            // As when rows are written where they were read.
+            [Some(first), Some(last)] if first == last => {
+                gathered
+                    .places
+                    .entry(first)
+                    .or_default()
+                    .extend((0..buckets.len() as u32).map(|row| (number, row)));
+            }
+            _ => {
+                for (row, bucket) in (0..).zip(buckets) {
+                    gathered.places.entry(layout.slice_for(bucket)).or_default().push((number, row));
+                }
+            }
         }
         self.gathering.bytes += batch.columns().iter().map(bytes_of).sum::<usize>();
         self.gathering.bytes += batch.num_rows() * size_of::<(u32, u32)>();
@@ -229,7 +257,7 @@ impl Courier {
                 once_only,
                 rows,
             };
-            match self.router.ask(slice, &Request::Bulk(request)).await? {
+            match self.ask(slice, request).await? {
                 Answer::Written(count) => {
                     if waited {
                         self.ask_gateway::<Advice>(&blocked(Vec::new())).await?;
@@ -247,6 +275,17 @@ impl Courier {
                 other => return Err(unexpected(other)),
             }
         }
+    }
+
+    async fn ask(&self, slice: SliceId, request: BulkRequest) -> Result<Answer> {
+        if let Some(here) = &self.here {
+            match here.write_if_acting(slice, request.clone()).await {
+                // The router knows how to wait for a failover or a repair, and a batch is never logged twice.
+                Err(error) if error.try_other_copy() => {}
+                answer => return answer,
+            }
+        }
+        self.router.ask(slice, &Request::Bulk(request)).await
     }
 
     async fn ask_gateway<Reply: DeserializeOwned>(&self, question: &Question) -> Result<Reply> {
@@ -280,8 +319,12 @@ fn bytes_of(array: &ArrayRef) -> usize {
 }
 
 fn encode(batches: &[RecordBatch], places: &[(u32, u32)]) -> Result<Bytes, ArrowError> {
-    let places: Vec<_> = places.iter().map(|&(batch, row)| (batch as usize, row as usize)).collect();
-    let batch = interleave_record_batch(&batches.iter().collect::<Vec<_>>(), &places)?;
+    let batch = if places.len() == batches.iter().map(RecordBatch::num_rows).sum::<usize>() {
+        concat_batches(batches[0].schema_ref(), batches)?
+    } else {
+        let places: Vec<_> = places.iter().map(|&(batch, row)| (batch as usize, row as usize)).collect();
+        interleave_record_batch(&batches.iter().collect::<Vec<_>>(), &places)?
+    };
     // A view array would otherwise carry along the text of every other slice's rows.
     let compact = |array: &ArrayRef| -> ArrayRef {
         match array.data_type() {
@@ -291,7 +334,9 @@ fn encode(batches: &[RecordBatch], places: &[(u32, u32)]) -> Result<Bytes, Arrow
         }
     };
     let batch = RecordBatch::try_new(batch.schema(), batch.columns().iter().map(compact).collect())?;
-    let bytes = Vec::with_capacity(batch.get_array_memory_size());
+    let bytes = Vec::with_capacity(
+        batch.get_array_memory_size() + batch.num_columns() * (batch.num_rows() / 8 + 1024),
+    );
     let mut stream = StreamWriter::try_new(bytes, batch.schema_ref())?;
     stream.write(&batch)?;
     Ok(stream.into_inner()?.into())

@@ -168,6 +168,12 @@ pub struct Range {
     pub firm: bool,
 }
 
+/// Whether a range names its rows by a few values of the distribution columns, as a small statement's does.
+pub fn is_narrow(filter: &Filter, table: &TableShape) -> bool {
+    const MOST_BUCKETS: usize = 32;
+    filter.combinations(table, &table.distribution, MOST_BUCKETS).is_some()
+}
+
 #[derive(Debug, Serialize, Deserialize)]
 pub struct RangeRequest {
     pub caller: Caller,

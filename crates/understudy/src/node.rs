@@ -23,6 +23,8 @@ use crate::{admin, console};
 
 /// Planning and the query engine recurse over statements, whose depth the parser bounds.
 const GATEWAY_STACK_BYTES: usize = 32 << 20;
+/// The allocator keeps pages for each thread, so a worker with little memory cannot have many.
+const BYTES_PER_LANE_THREAD: u64 = 32 << 20;
 
 pub fn run(system: &System, node: NodeId) -> Result<()> {
     let seat = system.local_seat(node)?;
@@ -89,10 +91,11 @@ async fn start_worker(system: &System, seat: &Seat<'_>, host: &Host) -> Result<W
         .collect();
     // The last tenth is for recent rows, locks and buffers.
     settings.storage.fit_to(memory_bytes);
+    let affordable_threads = (memory_bytes / BYTES_PER_LANE_THREAD).max(1) as usize;
     let queries = understudy_query::Settings {
         memory_bytes: (memory_bytes * 2 / 5) as usize,
         spill_directory: system.directory_of(seat).join("spill"),
-        threads: (2 * cores()).div_ceil(system.machine.workers as usize).min(cores()),
+        threads: (2 * cores()).div_ceil(system.machine.workers as usize).min(cores()).min(affordable_threads),
     };
     let worker = Worker::start(host.clone(), settings).await?;
     understudy_query::serve(worker.clone(), queries);

@@ -22,7 +22,7 @@ use understudy_host::Host;
 use understudy_placement::{Epoch, Member, NodeId, SliceId, WorkerId};
 use understudy_rows::{Filter, TableShape};
 use understudy_storage::{StorageError, Store, TableView};
-use understudy_transaction::{Participant, ReadView, SliceState, TransactionError};
+use understudy_transaction::{BulkGrant, BulkWriter, Participant, ReadView, SliceState, TransactionError};
 
 pub use settings::Settings;
 pub use status::Status;
@@ -105,6 +105,11 @@ impl Worker {
         filter: &Filter,
     ) -> Result<TableView, TransactionError> {
         self.participant.open_view(slice, epoch, view, &table, filter).await
+    }
+
+    /// See [`BulkWriter::beside`].
+    pub fn bulk_writer(&self, grant: BulkGrant, memory_bytes: usize) -> BulkWriter {
+        BulkWriter::beside(&self.participant, grant, memory_bytes)
     }
 
     /// See [`Fallback::vouch_for_disk`].

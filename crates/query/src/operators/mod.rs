@@ -10,6 +10,7 @@ mod edges;
 mod forwarding;
 mod outline;
 mod per_part;
+mod ranged_join;
 mod scan;
 mod sink;
 mod spilled_join;

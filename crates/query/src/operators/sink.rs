@@ -14,11 +14,13 @@ use serde::{Deserialize, Serialize};
 use understudy_rows::TableShape;
 use understudy_transaction::{BulkAction, BulkGrant, BulkWriter};
 
+use super::ranged_join::with_ranged_joins;
 use super::spilled_join::with_spilled_joins;
 use super::{Batches, Operation, Plan};
 use crate::failure::Failure;
 use crate::node::{Node, provided};
 use crate::running::Restarts;
+use crate::serving::Running;
 
 const MOST_BUFFERED_BYTES: usize = 64 << 20;
 
@@ -71,8 +73,8 @@ impl Operation for Sink {
         context: Arc<TaskContext>,
     ) -> Result<Batches> {
         let node = provided::<Node>(&context)?;
-        let input =
-            if self.spills_joins { with_spilled_joins(inputs[0].clone())? } else { inputs[0].clone() };
+        let in_pieces = if self.spills_joins { with_spilled_joins } else { with_ranged_joins };
+        let input = in_pieces(inputs[0].clone())?;
         let mut batches = input.execute(0, context.clone())?;
         let written = async move {
             // With less memory the rows go in smaller batches, which is slower but as right.
@@ -81,8 +83,11 @@ impl Operation for Sink {
             while reservation.try_grow(buffer_bytes).is_err() {
                 buffer_bytes /= 2;
             }
-            let mut writer =
-                BulkWriter::new(node.host.clone(), node.council.clone(), self.grant.clone(), buffer_bytes);
+            let grant = self.grant.clone();
+            let mut writer = match provided::<Running>(&context) {
+                Ok(task) => task.worker.bulk_writer(grant, buffer_bytes),
+                Err(_) => BulkWriter::new(node.host.clone(), node.council.clone(), grant, buffer_bytes),
+            };
             while let Some(batch) = batches.try_next().await? {
                 for output in &self.outputs {
                     let mut rows = batch.project(&output.columns)?;

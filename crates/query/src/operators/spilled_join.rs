@@ -28,15 +28,19 @@ const PIECE_SHARE: usize = 32;
 
 pub(super) fn with_spilled_joins(plan: Plan) -> Result<Plan> {
     let replace = |node: Plan| {
-        // `NOT IN` must see all of a side at once, and a node above may rely on the order that a join passes on.
-        let has_pieces = node.downcast_ref::<HashJoinExec>().is_some_and(|join| !join.null_aware);
-        if !has_pieces || node.output_ordering().is_some() || node.fetch().is_some() {
+        if divisible_join(&node).is_none() {
             return Ok(Transformed::no(node));
         }
         let (schema, sides) = (node.schema(), node.children().into_iter().cloned().collect());
         Ok(Transformed::yes(SpilledJoin(node).plan(schema, sides)))
     };
     plan.transform_up(replace).data()
+}
+
+/// `NOT IN` must see all of a side at once, and a node above may rely on the order that a join passes on.
+pub(super) fn divisible_join(node: &Plan) -> Option<&HashJoinExec> {
+    let join = node.downcast_ref::<HashJoinExec>()?;
+    (!join.null_aware && node.output_ordering().is_none() && node.fetch().is_none()).then_some(join)
 }
 
 /// Holds the hash join that is run on each piece.

@@ -63,7 +63,7 @@ pub(super) fn gather(attempt: &Arc<Attempt>, gather: &Gather, context: &Arc<Task
     if let Some(restarts) =
         Sink::of(&fragment.plan).and_then(|sink| sink.restarts.clone()).filter(|_| !exchanges)
     {
-        return Ok(redo::gather(attempt, fragment.plan.clone(), job, restarts, shares));
+        return Ok(redo::gather(attempt, fragment, job, restarts, shares));
     }
     let sorts_everything = gather.order.is_some() && fragment.plan.fetch().is_none();
     let errands = if shares.len() > attempt.tuning().most_direct_tasks

@@ -20,7 +20,7 @@ use super::fan::{Errand, Fan, Job};
 use super::routing::Share;
 use super::{Attempt, Setbacks};
 use crate::failure::Failure;
-use crate::operators::{Batches, Operation, Plan, Sink, pack};
+use crate::operators::{Batches, Fragment, Operation, Plan, Sink, pack};
 use crate::transport::Line;
 
 /// How a running query asks its transaction to undo some slices, and for a grant to write them again.
@@ -64,12 +64,18 @@ struct Writing {
 /// The counts of tasks that between them have written each of the shares' slices once.
 pub(super) fn gather(
     attempt: &Attempt,
-    plan: Plan,
+    fragment: &Fragment,
     job: Job,
     restarts: Restarts,
-    shares: Vec<Share>,
+    mut shares: Vec<Share>,
 ) -> Batches {
-    let writing = Arc::new(Writing { line: attempt.line.clone(), plan, restarts });
+    // A task is one thread, so a large write has one for each slice.
+    let slices: usize = shares.iter().map(|(_, slices)| slices.len()).sum();
+    if fragment.rows >= attempt.tuning().rows_per_task * slices as f64 {
+        let singly = |(worker, slices): Share| slices.into_iter().map(move |slice| (worker, vec![slice]));
+        shares = shares.into_iter().flat_map(singly).collect();
+    }
+    let writing = Arc::new(Writing { line: attempt.line.clone(), plan: fragment.plan.clone(), restarts });
     let start = |share| writing.clone().see_through(job.clone(), share, attempt.setbacks.clone());
     let tasks: FuturesUnordered<_> = shares.into_iter().map(start).collect();
     tasks.err_into::<DataFusionError>().map_ok(|counts| stream::iter(counts).map(Ok)).try_flatten().boxed()

@@ -161,6 +161,11 @@ impl TableView {
         Scan::new(query, parts)
     }
 
+    pub fn has_any(&self, filter: &Filter) -> Result<bool> {
+        let mut counts = self.scan(&[], filter).map(|batch| batch.map(|batch| batch.num_rows()));
+        counts.find(|count| !matches!(count, Ok(0))).transpose().map(|found| found.is_some())
+    }
+
     /// Whole rows, for reads of a few.
     pub fn rows(&self, filter: &Filter) -> Result<Vec<Row>> {
         let mut rows = Vec::new();

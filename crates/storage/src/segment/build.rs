@@ -4,6 +4,7 @@
 //! table's order then gives the order of the file, and the order by key becomes the index. Rows that would
 //! overfill one segment are cut into several that do not overlap.
 
+use std::borrow::Cow;
 use std::sync::Arc;
 
 use arrow::array::{ArrayRef, Int64Array, UInt32Array};
@@ -61,8 +62,13 @@ pub(crate) struct Built {
 
 pub(crate) fn build(store: &Store, slice: SliceId, rows: &Unsorted<'_>) -> Result<Built> {
     let order_columns = rows.shape.order.iter().map(|&position| &rows.arrays[position]);
-    let order_keys = Keys::of_columns(order_columns, rows.keys.len());
-    let sorted = order_keys.sort(rows.by_key.iter().copied());
+    let (order_keys, sorted) = if rows.shape.order == key::index_columns(rows.shape) {
+        (Cow::Borrowed(rows.keys), Cow::Borrowed(rows.by_key))
+    } else {
+        let order_keys = Keys::of_columns(order_columns, rows.keys.len());
+        let sorted = order_keys.sort(rows.by_key.iter().copied());
+        (Cow::Owned(order_keys), Cow::Owned(sorted))
+    };
     let mut places = vec![u32::MAX; rows.keys.len()];
     for (place, &row) in sorted.iter().enumerate() {
         places[row as usize] = place as u32;
@@ -72,7 +78,7 @@ pub(crate) fn build(store: &Store, slice: SliceId, rows: &Unsorted<'_>) -> Resul
     let bytes = rows.arrays.iter().map(|array| decoded_bytes(array)).sum();
     let count = ((weight(sorted.len(), bytes) + full / 2) / full).max(1);
     let rows_each = sorted.len().div_ceil(count).max(1);
-    let mut indexes = vec![Vec::new(); count];
+    let mut indexes = Vec::from_iter((0..count).map(|_| Vec::with_capacity(rows_each)));
     for &row in rows.by_key {
         let place = places[row as usize] as usize;
         indexes[place / rows_each].push((row, (place % rows_each) as u32));

@@ -118,7 +118,9 @@ impl Segment {
         let mut hits = Vec::new();
         for index in self.within_range(keys) {
             let key = keys.get(index);
-            if cursor.filter.may_hold(key) {
+            // While one key after another is found, the next probably will be too.
+            let is_on_a_roll = hits.last().is_some_and(|last: &Hit| last.key as usize + 1 == index);
+            if is_on_a_roll || cursor.filter.may_hold(key) {
                 cursor.visit::<R>(key, |Entry { position, replaced, stamp }| {
                     hits.push(Hit { key: index as u32, position, stamp });
                     !replaced
@@ -158,18 +160,20 @@ impl Segment {
     }
 }
 
-/// Keeps the last page read, which a search for many sorted keys usually wants again.
+/// Goes through the index once, for ascending keys, so that a search for very many is a merge.
 struct Cursor<'a> {
     open: OpenSegment<'a>,
     filter: Arc<KeyFilter>,
     page: Option<(usize, Arc<Page>)>,
+    /// The page and entry at which the last search began. Everything before is less than the next key.
+    start: (usize, usize),
 }
 
 impl<'a> Cursor<'a> {
     fn new<R: Reach>(open: OpenSegment<'a>) -> Result<Cursor<'a>, R::Failure> {
         let OpenSegment { store, segment, directory } = open;
         let filter = store.load::<R, _>(segment.file, &directory.filter, |bytes| Ok(KeyFilter(bytes)))?;
-        Ok(Cursor { open, filter, page: None })
+        Ok(Cursor { open, filter, page: None, start: (0, 0) })
     }
 
     /// Shows `visitor` the entries whose keys start with `prefix`, for as long as it returns true.
@@ -179,9 +183,23 @@ impl<'a> Cursor<'a> {
         mut visitor: impl FnMut(Entry) -> bool,
     ) -> Result<(), R::Failure> {
         let last_keys = &self.open.directory.last_key_of_page;
-        for number in last_keys.count_while(|last| last < prefix)..last_keys.len() {
+        let first_page = match self.page {
+            Some(_) => last_keys.count_on_while(self.start.0, |last| last < prefix),
+            None => last_keys.count_while(|last| last < prefix),
+        };
+        if first_page == last_keys.len() {
+            return Ok(());
+        }
+        let passed = (self.start.0 == first_page && self.page.is_some()).then_some(self.start.1);
+        let keys = &self.page::<R>(first_page)?.keys;
+        let mut first = match passed {
+            Some(passed) => keys.count_on_while(passed, |key| key < prefix),
+            None => keys.count_while(|key| key < prefix),
+        };
+        self.start = (first_page, first);
+        for number in first_page..last_keys.len() {
             let page = self.page::<R>(number)?;
-            for index in page.keys.count_while(|key| key < prefix)..page.keys.len() {
+            for index in std::mem::take(&mut first)..page.keys.len() {
                 if !page.keys.get(index).starts_with(prefix) || !visitor(page.entries[index]) {
                     return Ok(());
                 }

@@ -154,6 +154,14 @@ impl Write {
         }
     }
 
+    /// Whether it changes the row with this key.
+    pub fn has_key(&self, key: &Key) -> bool {
+        let mut encoded = Keys::default();
+        let columns = key::index_columns(&self.shape);
+        encoded.push_values(columns.iter().filter_map(|&position| self.shape.key_value(key, position)));
+        self.search.keys.position(encoded.get(0)).is_some()
+    }
+
     pub fn fetch(&mut self) -> Result<()> {
         self.search.fetch()
     }

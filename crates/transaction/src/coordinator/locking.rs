@@ -21,7 +21,7 @@ use understudy_rows::{Filter, Key, Row, TableId, TableShape};
 use super::Transaction;
 use super::reading::Spread;
 use crate::Result;
-use crate::protocol::{Answer, KeyLock, LockMode, Range, RangeRequest, Request, RequestNumber};
+use crate::protocol::{Answer, KeyLock, LockMode, Range, RangeRequest, Request, RequestNumber, is_narrow};
 use crate::router::unexpected;
 
 /// Calls are numbered from 1, so releasing this one gives nothing back.
@@ -150,7 +150,7 @@ impl Transaction {
             return Ok(());
         }
         let id = self.identify();
-        self.coordinator.registry().update(id, |standing| standing.heavy = true);
+        self.coordinator.registry().update(id, |standing| standing.heavy |= !is_narrow(filter, table));
         let slices = self.coordinator.council().map().layout.slices_for_filter(table, filter);
         let (call, turn) = (self.next_request(), self.coordinator.next_turn());
         self.open_call = Some((call, slices.clone()));

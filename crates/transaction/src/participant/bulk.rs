@@ -15,8 +15,8 @@ use arrow::ipc::reader::StreamDecoder;
 use tokio::time::{Instant, timeout};
 use understudy_fallback::{FileError, Ticket};
 use understudy_host::probe;
-use understudy_placement::{Bucket, TransactionId, bucket_of, buckets_of};
-use understudy_rows::{Filter, Key, TableShape, Value, value_at};
+use understudy_placement::TransactionId;
+use understudy_rows::{Filter, TableShape, value_at};
 use understudy_storage::{Attempt, BulkAction, StorageError, Write};
 
 use super::SliceState;
@@ -40,8 +40,7 @@ struct Footprint {
     table: Arc<TableShape>,
     /// By position in the table. A delete has only the key's.
     columns: BTreeMap<usize, ArrayRef>,
-    /// The rows, sorted by a hash of their keys.
-    index: Vec<(Bucket, u32)>,
+    rows: usize,
     /// Whether any row passes each range met so far. Found off the lock, while `None`.
     enters: BTreeMap<(TransactionId, RequestNumber), (Filter, Option<bool>)>,
 }
@@ -88,7 +87,7 @@ impl Visit<'_> {
         let (slice, &BulkRequest { statement, action, .. }) = (self.slice, request);
         let build = move || {
             let batch = decode(rows.into())?;
-            let footprint = Footprint::new(table.clone(), action, &batch)?;
+            let footprint = Footprint::new(table.clone(), action, &batch);
             Ok((Write::bulk(&store, slice, table, statement, action, &[batch])?, footprint))
         };
         let began = Instant::now();
@@ -140,7 +139,9 @@ impl Visit<'_> {
         if let Some(affected) = self.already_logged(&state, request)? {
             return Ok(Tried::Done((state.ticket(), affected)));
         }
-        let Attempt::Ready(blockers) = footprint.blockers(&state, request) else { return Ok(Tried::Cold) };
+        let Attempt::Ready(blockers) = footprint.blockers(&state, request, write) else {
+            return Ok(Tried::Cold);
+        };
         if let Some(blocked) = Blocked::by(&mut state, blockers) {
             return Ok(Tried::Blocked(blocked));
         }
@@ -180,20 +181,17 @@ impl Visit<'_> {
 }
 
 impl Footprint {
-    fn new(
-        table: Arc<TableShape>,
-        action: BulkAction,
-        batch: &RecordBatch,
-    ) -> Result<Footprint, StorageError> {
-        let columns: BTreeMap<_, _> =
-            columns_of(&table, action).into_iter().zip(batch.columns().iter().cloned()).collect();
-        let key: Vec<_> = table.key.iter().filter_map(|position| columns.get(position).cloned()).collect();
-        let mut index: Vec<_> = buckets_of(&key)?.into_iter().zip(0..).collect();
-        index.sort_unstable();
-        Ok(Footprint { table, columns, index, enters: BTreeMap::new() })
+    fn new(table: Arc<TableShape>, action: BulkAction, batch: &RecordBatch) -> Footprint {
+        let columns = columns_of(&table, action).into_iter().zip(batch.columns().iter().cloned()).collect();
+        Footprint { table, columns, rows: batch.num_rows(), enters: BTreeMap::new() }
     }
 
-    fn blockers(&mut self, state: &SliceState, request: &BulkRequest) -> Attempt<Vec<Blocker>> {
+    fn blockers(
+        &mut self,
+        state: &SliceState,
+        request: &BulkRequest,
+        write: &Write,
+    ) -> Attempt<Vec<Blocker>> {
         let BulkRequest { transaction, birth, action, ref table, .. } = *request;
         // The rows that it replaces are in nobody else's range if they are in its own.
         let old_rows_are_safe =
@@ -210,20 +208,9 @@ impl Footprint {
                 blockers.extend((*enters == Some(true)).then_some(blocker));
             }
         }
-        let held = state.locks.held_by_others(transaction, table.id).filter(|(key, _)| self.has_key(key));
+        let held = state.locks.held_by_others(transaction, table.id).filter(|(key, _)| write.has_key(key));
         blockers.extend(held.map(|(_, holder)| Blocker::holder(holder)));
         if cold && blockers.is_empty() { Attempt::Cold } else { Attempt::Ready(blockers) }
-    }
-
-    fn has_key(&self, key: &Key) -> bool {
-        let hash = bucket_of(key);
-        let alike = &self.index[self.index.partition_point(|(bucket, _)| *bucket < hash)..];
-        alike.iter().take_while(|(bucket, _)| *bucket == hash).any(|&(_, row)| {
-            let equal = |(position, value): (&usize, &Value)| {
-                value_at(&self.columns[position], row as usize).is_ok_and(|ours| ours == *value)
-            };
-            self.table.key.iter().zip(key).all(equal)
-        })
     }
 
     fn test_ranges(&mut self) {
@@ -236,7 +223,7 @@ impl Footprint {
                     .iter()
                     .all(|(column, test)| value_at(*column, row).ok().is_none_or(|value| test.passes(&value)))
             };
-            *enters = Some((0..self.index.len()).any(passes));
+            *enters = Some((0..self.rows).any(passes));
         }
     }
 }

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use tokio::time::Instant;
 use understudy_fallback::Ticket;
 use understudy_placement::{Timestamp, TransactionId};
-use understudy_rows::{Key, TableShape};
+use understudy_rows::{Filter, Key, TableShape};
 use understudy_storage::{Attempt, Current, Lookup, TableView};
 
 use super::SliceState;
@@ -21,6 +21,8 @@ use crate::{Result, TransactionError};
 /// What stands between a range and its owner, as of one moment.
 struct Survey {
     holders: Vec<Blocker>,
+    /// Each is in the way if some row passes its filter.
+    possible_rivals: Vec<(Blocker, Filter)>,
     /// Watches every other transaction's undecided rows.
     view: TableView,
 }
@@ -167,7 +169,7 @@ impl Visit<'_> {
             let mut state = self.primary()?;
             if state.ledger.is_new(self.slice, caller)? {
                 let firm = range.firm
-                    && state.locks.rivals(caller.transaction, caller.birth, table.id, range).is_empty();
+                    && state.locks.rivals((caller.transaction, caller.birth), table, range).is_empty();
                 let step = Step::Range {
                     number: caller.number,
                     table: table.id,
@@ -206,7 +208,7 @@ impl Visit<'_> {
         let RangeRequest { caller, table, range } = request;
         let keys: Vec<Key> = {
             let state = self.primary()?;
-            let rivals = state.locks.rivals(caller.transaction, caller.birth, table.id, range);
+            let rivals = state.locks.rivals((caller.transaction, caller.birth), table, range);
             if !range.firm && !rivals.is_empty() {
                 return Ok(rivals);
             }
@@ -214,17 +216,21 @@ impl Visit<'_> {
             held.filter(|key| range.filter.may_pass_key(table, key)).cloned().collect()
         };
         let mut lookup = Lookup::new(table.clone(), &keys);
-        let Survey { mut holders, view } = loop {
+        let Survey { mut holders, possible_rivals, view } = loop {
             match self.survey(request, table, &keys, &mut lookup)? {
                 Attempt::Ready(survey) => break survey,
                 Attempt::Cold => lookup = self.fetch(lookup, keys.len()).await?,
             }
         };
         let (filter, little) = (range.filter.clone(), self.has_only_small_writes(table.id)?);
-        holders.extend(
-            self.read(little, move || view.undecided(&filter)).await?.into_iter().map(Blocker::holder),
-        );
-        Ok(holders)
+        self.read(little && possible_rivals.is_empty(), move || {
+            holders.extend(view.undecided(&filter)?.into_iter().map(Blocker::holder));
+            for (rival, shared) in possible_rivals {
+                holders.extend(view.has_any(&shared)?.then_some(rival));
+            }
+            Ok(holders)
+        })
+        .await
     }
 
     fn survey(
@@ -250,8 +256,14 @@ impl Visit<'_> {
             Place::Holding | Place::Waiting { .. } => None,
         };
         let holders = keys.iter().zip(found).filter(inside).filter_map(holder).collect();
+        let possible_rivals =
+            state.locks.possible_rivals((transaction, request.caller.birth), table, &request.range);
         let view = state.rows.view(table.clone(), END_OF_TIME, None, |writer| writer != transaction);
-        Ok(Attempt::Ready(Survey { holders, view: view.map_err(|error| self.explain(error))? }))
+        Ok(Attempt::Ready(Survey {
+            holders,
+            possible_rivals,
+            view: view.map_err(|error| self.explain(error))?,
+        }))
     }
 
     pub async fn release(&self, caller: Caller, call: RequestNumber) -> Result<Answer> {

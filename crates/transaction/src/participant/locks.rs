@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use understudy_placement::TransactionId;
 use understudy_rows::{Filter, Key, Row, TableId, TableShape};
 
-use crate::protocol::{Blocker, LockMode, Range, RequestNumber, Turn};
+use crate::protocol::{Blocker, LockMode, Range, RequestNumber, Turn, is_narrow};
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Locks {
@@ -128,19 +128,39 @@ impl Locks {
         ranges.map(|(owner, range)| (Blocker { transaction: owner, barrier: !range.firm }, range))
     }
 
-    /// The owners of the obstacles that cannot be held together with `wanted`.
-    pub fn rivals(
+    /// The obstacles whose modes and filters clash with `wanted`.
+    fn clashing(
         &self,
         transaction: TransactionId,
         birth: Turn,
         table: TableId,
         wanted: &Range,
-    ) -> Vec<Blocker> {
-        let clashes = |held: &Range| {
+    ) -> impl Iterator<Item = (Blocker, &Range)> {
+        self.obstacles(transaction, birth, table).filter(|(_, held)| {
             held.mode.max(wanted.mode) == LockMode::Exclusive && held.filter.may_overlap(&wanted.filter)
+        })
+    }
+
+    /// The owners of the obstacles that cannot be held together with `wanted`, whatever rows there are.
+    pub fn rivals(&self, caller: (TransactionId, Turn), table: &TableShape, wanted: &Range) -> Vec<Blocker> {
+        let clashing = self.clashing(caller.0, caller.1, table.id, wanted);
+        let certain = clashing.filter(|(_, held)| !meet_only_in_rows(table, &held.filter, &wanted.filter));
+        certain.map(|(blocker, _)| blocker).collect()
+    }
+
+    /// The owners of those that can unless a row lies in both, each with the filter that such a row would pass.
+    pub fn possible_rivals(
+        &self,
+        caller: (TransactionId, Turn),
+        table: &TableShape,
+        wanted: &Range,
+    ) -> Vec<(Blocker, Filter)> {
+        let clashing = self.clashing(caller.0, caller.1, table.id, wanted);
+        let possible = clashing.filter(|(_, held)| meet_only_in_rows(table, &held.filter, &wanted.filter));
+        let both = |held: &Range| Filter {
+            conditions: [&held.filter.conditions[..], &wanted.filter.conditions].concat(),
         };
-        let obstacles = self.obstacles(transaction, birth, table);
-        obstacles.filter(|(_, held)| clashes(held)).map(|(blocker, _)| blocker).collect()
+        possible.map(|(blocker, held)| (blocker, both(held))).collect()
     }
 
     /// Gives back what one call took, or with `None`, all that the transaction has.
@@ -173,20 +193,31 @@ impl Locks {
 /// Whether a key lies in a range. A key with no row does only if any row with that key would. Otherwise it is
 /// the row, when it is written, that has to keep out: so today's sales never wait for a lock on yesterday's.
 pub fn covers(filter: &Filter, table: &TableShape, key: &Key, row: Option<&Row>) -> bool {
-    let in_key = |column| table.position_of(column).is_some_and(|position| table.key.contains(&position));
     match row {
         Some(row) => filter.passes(table, row),
-        None => {
-            filter.conditions.iter().all(|condition| in_key(condition.column))
-                && filter.may_pass_key(table, key)
-        }
+        None => tests_only_key(filter, table) && filter.may_pass_key(table, key),
     }
+}
+
+/// A range that names a few rows, such as a receipt's, meets a wide one as keys do. Every write must keep out of
+/// others' ranges, so if no row lies in both now, none will: today's receipt need not wait for a lock on last week.
+fn meet_only_in_rows(table: &TableShape, one: &Filter, other: &Filter) -> bool {
+    match (is_narrow(one, table), is_narrow(other, table)) {
+        (true, false) => !tests_only_key(other, table),
+        (false, true) => !tests_only_key(one, table),
+        (true, true) | (false, false) => false,
+    }
+}
+
+fn tests_only_key(filter: &Filter, table: &TableShape) -> bool {
+    let in_key = |column| table.position_of(column).is_some_and(|position| table.key.contains(&position));
+    filter.conditions.iter().all(|condition| in_key(condition.column))
 }
 
 #[cfg(test)]
 mod tests {
     use understudy_placement::{GatewayId, Incarnation};
-    use understudy_rows::Value;
+    use understudy_rows::{Column, ColumnId, ColumnType, Value};
 
     use super::*;
 
@@ -222,8 +253,16 @@ mod tests {
     fn a_barrier_stops_only_newcomers() {
         let range = |mode, firm| Range { call: CALL, turn: Turn(10), filter: Filter::default(), mode, firm };
         let mut locks = Locks::default();
+        let column = Column { id: ColumnId(0), column_type: ColumnType::Int64, missing: Value::Null };
+        let table = TableShape {
+            id: TABLE,
+            columns: vec![column],
+            key: vec![0],
+            distribution: vec![0],
+            order: vec![0],
+        };
         let rivals =
-            |locks: &Locks, birth, mode| locks.rivals(id(2), Turn(birth), TABLE, &range(mode, true)).len();
+            |locks: &Locks, birth, mode| locks.rivals((id(2), Turn(birth)), &table, &range(mode, true)).len();
         locks.set_range(id(1), TABLE, range(LockMode::Shared, false));
         assert_eq!(rivals(&locks, 9, LockMode::Exclusive), 0);
         assert_eq!(rivals(&locks, 11, LockMode::Exclusive), 1);

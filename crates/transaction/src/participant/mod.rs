@@ -34,7 +34,7 @@ use understudy_storage::{StorageError, Store, TableView};
 pub use budget::UndoUsage;
 pub use state::{Entry, SliceState};
 
-use crate::protocol::{Answer, Envelope, ReadView, Request};
+use crate::protocol::{Answer, BulkRequest, Envelope, ReadView, Request};
 use crate::router::{GIVE_UP_AFTER, Router};
 use crate::{Result, TransactionError};
 use visit::Visit;
@@ -127,6 +127,19 @@ impl Participant {
             }
             other => TransactionError::Misuse(other.to_string()),
         }
+    }
+
+    /// For a writer in this process.
+    pub(crate) async fn write_if_acting(&self, slice: SliceId, request: BulkRequest) -> Result<Answer> {
+        let roles = *self.0.router.council.map().roles(slice);
+        if roles.acting != self.0.member {
+            return Err(TransactionError::TryOtherCopy { slice, worker: self.0.member.worker });
+        }
+        self.answer(slice, roles.epoch, Request::Bulk(request)).await
+    }
+
+    pub(crate) fn router(&self) -> &Router {
+        &self.0.router
     }
 
     fn repair(&self, slice: SliceId, path: String) {

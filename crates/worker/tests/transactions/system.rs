@@ -14,7 +14,7 @@ use understudy_placement::{CouncilId, GatewayId, Layout, Slice, WorkerId};
 use understudy_rows::{
     Column, ColumnId, ColumnType, Condition, Filter, Key, Row, TableId, TableShape, Test, Value, batch_of,
 };
-use understudy_transaction::{BulkAction, BulkGrant, BulkWriter, Coordinator, Result, Transaction};
+use understudy_transaction::{BulkAction, BulkGrant, Coordinator, Result, Transaction};
 use understudy_worker::{Settings, Worker};
 
 const SEEDS: u64 = 8;
@@ -194,8 +194,7 @@ impl System {
     /// Writes rows in bulk from a worker, in several lots.
     pub async fn write_bulk(&self, grant: &BulkGrant, action: BulkAction, rows: Vec<Row>) -> Result<u64> {
         let (worker, grant) = (self.workers().remove(0), grant.clone());
-        let mut writer =
-            BulkWriter::new(worker.host().clone(), worker.council().clone(), grant.clone(), 8 << 10);
+        let mut writer = worker.bulk_writer(grant.clone(), 8 << 10);
         let writing = async move {
             for rows in rows.chunks(50) {
                 let batch = batch_of(&grant.table, rows).unwrap();
