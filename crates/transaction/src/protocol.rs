@@ -205,7 +205,7 @@ pub struct BatchId {
     pub sequence: u64,
 }
 
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct BulkRequest {
     pub transaction: TransactionId,
     pub statement: Statement,

@@ -98,7 +98,7 @@ impl SliceRows {
             return Ok(Attempt::Cold);
         };
         let mut found = vec![Current::default(); lookup.search.keys.len()];
-        for (id, hit) in findings.current {
+        for (id, hit) in findings.current() {
             let body = &self.state.tablets[&table].parts[&id].body;
             found[hit.key as usize].row = lookup.row_at(&self.store, body, hit.position);
         }

@@ -6,7 +6,6 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use roaring::RoaringBitmap;
 use understudy_placement::{Statement, Timestamp, TransactionId};
 use understudy_rows::TableShape;
 
@@ -76,7 +75,7 @@ impl Write {
         let inserting = matches!(self.content, Content::Bulk(Bulk { action: BulkAction::Insert, .. }));
         if let Some(&(key, by)) = findings.pending.first() {
             Err(StorageError::Pending { key: self.key_values(key), by })
-        } else if let Some((_, hit)) = findings.current.first().filter(|_| inserting) {
+        } else if let Some((_, hit)) = inserting.then(|| findings.current().next()).flatten() {
             Err(StorageError::DuplicateKey { key: self.key_values(hit.key) })
         } else if let Some(&(key, at)) = findings.changed.iter().max_by_key(|(_, at)| at) {
             Err(StorageError::ChangedSince { key: self.key_values(key), at })
@@ -89,7 +88,10 @@ impl Write {
 impl Bulk {
     /// The rows affected, repeated and absent, given how many of the before-images this same statement created.
     fn counts(&self, findings: &Findings, rewritten: u64) -> (u64, u64, u64) {
-        let (keys, present) = (self.by_key.len() as u64, findings.current.len() as u64);
+        let (keys, present) = (
+            self.by_key.len() as u64,
+            findings.replaceable.iter().map(|found| found.positions.len()).sum::<u64>(),
+        );
         let affected = if self.action == BulkAction::Delete { present } else { keys - rewritten };
         (affected, self.repeated + rewritten, keys - present)
     }
@@ -117,8 +119,8 @@ impl Draft {
 
     fn edit(&mut self, edits: &[KeyedEdit], keys: usize, findings: &Findings) {
         let mut addresses = vec![None; keys];
-        for (id, hit) in &findings.current {
-            addresses[hit.key as usize] = Some((*id, hit.position));
+        for (id, hit) in findings.current() {
+            addresses[hit.key as usize] = Some((id, hit.position));
         }
         for KeyedEdit { statement, key, after } in edits {
             if let Some((id, position)) = addresses[*key as usize].take() {
@@ -131,9 +133,8 @@ impl Draft {
     }
 
     fn bulk(&mut self, bulk: &Bulk, findings: &Findings) {
-        for in_part in findings.current.chunk_by(|(left, _), (right, _)| left == right) {
-            let positions = RoaringBitmap::from_sorted_iter(in_part.iter().map(|(_, hit)| hit.position));
-            self.effect(in_part[0].0, bulk.statement).replaced = positions.expect("findings are in order");
+        for found in &findings.replaceable {
+            self.effect(found.part, bulk.statement).replaced = found.positions.clone();
         }
         for row in &bulk.rows {
             self.append(bulk.statement, row);

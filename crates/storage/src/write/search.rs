@@ -4,7 +4,6 @@
 //! there is current, replaced or claimed by someone else is judged under the lock, afresh at each attempt,
 //! by intersecting sets of positions. A compaction in between costs only a search of its new segments.
 
-use std::borrow::Cow;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
@@ -22,19 +21,36 @@ use crate::{Result, SliceRows, Store};
 
 /// More keys than this are searched for off the lock, even in cached segments.
 const MOST_KEYS_UNDER_LOCK: usize = 512;
+/// A binary search of very many keys, in probes of a hash table.
+const SEARCH_COST: usize = 8;
 
 pub(super) struct Search {
     /// Sorted and distinct. Findings refer to them by index.
     pub keys: Keys,
-    hits: BTreeMap<FileId, Vec<Hit>>,
+    hits: BTreeMap<FileId, Option<Arc<Hits>>>,
     /// The segments that the last attempt could not search.
     pub cold: Vec<(Arc<Store>, Arc<Part>)>,
 }
 
+/// One part's versions of the keys, made ready so that judging them takes no step for each.
+struct Hits {
+    /// In order of position.
+    list: Vec<Hit>,
+    positions: RoaringBitmap,
+    latest_stamp: Timestamp,
+}
+
+/// One part's versions that the transaction would replace.
+pub(super) struct Replaceable {
+    pub part: PartId,
+    pub positions: RoaringBitmap,
+    among: Arc<Hits>,
+}
+
 #[derive(Default)]
 pub(super) struct Findings {
-    /// The version of each key that the transaction would replace, in order of address.
-    pub current: Vec<(PartId, Hit)>,
+    /// At most one version of each key.
+    pub replaceable: Vec<Replaceable>,
     /// Keys that other transactions have unresolved changes to.
     pub pending: Vec<(u32, TransactionId)>,
     /// Keys that were changed after the snapshot.
@@ -67,10 +83,10 @@ impl Search {
         }
         for (&id, part) in &tablet.parts {
             let hits = match part.segment() {
-                Some(segment) => Cow::Borrowed(self.hits_in(segment)),
-                None => Cow::Owned(self.search_run(part, &rows.run_indexes[&(table, id)])),
+                Some(segment) => self.hits.get(&segment.file).cloned().flatten(),
+                None => Hits::of(self.search_run(part, &rows.run_indexes[&(table, id)])),
             };
-            if !hits.is_empty() {
+            if let Some(hits) = hits {
                 findings.examine(tablet, id, &hits, transaction, snapshot);
             }
         }
@@ -79,13 +95,13 @@ impl Search {
 
     pub fn fetch(&mut self) -> Result<()> {
         for (store, segment) in self.cold.iter().filter_map(|(store, part)| Some((store, part.segment()?))) {
-            self.hits.insert(segment.file, segment.find_keys::<ToDisk>(store, &self.keys)?);
+            self.hits.insert(segment.file, Hits::of(segment.find_keys::<ToDisk>(store, &self.keys)?));
         }
         Ok(())
     }
 
     pub fn hits_in(&self, segment: &Segment) -> &[Hit] {
-        self.hits.get(&segment.file).map_or(&[], Vec::as_slice)
+        self.hits.get(&segment.file).and_then(Option::as_ref).map_or(&[], |hits| &hits.list)
     }
 
     /// Returns whether the segment's hits are now known.
@@ -96,12 +112,12 @@ impl Search {
         }
         let cheap = possible <= MOST_KEYS_UNDER_LOCK;
         let hits = cheap.then(|| segment.find_keys::<CacheOnly>(store, &self.keys).ok()).flatten();
-        hits.map(|hits| self.hits.insert(segment.file, hits)).is_some()
+        hits.map(|hits| self.hits.insert(segment.file, Hits::of(hits))).is_some()
     }
 
     fn search_run(&self, part: &Part, index: &RunIndex) -> Vec<Hit> {
         let mut hits = Vec::new();
-        for (key, bytes) in (0..).zip(self.keys.iter()) {
+        let mut note = |key: u32, bytes: &[u8]| {
             for position in index.versions(bytes) {
                 hits.push(Hit { key, position, stamp: Timestamp(0) });
                 // Whatever came before the newest committed version is of no interest to a writer.
@@ -109,40 +125,74 @@ impl Search {
                     break;
                 }
             }
+        };
+        // This is done under the lock, so a batch looks for the run's few keys among its many.
+        if index.keys().len() * SEARCH_COST < self.keys.len() {
+            for bytes in index.keys() {
+                self.keys.position(bytes).into_iter().for_each(|key| note(key as u32, bytes));
+            }
+        } else {
+            (0..).zip(self.keys.iter()).for_each(|(key, bytes)| note(key, bytes));
         }
         hits.sort_unstable_by_key(|hit| hit.position);
         hits
     }
 }
 
+impl Hits {
+    fn of(list: Vec<Hit>) -> Option<Arc<Hits>> {
+        let latest_stamp = list.iter().map(|hit| hit.stamp).max()?;
+        let mut positions = RoaringBitmap::new();
+        for unbroken in list.chunk_by(|hit, next| hit.position + 1 == next.position) {
+            match unbroken {
+                [only] => _ = positions.insert(only.position),
+                _ => _ = positions.insert_range(unbroken[0].position..=unbroken[unbroken.len() - 1].position),
+            }
+        }
+        Some(Arc::new(Hits { list, positions, latest_stamp }))
+    }
+}
+
 impl Findings {
+    /// The replaceable versions one by one, in order of address.
+    pub fn current(&self) -> impl Iterator<Item = (PartId, Hit)> {
+        self.replaceable.iter().flat_map(|Replaceable { part, positions, among }| {
+            among.list.iter().filter(|hit| positions.contains(hit.position)).map(|hit| (*part, *hit))
+        })
+    }
+
     fn examine(
         &mut self,
         tablet: &Tablet,
         id: PartId,
-        hits: &[Hit],
+        among: &Arc<Hits>,
         own: TransactionId,
         snapshot: Timestamp,
     ) {
         let part = &tablet.parts[&id];
-        let positions = RoaringBitmap::from_sorted_iter(hits.iter().map(|hit| hit.position))
-            .expect("a position holds one key, and hits are in order");
+        let Hits { list: hits, positions, latest_stamp } = &**among;
         let key_at = |position: u32| hits[hits.partition_point(|hit| hit.position < position)].key;
 
-        let mut hidden = &positions & &*part.hidden;
+        let mut hidden = positions & &*part.hidden;
         for (transaction, entries) in tablet.entries_of(id) {
             if transaction == own {
                 entries.total.redo(&mut hidden);
             } else {
                 self.pending
-                    .extend(entries.total.touched_among(&positions).map(|at| (key_at(at), transaction)));
+                    .extend(entries.total.touched_among(positions).map(|at| (key_at(at), transaction)));
             }
         }
-        self.current.extend(hits.iter().filter(|hit| !hidden.contains(hit.position)).map(|hit| (id, *hit)));
+        let shown = positions - hidden;
+        if !shown.is_empty() {
+            self.replaceable.push(Replaceable { part: id, positions: shown, among: among.clone() });
+        }
 
-        self.changed.extend(hits.iter().filter(|hit| hit.stamp > snapshot).map(|hit| (hit.key, hit.stamp)));
+        if *latest_stamp > snapshot {
+            self.changed
+                .extend(hits.iter().filter(|hit| hit.stamp > snapshot).map(|hit| (hit.key, hit.stamp)));
+        }
         for (committed, effect) in part.history.after(snapshot) {
-            self.changed.extend(effect.touched_among(&positions).map(|at| (key_at(at), committed)));
+            self.changed.extend(effect.touched_among(positions).map(|at| (key_at(at), committed)));
         }
     }
 }
