@@ -9,7 +9,7 @@ use tokio_postgres::{Client, Error};
 
 use crate::support::{System, eventually, refusal, rows};
 
-const ROWS: u64 = 100_000;
+pub const ROWS: u64 = 100_000;
 
 /// Gives the client back, with the number of rows that the statement changed.
 fn in_background(client: Client, sql: &str) -> JoinHandle<(Client, u64)> {
@@ -20,7 +20,7 @@ fn in_background(client: Client, sql: &str) -> JoinHandle<(Client, u64)> {
     })
 }
 
-async fn load(client: &Client) {
+pub async fn load(client: &Client) {
     rows(
         client,
         "CREATE TABLE t (k int PRIMARY KEY, v int); CREATE TABLE staged (k int, v int) DISTRIBUTED BY (k)",
@@ -30,8 +30,13 @@ async fn load(client: &Client) {
 }
 
 impl System {
+    /// Of one of the workers' figures.
+    pub fn total(&self, fact: &str) -> u64 {
+        self.nodes().iter().filter_map(|node| node[fact].as_u64()).sum()
+    }
+
     fn undo_bytes(&self) -> u64 {
-        self.nodes().iter().filter_map(|node| node["undo_bytes"].as_u64()).sum()
+        self.total("undo_bytes")
     }
 
     fn log_of(&self, name: &str) -> String {
@@ -77,6 +82,99 @@ async fn a_batch_holds_up_only_those_who_share_its_rows() {
     rows(&batch, "COMMIT").await;
     assert_eq!(sharing.await.unwrap().1, 1);
     assert_eq!(rows(&feed, "SELECT v FROM t WHERE k IN (200, 50000) ORDER BY k").await, ["11", "5"]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_receipt_waits_for_a_batch_only_if_they_share_a_row() {
+    let system = System::start(&["--workers", "4"]);
+    let (batch, till) = (system.connect().await, system.connect().await);
+    rows(
+        &batch,
+        "CREATE TABLE line (receipt int, n int, day int, PRIMARY KEY (receipt, n)) DISTRIBUTED BY (receipt);
+         INSERT INTO line SELECT k / 10, k % 10, k / 1000 FROM generate_series(0, 9999) AS k",
+    )
+    .await;
+    for client in [&batch, &till] {
+        rows(client, "SET lock_timeout = '200ms'").await;
+    }
+    let expire = "DELETE FROM line WHERE day < 3";
+    rows(&till, "BEGIN; DELETE FROM line WHERE receipt = 5").await;
+    assert_eq!(refusal(&batch, expire).await.0, "55P03");
+    rows(&till, "ROLLBACK; BEGIN; SELECT * FROM line WHERE receipt = 5 FOR UPDATE").await;
+    assert_eq!(refusal(&batch, expire).await.0, "55P03");
+
+    rows(&till, "ROLLBACK; BEGIN; DELETE FROM line WHERE receipt = 900").await;
+    rows(&batch, &format!("BEGIN; {expire}; SELECT count(*) FROM line WHERE day = 4")).await;
+    rows(&till, "COMMIT; DELETE FROM line WHERE receipt = 901").await;
+    for entering_or_inside in [
+        "DELETE FROM line WHERE receipt = 5",
+        "DELETE FROM line WHERE receipt = 450",
+        "UPDATE line SET day = 4 WHERE receipt = 902",
+    ] {
+        assert_eq!(refusal(&till, entering_or_inside).await.0, "55P03", "{entering_or_inside}");
+    }
+    rows(&till, "BEGIN; SELECT * FROM line WHERE receipt = 5000 FOR UPDATE").await;
+    assert_eq!(
+        refusal(&batch, "INSERT INTO line SELECT 5000, n, 1 FROM generate_series(1, 9) n").await.0,
+        "55P03"
+    );
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn bulk_and_small_statements_make_one_transaction_with_savepoints() {
+    let system = System::start(&["--workers", "4"]);
+    let (client, other) = (system.connect().await, system.connect().await);
+    load(&client).await;
+    let summary = "SELECT count(*), sum(v) FROM t";
+    rows(&client, "BEGIN; UPDATE t SET v = 1; UPDATE t SET v = v + 9 WHERE k = 7; SAVEPOINT one").await;
+    rows(&client, "CREATE TABLE twin AS SELECT * FROM t; DELETE FROM t WHERE k > 10; SAVEPOINT two").await;
+    rows(&client, "TRUNCATE t; INSERT INTO t SELECT -k, v FROM twin; DELETE FROM t WHERE k = -1").await;
+    assert_eq!(rows(&client, summary).await, [format!("{} {}", ROWS - 1, ROWS + 8)]);
+    rows(&client, "ROLLBACK TO two").await;
+    assert_eq!(rows(&client, summary).await, ["10 19"]);
+    rows(&client, "ROLLBACK TO one").await;
+    assert_eq!(rows(&other, summary).await, [format!("{ROWS} 0")]);
+    rows(&client, "COMMIT").await;
+    assert_eq!(rows(&other, summary).await, [format!("{ROWS} {}", ROWS + 9)]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn one_bad_row_is_named_and_changes_nothing() {
+    let system = System::start(&["--workers", "4"]);
+    let client = system.connect().await;
+    load(&client).await;
+    rows(&client, "ALTER TABLE t ADD CHECK (v < 10); ALTER TABLE t ALTER v SET NOT NULL").await;
+    for (statement, state) in [
+        ("UPDATE t SET v = CASE k WHEN 77777 THEN 10 ELSE 1 END", "23514"),
+        ("UPDATE t SET v = nullif(k, 77777) * 0 + 1", "23502"),
+        ("INSERT INTO t SELECT CASE k WHEN 77777 THEN k ELSE -k END, 1 FROM t", "23505"),
+    ] {
+        let error = client.batch_execute(statement).await.unwrap_err();
+        let error = error.as_db_error().unwrap();
+        assert!(error.code().code() == state && error.detail().unwrap().contains("(k)=(77777)"), "{error}");
+        assert_eq!(rows(&client, "SELECT count(*), max(v) FROM t").await, [format!("{ROWS} 0")]);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_join_in_stored_order_matches_every_row_once() {
+    const MANY: u64 = 6 * ROWS;
+    let system = System::start(&["--workers", "2"]);
+    let client = system.connect().await;
+    for (table, step) in [("t", 2), ("staged", 3)] {
+        rows(&client, &format!("CREATE TABLE {table} (a int, b int, v int, PRIMARY KEY (a, b))")).await;
+        let series = format!("generate_series(0, {MANY} - 1, {step}) AS n");
+        rows(&client, &format!("INSERT INTO {table} SELECT n / 100 - 50, n % 100, 1 FROM {series}")).await;
+    }
+    let merge = "MERGE INTO t USING staged s ON s.a = t.a AND s.b = t.b \
+                 WHEN MATCHED THEN UPDATE SET v = t.v + 1 WHEN NOT MATCHED THEN INSERT VALUES (s.a, s.b, 5)";
+    assert_eq!(client.execute(merge, &[]).await.unwrap(), MANY / 3);
+    let update = "UPDATE t SET v = t.v + 10 FROM staged s WHERE s.a = t.a AND s.b = t.b AND t.v % 5 > 0";
+    assert_eq!(client.execute(update, &[]).await.unwrap(), MANY / 6);
+    let delete = "DELETE FROM t WHERE NOT EXISTS (SELECT FROM staged s WHERE s.a = t.a AND s.b = t.b)";
+    assert_eq!(client.execute(delete, &[]).await.unwrap(), MANY / 3);
+    let counts = rows(&client, "SELECT v, count(*) FROM t GROUP BY v ORDER BY v").await;
+    assert_eq!(counts, [format!("5 {ROWS}"), format!("12 {ROWS}")]);
 }
 
 /// Kills a worker when it has written a part of its share of the statement, and gives the statement's count.
@@ -178,21 +276,14 @@ async fn a_batch_whose_client_goes_away_leaves_nothing() {
     drop(batch);
     eventually("nothing is left to undo", || system.undo_bytes() == 0);
     assert_eq!(other.execute("UPDATE t SET v = 2 WHERE v = 0", &[]).await.unwrap(), ROWS);
-}
 
-#[tokio::test(flavor = "multi_thread")]
-async fn a_batch_joins_tables_that_are_larger_than_memory() {
-    const MANY: u64 = 30 * ROWS;
-    let system = System::start(&["--workers", "2", "--set", "worker_memory=64MiB"]);
-    let client = system.connect().await;
-    rows(&client, "CREATE TABLE t (k bigint PRIMARY KEY, v int, note text)").await;
-    rows(&client, &format!("INSERT INTO t SELECT n, 0, md5(n::text) FROM generate_series(1, {MANY}) AS n"))
-        .await;
-    rows(&client, "CREATE TABLE staged DISTRIBUTED BY (k) AS SELECT k + 10 AS k, note FROM t").await;
-    let update = "UPDATE t SET v = v + 1, note = staged.note FROM staged WHERE staged.k = t.k";
-    assert_eq!(client.execute(update, &[]).await.unwrap(), MANY - 10);
-    let upsert = "INSERT INTO t SELECT k, 5, note FROM staged ON CONFLICT (k) DO UPDATE SET v = t.v + 1";
-    assert_eq!(client.execute(upsert, &[]).await.unwrap(), MANY);
-    let counts = rows(&client, "SELECT v, count(*) FROM t GROUP BY v ORDER BY v").await;
-    assert_eq!(counts, ["0 10".to_owned(), format!("2 {}", MANY - 10), "5 10".to_owned()]);
+    // And while a statement is running.
+    let endless = "INSERT INTO t SELECT -n, 0 FROM generate_series(1, 2000000000) AS n";
+    let mut psql = std::process::Command::new("psql").args([&system.url(), "-c", endless]).spawn().unwrap();
+    eventually("rows have arrived", || system.total("undecided_bytes") > 0);
+    psql.kill().and_then(|()| psql.wait()).unwrap();
+    eventually("its rows are gone", || {
+        ["undecided_bytes", "open_transactions", "unswept_files"].iter().all(|fact| system.total(fact) == 0)
+    });
+    assert_eq!(rows(&other, "SELECT count(*), min(k) FROM t").await, [format!("{ROWS} 1")]);
 }

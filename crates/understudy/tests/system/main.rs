@@ -3,6 +3,7 @@
 mod access;
 mod backup;
 mod batch;
+mod budgets;
 mod clients;
 mod commands;
 mod copy;

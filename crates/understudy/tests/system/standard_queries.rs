@@ -9,7 +9,7 @@ use crate::support::{System, repository, succeed, understudy};
 
 const CLUSTER_SIZE: usize = 4;
 
-fn python() -> PathBuf {
+pub fn python() -> PathBuf {
     repository().join("target/clients/bin/python")
 }
 

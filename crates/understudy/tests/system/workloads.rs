@@ -2,7 +2,8 @@
 
 use tempfile::TempDir;
 
-use crate::support::{System, free_port, rows, succeed};
+use crate::standard_queries::python;
+use crate::support::{System, free_port, rows, succeed, understudy};
 
 #[tokio::test]
 async fn the_demonstration_runs_and_leaves_a_system_to_explore() {
@@ -17,4 +18,15 @@ async fn the_demonstration_runs_and_leaves_a_system_to_explore() {
 fn random_statements_get_the_answers_that_postgresql_gives() {
     let arguments = ["bench", "differential", "--seed", "1", "--statements", "2000"];
     succeed(std::process::Command::new(env!("CARGO_BIN_EXE_understudy")).args(arguments));
+}
+
+#[test]
+fn the_night_outlives_a_worker_in_each_cluster_and_two_crashes_of_everything() {
+    let line = "bench night --seed 1 --sale-lines 100000 --warm-up 0s --duration 1s --rollbacks 2 --fault kill \
+                --victim each-cluster --crash --copy-rows 20000 --quiet --json --duckdb";
+    let printed = succeed(understudy().args(line.split_whitespace()).arg(python()));
+    let night = &serde_json::from_str::<serde_json::Value>(&printed).unwrap()["night"];
+    assert_eq!(night["committed"]["attempts"], 1);
+    assert_eq!(night["committed"]["rows"], night["duckdb"][0]["rows"]);
+    assert!(night["copy"]["rows"].as_u64() >= Some(20_000) && night["crashes"].is_object(), "{night}");
 }

@@ -1,0 +1,84 @@
+//! The disk and the memory that a batch may use: how they are shown, what fails when they run out, and their return.
+
+use std::path::Path;
+
+use nix::sys::statvfs::statvfs;
+
+use crate::batch::{ROWS, load};
+use crate::support::{System, eventually, refusal, rows};
+
+impl System {
+    fn segment_files(&self) -> usize {
+        fn count(path: &Path) -> usize {
+            match std::fs::read_dir(path) {
+                Ok(entries) => entries.flatten().map(|entry| count(&entry.path())).sum(),
+                Err(_) => usize::from(path.extension().is_some_and(|extension| extension == "parquet")),
+            }
+        }
+        count(self.directory.path())
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_space_of_a_batch_is_shown_and_comes_back() {
+    let system = System::start(&["--workers", "2"]);
+    let (batch, watcher) = (system.connect().await, system.connect().await);
+    load(&batch).await;
+    let is_tidy =
+        || system.total("undo_bytes") == 0 && system.segment_files() as u64 == system.total("segments");
+    eventually("the load has settled", is_tidy);
+    let stored_bytes = system.total("stored_bytes");
+
+    rows(&batch, "BEGIN; UPDATE t SET v = 1").await;
+    let shown = format!(
+        "SELECT sum(journal_bytes) BETWEEN 1 AND {ROWS}, sum(pinned_bytes), min(undecided_bytes) > 0, \
+         bool_and(undo_bytes = journal_bytes + pinned_bytes), min(log_bytes) > 0 FROM understudy.journals"
+    );
+    assert_eq!(rows(&watcher, &shown).await, [format!("t {stored_bytes} t t t")]);
+
+    rows(&batch, "ROLLBACK").await;
+    eventually("undo is under way or over", || system.total("unswept_bytes") > 0 || is_tidy());
+    eventually("the files are gone", is_tidy);
+    let left = "SELECT sum(files_left), sum(bytes_left), sum(dead_rows) FROM understudy.cleanup";
+    assert_eq!(rows(&watcher, left).await, ["0 0 0"]);
+    assert_eq!(system.total("stored_bytes"), stored_bytes);
+
+    rows(&batch, "UPDATE t SET v = 1").await;
+    eventually("the before-images are gone", is_tidy);
+    assert!(system.total("stored_bytes") < stored_bytes * 3 / 2);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_filling_disk_fails_the_batch_and_no_bystander() {
+    // More than the reserve is free, and less than twice it.
+    let disk = statvfs(&std::env::temp_dir()).unwrap();
+    let reserve = format!("disk_reserve={}", disk.blocks_available() * disk.fragment_size() / 3 * 2);
+    let system = System::start(&["--workers", "2", "--set", &reserve]);
+    let (batch, bystander) = (system.connect().await, system.connect().await);
+    rows(&bystander, "CREATE TABLE t (k int PRIMARY KEY, v int)").await;
+    rows(&bystander, "BEGIN; INSERT INTO t SELECT -n, 0 FROM generate_series(1, 100) n").await;
+
+    rows(&batch, "BEGIN; INSERT INTO t VALUES (0, 0)").await;
+    let (state, message) =
+        refusal(&batch, &format!("INSERT INTO t SELECT generate_series(1, {ROWS}), 0")).await;
+    assert!(state == "53100" && message.contains("disk_reserve") && message.contains("worker-"), "{message}");
+    rows(&bystander, "INSERT INTO t VALUES (0, 1); COMMIT").await;
+    assert_eq!(rows(&batch, "ROLLBACK; SELECT count(*), sum(v) FROM t").await, ["101 1"]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_batch_joins_tables_that_are_larger_than_memory() {
+    const MANY: u64 = 30 * ROWS;
+    let system = System::start(&["--workers", "2", "--set", "worker_memory=64MiB"]);
+    let client = system.connect().await;
+    rows(&client, "CREATE TABLE t (k bigint PRIMARY KEY, v int, note text)").await;
+    rows(&client, &format!("INSERT INTO t SELECT n, 0, md5(n::text) FROM generate_series(1, {MANY}) AS n"))
+        .await;
+    rows(&client, "CREATE TABLE staged DISTRIBUTED BY (k) AS SELECT k + 10 AS k, note FROM t").await;
+    let update = "UPDATE t SET v = v + 1, note = staged.note FROM staged WHERE staged.k = t.k";
+    assert_eq!(client.execute(update, &[]).await.unwrap(), MANY - 10);
+    let upsert = "INSERT INTO t SELECT k, 5, note FROM staged ON CONFLICT (k) DO UPDATE SET v = t.v + 1";
+    assert_eq!(client.execute(upsert, &[]).await.unwrap(), MANY);
+    let counts = rows(&client, "SELECT v, count(*) FROM t GROUP BY v ORDER BY v").await;
+    assert_eq!(counts, ["0 10".to_owned(), format!("2 {}", MANY - 10), "5 10".to_owned()]);
+}
