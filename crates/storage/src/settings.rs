@@ -33,12 +33,14 @@ impl Default for Settings {
 }
 
 impl Settings {
-    /// Half of a worker's memory is the cache. Where it has little, segments are small enough for the compactions
-    /// of several slices to fit beside that.
+    /// Half of a worker's memory is the cache, less what any process needs. Where it has little, segments are small
+    /// enough for the compactions of several slices to fit beside that.
     pub fn fit_to(&mut self, worker_bytes: u64) {
         const BYTES_PER_SEGMENT_ROW: u64 = 4 << 10;
+        /// Threads, connections and the allocator's partly used pages, as measured.
+        const OVERHEAD_BYTES: u64 = 40 << 20;
         let affordable = (worker_bytes / BYTES_PER_SEGMENT_ROW) as usize;
-        self.cache_bytes = worker_bytes / 2;
+        self.cache_bytes = (worker_bytes / 2).saturating_sub(OVERHEAD_BYTES).max(worker_bytes / 16);
         self.segment_rows = affordable.clamp(self.block_rows, self.segment_rows);
         self.flush_rows = self.flush_rows.min(self.segment_rows / 4);
     }

@@ -23,6 +23,8 @@ use crate::running::Restarts;
 use crate::serving::Running;
 
 const MOST_BUFFERED_BYTES: usize = 64 << 20;
+/// A small share, because the slice holds each row several times over while it sorts, encodes and looks for it.
+const BUFFER_SHARE: usize = 16;
 
 /// One thing to do with each row of a writing query. Most statements have one; `MERGE` has several.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -79,7 +81,7 @@ impl Operation for Sink {
         let written = async move {
             // With less memory the rows go in smaller batches, which is slower but as right.
             let reservation = MemoryConsumer::new(Self::NAME).register(context.memory_pool());
-            let mut buffer_bytes = MOST_BUFFERED_BYTES.min(node.settings.memory_bytes / 8);
+            let mut buffer_bytes = MOST_BUFFERED_BYTES.min(node.settings.memory_bytes / BUFFER_SHARE);
             while reservation.try_grow(buffer_bytes).is_err() {
                 buffer_bytes /= 2;
             }
