@@ -6,6 +6,7 @@ use std::time::{Duration, SystemTime};
 use clap::value_parser;
 use humantime::parse_duration;
 
+use crate::connection::Isolation;
 use crate::drive::plan::{Arrivals, Batches, FaultKind, FaultPlan, Plan, Script};
 use crate::error::BenchError;
 use crate::feed::Stream;
@@ -68,6 +69,9 @@ pub struct Options {
     warm_up: Duration,
     #[command(flatten)]
     pub target: TargetOptions,
+    /// A weaker level spares PostgreSQL its predicate locks, which cannot keep up with the larger profiles.
+    #[arg(long, value_enum, value_name = "LEVEL", default_value_t)]
+    pub postgres_isolation: Isolation,
     #[command(flatten)]
     data: DataOptions,
     #[command(flatten)]
@@ -392,6 +396,7 @@ mod tests {
             "day --profile box --seed 1 --duration 2m --feed basket --json --plot day.svg",
             "day --dir system --fault kill --fault-at 10s --fault-for 20s --victim worker-3",
             "day --url postgresql://localhost/grocery --seed 1 --reuse",
+            "day --postgres --postgres-isolation read-committed",
             "stampede --postgres --analysts 100 --set work_mem=1GB",
             "night --workers 16 --batch commit --fault pause --victim each-cluster",
             "night --profile box --rollbacks 5 --crash --copy-rows 5000000 --duckdb python",

@@ -23,8 +23,17 @@ pub enum Engine {
     Postgres,
 }
 
+/// What PostgreSQL is asked for. Understudy is always serializable.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, clap::ValueEnum)]
+pub enum Isolation {
+    #[default]
+    Serializable,
+    ReadCommitted,
+}
+
 pub struct Server {
     pub engine: Engine,
+    isolation: Isolation,
     pub version: String,
     /// One for each gateway. Connections take them in turn, so a reconnection tries another.
     addresses: Vec<Config>,
@@ -34,6 +43,10 @@ pub struct Server {
 
 impl Server {
     pub async fn identify(urls: &[String]) -> Result<Arc<Self>, BenchError> {
+        Self::identify_at(urls, Isolation::Serializable).await
+    }
+
+    pub async fn identify_at(urls: &[String], isolation: Isolation) -> Result<Arc<Self>, BenchError> {
         let addresses: Result<Vec<Config>, _> = urls.iter().map(|url| url.parse()).collect();
         let mut addresses = addresses.map_err(BenchError::sql("understand the server's URL"))?;
         if let Ok(password) = std::env::var("PGPASSWORD") {
@@ -48,9 +61,16 @@ impl Server {
         let link = Link::open(first, &tls).await.map_err(BenchError::sql("connect to the server"))?;
         let reply =
             link.client.simple_query("SELECT version()").await.map_err(BenchError::sql("ask the version"))?;
-        let version = rows_of(reply).first().and_then(|row| row.get(0)).unwrap_or_default().to_owned();
+        let mut version = rows_of(reply).first().and_then(|row| row.get(0)).unwrap_or_default().to_owned();
         let engine = if version.contains("Understudy") { Engine::Understudy } else { Engine::Postgres };
-        Ok(Arc::new(Self { engine, version, addresses, next_address: AtomicUsize::new(0), tls }))
+        match (engine, isolation) {
+            (_, Isolation::Serializable) => {}
+            (Engine::Postgres, Isolation::ReadCommitted) => version += ", at read committed",
+            (Engine::Understudy, Isolation::ReadCommitted) => {
+                return Err(BenchError::Options("--postgres-isolation is only for PostgreSQL".into()));
+            }
+        }
+        Ok(Arc::new(Self { engine, isolation, version, addresses, next_address: AtomicUsize::new(0), tls }))
     }
 
     pub async fn connect(self: &Arc<Self>) -> Result<Connection, BenchError> {
@@ -99,11 +119,11 @@ impl Connection {
         let link = match self.link.take() {
             Some(link) => link,
             None => {
-                let Server { addresses, next_address, engine, tls, .. } = &*self.server;
+                let Server { addresses, next_address, engine, isolation, tls, .. } = &*self.server;
                 self.gateway = next_address.fetch_add(1, Ordering::Relaxed) % addresses.len();
                 let link = Link::open(&addresses[self.gateway], tls).await?;
                 if *engine == Engine::Postgres {
-                    link.client.batch_execute(&postgres_session(self.reads_only)).await?;
+                    link.client.batch_execute(&postgres_session(*isolation, self.reads_only)).await?;
                 }
                 link
             }
@@ -124,7 +144,7 @@ impl Connection {
     /// needs no telling.
     pub async fn declare_reads_only(&mut self, reads_only: bool) -> Result<(), Failure> {
         if self.server.engine == Engine::Postgres && self.reads_only != reads_only {
-            self.command(&postgres_session(reads_only)).await?;
+            self.command(&postgres_session(self.server.isolation, reads_only)).await?;
             self.reads_only = reads_only;
         }
         Ok(())
@@ -190,9 +210,13 @@ impl Connection {
     }
 }
 
-fn postgres_session(reads_only: bool) -> String {
+fn postgres_session(isolation: Isolation, reads_only: bool) -> String {
+    let level = match isolation {
+        Isolation::Serializable => "SERIALIZABLE",
+        Isolation::ReadCommitted => "READ COMMITTED",
+    };
     let access = if reads_only { "ONLY" } else { "WRITE" };
-    format!("SET SESSION CHARACTERISTICS AS TRANSACTION ISOLATION LEVEL SERIALIZABLE, READ {access}")
+    format!("SET SESSION CHARACTERISTICS AS TRANSACTION ISOLATION LEVEL {level}, READ {access}")
 }
 
 fn values(prepared: &Prepared) -> Vec<&(dyn ToSql + Sync)> {

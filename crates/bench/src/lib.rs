@@ -74,7 +74,7 @@ async fn run_workload(workload: Workload) -> Result<(), BenchError> {
     };
     raise_open_file_limit()?;
     let target = Target::open(options, &plan, &say).await?;
-    let server = Server::identify(&target.urls).await?;
+    let server = Server::identify_at(&target.urls, options.postgres_isolation).await?;
     let grocery = Grocery::new(options.size()?, options.seed());
     say(&format!("Generating {} sale lines from seed {}", grocery.size.sale_lines, grocery.seed));
     let data = Arc::new(parallel::aside(|| DataSet::new(grocery)).await);
