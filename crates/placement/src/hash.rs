@@ -1,6 +1,6 @@
 //! The storage hash: from the values of a row's distribution columns to its bucket.
 //!
-//! Stored rows stay where this hash put them, so it can never change without a new [`HASH_VERSION`].
+//! Stored rows stay where this hash put them, so it can never change without a new format version.
 //! It has a form for single values and a form for arrays, and the two must agree.
 
 use arrow::array::{Array, ArrayRef, AsArray};
@@ -8,8 +8,6 @@ use arrow::datatypes::{ArrowPrimitiveType, DataType, Date32Type, Int32Type, Int6
 use serde::{Deserialize, Serialize};
 use understudy_rows::{TableShape, Value, ValueError, value_at};
 use xxhash_rust::xxh3::xxh3_64;
-
-pub const HASH_VERSION: u32 = 1;
 
 const BUCKET_BITS: u32 = 20;
 pub const BUCKETS: u32 = 1 << BUCKET_BITS;

@@ -9,7 +9,7 @@ mod ids;
 mod layout;
 mod map;
 
-pub use hash::{BUCKETS, Bucket, HASH_VERSION, bucket_of, bucket_of_key, buckets_of, hash_alike};
+pub use hash::{BUCKETS, Bucket, bucket_of, bucket_of_key, buckets_of, hash_alike};
 pub use ids::*;
 pub use layout::{Layout, LayoutError, MAX_CLUSTER_SIZE, Slice, even_clusters};
 pub use map::{Map, Member, Position, Roles, Witness};

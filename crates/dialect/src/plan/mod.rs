@@ -15,6 +15,7 @@ mod arithmetic;
 mod calls;
 mod casts;
 mod catalog;
+mod common_tables;
 mod comparison;
 mod decorrelate;
 mod expression;
@@ -31,6 +32,7 @@ mod scope;
 mod select;
 mod set_operations;
 mod special_forms;
+mod spread;
 mod subquery;
 mod table_functions;
 mod windows;
@@ -105,7 +107,7 @@ pub struct Planner<'a> {
     momentary: bool,
     /// The queries that enclose what is being bound, outermost first.
     scopes: Vec<Scope>,
-    common_tables: Vec<query::CommonTable>,
+    common_tables: Vec<common_tables::CommonTable>,
     /// Bound, and waiting for the plan that they will be joined to.
     subqueries: Vec<Rows>,
     qualifiers: BTreeSet<String>,

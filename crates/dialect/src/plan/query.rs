@@ -1,20 +1,15 @@
-//! A whole query: its common tables, its body, and the order and limit of its result.
+//! A whole query: its body and the order and limit of its result.
 
-use std::rc::Rc;
 use std::sync::Arc;
 
-use datafusion::catalog::cte_worktable::CteWorkTable;
 use datafusion::common::ScalarValue;
-use datafusion::datasource::provider_as_source;
-use datafusion::logical_expr::{
-    Expr, Limit, LogicalPlan, LogicalPlanBuilder, RecursiveQuery, Sort, SortExpr, TableSource, Values, lit,
-};
+use datafusion::logical_expr::{Expr, Limit, LogicalPlan, Sort, SortExpr, Values, lit};
 
 use super::casts::Coercion;
 use super::nodes::{self, named};
 use super::scope::{Clause, Scope, ScopeColumn};
 use super::{Planner, ResultColumn, Typed};
-use crate::{Result, SqlError, SqlState, SqlType, ast, identifier};
+use crate::{Result, SqlError, SqlState, SqlType, ast};
 
 /// A common table is bound afresh wherever it is named, so a chain of them can double the work at each link.
 const MAX_QUERIES: usize = 5_000;
@@ -34,21 +29,6 @@ pub struct Output {
     pub value: Typed,
     /// As [`ScopeColumn::declared`].
     pub declared: bool,
-}
-
-#[derive(Clone)]
-pub struct CommonTable {
-    name: String,
-    definition: Definition,
-    uses: usize,
-}
-
-#[derive(Clone)]
-enum Definition {
-    /// The syntax, and how many scopes enclosed it.
-    Query { table: Rc<ast::Cte>, recursive: bool, scopes: usize },
-    /// Within a recursive table's second term: the rows of the last round.
-    LastRound { source: Arc<dyn TableSource>, name: String, columns: Vec<Output> },
 }
 
 impl Rows {
@@ -81,13 +61,6 @@ pub fn check_column_count(table: &str, available: usize, specified: usize) -> Re
 
 pub fn refuse(clauses: &[(bool, &str)]) -> Result<()> {
     clauses.iter().find(|(present, _)| *present).map_or(Ok(()), |(_, name)| Err(SqlError::unsupported(name)))
-}
-
-/// Where a recursive query that starts with the rows of `first` keeps those of its last round.
-pub fn work_table(name: &str, first: &LogicalPlan) -> Arc<dyn TableSource> {
-    let fields = first.schema().fields().iter().map(|field| field.as_ref().clone().with_nullable(true));
-    let schema = arrow::datatypes::Schema::new(fields.collect::<Vec<_>>());
-    provider_as_source(Arc::new(CteWorkTable::new(name, Arc::new(schema))))
 }
 
 pub fn sorted(input: LogicalPlan, keys: Vec<SortExpr>) -> Result<LogicalPlan> {
@@ -128,18 +101,7 @@ impl Planner<'_> {
 
     fn query_with_tables(&mut self, query: &ast::Query, targets: &[Option<ResultColumn>]) -> Result<Rows> {
         let first = self.common_tables.len();
-        for (table, recursive) in
-            query.with.iter().flat_map(|with| with.cte_tables.iter().map(|table| (table, with.recursive)))
-        {
-            let name = identifier(&table.alias.name);
-            if self.common_tables[first..].iter().any(|earlier| earlier.name == name) {
-                return Err(SqlState::DUPLICATE_ALIAS
-                    .error(format!("WITH query name \"{name}\" specified more than once")));
-            }
-            let definition =
-                Definition::Query { table: Rc::new(table.clone()), recursive, scopes: self.scopes.len() };
-            self.common_tables.push(CommonTable { name, definition, uses: 0 });
-        }
+        self.declare_common_tables(query)?;
         let order = match &query.order_by {
             None => &[],
             Some(ast::OrderBy { kind: ast::OrderByKind::Expressions(order), interpolate: None }) => {
@@ -154,12 +116,7 @@ impl Planner<'_> {
                 self.order_result(rows, order)?
             }
         };
-        // A table that nothing names may still hold mistakes, parameters, or a write that must not be skipped.
-        for position in (first..self.common_tables.len()).rev() {
-            if self.common_tables[position].uses == 0 {
-                self.expand_common_table(position)?;
-            }
-        }
+        self.bind_unused_common_tables(first)?;
         Ok(Rows { plan: self.limit(rows.plan, query)?, ..rows })
     }
 
@@ -305,111 +262,5 @@ impl Planner<'_> {
             LogicalPlan::Values(Values { schema: Arc::new(schema.try_into()?), values: rows })
         };
         Ok(Rows { plan, columns })
-    }
-
-    /// The rows of the nearest common table with this name, if there is one.
-    pub(super) fn common_table(&mut self, name: &str) -> Result<Option<Rows>> {
-        self.common_tables
-            .iter()
-            .rposition(|table| table.name == name)
-            .map(|position| self.expand_common_table(position))
-            .transpose()
-    }
-
-    fn expand_common_table(&mut self, position: usize) -> Result<Rows> {
-        self.common_tables[position].uses += 1;
-        let CommonTable { name, definition, uses } = self.common_tables[position].clone();
-        let (table, recursive, scopes) = match definition {
-            Definition::Query { table, recursive, scopes } => (table, recursive, scopes),
-            Definition::LastRound { .. } if uses > 1 => {
-                return Err(SqlState::new("42P19").error(format!(
-                    "recursive reference to query \"{name}\" must not appear more than once"
-                )));
-            }
-            Definition::LastRound { source, name, mut columns } => {
-                let plan =
-                    LogicalPlanBuilder::scan(datafusion::common::TableReference::bare(name), source, None)?
-                        .build()?;
-                columns
-                    .iter_mut()
-                    .zip(nodes::columns_of(&plan))
-                    .for_each(|(output, column)| output.value.expr = column);
-                return Ok(Rows { plan, columns });
-            }
-        };
-        let (later_tables, inner_scopes) =
-            (self.common_tables.split_off(position), self.scopes.split_off(scopes));
-        let rows = if recursive {
-            self.recursive_table(&name, &table)
-        } else {
-            self.rows_of_query(&table.query, &[])
-        };
-        self.common_tables.truncate(position);
-        self.common_tables.extend(later_tables);
-        self.scopes.extend(inner_scopes);
-        let rows = self.projected(
-            rows?.renamed(&name, table.alias.columns.iter().map(|column| identifier(&column.name)))?,
-        )?;
-        if uses > 1 && nodes::plan_contains(&rows.plan, super::padding::is_unrepeatable) {
-            return Err(SqlError::unsupported(
-                "naming more than once a WITH query that calls a volatile function",
-            ));
-        }
-        Ok(rows)
-    }
-
-    fn recursive_table(&mut self, name: &str, table: &ast::Cte) -> Result<Rows> {
-        let query = &table.query;
-        let names_itself =
-            ast::visit_relations(query, |relation| match crate::name_parts(relation) == [name] {
-                true => std::ops::ControlFlow::Break(()),
-                false => std::ops::ControlFlow::Continue(()),
-            });
-        let (ast::SetExpr::SetOperation { left, op: ast::SetOperator::Union, set_quantifier, right }, true) =
-            (&*query.body, names_itself.is_break())
-        else {
-            return self.rows_of_query(query, &[]);
-        };
-        let has_clauses = query.with.is_some()
-            || query.order_by.is_some()
-            || query.limit_clause.is_some()
-            || query.fetch.is_some();
-        refuse(&[(has_clauses, "WITH, ORDER BY or LIMIT in a recursive query")])?;
-        let mut first = self
-            .rows_of_body(left, &[])?
-            .renamed(name, table.alias.columns.iter().map(|column| identifier(&column.name)))?;
-        for output in &mut first.columns {
-            let value = self.known(output.value.clone())?;
-            let sql_type = if output.declared { value.sql_type } else { value.sql_type.unconstrained() };
-            output.value = self.coerce(value, sql_type)?;
-        }
-        let (first, is_distinct) = (self.projected(first)?, *set_quantifier != ast::SetQuantifier::All);
-        refuse(&[(
-            is_distinct && first.columns.iter().any(|output| !output.value.sql_type.can_be_key()),
-            "a recursive UNION of such types without ALL",
-        )])?;
-        let unique = self.fresh(name).name;
-        let definition = Definition::LastRound {
-            source: work_table(&unique, &first.plan),
-            name: unique.clone(),
-            columns: first.columns.clone(),
-        };
-        self.common_tables.push(CommonTable { name: name.to_owned(), definition, uses: 0 });
-        let next = self.rows_of_body(right, &[])?;
-        if next.columns.len() != first.columns.len() {
-            return Err(SqlError::syntax("each UNION query must have the same number of columns"));
-        }
-        let mut exprs = Vec::new();
-        for (output, like) in next.columns.into_iter().zip(&first.columns) {
-            let column = self.fresh(&like.name);
-            exprs.push(named(self.coerce(output.value, like.value.sql_type)?.expr, &column));
-        }
-        let recursion = RecursiveQuery::try_new(
-            unique,
-            Arc::new(first.plan),
-            Arc::new(nodes::project(next.plan, exprs)?),
-            is_distinct,
-        )?;
-        Ok(Rows { plan: LogicalPlan::RecursiveQuery(recursion), columns: first.columns })
     }
 }

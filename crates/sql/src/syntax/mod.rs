@@ -10,6 +10,7 @@ pub mod build;
 mod changes;
 mod commands;
 mod copy;
+mod ddl;
 mod definitions;
 mod queries;
 mod reader;

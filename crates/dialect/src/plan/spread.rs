@@ -1,0 +1,234 @@
+//! Spreading, the general way to [decorrelate](super::decorrelate): the outer values are carried up through every node.
+
+use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
+use datafusion::common::{Column, DFSchema, TableReference};
+use datafusion::logical_expr::{
+    Aggregate, Expr, ExprSchemable, Join, JoinType, LogicalPlan, LogicalPlanBuilder, RecursiveQuery,
+};
+
+use super::Planner;
+use super::common_tables::work_table;
+use super::decorrelate::{counts_as_zero, is_correlated, is_reference, localized};
+use super::nodes::{self, named, not_distinct};
+use crate::{Result, SqlError};
+
+/// A plan, and its columns that hold the domain's values.
+type Spread = (LogicalPlan, Vec<Expr>);
+
+pub fn domain<'p>(plan: &LogicalPlan, outer: &'p LogicalPlan) -> Result<Domain<'p>> {
+    if nodes::plan_contains(outer, super::padding::is_unrepeatable) {
+        return Err(SqlError::unsupported(
+            "this correlated subquery over rows that a volatile function makes",
+        ));
+    }
+    let mut exprs = Vec::new();
+    plan.apply(|node| {
+        exprs.extend(node.expressions());
+        Ok(TreeNodeRecursion::Continue)
+    })?;
+    let mut references = nodes::find_all(&exprs, |part| is_reference(part, outer.schema()));
+    nodes::rewrite_each(&mut references, |reference| localized(reference, outer.schema()))?;
+    let references = nodes::find_all(&references, |_| true);
+    Ok(Domain {
+        outer: outer.schema(),
+        values: nodes::aggregate(outer.clone(), references.clone(), Vec::new())?,
+        references,
+    })
+}
+
+/// The distinct values of the outer columns to which a plan refers.
+pub struct Domain<'p> {
+    outer: &'p DFSchema,
+    pub references: Vec<Expr>,
+    values: LogicalPlan,
+}
+
+impl Domain<'_> {
+    fn bind(&self, expr: &Expr, columns: &[Expr]) -> Result<Expr> {
+        nodes::replace(expr.clone(), |part| {
+            let Expr::OuterReferenceColumn(_, wanted) = part else { return Ok(None) };
+            Ok(self
+                .references
+                .iter()
+                .position(|known| known.try_as_col() == Some(wanted))
+                .map(|position| columns[position].clone()))
+        })
+    }
+
+    fn bind_all(&self, exprs: &[Expr], columns: &[Expr]) -> Result<Vec<Expr>> {
+        exprs.iter().map(|expr| self.bind(expr, columns)).collect()
+    }
+
+    /// Binding changes an aggregate's derived name, by which the nodes above know it.
+    pub fn bind_aggregates(&self, aggregate: &Aggregate, columns: &[Expr]) -> Result<Vec<Expr>> {
+        let bind = |call: &Expr| {
+            self.bind(call, columns)?.alias_if_changed(call.schema_name().to_string()).map_err(SqlError::from)
+        };
+        aggregate.aggr_expr.iter().map(bind).collect()
+    }
+}
+
+pub fn matching(lefts: &[Expr], rights: &[Expr]) -> Vec<Expr> {
+    lefts.iter().zip(rights).map(|(left, right)| not_distinct(left.clone(), right.clone())).collect()
+}
+
+impl Planner<'_> {
+    fn copy_of(&mut self, domain: &Domain) -> Result<Spread> {
+        self.renamed(domain.values.clone(), Vec::new(), domain.references.clone())
+    }
+
+    /// Projects `kept`, and the domain's `values` under fresh names.
+    fn renamed(&mut self, input: LogicalPlan, mut kept: Vec<Expr>, values: Vec<Expr>) -> Result<Spread> {
+        let fresh: Vec<Column> = values.iter().map(|_| self.fresh("outer")).collect();
+        kept.extend(values.into_iter().zip(&fresh).map(|(value, column)| named(value, column)));
+        Ok((nodes::project(input, kept)?, fresh.into_iter().map(Expr::Column).collect()))
+    }
+
+    #[recursive::recursive]
+    pub(super) fn spread(&mut self, plan: &LogicalPlan, domain: &Domain) -> Result<Spread> {
+        if !is_correlated(plan, domain.outer) {
+            let (values, columns) = self.copy_of(domain)?;
+            return Ok((nodes::join(values, plan.clone(), JoinType::Inner, Vec::new())?, columns));
+        }
+        let unsupported =
+            || SqlError::unsupported("a reference to an outer query beneath grouping sets or recursion");
+        let (input, columns) = match (plan, plan.inputs().as_slice()) {
+            (LogicalPlan::Join(join), _) => return self.spread_join(join, domain),
+            (LogicalPlan::Union(_), inputs) => return self.spread_union(plan, inputs, domain),
+            (LogicalPlan::RecursiveQuery(recursion), _) => return self.spread_recursion(recursion, domain),
+            (_, [input]) => self.spread(input, domain)?,
+            _ => return Err(unsupported()),
+        };
+        let plan = match plan {
+            LogicalPlan::Filter(filter) => {
+                nodes::filter(input, vec![domain.bind(&filter.predicate, &columns)?])?
+            }
+            LogicalPlan::Projection(projection) => nodes::project(
+                input,
+                [domain.bind_all(&projection.expr, &columns)?, columns.clone()].concat(),
+            )?,
+            LogicalPlan::Sort(_) => input,
+            LogicalPlan::Limit(limit) => self.limit_each(input, columns.clone(), limit)?,
+            LogicalPlan::Unnest(unnest) => nodes::unnest(input, unnest.exec_columns.clone())?,
+            LogicalPlan::Window(window) => {
+                let mut calls = domain.bind_all(&window.window_expr, &columns)?;
+                for call in &mut calls {
+                    let Expr::Alias(alias) = call else { return Err(unsupported()) };
+                    let Expr::WindowFunction(call) = &mut *alias.expr else { return Err(unsupported()) };
+                    call.params.partition_by.extend(columns.iter().cloned());
+                }
+                super::windows::window_node(input, calls)?
+            }
+            LogicalPlan::Aggregate(aggregate)
+                if !matches!(aggregate.group_expr.as_slice(), [Expr::GroupingSet(_)]) =>
+            {
+                let keys = [aggregate.group_expr.clone(), columns.clone()].concat();
+                let grouped = nodes::aggregate(input, keys, domain.bind_aggregates(aggregate, &columns)?)?;
+                if aggregate.group_expr.is_empty() {
+                    return self.with_empty_groups(grouped, &columns, aggregate, domain);
+                }
+                grouped
+            }
+            _ => return Err(unsupported()),
+        };
+        Ok((plan, columns))
+    }
+
+    /// An aggregation without keys has a row even for the outer values that had no input.
+    fn with_empty_groups(
+        &mut self,
+        grouped: LogicalPlan,
+        keys: &[Expr],
+        aggregate: &Aggregate,
+        domain: &Domain,
+    ) -> Result<Spread> {
+        let ((values, columns), zeros) = (self.copy_of(domain)?, counts_as_zero(aggregate));
+        let results = aggregate.schema.columns().into_iter().map(|column| {
+            Ok(nodes::substitute(Expr::Column(column.clone()), &zeros)?.alias_if_changed(column.name)?)
+        });
+        let exprs = [results.collect::<Result<_>>()?, columns.clone()].concat();
+        Ok((
+            nodes::project(nodes::join(values, grouped, JoinType::Left, matching(&columns, keys))?, exprs)?,
+            columns,
+        ))
+    }
+
+    fn spread_join(&mut self, join: &Join, domain: &Domain) -> Result<Spread> {
+        let (left, ours) = self.spread(&join.left, domain)?;
+        let mut conditions = domain.bind_all(join.filter.as_slice(), &ours)?;
+        if !matches!(join.join_type, JoinType::Right | JoinType::Full)
+            && !is_correlated(&join.right, domain.outer)
+        {
+            return Ok((nodes::join(left, join.right.as_ref().clone(), join.join_type, conditions)?, ours));
+        }
+        let (right, theirs) = self.spread(&join.right, domain)?;
+        conditions.extend(matching(&ours, &theirs));
+        let joined = nodes::join(left, right, join.join_type, conditions)?;
+        match join.join_type {
+            JoinType::Right => Ok((joined, theirs)),
+            JoinType::Full => {
+                let kept = nodes::columns_of(&joined);
+                self.renamed(
+                    joined,
+                    kept,
+                    ours.into_iter()
+                        .zip(theirs)
+                        .map(|(ours, theirs)| nodes::coalesce(ours, theirs))
+                        .collect(),
+                )
+            }
+            _ => Ok((joined, ours)),
+        }
+    }
+
+    /// The rows of each round carry the outer values that they belong to.
+    fn spread_recursion(&mut self, recursion: &RecursiveQuery, domain: &Domain) -> Result<Spread> {
+        let (first, columns) = self.spread(&recursion.static_term, domain)?;
+        let first =
+            nodes::project(first, [nodes::columns_of(&recursion.static_term), columns.clone()].concat())?;
+        let name = self.fresh(&recursion.name).name;
+        let widen = |node: LogicalPlan| -> Result<LogicalPlan> {
+            let last_round =
+                LogicalPlanBuilder::scan(TableReference::bare(&*name), work_table(&name, &first), None)?
+                    .build()?;
+            let (mut own, old) = (nodes::columns_of(&last_round), node.schema().columns());
+            let belongs = |(carried, reference): (Expr, &Expr)| {
+                let column = reference.try_as_col().expect("a domain is made of columns").clone();
+                Ok(not_distinct(
+                    carried,
+                    Expr::OuterReferenceColumn(reference.to_field(domain.outer)?.1, column),
+                ))
+            };
+            let tests = own.split_off(old.len()).into_iter().zip(&domain.references).map(belongs);
+            let as_before =
+                own.into_iter().zip(old).map(|(new, old)| new.alias_qualified(old.relation, old.name));
+            nodes::project(nodes::filter(last_round, tests.collect::<Result<_>>()?)?, as_before.collect())
+        };
+        let next = recursion.recursive_term.as_ref().clone().transform_up(|node| match &node {
+            LogicalPlan::TableScan(scan) if scan.table_name.table() == recursion.name => {
+                Ok(Transformed::yes(widen(node)?))
+            }
+            _ => Ok(Transformed::no(node)),
+        })?;
+        let (next, carried) = self.spread(&next.data, domain)?;
+        let next = nodes::project(next, [nodes::columns_of(&recursion.recursive_term), carried].concat())?;
+        let recursion = RecursiveQuery::try_new(name, first.into(), next.into(), recursion.is_distinct)?;
+        Ok((LogicalPlan::RecursiveQuery(recursion), columns))
+    }
+
+    fn spread_union(
+        &mut self,
+        union: &LogicalPlan,
+        inputs: &[&LogicalPlan],
+        domain: &Domain,
+    ) -> Result<Spread> {
+        let names: Vec<Column> = domain.references.iter().map(|_| self.fresh("outer")).collect();
+        let mut sides = Vec::new();
+        for input in inputs {
+            let (side, columns) = self.spread(input, domain)?;
+            let values = columns.into_iter().zip(&names).map(|(value, name)| named(value, name));
+            sides.push(nodes::project(side, nodes::columns_of(union).into_iter().chain(values).collect())?);
+        }
+        Ok((nodes::union_all(sides)?, names.into_iter().map(Expr::Column).collect()))
+    }
+}

@@ -1,0 +1,296 @@
+//! The grammar of `CREATE`, `ALTER`, `DROP`, `TRUNCATE` and `COMMENT`.
+
+use datafusion::sql::sqlparser::dialect::{Dialect, PostgreSqlDialect, Precedence};
+use datafusion::sql::sqlparser::tokenizer::Token;
+use understudy_dialect::{Result, SqlError, SqlState};
+
+use super::{
+    AccessChange, Alteration, ColumnSpec, Constraint, Definition, Kind, NewTable, NewView, Reader, Target,
+};
+
+const TABLE_CONSTRAINTS: [&str; 6] =
+    ["CONSTRAINT", "PRIMARY KEY", "CHECK", "UNIQUE", "FOREIGN KEY", "EXCLUDE USING"];
+
+impl Reader<'_> {
+    pub(super) fn create(&mut self) -> Result<Definition> {
+        let or_replace = self.take("OR REPLACE");
+        self.take_any(&["GLOBAL", "LOCAL"]);
+        let temporary = self.take_any(&["TEMPORARY", "TEMP"]).is_some();
+        if self.take("VIEW") {
+            let name = self.name()?;
+            let column_names = self.optional_list(Self::identifier)?;
+            self.refuse(&["WITH"], "CREATE VIEW")?;
+            self.expect("AS")?;
+            let query = self.with_text(Self::query)?.1.to_owned();
+            self.refuse(&["WITH"], "CREATE VIEW")?;
+            Ok(Definition::CreateView(NewView { name, temporary, or_replace, column_names, query }))
+        } else if !or_replace && self.take("TABLE") {
+            self.create_table(temporary).map(Definition::CreateTable)
+        } else if !or_replace && !temporary && self.take("SCHEMA") {
+            let if_not_exists = self.take("IF NOT EXISTS");
+            self.refuse(&["AUTHORIZATION"], "CREATE SCHEMA")?;
+            let name = (!self.sees("AUTHORIZATION")).then(|| self.identifier()).transpose()?;
+            let owner = self.after("AUTHORIZATION", Self::identifier)?;
+            self.refuse(&["CREATE", "GRANT"], "CREATE SCHEMA")?;
+            Ok(Definition::CreateSchema {
+                name: name.or(owner.clone()).unwrap_or_default(),
+                if_not_exists,
+                owner,
+            })
+        } else if !or_replace && !temporary && self.take("INDEX") {
+            self.create_index()
+        } else if self.sees("UNIQUE INDEX") {
+            Err(SqlError::unsupported("CREATE UNIQUE INDEX").with_hint("Only a PRIMARY KEY is kept unique."))
+        } else {
+            Err(self.unsupported(if or_replace { "CREATE OR REPLACE" } else { "CREATE" }))
+        }
+    }
+
+    /// pandas cannot be told to store a frame's index without asking for one.
+    fn create_index(&mut self) -> Result<Definition> {
+        self.take("CONCURRENTLY");
+        self.take("IF NOT EXISTS");
+        if !self.sees("ON") {
+            self.identifier()?;
+        }
+        self.expect("ON")?;
+        let table = self.table_name()?;
+        self.take("USING BTREE");
+        self.refuse(&["USING"], "CREATE INDEX")?;
+        let column = |reader: &mut Self| {
+            let name = reader.identifier()?;
+            reader.take_any(&["ASC", "DESC"]);
+            match reader.token() {
+                Token::Comma | Token::RParen => Ok(name),
+                _ => Err(SqlError::unsupported("an index of anything but plain columns")),
+            }
+        };
+        let columns = self.parenthesized(|reader| reader.list(column))?;
+        self.refuse(&["INCLUDE", "NULLS", "WITH", "TABLESPACE", "WHERE"], "CREATE INDEX")?;
+        Ok(Definition::CreateIndex { table, columns })
+    }
+
+    pub(super) fn comment(&mut self) -> Result<Definition> {
+        self.expect("ON")?;
+        let kind = match self.take_any(&["TABLE", "VIEW", "SCHEMA", "COLUMN"]) {
+            Some("TABLE") => Some(Kind::Table),
+            Some("VIEW") => Some(Kind::View),
+            Some("SCHEMA") => Some(Kind::Schema),
+            Some(_) => None,
+            None => return Err(self.unsupported("COMMENT ON")),
+        };
+        let name = self.name()?;
+        self.expect("IS")?;
+        let text = if self.take("NULL") { None } else { Some(self.value()?) };
+        Ok(Definition::Comment { kind, name, text })
+    }
+
+    fn create_table(&mut self, temporary: bool) -> Result<NewTable> {
+        let if_not_exists = self.take("IF NOT EXISTS");
+        let mut table = NewTable { if_not_exists, ..NewTable::named(self.name()?, temporary) };
+        self.refuse(&["OF", "PARTITION OF"], "CREATE TABLE")?;
+        if *self.token() == Token::LParen && self.tokens.parser.peek_nth_token_ref(1).token == Token::RParen {
+            return Err(SqlError::unsupported("a table without columns"));
+        } else if matches!(self.tokens.parser.peek_nth_token_ref(2).token, Token::Comma | Token::RParen) {
+            table.column_names = self.optional_list(Self::identifier)?;
+        } else {
+            self.optional_list(|reader| reader.table_element(&mut table))?;
+        }
+        self.layout(&mut table)?;
+        if table.columns.is_empty() && table.constraints.is_empty() {
+            self.expect("AS")?;
+            table.query = Some(match self.take("TABLE") {
+                true => super::build::select_from(&self.table_name()?, &[]),
+                false => self.query_before(&["DISTRIBUTED BY", "WITH DATA", "WITH NO DATA"])?,
+            });
+            table.with_no_data = self.take_any(&["WITH DATA", "WITH NO DATA"]) == Some("WITH NO DATA");
+            self.layout(&mut table)?;
+        }
+        Ok(table)
+    }
+
+    fn table_element(&mut self, table: &mut NewTable) -> Result<()> {
+        self.refuse(&["LIKE"], "CREATE TABLE")?;
+        if TABLE_CONSTRAINTS.iter().any(|phrase| self.sees(phrase)) {
+            table.constraints.push(self.table_constraint()?);
+        } else {
+            table.columns.push(self.column_spec(&mut table.constraints)?);
+        }
+        Ok(())
+    }
+
+    fn layout(&mut self, table: &mut NewTable) -> Result<()> {
+        loop {
+            let others =
+                ["INHERITS", "PARTITION BY", "USING", "TABLESPACE", "ON COMMIT DROP", "ON COMMIT DELETE"];
+            self.refuse(&others, "CREATE TABLE")?;
+            if self.take("DISTRIBUTED BY") {
+                table.distributed_by = self.columns()?;
+            } else if self.take("ORDER BY") {
+                table.order_by = self.parenthesized(|reader| reader.list(Self::ascending_column))?;
+            } else if self.take("WITH") {
+                self.parenthesized(|reader| reader.list(Self::fill_factor))?;
+                table.has_fill_factor = true;
+            } else if self.take_any(&["ON COMMIT PRESERVE ROWS", "WITHOUT OIDS"]).is_none() {
+                return Ok(());
+            }
+        }
+    }
+
+    fn ascending_column(&mut self) -> Result<String> {
+        let name = self.identifier()?;
+        self.take("ASC");
+        self.refuse(&["DESC", "NULLS", "COLLATE", "USING"], "a table's ORDER BY").map(|()| name)
+    }
+
+    /// `pgbench -i` cannot be told to leave this one storage parameter out.
+    fn fill_factor(&mut self) -> Result<String> {
+        if !self.take("FILLFACTOR") {
+            return Err(self.unsupported("storage parameter"));
+        }
+        self.expect_token(Token::Eq)?;
+        self.value()
+    }
+
+    fn column_spec(&mut self, constraints: &mut Vec<Constraint>) -> Result<ColumnSpec> {
+        let name = self.identifier()?;
+        self.refuse(&["SERIAL", "BIGSERIAL", "SMALLSERIAL", "SERIAL4", "SERIAL8"], "a column definition")?;
+        let mut column = ColumnSpec { name, sql_type: self.sql_type()?, not_null: false, default: None };
+        let mut nullable = false;
+        loop {
+            let name = self.after("CONSTRAINT", Self::identifier)?;
+            let others =
+                ["UNIQUE", "REFERENCES", "GENERATED", "COLLATE", "COMPRESSION", "DEFERRABLE", "INITIALLY"];
+            self.refuse(&others, "a column definition")?;
+            match self.take_any(&["NOT NULL", "NULL", "DEFAULT", "PRIMARY KEY", "CHECK"]) {
+                Some("NOT NULL") => column.not_null = true,
+                Some("NULL") => nullable = true,
+                Some("DEFAULT") => column.default = Some(self.default_value()?),
+                Some("CHECK") => constraints.push(self.check(name)?),
+                Some(_) => {
+                    constraints.push(Constraint::PrimaryKey { name, columns: vec![column.name.clone()] })
+                }
+                None if name.is_some() => return Err(self.unexpected()),
+                None if nullable && column.not_null => {
+                    let message =
+                        format!("conflicting NULL/NOT NULL declarations for column \"{}\"", column.name);
+                    return Err(SqlState::SYNTAX_ERROR.error(message));
+                }
+                None => return Ok(column),
+            }
+        }
+    }
+
+    /// Stops before `NOT NULL`, which elsewhere would continue the expression.
+    fn default_value(&mut self) -> Result<String> {
+        let precedence = PostgreSqlDialect {}.prec_value(Precedence::Like);
+        Ok(self
+            .with_text(|reader| reader.tokens.read(|parser| parser.parse_subexpr(precedence)))?
+            .1
+            .to_owned())
+    }
+
+    fn check(&mut self, name: Option<String>) -> Result<Constraint> {
+        let (_, condition) = self.parenthesized(|reader| reader.with_text(Self::expression))?;
+        Ok(Constraint::Check { name, condition: condition.to_owned() })
+    }
+
+    fn table_constraint(&mut self) -> Result<Constraint> {
+        let name = self.after("CONSTRAINT", Self::identifier)?;
+        self.refuse(&["UNIQUE", "FOREIGN KEY", "EXCLUDE", "PRIMARY KEY USING"], "a table's constraints")?;
+        let constraint = if self.take("PRIMARY KEY") {
+            Constraint::PrimaryKey { name, columns: self.columns()? }
+        } else {
+            self.expect("CHECK").and_then(|()| self.check(name))?
+        };
+        let others = ["DEFERRABLE", "INITIALLY", "INCLUDE", "WITH", "USING", "NOT VALID", "NO INHERIT"];
+        self.refuse(&others, "a constraint").map(|()| constraint)
+    }
+
+    pub(super) fn alter(&mut self) -> Result<Definition> {
+        let kind = match self.take_any(&["TABLE", "VIEW"]) {
+            Some("TABLE") => Kind::Table,
+            Some(_) => Kind::View,
+            None => return Err(self.unsupported("ALTER")),
+        };
+        let if_exists = self.take("IF EXISTS");
+        let name = self.table_name()?;
+        if !if_exists && let Some(owner) = self.after("OWNER TO", Self::identifier)? {
+            return Ok(Definition::Access(AccessChange::Owner {
+                kind,
+                of: Target::Relations(vec![name]),
+                owner,
+            }));
+        }
+        Ok(Definition::Alter { kind, name, if_exists, alterations: self.list(Self::alteration)? })
+    }
+
+    fn alteration(&mut self) -> Result<Alteration> {
+        self.refuse(&["RENAME CONSTRAINT", "ALTER CONSTRAINT"], "ALTER TABLE")?;
+        let verbs = ["RENAME TO", "SET SCHEMA", "DROP CONSTRAINT", "RENAME", "ADD", "DROP", "ALTER"];
+        let verb = self.take_any(&verbs).ok_or_else(|| self.unsupported("ALTER TABLE .."))?;
+        if verb == "ADD" && TABLE_CONSTRAINTS.iter().any(|phrase| self.sees(phrase)) {
+            return self.table_constraint().map(Alteration::AddConstraint);
+        }
+        self.take("COLUMN");
+        Ok(match verb {
+            "RENAME TO" => Alteration::Rename(self.identifier()?),
+            "SET SCHEMA" => Alteration::SetSchema(self.identifier()?),
+            "RENAME" => {
+                let from = self.identifier()?;
+                self.expect("TO")?;
+                Alteration::RenameColumn { from, to: self.identifier()? }
+            }
+            "ADD" => {
+                let (if_not_exists, mut constraints) = (self.take("IF NOT EXISTS"), Vec::new());
+                Alteration::AddColumn {
+                    column: self.column_spec(&mut constraints)?,
+                    constraints,
+                    if_not_exists,
+                }
+            }
+            "ALTER" => self.column_alteration()?,
+            _ => {
+                let (if_exists, name, cascade) = (self.take("IF EXISTS"), self.identifier()?, self.cascade());
+                match verb {
+                    "DROP" => Alteration::DropColumn { name, if_exists, cascade },
+                    _ => Alteration::DropConstraint { name, if_exists },
+                }
+            }
+        })
+    }
+
+    fn column_alteration(&mut self) -> Result<Alteration> {
+        let column = self.identifier()?;
+        Ok(match self.take_any(&["SET DEFAULT", "DROP DEFAULT", "SET NOT NULL", "DROP NOT NULL"]) {
+            Some("SET DEFAULT") => Alteration::SetDefault { column, default: Some(self.default_value()?) },
+            Some("DROP DEFAULT") => Alteration::SetDefault { column, default: None },
+            Some(phrase) => Alteration::SetNotNull { column, not_null: phrase == "SET NOT NULL" },
+            None => return Err(self.unsupported("ALTER COLUMN ..")),
+        })
+    }
+
+    pub(super) fn drop(&mut self) -> Result<Definition> {
+        let kind = match self.take_any(&["TABLE", "VIEW", "SCHEMA"]) {
+            Some("TABLE") => Kind::Table,
+            Some("VIEW") => Kind::View,
+            Some(_) => Kind::Schema,
+            None => return Err(self.unsupported("DROP")),
+        };
+        let if_exists = self.take("IF EXISTS");
+        Ok(Definition::Drop { kind, if_exists, names: self.list(Self::name)?, cascade: self.cascade() })
+    }
+
+    /// With no sequences to restart and no foreign keys to follow, every option holds without asking.
+    pub(super) fn truncate(&mut self) -> Result<Definition> {
+        self.take("TABLE");
+        let names = self.list(Self::table_name)?;
+        self.take_any(&["RESTART IDENTITY", "CONTINUE IDENTITY"]);
+        self.cascade();
+        Ok(Definition::Truncate(names))
+    }
+
+    fn cascade(&mut self) -> bool {
+        self.take_any(&["CASCADE", "RESTRICT"]) == Some("CASCADE")
+    }
+}
