@@ -1,4 +1,4 @@
-//! `sqlparser`'s PostgreSQL dialect, less one option.
+//! `sqlparser`'s PostgreSQL dialect, less one option and with a limit on its effort.
 //!
 //! With that option every argument of a call is first tried as the name of a named argument and then parsed again,
 //! so that calls nested n deep take 2^n steps. Without it a name must be an identifier, as it is in PostgreSQL.
@@ -8,6 +8,9 @@ use std::any::TypeId;
 use datafusion::sql::sqlparser::dialect::{Dialect, PostgreSqlDialect, Precedence};
 use datafusion::sql::sqlparser::keywords::Keyword;
 use datafusion::sql::sqlparser::parser::{Parser, ParserError};
+
+use super::effort::take_step;
+use crate::ast::Expr;
 
 const POSTGRESQL: PostgreSqlDialect = PostgreSqlDialect {};
 
@@ -55,6 +58,15 @@ impl Dialect for Grammar {
         POSTGRESQL.get_next_precedence(parser)
     }
 
+    fn parse_prefix(&self, _: &mut Parser) -> Option<Result<Expr, ParserError>> {
+        (!take_step()).then_some(Err(ParserError::RecursionLimitExceeded))
+    }
+
+    /// Every `SELECT` asks, so one without an expression in it takes a step too.
+    fn supports_empty_projections(&self) -> bool {
+        take_step()
+    }
+
     fn prec_value(&self, prec: Precedence) -> u8 {
         POSTGRESQL.prec_value(prec)
     }
@@ -64,7 +76,7 @@ impl Dialect for Grammar {
         allow_extract_custom allow_extract_single_quotes supports_create_index_with_clause
         supports_explain_with_utility_options supports_listen_notify supports_factorial_operator
         supports_bitwise_shift_operators supports_comment_on supports_load_extension
-        supports_named_fn_args_with_colon_operator supports_empty_projections supports_nested_comments
+        supports_named_fn_args_with_colon_operator supports_nested_comments
         supports_string_escape_constant supports_numeric_literal_underscores
         supports_array_typedef_with_brackets supports_geometric_types supports_set_names
         supports_alter_column_type_using supports_notnull_operator supports_interval_options

@@ -4,6 +4,7 @@
 //! Every tree that leaves this module is shallow enough for recursive code to walk, clone and drop.
 
 mod depth;
+mod effort;
 mod grammar;
 mod precedence;
 mod tokens;

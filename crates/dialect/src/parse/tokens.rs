@@ -4,6 +4,7 @@ use datafusion::sql::sqlparser::keywords::Keyword;
 use datafusion::sql::sqlparser::parser::{Parser, ParserError};
 use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan, Tokenizer};
 
+use super::effort::Effort;
 use super::{depth, precedence, with_position};
 use crate::{Result, ast};
 
@@ -12,6 +13,7 @@ pub struct Tokens<'t> {
     /// For looking at and stepping over single tokens. Trees must be taken through [`Tokens::read`].
     pub parser: Parser<'static>,
     text: &'t str,
+    effort: Effort,
     may_be_deep: bool,
     may_be_misread: bool,
 }
@@ -29,8 +31,15 @@ impl<'t> Tokens<'t> {
             may_be_deep |= depth::check_tokens(statement)?;
         }
         let may_be_misread = precedence::may_be_misread(&tokens);
+        let effort = Effort::for_tokens(tokens.len());
         let parser = Parser::new(&super::grammar::Grammar).with_recursion_limit(depth::MAX_TREE_DEPTH);
-        Ok(Tokens { parser: parser.with_tokens_with_locations(tokens), text, may_be_deep, may_be_misread })
+        Ok(Tokens {
+            parser: parser.with_tokens_with_locations(tokens),
+            text,
+            effort,
+            may_be_deep,
+            may_be_misread,
+        })
     }
 
     /// The tree that `step` reads, grouped as PostgreSQL groups it and shallow enough for recursive code.
@@ -38,7 +47,8 @@ impl<'t> Tokens<'t> {
         &mut self,
         step: impl FnOnce(&mut Parser<'static>) -> Result<T, ParserError>,
     ) -> Result<T> {
-        let mut tree = step(&mut self.parser).map_err(|error| with_position(error.into(), self.text))?;
+        let tree = self.effort.spend_on(|| step(&mut self.parser))?;
+        let mut tree = tree.map_err(|error| with_position(error.into(), self.text))?;
         if self.may_be_misread {
             tree.visit(&mut precedence::Repair).break_value().map_or(Ok(()), Err)?;
         }
@@ -54,8 +64,13 @@ fn strengthen_row_locks(tokens: &mut Vec<TokenWithSpan>) {
     use Keyword::{FOR, KEY, NO, SHARE, UPDATE};
     let is = |(token, keyword): (&TokenWithSpan, &Keyword)| matches!(&token.token, Token::Word(word) if word.keyword == *keyword);
     for phrase in [&[FOR, NO, KEY, UPDATE][..], &[FOR, KEY, SHARE]] {
-        while let Some(at) = tokens.windows(phrase.len()).position(|words| words.iter().zip(phrase).all(is)) {
-            tokens.drain(at + 1..at + phrase.len() - 1);
+        for at in 0..tokens.len() {
+            if let Some(words) = tokens.get_mut(at..at + phrase.len())
+                && words.iter().zip(phrase).all(is)
+            {
+                words[1..phrase.len() - 1].fill(TokenWithSpan::new_eof());
+            }
         }
     }
+    tokens.retain(|token| token.token != Token::EOF);
 }

@@ -1,0 +1,39 @@
+//! A limit on how much the parser may backtrack.
+//!
+//! When `CAST(`, `ARRAY[` or a bracketed table fails to parse, `sqlparser` reads the same tokens again as something
+//! else. A mistake inside n of them thus takes 2^n steps, and a hundred bytes could keep a gateway busy for ever.
+
+use std::cell::Cell;
+
+use crate::Result;
+
+/// An honest statement takes less than one step for each token.
+const STEPS_PER_TOKEN: usize = 8;
+const STEPS_FOR_ANY_TEXT: usize = 20_000;
+
+thread_local! {
+    /// The parser asks its dialect through a reference that must be static, so the count cannot be kept there.
+    static STEPS_LEFT: Cell<usize> = const { Cell::new(usize::MAX) };
+}
+
+/// What is left for the rest of one text.
+pub struct Effort(usize);
+
+impl Effort {
+    pub fn for_tokens(count: usize) -> Effort {
+        Effort(STEPS_FOR_ANY_TEXT + STEPS_PER_TOKEN * count)
+    }
+
+    pub fn spend_on<T>(&mut self, parse: impl FnOnce() -> T) -> Result<T> {
+        STEPS_LEFT.set(self.0);
+        let parsed = parse();
+        self.0 = STEPS_LEFT.replace(usize::MAX);
+        if self.0 == 0 { Err(super::too_deep()) } else { Ok(parsed) }
+    }
+}
+
+/// Whether the parser may go on. Once it may not, every alternative that it tries fails at once.
+pub fn take_step() -> bool {
+    STEPS_LEFT.set(STEPS_LEFT.get().saturating_sub(1));
+    STEPS_LEFT.get() > 0
+}
