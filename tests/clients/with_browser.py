@@ -1,8 +1,10 @@
 """Drives the console in Chromium: CONSOLE_URL [DIRECTORY FOR SCREENSHOTS].
 
-The system has 8 workers in clusters of 4, worker-5 is dead, and one UPDATE of `stock` is waiting for a lock.
+The system has 8 workers in clusters of 4, worker-5 is dead, and one UPDATE of `stock` is waiting for a lock. If it
+has credentials, the administrator's password is in PGPASSWORD.
 """
 
+import os
 import shutil
 import sys
 
@@ -34,7 +36,8 @@ def shoot(page, name):
 
 with sync_playwright() as playwright:
     browser = playwright.chromium.launch(executable_path=shutil.which("chromium"))
-    page = browser.new_page(viewport={"width": 1400, "height": 800})
+    login = {"username": "understudy", "password": os.environ.get("PGPASSWORD", "")}
+    page = browser.new_page(viewport={"width": 1400, "height": 800}, http_credentials=login, ignore_https_errors=True)
     complaints = []
     page.on("pageerror", lambda error: complaints.append(error))
     page.on("console", lambda message: message.type == "error" and complaints.append(message.text))

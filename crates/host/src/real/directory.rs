@@ -2,7 +2,7 @@
 
 use std::fs::{self, OpenOptions, TryLockError};
 use std::io;
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{DirBuilderExt, FileExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -53,7 +53,8 @@ fn create_durably(directory: &Path) -> io::Result<()> {
     match directory.parent() {
         Some(parent) if !directory.is_dir() => {
             create_durably(parent)?;
-            fs::create_dir_all(&directory)?;
+            // Privileges would mean little if any user of the machine could read the rows.
+            fs::DirBuilder::new().recursive(true).mode(0o700).create(&directory)?;
             fs::File::open(parent)?.sync_all()
         }
         _ => Ok(()),

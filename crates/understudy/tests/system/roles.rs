@@ -78,7 +78,9 @@ async fn privileges_hold_on_every_path() {
         WITH p AS (SELECT * FROM pay) SELECT * FROM p; INSERT INTO mine SELECT id + 5 FROM pay;
         INSERT INTO mine VALUES ((SELECT max(id) FROM pay)); DELETE FROM mine USING pay WHERE pay.id = mine.id;
         CREATE TEMP TABLE loot AS SELECT * FROM pay; CREATE TEMP VIEW peek AS SELECT * FROM pay;
-        PREPARE later AS SELECT * FROM pay";
+        PREPARE later AS SELECT * FROM pay; TABLE pay; COPY (SELECT * FROM pay) TO STDOUT;
+        SELECT * FROM generate_series(1, (SELECT max(id) FROM pay)); UPDATE mine SET id = (SELECT max(id) FROM pay);
+        INSERT INTO mine VALUES (1) ON CONFLICT (id) DO UPDATE SET id = (SELECT max(id) FROM pay)";
     let inserts = "INSERT INTO pay VALUES (3, 30); INSERT INTO pay SELECT 4, 40; COPY pay FROM STDIN";
     let reading_inserts =
         "INSERT INTO pay VALUES (5, 50) RETURNING id; INSERT INTO pay VALUES (1, 0) ON CONFLICT DO NOTHING";
@@ -90,8 +92,12 @@ async fn privileges_hold_on_every_path() {
     let definitions = "DROP TABLE pay CASCADE; ALTER TABLE pay ADD COLUMN more int; ALTER TABLE pay RENAME TO mine2;
         ALTER TABLE pay OWNER TO ann; GRANT ALL ON pay TO ann; COMMENT ON COLUMN pay.id IS 'x'; DROP VIEW total;
         CREATE OR REPLACE VIEW total AS SELECT 1::bigint AS sum; GRANT CREATE ON SCHEMA public TO ann";
-    denied(&ann, &[reads, inserts, reading_inserts, changes, definitions, "SELECT * FROM total"].join(";"))
-        .await;
+    denied(
+        &ann,
+        &[reads, inserts, reading_inserts, changes, definitions, "TABLE total; COPY total TO STDOUT"]
+            .join(";"),
+    )
+    .await;
     assert_eq!(refusal(&ann, "BEGIN; LOCK TABLE pay").await.0, "42501");
     rows(&ann, "ROLLBACK").await;
     assert!(rows(&ann, "SELECT 1 FROM information_schema.tables WHERE table_name = 'pay'").await.is_empty());

@@ -3,12 +3,13 @@
 use std::process::Command;
 use std::time::Duration;
 
+use tempfile::TempDir;
 use tokio::task::JoinHandle;
 use tokio_postgres::Client;
 
 use crate::access::credentials;
 use crate::roles::url_for;
-use crate::support::{System, connect, refusal, repository, rows, succeed};
+use crate::support::{System, connect, free_port, refusal, repository, rows, succeed};
 
 const STOCK: &str = "CREATE TABLE stock (sku int PRIMARY KEY, on_hand int);
     INSERT INTO stock SELECT n, 10 FROM generate_series(1, 5000) n";
@@ -136,9 +137,12 @@ async fn a_failure_shows_in_the_tables_the_metrics_and_the_browser() {
 }
 
 #[test]
-fn with_credentials_the_console_needs_tls_and_a_password() {
+fn with_credentials_the_console_needs_tls_and_a_password_and_no_log_holds_one() {
     let made = credentials();
-    let system = System::start(&["--workers", "2", "--credentials", made.path().to_str().unwrap()]);
+    let system = System { directory: TempDir::new().unwrap(), port: free_port() };
+    let mut up = system.command("up");
+    up.args(["--detach", "--workers", "2", "--port", &system.port.to_string(), "--credentials"]);
+    succeed(up.arg(made.path()).env("UNDERSTUDY_LOG", "trace"));
     let password = std::fs::read_to_string(made.path().join("password")).unwrap().trim().to_owned();
     let create = "CREATE USER ann PASSWORD 'hunter2'; CREATE USER bob; CREATE ROLE staff PASSWORD 'hunter2'";
     succeed(Command::new("psql").args([&system.url(), "-c", create]).env("PGPASSWORD", &password));
@@ -160,6 +164,8 @@ fn with_credentials_the_console_needs_tls_and_a_password() {
         !Command::new("curl").args(["-sf", &console.replace("https", "http")]).status().unwrap().success()
     );
 
-    let log = std::fs::read_to_string(system.directory.path().join("logs/gateway-0.log")).unwrap();
-    assert!(!log.contains("hunter2") && !log.contains(&password));
+    for log in system.directory.path().join("logs").read_dir().unwrap() {
+        let log = std::fs::read_to_string(log.unwrap().path()).unwrap();
+        assert!(["hunter2", &password, "SCRAM-SHA-256$"].iter().all(|secret| !log.contains(secret)));
+    }
 }

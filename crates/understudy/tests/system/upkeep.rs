@@ -44,6 +44,10 @@ fn under_load(system: &System, work: impl FnOnce()) {
     system.check();
 }
 
+fn psql(system: &System, sql: &str) -> String {
+    succeed(Command::new("psql").args([&system.url(), "-qAtc", sql]))
+}
+
 fn log_of(system: &System, node: &str) -> String {
     std::fs::read_to_string(system.directory.path().join(format!("logs/{node}.log"))).unwrap()
 }
@@ -83,9 +87,7 @@ fn a_rolling_restart_fails_no_request() {
     }
     succeed(system.command("restart").arg("--gateways"));
     assert_eq!(starts("gateway-0"), 2);
-    let total =
-        succeed(Command::new("psql").args([&system.url(), "-Atc", "SELECT sum(balance) FROM account"]));
-    assert_eq!(total, "100000\n");
+    assert_eq!(psql(&system, "SELECT sum(balance) FROM account"), "100000\n");
 }
 
 /// Each loopback address stands in for a machine.
@@ -115,8 +117,10 @@ fn a_dead_machine_is_replaced_by_one_at_another_address() {
     assert_eq!(starting.map(|mut command| command.wait().unwrap().success()), [true; 3]);
 
     let [first, second, dead, _] = &machines;
+    psql(first, "CREATE TABLE other AS SELECT n AS v FROM generate_series(1, 1000) n");
     under_load(first, || {
         succeed(&mut dead.command("down"));
+        assert_eq!(psql(first, "UPDATE other SET v = 1; SELECT sum(v) FROM other"), "1000\n");
         assert!(fail(first.command("replace").arg("--topology").arg(reordered.path())).contains("its place"));
         succeed(first.command("replace").arg("--topology").arg(new.path()));
         succeed(&mut up("127.0.0.4", &new));
