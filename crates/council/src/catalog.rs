@@ -42,6 +42,7 @@ pub struct CatalogChange {
 /// The catalog as of one timestamp. Immutable, and cheap to clone.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct CatalogView {
+    #[serde(deserialize_with = "understudy_host::codec::untrusting_map")]
     entries: OrdMap<String, CatalogEntry>,
     commits: u64,
     newest: Timestamp,

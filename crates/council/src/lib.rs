@@ -20,5 +20,5 @@ mod state;
 pub use catalog::{CatalogChange, CatalogEntry, CatalogVersion, CatalogView};
 pub use client::{Client, Hold};
 pub use error::CouncilError;
-pub use member::{Config, serve};
+pub use member::{Config, fuzzing, serve};
 pub use protocol::{Accusation, Change, Decision, MemberState, MemberStatus, Refusal, Stamp, Verdict};

@@ -25,6 +25,7 @@ mod entry;
 mod error;
 mod failover;
 mod files;
+pub mod fuzzing;
 mod health;
 mod housekeeping;
 mod levelling;

@@ -1,8 +1,8 @@
 //! How values become bytes, on the wire and on disk.
 
 use bytes::Bytes;
-use serde::Serialize;
 use serde::de::DeserializeOwned;
+use serde::{Deserialize, Deserializer, Serialize};
 
 /// Raised whenever any message or file changes its encoding. Nodes refuse peers and files of another version.
 pub const FORMAT_VERSION: u32 = 1;
@@ -23,6 +23,22 @@ pub fn encode<T: Serialize + ?Sized>(value: &T) -> Bytes {
 
 pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, DecodeError> {
     Ok(postcard::from_bytes(bytes)?)
+}
+
+/// For `#[serde(deserialize_with)]` on a map from `imbl`, which would reserve room for as many entries as the bytes
+/// claim. A map is encoded like a list of pairs, and a list is not so trusting.
+pub fn untrusting_map<'de, D, Key, Value, Map>(deserializer: D) -> Result<Map, D::Error>
+where
+    D: Deserializer<'de>,
+    (Key, Value): Deserialize<'de>,
+    Map: From<Vec<(Key, Value)>> + IntoIterator<Item = (Key, Value)>,
+{
+    Vec::deserialize(deserializer).map(Map::from)
+}
+
+/// Decodes bytes that may be anything, for the fuzzer. Whatever they turn out to hold must encode again.
+pub fn exercise<T: Serialize + DeserializeOwned>(bytes: &[u8]) {
+    _ = decode::<T>(bytes).map(|value| encode(&value));
 }
 
 /// Encodes the whole contents of a file, between the format's version and a checksum.

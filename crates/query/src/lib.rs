@@ -16,6 +16,7 @@
 
 mod engine;
 mod failure;
+pub mod fuzzing;
 mod lanes;
 mod memory;
 mod node;

@@ -38,6 +38,7 @@ pub use change::{Change, Rewritten, Written};
 pub use error::{Result, StorageError};
 pub use maintenance::{FinishedJob, Job, Maintenance};
 pub use read::{PartIdentity, PartView, Scan, TableView};
+pub use segment::fuzzing;
 pub use settings::Settings;
 pub use slice::{SliceRows, TableSize, UndoSpace};
 pub use snapshot::{Digest, Snapshot};

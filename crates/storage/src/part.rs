@@ -41,6 +41,7 @@ pub(crate) struct Part {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct History {
     /// By timestamp and then by arrival. Commits arrive only roughly in order of timestamp.
+    #[serde(deserialize_with = "understudy_host::codec::untrusting_map")]
     commits: OrdMap<(Timestamp, u64), Arc<Effect>>,
     /// How many commits have ever arrived.
     pub arrivals: u64,

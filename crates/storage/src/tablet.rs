@@ -25,6 +25,7 @@ pub(crate) type Removed = Vec<(PartId, Arc<Part>)>;
 pub(crate) struct Tablet {
     /// The shape of the latest write, from which maintenance learns the key and the order.
     pub shape: Arc<TableShape>,
+    #[serde(deserialize_with = "understudy_host::codec::untrusting_map")]
     pub parts: Parts,
     pub journals: BTreeMap<TransactionId, Arc<UndoJournal>>,
     pub next_part: PartId,

@@ -17,6 +17,7 @@
 mod bulk;
 mod coordinator;
 mod error;
+pub mod fuzzing;
 mod liveness;
 mod participant;
 mod protocol;

@@ -5,6 +5,7 @@
 //! whoever did. Timeouts decide only how soon a leader is replaced, never what is true.
 
 mod accusations;
+pub mod fuzzing;
 mod gateways;
 mod image;
 mod machine;

@@ -18,7 +18,7 @@ use understudy_placement::{Incarnation, SliceId};
 
 use crate::durable::is_full;
 pub use files::{Contents, LogFile, LogFiles};
-pub use format::{Batch, DIRECTORY, FileName, Record, Serial, Summary, batches};
+pub use format::{Batch, DIRECTORY, FileName, HEADER_BYTES, Record, Serial, Summary, batches};
 
 const SLOW: Duration = Duration::from_millis(100);
 /// How long a slow sync is held against the disk.

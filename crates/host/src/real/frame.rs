@@ -134,6 +134,16 @@ impl<R: AsyncRead + Unpin> FrameReader<R> {
     }
 }
 
+/// Reads a connection whose bytes may be anything, for the fuzzer.
+pub fn exercise_frames(bytes: &[u8]) {
+    codec::exercise::<Greeting>(bytes);
+    futures::executor::block_on(async {
+        let mut reader = FrameReader::new(bytes);
+        _ = reader.greeting().await;
+        while reader.frame().await.is_ok() {}
+    });
+}
+
 fn put_header(bytes: &mut Vec<u8>, call: u64, status: Status, body: &[u8]) {
     bytes.extend((body.len() as u32).to_le_bytes());
     bytes.extend(call.to_le_bytes());

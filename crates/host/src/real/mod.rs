@@ -16,6 +16,7 @@ use std::sync::Arc;
 use tokio::net::TcpListener;
 use understudy_placement::NodeId;
 
+pub use frame::exercise_frames;
 pub use network::{AddressBook, Peers, Tls};
 pub use priority::Priority;
 

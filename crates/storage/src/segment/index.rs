@@ -35,7 +35,7 @@ pub(crate) struct Hit {
 }
 
 #[derive(Default)]
-struct Page {
+pub(super) struct Page {
     keys: Keys,
     entries: Vec<Entry>,
 }
@@ -61,14 +61,14 @@ pub(super) fn encode_page<'k>(entries: impl Iterator<Item = (&'k [u8], Entry)>, 
     }
 }
 
-fn decode_page(mut bytes: &[u8]) -> DecodeResult<Page> {
+pub(super) fn decode_page(mut bytes: &[u8]) -> DecodeResult<Page> {
     let (mut page, mut key, mut position) = (Page::default(), Vec::new(), 0);
     while !bytes.is_empty() {
         key.truncate(take_number(&mut bytes)? as usize);
         let flagged = take_number(&mut bytes)?;
         key.extend_from_slice(bytes.split_off(..(flagged >> 2) as usize).ok_or("a key is cut short")?);
         let step = take_number(&mut bytes)? as i64;
-        position += step >> 1 ^ -(step & 1);
+        position = i64::wrapping_add(position, step >> 1 ^ -(step & 1));
         let stamp = Timestamp(if flagged & 1 == 1 { take_number(&mut bytes)? } else { 0 });
         page.keys.push(&key);
         page.entries.push(Entry { position: position as u32, replaced: flagged & 2 == 2, stamp });

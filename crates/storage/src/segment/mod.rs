@@ -13,6 +13,7 @@
 
 mod build;
 mod filter;
+pub mod fuzzing;
 mod index;
 mod parquet;
 

@@ -1,0 +1,24 @@
+//! This crate's decoders, for the fuzzer.
+
+use understudy_host::codec::exercise;
+
+use super::image::{Image, Record};
+use super::peers::Message;
+use crate::news::News;
+use crate::protocol::{Reply, Request};
+use crate::state::State;
+
+pub fn messages(bytes: &[u8]) {
+    exercise::<Request>(bytes);
+    exercise::<Reply>(bytes);
+    exercise::<News>(bytes);
+    exercise::<Message>(bytes);
+}
+
+/// A member's file, and then what lies behind each of its checksums.
+pub fn file(bytes: &[u8]) {
+    _ = Image::parse(bytes);
+    exercise::<Image>(bytes);
+    exercise::<Record>(bytes);
+    exercise::<State>(bytes);
+}

@@ -1,0 +1,52 @@
+//! This crate's decoders, for the fuzzer.
+
+use understudy_host::codec::{self, exercise};
+use understudy_placement::SliceId;
+
+use crate::Machine;
+use crate::checkpoint::Checkpoint;
+use crate::entry::Entry;
+use crate::log::{self, Batch, FileName, Record};
+use crate::messages::{
+    Admission, Chunk, Heartbeat, PeerTestimony, Pulse, Receipt, Request, Shipment, WitnessTestimony,
+};
+
+pub fn messages(bytes: &[u8]) {
+    exercise::<Heartbeat>(bytes);
+    exercise::<Pulse>(bytes);
+    exercise::<Shipment>(bytes);
+    exercise::<Vec<Receipt>>(bytes);
+    exercise::<(SliceId, Request)>(bytes);
+    exercise::<PeerTestimony>(bytes);
+    exercise::<WitnessTestimony>(bytes);
+    exercise::<Option<Admission>>(bytes);
+    exercise::<Vec<Entry>>(bytes);
+    exercise::<Result<Chunk, String>>(bytes);
+}
+
+/// A log file, and then one batch whose checksum is taken to match.
+pub fn log<M: Machine>(bytes: &[u8]) {
+    let Some(marker) = bytes.first_chunk().filter(|_| bytes.len() >= log::HEADER_BYTES) else { return };
+    let file = FileName { number: 0, marker: u64::from_le_bytes(*marker) };
+    for batch in
+        log::batches(bytes, file).chain([Batch { offset: 0, first: Default::default(), framed: bytes }])
+    {
+        for (_, record) in batch.records() {
+            if let Record::Entry { entry, .. } = record {
+                entry.files::<M>();
+            }
+        }
+    }
+}
+
+/// A checkpoint whose checksum is taken to match.
+pub fn checkpoint<M: Machine>(context: &M::Context, bytes: &[u8]) {
+    _ = codec::unseal::<Checkpoint>(bytes);
+    let body = bytes.get(size_of_val(&codec::FORMAT_VERSION)..).unwrap_or_default();
+    if let Ok(Checkpoint { slice, snapshot, .. }) = codec::decode(body)
+        && let Ok(machine) = M::restore(context, slice, snapshot)
+    {
+        M::files_of_snapshot(&machine.snapshot());
+        M::encode(machine.snapshot());
+    }
+}

@@ -1,0 +1,12 @@
+//! This crate's decoders, for the fuzzer.
+
+use understudy_host::codec::exercise;
+
+use crate::Result;
+use crate::protocol::{Answer, Envelope, Question, Request};
+
+pub fn messages(bytes: &[u8]) {
+    exercise::<Envelope<Request>>(bytes);
+    exercise::<Vec<Result<Answer>>>(bytes);
+    exercise::<Question>(bytes);
+}
