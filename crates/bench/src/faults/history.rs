@@ -69,6 +69,8 @@ pub enum Work {
     ReadTable,
     Increment,
     ReadCounter,
+    /// An attempt to connect. Only those that fail are recorded.
+    Connect,
     /// Reads everything, once the faults and the other clients have stopped.
     Audit,
 }

@@ -12,7 +12,9 @@ pub fn check(history: &History, breaches: &mut Breaches) {
     for transaction in &history.transactions {
         let faults: Vec<_> = history.faults.iter().filter(|fault| fault.overlaps(transaction)).collect();
         let stranding = faults.iter().find(|fault| strands(history, fault, transaction) == Some(true));
-        if let Some(complaint) = stranding.and_then(|fault| improper_refusal(fault, transaction)) {
+        let is_cut_off = faults.iter().any(|fault| fault.struck_gateway_of(transaction));
+        if let Some(complaint) = stranding.and_then(|fault| improper_refusal(fault, transaction, is_cut_off))
+        {
             breaches.add(
                 Promise::Available,
                 format!("{transaction} needed rows with no copy up, and {complaint}"),
@@ -64,7 +66,8 @@ fn strands(history: &History, fault: &Fault, transaction: &Transaction) -> Optio
 }
 
 /// A request is judged only if the outage began before it, and lasted for all the time that it is allowed.
-fn improper_refusal(fault: &Fault, request: &Transaction) -> Option<String> {
+/// A gateway that is cut off too cannot know which workers are down, and names the council instead.
+fn improper_refusal(fault: &Fault, request: &Transaction, is_cut_off: bool) -> Option<String> {
     if request.began < fault.began || fault.relieved < request.ended.min(request.began + REFUSAL_LIMIT) {
         return None;
     }
@@ -72,7 +75,7 @@ fn improper_refusal(fault: &Fault, request: &Transaction) -> Option<String> {
         _ if request.ended - request.began > REFUSAL_LIMIT => Some(format!("waited {:.1?}", request.took())),
         Ending::Failed { code, message, .. } if code == "58000" => {
             let names_them = fault.nodes.iter().all(|worker| message.contains(worker));
-            (!names_them).then(|| format!("was not told of {:?}: {message}", fault.nodes))
+            (!names_them && !is_cut_off).then(|| format!("was not told of {:?}: {message}", fault.nodes))
         }
         ending => Some(format!("ended as {ending:?}")),
     }

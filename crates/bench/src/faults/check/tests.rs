@@ -183,6 +183,8 @@ fn a_tolerated_fault_excuses_only_the_clients_of_its_gateway() {
     assert_eq!(history("worker-0", Work::Append, "58000"), [Available]);
     assert_eq!(history("gateway-0", Work::Append, "connection"), []);
     assert_eq!(history("gateway-1", Work::Append, "connection"), [Available]);
+    assert_eq!(history("gateway-0", Work::Connect, "connection"), []);
+    assert_eq!(history("worker-0", Work::Connect, "connection"), [Available]);
     assert_eq!(history("gateway-0", Work::Append, "XX000"), [Available]);
     assert_eq!(broken([]), [Durable]);
 }
@@ -200,4 +202,16 @@ fn two_down_refuse_their_own_rows_soon_and_by_name() {
     assert_eq!(history(refused(1)), [Available]);
     assert_eq!(history(refused(0).during(1, 12)), [Available]);
     assert_eq!(history(read(0).failing("58000", "something is down")), [Available]);
+}
+
+#[test]
+fn a_gateway_that_is_cut_off_with_two_workers_must_refuse_but_need_not_name_them() {
+    let history = |request| {
+        let faults =
+            [fault(Severity::TwoDown, &["worker-0", "worker-1"]), fault(Severity::Tolerated, &["gateway-0"])];
+        broken_during(faults.concat(), [request, audit([])])
+    };
+    let read = || done(1, [Fact::AskCounter(0)]).doing(Work::ReadCounter);
+    assert_eq!(history(read().failing("58000", "the council has no majority")), []);
+    assert_eq!(history(read()), [Available]);
 }

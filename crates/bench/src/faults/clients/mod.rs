@@ -119,9 +119,9 @@ async fn repeat(mut session: Session, work: Work, mean_rest: Duration) {
     }
 }
 
-/// Nothing is sent, and so nothing recorded, if the gateway whose turn it is cannot be reached.
+/// Nothing is sent if the gateway whose turn it is cannot be reached.
 async fn attempt(session: &mut Session, work: Work) -> Option<Ending> {
-    session.open().await.ok()?;
+    session.open().await.then_some(())?;
     let outcome = match work {
         Work::Append => lists::append(session).await,
         Work::ReadLists => lists::read(session).await,
@@ -138,6 +138,7 @@ async fn attempt(session: &mut Session, work: Work) -> Option<Ending> {
         Work::ReadTable => catalog::read(session).await,
         Work::Increment => counters::increment(session).await,
         Work::ReadCounter => counters::read(session).await,
+        Work::Connect => unreachable!("no client only connects"),
         Work::Audit => audit(session).await,
     };
     Some(session.close(work, outcome).await)

@@ -46,22 +46,28 @@ impl Session {
         Self { shared, rank, random, id: 0, connection, began: 0, statements: Vec::new(), is_open: false }
     }
 
-    pub async fn open(&mut self) -> Result<(), Failure> {
+    /// Readies the session for a new transaction, and says whether it could. A failure is recorded, or a gateway that
+    /// let nobody in would seem to have refused nothing.
+    pub async fn open(&mut self) -> bool {
+        let tried = self.shared.recorder.now();
+        let connected = self.connect().await;
+        self.id = self.shared.last_id.fetch_add(1, Ordering::Relaxed) + 1;
+        (self.began, self.is_open) = (self.shared.recorder.now(), false);
+        let Err(failure) = connected else { return true };
+        self.began = tried;
+        self.record(Work::Connect, failed(&failure, false));
+        false
+    }
+
+    async fn connect(&mut self) -> Result<(), Failure> {
         if self.connection.client().await?.is_closed() || self.random.chance(CHANCE_OF_MOVING) {
             self.connection.hang_up();
             self.connection.client().await?;
         }
-        self.id = self.shared.last_id.fetch_add(1, Ordering::Relaxed) + 1;
-        (self.began, self.is_open) = (self.shared.recorder.now(), false);
         Ok(())
     }
 
-    pub async fn close(&mut self, work: Work, outcome: Outcome) -> Ending {
-        let ending = outcome.unwrap_or_else(|failure| Ending::Failed {
-            code: failure.code().to_owned(),
-            message: failure.to_string(),
-            in_doubt: !self.is_open && (failure.leaves_doubt() || matches!(failure, Failure::Wrong(_))),
-        });
+    fn record(&mut self, work: Work, ending: Ending) {
         self.shared.recorder.write(&Event::Transaction(Transaction {
             id: self.id,
             work,
@@ -69,8 +75,18 @@ impl Session {
             began: self.began,
             ended: self.shared.recorder.now(),
             statements: std::mem::take(&mut self.statements),
-            ending: ending.clone(),
+            ending,
         }));
+    }
+
+    pub async fn close(&mut self, work: Work, outcome: Outcome) -> Ending {
+        let ending = outcome.unwrap_or_else(|failure| {
+            failed(
+                &failure,
+                !self.is_open && (failure.leaves_doubt() || matches!(failure, Failure::Wrong(_))),
+            )
+        });
+        self.record(work, ending.clone());
         let is_usable = match &ending {
             Ending::Committed | Ending::RolledBack => true,
             Ending::Vanished { .. } => false,
@@ -210,6 +226,10 @@ impl Session {
     pub async fn think(&mut self, at_most_ms: u64) {
         sleep(Duration::from_millis(self.random.below(at_most_ms))).await;
     }
+}
+
+fn failed(failure: &Failure, in_doubt: bool) -> Ending {
+    Ending::Failed { code: failure.code().to_owned(), message: failure.to_string(), in_doubt }
 }
 
 async fn within(
