@@ -15,6 +15,8 @@ const BREACHES_SHOWN: usize = 8;
 pub struct Report {
     seed: u64,
     transactions: usize,
+    /// The bench has only SQL with which to reach such a system, so it cannot see whether the nodes recovered.
+    is_remote: bool,
     /// How many transactions of each kind ended in each way.
     endings: BTreeMap<Work, BTreeMap<String, usize>>,
     faults: BTreeMap<String, Cost>,
@@ -64,7 +66,8 @@ impl Report {
             *longest = longest.max(transaction.took().as_secs_f64());
         }
         let (seed, transactions) = (history.setup.seed, history.transactions.len());
-        Self { seed, transactions, endings, faults, breaches: check::breaches(history) }
+        let is_remote = history.setup.is_remote;
+        Self { seed, transactions, is_remote, endings, faults, breaches: check::breaches(history) }
     }
 
     pub fn verdict(&self) -> Result<(), BenchError> {
@@ -95,6 +98,9 @@ impl fmt::Display for Report {
         for promise in Promise::ALL {
             let breaches: Vec<_> = self.breaches.iter().filter(|breach| breach.promise == promise).collect();
             match breaches.len() {
+                0 if self.is_remote && promise == Promise::Recovers => {
+                    writeln!(out, "{}: not checked; run `understudy check`", promise.words())?;
+                }
                 0 => writeln!(out, "{}: kept", promise.words())?,
                 count => writeln!(out, "{}: BROKEN {count} times", promise.words())?,
             }
