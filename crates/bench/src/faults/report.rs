@@ -65,8 +65,8 @@ impl Report {
             };
             *longest = longest.max(transaction.took().as_secs_f64());
         }
-        let (seed, transactions) = (history.setup.seed, history.transactions.len());
-        let is_remote = history.setup.is_remote;
+        let (seed, is_remote) = (history.setup.seed, history.setup.is_remote);
+        let transactions = history.transactions.iter().filter(|tried| tried.work != Work::Connect).count();
         Self { seed, transactions, is_remote, endings, faults, breaches: check::breaches(history) }
     }
 

@@ -1,0 +1,101 @@
+# Real clients under real faults
+
+`understudy bench faults` records what SQL clients send and get back, and judges that record against
+[the promises](../docs/promises.md). These runs were made by someone who wrote none of the system. In 2.9 million transactions
+no acknowledged commit was lost and no answer was wrong. One run failed, and some stalls were too long: see
+[what was found](#what-was-found).
+
+## On separate machines
+
+Killing a process does not test `fsync`, so five virtual machines of 6 cores had their power cut, which drops unsynced writes.
+The clients ran on a sixth. Each fault struck two systems at once, both with TLS: 8 workers in clusters of 4 with a council
+of 5, and 4 workers in clusters of 2 with a council of 3. The faults were listed for the checker, so that it excused only what
+each allows, and `understudy check` found the copies equal after every round.
+
+| round | code | faults | transactions | verdict |
+| --- | --- | --- | --- | --- |
+| power | `4eb3171` | 5 cuts of one machine (one silent, one back empty); 8 of all (2 served without one machine, 3 had one back empty, 2 of those on slow disks, 1 came during recovery); two down; A down, B down, A back | 492,994 | kept |
+| network | `4eb3171` | 3 full, 4 one-way and 5 partial partitions; two machines cut off; no majority anywhere; 3 pauses; lost, repeated and reordered packets | 559,093 | kept, but for a false alarm (6); one long stall (2) |
+| disks | `4eb3171` | 4 clock jumps and back, of 30 s to 15 months; 1 slow and 2 stalled disks; all disks slow; 1 nearly full and 2 full disks; a machine destroyed and replaced | 635,594 | kept; long stalls (3) |
+| overlapping | `1dd6849` | 5 cuts of all during a partition or a stalled disk, with that machine back empty; 1 served without a machine; 2 cuts again just after starting; 2 back empty; 3 partitions; a pause; two down | 424,661 | kept |
+
+**Would it notice?** With `fsync` replaced by a function that does nothing, one power cut gave 183 and 1,283 breaches of the
+first promise in the two systems.
+
+The longest wait of a one-row read or write, through a gateway that was not itself struck. A machine holds a council member
+too, at times the leader. The machines' network is slower than a real one.
+
+| fault | longest wait | |
+| --- | --- | --- |
+| a machine loses power | 1.1 s | 3.0 s if it had fallen silent first |
+| full, one-way or partial partition | 2.8 s | |
+| a machine is paused | 1.8 s | once 4.2 s (2) |
+| a clock jumps | 0.6 s | as with no fault |
+| a disk does 100 operations a second | 0.7 s | |
+| a disk does 10 | 6.6 s | reads 3.7 s (3) |
+| two down in a cluster | 8.1 s | then `58000`; the limit is 10 s |
+
+After a power cut of all, every node that had been started served again within 5 s.
+
+## On one machine
+
+Each run injects all 22 kinds of fault once. The machine was badly overloaded by other work, with up to 20 threads waiting for
+each core.
+
+| seeds | code | system | transactions | verdict |
+| --- | --- | --- | --- | --- |
+| 1, 2, 5 | `4eb3171` | 8 workers in clusters of 4; seed 5 with twice the clients | 277,184 | kept |
+| 3, 6 | `4eb3171` | 6 in clusters of 3; 4 in one cluster | 130,388 | kept |
+| 7 | `4eb3171` | `missed_change_budget=1MiB`, `worker_memory=256MiB` | 48,761 | kept |
+| 8 | `4eb3171` | batches of 500,000 rows | 74,476 | kept; a paused worker held up a write for 4.0 s |
+| 9, 10 | `1dd6849` | 8 in clusters of 4; 6 in clusters of 3 | 172,109 | kept |
+| 4 | `4eb3171` | 4 in clusters of 2 | 15,017 | **failed** at `kill-everything` (1) |
+| 4 | `1dd6849` | the same, with the other 21 kinds | 50,039 | kept |
+| 11 | `1dd6849` | `pause-gateway` alone, 31 times | 48,722 | kept |
+
+## What was found
+
+| | what | state |
+| --- | --- | --- |
+| 1 | In clusters of two, when everything stops and each cluster loses a disk, every row is refused. Each survivor's witness was one of the lost disks. After `understudy vouch` all 3,003 acknowledged appends and transfers were there. | Open, and a stated limit. `bench faults --workers 4 --cluster-size 2 --faults kill-everything` fails. |
+| 2 | A gateway that was paused as it committed `CREATE`, `DROP` and `RENAME` held up the other gateways' clients for 4.2 s. New snapshots wait for a prepared catalog change, which the council aborts after 4 s. | Open; now a stated limit. Seen once; the 31 pauses on one machine missed it. |
+| 3 | A disk that all but stops costs more than a dead one: 3.7 to 6.6 s in four trials. | Now a stated limit. |
+| 4 | So does a full one. Writes to its slices got `53100` until it had room, though no read failed. A council member on it halts, and is started again. | A stated limit. |
+| 5 | The checker did not record failures to connect, so a gateway that let nobody in would have passed. It also called the fourth promise kept on other machines, where it cannot see the nodes. | Fixed. |
+| 6 | The checker wanted a refusal to name two workers when the client's gateway was cut off with them, and rightly named the council. | Fixed: it must still be `58000`, within 10 s. |
+
+Fixed earlier, while the checker was being built. No record of those runs was kept, so this is from the commits.
+
+| commit | bug |
+| --- | --- |
+| `fa2a172` | A partial partition, a lost reply or a slow disk could fail or hold up requests, and a client whose machine vanished kept its locks. |
+| `ca0ce0b` | Disks that were slow but alive were taken for an outage. |
+
+`ceacdc1` and `dc33888` are bugs 12 and 13 of [the simulator](simulator.md).
+
+## What the checker does and does not check
+
+| promise | checked | not checked |
+| --- | --- | --- |
+| 1. Durable | Every acknowledged append, transfer and increment is there once, no refused one is, and one in doubt is whole or absent. | On one machine, `fsync`. Torn writes and a failing `fsync` are left to the simulator. |
+| 2. Serializable | Cycles, real time included; totals; phantoms; write skew; whole batches; tables replaced with rows; the reads of transactions that failed. | Prepared statements: all SQL is sent as text. A full undo budget. |
+| 3. One down | Any error that the fault does not excuse. With two down, that one-row requests are refused exactly where they should be, soon and by name. | Stalls, which are only reported. With two down, any refusal of a larger transaction is excused. So is a writer that always conflicts. |
+| 4. Catch-up | Every node serves again, the copies agree, and no read is stale. | Clients cannot choose a copy, so a stale one shows only if a gateway asks it. The simulator asks them all the time. |
+
+Its data is small, so it says nothing of how long catch-up takes. Backups, roles and planned work are not run under these faults.
+
+## Changes to fault tests, checked by someone who did not make them
+
+| change | verdict |
+| --- | --- |
+| Simulator, seed 94 (`11a3e73`) | **Weaker**, in one case: a bulk insert that is rolled back to a savepoint no longer counts as a read. The same history commits on PostgreSQL at `SERIALIZABLE`, and it is a stated limit. |
+| Seed 971 (`672cfb3`) | **Weaker** about recovering unaided, and as strict about answers. It vouches only for a last copy whose witness it destroyed, but does not check that the copy had restarted, so it could hide another reason for such a copy to be stuck. |
+| Seed 1140 (`ebe4e9e`) | As strict. A round starts once the last one's slow syncs have ended, and no limit changed. |
+| Seeds 7, 14, 17 | Made before the first commit, so there is nothing to compare. A conflict is excused only if the table existed, which is right. |
+| The planted early acknowledgement (`c2610c9`) | **Weaker**: the new bug is grosser. With the old one put back, 5 of the test's 2,000 seeds gave a wrong answer or a cycle, so the simulator does catch it. |
+| The query tests' harness (`d9de4e6`, `0fb29de`) | As strict. Tables are now entered in the catalog and a test was added; no assertion, size or time changed. |
+| `check_reports_a_planted_difference` (`c50fd27`) | As strict. Only the forged checksum changed. |
+| The test of three machines (`1dd6849`) | Stricter, except that it no longer updates a whole table while a machine is down. |
+
+The simulator's replay has always let a transaction that writes only a table of its own making read at its snapshot. A reader can
+therefore see a later change to the source, and not yet the table. PostgreSQL allows the same history; it is now a stated limit.
