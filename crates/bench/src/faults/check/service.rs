@@ -75,7 +75,8 @@ fn improper_refusal(fault: &Fault, request: &Transaction, is_cut_off: bool) -> O
         _ if request.ended - request.began > REFUSAL_LIMIT => Some(format!("waited {:.1?}", request.took())),
         Ending::Failed { code, message, .. } if code == "58000" => {
             let names_them = fault.nodes.iter().all(|worker| message.contains(worker));
-            (!names_them && !is_cut_off).then(|| format!("was not told of {:?}: {message}", fault.nodes))
+            let names_council = is_cut_off && message.contains("council");
+            (!names_them && !names_council).then(|| format!("was not told of {:?}: {message}", fault.nodes))
         }
         ending => Some(format!("ended as {ending:?}")),
     }

@@ -205,7 +205,7 @@ fn two_down_refuse_their_own_rows_soon_and_by_name() {
 }
 
 #[test]
-fn a_gateway_that_is_cut_off_with_two_workers_must_refuse_but_need_not_name_them() {
+fn a_gateway_that_is_cut_off_with_two_workers_may_name_the_council_instead() {
     let history = |request| {
         let faults =
             [fault(Severity::TwoDown, &["worker-0", "worker-1"]), fault(Severity::Tolerated, &["gateway-0"])];
@@ -213,5 +213,6 @@ fn a_gateway_that_is_cut_off_with_two_workers_must_refuse_but_need_not_name_them
     };
     let read = || done(1, [Fact::AskCounter(0)]).doing(Work::ReadCounter);
     assert_eq!(history(read().failing("58000", "the council has no majority")), []);
+    assert_eq!(history(read().failing("58000", "something is down")), [Available]);
     assert_eq!(history(read()), [Available]);
 }
