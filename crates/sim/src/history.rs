@@ -19,6 +19,13 @@ pub enum Step {
         selection: Selection,
         items: Vec<Item>,
     },
+    /// Rows that may not have been committed yet. They must be right where the transaction commits. If it does
+    /// not, its client was told only which keys had one.
+    Borrowed {
+        table: TableId,
+        keys: Selection,
+        items: Vec<Item>,
+    },
     /// A bulk insert found none of these keys. That must hold where it commits, but it read no snapshot.
     Vacant {
         table: TableId,

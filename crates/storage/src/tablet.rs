@@ -1,7 +1,8 @@
 //! One table's share of one slice: its parts, and the undo journals of the transactions now changing it.
 //!
 //! Everything here is shared by pointer and copied on write, so a view or a snapshot costs a few counts.
-//! Every part that a journal names exists, and at most one unresolved transaction has touched any key.
+//! Every part that a journal names exists. The unresolved changes to a key form a chain, each replacing the
+//! version of the one before, and commit in that order.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;

@@ -15,6 +15,8 @@ pub enum TransactionError {
     /// The transaction was taken for an orphan, or both copies of a slice restarted and forgot its locks.
     #[error("the transaction was rolled back, because {0} lost touch with it")]
     Lost(SliceId),
+    #[error("could not serialize access: the last writer of a row failed in its commit")]
+    LenderAborted,
     #[error("deadlock detected")]
     Deadlock,
     #[error("canceling statement due to lock timeout")]
@@ -53,7 +55,7 @@ pub enum TransactionError {
 impl TransactionError {
     pub fn sqlstate(&self) -> &'static str {
         match self {
-            Self::Conflict { .. } | Self::Lost(_) => "40001",
+            Self::Conflict { .. } | Self::Lost(_) | Self::LenderAborted => "40001",
             Self::Deadlock => "40P01",
             Self::LockTimeout => "55P03",
             Self::DuplicateKey { .. } => "23505",

@@ -3,6 +3,7 @@
 //! Every request may be sent again, to the same copy or to its successor, with the same effect. No request
 //! blocks for long: one that must wait for another transaction says for whom, and is asked again.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -155,6 +156,14 @@ pub struct KeyLock {
     pub snapshot: Timestamp,
     pub table: Arc<TableShape>,
     pub keys: Vec<Key>,
+    pub may_borrow: bool,
+}
+
+/// Rows of one table as they were lent.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Loan {
+    pub table: Arc<TableShape>,
+    pub rows: BTreeMap<Key, Option<Row>>,
 }
 
 /// A lock on the rows that pass a filter.
@@ -189,6 +198,8 @@ pub struct WriteRequest {
     pub caller: Caller,
     pub edits: Vec<TableEdits>,
     pub prepare: Option<Prepared>,
+    /// Only with a prepare.
+    pub loans: Vec<Loan>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -196,6 +207,8 @@ pub struct Prepared {
     pub home: Home,
     /// A timestamp issued before the prepare. Snapshots up to it need not ask for the outcome.
     pub floor: Timestamp,
+    /// It is all but sure to commit, so the next in line for its rows may borrow them.
+    pub lends: bool,
 }
 
 /// Names one batch of one bulk writer.
@@ -226,6 +239,7 @@ pub enum Answer {
     Locked {
         rows: Vec<Option<Row>>,
         changed_by: Option<Timestamp>,
+        borrowed: bool,
     },
     /// Ask again.
     Waiting(Vec<Blocker>),

@@ -89,6 +89,13 @@ fn replay(record: &Record, before: &State, committed: bool) -> (State, Option<St
             Step::Read { table, selection, items } => {
                 misread = misread.or_else(|| difference(&state, nth, *table, selection, items));
             }
+            Step::Borrowed { table, keys, items } => {
+                let shown = |item: &Item| {
+                    state.get(&(*table, item.key)).filter(|_| !committed).unwrap_or(item).clone()
+                };
+                let items: Vec<_> = items.iter().map(shown).collect();
+                misread = misread.or_else(|| difference(&state, nth, *table, keys, &items));
+            }
             Step::Vacant { table, keys } if committed => {
                 overwritten = overwritten.or_else(|| difference(&state, nth, *table, keys, &[]));
             }

@@ -68,7 +68,7 @@ async fn statement(session: &mut Session) -> Result<()> {
         1 | 2 => drop(session.select(SHIFTS, selection).await?),
         3 => session.lock_where(SHIFTS, &selection, LockMode::Shared).await?,
         4..=6 => {
-            session.lock(SHIFTS, &keys).await?;
+            session.lock_to_change(SHIFTS, &keys).await?;
             change_singly(session, keys);
         }
         7 => {

@@ -1,5 +1,6 @@
 //! One transaction, as statements whose every result goes into the history.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use tokio::time::timeout;
@@ -81,6 +82,19 @@ impl Session {
         self.transaction.next_statement().await?;
         let rows = self.transaction.lock(&shape(table), &keys_of(keys)).await?;
         Ok(self.note_keyed(table, keys, rows))
+    }
+
+    /// As an `UPDATE` does. Every third transaction needs the rows for sure, and so locks them.
+    pub async fn lock_to_change(&mut self, table: TableId, keys: &[i64]) -> Result<Vec<Option<Item>>> {
+        if self.number.is_multiple_of(3) {
+            return self.lock(table, keys).await;
+        }
+        self.transaction.next_statement().await?;
+        let rows = self.transaction.borrow(&shape(table), &keys_of(keys)).await?;
+        let found: Vec<_> = rows.into_iter().map(|row| row.map(Item::from_row)).collect();
+        let items = BTreeSet::from_iter(found.iter().flatten().cloned()).into_iter().collect();
+        self.note(Step::Borrowed { table, keys: Selection::Keys(keys.to_vec()), items });
+        Ok(found)
     }
 
     pub async fn lock_where(&mut self, table: TableId, selection: &Selection, mode: LockMode) -> Result<()> {

@@ -130,7 +130,7 @@ async fn transfer(session: &mut Session) -> Result<()> {
 
 async fn move_money(session: &mut Session) -> Result<()> {
     let (keys, amount) = (session.dice.shuffled(0..ACCOUNT_COUNT), session.dice.below(20) + 1);
-    let accounts = session.lock(ACCOUNTS, &keys[..2]).await?;
+    let accounts = session.lock_to_change(ACCOUNTS, &keys[..2]).await?;
     for (account, change) in accounts.into_iter().flatten().zip([-amount, amount]) {
         session.put(ACCOUNTS, Item { amount: account.amount + change, ..account });
     }

@@ -36,6 +36,14 @@ pub struct Search {
     residue: Vec<Formula>,
 }
 
+#[derive(Clone, Copy)]
+pub enum Access {
+    Read,
+    Lock(LockMode),
+    /// Only for a search that [goes by key alone](Search::goes_by_key_alone).
+    Borrow,
+}
+
 /// `a = x`, `a IN (x, y)`, `(a, b) IN ((x, y), ..)` or `a = ANY (array)`.
 #[derive(Debug)]
 struct Term {
@@ -185,11 +193,16 @@ impl Search {
         Ok((exact || converts).then_some((formula, exact)))
     }
 
+    /// Whether the rows that it finds depend only on which keys have one.
+    pub fn goes_by_key_alone(&self) -> bool {
+        self.has_whole_key && self.residue.is_empty()
+    }
+
     /// Each row that passes, once, however many rows of the source match it. `None` if they are too many.
     pub async fn run(
         &self,
         transaction: &mut Transaction,
-        lock: Option<LockMode>,
+        access: Access,
         arguments: Arguments<'_>,
     ) -> Result<Option<Vec<Row>>> {
         let shape = &self.table.shape;
@@ -197,9 +210,10 @@ impl Search {
             let sources =
                 self.source.as_ref().map_or(Ok(vec![Row::new()]), |source| source.rows(arguments))?;
             let Some((origins, keys)) = self.keys(&sources, arguments)? else { return Ok(None) };
-            let found = match lock {
-                Some(_) => transaction.lock(shape, &keys).await,
-                None => transaction.get(shape, &keys).await,
+            let found = match access {
+                Access::Lock(_) => transaction.lock(shape, &keys).await,
+                Access::Borrow => transaction.borrow(shape, &keys).await,
+                Access::Read => transaction.get(shape, &keys).await,
             };
             let joined = |(origin, row): (usize, Option<Row>)| {
                 Some(sources[origin].iter().cloned().chain(row?).collect())
@@ -210,7 +224,7 @@ impl Search {
             if filter.combinations(shape, &shape.distribution, MOST_BUCKETS).is_none() {
                 return Ok(None);
             }
-            if let Some(mode) = lock {
+            if let Access::Lock(mode) = access {
                 transaction.lock_where(shape, &filter, mode).await.map_err(failed)?;
             }
             match transaction.scan(shape, &filter, MOST_ROWS_OF_SLICE).await.map_err(failed)? {

@@ -6,7 +6,7 @@ use understudy_dialect::{Result, ast};
 use understudy_rows::{Row, Value};
 use understudy_transaction::{LockMode, Transaction};
 
-use super::search::Search;
+use super::search::{Access, Search};
 use super::{Arguments, Compiler, Effected, Inputs, Projection};
 use crate::catalog::Table;
 use crate::syntax::build;
@@ -60,7 +60,8 @@ impl Select {
         transaction: &mut Transaction,
         arguments: Arguments<'_>,
     ) -> Result<Option<Effected>> {
-        let Some(mut rows) = self.search.run(transaction, self.lock, arguments).await? else {
+        let access = self.lock.map_or(Access::Read, Access::Lock);
+        let Some(mut rows) = self.search.run(transaction, access, arguments).await? else {
             return Ok(None);
         };
         rows.sort_by(|left, right| {

@@ -2,11 +2,11 @@
 
 use foldhash::HashSet;
 use understudy_dialect::Result;
-use understudy_rows::{Key, Row};
+use understudy_rows::{Key, Row, TableShape};
 use understudy_transaction::{LockMode, Transaction};
 
 use super::formula::Tables;
-use super::search::Search;
+use super::search::{Access, Search};
 use super::source::Source;
 use super::{Arguments, Compiler, Effected, Formula, Inputs, Projection, Rules};
 use crate::catalog::Table;
@@ -59,16 +59,32 @@ impl Update {
         transaction: &mut Transaction,
         arguments: Arguments<'_>,
     ) -> Result<Option<Effected>> {
-        let Some(mut rows) = self.search.run(transaction, Some(LockMode::Exclusive), arguments).await? else {
+        let access =
+            if self.shows_only_a_count() { Access::Borrow } else { Access::Lock(LockMode::Exclusive) };
+        let Some(mut rows) = self.search.run(transaction, access, arguments).await? else {
             return Ok(None);
         };
         let (shape, offset) = (&self.search.table.shape, self.search.offset());
         match &self.assignments {
-            Some((assignments, rules)) => assignments.apply(transaction, rules, &mut rows, arguments).await?,
+            Some((assignments, rules)) => {
+                if let Err(error) = assignments.apply(transaction, rules, &mut rows, arguments).await {
+                    // It may have come of a borrowed row, and may quote it.
+                    transaction.settle_loans().await.map_err(failed)?;
+                    return Err(error);
+                }
+            }
             None => rows.iter().for_each(|row| transaction.delete(shape, shape.key_of(&row[offset..]))),
         }
         let shown = self.returning.as_ref().map(|list| list.batch(Inputs::Rows(&rows), arguments));
         Ok(Some(Effected { count: rows.len() as u64, rows: shown.transpose()? }))
+    }
+
+    fn shows_only_a_count(&self) -> bool {
+        let keeps_keys =
+            |(assignments, _): &(Assignments, Rules)| !assignments.may_move(&self.search.table.shape);
+        self.returning.is_none()
+            && self.search.goes_by_key_alone()
+            && self.assignments.as_ref().is_some_and(keeps_keys)
     }
 }
 
@@ -85,6 +101,10 @@ impl Assignments {
         targets::assigned(table, written)?.into_iter().map(compile).collect::<Result<_>>().map(Assignments)
     }
 
+    fn may_move(&self, shape: &TableShape) -> bool {
+        self.0.iter().any(|(position, _)| shape.key.contains(position))
+    }
+
     /// Changes rows that are locked. Each of `rows` ends with the table's columns, which are changed in
     /// place too. Keys need only be unique once all have changed, so `SET k = k + 1` works.
     pub async fn apply(
@@ -96,7 +116,7 @@ impl Assignments {
     ) -> Result<()> {
         let shape = &rules.table.shape;
         let Some(offset) = rows.first().map(|row| row.len() - shape.columns.len()) else { return Ok(()) };
-        let may_move = self.0.iter().any(|(position, _)| shape.key.contains(position));
+        let may_move = self.may_move(shape);
         let old_keys: Vec<Key> =
             rows.iter().filter(|_| may_move).map(|row| shape.key_of(&row[offset..])).collect();
         // Every formula sees the old row.

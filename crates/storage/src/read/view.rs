@@ -37,7 +37,7 @@ struct Reader {
     shape: Arc<TableShape>,
     snapshot: Timestamp,
     own: Option<(Arc<UndoJournal>, Statement)>,
-    /// Committed by the snapshot, though unresolved here.
+    /// Committed by the snapshot, though unresolved here. In the order of their commits.
     learned: Vec<(Timestamp, Arc<UndoJournal>)>,
 }
 
@@ -122,7 +122,8 @@ impl TableView {
         if let Outcome::Committed(at) = outcome
             && at <= self.reader.snapshot
         {
-            Arc::make_mut(&mut self.reader).learned.push((at, journal));
+            let learned = &mut Arc::make_mut(&mut self.reader).learned;
+            learned.insert(learned.partition_point(|(earlier, _)| *earlier < at), (at, journal));
         }
     }
 

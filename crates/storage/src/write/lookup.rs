@@ -53,6 +53,11 @@ impl Lookup {
         }
     }
 
+    /// Takes the changes of these unresolved transactions as made.
+    pub fn build_on(&mut self, writers: &[TransactionId]) {
+        self.search.built_on = writers.to_vec();
+    }
+
     pub fn fetch(&mut self) -> Result<()> {
         self.search.fetch()?;
         // Reading the rows that were current a moment ago usually saves another trip.

@@ -9,7 +9,7 @@ use arrow::array::{ArrayRef, AsArray, RecordBatch, new_empty_array};
 use arrow::compute::{CastOptions, cast_with_options, concat};
 use arrow::datatypes::Decimal128Type;
 use serde::{Deserialize, Serialize};
-use understudy_placement::{SliceId, Statement};
+use understudy_placement::{SliceId, Statement, TransactionId};
 use understudy_rows::{ColumnType, Key, Row, TableShape, Value, ValueError};
 
 use super::search::Search;
@@ -97,6 +97,12 @@ impl Write {
             Edit::Delete(values) => KeyedEdit { statement, key, after: After::Deleted(values) },
         });
         Ok(Write { shape, search: Search::new(distinct), content: Content::Edits(keyed.collect()) })
+    }
+
+    /// Lets it replace the versions of these unresolved transactions. The writer may then commit only after they
+    /// all have, and at a later timestamp.
+    pub fn build_on(&mut self, writers: &[TransactionId]) {
+        self.search.built_on = writers.to_vec();
     }
 
     /// Sorts the rows and, if they are many, writes them to segments (unsynced). Slow.

@@ -30,6 +30,8 @@ pub(super) struct Search {
     hits: BTreeMap<FileId, Option<Arc<Hits>>>,
     /// The segments that the last attempt could not search.
     pub cold: Vec<(Arc<Store>, Arc<Part>)>,
+    /// The unresolved transactions whose changes count as made.
+    pub built_on: Vec<TransactionId>,
 }
 
 /// One part's versions of the keys, made ready so that judging them takes no step for each.
@@ -59,7 +61,7 @@ pub(super) struct Findings {
 
 impl Search {
     pub fn new(keys: Keys) -> Search {
-        Search { keys, hits: BTreeMap::new(), cold: Vec::new() }
+        Search { keys, hits: BTreeMap::new(), cold: Vec::new(), built_on: Vec::new() }
     }
 
     /// `None` if some segments must be fetched first.
@@ -87,7 +89,8 @@ impl Search {
                 None => Hits::of(self.search_run(part, &rows.run_indexes[&(table, id)])),
             };
             if let Some(hits) = hits {
-                findings.examine(tablet, id, &hits, transaction, snapshot);
+                let counts = |writer| writer == transaction || self.built_on.contains(&writer);
+                findings.examine(tablet, id, &hits, counts, snapshot);
             }
         }
         Some(findings)
@@ -166,7 +169,7 @@ impl Findings {
         tablet: &Tablet,
         id: PartId,
         among: &Arc<Hits>,
-        own: TransactionId,
+        counts: impl Fn(TransactionId) -> bool,
         snapshot: Timestamp,
     ) {
         let part = &tablet.parts[&id];
@@ -174,15 +177,18 @@ impl Findings {
         let key_at = |position: u32| hits[hits.partition_point(|hit| hit.position < position)].key;
 
         let mut hidden = positions & &*part.hidden;
+        // One writer's version may have been replaced by the next, and they come in no order.
+        let mut replaced = RoaringBitmap::new();
         for (transaction, entries) in tablet.entries_of(id) {
-            if transaction == own {
-                entries.total.redo(&mut hidden);
+            if counts(transaction) {
+                hidden -= &entries.total.created;
+                replaced |= positions & &entries.total.replaced;
             } else {
                 self.pending
                     .extend(entries.total.touched_among(positions).map(|at| (key_at(at), transaction)));
             }
         }
-        let shown = positions - hidden;
+        let shown = positions - hidden - replaced;
         if !shown.is_empty() {
             self.replaceable.push(Replaceable { part: id, positions: shown, among: among.clone() });
         }

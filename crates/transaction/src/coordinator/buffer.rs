@@ -46,6 +46,12 @@ impl Buffer {
         }
     }
 
+    /// What has been buffered for these keys, if something has for each.
+    pub fn all_of(&self, table: TableId, keys: &[Key]) -> Option<Vec<Option<Row>>> {
+        let versions = &self.tables.get(&table)?.versions;
+        keys.iter().map(|key| Some(versions.get(key)?.last()?.1.clone())).collect()
+    }
+
     pub fn holds(&self, table: TableId) -> bool {
         self.tables.contains_key(&table)
     }

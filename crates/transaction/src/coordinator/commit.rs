@@ -87,6 +87,11 @@ impl Transaction {
         id: TransactionId,
         involved: &mut Option<Home>,
     ) -> Result<Option<Timestamp>> {
+        if self.buffer.first_statement().is_none() {
+            Box::pin(self.settle_loans()).await?;
+        }
+        // Its reads may fail their check, and rows that it sent earlier may be many or unclaimed.
+        let is_simple = self.reads.is_empty() && !self.has_sent_rows();
         let mut edits = self.buffered_edits()?;
         for &slice in self.slices.keys() {
             edits.entry(slice).or_default();
@@ -104,7 +109,9 @@ impl Transaction {
         } else {
             Home::Slice(participants[id.sequence as usize % participants.len()])
         };
-        self.send_edits(edits, Some(Prepared { home, floor: self.coordinator.newest_timestamp() })).await?;
+        let lends = is_simple && home != Home::Council;
+        self.send_edits(edits, Some(Prepared { home, floor: self.coordinator.newest_timestamp(), lends }))
+            .await?;
         let changes_catalog = !changes.is_empty();
         if changes_catalog {
             if self.wrote_shared {

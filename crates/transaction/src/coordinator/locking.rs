@@ -32,6 +32,15 @@ impl Transaction {
     /// this transaction's changes so far. Keys may repeat. Pass all of a statement's keys in one call: such
     /// calls never deadlock each other.
     pub async fn lock(&mut self, table: &Arc<TableShape>, keys: &[Key]) -> Result<Vec<Option<Row>>> {
+        self.lock_or_borrow(table, keys, false).await
+    }
+
+    pub(super) async fn lock_or_borrow(
+        &mut self,
+        table: &Arc<TableShape>,
+        keys: &[Key],
+        may_borrow: bool,
+    ) -> Result<Vec<Option<Row>>> {
         self.require_snapshot()?;
         if keys.is_empty() {
             return Ok(Vec::new());
@@ -39,11 +48,29 @@ impl Transaction {
         if self.buffer.is_full() {
             self.flush().await?;
         }
+        self.settle_loans_of(table.id, keys).await?;
+        let mut rows = self.take_locks(table, keys, may_borrow).await?;
+        self.buffer.overlay(table.id, keys, &mut rows);
+        Ok(rows)
+    }
+
+    /// The rows as the slices have them.
+    pub(super) async fn take_locks(
+        &mut self,
+        table: &Arc<TableShape>,
+        keys: &[Key],
+        may_borrow: bool,
+    ) -> Result<Vec<Option<Row>>> {
         let spread = Spread::new(&self.coordinator.council().map().layout, table, keys);
         let mut rows = vec![None; keys.len()];
         let mut newest = None;
-        for (slice, answer) in self.queue_for(table, &spread).await? {
-            let Answer::Locked { rows: found, changed_by } = answer else { return Err(unexpected(answer)) };
+        for (slice, answer) in self.queue_for(table, &spread, may_borrow).await? {
+            let Answer::Locked { rows: found, changed_by, borrowed } = answer else {
+                return Err(unexpected(answer));
+            };
+            for (key, row) in spread.keys_of(slice).zip(&found).filter(|_| borrowed) {
+                self.loans.add(table, key.clone(), row.clone());
+            }
             spread.place(slice, found, &mut rows);
             newest = newest.max(changed_by);
         }
@@ -56,7 +83,6 @@ impl Transaction {
                 self.catch_up().await?;
             }
         }
-        self.buffer.overlay(table.id, keys, &mut rows);
         Ok(rows)
     }
 
@@ -64,12 +90,14 @@ impl Transaction {
         &mut self,
         table: &Arc<TableShape>,
         spread: &Spread<'_>,
+        may_borrow: bool,
     ) -> Result<Vec<(SliceId, Answer)>> {
         self.identify();
         let (mut times_overtaken, mut met_range) = (0, false);
         loop {
             let (turn, snapshot) = (self.coordinator.next_turn(), self.snapshot);
-            let key_lock = |caller, keys| KeyLock { caller, turn, snapshot, table: table.clone(), keys };
+            let key_lock =
+                |caller, keys| KeyLock { caller, turn, snapshot, table: table.clone(), keys, may_borrow };
             let mut requests =
                 self.address(spread.parts(), |caller, keys| Request::LockKeys(key_lock(caller, keys)));
             let call =

@@ -3,6 +3,7 @@
 //! A coordinator keeps nothing on disk. It runs no task and sends no message for a transaction that is idle,
 //! and a transaction that only reads is known to nobody else, but for the hold on its snapshot.
 
+mod borrowing;
 mod buffer;
 mod catalog;
 mod commit;

@@ -71,9 +71,11 @@ impl<'k> Spread<'k> {
     }
 
     pub fn parts(&self) -> impl Iterator<Item = (SliceId, Vec<Key>)> {
-        let keys =
-            |positions: &Vec<usize>| positions.iter().map(|&position| self.keys[position].clone()).collect();
-        self.positions.iter().map(move |(&slice, positions)| (slice, keys(positions)))
+        self.positions.keys().map(|&slice| (slice, self.keys_of(slice).cloned().collect()))
+    }
+
+    pub fn keys_of(&self, slice: SliceId) -> impl Iterator<Item = &Key> {
+        self.positions[&slice].iter().map(|&position| &self.keys[position])
     }
 
     /// Puts one slice's rows where their keys were.
@@ -88,6 +90,10 @@ impl Transaction {
         self.require_snapshot()?;
         if self.reads_lock && !self.is_guarded(table.id, &Filter::default(), LockMode::Shared) {
             return self.lock(table, keys).await;
+        }
+        self.settle_loans_of(table.id, keys).await?;
+        if let Some(rows) = self.buffer.all_of(table.id, keys) {
+            return Ok(rows);
         }
         let view = self.view_before(self.statement.next()).await?;
         keys.iter().for_each(|key| self.note_read(table, &Filter::for_key(table, key)));

@@ -13,6 +13,7 @@ use understudy_council::{CatalogEntry, Hold};
 use understudy_placement::{MapVersion, SliceId, Statement, Timestamp, TransactionId};
 use understudy_rows::{Filter, TableId};
 
+use super::borrowing::Loans;
 use super::buffer::Buffer;
 use super::reading::Reads;
 use super::{Catalog, Coordinator};
@@ -51,6 +52,7 @@ pub struct Transaction {
     /// Queries see the writes from before this.
     pub(super) statement_began: Statement,
     pub(super) buffer: Buffer,
+    pub(super) loans: Loans,
     pub(super) slices: BTreeMap<SliceId, Touched>,
     /// Under which map it last knew that it had lost no lock.
     pub(super) locks_confirmed: MapVersion,
@@ -97,6 +99,7 @@ impl Transaction {
             statement: Statement::default(),
             statement_began: Statement::default(),
             buffer: Buffer::default(),
+            loans: Loans::default(),
             slices: BTreeMap::new(),
             last_request: RequestNumber::default(),
             open_call: None,

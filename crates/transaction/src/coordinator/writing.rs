@@ -147,6 +147,7 @@ impl Transaction {
     }
 
     pub(super) async fn flush(&mut self) -> Result<()> {
+        Box::pin(self.settle_loans()).await?;
         let edits = self.buffered_edits()?;
         if edits.is_empty() {
             return Ok(());
@@ -170,8 +171,13 @@ impl Transaction {
         prepare: Option<Prepared>,
     ) -> Result<()> {
         self.doubtful_from = self.buffer.first_statement();
-        let requests =
-            self.address(edits, |caller, edits| Request::Write(WriteRequest { caller, edits, prepare }));
+        let mut loans = self.loans.by_slice(&self.coordinator.council().map().layout);
+        let parts = edits
+            .into_iter()
+            .map(|(slice, edits)| (slice, (edits, loans.remove(&slice).unwrap_or_default())));
+        let requests = self.address(parts, |caller, (edits, loans)| {
+            Request::Write(WriteRequest { caller, edits, prepare, loans })
+        });
         self.insist(requests).await?;
         (self.buffer, self.doubtful_from) = (Buffer::default(), None);
         self.advance_statement();

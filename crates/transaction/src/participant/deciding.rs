@@ -126,6 +126,11 @@ impl Visit<'_> {
         if outcome == Outcome::Aborted && state.rows.undo_bytes_of(transaction) > 0 {
             probe!("transaction: rows are undone");
         }
+        if outcome != Outcome::Aborted && !state.ledger.lenders_of(transaction).is_empty() {
+            // A failover lost the news that they committed, which must be logged first. It is being sent again.
+            probe!("transaction: a borrower's outcome comes before its lender's");
+            return Err(self.elsewhere());
+        }
         if outcome == Outcome::Aborted && self.skips_this_undo() {
             let floor = prepared.map_or_else(Timestamp::default, |prepared| prepared.floor);
             outcome = Outcome::Committed(floor.max(state.rows.horizon().next()));

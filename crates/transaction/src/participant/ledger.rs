@@ -8,7 +8,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use roaring::RoaringTreemap;
 use serde::{Deserialize, Serialize};
-use understudy_placement::{GatewayId, Incarnation, SliceId, Statement, Timestamp, TransactionId};
+use understudy_host::probe;
+use understudy_placement::{GatewayId, Incarnation, Outcome, SliceId, Statement, Timestamp, TransactionId};
 use understudy_rows::TableId;
 
 use crate::protocol::{BatchId, Caller, Prepared, RequestNumber};
@@ -30,6 +31,8 @@ pub struct Ledger {
 pub struct Record {
     pub last_request: RequestNumber,
     pub prepared: Option<Prepared>,
+    /// The unresolved transactions on whose rows it has built.
+    pub lenders: Vec<TransactionId>,
     /// Bulk rows of earlier statements come too late: those have been undone, or are over.
     pub first_live_statement: Statement,
     /// How many rows each batch changed.
@@ -95,6 +98,27 @@ impl Ledger {
 
     pub fn prepared(&self, transaction: TransactionId) -> Option<Prepared> {
         self.open.get(&transaction)?.prepared
+    }
+
+    pub fn lends(&self, transaction: TransactionId) -> bool {
+        self.prepared(transaction).is_some_and(|prepared| prepared.lends)
+            && !self.doomed.contains_key(&transaction)
+    }
+
+    pub fn lenders_of(&self, transaction: TransactionId) -> &[TransactionId] {
+        self.open.get(&transaction).map_or(&[], |record| &record.lenders)
+    }
+
+    /// Tells those who borrowed from a transaction what became of it.
+    pub fn end_loans(&mut self, lender: TransactionId, outcome: Outcome) {
+        for (&borrower, record) in &mut self.open {
+            let Some(nth) = record.lenders.iter().position(|other| *other == lender) else { continue };
+            record.lenders.remove(nth);
+            if outcome == Outcome::Aborted {
+                probe!("transaction: a lender aborts");
+                self.doomed.entry(borrower).or_insert(TransactionError::LenderAborted);
+            }
+        }
     }
 
     pub fn has_bulk_rows_of_others(&self, table: TableId, transaction: TransactionId) -> bool {

@@ -12,6 +12,7 @@ use understudy_rows::{Filter, Key, TableShape};
 use understudy_storage::{Attempt, Current, Lookup, TableView};
 
 use super::SliceState;
+use super::lending::Ahead;
 use super::locks::{Place, covers};
 use super::state::{END_OF_TIME, Step};
 use super::visit::{Blocked, FEW_KEYS, Tried, Visit};
@@ -87,10 +88,13 @@ impl Visit<'_> {
         let Attempt::Ready(found) = self.look_up(state, lookup, transaction, END_OF_TIME)? else {
             return Ok(Attempt::Cold);
         };
+        let claims = |writer, key| state.locks.has_claim(writer, table.id, key);
         let mut blockers = Vec::new();
         for (key, current) in keys.iter().zip(found) {
-            let Place::Absent { holder } = state.locks.place(transaction, table.id, key) else { continue };
-            blockers.extend(current.pending.filter(|writer| Some(*writer) != holder).map(Blocker::holder));
+            if claims(transaction, key) {
+                continue;
+            }
+            blockers.extend(current.pending.filter(|writer| !claims(*writer, key)).map(Blocker::holder));
             let over =
                 obstacles().filter(|(_, range)| covers(&range.filter, table, key, current.row.as_ref()));
             blockers.extend(over.map(|(blocker, _)| blocker));
@@ -105,33 +109,42 @@ impl Visit<'_> {
             // This copy was deposed, and has since been given the other's log.
             return Err(self.elsewhere());
         }
-        let (mut holders, mut next) = (Vec::new(), None);
-        for key in &request.keys {
-            if let Place::Waiting { holder, just_ahead } =
-                state.locks.place(transaction, request.table.id, key)
-            {
-                holders.push(Blocker::holder(holder));
-                next = Some(just_ahead);
-            }
-        }
-        if let Some(next) = next {
-            return Ok(Tried::Blocked(Blocked::behind(&mut state, next, holders)));
+        let Ahead { lenders, in_the_way } =
+            state.ahead_of(transaction, request.table.id, &request.keys, request.may_borrow);
+        if let Some(&next) = in_the_way.last() {
+            let holders = request.keys.iter().filter_map(|key| {
+                let ahead = state.locks.ahead_of(transaction, request.table.id, key);
+                // A lender is about to finish, so it is the first of the others that may be in a deadlock.
+                ahead.filter(|other| !request.may_borrow || !state.ledger.lends(*other)).last()
+            });
+            let blockers = holders.chain([next]).map(Blocker::holder).collect();
+            return Ok(Tried::Blocked(Blocked::behind(&mut state, next, blockers)));
         }
         let since = request.snapshot.max(state.rows.horizon());
+        lookup.build_on(&lenders);
         let Attempt::Ready(found) = self.look_up(&state, lookup, transaction, since)? else {
             return Ok(Tried::Cold);
         };
         // One that was ahead in the queue had written the row in bulk, and has given back only its claim.
-        let writers = found.iter().filter_map(|current| current.pending).map(Blocker::holder).collect();
-        if let Some(blocked) = Blocked::by(&mut state, writers) {
+        let mut writers: Vec<_> = found.iter().filter_map(|current| current.pending).collect();
+        let borrowed = !lenders.is_empty();
+        if borrowed {
+            lookup.build_on(&[]);
+            let Attempt::Ready(committed) = self.look_up(&state, lookup, transaction, END_OF_TIME)? else {
+                return Ok(Tried::Cold);
+            };
+            // The client is told how many rows were found, so that must not hang on the lenders.
+            if !found.iter().zip(committed).all(|(new, old)| new.row.is_some() == old.row.is_some()) {
+                writers.extend(lenders);
+            }
+        }
+        if let Some(blocked) = Blocked::by(&mut state, writers.into_iter().map(Blocker::holder).collect()) {
             return Ok(Tried::Blocked(blocked));
         }
         let forgotten = Some(since).filter(|since| *since > request.snapshot);
         let changed_by = found.iter().filter_map(|current| current.changed_at).max().or(forgotten);
-        Ok(Tried::Done(Answer::Locked {
-            rows: found.into_iter().map(|current| current.row).collect(),
-            changed_by,
-        }))
+        let rows = found.into_iter().map(|current| current.row).collect();
+        Ok(Tried::Done(Answer::Locked { rows, changed_by, borrowed }))
     }
 
     pub async fn await_keys(&self, request: &KeyLock) -> Result<Answer> {
@@ -277,7 +290,7 @@ impl Visit<'_> {
         self.received(ticket).await.map(|()| Answer::Done)
     }
 
-    fn look_up(
+    pub fn look_up(
         &self,
         state: &SliceState,
         lookup: &mut Lookup,

@@ -31,7 +31,7 @@ struct Claim {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Place {
     Holding,
-    Waiting { holder: TransactionId, just_ahead: TransactionId },
+    Waiting { holder: TransactionId },
     Absent { holder: Option<TransactionId> },
 }
 
@@ -45,9 +45,24 @@ impl Locks {
         let holder = queue[0].transaction;
         match queue.iter().position(|claim| claim.transaction == transaction) {
             Some(0) => Place::Holding,
-            Some(nth) => Place::Waiting { holder, just_ahead: queue[nth - 1].transaction },
+            Some(_) => Place::Waiting { holder },
             None => Place::Absent { holder: Some(holder) },
         }
+    }
+
+    pub fn has_claim(&self, transaction: TransactionId, table: TableId, key: &Key) -> bool {
+        !matches!(self.place(transaction, table, key), Place::Absent { .. })
+    }
+
+    /// Those before the transaction in a key's queue, nearest first.
+    pub fn ahead_of(
+        &self,
+        transaction: TransactionId,
+        table: TableId,
+        key: &Key,
+    ) -> impl Iterator<Item = TransactionId> {
+        let from_the_back = self.queue(table, key).into_iter().flatten().rev().map(|claim| claim.transaction);
+        from_the_back.skip_while(move |other| *other != transaction).skip(1)
     }
 
     /// The latest turn that a call for these keys would have to queue behind, if it is later than the call's.
@@ -238,7 +253,8 @@ mod tests {
         }
         assert_eq!(locks.overtaker(id(4), Turn(25), TABLE, &keys()), Some(Turn(30)));
         assert_eq!(locks.overtaker(id(1), Turn(25), TABLE, &keys()), None, "it holds the key already");
-        assert_eq!(locks.place(id(3), TABLE, &key), Place::Waiting { holder: id(1), just_ahead: id(2) });
+        assert_eq!(locks.place(id(3), TABLE, &key), Place::Waiting { holder: id(1) });
+        assert!(locks.ahead_of(id(3), TABLE, &key).eq([id(2), id(1)]));
 
         locks.release(id(1), Some(RequestNumber(2)));
         assert_eq!(locks.place(id(1), TABLE, &key), Place::Holding);

@@ -8,6 +8,7 @@ mod budget;
 mod bulk;
 mod deciding;
 mod ledger;
+mod lending;
 mod locking;
 mod locks;
 mod orphans;

@@ -2,8 +2,8 @@
 //!
 //! A transaction that commits by the snapshot was prepared on this copy before the snapshot was issued. So a
 //! read need only know the outcomes of those that are prepared when it first looks, and that touch its rows.
-//! Nearly always they are resolved within a moment. If not, their gateway is asked, and one that is held up
-//! before taking its timestamp is skipped. Only a transaction whose gateway is gone is forced to an outcome.
+//! Their gateway is asked, and one that has yet to take its timestamp is skipped, so a read waits for a disk only
+//! behind a decision that is being logged. Only a transaction whose gateway is gone is forced to an outcome.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -22,7 +22,7 @@ use crate::protocol::{Answer, Fate, Home, ReadView, TableReads};
 use crate::router::{GIVE_UP_AFTER, SLOW_DISK_PATIENCE};
 use crate::{Result, TransactionError};
 
-/// A read waits this long for an outcome before it asks, and then twice as long each time.
+/// A read waits this long for an outcome before it asks again, and then twice as long each time.
 const FIRST_PAUSE: Duration = Duration::from_millis(1);
 const LONGEST_PAUSE: Duration = Duration::from_millis(100);
 
@@ -206,8 +206,6 @@ impl Visit<'_> {
         let snapshot = reader.view.snapshot;
         let mut pause = FIRST_PAUSE;
         loop {
-            sleep(pause).await;
-            pause = LONGEST_PAUSE.min(2 * pause);
             let fates = self.participant.ask_fates(writer.gateway, vec![writer]).await;
             match fates.ok().and_then(|mut fates| fates.pop()).unwrap_or(Fate::Unknown) {
                 Fate::Open | Fate::Ended(Outcome::Aborted) => return Ok(None),
@@ -220,6 +218,8 @@ impl Visit<'_> {
                 Fate::Ended(Outcome::Committed(timestamp)) => return Ok(Some(timestamp)),
                 Fate::Unknown => return self.settle_through(home, writer).await,
             }
+            sleep(pause).await;
+            pause = LONGEST_PAUSE.min(2 * pause);
         }
     }
 }

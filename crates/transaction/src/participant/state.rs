@@ -42,16 +42,48 @@ enum Body {
 
 #[derive(Serialize, Deserialize)]
 pub(super) enum Step {
-    Claim { number: RequestNumber, turn: Turn, table: TableId, keys: Vec<Key> },
-    Range { number: RequestNumber, table: TableId, range: Range },
-    Release { number: RequestNumber, call: RequestNumber },
-    Write { number: RequestNumber, changes: Vec<Change>, unclaimed: Vec<TableId>, prepare: Option<Prepared> },
-    Bulk { batch: BatchId, table: TableId, change: Change, affected: u64 },
-    Undo { number: RequestNumber, from: Statement, next: Statement },
+    Claim {
+        number: RequestNumber,
+        turn: Turn,
+        table: TableId,
+        keys: Vec<Key>,
+    },
+    Range {
+        number: RequestNumber,
+        table: TableId,
+        range: Range,
+    },
+    Release {
+        number: RequestNumber,
+        call: RequestNumber,
+    },
+    Write {
+        number: RequestNumber,
+        changes: Vec<Change>,
+        unclaimed: Vec<TableId>,
+        prepare: Option<Prepared>,
+        lenders: Vec<TransactionId>,
+    },
+    Bulk {
+        batch: BatchId,
+        table: TableId,
+        change: Change,
+        affected: u64,
+    },
+    Undo {
+        number: RequestNumber,
+        from: Statement,
+        next: Statement,
+    },
     Commit(Commit),
     Doom(TransactionError),
-    Resolve { outcome: Outcome, low_water: u64 },
-    Forget { low_water: u64 },
+    Resolve {
+        outcome: Outcome,
+        low_water: u64,
+    },
+    Forget {
+        low_water: u64,
+    },
 }
 
 impl Step {
@@ -81,7 +113,7 @@ impl SliceState {
         self.ledger.commits.len()
     }
 
-    /// Fires when the transaction gives anything up, or this copy changes its role.
+    /// Fires when the transaction gives up or lends anything, or this copy changes its role.
     pub(super) fn watch(&mut self, transaction: TransactionId) -> watch::Receiver<()> {
         self.awaited.entry(transaction).or_default().subscribe()
     }
@@ -93,7 +125,11 @@ impl SliceState {
     fn take_step(&mut self, transaction: TransactionId, step: Step) {
         if matches!(
             step,
-            Step::Range { .. } | Step::Release { .. } | Step::Undo { .. } | Step::Resolve { .. }
+            Step::Range { .. }
+                | Step::Release { .. }
+                | Step::Write { .. }
+                | Step::Undo { .. }
+                | Step::Resolve { .. }
         ) {
             self.awaited.remove(&transaction);
         }
@@ -110,10 +146,10 @@ impl SliceState {
                 self.ledger.record(transaction).last_request = number;
                 self.locks.release(transaction, Some(call));
             }
-            Step::Write { number, changes, unclaimed, prepare } => {
+            Step::Write { number, changes, unclaimed, prepare, lenders } => {
                 self.ledger.bulk_writers.extend(unclaimed.into_iter().map(|table| (table, transaction)));
                 let record = self.ledger.record(transaction);
-                (record.last_request, record.prepared) = (number, prepare);
+                (record.last_request, record.prepared, record.lenders) = (number, prepare, lenders);
                 changes.iter().for_each(|change| self.rows.apply(change));
             }
             Step::Bulk { batch, table, change, affected } => {
@@ -135,6 +171,7 @@ impl SliceState {
                 }
                 self.rows.apply(&Change::Resolve { transaction, outcome });
                 self.locks.release(transaction, None);
+                self.ledger.end_loans(transaction, outcome);
                 self.ledger.finish(transaction, low_water);
             }
             Step::Forget { low_water } => {

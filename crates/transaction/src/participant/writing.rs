@@ -10,14 +10,14 @@ use understudy_fallback::Ticket;
 use understudy_host::{Bug, probe};
 use understudy_placement::Statement;
 use understudy_rows::{TableId, TableShape};
-use understudy_storage::{Attempt, Edit, StorageError, Write};
+use understudy_storage::{Attempt, Edit, Lookup, StorageError, Write};
 
 use super::SliceState;
 use super::locks::Place;
 use super::state::Step;
 use super::visit::{Blocked, FEW_KEYS, Tried, Visit};
 use crate::Result;
-use crate::protocol::{Answer, Blocker, Caller, WriteRequest};
+use crate::protocol::{Answer, Blocker, Caller, Loan, WriteRequest};
 
 const BACKLOG_PAUSE: Duration = Duration::from_millis(5);
 
@@ -36,12 +36,19 @@ impl Visit<'_> {
         }
         let writes = request.edits.iter().map(|(table, edits)| Write::edits(table.clone(), edits.clone()));
         let mut writes = writes.collect::<Result<Vec<_>, _>>().map_err(|error| self.explain(error))?;
+        let look_up =
+            |loan: &Loan| Lookup::new(loan.table.clone(), &Vec::from_iter(loan.rows.keys().cloned()));
+        let mut lookups: Vec<_> = request.loans.iter().map(look_up).collect();
         let ticket = loop {
-            match self.try_write(&request, &mut writes)? {
+            match self.try_write(&request, &mut writes, &mut lookups)? {
                 Tried::Done(ticket) => break ticket,
                 Tried::Cold => {
-                    let fetch = move || writes.iter_mut().try_for_each(Write::fetch).map(|()| writes);
-                    writes = self.read(edit_count <= FEW_KEYS, fetch).await?;
+                    let fetch = move || {
+                        writes.iter_mut().try_for_each(Write::fetch)?;
+                        lookups.iter_mut().try_for_each(Lookup::fetch)?;
+                        Ok((writes, lookups))
+                    };
+                    (writes, lookups) = self.read(edit_count <= FEW_KEYS, fetch).await?;
                 }
                 Tried::Blocked(blocked) => {
                     if let Some(waiting) = blocked.wait(until).await {
@@ -51,6 +58,11 @@ impl Visit<'_> {
             }
         };
         self.counted(ticket).await?;
+        if !request.loans.is_empty()
+            && let Some(waiting) = self.await_lenders(&request.caller, until).await?
+        {
+            return Ok(waiting);
+        }
         self.participant.charge(self, request.caller.transaction).map(|()| Answer::Done)
     }
 
@@ -65,16 +77,31 @@ impl Visit<'_> {
         Ok(true)
     }
 
-    fn try_write(&self, request: &WriteRequest, writes: &mut [Write]) -> Result<Tried<Ticket>> {
-        let WriteRequest { caller, ref edits, prepare } = *request;
+    fn try_write(
+        &self,
+        request: &WriteRequest,
+        writes: &mut [Write],
+        lookups: &mut [Lookup],
+    ) -> Result<Tried<Ticket>> {
+        let WriteRequest { caller, ref edits, prepare, ref loans } = *request;
         let mut state = self.primary()?;
         if !state.ledger.is_new(self.slice, &caller)? {
             return Ok(Tried::Done(state.ticket()));
         }
         let (mut blockers, mut unclaimed) = (Vec::new(), Vec::new());
+        let mut lenders = Vec::new();
+        for loan in loans {
+            let ahead = state.ahead_of(caller.transaction, loan.table.id, loan.rows.keys(), true);
+            blockers.extend(ahead.in_the_way.into_iter().map(Blocker::holder));
+            lenders.extend(ahead.lenders);
+        }
+        lenders.sort();
+        lenders.dedup();
         for (table, edits) in edits {
-            let claimed =
-                edits.iter().filter(|(_, edit)| is_claimed(&state, &caller, table, edit, &mut blockers));
+            let loan = loans.iter().find(|loan| loan.table.id == table.id);
+            let claimed = edits
+                .iter()
+                .filter(|(_, edit)| is_claimed(&state, &caller, table, edit, loan, &mut blockers));
             if claimed.count() < edits.len() {
                 unclaimed.push(table.id);
             }
@@ -82,8 +109,14 @@ impl Visit<'_> {
         if let Some(blocked) = Blocked::by(&mut state, blockers) {
             return Ok(Tried::Blocked(blocked));
         }
+        for loan in loans.iter().zip(lookups) {
+            if let Attempt::Cold = self.check_loan(&state, caller.transaction, &lenders, loan)? {
+                return Ok(Tried::Cold);
+            }
+        }
         let mut changes = Vec::with_capacity(writes.len());
         for write in writes {
+            write.build_on(&lenders);
             match state.rows.plan(write, caller.transaction, None) {
                 Ok(Attempt::Ready(planned)) => changes.push(planned.change),
                 Ok(Attempt::Cold) => return Ok(Tried::Cold),
@@ -93,7 +126,10 @@ impl Visit<'_> {
                 Err(error) => return Err(self.explain(error)),
             }
         }
-        let step = Step::Write { number: caller.number, changes, unclaimed, prepare };
+        if !lenders.is_empty() {
+            probe!("transaction: a borrower prepares behind its lenders");
+        }
+        let step = Step::Write { number: caller.number, changes, unclaimed, prepare, lenders };
         Ok(Tried::Done(state.append(step.of(caller.transaction))))
     }
 
@@ -122,22 +158,25 @@ fn is_claimed(
     caller: &Caller,
     table: &TableShape,
     edit: &Edit,
+    loan: Option<&Loan>,
     blockers: &mut Vec<Blocker>,
 ) -> bool {
-    let place = match edit {
+    let key = match edit {
         Edit::Put(row) => {
             let obstacles = state.locks.obstacles(caller.transaction, caller.birth, table.id);
             blockers.extend(
                 obstacles.filter(|(_, range)| range.filter.passes(table, row)).map(|(blocker, _)| blocker),
             );
-            state.locks.place(caller.transaction, table.id, &table.key_of(row))
+            &table.key_of(row)
         }
-        Edit::Delete(key) => state.locks.place(caller.transaction, table.id, key),
+        Edit::Delete(key) => key,
     };
+    let place = state.locks.place(caller.transaction, table.id, key);
     match place {
         Place::Holding => {}
+        Place::Waiting { .. } if loan.is_some_and(|loan| loan.rows.contains_key(key)) => {}
         // A failover lost the news that those ahead of it have finished, and they are being told again.
-        Place::Waiting { holder, .. } => blockers.push(Blocker::holder(holder)),
+        Place::Waiting { holder } => blockers.push(Blocker::holder(holder)),
         Place::Absent { holder } => blockers.extend(holder.map(Blocker::holder)),
     }
     !matches!(place, Place::Absent { .. })

@@ -248,7 +248,7 @@ impl Statements for Transaction {
     async fn add(&mut self, amounts: &[(i64, i64)]) -> Result<()> {
         self.next_statement().await?;
         let rows =
-            self.lock(&accounts(), &amounts.iter().map(|(id, _)| key(*id)).collect::<Vec<_>>()).await?;
+            self.borrow(&accounts(), &amounts.iter().map(|(id, _)| key(*id)).collect::<Vec<_>>()).await?;
         for ((id, amount), row) in amounts.iter().zip(rows) {
             self.put(&accounts(), account(*id, row.as_ref().map_or(0, balance) + amount));
         }

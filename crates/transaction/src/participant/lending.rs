@@ -1,0 +1,90 @@
+//! A slice's side of [borrowing](crate::Transaction::borrow).
+//!
+//! A loan is not logged. The borrower's prepare brings back the rows that it was lent, and is logged only if they
+//! are still the newest. From then on the ledger knows its lenders: it is doomed if one of them aborts, and is not
+//! resolved as committed before they are. So a key's undecided versions always form one chain.
+
+use tokio::time::Instant;
+use understudy_placement::TransactionId;
+use understudy_rows::{Key, TableId};
+use understudy_storage::{Attempt, Lookup};
+
+use super::SliceState;
+use super::state::END_OF_TIME;
+use super::visit::{Blocked, Visit};
+use crate::protocol::{Answer, Blocker, Caller, Loan};
+use crate::{Result, TransactionError};
+
+/// Bounds how many transactions one abort can take with it at a key.
+const MOST_LENDERS: usize = 8;
+
+/// Who stands ahead of a transaction in the queues of some keys.
+#[derive(Default)]
+pub struct Ahead {
+    pub lenders: Vec<TransactionId>,
+    /// The nearest one in each queue that must move first.
+    pub in_the_way: Vec<TransactionId>,
+}
+
+impl SliceState {
+    pub(super) fn ahead_of<'k>(
+        &self,
+        transaction: TransactionId,
+        table: TableId,
+        keys: impl IntoIterator<Item = &'k Key>,
+        may_borrow: bool,
+    ) -> Ahead {
+        let mut ahead = Ahead::default();
+        for key in keys {
+            for (nth, other) in self.locks.ahead_of(transaction, table, key).enumerate() {
+                if !may_borrow || nth == MOST_LENDERS || !self.ledger.lends(other) {
+                    ahead.in_the_way.push(other);
+                    break;
+                }
+                ahead.lenders.push(other);
+            }
+        }
+        ahead.lenders.sort();
+        ahead.lenders.dedup();
+        ahead
+    }
+}
+
+impl Visit<'_> {
+    /// Fails unless each borrowed row is the newest, counting the lenders' changes.
+    pub fn check_loan(
+        &self,
+        state: &SliceState,
+        borrower: TransactionId,
+        lenders: &[TransactionId],
+        (loan, lookup): (&Loan, &mut Lookup),
+    ) -> Result<Attempt<()>> {
+        lookup.build_on(lenders);
+        let Attempt::Ready(found) = self.look_up(state, lookup, borrower, END_OF_TIME)? else {
+            return Ok(Attempt::Cold);
+        };
+        let is_unchanged = found.iter().map(|current| &current.row).eq(loan.rows.values());
+        if is_unchanged { Ok(Attempt::Ready(())) } else { Err(TransactionError::LenderAborted) }
+    }
+
+    /// Gives nothing once the lenders of a logged prepare have committed, or else the answer to a caller whose
+    /// patience is over.
+    pub async fn await_lenders(&self, caller: &Caller, until: Instant) -> Result<Option<Answer>> {
+        loop {
+            let blocked = {
+                let mut state = self.primary()?;
+                if state.ledger.is_new(self.slice, caller)? {
+                    // This copy was deposed, and has since been given the other's log.
+                    return Err(self.elsewhere());
+                }
+                let lenders = state.ledger.lenders_of(caller.transaction).iter().copied();
+                let blockers = lenders.map(Blocker::holder).collect();
+                Blocked::by(&mut state, blockers)
+            };
+            let Some(blocked) = blocked else { return Ok(None) };
+            if let Some(waiting) = blocked.wait(until).await {
+                return Ok(Some(waiting));
+            }
+        }
+    }
+}
