@@ -93,6 +93,9 @@ impl<M: Machine> SliceCopy<M> {
             if awaited == Awaited::Counted && tenure.urgent < ticket.index {
                 self.hurry(state);
                 self.settle(state);
+            } else if awaited == Awaited::Received && tenure.wanted < ticket.index {
+                tenure.wanted = ticket.index;
+                self.settle(state);
             }
             waiting
         };
@@ -187,6 +190,12 @@ impl<M: Machine> Primary<'_, M> {
 
     /// Like [`append`](Self::append), but causes no sync of its own for some milliseconds.
     pub fn append_lazily(&mut self, entry: M::Entry) -> Ticket {
+        self.state.tenure.as_mut().expect("a primary has a tenure").wanted = self.state.last.index + 1;
+        self.append_quietly(entry)
+    }
+
+    /// Like [`append_lazily`](Self::append_lazily), and causes no message of its own either.
+    pub fn append_quietly(&mut self, entry: M::Entry) -> Ticket {
         let body = self.body_of(&entry);
         self.copy.append(&mut self.state, body);
         self.state.machine.apply(entry);

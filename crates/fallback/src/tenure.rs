@@ -94,6 +94,8 @@ pub struct Tenure {
     pub counted: Mark,
     /// The entries up to here are to be synced without delay.
     pub urgent: u64,
+    /// And those up to here are to be sent without delay. Later ones wait for company.
+    pub wanted: u64,
     /// The last entry that names new files.
     pub files_named_at: u64,
     last: Position,
@@ -119,6 +121,7 @@ impl Tenure {
             secured: durable,
             counted: Mark::default(),
             urgent: last.index + 1,
+            wanted: 0,
             files_named_at: 0,
             last,
             tail: VecDeque::new(),
@@ -228,7 +231,7 @@ impl Tenure {
         self.follower.as_ref().is_some_and(|Follower { joining, stream, .. }| {
             !matches!(joining, Some((_, Stage::Backlog)))
                 && stream.has_room()
-                && (stream.sent < self.last.index || stream.sync_requested < self.urgent)
+                && (stream.sent < self.wanted.max(self.urgent) || stream.sync_requested < self.urgent)
         })
     }
 

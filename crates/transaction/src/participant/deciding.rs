@@ -103,7 +103,7 @@ impl Visit<'_> {
         let mut state = self.primary()?;
         if let Some(&Commit { timestamp, .. }) = state.ledger.commits.get(&transaction) {
             self.log_outcome(&mut state, transaction, Outcome::Committed(timestamp), low_water)?;
-            state.append_lazily(Step::Forget { low_water }.of(transaction));
+            state.append_quietly(Step::Forget { low_water }.of(transaction));
         }
         Ok(())
     }
@@ -135,6 +135,6 @@ impl Visit<'_> {
             let floor = prepared.map_or_else(Timestamp::default, |prepared| prepared.floor);
             outcome = Outcome::Committed(floor.max(state.rows.horizon().next()));
         }
-        Ok(state.append_lazily(Step::Resolve { outcome, low_water }.of(transaction)))
+        Ok(state.append_quietly(Step::Resolve { outcome, low_water }.of(transaction)))
     }
 }
