@@ -15,6 +15,33 @@ use understudy_placement::Statement;
 
 use crate::part::PartId;
 
+/// Set operations rewrite a whole container of up to 4,096 positions, which a few single edits beat.
+const FEW_POSITIONS: u64 = 32;
+
+pub(crate) fn insert_all(set: &mut RoaringBitmap, positions: &RoaringBitmap) {
+    if positions.len() <= FEW_POSITIONS {
+        positions.iter().for_each(|position| _ = set.insert(position))
+    } else {
+        *set |= positions
+    }
+}
+
+pub(crate) fn common(positions: &RoaringBitmap, set: &RoaringBitmap) -> RoaringBitmap {
+    if positions.len() <= FEW_POSITIONS {
+        positions.iter().filter(|&position| set.contains(position)).collect()
+    } else {
+        positions & set
+    }
+}
+
+fn remove_all(set: &mut RoaringBitmap, positions: &RoaringBitmap) {
+    if positions.len() <= FEW_POSITIONS {
+        positions.iter().for_each(|position| _ = set.remove(position))
+    } else {
+        *set -= positions
+    }
+}
+
 /// What some changes did to one part.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Effect {
@@ -29,8 +56,8 @@ impl Effect {
     }
 
     pub fn add(&mut self, other: &Effect) {
-        self.created |= &other.created;
-        self.replaced |= &other.replaced;
+        insert_all(&mut self.created, &other.created);
+        insert_all(&mut self.replaced, &other.replaced);
     }
 
     fn subtract(&mut self, other: &Effect) {
@@ -55,14 +82,14 @@ impl Effect {
 
     /// Turns the versions hidden before this effect into those hidden after it.
     pub fn redo(&self, hidden: &mut RoaringBitmap) {
-        *hidden -= &self.created;
-        *hidden |= &self.replaced;
+        remove_all(hidden, &self.created);
+        insert_all(hidden, &self.replaced);
     }
 
     /// The inverse of [`redo`](Self::redo).
     pub fn undo(&self, hidden: &mut RoaringBitmap) {
-        *hidden -= &self.replaced;
-        *hidden |= &self.created;
+        remove_all(hidden, &self.replaced);
+        insert_all(hidden, &self.created);
     }
 
     /// An estimate that does not depend on how the sets happen to be represented, so both copies agree on it.

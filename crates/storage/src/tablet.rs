@@ -13,7 +13,7 @@ use understudy_placement::{Statement, Timestamp, TransactionId};
 use understudy_rows::TableShape;
 
 use crate::change::{Rewritten, Written};
-use crate::journal::{Entries, UndoJournal};
+use crate::journal::{Entries, UndoJournal, insert_all};
 use crate::part::{Body, Part, PartId};
 use crate::recent::Run;
 
@@ -73,7 +73,7 @@ impl Tablet {
         }
         for (id, statement, effect) in &written.entries {
             if !effect.created.is_empty() {
-                *Arc::make_mut(&mut self.part_mut(*id).hidden) |= &effect.created;
+                insert_all(Arc::make_mut(&mut self.part_mut(*id).hidden), &effect.created);
             }
             self.journal_mut(written.transaction).record(*id, *statement, effect);
         }

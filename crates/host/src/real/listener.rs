@@ -110,12 +110,15 @@ async fn dispatch(
         let panicked = move || if service == Service::Query { None } else { halt() };
         let replying = catch_unwind(AssertUnwindSafe(|| handler(greeting.from, body)));
         let replying = replying.unwrap_or_else(|_| Box::pin(async move { panicked() }));
-        tokio::spawn(async move {
-            let reply = AssertUnwindSafe(replying).catch_unwind().await.unwrap_or_else(|_| panicked());
-            slot.send(match reply {
+        let mut answering = AssertUnwindSafe(replying).catch_unwind().map(move |reply| {
+            slot.send(match reply.unwrap_or_else(|_| panicked()) {
                 Some(body) if body.len() <= MAX_BODY_BYTES => Frame { call, status: Status::Ok, body },
                 _ => Frame { call, status: Status::Garbled, body: Bytes::new() },
             });
         });
+        // Many answers are ready at once, and need no task.
+        if (&mut answering).now_or_never().is_none() {
+            tokio::spawn(answering);
+        }
     }
 }

@@ -12,7 +12,7 @@ use understudy_placement::{Outcome, Statement, Timestamp, TransactionId};
 use understudy_rows::{Column, ColumnId, Filter, Row, TableShape, Test, Value, rows_of};
 
 use super::{Query, Scan, Visible};
-use crate::journal::{Effect, UndoJournal};
+use crate::journal::{Effect, UndoJournal, common};
 use crate::part::{Part, PartId};
 use crate::segment::{CREATED, REPLACED};
 use crate::slice::{State, check_horizon};
@@ -241,7 +241,7 @@ impl PartView {
     pub(super) fn visible(&self, candidates: Option<RoaringBitmap>) -> Result<Visible> {
         let Reader { store, snapshot, .. } = &*self.reader;
         let mut hidden = match &candidates {
-            Some(candidates) => Arc::new(candidates & &*self.part.hidden),
+            Some(candidates) => Arc::new(common(candidates, &self.part.hidden)),
             None => self.part.hidden.clone(),
         };
         let too_new = commits_between(store, &self.part, *snapshot, Timestamp(u64::MAX))?;

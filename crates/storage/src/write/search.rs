@@ -11,6 +11,7 @@ use roaring::RoaringBitmap;
 use understudy_placement::{Timestamp, TransactionId};
 use understudy_rows::TableId;
 
+use crate::journal::common;
 use crate::key::Keys;
 use crate::part::{Part, PartId};
 use crate::recent::RunIndex;
@@ -176,7 +177,7 @@ impl Findings {
         let Hits { list: hits, positions, latest_stamp } = &**among;
         let key_at = |position: u32| hits[hits.partition_point(|hit| hit.position < position)].key;
 
-        let mut hidden = positions & &*part.hidden;
+        let mut hidden = common(positions, &part.hidden);
         // One writer's version may have been replaced by the next, and they come in no order.
         let mut replaced = RoaringBitmap::new();
         for (transaction, entries) in tablet.entries_of(id) {

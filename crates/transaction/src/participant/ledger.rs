@@ -100,9 +100,11 @@ impl Ledger {
         self.open.get(&transaction)?.prepared
     }
 
-    pub fn lends(&self, transaction: TransactionId) -> bool {
-        self.prepared(transaction).is_some_and(|prepared| prepared.lends)
-            && !self.doomed.contains_key(&transaction)
+    /// Only within one gateway, or its death would fail the clients of the others.
+    pub fn lends(&self, lender: TransactionId, borrower: TransactionId) -> bool {
+        (lender.gateway, lender.incarnation) == (borrower.gateway, borrower.incarnation)
+            && self.prepared(lender).is_some_and(|prepared| prepared.lends)
+            && !self.doomed.contains_key(&lender)
     }
 
     pub fn lenders_of(&self, transaction: TransactionId) -> &[TransactionId] {

@@ -37,7 +37,7 @@ impl SliceState {
         let mut ahead = Ahead::default();
         for key in keys {
             for (nth, other) in self.locks.ahead_of(transaction, table, key).enumerate() {
-                if !may_borrow || nth == MOST_LENDERS || !self.ledger.lends(other) {
+                if !may_borrow || nth == MOST_LENDERS || !self.ledger.lends(other, transaction) {
                     ahead.in_the_way.push(other);
                     break;
                 }

@@ -115,7 +115,7 @@ impl Visit<'_> {
             let holders = request.keys.iter().filter_map(|key| {
                 let ahead = state.locks.ahead_of(transaction, request.table.id, key);
                 // A lender is about to finish, so it is the first of the others that may be in a deadlock.
-                ahead.filter(|other| !request.may_borrow || !state.ledger.lends(*other)).last()
+                ahead.filter(|other| !request.may_borrow || !state.ledger.lends(*other, transaction)).last()
             });
             let blockers = holders.chain([next]).map(Blocker::holder).collect();
             return Ok(Tried::Blocked(Blocked::behind(&mut state, next, blockers)));

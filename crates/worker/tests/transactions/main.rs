@@ -3,6 +3,7 @@
 mod bulk;
 mod failures;
 mod isolation;
+mod lending;
 mod limits;
 mod locking;
 mod regressions;
