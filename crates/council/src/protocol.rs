@@ -12,6 +12,7 @@ use understudy_placement::{
     TransactionId, WorkerId,
 };
 
+use crate::member::Vote;
 use crate::news::{Cursor, Interest};
 use crate::state::Command;
 use crate::{CatalogChange, CatalogVersion};
@@ -28,6 +29,15 @@ pub(crate) enum Request {
     Ask(Question),
     /// Passed on once already.
     Relayed(Question),
+    /// For the leader under this vote, which answers as to [`Question::Timestamps`] but without confirming that it
+    /// leads. The client does that, with `Consent`.
+    Timestamps {
+        under: Vote,
+        count: u32,
+        known: Cursor,
+    },
+    /// Gives an empty answer if the member has voted for nobody later.
+    Consent(Vote),
     Status,
     StartWithFewer,
 }
@@ -42,7 +52,7 @@ pub(crate) enum Reply {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Question {
-    /// Gives the first of `count` consecutive timestamps, and the `News`.
+    /// Gives the first of `count` consecutive timestamps, the `News`, and the leader's `Vote`.
     Timestamps { count: u32, known: Cursor },
     /// Gives the `News`.
     News { interest: Interest, known: Cursor },

@@ -22,7 +22,7 @@ use crate::lanes::Lane;
 use crate::node::{Node, Settings};
 use crate::operators::{Output, Sink};
 use crate::planning::Sizes;
-use crate::running::{Admission, Kept, Query, Queueing, Restarts, Setbacks};
+use crate::running::{Admission, Kept, Query, Queueing, Recall, Restarts, Setbacks};
 use crate::transport::{QueryId, WhichEnded};
 
 /// Small tables are kept between queries in up to this fraction more than a gateway's memory for queries.
@@ -46,6 +46,7 @@ pub(crate) struct Gateway {
     pub sizes: Sizes,
     pub admission: Admission,
     pub kept: Kept,
+    pub recall: Recall,
 
     /// The attempts under way. A worker that asks is told that all others have ended.
     pub live: Arc<Mutex<HashSet<QueryId>>>,
@@ -144,10 +145,10 @@ impl Engine {
     }
 
     fn assemble(node: Arc<Node>, live: Arc<Mutex<HashSet<QueryId>>>, tuning: Tuning) -> Engine {
-        let (sizes, admission) = Default::default();
+        let (sizes, admission, recall) = Default::default();
         let kept = Kept::new(node.settings.memory_bytes / KEPT_SHARE);
         Engine(
-            Arc::new(Gateway { node, tuning, sizes, admission, kept, live }),
+            Arc::new(Gateway { node, tuning, sizes, admission, kept, recall, live }),
             Queueing::default(),
             Reuse::Allowed,
         )

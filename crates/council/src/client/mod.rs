@@ -6,6 +6,7 @@
 mod holds;
 mod knowledge;
 mod link;
+mod shortcut;
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -27,6 +28,7 @@ pub use self::holds::Hold;
 use self::holds::Holds;
 use self::knowledge::Knowledge;
 use self::link::Link;
+use self::shortcut::Shortcut;
 use crate::batcher::Batcher;
 use crate::catalog::Catalog;
 use crate::news::{Interest, News};
@@ -57,7 +59,10 @@ impl Client {
         let knowledge = Arc::new(Knowledge::new(config.layout));
         let stamps = Batcher::start(host, {
             let (link, knowledge) = (link.clone(), knowledge.clone());
-            move |callers: Vec<()>| fetch_stamps(link.clone(), knowledge.clone(), callers.len() as u32)
+            let shortcut = Arc::new(Shortcut::new(host, config.members));
+            move |callers: Vec<()>| {
+                fetch_stamps(link.clone(), shortcut.clone(), knowledge.clone(), callers.len() as u32)
+            }
         });
         let positions = Batcher::start(host, {
             let link = link.clone();
@@ -334,9 +339,18 @@ impl Client {
     }
 }
 
-async fn fetch_stamps(link: Arc<Link>, knowledge: Arc<Knowledge>, count: u32) -> Vec<Stamp> {
+async fn fetch_stamps(
+    link: Arc<Link>,
+    shortcut: Arc<Shortcut>,
+    knowledge: Arc<Knowledge>,
+    count: u32,
+) -> Vec<Stamp> {
     let known = knowledge.cursor(Interest::MapAndCatalog);
-    let (first, news): (Timestamp, News) = link.ask(Question::Timestamps { count, known }).await;
+    let (first, news, vote): (Timestamp, News, _) = match shortcut.timestamps(count, known).await {
+        Some(answer) => answer,
+        None => link.ask(Question::Timestamps { count, known }).await,
+    };
+    shortcut.learn(vote);
     let (map_version, catalog_version) = (news.cursor.map, news.cursor.catalog);
     knowledge.learn(Interest::MapAndCatalog, news);
     let timestamps = (first.0..).take(count as usize).map(Timestamp);

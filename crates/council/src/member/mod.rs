@@ -33,7 +33,8 @@ use self::image::Image;
 use self::machine::Machine;
 use self::peers::Peers;
 use self::recovery::Fences;
-use self::runtime::{Raft, Vote, on_host};
+pub(crate) use self::runtime::Vote;
+use self::runtime::{Raft, on_host};
 use self::store::Store;
 use self::tenure::Tenure;
 use crate::protocol::{Question, Reply, Request};
@@ -198,6 +199,21 @@ impl Seat {
                     return reply;
                 }
             }
+            Request::Timestamps { under, count, known } => {
+                if let Leader::This(tenure) = &*self.leader.borrow()
+                    && tenure.vote == under
+                    && self.accepts(under)
+                    && let Some(answer) = tenure.timestamps(count, known)
+                {
+                    return Reply::Answer { leader: self.id, answer };
+                }
+            }
+            Request::Consent(vote) => {
+                let leader = CouncilId(vote.leader_id.node_id);
+                if self.consents(leader, vote).await == Some(true) {
+                    return Reply::Answer { leader, answer: Default::default() };
+                }
+            }
             Request::StartWithFewer if !self.has_recovered() => {
                 tracing::warn!(member = %self.id, "an operator allows a start with a bare majority");
                 self.vouched_for.store(true, Ordering::Relaxed);
@@ -261,6 +277,15 @@ impl Seat {
     /// Members that start together recover within moments of each other, so a short wait saves an election.
     async fn raft(&self) -> Option<&Raft> {
         timeout(RECOVERY_WAIT, self.raft.wait()).await.ok()
+    }
+
+    /// This member's share in confirming a leader. `None` if it cannot say now.
+    async fn consents(&self, leader: CouncilId, vote: Vote) -> Option<bool> {
+        Some(
+            self.has_recovered()
+                && self.fences.admit(&self.host, leader, vote.leader_id.term).await?
+                && self.accepts(vote),
+        )
     }
 
     /// Whether this member has voted for nobody later than `leader`.

@@ -94,9 +94,7 @@ pub(super) async fn answer(seat: Arc<Seat>, from: CouncilId, message: Message) -
     Some(match message {
         Message::Inspect { absent } => encode(&seat.fences.summarize(&seat.host, &seat.store, &absent)),
         Message::Fetch => encode(&*seat.store.image()),
-        Message::Confirm(vote) => {
-            encode(&(seat.has_recovered() && admits(&vote).await? && seat.accepts(vote)))
-        }
+        Message::Confirm(vote) => encode(&seat.consents(from, vote).await?),
         Message::Append(request) if !admits(&request.vote).await? => {
             // A higher term is always safe to claim, and makes the fenced leader step down.
             encode(&Appended::HigherVote(Vote::new(request.vote.leader_id.term + 1, NOBODY)))

@@ -18,7 +18,7 @@ use super::machine::Machine;
 use crate::state::Command;
 
 openraft::declare_raft_types!(
-    pub(super) Types:
+    pub(crate) Types:
         D = Commands,
         R = Vec<Bytes>,
         NodeId = u32,
@@ -27,7 +27,7 @@ openraft::declare_raft_types!(
 );
 
 pub(super) type Raft = openraft::Raft<Types, Machine>;
-pub(super) type Vote = alias::VoteOf<Types>;
+pub(crate) type Vote = alias::VoteOf<Types>;
 pub(super) type LogId = alias::LogIdOf<Types>;
 pub(super) type Entry = alias::EntryOf<Types>;
 pub(super) type SnapshotMeta = alias::SnapshotMetaOf<Types>;
@@ -35,7 +35,7 @@ pub(super) type Snapshot = alias::SnapshotOf<Types, Bytes>;
 
 /// One entry of the log: all the commands that were waiting.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(super) struct Commands(pub Vec<Command>);
+pub(crate) struct Commands(pub Vec<Command>);
 
 impl fmt::Display for Commands {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
@@ -57,7 +57,7 @@ pub(super) fn on_host<Work: Future>(
 
 /// Tokio's runtime in everything but `spawn`.
 #[derive(Debug)]
-pub(super) struct HostRuntime(TokioRuntime);
+pub(crate) struct HostRuntime(TokioRuntime);
 
 impl AsyncRuntime for HostRuntime {
     type JoinError = oneshot::error::RecvError;

@@ -41,6 +41,7 @@ const SHORTEST_REST: Duration = Duration::from_millis(2);
 
 pub(super) struct Tenure {
     seat: Arc<Seat>,
+    pub vote: Vote,
     last_issued: AtomicU64,
     ceiling: u64,
     confirmations: Batcher<(), ()>,
@@ -84,6 +85,7 @@ impl Tenure {
         let old_ceiling: Timestamp = decode(&proposals.call(Command::RaiseCeiling).await?).ok()?;
         Some(Tenure {
             seat: seat.clone(),
+            vote,
             last_issued: AtomicU64::new(old_ceiling.0),
             ceiling: old_ceiling.0 + TIMESTAMPS_PER_CEILING,
             confirmations,
@@ -99,9 +101,7 @@ impl Tenure {
         match *question {
             Question::Timestamps { count, known } => {
                 self.confirmations.call(()).await?;
-                // In this order, so that the news holds all that was prepared before any lower timestamp.
-                let first = self.issue(count)?;
-                Some(encode(&(first, machine.state().news(Interest::MapAndCatalog, known))))
+                self.timestamps(count, known)
             }
             Question::News { interest, known } | Question::Watch { interest, known } => {
                 if let Question::Watch { .. } = question {
@@ -131,6 +131,13 @@ impl Tenure {
             }
             Question::Propose(ref command) => self.proposals.call(command.clone()).await,
         }
+    }
+
+    /// They are good only with a confirmation.
+    pub fn timestamps(&self, count: u32, known: Cursor) -> Option<Bytes> {
+        // In this order, so that the news holds all that was prepared before any lower timestamp.
+        let first = self.issue(count)?;
+        Some(encode(&(first, self.seat.machine.state().news(Interest::MapAndCatalog, known), self.vote)))
     }
 
     fn issue(&self, count: u32) -> Option<Timestamp> {

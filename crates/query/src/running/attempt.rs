@@ -26,6 +26,8 @@ const HEAVY_WORK: f64 = 2_000_000.0;
 /// A worker with this many rows to read gets a task for each slice, and so several threads.
 const ROWS_TO_SPLIT: f64 = 200_000.0;
 
+const ROWS_TO_OUTLAST_QUICK: f64 = 100_000.0;
+
 /// Streams between stages grow as the square of their tasks, so only small systems split theirs.
 const MOST_SPLIT_TASKS: usize = 64;
 const MOST_SPLIT_STAGE_TASKS: usize = 24;
@@ -49,6 +51,7 @@ pub(crate) struct Attempt {
 struct Progress {
     fragments: FragmentId,
     work: f64,
+    gathered: Vec<Fragment>,
     admitted: Option<(Lane, Option<Place>)>,
 }
 
@@ -136,6 +139,22 @@ impl Attempt {
         }
     }
 
+    /// The fragment, with what is known of it from earlier runs. This run is noted in its turn.
+    pub(super) fn as_expected(&self, fragment: &Fragment) -> Fragment {
+        self.progress.lock().gathered.push(fragment.clone());
+        Fragment { rows: self.gateway.recall.rows_of(fragment), ..fragment.clone() }
+    }
+
+    /// Tasks that are sure to outlast the quick lane stay out of it. There they would all start at once, and for
+    /// some milliseconds take every core from the commits and the short queries.
+    pub(super) fn first_lane(&self, fragment: &Fragment) -> Lane {
+        if fragment.rows / self.layout.worker_count() as f64 >= ROWS_TO_OUTLAST_QUICK {
+            Lane::Steady
+        } else {
+            Lane::Quick
+        }
+    }
+
     /// Starts a plan whose top runs at the gateway, once there is room for the work expected so far.
     pub async fn execute(self: &Arc<Self>, plan: &Plan) -> Result<Batches> {
         if !self.executes {
@@ -207,5 +226,11 @@ impl Attempt {
 impl Drop for Attempt {
     fn drop(&mut self) {
         self.gateway.live.lock().remove(&self.line.query);
+        let counts = self.line.tally.take();
+        self.progress
+            .get_mut()
+            .gathered
+            .iter()
+            .for_each(|fragment| self.gateway.recall.note(fragment, &counts));
     }
 }

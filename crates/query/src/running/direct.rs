@@ -39,7 +39,7 @@ pub(super) fn can_confirm(attempt: &Attempt, fragment: &Fragment) -> bool {
 }
 
 pub(super) fn gather(attempt: &Arc<Attempt>, gather: &Gather, context: &Arc<TaskContext>) -> Result<Batches> {
-    let fragment = &gather.fragment;
+    let fragment = &attempt.as_expected(&gather.fragment);
     let exchanges = !attempt.is_direct(fragment);
     let (plan, shares) = match exchanges {
         true => wide::lower(attempt, gather)?,
@@ -56,6 +56,7 @@ pub(super) fn gather(attempt: &Arc<Attempt>, gather: &Gather, context: &Arc<Task
         view: attempt.view,
         leader: shares[0].1.first().expect("a fragment without exchanges scans some slice").0,
         page_bytes: (BYTES_IN_FLIGHT / shares.len()).clamp(PAGE_BYTES / 16, PAGE_BYTES),
+        lane: attempt.first_lane(fragment),
         repeatable: Sink::of(&fragment.plan).is_none() && !exchanges,
         confirms: carried.is_some(),
         parcels: Relayed::parcels_of(&plan),

@@ -70,6 +70,7 @@ pub(crate) struct Job {
     /// The slice whose task leads.
     pub leader: SliceId,
     pub page_bytes: usize,
+    pub lane: Lane,
     /// False if the tasks write, or exchange rows.
     pub repeatable: bool,
     /// Whether each task confirms premises before its first page.
@@ -159,12 +160,12 @@ impl Fan {
     }
 
     fn open(&self, errands: Vec<Errand>) -> Opening<'_> {
-        let Job { fragment, view, leader, page_bytes, .. } = self.job;
+        let Job { fragment, view, leader, page_bytes, lane, .. } = self.job;
         let open = |Errand { share: (worker, slices), delegation }| {
             let (slices, plan) =
                 delegation.map_or_else(|| (slices, self.job.plan.clone()), |plan| (Vec::new(), plan));
             let leads = slices.iter().any(|&(slice, _)| slice == leader);
-            let task = Task { fragment, view, slices, leads, lane: Lane::Quick };
+            let task = Task { fragment, view, slices, leads, lane };
             async move {
                 let (node, parcels) = (&self.line.node, &self.job.parcels);
                 let run = |ticket| {

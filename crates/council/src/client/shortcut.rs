@@ -1,0 +1,73 @@
+//! Timestamps in one round trip instead of two.
+//!
+//! Ordinarily the leader asks the others whether it still leads, and then answers. A client that knows the leader's
+//! vote can ask them itself, at the same moment. The proof is the same: a majority accepted that vote at some time
+//! after the client began to ask.
+
+use std::time::Duration;
+
+use futures::future::try_join_all;
+use parking_lot::Mutex;
+use serde::de::DeserializeOwned;
+use tokio::time::{Instant, timeout};
+use understudy_host::{Host, Service, codec, probe};
+use understudy_placement::CouncilId;
+
+use crate::member::Vote;
+use crate::news::Cursor;
+use crate::protocol::{Reply, Request};
+
+/// What a paused member costs a timestamp, once.
+const PATIENCE: Duration = Duration::from_millis(50);
+/// How long the ordinary way is taken after a failure.
+const REST: Duration = Duration::from_secs(1);
+
+pub(super) struct Shortcut {
+    host: Host,
+    members: u32,
+    state: Mutex<State>,
+}
+
+struct State {
+    vote: Option<Vote>,
+    resting_until: Instant,
+    /// Decides which of the leader's followers are asked. It moves on with each failure.
+    rotation: u32,
+}
+
+impl Shortcut {
+    pub fn new(host: &Host, members: u32) -> Shortcut {
+        let state =
+            State { vote: None, resting_until: Instant::now(), rotation: host.random() as u16 as u32 };
+        Shortcut { host: host.clone(), members, state: Mutex::new(state) }
+    }
+
+    pub fn learn(&self, vote: Vote) {
+        self.state.lock().vote = Some(vote);
+    }
+
+    /// What `Question::Timestamps` gives, or `None` if that must be asked after all.
+    pub async fn timestamps<Answer: DeserializeOwned>(&self, count: u32, known: Cursor) -> Option<Answer> {
+        let (vote, rotation) = {
+            let state = self.state.lock();
+            (state.vote.filter(|_| Instant::now() >= state.resting_until)?, state.rotation)
+        };
+        let leader = vote.leader_id.node_id;
+        let follower = |nth| (leader + 1 + (rotation + nth) % (self.members - 1)) % self.members;
+        let stamps = self.ask(leader, &Request::Timestamps { under: vote, count, known });
+        let consents = (0..self.members / 2).map(|nth| self.ask(follower(nth), &Request::Consent(vote)));
+        let asking = futures::future::try_join(stamps, try_join_all(consents));
+        if let Ok(Ok((answer, _))) = timeout(PATIENCE, asking).await {
+            return codec::decode(&answer).ok();
+        }
+        probe!("council: the shortcut to timestamps fails");
+        *self.state.lock() =
+            State { vote: None, resting_until: Instant::now() + REST, rotation: rotation + 1 };
+        None
+    }
+
+    fn ask(&self, member: u32, request: &Request) -> impl Future<Output = Result<bytes::Bytes, ()>> + use<> {
+        let reply = self.host.call(CouncilId(member).into(), Service::Council, request);
+        async move { if let Ok(Reply::Answer { answer, .. }) = reply.await { Ok(answer) } else { Err(()) } }
+    }
+}
