@@ -10,7 +10,10 @@ use datafusion::common::{Result, ScalarValue, internal_err};
 use datafusion::logical_expr::{
     ColumnarValue, Expr, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, Volatility, lit,
 };
+use datafusion::physical_expr::ScalarFunctionExpr;
 use understudy_dialect::{SqlError, SqlState};
+
+use crate::operators::Expression;
 
 static ROW_ID: LazyLock<Arc<ScalarUDF>> =
     LazyLock::new(|| Arc::new(RowId(Signature::nullary(Volatility::Volatile)).into()));
@@ -55,6 +58,12 @@ pub fn require(value: Expr, tests: Vec<(Expr, SqlError)>, naming: Vec<(&str, Exp
 pub fn required_value(expr: &Expr) -> Option<&Expr> {
     let Expr::ScalarFunction(call) = expr else { return None };
     call.args.first().filter(|_| call.func == *REQUIRE)
+}
+
+/// The same, in a physical plan.
+pub(crate) fn required_argument(expression: &Expression) -> Option<&Expression> {
+    let call = expression.downcast_ref::<ScalarFunctionExpr>()?;
+    call.args().first().filter(|_| call.name() == REQUIRE.name())
 }
 
 #[derive(Debug, PartialEq, Eq, Hash)]

@@ -3,6 +3,7 @@
 //! Every node of every plan here has one partition: parallelism comes from tasks. A task is then a single
 //! future, which is cheap to start and can be moved between lanes.
 
+mod bad_row;
 mod codec;
 mod concat;
 mod confirm;

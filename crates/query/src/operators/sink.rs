@@ -11,9 +11,10 @@ use datafusion::execution::TaskContext;
 use datafusion::execution::memory_pool::MemoryConsumer;
 use futures::{FutureExt, StreamExt, TryStreamExt};
 use serde::{Deserialize, Serialize};
-use understudy_rows::TableShape;
+use understudy_rows::{ColumnType, TableShape};
 use understudy_transaction::{BulkAction, BulkGrant, BulkWriter};
 
+use super::bad_row::Computation;
 use super::ranged_join::with_ranged_joins;
 use super::spilled_join::with_spilled_joins;
 use super::{Batches, Operation, Plan};
@@ -63,6 +64,16 @@ impl Sink {
     pub fn over(self, input: Plan) -> Plan {
         self.plan(Arc::new(Schema::new(vec![Field::new("written", DataType::UInt64, false)])), vec![input])
     }
+
+    /// The query's columns that hold the key, unless that is a row id or other bytes, which would tell nobody anything.
+    fn naming_columns(&self) -> Vec<usize> {
+        let table = &self.grant.table;
+        let column = |&position: &usize| {
+            let is_readable = table.columns[position].column_type != ColumnType::Bytes;
+            self.outputs.last().filter(|_| is_readable)?.column_for(table, position)
+        };
+        table.key.iter().map(column).collect::<Option<_>>().unwrap_or_default()
+    }
 }
 
 impl Operation for Sink {
@@ -76,7 +87,8 @@ impl Operation for Sink {
     ) -> Result<Batches> {
         let node = provided::<Node>(&context)?;
         let in_pieces = if self.spills_joins { with_spilled_joins } else { with_ranged_joins };
-        let input = in_pieces(inputs[0].clone())?;
+        let (computation, input) = Computation::split(in_pieces(inputs[0].clone())?);
+        let key = self.naming_columns();
         let mut batches = input.execute(0, context.clone())?;
         let written = async move {
             // With less memory the rows go in smaller batches, which is slower but as right.
@@ -91,6 +103,7 @@ impl Operation for Sink {
                 Err(_) => BulkWriter::new(node.host.clone(), node.council.clone(), grant, buffer_bytes),
             };
             while let Some(batch) = batches.try_next().await? {
+                let batch = computation.run(&batch, &key)?;
                 for output in &self.outputs {
                     let mut rows = batch.project(&output.columns)?;
                     if let Some(when) = output.when {

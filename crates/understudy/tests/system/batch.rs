@@ -148,10 +148,12 @@ async fn one_bad_row_is_named_and_changes_nothing() {
         ("UPDATE t SET v = CASE k WHEN 77777 THEN 10 ELSE 1 END", "23514"),
         ("UPDATE t SET v = nullif(k, 77777) * 0 + 1", "23502"),
         ("INSERT INTO t SELECT CASE k WHEN 77777 THEN k ELSE -k END, 1 FROM t", "23505"),
+        ("UPDATE t SET v = 1 / (k - 77777)", "22012"),
+        ("INSERT INTO t SELECT -k, (k = 77777)::int * 4000000000 FROM t", "22003"),
     ] {
         let error = client.batch_execute(statement).await.unwrap_err();
         let error = error.as_db_error().unwrap();
-        assert!(error.code().code() == state && error.detail().unwrap().contains("(k)=(77777)"), "{error}");
+        assert!(error.code().code() == state && error.detail().unwrap().contains("77777)"), "{error}");
         assert_eq!(rows(&client, "SELECT count(*), max(v) FROM t").await, [format!("{ROWS} 0")]);
     }
 }
@@ -220,6 +222,20 @@ async fn a_batch_in_place_redoes_only_the_share_of_a_dead_worker() {
     system.launch("worker-1");
     system.wait_until_serving();
     system.check();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_merge_that_inserts_in_place_redoes_only_that_share_too() {
+    let system = System::start(&["--workers", "4"]);
+    let client = system.connect().await;
+    load(&client).await;
+    rows(&client, &format!("INSERT INTO staged SELECT generate_series(1, 2 * {ROWS}), 1")).await;
+    let merge = "MERGE INTO t USING staged ON staged.k = t.k AND t.v >= 0 \
+                 WHEN MATCHED THEN UPDATE SET v = t.v - 1 WHEN NOT MATCHED THEN INSERT VALUES (staged.k, -2)";
+    assert_eq!(with_a_worker_killed(&system, client, merge).await, 2 * ROWS);
+    assert!(system.log_of("gateway-0").contains("redoes one task's share"));
+    let counts = rows(&system.connect().await, "SELECT v, count(*) FROM t GROUP BY v ORDER BY v").await;
+    assert_eq!(counts, [format!("-2 {ROWS}"), format!("-1 {ROWS}")]);
 }
 
 #[tokio::test(flavor = "multi_thread")]

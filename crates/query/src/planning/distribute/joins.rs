@@ -175,12 +175,18 @@ fn have_met(join: &Join, sides: &[Placed; 2]) -> bool {
 fn join_on_workers(node: &Plan, join: &Join, sides: [Placed; 2]) -> Result<Placed> {
     // A side that is padded with nulls no longer holds the values that placed its rows.
     let intact = (0..2).filter(|&side| !join.preserves(1 - side));
-    let key = intact.filter_map(|side| Some(with_equals(node, join, side, sides[side].key()?))).reduce(
+    let mut key = intact.filter_map(|side| Some(with_equals(node, join, side, sides[side].key()?))).reduce(
         |mut key, other| {
             key.0.iter_mut().zip(other.0).for_each(|(part, other)| part.columns.extend(other.columns));
             key
         },
     );
+    if let Some(key) = key.as_mut().filter(|_| have_met(join, &sides)) {
+        for side in (0..2).filter(|&side| join.preserves(1 - side)) {
+            let padded = sides[side].key().into_iter().flat_map(|key| key.through(node, side).0);
+            key.0.iter_mut().zip(padded).for_each(|(part, padded)| part.or_null.extend(padded.columns));
+        }
+    }
     let rows = sides[0].rows + sides[1].rows;
     Ok(Placed { plan: rebuild(node, sides.map(|side| side.plan).into())?, place: Place::Workers(key), rows })
 }
@@ -193,7 +199,7 @@ fn with_equals(node: &Plan, join: &Join, side: usize, key: &Key) -> Key {
         let equals = |part: &KeyPart| {
             let equated =
                 pairs.iter().filter(|(ours, _)| ours.is_some_and(|ours| part.columns.contains(&ours)));
-            KeyPart { columns: equated.filter_map(|(_, theirs)| *theirs).collect(), constant: None }
+            KeyPart { columns: equated.filter_map(|(_, theirs)| *theirs).collect(), ..KeyPart::default() }
         };
         let others = Key(key.0.iter().map(equals).collect()).through(node, 1 - side);
         carried.0.iter_mut().zip(others.0).for_each(|(part, other)| part.columns.extend(other.columns));

@@ -2,6 +2,8 @@
 
 use datafusion::arrow::datatypes::{DataType, TimeUnit};
 use datafusion::common::Result;
+use datafusion::physical_expr::expressions::CaseExpr;
+use datafusion::physical_plan::projection::ProjectionExec;
 use understudy_rows::{TableShape, Test, Value};
 
 use super::rebuild;
@@ -31,6 +33,8 @@ pub(super) struct Key(pub Vec<KeyPart>);
 pub(super) struct KeyPart {
     /// The columns that hold this value.
     pub columns: Vec<usize>,
+    /// Those that hold either it or null, as on the padded side of an outer join.
+    pub or_null: Vec<usize>,
     /// The value, if it is the same for all rows. Then no column need hold it.
     pub constant: Option<Value>,
 }
@@ -61,14 +65,18 @@ impl Placed {
         !self.is_on_workers() || self.key().is_some_and(|key| key.0.iter().all(is_fixed))
     }
 
-    /// Whether each row, written as these outputs say, is sure to go to a slice of the task that has it.
+    /// Whether each row, written as these outputs say, is sure to go to a slice of the task that has it. A key is
+    /// never written as null.
     pub fn writes_in_place(&self, table: &TableShape, outputs: &[Output]) -> bool {
         let Some(Key(parts)) = self.key().filter(|key| key.0.len() == table.distribution.len()) else {
             return false;
         };
         outputs.iter().all(|output| {
             parts.iter().zip(&table.distribution).all(|(part, &position)| {
-                output.column_for(table, position).is_some_and(|column| part.columns.contains(&column))
+                output.column_for(table, position).is_some_and(|column| {
+                    part.columns.contains(&column)
+                        || (part.or_null.contains(&column) && table.key.contains(&position))
+                })
             })
         })
     }
@@ -80,6 +88,18 @@ impl Placed {
             Place::Workers(key) => Place::Workers(key.map(|key| key.through(node, 0))),
         };
         Ok(Placed { plan: rebuild(node, vec![self.plan])?, place, rows: self.rows })
+    }
+}
+
+impl KeyPart {
+    /// As the key of a `MERGE`'s row is: the source's if it is inserted, and otherwise the table's.
+    fn is_given_or_null_by(&self, expression: &Expression, input: &Plan) -> bool {
+        let Some(case) = expression.downcast_ref::<CaseExpr>() else {
+            let is_held = |column| self.columns.contains(&column) || self.or_null.contains(&column);
+            return as_column(expression, input).is_some_and(is_held);
+        };
+        let mut results = case.when_then_expr().iter().map(|(_, then)| then).chain(case.else_expr());
+        results.all(|result| self.is_given_or_null_by(result, input))
     }
 }
 
@@ -95,13 +115,14 @@ impl Key {
                 _ => None,
             });
             let columns = (0..scan.projection.len()).filter(|&column| scan.projection[column] == position);
-            KeyPart { columns: columns.collect(), constant }
+            KeyPart { columns: columns.collect(), constant, or_null: Vec::new() }
         };
         Some(Key(scan.table.distribution.iter().map(part).collect())).filter(|key| !key.0.is_empty())
     }
 
     pub fn shuffled(keys: &[Expression], input: &Plan) -> Key {
-        let part = |key| KeyPart { columns: as_column(key, input).into_iter().collect(), constant: None };
+        let part =
+            |key| KeyPart { columns: as_column(key, input).into_iter().collect(), ..KeyPart::default() };
         Key(keys.iter().map(part).collect())
     }
 
@@ -112,7 +133,22 @@ impl Key {
             let holds = |column: &usize| {
                 origins[*column].is_some_and(|(from, held)| from == input && part.columns.contains(&held))
             };
-            KeyPart { columns: (0..origins.len()).filter(holds).collect(), constant: part.constant.clone() }
+            let holds_or_null = |column: &usize| match node.downcast_ref::<ProjectionExec>() {
+                Some(projection) => {
+                    part.is_given_or_null_by(&projection.expr()[*column].expr, projection.input())
+                }
+                None => {
+                    origins[*column].is_some_and(|(from, held)| from == input && part.or_null.contains(&held))
+                }
+            };
+            KeyPart {
+                columns: (0..origins.len()).filter(holds).collect(),
+                or_null: (0..origins.len())
+                    .filter(|_| !part.or_null.is_empty())
+                    .filter(holds_or_null)
+                    .collect(),
+                constant: part.constant.clone(),
+            }
         };
         Key(self.0.iter().map(carry).collect())
     }
