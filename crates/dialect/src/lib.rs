@@ -17,6 +17,7 @@ mod wire;
 
 pub use datafusion::sql::sqlparser::ast;
 pub use error::{Result, SqlError, SqlState};
+pub use functions::LIKE_PIECES;
 pub use functions::quote_identifier;
 pub use optimizer::install;
 pub use parse::{Tokens, identifier, name_parts, parse_expression, parse_name, parse_query, reserved_words};

@@ -2,12 +2,14 @@
 
 use std::sync::Arc;
 
-use datafusion::common::Result;
 use datafusion::common::tree_node::{Transformed, TreeNode};
+use datafusion::common::{FunctionalDependencies, Result};
 use datafusion::execution::SessionStateBuilder;
-use datafusion::logical_expr::{Expr, JoinType, LogicalPlan};
+use datafusion::logical_expr::utils::{conjunction, split_conjunction, split_conjunction_owned};
+use datafusion::logical_expr::{Expr, JoinType, LogicalPlan, Operator, binary_expr, lit};
 use datafusion::optimizer::eliminate_cross_join::EliminateCrossJoin;
 use datafusion::optimizer::push_down_filter::PushDownFilter;
+use datafusion::optimizer::simplify_expressions::SimplifyExpressions;
 use datafusion::optimizer::{ApplyOrder, OptimizerConfig, OptimizerRule};
 
 use crate::functions::{EXACT_SUM, scalar_functions};
@@ -20,7 +22,8 @@ pub fn install(mut builder: SessionStateBuilder) -> SessionStateBuilder {
     // The check fails where the logical plan knows, and the physical one does not, that `x IS FALSE` is never null.
     builder.config().get_or_insert_default().options_mut().execution.skip_physical_aggregate_schema_check =
         true;
-    let corrected: [Arc<dyn OptimizerRule + Send + Sync>; 2] = [
+    let corrected: [Arc<dyn OptimizerRule + Send + Sync>; 3] = [
+        Arc::new(KeepScanConditions(SimplifyExpressions::new())),
         Arc::new(KeepFiltersAboveTotals(PushDownFilter::new())),
         Arc::new(KeepWideJoinKeys(EliminateCrossJoin::new())),
     ];
@@ -29,7 +32,47 @@ pub fn install(mut builder: SessionStateBuilder) -> SessionStateBuilder {
             *rule = replacement.clone();
         }
     }
+    let rules = &mut builder.optimizer().get_or_insert_default().rules;
+    for position in (0..rules.len()).rev() {
+        if RULES_THAT_USE_KEYS.contains(&rules[position].name()) {
+            rules.insert(position, Arc::new(ForgetInheritedKeys));
+        }
+    }
     builder
+}
+
+const RULES_THAT_USE_KEYS: [&str; 4] =
+    ["replace_distinct_aggregate", "eliminate_join", "eliminate_duplicated_expr", "optimize_projections"];
+
+/// If `a` was once unique, DataFusion believes that it determines every column of `GROUP BY a, b`, even with a join
+/// between. It then drops `b` from a later `ORDER BY` or `GROUP BY`. Any rule may make it believe so afresh.
+#[derive(Debug)]
+struct ForgetInheritedKeys;
+
+impl OptimizerRule for ForgetInheritedKeys {
+    fn name(&self) -> &str {
+        "forget_inherited_keys"
+    }
+
+    fn rewrite(&self, plan: LogicalPlan, _: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
+        let has_keys = |plan: &LogicalPlan| !plan.schema().functional_dependencies().is_empty();
+        let inherits = |node: &LogicalPlan| matches!(node, LogicalPlan::Aggregate(aggregate) if has_keys(&aggregate.input) && has_keys(node));
+        if !plan.exists(|node| Ok(inherits(node)))? {
+            return Ok(Transformed::no(plan));
+        }
+        plan.transform_up(|node| {
+            let node = if has_keys(&node) { node.recompute_schema()? } else { node };
+            Ok(Transformed::yes(match (inherits(&node), node) {
+                (true, LogicalPlan::Aggregate(mut aggregate)) => {
+                    let schema = Arc::unwrap_or_clone(aggregate.schema);
+                    aggregate.schema =
+                        Arc::new(schema.with_functional_dependencies(FunctionalDependencies::empty())?);
+                    LogicalPlan::Aggregate(aggregate)
+                }
+                (_, node) => node,
+            }))
+        })
+    }
 }
 
 /// Pushes filters down as DataFusion does, except beneath a grand total. That has a row even with no input, so a
@@ -57,7 +100,62 @@ impl OptimizerRule for KeepFiltersAboveTotals {
             {
                 Ok(Transformed::no(plan))
             }
-            _ => self.0.rewrite(plan, config),
+            _ => self.0.rewrite(with_plain_comparisons(plan), config),
+        }
+    }
+}
+
+/// Of several comparisons of one column with constants DataFusion keeps the strictest, which it gets wrong if a
+/// constant is null or comes first. Such are left where a filter has just moved beneath a constant column.
+fn with_plain_comparisons(plan: LogicalPlan) -> LogicalPlan {
+    let LogicalPlan::Filter(mut filter) = plan else { return plan };
+    if split_conjunction(&filter.predicate).into_iter().any(|test| plain_comparison(test).is_some()) {
+        let tests = split_conjunction_owned(filter.predicate).into_iter();
+        filter.predicate =
+            conjunction(tests.map(|test| plain_comparison(&test).unwrap_or(test))).expect("it had a test");
+    }
+    if matches!(*filter.input, LogicalPlan::Filter(_)) {
+        filter.input = Arc::new(with_plain_comparisons(Arc::unwrap_or_clone(filter.input)));
+    }
+    LogicalPlan::Filter(filter)
+}
+
+fn plain_comparison(test: &Expr) -> Option<Expr> {
+    use Operator::{Eq, Gt, GtEq, Lt, LtEq};
+    let Expr::BinaryExpr(test) = test else { return None };
+    match (&*test.left, &*test.right) {
+        _ if !matches!(test.op, Eq | Lt | LtEq | Gt | GtEq) => None,
+        (Expr::Literal(value, _), Expr::Column(_)) | (Expr::Column(_), Expr::Literal(value, _))
+            if value.is_null() =>
+        {
+            Some(lit(crate::SqlType::Bool.null()))
+        }
+        (Expr::Literal(..), Expr::Column(_)) => {
+            Some(binary_expr(*test.right.clone(), test.op.swap()?, *test.left.clone()))
+        }
+        _ => None,
+    }
+}
+
+/// Simplifies as DataFusion does, except the conditions that a table has agreed to apply. It might not understand
+/// their new form, and nothing else is left to apply them.
+#[derive(Debug)]
+struct KeepScanConditions(SimplifyExpressions);
+
+impl OptimizerRule for KeepScanConditions {
+    fn name(&self) -> &str {
+        self.0.name()
+    }
+
+    fn apply_order(&self) -> Option<ApplyOrder> {
+        self.0.apply_order()
+    }
+
+    fn rewrite(&self, plan: LogicalPlan, config: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
+        if matches!(plan, LogicalPlan::TableScan(_)) {
+            Ok(Transformed::no(plan))
+        } else {
+            self.0.rewrite(plan, config)
         }
     }
 }

@@ -57,12 +57,14 @@ pub enum SqlType {
     RegType,
     RegNamespace,
     RegRole,
-    /// Only ever the result of a function; held as text.
+    /// Held as text, as is `Jsonb`.
     Json,
     /// One-dimensional; made by [`SqlType::array`]. Not storable.
     Array(Element),
     /// A string literal, null or parameter that its context has not yet given a type. Never a result.
     Unknown,
+    Uuid,
+    Jsonb,
 }
 
 /// The type of an array's elements, which carries no length or precision.
@@ -74,7 +76,7 @@ const _: () = assert!(matches!(CATALOG[7].0, SqlType::Text));
 pub(crate) const MAX_PRECISION: u8 = 38;
 
 /// Each type without modifiers: its oid, its array's oid, its name in `pg_type` and its name in messages.
-const CATALOG: [(SqlType, u32, u32, &str, &str); 26] = [
+const CATALOG: [(SqlType, u32, u32, &str, &str); 28] = [
     (SqlType::Bool, 16, 1000, "bool", "boolean"),
     (SqlType::Int2, 21, 1005, "int2", "smallint"),
     (SqlType::Int4, 23, 1007, "int4", "integer"),
@@ -100,6 +102,8 @@ const CATALOG: [(SqlType, u32, u32, &str, &str); 26] = [
     (SqlType::RegNamespace, 4089, 4090, "regnamespace", "regnamespace"),
     (SqlType::RegRole, 4096, 4097, "regrole", "regrole"),
     (SqlType::Json, 114, 199, "json", "json"),
+    (SqlType::Uuid, 2950, 2951, "uuid", "uuid"),
+    (SqlType::Jsonb, 3802, 3807, "jsonb", "jsonb"),
     (SqlType::Unknown, 705, 1009, "unknown", "unknown"),
 ];
 
@@ -150,8 +154,7 @@ impl SqlType {
             ("char" | "character", []) => SqlType::Char(Some(1)),
             ("char" | "character" | "bpchar", &[n]) => SqlType::Char(length(n)?),
             (name, modifiers) => {
-                let known =
-                    CATALOG.iter().find(|entry| (entry.3 == name || entry.4 == name) && name != "json");
+                let known = CATALOG.iter().find(|entry| entry.3 == name || entry.4 == name);
                 match (known.map(|entry| entry.0), modifiers) {
                     (Some(sql_type), []) => sql_type,
                     (Some(sql_type), [6]) if sql_type.is_temporal() => sql_type,
@@ -180,7 +183,7 @@ impl SqlType {
 
     /// `None` for a type that is not supported, and for 0 and `unknown`, by which a client says "infer it".
     pub fn from_oid(oid: u32) -> Option<SqlType> {
-        SqlType::all().find(|known| known.oid() == oid && *known != SqlType::Json)
+        SqlType::all().find(|known| known.oid() == oid)
     }
 
     /// Every type without modifiers, each followed by the type of its arrays.
@@ -285,7 +288,7 @@ impl SqlType {
             SqlType::Int2 => 2,
             SqlType::Int4 | SqlType::Float4 | SqlType::Date | SqlType::Oid => 4,
             SqlType::Int8 | SqlType::Float8 | SqlType::Time | SqlType::Timestamp | SqlType::TimestampTz => 8,
-            SqlType::Interval => 16,
+            SqlType::Interval | SqlType::Uuid => 16,
             SqlType::Name => 64,
             _ if self.is_alias() => 4,
             _ => -1,
@@ -320,10 +323,14 @@ impl SqlType {
             SqlType::Float4 => ColumnType::Float32,
             SqlType::Float8 => ColumnType::Float64,
             SqlType::Decimal { precision, scale } => ColumnType::Numeric { precision, scale },
-            SqlType::Text | SqlType::Varchar(_) | SqlType::Char(_) | SqlType::Name | SqlType::Letter => {
-                ColumnType::Text
-            }
-            SqlType::Numeric | SqlType::Bytea => ColumnType::Bytes,
+            SqlType::Text
+            | SqlType::Varchar(_)
+            | SqlType::Char(_)
+            | SqlType::Name
+            | SqlType::Letter
+            | SqlType::Json
+            | SqlType::Jsonb => ColumnType::Text,
+            SqlType::Numeric | SqlType::Bytea | SqlType::Uuid => ColumnType::Bytes,
             SqlType::Date => ColumnType::Date,
             SqlType::Time => ColumnType::Time,
             SqlType::Timestamp => ColumnType::Timestamp,
@@ -340,7 +347,13 @@ impl SqlType {
     pub fn can_be_key(self) -> bool {
         !matches!(
             self,
-            SqlType::Numeric | SqlType::Interval | SqlType::Char(None) | SqlType::Array(_) | SqlType::Unknown
+            SqlType::Numeric
+                | SqlType::Interval
+                | SqlType::Char(None)
+                | SqlType::Json
+                | SqlType::Jsonb
+                | SqlType::Array(_)
+                | SqlType::Unknown
         )
     }
 
@@ -374,7 +387,7 @@ impl SqlType {
 }
 
 fn is_unsupported_type(name: &str) -> bool {
-    const TYPES: &str = "json jsonb uuid xml money inet cidr macaddr bit varbit point line box circle polygon \
+    const TYPES: &str = "jsonpath xml money inet cidr macaddr bit varbit point line box circle polygon \
         tsvector tsquery timetz time interval int4range int8range numrange daterange tsrange tstzrange \
         regproc regprocedure regoper regoperator regconfig oidvector record";
     TYPES.split(' ').any(|known| name.split(' ').next() == Some(known))

@@ -40,13 +40,14 @@ pub enum Reuse {
     Forbidden,
 }
 
+#[derive(Clone)]
 pub(crate) struct Gateway {
     pub node: Arc<Node>,
     pub tuning: Tuning,
-    pub sizes: Sizes,
-    pub admission: Admission,
-    pub kept: Kept,
-    pub recall: Recall,
+    pub sizes: Arc<Sizes>,
+    pub admission: Arc<Admission>,
+    pub kept: Arc<Kept>,
+    pub recall: Arc<Recall>,
 
     /// The attempts under way. A worker that asks is told that all others have ended.
     pub live: Arc<Mutex<HashSet<QueryId>>>,
@@ -68,6 +69,12 @@ pub struct Tuning {
     pub exchange_bytes: f64,
     /// A task that reads no slice is worth starting for this many rows.
     pub rows_per_task: f64,
+    /// A scan of this many rows on each worker is worth several threads, and sifting by the keys of a join above it.
+    pub large_scan_rows: f64,
+    /// Keys are sent to sift a scan if they let at most this share of its rows pass.
+    pub passing: f64,
+    /// To find them the gateway may have this share of that scan's rows read, perhaps for a second time.
+    pub read_twice: f64,
     /// A fragment with more tasks than this is sent through delegates. A system with more workers is *wide*.
     pub most_direct_tasks: usize,
     /// In a wide system, an exchange takes as many hops as keep each task to this many peers in each.
@@ -85,9 +92,32 @@ impl Default for Tuning {
             round_bytes: 2e6,
             exchange_bytes: 8e6,
             rows_per_task: 50e3,
+            large_scan_rows: 100e3,
+            passing: 0.5,
+            read_twice: 0.8,
             most_direct_tasks: 128,
             most_peers: 20,
             always_staged: false,
+        }
+    }
+}
+
+impl Tuning {
+    /// Sifts even the smallest scan.
+    pub fn sifting() -> Tuning {
+        Tuning { large_scan_rows: 0.0, read_twice: f64::MAX, passing: 1.0, ..Tuning::default() }
+    }
+
+    /// Has workers exchange the rows of every join and grouping that must move any.
+    pub fn exchanging() -> Tuning {
+        let sifting = Tuning::sifting();
+        Tuning {
+            gather_rows: 0.0,
+            gather_bytes: 0.0,
+            relay_bytes: 0.0,
+            exchange_bytes: 0.0,
+            rows_per_task: 100.0,
+            ..sifting
         }
     }
 }
@@ -131,12 +161,12 @@ impl Engine {
             queries.retain(|query| !running.contains(query));
             std::future::ready(queries)
         });
-        Engine::assemble(Node::new(host, council, settings), live, Tuning::default())
+        Engine::assemble(Node::new(host, council, settings), live)
     }
 
-    /// Another engine on the same gateway, which plans by other sizes.
+    /// The same engine, which plans by other sizes.
     pub fn tuned(&self, tuning: Tuning) -> Engine {
-        Engine::assemble(self.0.node.clone(), self.0.live.clone(), tuning)
+        Engine(Arc::new(Gateway { tuning, ..Gateway::clone(&self.0) }), self.1.clone(), self.2)
     }
 
     /// The same engine, which tells `queueing` when its queries must wait for room to run.
@@ -144,9 +174,9 @@ impl Engine {
         Engine(self.0.clone(), queueing.clone(), self.2)
     }
 
-    fn assemble(node: Arc<Node>, live: Arc<Mutex<HashSet<QueryId>>>, tuning: Tuning) -> Engine {
-        let (sizes, admission, recall) = Default::default();
-        let kept = Kept::new(node.settings.memory_bytes / KEPT_SHARE);
+    fn assemble(node: Arc<Node>, live: Arc<Mutex<HashSet<QueryId>>>) -> Engine {
+        let (tuning, sizes, admission, recall) = Default::default();
+        let kept = Arc::new(Kept::new(node.settings.memory_bytes / KEPT_SHARE));
         Engine(
             Arc::new(Gateway { node, tuning, sizes, admission, kept, recall, live }),
             Queueing::default(),
@@ -204,7 +234,7 @@ impl Engine {
                     return Ok(written);
                 }
                 Err(Failure::Sql(error)) if error.state == SqlState::OUT_OF_MEMORY && !spills_joins => {
-                    spills_joins = true;
+                    (spills_joins, setbacks.cramped) = (true, true);
                 }
                 Err(failure) => query.recover(&mut setbacks, failure).await?,
             }

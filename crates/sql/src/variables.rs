@@ -51,6 +51,8 @@ const VARIABLES: &[Variable] = &[
     // Any positive number asks for the shortest text that reads back exactly.
     Variable("extra_float_digits", "1", false, Rule::OneOf(&["1", "2", "3"])),
     Variable("forbid_result_reuse", "off", false, Rule::Boolean),
+    // For tests: plans small tables as large ones would be planned.
+    Variable("force_plan_shape", "none", false, Rule::OneOf(&["none", "sifting", "exchanging"])),
     Variable("idle_in_transaction_session_timeout", "0", false, NO_TIMEOUT),
     Variable("in_hot_standby", "off", true, Rule::Fixed),
     Variable("integer_datetimes", "on", true, Rule::Fixed),
@@ -108,6 +110,11 @@ impl Variables {
             (None, Some(value)) => Ok((name, value)),
             (None, None) => Err(unrecognized(name)),
         }
+    }
+
+    /// By its lower-case name.
+    pub fn changed(&self, name: &str) -> Option<&str> {
+        self.changed.get(name).map(String::as_str)
     }
 
     /// For a boolean variable, by its lower-case name.

@@ -6,7 +6,7 @@ use arrow::array::{ArrayRef, RecordBatch, StringViewArray};
 use datafusion::common::ScalarValue;
 use futures::StreamExt;
 use understudy_dialect::{Context, Result, ResultColumn, SqlError, SqlState, SqlType};
-use understudy_query::{Engine, Reuse};
+use understudy_query::{Engine, Reuse, Tuning};
 use understudy_rows::Filter;
 use understudy_transaction::{LockMode, Transaction};
 
@@ -52,7 +52,12 @@ impl Work<'_> {
     pub fn engine(&self) -> Engine {
         let is_forbidden = self.client.variables.is_on("forbid_result_reuse");
         let reuse = if is_forbidden { Reuse::Forbidden } else { Reuse::Allowed };
-        self.database.engine().watched(&self.client.activity.queueing).with_reuse(reuse)
+        let engine = match self.client.variables.changed("force_plan_shape") {
+            Some("sifting") => &self.database.engine().tuned(Tuning::sifting()),
+            Some("exchanging") => &self.database.engine().tuned(Tuning::exchanging()),
+            _ => self.database.engine(),
+        };
+        engine.watched(&self.client.activity.queueing).with_reuse(reuse)
     }
 
     pub fn can_use(&self, plan: &Plan) -> bool {

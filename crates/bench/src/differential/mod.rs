@@ -25,6 +25,9 @@ use crate::random::{Purpose, Random};
 use crate::target::{Postgres, System};
 
 const STATEMENTS_IN_ROUND: u64 = 200;
+/// Tables this small would never be sifted or exchanged, so some rounds ask for that.
+const PLAN_SHAPES: [&str; 5] = ["none", "sifting", "none", "sifting", "exchanging"];
+const STATEMENTS_BETWEEN_REPORTS: u64 = 10_000;
 const PATIENCE: Duration = Duration::from_secs(120);
 
 #[derive(Debug, clap::Args)]
@@ -87,6 +90,10 @@ pub async fn run(options: Options) -> Result<(), BenchError> {
             .into_iter()
             .for_each(|(verdict, count)| *total.counts.entry(verdict).or_default() += count);
         total.differences.extend(tally.differences);
+        let compared: u64 = total.counts.values().sum();
+        if compared % STATEMENTS_BETWEEN_REPORTS < STATEMENTS_IN_ROUND {
+            eprintln!("So far {compared} statements: {:?}", total.counts);
+        }
     }
     println!("Seed {seed}: {} statements", total.counts.values().sum::<u64>());
     total.counts.iter().for_each(|(verdict, count)| println!("{count:>9}  {verdict}"));
@@ -154,11 +161,17 @@ async fn run_round(urls: [&str; 2], seed: u64, round: u64, options: &Options) ->
         echo(&ours);
         pair.set_up([&ours, &theirs]).await?;
     }
+    let shape = format!("SET force_plan_shape = {}", PLAN_SHAPES[round as usize % PLAN_SHAPES.len()]);
+    echo(&shape);
+    pair.set_up([&shape, ""]).await?;
     let mut tally = Tally::default();
     for _ in 0..STATEMENTS_IN_ROUND {
         let statement = generator.statement();
         echo(&statement.text);
-        let verdict = pair.compare(&statement).await?;
+        // After a statement that got no answer the two sessions are out of step, so the round ends there.
+        let outcome = pair.compare(&statement).await;
+        let is_broken = outcome.is_err();
+        let verdict = outcome.unwrap_or_else(|error| Verdict::Different(error.to_string()));
         *tally.counts.entry(verdict.name()).or_default() += 1;
         let described =
             |how: &str| format!("-- round {round}, {}: {how}\n{};", verdict.name(), statement.text);
@@ -169,6 +182,9 @@ async fn run_round(urls: [&str; 2], seed: u64, round: u64, options: &Options) ->
             }
             Verdict::Explained(_, how) if options.verbose => println!("{}", described(how)),
             _ => {}
+        }
+        if is_broken {
+            return Ok(tally);
         }
     }
     pair.set_up([&drop_tables; 2].map(String::as_str)).await?;

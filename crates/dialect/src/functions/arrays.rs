@@ -19,6 +19,16 @@ const MAX_SERIES_LENGTH: usize = 20_000_000;
 /// A `text[]`.
 pub struct Texts(pub Vec<Option<String>>);
 
+impl<'a> Input<'a> for Texts {
+    const TYPE: SqlType = SqlType::TEXT_ARRAY;
+    fn reader(array: &'a ArrayRef) -> Result<impl Fn(usize) -> Self> {
+        let lists = array.as_list::<i32>();
+        Ok(move |index| {
+            Texts(lists.value(index).as_string_view().iter().map(|text| text.map(str::to_owned)).collect())
+        })
+    }
+}
+
 impl Output for Texts {
     const TYPE: SqlType = SqlType::TEXT_ARRAY;
     fn collect(
@@ -91,6 +101,7 @@ pub(super) fn declare(library: &mut Library) {
         })
     });
     library.internal("array_without", Returns::LikeFirst, without);
+    library.internal("array_where", Returns::LikeFirst, flagged);
     library.internal("only_row", Returns::LikeFirst, |call| {
         let count = call.argument::<i64>(1)?;
         if (0..call.length).any(|row| !call.arguments[1].is_null(row) && count(row) > 1) {
@@ -150,6 +161,16 @@ fn without(call: &Call) -> Result<ArrayRef> {
         (0..call.length).map(|row| kept(row).count()).collect(),
         Some(present),
     ))
+}
+
+/// The elements whose flags, in an array of the same length, are true; null if none is.
+fn flagged(call: &Call) -> Result<ArrayRef> {
+    let ((values, range), (flags, flag_range)) = (elements(call, 0), elements(call, 1));
+    let kept = |row| range(row).zip(flag_range(row)).filter(|&(_, flag)| flags.as_boolean().value(flag));
+    let indices: UInt32Array = (0..call.length).flat_map(kept).map(|(index, _)| index as u32).collect();
+    let lengths: Vec<_> = (0..call.length).map(|row| kept(row).count()).collect();
+    let present = lengths.iter().map(|&length| length > 0).collect();
+    Ok(list(take(values, &indices, None)?, lengths, Some(present)))
 }
 
 /// For each row, one element of the first argument or null.

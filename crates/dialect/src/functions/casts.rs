@@ -42,6 +42,9 @@ pub(super) fn declare(library: &mut Library) {
         "cast"(time: Time) -> Interval { Interval::new(0, 0, time.0)? }
         "cast"(span: Interval) -> Time { Timestamp(span.microseconds).time() }
     }
+    library.overload(&["gen_random_uuid"], &[], SqlType::Uuid, |call| {
+        call.rows(|_| Ok(Some(crate::values::uuid::random())))
+    });
     library.internal("unchanged", Returns::LikeFirst, |call| call.column(0));
     let varying = |call: &Call| Ok(arrow::array::new_null_array(call.result, call.length));
     library.add(Kernel::new("varying".to_owned(), Returns::Always(SqlType::Bool), varying).volatile());

@@ -2,7 +2,7 @@
 //! passes it as the type of the last argument. A result that needs more than 38 digits is an error.
 
 use arrow::array::{Array, ArrayRef};
-use arrow::datatypes::Decimal128Type;
+use arrow::datatypes::{DataType, Decimal128Type};
 
 use super::{Call, Kernel, Library, Returns};
 use crate::values::decimal::{POWERS_OF_TEN, Shape};
@@ -10,6 +10,9 @@ use crate::values::numeric::Rounding;
 use crate::{Numeric, Result, SqlError, SqlType};
 
 pub(super) fn declare(library: &mut Library) {
+    functions! { library;
+        "greater_scale"(one: i32, other: i32) -> i32 { one.max(other) }
+    }
     let mut strict =
         |name: &str, returns, run| drop(library.add(Kernel::new(name.to_owned(), returns, run).strict()));
     strict("decimal_add", Returns::LikeLast, |call| add(call, 1));
@@ -31,6 +34,7 @@ pub(super) fn declare(library: &mut Library) {
         let (scale, value) = (scale_of(call, 0), call.argument::<i128>(0)?);
         call.rows(|row| Ok(Some(crate::values::decimal::to_f64(value(row), scale))))
     });
+    strict("scale_held", Returns::Always(SqlType::Int4), scale_held);
     strict("decimal_below", Returns::LikeLast, |call| neighbour(call, Some(Rounding::Floor)));
     strict("decimal_above", Returns::LikeLast, |call| neighbour(call, Some(Rounding::Ceiling)));
     strict("decimal_equal", Returns::LikeLast, |call| neighbour(call, None));
@@ -38,6 +42,16 @@ pub(super) fn declare(library: &mut Library) {
 
 fn scale_of(call: &Call, position: usize) -> i8 {
     Call::shape(call.arguments[position].array.data_type()).scale
+}
+
+/// The scale of an exact number of any type, which for most of them the type alone tells.
+fn scale_held(call: &Call) -> Result<ArrayRef> {
+    let value = call.argument::<Numeric>(0)?;
+    match *call.arguments[0].array.data_type() {
+        DataType::BinaryView => call.rows(|row| Ok(Some(value(row).scale() as i32))),
+        DataType::Decimal128(_, scale) => call.rows(|_| Ok(Some(i32::from(scale)))),
+        _ => call.rows(|_| Ok(Some(0_i32))),
+    }
 }
 
 fn unary(call: &Call, compute: impl Fn(i128) -> Result<i128>) -> Result<ArrayRef> {

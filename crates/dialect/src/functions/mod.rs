@@ -47,6 +47,7 @@ use datafusion::logical_expr::{Expr, ScalarUDF};
 use columns::{Input, Output};
 pub use fields::Field;
 use kernel::{Call, Kernel, Returns};
+pub use patterns::LIKE_PIECES;
 pub use text::quote_identifier;
 pub use total::EXACT_SUM;
 
@@ -127,7 +128,7 @@ impl Library {
             words.push(returns.name());
         }
         let mut kernel = Kernel::new(words.join("_"), Returns::Always(returns), run).strict();
-        if matches!(names[0], "random" | "clock_timestamp") {
+        if matches!(names[0], "random" | "clock_timestamp" | "gen_random_uuid") {
             kernel = kernel.volatile();
         }
         let (function, takes_zone) = (self.add(kernel), parameters.len() < arguments.len());

@@ -6,6 +6,7 @@
 mod depth;
 mod effort;
 mod grammar;
+mod left_out;
 mod precedence;
 mod tokens;
 

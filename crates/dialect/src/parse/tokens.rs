@@ -6,7 +6,7 @@ use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan, Tokenizer};
 
 use super::effort::Effort;
 use super::{depth, precedence, with_position};
-use crate::{Result, ast};
+use crate::{Result, SqlError, SqlState, ast};
 
 /// The tokens of one text, which may hold several statements.
 pub struct Tokens<'t> {
@@ -26,6 +26,7 @@ impl<'t> Tokens<'t> {
         precedence::disguise_listed_subqueries(&mut tokens);
         precedence::spell_out_isnull(&mut tokens);
         strengthen_row_locks(&mut tokens);
+        split_off_signs(&mut tokens);
         let mut may_be_deep = false;
         for statement in tokens.split(|token| token.token == Token::SemiColon) {
             may_be_deep |= depth::check_tokens(statement)?;
@@ -48,7 +49,7 @@ impl<'t> Tokens<'t> {
         step: impl FnOnce(&mut Parser<'static>) -> Result<T, ParserError>,
     ) -> Result<T> {
         let tree = self.effort.spend_on(|| step(&mut self.parser))?;
-        let mut tree = tree.map_err(|error| with_position(error.into(), self.text))?;
+        let mut tree = tree.map_err(|error| self.explaining(with_position(error.into(), self.text)))?;
         if self.may_be_misread {
             tree.visit(&mut precedence::Repair).break_value().map_or(Ok(()), Err)?;
         }
@@ -56,6 +57,28 @@ impl<'t> Tokens<'t> {
             tree.visit(&mut depth::Limit::default()).break_value().map_or(Ok(()), Err)?;
         }
         Ok(tree)
+    }
+
+    /// A syntax error, or `0A000` if the statement has a spelling that is valid but cannot be read.
+    pub fn explaining(&self, error: SqlError) -> SqlError {
+        if error.state == SqlState::SYNTAX_ERROR {
+            super::left_out::explaining(error, &self.parser)
+        } else {
+            error
+        }
+    }
+}
+
+/// `sqlparser` takes the `->>-` of `list->>-1` for one operator, as PostgreSQL would only if it had a rarer character.
+fn split_off_signs(tokens: &mut Vec<TokenWithSpan>) {
+    for at in (0..tokens.len()).rev() {
+        let Token::CustomBinaryOperator(symbol) = &tokens[at].token else { continue };
+        tokens[at].token = match symbol.as_str() {
+            "->-" => Token::Arrow,
+            "->>-" => Token::LongArrow,
+            _ => continue,
+        };
+        tokens.insert(at + 1, TokenWithSpan::new(Token::Minus, tokens[at].span));
     }
 }
 

@@ -9,13 +9,14 @@ use std::sync::Arc;
 use datafusion::functions_aggregate::array_agg::array_agg_udaf;
 use datafusion::functions_aggregate::first_last::first_value_udaf;
 use datafusion::functions_aggregate::{all_default_aggregate_functions, average, count, min_max, sum};
-use datafusion::logical_expr::expr::AggregateFunction;
+use datafusion::logical_expr::expr::{AggregateFunction, Case};
 use datafusion::logical_expr::{AggregateUDF, Expr, SortExpr, lit};
 
 use super::casts::{Coercion, decimal, digits};
 use super::comparison::{key, sort_key};
 use super::nodes::{self, text};
 use super::overloads::no_function;
+use super::scales::Padded;
 use super::scope::Clause;
 use super::windows::Window;
 use super::{Planner, Typed};
@@ -29,7 +30,8 @@ const SPARE_DIGITS: u8 = 10;
 pub fn is_aggregate(name: &str) -> bool {
     const NAMES: &str = "count sum avg min max bool_and bool_or every bit_and bit_or bit_xor array_agg string_agg stddev \
         stddev_samp stddev_pop variance var_samp var_pop corr covar_pop covar_samp regr_avgx regr_avgy regr_count \
-        regr_intercept regr_r2 regr_slope regr_sxx regr_sxy regr_syy percentile_cont percentile_disc mode";
+        regr_intercept regr_r2 regr_slope regr_sxx regr_sxy regr_syy percentile_cont percentile_disc mode \
+        json_agg jsonb_agg";
     NAMES.split(' ').any(|known| known == name)
 }
 
@@ -56,10 +58,24 @@ impl Gathering {
         } else {
             Vec::new()
         };
-        match &self.window {
-            Some(window) => window.over(function.into(), arguments, self.filter.clone()),
-            None => {
-                let filter = self.filter.clone().map(Box::new);
+        match (&self.window, self.filter.clone()) {
+            (Some(window), None) => window.over(function.into(), arguments),
+            // A window's own filter is lost when DataFusion sends its plan to a worker.
+            (Some(window), Some(filter)) => {
+                let only_if = |argument| {
+                    Expr::Case(Case::new(None, vec![(Box::new(filter.clone()), Box::new(argument))], None))
+                };
+                let gathered =
+                    window.over(function.clone().into(), arguments.into_iter().map(only_if).collect());
+                match function.name() {
+                    "array_agg" => {
+                        call("array_where", [gathered, window.over(function.into(), vec![filter.is_true()])])
+                    }
+                    _ => gathered,
+                }
+            }
+            (None, filter) => {
+                let filter = filter.map(Box::new);
                 Expr::AggregateFunction(AggregateFunction::new_udf(
                     function,
                     arguments,
@@ -125,7 +141,7 @@ impl Planner<'_> {
                 [FunctionArg::Unnamed(FunctionArgExpr::Wildcard)] if name == "count" => {
                     vec![Typed::new(lit(1i64), SqlType::Int8)]
                 }
-                written => planner.padding_scale(matches!(name, "sum" | "avg"), |planner| {
+                written => planner.padding_scale(false, |planner| {
                     written.iter().map(|argument| planner.bind(super::calls::unnamed(argument)?)).collect()
                 })?,
             };
@@ -144,7 +160,16 @@ impl Planner<'_> {
             if function.over.is_none() && mentions(Expr::contains_outer) && !mentions(Expr::any_column_refs) {
                 return Err(SqlError::unsupported("an aggregate of only an outer query's columns"));
             }
+            let padded = match (name, list.args.as_slice()) {
+                ("sum" | "avg", [written]) if !gathering.distinct => {
+                    planner.with_padding(super::calls::unnamed(written)?, &arguments[0])?
+                }
+                _ => None,
+            };
             match function.within_group.as_slice() {
+                [] if let Some(padded) = padded => {
+                    planner.total_of_padded(name, padded, &gathering).map(Some)
+                }
                 [] => planner.aggregate(name, &arguments, &gathering),
                 [order] => planner.ordered_set(name, &arguments, order, gathering),
                 _ => Ok(None),
@@ -196,7 +221,7 @@ impl Planner<'_> {
                     if total.sql_type == SqlType::Int8 { self.coerce(total, decimal(19, 0))? } else { total };
                 self.call("divide", &[total, count])?
             }
-            ("min" | "max", []) if sql_type != SqlType::Bool => {
+            ("min" | "max", []) if !matches!(sql_type, SqlType::Bool | SqlType::Json | SqlType::Jsonb) => {
                 self.extreme_of(name == "max", value, gathering)?
             }
             ("bool_and" | "bool_or" | "every", []) if sql_type == SqlType::Bool => {
@@ -216,6 +241,12 @@ impl Planner<'_> {
                     SqlType::Array(_) => return Err(SqlError::unsupported("an array of several dimensions")),
                     _ => Typed::new(gathered, sql_type.array()),
                 }
+            }
+            ("json_agg" | "jsonb_agg", []) => {
+                let json = Typed::new(nodes::coalesce(self.as_json(value)?, text("null")), SqlType::Text);
+                refuse_distinct(name, gathering)?;
+                let elements = call("array_joined", [gathering.array(&json)?, text(", ")]);
+                self.json_array_around(name, Typed::new(elements, SqlType::Text))?
             }
             ("string_agg", [delimiter]) if sql_type.is_text() => {
                 let delimiter =
@@ -252,6 +283,19 @@ impl Planner<'_> {
             }
             _ => return Ok(None),
         }))
+    }
+
+    /// The sum or the average.
+    fn total_of_padded(
+        &mut self,
+        name: &str,
+        Padded { value, scale }: Padded,
+        gathering: &Gathering,
+    ) -> Result<Typed> {
+        let count = gathering.count(&value)?;
+        let parts = [self.sum(value, gathering)?, self.extreme_of(true, scale, gathering)?];
+        let total = self.call("round", &parts)?;
+        if name == "avg" { self.call("divide", &[total, count]) } else { Ok(total) }
     }
 
     fn sum(&mut self, value: Typed, gathering: &Gathering) -> Result<Typed> {

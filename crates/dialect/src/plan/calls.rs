@@ -191,6 +191,6 @@ impl Planner<'_> {
 
 /// PostgreSQL has these; "does not exist" would mislead.
 fn is_left_out(name: &str) -> bool {
-    const FAMILIES: &str = "json to_json row array_ regexp_ xml to_ts ts_ gen_random_uuid nextval currval setval pg_ current_time";
+    const FAMILIES: &str = "json to_json row array_ regexp_ xml to_ts ts_ nextval currval setval lastval pg_ current_time rollup cube setseed sha convert normalize txid_ timeofday";
     functions::overloads(name).is_empty() && FAMILIES.split(' ').any(|family| name.starts_with(family))
 }

@@ -25,7 +25,7 @@ const NUMBERS: [SqlType; 6] =
 const MOMENTS: [SqlType; 3] = [SqlType::Date, SqlType::Timestamp, SqlType::TimestampTz];
 
 pub fn can_cast(from: SqlType, to: SqlType, coercion: Coercion) -> bool {
-    use SqlType::{Bool, Int4, Interval, Oid, Time, Timestamp, TimestampTz, Unknown};
+    use SqlType::{Bool, Int4, Interval, Json, Jsonb, Oid, Time, Timestamp, TimestampTz, Unknown};
     let (from, to) = (from.unconstrained(), to.unconstrained());
     if let (Some(from), Some(to)) = (from.element(), to.element()) {
         return can_cast(from, to, coercion);
@@ -41,7 +41,8 @@ pub fn can_cast(from: SqlType, to: SqlType, coercion: Coercion) -> bool {
         (_, SqlType::RegClass, _) if from.is_text() => Coercion::Implicit,
         (_, Oid, _) if from.is_alias() => Coercion::Implicit,
         _ if from.is_alias() && to.is_integer() => Coercion::Assignment,
-        (_, SqlType::Json, _) if from != Unknown => return false,
+        (Json, Jsonb, _) | (Jsonb, Json, _) => Coercion::Assignment,
+        (Jsonb, ..) if to.is_number() || to == Bool => Coercion::Explicit,
         (Unknown, ..) | (Time, Interval, _) | (.., Some(true)) => Coercion::Implicit,
         (Timestamp | TimestampTz | Interval, Time, _) | (.., Some(false)) => Coercion::Assignment,
         _ if to.is_text() || (from == Oid && to.is_integer()) => Coercion::Assignment,
@@ -181,7 +182,14 @@ impl Planner<'_> {
                 call("fit_text", [expr, text(to.to_string()), lit(explicit)])
             }
             _ if from.is_text() && to.is_text() => expr,
-            (SqlType::Json, Text) => expr,
+            (SqlType::Json | SqlType::Jsonb, Text | SqlType::Json) => expr,
+            (SqlType::Json, SqlType::Jsonb) => call("json_normalized_text", [expr]),
+            (SqlType::Jsonb, _) if !to.is_text() => {
+                let (kind, held) = if to == Bool { ("boolean", Bool) } else { ("number", Numeric) };
+                let scalar =
+                    self.convert(call("jsonb_scalar_jsonb_text", [expr, text(kind)]), Text, held, true)?;
+                self.convert(scalar, held, to, true)?
+            }
             (Bool, Text) => call("cast_bool_text", [expr]),
             (_, Text) => call("text_of", textual(self.zone(), expr, from)),
             _ if to.is_text() => via(Text, expr)?,

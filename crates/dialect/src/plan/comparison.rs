@@ -35,7 +35,9 @@ pub fn operator(symbol: &str) -> Option<Operator> {
 /// What to compare, hash or sort in place of the value, so that equal values are identical.
 pub fn key(value: &Typed) -> Result<Expr> {
     Ok(match value.sql_type {
-        SqlType::Json => return Err(SqlError::unsupported("comparing values of type json")),
+        json @ (SqlType::Json | SqlType::Jsonb) => {
+            return Err(SqlError::unsupported(format!("comparing values of type {json}")));
+        }
         SqlType::Numeric | SqlType::Interval => {
             call(&format!("key_{}", value.sql_type.name()), [value.expr.clone()])
         }

@@ -200,10 +200,25 @@ impl Planner<'_> {
             "#" => "bitwise_xor",
             "<<" => "shift_left",
             ">>" => "shift_right",
+            "->" => "json_part",
+            "->>" => "json_part_text",
+            "#>" => "json_path",
+            "#>>" => "json_path_text",
+            "@>" => "jsonb_contains",
+            "<@" => "jsonb_contained",
+            "?" => "jsonb_exists",
             "^@" => "starts_with",
             _ => return Err(SqlError::unsupported(format!("the operator {symbol}"))),
         };
         let operands = self.bind_all([left, right])?;
+        if (name.starts_with("jsonb") && operands[0].sql_type.element().is_some())
+            || operands[0].sql_type == SqlType::Jsonb && symbol == "-"
+        {
+            return Err(SqlError::unsupported(format!(
+                "the operator {symbol} on type {}",
+                operands[0].sql_type
+            )));
+        }
         self.operator(name, &symbol, operands)
     }
 
@@ -248,9 +263,13 @@ impl Planner<'_> {
         let operand =
             if is_prefix { self.coerce(operand, SqlType::Text)?.expr } else { self.padded(operand)? };
         let has_no_escapes = escape.is_none() && pattern.text().is_some_and(|text| !text.contains('\\'));
+        // Arrow is as quick with one piece, and the optimiser knows its `LIKE`.
+        let has_pieces = |text: &str| !text.contains('_') && text.trim_matches('%').contains('%');
+        let is_pieces = has_no_escapes && pattern.text().is_some_and(has_pieces);
         let (pattern, escape) =
             (self.coerce(pattern, SqlType::Text)?.expr, text(escape.unwrap_or_else(|| "\\".to_owned())));
         Ok(match matching {
+            Matching::Like if is_pieces => call(crate::LIKE_PIECES, [operand, pattern]),
             Matching::Like | Matching::LikeInAnyCase => {
                 let pattern =
                     if has_no_escapes { pattern } else { call("like_escape_text_text", [pattern, escape]) };

@@ -75,6 +75,9 @@ impl Planner<'_> {
     pub(super) fn concatenation(&mut self, operands: Vec<Typed>) -> Result<Typed> {
         let types: Vec<SqlType> =
             operands.iter().map(|operand| self.refreshed(operand.clone()).sql_type).collect();
+        if types.contains(&SqlType::Jsonb) && !types.iter().any(|sql_type| sql_type.is_text()) {
+            return Err(SqlError::unsupported("the operator || on type jsonb"));
+        }
         if let Some(&array) = types.iter().find(|sql_type| sql_type.element().is_some()) {
             let as_array = |operand: Typed| match operand.sql_type {
                 SqlType::Unknown | SqlType::Array(_) => {
@@ -194,7 +197,8 @@ impl Planner<'_> {
                 | "string_to_table",
                 _,
             ) => self.set_in_select_list(name, arguments)?,
-            ("json_build_object", _) => self.json_object(arguments)?,
+            _ if super::json::makes_rows(name) => self.set_in_select_list(name, arguments)?,
+            _ if name.contains("json") => return self.json_form(name, arguments),
             ("grouping", [_, ..]) => self.grouping(arguments)?,
             (_, [array, rest @ ..]) if array.sql_type.element().is_some() => {
                 return self.array_function(name, array, rest);
@@ -269,29 +273,6 @@ impl Planner<'_> {
             ),
             sql_type,
         ))
-    }
-
-    fn json_object(&mut self, arguments: &[Typed]) -> Result<Typed> {
-        if arguments.len() % 2 == 1 {
-            return Err(SqlError::invalid_parameter("argument list must have even number of elements"));
-        }
-        let mut texts = Vec::new();
-        for (position, argument) in arguments.iter().enumerate() {
-            let value = self.known(argument.clone())?;
-            let (held, is_key) = (value.sql_type, position % 2 == 0);
-            let is_bare = held.is_integer()
-                || matches!(held.unconstrained(), SqlType::Numeric | SqlType::Bool | SqlType::Json);
-            if !is_bare && !held.is_text() {
-                return Err(SqlError::unsupported(format!("a value of type {held} in json")));
-            }
-            let text = if held.is_text() {
-                self.padded(value)?
-            } else {
-                self.cast(value, SqlType::Text, Coercion::Explicit)?.expr
-            };
-            texts.push(if is_bare && !is_key { text } else { call("json_quoted_text", [text]) });
-        }
-        Ok(Typed::new(call("json_object_of", texts), SqlType::Json))
     }
 
     fn array_function(&mut self, name: &str, array: &Typed, rest: &[Typed]) -> Result<Option<Typed>> {

@@ -14,7 +14,7 @@ use super::from::Source;
 use super::nodes::{self, named, text};
 use super::overloads::no_function;
 use super::query::{Output, Rows};
-use super::scope::{Clause, Scope};
+use super::scope::{Clause, Scope, ScopeColumn};
 use super::{Planner, Relation, RelationColumn, Typed};
 use crate::functions::call;
 use crate::{Result, SqlError, SqlType, ast};
@@ -39,6 +39,14 @@ impl Planner<'_> {
             }
             ("regexp_split_to_table" | "string_to_table", _) => {
                 Ok(vec![of_array(self.call(&name.replace("table", "array"), arguments)?)?])
+            }
+            _ if super::json::makes_rows(name) => {
+                let element = if name.ends_with("text") { SqlType::Text } else { super::json::type_in(name) };
+                Ok(vec![Set {
+                    array: self.call(&format!("{name} "), arguments)?.expr,
+                    held: element,
+                    given: element,
+                }])
             }
             ("generate_series", [_, _] | [_, _, _]) => {
                 let (function, held, given, bounds) = self.series(arguments)?;
@@ -133,7 +141,14 @@ impl Planner<'_> {
         let names = std::iter::repeat_n(column, count).chain(["ordinality".to_owned()]);
         let columns =
             names.zip(values).map(|(name, value)| Output { name, value, declared: false }).collect();
-        self.derived(Rows { plan, columns }, Some(function))
+        let (plan, mut scope) = self.derived(Rows { plan, columns }, Some(function))?;
+        // These name their column, and the alias still stands for it.
+        if super::json::makes_rows(function) && alias.is_none_or(|alias| alias.columns.is_empty()) {
+            let by_alias = ScopeColumn { hidden: true, ..scope.columns[0].clone() };
+            scope.columns[0].name = "value".to_owned();
+            scope.columns.extend(Some(by_alias).filter(|column| column.name != "value"));
+        }
+        Ok((plan, scope))
     }
 
     fn streamed_series(

@@ -30,17 +30,11 @@ pub struct Window {
 }
 
 impl Window {
-    pub fn over(
-        &self,
-        function: WindowFunctionDefinition,
-        arguments: Vec<Expr>,
-        filter: Option<Expr>,
-    ) -> Expr {
+    pub fn over(&self, function: WindowFunctionDefinition, arguments: Vec<Expr>) -> Expr {
         let mut call = WindowFunction::new(function, arguments);
         call.params.partition_by = self.partition.clone();
         call.params.order_by = self.order.clone();
         call.params.window_frame = self.frame.clone();
-        call.params.filter = filter.map(Box::new);
         call.into()
     }
 }
@@ -192,7 +186,7 @@ impl Planner<'_> {
             .into_iter()
             .find(|function| function.name() == name)
             .expect("DataFusion has it");
-        let over = |arguments| window.over(function.clone().into(), arguments, None);
+        let over = |arguments| window.over(function.clone().into(), arguments);
         let whole = |expr, sql_type: SqlType| Typed::new(cast(expr, sql_type.arrow()), sql_type);
         Ok(match (name, arguments.as_slice()) {
             ("row_number" | "rank" | "dense_rank", []) => whole(over(Vec::new()), SqlType::Int8),
@@ -248,13 +242,22 @@ impl Planner<'_> {
         };
         let mut computed = Vec::new();
         while let Some(first) = calls.first().map(arrangement) {
+            // DataFusion cannot always tell that rows which are sorted by an expression are partitioned by it.
+            let (mut partition, mut keys) = (first.clone().unwrap_or_default().0, Vec::new());
+            for key in partition.iter_mut().filter(|key| key.try_as_col().is_none()) {
+                let column = self.fresh("partition");
+                keys.push(nodes::named(std::mem::replace(key, Expr::Column(column.clone())), &column));
+            }
             let mut named = Vec::new();
             for call in calls.extract_if(.., |call| arrangement(call) == first) {
-                let column = self.fresh("window");
-                named.push(nodes::named(call.clone(), &column));
+                let (column, mut by_columns) = (self.fresh("window"), call.clone());
+                if let Expr::WindowFunction(by_columns) = &mut by_columns {
+                    by_columns.params.partition_by.clone_from(&partition);
+                }
+                named.push(nodes::named(by_columns, &column));
                 computed.push((call, Expr::Column(column)));
             }
-            plan = window_node(plan, named)?;
+            plan = window_node(nodes::extend(plan, keys)?, named)?;
         }
         if !computed.is_empty() {
             nodes::rewrite_each(exprs, |expr| nodes::substitute(expr, &computed))?;
@@ -271,7 +274,7 @@ impl Planner<'_> {
     ) -> Result<(LogicalPlan, Column)> {
         let (window, column) =
             (Window { partition, order, frame: WindowFrame::new(None) }, self.fresh("position"));
-        let call = window.over(row_number_udwf().into(), Vec::new(), None);
+        let call = window.over(row_number_udwf().into(), Vec::new());
         Ok((window_node(plan, vec![nodes::named(call, &column)])?, column))
     }
 }

@@ -20,6 +20,7 @@ use crate::values::calendar_text::{checked_time, parse_date, parse_instant, pars
 use crate::values::decimal::Shape;
 use crate::values::interval::{Interval, Unit};
 use crate::values::primitive::{fit_text, parse_bool, parse_bytea, parse_float, parse_integer, utf8};
+use crate::values::{json, uuid};
 use crate::{Context, Numeric, Result, SqlState, SqlType};
 
 /// Builds a column of `sql_type.arrow()` from values as a client sends them, rounding and checking lengths
@@ -109,6 +110,15 @@ fn each_bytes(read: fn(&[u8]) -> Result<Vec<u8>>) -> Box<dyn Builder> {
     ))
 }
 
+fn each_text(read: fn(&[u8]) -> Result<String>) -> Box<dyn Builder> {
+    Box::new(Appender(
+        StringViewBuilder::with_capacity(0),
+        move |values: &mut StringViewBuilder, bytes: Option<&[u8]>| {
+            bytes.map(read).transpose().map(|text| values.append_option(text))
+        },
+    ))
+}
+
 fn exactly<const N: usize>(bytes: &[u8]) -> Result<[u8; N]> {
     bytes
         .try_into()
@@ -172,6 +182,8 @@ fn builder(sql_type: SqlType, format: Format, context: Context) -> Box<dyn Build
         (SqlType::Numeric, Text) => each_bytes(|bytes| Ok(Numeric::parse(utf8(bytes)?)?.to_bytes())),
         (SqlType::Numeric, Binary) => each_bytes(|bytes| Ok(Numeric::from_wire(bytes)?.to_bytes())),
         (SqlType::Bytea, Text) => each_bytes(|bytes| parse_bytea(utf8(bytes)?)),
+        (SqlType::Uuid, Text) => each_bytes(|bytes| uuid::parse(utf8(bytes)?)),
+        (SqlType::Uuid, Binary) => each_bytes(|bytes| exactly::<16>(bytes).map(Vec::from)),
         (SqlType::Bytea, Binary) => each_bytes(|bytes| Ok(bytes.to_vec())),
         (
             SqlType::Text
@@ -179,7 +191,6 @@ fn builder(sql_type: SqlType, format: Format, context: Context) -> Box<dyn Build
             | SqlType::Char(_)
             | SqlType::Name
             | SqlType::Letter
-            | SqlType::Json
             | SqlType::Unknown,
             _,
         ) => Box::new(Appender(
@@ -189,6 +200,14 @@ fn builder(sql_type: SqlType, format: Format, context: Context) -> Box<dyn Build
                 text.transpose().map(|text| values.append_option(text))
             },
         )),
+        (SqlType::Json, _) => {
+            each_text(|bytes| json::checked(utf8(bytes)?).and(utf8(bytes).map(str::to_owned)))
+        }
+        (SqlType::Jsonb, Text) => each_text(|bytes| json::normalized(utf8(bytes)?)),
+        (SqlType::Jsonb, Binary) => each_text(|bytes| match bytes {
+            [super::JSONB_VERSION, text @ ..] => json::normalized(utf8(text)?),
+            _ => Err(SqlState::INVALID_BINARY_REPRESENTATION.error("unsupported jsonb version number")),
+        }),
         (SqlType::Date, Text) => each::<Date32Type>(sql_type, move |bytes| Ok(parse_date(bytes, context)?.0)),
         (SqlType::Date, Binary) => each::<Date32Type>(sql_type, |bytes| {
             Ok(Date(i32::from_be_bytes(exactly(bytes)?)).plus(WIRE_EPOCH_DAYS.into())?.0)

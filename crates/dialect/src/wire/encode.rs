@@ -15,7 +15,7 @@ use super::{Format, array};
 use crate::values::calendar::{DAY, Date, Instant, Time, Timestamp, WIRE_EPOCH_DAYS};
 use crate::values::calendar_text::{write_date, write_instant, write_time, write_timestamp};
 use crate::values::interval::Interval;
-use crate::values::{decimal, primitive};
+use crate::values::{decimal, primitive, uuid};
 use crate::{Numeric, Result, SqlType, TimeZone};
 
 type Writer = Box<dyn Fn(usize, &mut BytesMut) + Send + Sync>;
@@ -146,7 +146,15 @@ fn writer(array: &ArrayRef, sql_type: SqlType, format: Format, zone: TimeZone) -
         (SqlType::Bytea, Text) => {
             each_bytes(array, |bytes, out| primitive::put(out, format_args!("\\x{}", primitive::hex(bytes))))
         }
-        (SqlType::Bytea, Binary) => each_bytes(array, |bytes, out| out.put_slice(bytes)),
+        (SqlType::Uuid, Text) => each_bytes(array, |bytes, out| out.put_slice(uuid::text(bytes).as_bytes())),
+        (SqlType::Bytea | SqlType::Uuid, Binary) => each_bytes(array, |bytes, out| out.put_slice(bytes)),
+        (SqlType::Jsonb, Binary) => {
+            let values = array.as_string_view().clone();
+            Box::new(move |row, out| {
+                out.put_u8(super::JSONB_VERSION);
+                out.put_slice(values.value(row).as_bytes());
+            })
+        }
         (SqlType::Char(Some(width)), _) => {
             let values = array.as_string_view().clone();
             Box::new(move |row, out| {
@@ -162,6 +170,7 @@ fn writer(array: &ArrayRef, sql_type: SqlType, format: Format, zone: TimeZone) -
             | SqlType::Name
             | SqlType::Letter
             | SqlType::Json
+            | SqlType::Jsonb
             | SqlType::Unknown,
             _,
         ) => {

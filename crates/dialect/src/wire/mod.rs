@@ -14,3 +14,6 @@ pub enum Format {
     Text,
     Binary,
 }
+
+/// What comes before the text of a `jsonb` in the binary format.
+const JSONB_VERSION: u8 = 1;

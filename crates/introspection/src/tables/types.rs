@@ -80,6 +80,7 @@ pub fn collation(sql_type: SqlType) -> u32 {
 pub fn alignment(sql_type: SqlType) -> &'static str {
     match sql_type.size() {
         1 | 64 => "c",
+        _ if sql_type == SqlType::Uuid => "c",
         2 => "s",
         8 | 16 => "d",
         _ => "i",
@@ -98,7 +99,7 @@ fn category(sql_type: SqlType) -> &'static str {
     match sql_type {
         Bool => "B",
         Letter => "Z",
-        SqlType::Bytea => "U",
+        SqlType::Bytea | SqlType::Uuid | SqlType::Json | SqlType::Jsonb => "U",
         SqlType::Interval => "T",
         SqlType::Date | SqlType::Time | SqlType::Timestamp | SqlType::TimestampTz => "D",
         _ if sql_type.element().is_some() => "A",

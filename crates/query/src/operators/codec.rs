@@ -18,7 +18,10 @@ use understudy_host::codec;
 use xxhash_rust::xxh3::xxh3_128;
 
 use super::outline::Blank;
-use super::{Concat, Confirm, Forwarded, Operation, PerPart, Plan, Relayed, Ring, Scan, Sink, StageHead};
+use super::{
+    Concat, Confirm, Forwarded, NoteKeys, Operation, PerPart, Plan, Relayed, Ring, Scan, Sift, Sink,
+    Spilling, StageHead,
+};
 use crate::running::Delegated;
 
 #[derive(Debug, PartialEq)]
@@ -35,11 +38,14 @@ pub(super) enum Shipped {
     Confirm(Confirm),
     Delegated(Delegated),
     Forwarded(Forwarded),
+    NoteKeys(NoteKeys),
     PerPart(PerPart),
     Relayed(Relayed),
     Ring(Ring),
     Scan(Scan),
+    Sift(Sift),
     Sink(Sink),
+    Spilling,
     StageHead(StageHead),
 }
 
@@ -49,11 +55,14 @@ impl Shipped {
             .or_else(|| Confirm::of(plan).cloned().map(Shipped::Confirm))
             .or_else(|| Delegated::of(plan).cloned().map(Shipped::Delegated))
             .or_else(|| Forwarded::of(plan).cloned().map(Shipped::Forwarded))
+            .or_else(|| NoteKeys::of(plan).cloned().map(Shipped::NoteKeys))
             .or_else(|| PerPart::of(plan).cloned().map(Shipped::PerPart))
             .or_else(|| Relayed::of(plan).cloned().map(Shipped::Relayed))
             .or_else(|| Ring::of(plan).cloned().map(Shipped::Ring))
             .or_else(|| Scan::of(plan).cloned().map(Shipped::Scan))
+            .or_else(|| Sift::of(plan).cloned().map(Shipped::Sift))
             .or_else(|| Sink::of(plan).cloned().map(Shipped::Sink))
+            .or_else(|| Spilling::of(plan).map(|_| Shipped::Spilling))
             .or_else(|| StageHead::of(plan).cloned().map(Shipped::StageHead))
     }
 
@@ -63,11 +72,14 @@ impl Shipped {
             Shipped::Confirm(operation) => operation.in_place_of(blank, inputs),
             Shipped::Delegated(operation) => operation.in_place_of(blank, inputs),
             Shipped::Forwarded(operation) => operation.in_place_of(blank, inputs),
+            Shipped::NoteKeys(operation) => operation.in_place_of(blank, inputs),
             Shipped::PerPart(operation) => operation.in_place_of(blank, inputs),
             Shipped::Relayed(operation) => operation.in_place_of(blank, inputs),
             Shipped::Ring(operation) => operation.in_place_of(blank, inputs),
             Shipped::Scan(operation) => operation.in_place_of(blank, inputs),
+            Shipped::Sift(operation) => operation.in_place_of(blank, inputs),
             Shipped::Sink(operation) => operation.in_place_of(blank, inputs),
+            Shipped::Spilling => Spilling.in_place_of(blank, inputs),
             Shipped::StageHead(operation) => operation.in_place_of(blank, inputs),
         }
     }

@@ -28,6 +28,8 @@ pub(crate) struct Scan {
     pub table: Arc<TableShape>,
     pub projection: Vec<usize>,
     pub filter: Filter,
+    /// Whether it is expected to give enough rows to keep several threads busy.
+    pub is_large: bool,
     /// The table's name and schema, for `EXPLAIN`. Workers have no use for them.
     #[serde(skip)]
     pub names: Option<(String, SchemaRef)>,

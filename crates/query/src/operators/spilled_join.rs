@@ -1,7 +1,7 @@
-//! A hash join done in pieces, for a writing query whose hash tables have not fitted in memory.
+//! A hash join done in pieces, for a query whose hash tables have not fitted in memory.
 //!
 //! Both sides are dealt to files by the hash of their keys, so rows that match are in files of one number. The files
-//! are then joined a few at a time. The sink puts this into its own plan on the worker, so no planner knows of it.
+//! are then joined a few at a time. This is put into a plan on the worker, by a sink or by [`Spilling`].
 
 use std::fmt;
 use std::sync::Arc;
@@ -41,6 +41,24 @@ pub(super) fn with_spilled_joins(plan: Plan) -> Result<Plan> {
 pub(super) fn divisible_join(node: &Plan) -> Option<&HashJoinExec> {
     let join = node.downcast_ref::<HashJoinExec>()?;
     (!join.null_aware && node.output_ordering().is_none() && node.fetch().is_none()).then_some(join)
+}
+
+/// Runs the joins beneath it in pieces.
+#[derive(Debug)]
+pub(crate) struct Spilling;
+
+impl Operation for Spilling {
+    const NAME: &str = "Spilling";
+
+    fn run(self: Arc<Self>, inputs: &[Plan], _: SchemaRef, context: Arc<TaskContext>) -> Result<Batches> {
+        Ok(with_spilled_joins(inputs[0].clone())?.execute(0, context)?.boxed())
+    }
+}
+
+impl fmt::Display for Spilling {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str("In pieces, through the disk")
+    }
 }
 
 /// Holds the hash join that is run on each piece.

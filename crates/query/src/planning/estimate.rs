@@ -10,24 +10,27 @@ use std::sync::Arc;
 use datafusion::arrow::datatypes::Schema;
 use datafusion::common::JoinType;
 use datafusion::logical_expr::Operator;
-use datafusion::physical_expr::expressions::{BinaryExpr, Literal};
-use datafusion::physical_expr::split_conjunction;
+use datafusion::physical_expr::expressions::{BinaryExpr, LikeExpr, Literal, NotExpr};
+use datafusion::physical_expr::{ScalarFunctionExpr, split_conjunction};
 use datafusion::physical_plan::aggregates::{AggregateExec, AggregateOutputMode};
 use datafusion::physical_plan::filter::FilterExec;
 use datafusion::physical_plan::joins::CrossJoinExec;
 use datafusion::physical_plan::projection::ProjectionExec;
 use datafusion::physical_plan::{StatisticsArgs, StatisticsContext};
 use parking_lot::Mutex;
+use understudy_dialect::LIKE_PIECES;
 use understudy_rows::{TableId, Test, Value};
 
 use super::lineage::{Join, columns_in, origin};
 use super::sizes::{ColumnSize, TableSize, magnitude};
-use crate::operators::{Expression, Operation, Plan, Scan};
+use crate::operators::{Expression, Operation, Plan, Scan, Sift};
 
 /// A stored table that could not be sampled is taken to be large, which is the cheaper mistake.
 const UNSAMPLED_ROWS: f64 = 1e7;
 const OTHER_TABLE_ROWS: f64 = 1e3;
 pub(super) const OPAQUE_CONDITION_PASSES: f64 = 0.3;
+const HASHED_ROW_BYTES: f64 = 64.0;
+const PATTERN_PASSES: f64 = 0.1;
 
 pub(crate) struct Estimator {
     tables: HashMap<TableId, Arc<TableSize>>,
@@ -62,6 +65,11 @@ impl Estimate {
             *product = f64::min(*product * distinct, table_rows);
         }
         by_table.values().product::<f64>().max(1.0)
+    }
+
+    /// What it costs to hold these rows in a hash table, as if it were bytes. Each row is a miss of the cache.
+    pub fn hashing_cost(&self, schema: &Schema) -> f64 {
+        self.bytes(schema) + self.rows * HASHED_ROW_BYTES
     }
 
     pub fn bytes(&self, schema: &Schema) -> f64 {
@@ -110,7 +118,11 @@ impl Estimator {
             },
             (None, None) => Domain { distinct: rows, table_rows: rows },
         };
-        Estimate { rows, domains: (0..plan.schema().fields().len()).map(domain).collect() }
+        let mut domains: Vec<_> = (0..plan.schema().fields().len()).map(domain).collect();
+        for sieve in Sift::of(plan).into_iter().flat_map(|sift| &sift.0) {
+            domains[sieve.column].distinct = (domains[sieve.column].distinct * sieve.share).max(1.0);
+        }
+        Estimate { rows, domains }
     }
 
     fn rows(&self, plan: &Plan, inputs: &[Estimate]) -> f64 {
@@ -132,6 +144,8 @@ impl Estimator {
             let groups = inputs[0].combinations(&aggregate.group_expr().input_exprs());
             let partial = aggregate.mode().output_mode() == AggregateOutputMode::Partial;
             inputs[0].rows.min(groups * if partial { self.workers as f64 } else { 1.0 })
+        } else if let Some(Sift(sieves)) = Sift::of(plan) {
+            inputs[0].rows * sieves.iter().map(|sieve| sieve.share).product::<f64>()
         } else if inputs.is_empty() {
             let statistics = StatisticsContext::new().compute(plan.as_ref(), &StatisticsArgs::new());
             let rows = statistics.ok().and_then(|statistics| statistics.num_rows.get_value().copied());
@@ -181,7 +195,20 @@ fn share(test: &Test, column: &ColumnSize) -> f64 {
 }
 
 fn passes(condition: &Expression, input: &Estimate) -> f64 {
+    if let Some(negation) = condition.downcast_ref::<NotExpr>() {
+        return (1.0 - passes(negation.arg(), input)).max(OPAQUE_CONDITION_PASSES);
+    } else if let Some(like) = condition.downcast_ref::<LikeExpr>() {
+        return if like.negated() { 1.0 - PATTERN_PASSES } else { PATTERN_PASSES };
+    } else if condition.downcast_ref::<ScalarFunctionExpr>().is_some_and(|call| call.name() == LIKE_PIECES) {
+        return PATTERN_PASSES;
+    }
     match condition.downcast_ref::<BinaryExpr>() {
+        Some(binary) if *binary.op() == Operator::And => {
+            passes(binary.left(), input) * passes(binary.right(), input)
+        }
+        Some(binary) if *binary.op() == Operator::Or => {
+            1.0 - (1.0 - passes(binary.left(), input)) * (1.0 - passes(binary.right(), input))
+        }
         Some(binary) if *binary.op() == Operator::NotEq => 1.0,
         // A function of a column may have far fewer values than the column.
         Some(binary) if *binary.op() == Operator::Eq && binary.right().is::<Literal>() => {

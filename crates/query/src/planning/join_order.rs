@@ -2,11 +2,13 @@
 //!
 //! A tree of inner joins is taken apart into its inputs and its conditions. Then, until one input is left, the
 //! two whose join gives the fewest rows are joined, the smaller on the left, where DataFusion builds its table.
+//! Equalities that follow from others count as conditions too.
 //! Other joins keep their place, and only have their sides swapped.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use datafusion::arrow::datatypes::Schema;
+use datafusion::arrow::datatypes::{DataType, Schema};
 use datafusion::common::{JoinSide, JoinType, NullEquality, Result};
 use datafusion::logical_expr::Operator;
 use datafusion::physical_expr::expressions::{BinaryExpr, Column};
@@ -19,13 +21,21 @@ use datafusion::physical_plan::projection::ProjectionExec;
 
 use super::estimate::{Estimate, Estimator, matches};
 use super::lineage::{Join, column_of, columns_in, substitute};
+use super::residence::residence;
 use crate::operators::{Expression, Plan, with_inputs};
+
+/// A side with so few rows is simply copied to the other.
+const TINY_ROWS: f64 = 10_000.0;
+
+/// Of two joins that give about as many rows, the one that moves none comes first.
+const WEIGHT_OF_MOVING: f64 = 2.0;
 
 pub(super) fn rewrite(plan: &Plan, estimator: &Estimator) -> Result<Plan> {
     if is_inner_join(plan) {
-        let mut graph = Graph { estimator, inputs: Vec::new(), conditions: Vec::new(), columns: 0 };
-        let output = graph.take_apart(plan)?;
-        let joined = graph.put_together(&output)?;
+        let mut graph = Graph { estimator, inputs: Vec::new(), conditions: Vec::new(), types: Vec::new() };
+        let mut output = graph.take_apart(plan)?;
+        graph.infer_equalities();
+        let joined = graph.put_together(&mut output)?;
         let schema = plan.schema();
         let columns =
             output.iter().zip(schema.fields()).map(|(&id, field)| (joined.column(id), field.name().clone()));
@@ -36,9 +46,9 @@ pub(super) fn rewrite(plan: &Plan, estimator: &Estimator) -> Result<Plan> {
     let Some(Join { sides: [left, right], kind, null_aware: false, .. }) = Join::of(&plan) else {
         return Ok(plan);
     };
-    let bytes = |side: &Plan| estimator.of(side).bytes(&side.schema());
+    let cost = |side: &Plan| estimator.of(side).hashing_cost(&side.schema());
     match (plan.downcast_ref::<HashJoinExec>(), plan.downcast_ref::<NestedLoopJoinExec>()) {
-        _ if !kind.supports_swap() || bytes(left) <= bytes(right) => Ok(plan),
+        _ if !kind.supports_swap() || cost(left) <= cost(right) => Ok(plan),
         (Some(join), _) => join.swap_inputs(PartitionMode::CollectLeft),
         (_, Some(join)) => join.swap_inputs(),
         _ => Ok(plan),
@@ -61,13 +71,16 @@ struct Graph<'e> {
     estimator: &'e Estimator,
     inputs: Vec<Input>,
     conditions: Vec<Condition>,
-    columns: usize,
+    /// By id.
+    types: Vec<DataType>,
 }
 
 struct Input {
     plan: Plan,
     ids: Vec<usize>,
     estimate: Estimate,
+    /// The ids of the columns by which its rows will probably lie.
+    residence: Vec<usize>,
 }
 
 struct Condition {
@@ -101,7 +114,36 @@ impl Input {
     }
 }
 
+fn by_id(id: usize) -> Expression {
+    Arc::new(Column::new("", id))
+}
+
 impl Condition {
+    fn equating(one: Expression, other: Expression) -> Condition {
+        let expression: Expression = Arc::new(BinaryExpr::new(one.clone(), Operator::Eq, other.clone()));
+        Condition { ids: columns_in(&expression), expression, equates: Some([one, other]) }
+    }
+
+    /// The two columns that it equates, if their being equal makes them the same in every way.
+    fn twins(&self, types: &[DataType]) -> Option<[usize; 2]> {
+        use DataType::*;
+        let [one, other] = self.equates.as_ref()?.each_ref().map(|side| side.downcast_ref::<Column>());
+        let [one, other] = [one?.index(), other?.index()];
+        let is_plain =
+            matches!(types[one], Int16 | Int32 | Int64 | Date32 | Decimal128(..) | Timestamp(..) | Utf8View);
+        (is_plain && types[one] == types[other]).then_some([one, other])
+    }
+
+    fn replace(&mut self, old: usize, new: usize) -> Result<()> {
+        if self.ids.contains(&old) {
+            for expression in self.equates.iter_mut().flatten().chain([&mut self.expression]) {
+                *expression = substitute(expression, |id| by_id(if id == old { new } else { id }))?;
+            }
+            self.ids = columns_in(&self.expression);
+        }
+        Ok(())
+    }
+
     fn key(&self, left: &Input, right: &Input) -> Option<(Expression, Expression)> {
         let [one, other] = self.equates.as_ref().filter(|_| self.is_within(left, right))?;
         let oriented = |one, other| Some((left.localize(one)?, right.localize(other)?));
@@ -118,23 +160,18 @@ impl Graph<'_> {
     fn take_apart(&mut self, plan: &Plan) -> Result<Vec<usize>> {
         if !is_inner_join(plan) {
             let plan = rewrite(plan, self.estimator)?;
-            let ids: Vec<_> = (self.columns..).take(plan.schema().fields().len()).collect();
-            self.columns += ids.len();
-            self.inputs.push(Input { estimate: self.estimator.of(&plan), plan, ids: ids.clone() });
+            let ids: Vec<_> = (self.types.len()..).take(plan.schema().fields().len()).collect();
+            self.types.extend(plan.schema().fields().iter().map(|field| field.data_type().clone()));
+            let residence = residence(&plan).into_iter().map(|column| ids[column]).collect();
+            self.inputs.push(Input { estimate: self.estimator.of(&plan), plan, ids: ids.clone(), residence });
             return Ok(ids);
         }
         let sides =
             plan.children().into_iter().map(|side| self.take_apart(side)).collect::<Result<Vec<_>>>()?;
-        let by_id = |id: usize| Arc::new(Column::new("", id)) as Expression;
         for (left, right) in Join::of(plan).map_or(&[][..], |join| join.on) {
             let left = substitute(left, |column| by_id(sides[0][column]))?;
             let right = substitute(right, |column| by_id(sides[1][column]))?;
-            let expression: Expression = Arc::new(BinaryExpr::new(left.clone(), Operator::Eq, right.clone()));
-            self.conditions.push(Condition {
-                ids: columns_in(&expression),
-                expression,
-                equates: Some([left, right]),
-            });
+            self.conditions.push(Condition::equating(left, right));
         }
         let filter = (plan.downcast_ref::<HashJoinExec>().and_then(HashJoinExec::filter))
             .or_else(|| plan.downcast_ref::<NestedLoopJoinExec>()?.filter());
@@ -154,7 +191,39 @@ impl Graph<'_> {
             .collect())
     }
 
-    fn put_together(mut self, output: &[usize]) -> Result<Input> {
+    /// From `a = b` and `b = c`, `a = c`, so that any two of their inputs can be joined first.
+    fn infer_equalities(&mut self) {
+        let written: Vec<_> =
+            self.conditions.iter().filter_map(|condition| condition.twins(&self.types)).collect();
+        let mut classes: Vec<BTreeSet<usize>> = Vec::new();
+        for twins in &written {
+            let met = classes.extract_if(.., |class| twins.iter().any(|id| class.contains(id)));
+            let class = met.flatten().chain(*twins).collect();
+            classes.push(class);
+        }
+        for class in &classes {
+            for (&one, &other) in
+                class.iter().flat_map(|one| class.range(one + 1..).map(move |other| (one, other)))
+            {
+                let is_known = written.contains(&[one, other]) || written.contains(&[other, one]);
+                if !is_known && !self.inputs.iter().any(|input| input.has(&one) && input.has(&other)) {
+                    self.conditions.push(Condition::equating(by_id(one), by_id(other)));
+                }
+            }
+        }
+    }
+
+    /// Lets one column stand for another from now on.
+    fn identify(&mut self, old: usize, new: usize, output: &mut [usize]) -> Result<()> {
+        output.iter_mut().filter(|id| **id == old).for_each(|id| *id = new);
+        self.conditions.iter_mut().try_for_each(|condition| condition.replace(old, new))?;
+        let (types, mut seen) = (&self.types, BTreeSet::new());
+        self.conditions
+            .retain(|condition| condition.twins(types).is_none() || seen.insert(condition.ids.clone()));
+        Ok(())
+    }
+
+    fn put_together(mut self, output: &mut [usize]) -> Result<Input> {
         while self.inputs.len() > 1 {
             let pairs =
                 (0..self.inputs.len()).flat_map(|later| (0..later).map(move |earlier| (earlier, later)));
@@ -163,7 +232,7 @@ impl Graph<'_> {
             });
             let (_, earlier, later) = costed.min().expect("there are two inputs");
             let mut pair = [self.inputs.remove(later), self.inputs.remove(earlier)];
-            pair.sort_by_key(|input| input.estimate.bytes(&input.plan.schema()) as u64);
+            pair.sort_by_key(|input| input.estimate.hashing_cost(&input.plan.schema()) as u64);
             let joined = self.join(&pair[0], &pair[1], output)?;
             self.inputs.push(joined);
         }
@@ -174,17 +243,39 @@ impl Graph<'_> {
     /// A join without keys comes last, however small it looks.
     fn cost(&self, one: &Input, other: &Input) -> (bool, u64) {
         let on: Vec<_> = self.conditions.iter().filter_map(|condition| condition.key(one, other)).collect();
-        (on.is_empty(), matches(&one.estimate, &other.estimate, &on) as u64)
+        let is_tiny = one.estimate.rows.min(other.estimate.rows) <= TINY_ROWS;
+        let is_local = is_tiny || (self.stays(one, other) && self.stays(other, one));
+        let weight = if is_local { 1.0 } else { WEIGHT_OF_MOVING };
+        (on.is_empty(), (matches(&one.estimate, &other.estimate, &on) * weight) as u64)
+    }
+
+    /// Whether `input` lies by columns on which it is joined to `other`.
+    fn stays(&self, input: &Input, other: &Input) -> bool {
+        let is_key = |id: &usize| {
+            let mut keys = self.conditions.iter().filter(|condition| condition.equates.is_some());
+            keys.any(|key| key.ids.contains(id) && key.is_within(input, other))
+        };
+        !input.residence.is_empty() && input.residence.iter().all(is_key)
     }
 
     /// Applies every condition that it can, and keeps only the columns that are still needed.
-    fn join(&mut self, left: &Input, right: &Input, output: &[usize]) -> Result<Input> {
-        let (mut on, mut others) = (Vec::new(), Vec::new());
+    fn join(&mut self, left: &Input, right: &Input, output: &mut [usize]) -> Result<Input> {
+        let moves_right =
+            left.estimate.rows > TINY_ROWS && self.stays(left, right) && !self.stays(right, left);
+        let mut residence = if moves_right { left } else { right }.residence.clone();
+        let (mut on, mut others, mut twins) = (Vec::new(), Vec::new(), Vec::new());
         for condition in self.conditions.extract_if(.., |condition| condition.is_within(left, right)) {
+            twins.extend(condition.twins(&self.types));
             match condition.key(left, right) {
                 Some(key) => on.push(key),
                 None => others.push(condition.expression),
             }
+        }
+        // The right side's columns stream through the join, where the left's must be looked up.
+        for [one, other] in twins {
+            let (old, new) = if left.has(&one) { (one, other) } else { (other, one) };
+            self.identify(old, new, output)?;
+            residence.iter_mut().filter(|id| **id == old).for_each(|id| *id = new);
         }
         let filter =
             (!others.is_empty()).then(|| join_filter(&conjunction(others), left, right)).transpose()?;
@@ -210,7 +301,7 @@ impl Graph<'_> {
                     .build_exec()?
             }
         };
-        Ok(Input { estimate: self.estimator.of(&plan), plan, ids })
+        Ok(Input { estimate: self.estimator.of(&plan), plan, ids, residence })
     }
 }
 

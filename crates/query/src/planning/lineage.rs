@@ -17,7 +17,7 @@ use datafusion::physical_plan::sorts::sort::SortExec;
 use datafusion::physical_plan::windows::{BoundedWindowAggExec, WindowAggExec};
 use understudy_placement::hash_alike;
 
-use crate::operators::{Expression, Operation, PerPart, Plan, Scan};
+use crate::operators::{Expression, NoteKeys, Operation, PerPart, Plan, Scan, Sift};
 
 /// Any of DataFusion's three joins.
 pub(super) struct Join<'p> {
@@ -106,8 +106,8 @@ pub(super) fn origin(plan: &Plan, column: usize) -> Option<(usize, usize)> {
         Some(column).filter(|&column| column < input.schema().fields().len())?
     } else {
         let limits = plan.is::<GlobalLimitExec>() || plan.is::<LocalLimitExec>();
-        let passes =
-            limits || plan.is::<SortExec>() || plan.is::<CooperativeExec>() || PerPart::of(plan).is_some();
+        let is_ours = PerPart::of(plan).is_some() || Sift::of(plan).is_some() || NoteKeys::of(plan).is_some();
+        let passes = limits || is_ours || plan.is::<SortExec>() || plan.is::<CooperativeExec>();
         passes.then_some(column)?
     };
     Some((0, column))

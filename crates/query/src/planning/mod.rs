@@ -2,7 +2,7 @@
 //!
 //! DataFusion first makes the plan that one thread would run if it had all the rows. Then, guided by `estimate`:
 //!
-//! 1. `join_order` arranges the joins, and chooses the side of each that is held in memory;
+//! 1. `semi_joins` moves each `IN` down to its table, and `join_order` arranges the joins, and chooses the side of each that is held in memory;
 //! 2. `early_aggregate` moves aggregates below joins that only label their groups;
 //! 3. `distribute` decides where each node runs, and cuts the plan where rows must move.
 //!
@@ -14,6 +14,8 @@ mod early_aggregate;
 mod estimate;
 mod join_order;
 mod lineage;
+mod residence;
+mod semi_joins;
 mod sizes;
 mod subqueries;
 mod table;
@@ -39,7 +41,7 @@ use crate::operators::{Concat, Operation, PerPart, Plan, with_inputs};
 
 /// The passes that do not depend on where the rows are.
 pub(crate) fn arrange(plan: Plan, estimator: &Estimator) -> Result<Plan> {
-    early_aggregate::rewrite(join_order::rewrite(&plan, estimator)?, estimator)
+    early_aggregate::rewrite(join_order::rewrite(&semi_joins::lower(plan)?, estimator)?, estimator)
 }
 
 /// Does to `outputs`, which come from several tasks that run `fragment`, what will shrink them as its top node

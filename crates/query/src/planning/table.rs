@@ -79,7 +79,13 @@ impl TableProvider for StoredTable {
         let projection = projection.cloned().unwrap_or_else(|| (0..self.shape.columns.len()).collect());
         let schema = Arc::new(self.schema.project(&projection)?);
         let names = Some((self.name.clone(), self.schema.clone()));
-        let scan = Scan { table: self.shape.clone(), projection, filter: filter_of(self, conditions), names };
+        let scan = Scan {
+            table: self.shape.clone(),
+            projection,
+            filter: filter_of(self, conditions),
+            is_large: false,
+            names,
+        };
         Ok(scan.plan(schema, Vec::new()))
     }
 }

@@ -103,13 +103,17 @@ impl Attempt {
         self.view.snapshot
     }
 
+    pub fn spills_joins(&self) -> bool {
+        self.setbacks.cramped
+    }
+
     pub fn may_reuse(&self) -> bool {
         self.reuse == Reuse::Allowed
     }
 
     /// What the gateway keeps, if this attempt may use it or add to it. One that has written sees rows of its own.
     pub fn kept(&self) -> Option<&Kept> {
-        (self.may_reuse() && self.view.own.is_none() && !self.setbacks.wary).then_some(&self.gateway.kept)
+        (self.may_reuse() && self.view.own.is_none() && !self.setbacks.wary).then_some(&*self.gateway.kept)
     }
 
     /// The kept rows of a plan. Nothing more comes out of this attempt unless they prove to be right.

@@ -8,7 +8,7 @@ use datafusion::physical_plan::displayable;
 use understudy_placement::WorkerId;
 
 use super::Attempt;
-use crate::operators::{Exchange, Fragment, Gather, Operation, Plan, Relayed};
+use crate::operators::{Exchange, Fragment, Gather, Operation, Plan, Relayed, Sift};
 use crate::transport::Counts;
 
 const MOST_WORKERS_NAMED: usize = 8;
@@ -42,7 +42,14 @@ impl Writer<'_> {
         line.extend(fragment.map(|fragment| self.describe(fragment, staged)));
         self.lines.push(line);
         let source = Relayed::of(node).and_then(|relayed| relayed.source.as_ref());
-        for input in node.children().into_iter().chain(source).chain(fragment.map(|fragment| &fragment.plan))
+        let surveyed =
+            Sift::of(node).into_iter().flat_map(|sift| &sift.0).filter_map(|sieve| sieve.source.as_ref());
+        for input in node
+            .children()
+            .into_iter()
+            .chain(source)
+            .chain(surveyed)
+            .chain(fragment.map(|fragment| &fragment.plan))
         {
             self.node(input, depth + 1, staged);
         }

@@ -6,8 +6,8 @@ use std::sync::Arc;
 use datafusion::arrow::array::{AsArray, RecordBatch};
 use datafusion::arrow::datatypes::UInt64Type;
 use datafusion::common::ScalarValue;
+use datafusion::common::tree_node::TreeNode;
 use datafusion::logical_expr::LogicalPlan;
-
 use datafusion::physical_planner::{DefaultPhysicalPlanner, PhysicalPlanner};
 use futures::TryStreamExt;
 use futures::channel::mpsc::Sender;
@@ -91,6 +91,14 @@ impl Query {
         if let Failure::Outdated(table) = failure {
             self.gateway.kept.note_change(table, self.view.snapshot);
             setbacks.wary = true;
+            return Ok(());
+        }
+        let has_join = || self.plan.exists(|node| Ok(matches!(node, LogicalPlan::Join(_)))).unwrap_or(false);
+        if matches!(&failure, Failure::Sql(error) if error.state == SqlState::OUT_OF_MEMORY)
+            && !setbacks.cramped
+            && has_join()
+        {
+            setbacks.cramped = true;
             return Ok(());
         }
         let layout = self.gateway.node.council.map().layout.clone();

@@ -29,6 +29,8 @@ pub(crate) struct Setbacks {
     streaks: usize,
     /// Whether to do without kept rows.
     pub wary: bool,
+    /// Whether memory has run out, so that joins must now go through the disk.
+    pub cramped: bool,
 }
 
 impl Setbacks {

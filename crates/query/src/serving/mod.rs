@@ -18,7 +18,7 @@ use understudy_worker::Worker;
 use crate::failure::Failure;
 use crate::lanes::Lane;
 use crate::node::{Node, Settings};
-use crate::operators::{Batches, Outlines, PartCache};
+use crate::operators::{Batches, Notes, Outlines, PartCache};
 use crate::transport::{
     Answer, Count, FragmentId, Line, Mailboxes, Parcel, Reply, Request, Task, Ticket, paginate,
 };
@@ -79,6 +79,7 @@ pub(crate) struct Running {
     pub cache: Arc<PartCache>,
     pub mailboxes: Arc<Mailboxes>,
     pub parcels: Vec<Arc<Parcel>>,
+    pub notes: Notes,
     open: watch::Receiver<()>,
 }
 
@@ -196,6 +197,7 @@ impl Server {
             cache,
             mailboxes: self.mailboxes.clone(),
             parcels,
+            notes: Notes::default(),
             open,
         })
     }

@@ -55,6 +55,7 @@ const QUERIES: &[&str] = &[
     "SELECT sku FROM product WHERE price = 3 OR sku IN (SELECT sku FROM line WHERE number = 1)",
     "SELECT sku FROM line UNION ALL SELECT sku FROM product UNION ALL SELECT -1",
     "SELECT sku, count(*) FROM (SELECT sku FROM line WHERE store = 1 AND receipt = 1 UNION ALL SELECT max(sku) FROM product UNION ALL SELECT count(*) FROM line GROUP BY day) GROUP BY sku",
+    "SELECT sku FROM line UNION ALL SELECT a.store FROM store a FULL JOIN store b ON a.store > b.store + 15",
     "SELECT sku FROM line EXCEPT SELECT sku FROM product",
     "SELECT sku FROM line INTERSECT SELECT price FROM product",
     "SELECT count(*) FROM line WHERE day = (SELECT max(day) FROM line WHERE sku < (SELECT avg(sku) FROM product))",
@@ -99,10 +100,11 @@ const JOINS: &[(&str, &str, &str)] = &[
     ("SELECT sku AS k FROM product", "SELECT store AS k FROM store", "a.k < b.k - 10"),
 ];
 
-fn tunings() -> [Tuning; 6] {
+fn tunings() -> [Tuning; 7] {
     let relaying_only_if_it_must = Tuning { relay_bytes: 1000.0, ..exchanging() };
     [
         Tuning::default(),
+        Tuning::sifting(),
         delegating(),
         exchanging(),
         forwarding(),

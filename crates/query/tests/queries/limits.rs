@@ -9,7 +9,7 @@ use crate::system::{System, eventually, exchanging};
 const ENDLESS: &str = "SELECT a.note, max(a.sku + b.sku + c.sku) FROM line a, line b, product c GROUP BY 1";
 
 #[tokio::test]
-async fn sorts_and_groupings_spill_and_joins_are_refused() {
+async fn sorts_groupings_and_joins_spill_and_the_rest_is_refused() {
     let mut system = System::with_memory(2, 2, 24 << 20).await;
     shop::stock(&mut system, 1_000_000).await;
     let engine = &system.engine.tuned(exchanging());
@@ -22,9 +22,12 @@ async fn sorts_and_groupings_spill_and_joins_are_refused() {
         .await;
 
     let sql = "SELECT max(a.note || b.note) FROM line a JOIN line b USING (store, receipt, number)";
+    system.check(engine, sql).await;
+
+    let sql = "SELECT array_agg(note || receipt ORDER BY note) FROM line";
     let error = system.ask(engine, sql).await.unwrap_err();
     assert_eq!(error.state.code(), "53200");
-    assert!(error.message.contains("worker-") && error.message.contains("worker_memory"), "{error}");
+    assert!(error.message.contains("worker_memory"), "{error}");
     eventually("the memory comes back", async || system.memory_in_use() == 0).await;
 }
 

@@ -1,5 +1,7 @@
 //! Work is done where the rows are, and what must move goes between workers.
 
+use understudy_query::{Reuse, Tuning};
+
 use crate::shop;
 use crate::system::{System, exchanging};
 
@@ -33,6 +35,25 @@ async fn few_rows_move() {
         .explain(usual, "SELECT note FROM line JOIN store USING (store) WHERE region = 'region 1'", true)
         .await;
     assert!(plan.contains("Relay") && plan.contains("where store in (1, 5, 9, 13, 17)"), "{plan}");
+}
+
+#[tokio::test]
+async fn the_keys_of_a_small_side_sift_the_large_one() {
+    let mut system = System::start(4, 4).await;
+    shop::stock(&mut system, 8_000).await;
+    let engine =
+        &system.engine.tuned(Tuning { gather_rows: 0.0, ..Tuning::sifting() }).with_reuse(Reuse::Forbidden);
+
+    let sql = "SELECT price, total FROM product JOIN (SELECT sku, sum(amount) AS total FROM line GROUP BY sku) USING (sku) WHERE category = 'category 3'";
+    system.check(engine, sql).await;
+    let unsifted = &engine.tuned(Tuning { gather_rows: 0.0, ..Tuning::default() });
+    let (plan, plain) = (system.explain(engine, sql, true).await, system.explain(unsifted, sql, true).await);
+    assert!(moved(&plan, "Shuffle")[0] * 3 < moved(&plain, "Shuffle")[0], "{plan}");
+
+    let sql = "SELECT note FROM line JOIN product USING (sku) WHERE category = 'category 3'";
+    system.check(engine, sql).await;
+    let plan = system.explain(engine, sql, true).await;
+    assert!(plan.contains("Sift") && !plan.contains("Join"), "{plan}");
 }
 
 /// Shuffled by DataFusion's hash, the receipts would miss most of the lines that are stored by ours.

@@ -65,15 +65,7 @@ pub struct Paused(#[expect(dead_code)] mpsc::Sender<()>);
 
 /// Sizes at which every join and grouping that must move rows exchanges them between workers.
 pub fn exchanging() -> Tuning {
-    let rows_per_task = 100.0;
-    Tuning {
-        gather_rows: 0.0,
-        gather_bytes: 0.0,
-        relay_bytes: 0.0,
-        exchange_bytes: 0.0,
-        rows_per_task,
-        ..Tuning::default()
-    }
+    Tuning::exchanging()
 }
 
 pub fn delegating() -> Tuning {

@@ -1,8 +1,9 @@
 //! `ALTER TABLE` and `ALTER VIEW`.
 //!
 //! Stored rows know their columns only by id, and a column that they lack reads as its `missing` value, so
-//! adding, dropping and renaming columns touches no row. A new constraint is proved by a scan under a lock.
+//! adding, dropping and renaming columns touches no row. A new constraint is proved by a scan.
 //! Only a new primary key, which changes where every row belongs, copies the table.
+//! Every change locks the table first, so that writers in progress finish instead of being overtaken.
 
 use std::sync::Arc;
 
@@ -39,6 +40,9 @@ impl Work<'_> {
         // As in PostgreSQL, `ALTER TABLE` may rename a view.
         if kind == Kind::View {
             relation.expect_kind(kind)?;
+        }
+        if relation.kind() == Kind::Table {
+            self.lock_table(&*Table::new(relation.clone())?, LockMode::Exclusive).await?;
         }
         for alteration in alterations {
             match alteration {
@@ -161,7 +165,6 @@ impl Work<'_> {
                 table.columns.retain(|column| !column.is_hidden());
                 let key = Some((key_name(&old.name, name), &columns[..]));
                 table.arrange(key, &chosen(&old.shape.distribution), &chosen(&old.shape.order))?;
-                self.lock_table(&old, LockMode::Exclusive).await?;
                 table.id = self.transaction.create_table().await.map_err(failed)?;
                 relation.body = Body::Table(table);
                 self.fill(Table::new(relation.clone())?, scan(&old, old.positions(&[])?)?).await.map(drop)
@@ -172,7 +175,6 @@ impl Work<'_> {
     /// Fails unless every row meets the table's constraints. The rows are tested where they are.
     async fn prove_constraints(&mut self, relation: &Relation) -> Result<()> {
         let table: Arc<Table> = Table::new(relation.clone())?;
-        self.lock_table(&table, LockMode::Shared).await?;
         let (scope, all) = (self.scope(), Vec::from_iter(0..table.columns.len()));
         let tested = checked(&mut Compiler::new(&scope, &[]), &table, scan(&table, all.clone())?, &all)?;
         // Counting each column keeps the one that carries the tests from being optimized away.

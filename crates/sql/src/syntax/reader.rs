@@ -95,7 +95,7 @@ impl<'t> Reader<'t> {
             token => format!("syntax error at or near \"{token}\""),
         };
         let position = self.text[..offset].chars().count() as u32 + 1;
-        SqlError { position: Some(position), ..SqlError::syntax(message) }
+        self.tokens.explaining(SqlError { position: Some(position), ..SqlError::syntax(message) })
     }
 
     pub fn identifier(&mut self) -> Result<String> {

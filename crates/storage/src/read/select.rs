@@ -2,7 +2,7 @@
 
 use std::ops::{Bound, Range, RangeBounds};
 
-use arrow::array::{Array, StringViewArray};
+use arrow::array::{Array, MAX_INLINE_VIEW_LEN, StringViewArray, make_view};
 use arrow::buffer::{BooleanBuffer, Buffer};
 use understudy_rows::{Test, Value};
 
@@ -120,15 +120,32 @@ fn passing_texts(texts: &StringViewArray, test: &Test) -> Option<BooleanBuffer> 
             })
         }
         Test::OneOf(listed) => match &listed.iter().map(text).collect::<Option<Vec<_>>>()?[..] {
-            [only] => {
-                arrow::compute::kernels::cmp::eq(texts, &StringViewArray::new_scalar(only))
-                    .ok()?
-                    .into_parts()
-                    .0
+            listed if listed.len() <= 2 * SHORT_LIST => {
+                listed.iter().map(|one| equal_texts(texts, one)).reduce(|all, one| &all | &one)?
             }
             listed => {
                 BooleanBuffer::collect_bool(rows, |index| listed.binary_search(&texts.value(index)).is_ok())
             }
         },
+    })
+}
+
+/// A view holds a short text whole, and of a long one the length, the first bytes and the place.
+fn equal_texts(texts: &StringViewArray, wanted: &str) -> BooleanBuffer {
+    let (views, ours) = (texts.views(), make_view(wanted.as_bytes(), 0, 0));
+    if wanted.len() <= MAX_INLINE_VIEW_LEN as usize {
+        return bits(views, |view| view == ours);
+    }
+    let alike = bits(views, |view| view as u64 == ours as u64);
+    let Some(first) = alike.set_indices().find(|&row| texts.value(row) == wanted) else {
+        return BooleanBuffer::new_unset(views.len());
+    };
+    // Equal texts that were decoded from a dictionary are all in one place.
+    let same_place = bits(views, |view| view == views[first]);
+    if same_place == alike {
+        return alike;
+    }
+    BooleanBuffer::collect_bool(views.len(), |row| {
+        same_place.value(row) || (alike.value(row) && texts.value(row) == wanted)
     })
 }

@@ -147,3 +147,14 @@ async fn a_writer_waits_for_truncate_and_then_writes_to_the_new_table() {
     );
     assert_eq!(rows(&owner, "SELECT n FROM t ORDER BY k").await, ["10", "20"]);
 }
+
+#[tokio::test]
+async fn altering_a_table_waits_for_its_writers() {
+    let system = System::start(&["--workers", "2"]);
+    let (owner, writer) = (system.connect().await, system.connect().await);
+    run(&owner, "CREATE TABLE t (k int PRIMARY KEY, n int); INSERT INTO t VALUES (1, 1)").await;
+    run(&writer, "BEGIN; UPDATE t SET n = 2 WHERE k = 1").await;
+    assert_eq!(refusal(&owner, "SET lock_timeout = '100ms'; ALTER TABLE t ADD m int").await.0, "55P03");
+    tokio::join!(run(&owner, "ALTER TABLE t ADD m int DEFAULT 5"), run(&writer, "COMMIT"));
+    assert_eq!(rows(&owner, "SELECT n + m FROM t").await, ["7"]);
+}

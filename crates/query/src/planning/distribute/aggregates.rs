@@ -17,7 +17,7 @@ use crate::planning::lineage::{is_steady, scanned_row_by_row};
 use crate::planning::merge_again;
 
 /// With more groups than this, a segment's partial aggregate is not much smaller than the segment.
-const MOST_CACHED_GROUPS: f64 = 10_000.0;
+pub(super) const MOST_CACHED_GROUPS: f64 = 10_000.0;
 
 /// A wide system's exchange costs dozens of messages for each worker, so this many times more rows are gathered instead.
 const WIDE_GATHER: f64 = 8.0;

@@ -10,9 +10,11 @@ use datafusion::physical_plan::aggregates::AggregateExec;
 use datafusion::physical_plan::joins::HashJoinExec;
 
 use super::placement::{Key, KeyPart, Place, Placed, is_hashable};
+use super::relays::Fetched;
+use super::sifting::Surveyed;
 use super::{Distributor, rebuild};
 use crate::Tuning;
-use crate::operators::{Dealing, Plan};
+use crate::operators::{Dealing, Operation, Plan, Spilling};
 use crate::planning::estimate::Estimate;
 use crate::planning::lineage::Join;
 
@@ -31,22 +33,45 @@ enum Strategy {
 
 impl Distributor<'_> {
     pub(super) async fn join(&self, node: &Plan, join: Join<'_>) -> Result<Placed> {
-        let sides = [self.place(join.sides[0]).await?, self.place(join.sides[1]).await?];
+        let left = self.place(join.sides[0]).await?;
+        let (settled, placed) = match self.survey(node, &join, &left).await? {
+            None => return self.meet(node, join, left, None).await,
+            Some(Surveyed::Answered(plan)) => (plan.clone(), self.place(&plan).await?),
+            Some(Surveyed::Sifted(plan, fetched)) => {
+                let join = Join::of(&plan).expect("only its sides have changed");
+                (plan.clone(), self.meet(&plan, join, left, fetched).await?)
+            }
+        };
+        self.estimator.observe(node, self.estimator.of(&settled).rows);
+        Ok(placed)
+    }
+
+    /// `fetched` is the left side as a relay, if the gateway has it already.
+    async fn meet(
+        &self,
+        node: &Plan,
+        join: Join<'_>,
+        left: Placed,
+        fetched: Option<Fetched>,
+    ) -> Result<Placed> {
+        let sides = [left, self.place(join.sides[1]).await?];
         let estimates = join.sides.map(|side| self.estimator.of(side));
         self.attempt.expect_work(estimates[0].rows + estimates[1].rows);
         if have_met(&join, &sides) {
-            return join_on_workers(node, &join, sides);
+            return self.join_on_workers(node, &join, sides);
         }
         if let Some(labels) = self.labels_at_gateway(&join, &sides, &estimates)
-            && let Some((kept, _)) = self.relay(&sides[labels], false).await?
+            && let Some((kept, _)) = self.fetch(&sides, labels, &fetched).await?
         {
             let mut inputs = vec![self.gather(sides[1 - labels].clone(), None).plan];
             inputs.insert(labels, kept.plan);
             return Ok(Placed::at_gateway(rebuild(node, inputs)?));
         }
-        for strategy in self.strategies(&join, &sides, &estimates) {
-            if let Some(moved) = self.apply(strategy, node, &join, sides.clone(), &estimates).await? {
-                return join_on_workers(node, &join, moved);
+        for strategy in self.strategies(&join, &sides, &estimates, fetched.is_some()) {
+            if let Some(moved) =
+                self.apply(strategy, node, &join, sides.clone(), &estimates, &fetched).await?
+            {
+                return self.join_on_workers(node, &join, moved);
             }
         }
         Ok(Placed::at_gateway(rebuild(node, sides.map(|side| self.gather(side, None).plan).into())?))
@@ -75,7 +100,13 @@ impl Distributor<'_> {
     }
 
     /// The ways to join on workers, the cheapest first.
-    fn strategies(&self, join: &Join, sides: &[Placed; 2], estimates: &[Estimate; 2]) -> Vec<Strategy> {
+    fn strategies(
+        &self,
+        join: &Join,
+        sides: &[Placed; 2],
+        estimates: &[Estimate; 2],
+        has_left: bool,
+    ) -> Vec<Strategy> {
         let &Tuning { gather_bytes, round_bytes, exchange_bytes, .. } = self.attempt.tuning();
         let bytes = [0, 1].map(|side| estimates[side].bytes(&join.sides[side].schema()));
         let on_workers = [0, 1].map(|side| sides[side].is_on_workers());
@@ -88,7 +119,8 @@ impl Distributor<'_> {
             let copies = 2.0 * bytes[side] * self.attempt.tasks_for(sides[1 - side].rows, true) as f64;
             if bytes[side] <= self.relay_bytes(&sides[side]) {
                 let copies = if self.goes_as_parcel(&sides[side]) { copies * PARCEL_COST } else { copies };
-                let needs_round = on_workers[side] && self.keepable(&sides[side]).is_none();
+                let needs_round =
+                    on_workers[side] && !(side == 0 && has_left) && self.keepable(&sides[side]).is_none();
                 costed.push((copies + if needs_round { round_bytes } else { 0.0 }, Strategy::Relay(side)));
             }
             if on_workers[side] {
@@ -126,16 +158,18 @@ impl Distributor<'_> {
         join: &Join<'_>,
         mut sides: [Placed; 2],
         estimates: &[Estimate; 2],
+        fetched: &Option<Fetched>,
     ) -> Result<Option<[Placed; 2]>> {
         match strategy {
             Strategy::Relay(side) => {
-                let Some((relayed, rows)) = self.relay(&sides[side], false).await? else {
+                let Some((relayed, rows)) = self.fetch(&sides, side, fetched).await? else {
                     return Ok(None);
                 };
                 let hash_join = node.downcast_ref::<HashJoinExec>();
                 let nulls_differ =
                     hash_join.is_some_and(|join| join.null_equality() == NullEquality::NullEqualsNothing);
-                if nulls_differ && join.drops_unmatched(1 - side) && self.attempt.executes() {
+                let is_narrowed = side == 0 && fetched.is_some();
+                if nulls_differ && !is_narrowed && join.drops_unmatched(1 - side) && self.attempt.executes() {
                     sides[1 - side].plan =
                         self.narrow_to_matches(&sides[1 - side].plan, join, side, &rows)?;
                 }
@@ -158,6 +192,26 @@ impl Distributor<'_> {
         }
         Ok(Some(sides))
     }
+
+    async fn fetch(
+        &self,
+        sides: &[Placed; 2],
+        side: usize,
+        left: &Option<Fetched>,
+    ) -> Result<Option<Fetched>> {
+        if side == 0 && left.is_some() { Ok(left.clone()) } else { self.relay(&sides[side], false).await }
+    }
+
+    fn join_on_workers(&self, node: &Plan, join: &Join, mut sides: [Placed; 2]) -> Result<Placed> {
+        if !self.writes {
+            self.sift_within_tasks(node, join, &mut sides)?;
+        }
+        let mut placed = joined(node, join, sides)?;
+        if self.attempt.spills_joins() {
+            placed.plan = Spilling.plan(placed.plan.schema(), vec![placed.plan]);
+        }
+        Ok(placed)
+    }
 }
 
 /// Whether rows that match are sure to have one bucket.
@@ -172,7 +226,7 @@ fn have_met(join: &Join, sides: &[Placed; 2]) -> bool {
     !join.null_aware && left.len() == right.len() && left.iter().zip(right).all(equal)
 }
 
-fn join_on_workers(node: &Plan, join: &Join, sides: [Placed; 2]) -> Result<Placed> {
+fn joined(node: &Plan, join: &Join, sides: [Placed; 2]) -> Result<Placed> {
     // A side that is padded with nulls no longer holds the values that placed its rows.
     let intact = (0..2).filter(|&side| !join.preserves(1 - side));
     let mut key = intact.filter_map(|side| Some(with_equals(node, join, side, sides[side].key()?))).reduce(

@@ -12,6 +12,7 @@ mod joins;
 mod narrowing;
 mod placement;
 mod relays;
+mod sifting;
 
 use std::sync::Arc;
 
@@ -34,7 +35,7 @@ use futures::future::BoxFuture;
 use super::Estimator;
 use super::lineage::{Join, column_of};
 use crate::operators::{
-    Concat, Dealing, Exchange, Expression, Fragment, Gather, Operation, Plan, Scan, Sink, with_inputs,
+    Concat, Dealing, Exchange, Expression, Fragment, Gather, Operation, Plan, Scan, Sift, Sink, with_inputs,
 };
 use crate::running::Attempt;
 use placement::{Key, Place, Placed, is_hashable};
@@ -49,7 +50,7 @@ pub(crate) async fn distribute(
     estimator: &Estimator,
     attempt: &Arc<Attempt>,
 ) -> Result<Plan> {
-    let distributor = Distributor { estimator, attempt, ordered: sink.is_none() };
+    let distributor = Distributor { estimator, attempt, ordered: sink.is_none(), writes: sink.is_some() };
     let mut placed = distributor.place(plan).await?;
     if let Some(mut sink) = sink {
         if !placed.writes_in_place(&sink.grant.table, &sink.outputs) {
@@ -67,6 +68,8 @@ struct Distributor<'d> {
     attempt: &'d Arc<Attempt>,
     /// Whether anything above can observe the order of rows. A table that is being written cannot.
     ordered: bool,
+    /// A sink divides its own joins into pieces, for which it must find them as they are.
+    writes: bool,
 }
 
 impl Distributor<'_> {
@@ -88,7 +91,11 @@ impl Distributor<'_> {
                     return self.ordering().limit(node, limit).await;
                 } else if Concat::of(node).is_some() {
                     return self.concat(node).await;
-                } else if node.is::<ProjectionExec>() || node.is::<FilterExec>() || node.is::<UnnestExec>() {
+                } else if node.is::<ProjectionExec>()
+                    || node.is::<FilterExec>()
+                    || node.is::<UnnestExec>()
+                    || Sift::of(node).is_some()
+                {
                     return self.place(node.children()[0]).await?.under(node);
                 }
             }
@@ -128,10 +135,17 @@ impl Distributor<'_> {
             return Placed::at_gateway(Arc::new(EmptyExec::new(node.schema())));
         }
         Placed {
-            plan: node.clone(),
+            plan: match self.is_large(node) {
+                true => Scan { is_large: true, ..scan.clone() }.in_place_of(node, Vec::new()),
+                false => node.clone(),
+            },
             place: Place::Workers(Key::stored(scan)),
             rows: self.estimator.of(node).rows,
         }
+    }
+
+    fn is_large(&self, scan: &Plan) -> bool {
+        self.estimator.of(scan).rows >= self.attempt.tuning().large_scan_rows * self.estimator.workers as f64
     }
 
     /// Each task sorts, or keeps its top rows, and the gateway merges.

@@ -4,6 +4,7 @@
 use std::ops::Bound;
 
 use datafusion::arrow::array::{ArrayRef, RecordBatch};
+use datafusion::arrow::compute::{SortOptions, sort_limit};
 use datafusion::common::{JoinType, Result};
 use datafusion::physical_plan::aggregates::AggregateExec;
 use datafusion::physical_plan::coop::CooperativeExec;
@@ -12,16 +13,18 @@ use datafusion::physical_plan::projection::ProjectionExec;
 use understudy_rows::{ColumnType, Condition, Test, Value, value_at};
 
 use super::Distributor;
-use crate::operators::{Exchange, Operation, Plan, Scan, with_inputs};
+use crate::operators::{Exchange, NoteKeys, Operation, Plan, Scan, Sift, with_inputs};
 use crate::planning::conditions::narrow;
 use crate::planning::lineage::{Join, origin};
 
 /// Longer lists cost storage more to test than they save the join, unless it can search for the values.
 const MOST_LISTED: usize = 32;
 const MOST_SEARCHED: usize = 1024;
+const MOST_SORTED: usize = 4 * MOST_SEARCHED;
 
 /// Testing every row, and copying those that pass, costs more than a wider range would save the join.
 const MOST_PASSING_A_RANGE: f64 = 0.5;
+const MOST_PASSING_A_LIST: f64 = 0.99;
 
 impl Distributor<'_> {
     /// `plan` without some of the rows that match none of `rows`, which are the join's side `known`.
@@ -56,6 +59,8 @@ impl Distributor<'_> {
             || plan.is::<FilterExec>()
             || plan.is::<CooperativeExec>()
             || plan.is::<AggregateExec>()
+            || Sift::of(plan).is_some()
+            || NoteKeys::of(plan).is_some()
             || Join::of(plan).is_some_and(|join| join.kind == JoinType::Inner);
         let Some((input, column)) = origin(plan, column).filter(|_| passes) else { return Ok(plan.clone()) };
         let mut inputs: Vec<_> = plan.children().into_iter().cloned().collect();
@@ -72,7 +77,8 @@ impl Distributor<'_> {
         let visits_any = !self.attempt.layout().slices_for_filter(&scan.table, &scan.filter).is_empty();
         let narrowed = scan.plan(plan.schema(), Vec::new());
         let passing = self.estimator.of(&narrowed).rows / self.estimator.of(plan).rows;
-        (visits_any && (is_list || passing <= MOST_PASSING_A_RANGE)).then_some(narrowed)
+        let most = if is_list { MOST_PASSING_A_LIST } else { MOST_PASSING_A_RANGE };
+        (visits_any && (passing <= most || (is_list && !self.is_large(plan)))).then_some(narrowed)
     }
 }
 
@@ -82,6 +88,14 @@ fn condition_for(scan: &Scan, column: usize, keys: &ArrayRef) -> Option<Conditio
     let same_type = keys.data_type() == &stored.column_type.arrow();
     if !same_type || stored.column_type == ColumnType::Interval {
         return None;
+    }
+    if keys.len() > MOST_SORTED {
+        let end = |descending| {
+            let first =
+                sort_limit(keys, Some(SortOptions { descending, nulls_first: false }), Some(1)).ok()?;
+            value_at(&first, 0).ok().filter(|value| !value.is_null()).map(Bound::Included)
+        };
+        return Some(Condition { column: stored.id, test: Test::Between(end(false)?, end(true)?) });
     }
     let values = (0..keys.len()).map(|row| value_at(keys, row));
     let Test::OneOf(values) = Test::one_of(values.collect::<Result<Vec<Value>, _>>().ok()?) else {

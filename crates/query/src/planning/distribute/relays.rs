@@ -7,6 +7,7 @@ use std::sync::Arc;
 use datafusion::arrow::array::RecordBatch;
 use datafusion::arrow::compute::{SortColumn, concat_batches, lexsort_to_indices, take_record_batch};
 use datafusion::common::Result;
+use datafusion::physical_plan::execution_plan::reset_plan_states;
 use datafusion::physical_plan::work_table::WorkTableExec;
 use futures::TryStreamExt;
 
@@ -25,6 +26,9 @@ const PARCEL_ALLOWANCE: f64 = 4.0;
 
 /// A relay that turns out this many times as large as any is expected to be is abandoned.
 const RELAY_OVERRUN: f64 = 4.0;
+
+/// A relay, and its rows.
+pub(super) type Fetched = (Placed, RecordBatch);
 
 impl Distributor<'_> {
     /// The same rows on workers, unless they are at the gateway and too many to send.
@@ -47,6 +51,11 @@ impl Distributor<'_> {
         if self.goes_as_parcel(placed) {
             return self.attempt.tuning().relay_bytes * PARCEL_ALLOWANCE;
         }
+        self.inline_bytes()
+    }
+
+    /// The most that may go to every task inside its plan.
+    pub(super) fn inline_bytes(&self) -> f64 {
         self.attempt.tuning().relay_bytes.min(RELAY_TOTAL_BYTES / self.estimator.workers as f64)
     }
 
@@ -57,7 +66,7 @@ impl Distributor<'_> {
     }
 
     /// Finds the rows now. Gives up if they are too many, or if they differ with each step of a recursive query.
-    pub(super) async fn relay(&self, placed: &Placed, once: bool) -> Result<Option<(Placed, RecordBatch)>> {
+    pub(super) async fn relay(&self, placed: &Placed, once: bool) -> Result<Option<Fetched>> {
         let source = self.gather(placed.clone(), None).plan;
         if nodes_of(&source).any(|node| node.is::<WorkTableExec>()) {
             return Ok(None);
@@ -97,7 +106,8 @@ impl Distributor<'_> {
 
     async fn compute(&self, placed: &Placed, source: &Plan) -> Result<Option<Arc<Relay>>> {
         let (mut batches, mut bytes) = (Vec::new(), 0);
-        let mut computing = self.attempt.execute(source).await?;
+        // A join keeps what it has seen, and this plan may have to run again.
+        let mut computing = self.attempt.execute(&reset_plan_states(source.clone())?).await?;
         while let Some(batch) = computing.try_next().await? {
             let sizes = batch.columns().iter().map(|column| column.to_data().get_slice_memory_size());
             bytes += batch.num_rows() + sizes.sum::<Result<usize, _>>()?;
