@@ -1,6 +1,7 @@
 //! Conversions between types. Which of them are implicit, and which need asking for, is the planner's to say.
 
-use arrow::array::{Array, ArrayRef};
+use arrow::array::{Array, ArrayRef, BinaryViewArray};
+use arrow::row::{RowConverter, SortField};
 use bytes::BytesMut;
 
 use super::numbers::{check_float, narrow};
@@ -45,6 +46,7 @@ pub(super) fn declare(library: &mut Library) {
     library.overload(&["gen_random_uuid"], &[], SqlType::Uuid, |call| {
         call.rows(|_| Ok(Some(crate::values::uuid::random())))
     });
+    library.internal("row_key", Returns::Always(SqlType::Bytea), row_key);
     library.internal("unchanged", Returns::LikeFirst, |call| call.column(0));
     let varying = |call: &Call| Ok(arrow::array::new_null_array(call.result, call.length));
     library.add(Kernel::new("varying".to_owned(), Returns::Always(SqlType::Bool), varying).volatile());
@@ -70,6 +72,15 @@ pub(super) fn declare(library: &mut Library) {
             (call.argument::<&str>(0)?, named_type(call)?, call.argument::<bool>(2)?);
         call.rows(|row| fit_text(text(row), sql_type, explicit(row)).map(Some))
     });
+}
+
+/// Bytes that are equal for rows whose fields are, nulls included.
+fn row_key(call: &Call) -> Result<ArrayRef> {
+    let columns =
+        (0..call.arguments.len()).map(|position| call.column(position)).collect::<Result<Vec<_>>>()?;
+    let fields = columns.iter().map(|column| SortField::new(column.data_type().clone())).collect();
+    let rows = RowConverter::new(fields)?.convert_columns(&columns)?;
+    Ok(std::sync::Arc::new(BinaryViewArray::from_iter_values(rows.iter().map(|row| row.data()))))
 }
 
 /// Rounds half to even. What is out of every integer's range stays so.

@@ -141,6 +141,13 @@ impl Planner<'_> {
                 [FunctionArg::Unnamed(FunctionArgExpr::Wildcard)] if name == "count" => {
                     vec![Typed::new(lit(1i64), SqlType::Int8)]
                 }
+                [FunctionArg::Unnamed(FunctionArgExpr::Expr(row @ ast::Expr::Tuple(_)))]
+                    if name == "count" =>
+                {
+                    let fields =
+                        planner.fields(row)?.into_iter().map(|field| sort_key(&planner.known(field)?));
+                    vec![Typed::new(call("row_key", fields.collect::<Result<Vec<_>>>()?), SqlType::Bytea)]
+                }
                 written => planner.padding_scale(false, |planner| {
                     written.iter().map(|argument| planner.bind(super::calls::unnamed(argument)?)).collect()
                 })?,

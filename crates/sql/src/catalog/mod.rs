@@ -94,7 +94,7 @@ fn comment_key(subject: Subject) -> String {
 }
 
 /// The transaction is not taken to rely on it.
-fn comment(catalog: &Catalog, subject: Subject) -> Option<String> {
+pub fn comment(catalog: &Catalog, subject: Subject) -> Option<String> {
     let key = comment_key(subject);
     let (_, entry) = catalog.scan(&key).find(|(found, _)| **found == *key)?;
     Some(String::from_utf8_lossy(&entry.value).into_owned())

@@ -2,15 +2,16 @@
 //!
 //! Stored rows know their columns only by id, and a column that they lack reads as its `missing` value, so
 //! adding, dropping and renaming columns touches no row. A new constraint is proved by a scan.
-//! Only a new primary key, which changes where every row belongs, copies the table.
+//! Only a new primary key, which changes where every row belongs, or a new type copies the table.
 //! Every change locks the table first, so that writers in progress finish instead of being overtaken.
 
 use std::sync::Arc;
 
+use datafusion::common::Column;
 use datafusion::functions_aggregate::count::count;
 use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder};
 use futures::TryStreamExt;
-use understudy_dialect::{Result, SqlError, SqlState};
+use understudy_dialect::{Result, ResultColumn, SqlError, SqlState, SqlType, ast};
 use understudy_rows::{ColumnId, Value};
 use understudy_transaction::LockMode;
 
@@ -20,7 +21,7 @@ use crate::bulk::checked;
 use crate::catalog::{self, Body, Relation, Table, TableDefinition};
 use crate::error::failed;
 use crate::keyed::{Arguments, Compiler};
-use crate::syntax::{Alteration, ColumnSpec, Constraint, Kind, Name};
+use crate::syntax::{Alteration, ColumnSpec, Constraint, Kind, Name, build};
 use crate::work::Work;
 
 impl Work<'_> {
@@ -121,6 +122,9 @@ impl Work<'_> {
                     self.prove_constraints(relation).await?;
                 }
             }
+            Alteration::SetType { column, sql_type, using } => {
+                self.set_type(relation, column, *sql_type, using.as_deref()).await?;
+            }
             Alteration::AddConstraint(constraint) => self.add_constraint(relation, constraint).await?,
             Alteration::DropConstraint { name, .. } if table.key_name.as_ref() == Some(name) => {
                 return Err(SqlError::unsupported("dropping a primary key"));
@@ -170,6 +174,53 @@ impl Work<'_> {
                 self.fill(Table::new(relation.clone())?, scan(&old, old.positions(&[])?)?).await.map(drop)
             }
         }
+    }
+
+    async fn set_type(
+        &mut self,
+        relation: &mut Relation,
+        name: &str,
+        sql_type: SqlType,
+        using: Option<&ast::Expr>,
+    ) -> Result<()> {
+        let (old, scope) = (Table::new(relation.clone())?, self.scope());
+        let (position, mut table) = (old.position(name)?, old.definition.clone());
+        sql_type.column_type()?;
+        if !sql_type.can_be_key()
+            && (old.shape.key.contains(&position) || old.shape.order.contains(&position))
+        {
+            return Err(SqlError::unsupported(format!("a key or an order of type {sql_type}")));
+        }
+        let column = &mut table.columns[position];
+        (column.sql_type, column.missing) = (sql_type, Value::Null);
+        if let Some(default) = &column.default {
+            default_formula(&scope, name, sql_type, default)?;
+        }
+
+        // A view uses the column if it would not bind without it.
+        let mut without = old.definition.clone();
+        without.columns[position].id = without.next_column;
+        self.store(&Relation { body: Body::Table(without), ..relation.clone() });
+        let used = || SqlError::unsupported("altering the type of a column that a view uses");
+        self.drop_broken_views(relation, name, false).await.map_err(|_| used())?;
+
+        let visible = old.positions(&[])?;
+        let mut values: Vec<_> = visible
+            .iter()
+            .map(|&at| Expr::Column(Column::new(Some("altered"), &old.columns[at].name)))
+            .collect();
+        let (target, tables) =
+            (ResultColumn { name: name.to_owned(), sql_type }, [("altered", &*old.columns)]);
+        let mut written = using.cloned().unwrap_or_else(|| build::column("altered", name));
+        build::replace_columns(&mut written, |_, name| Some(build::column("altered", name)));
+        let converted = Compiler::new(&scope, &[]).planner.expression(&written, &tables, Some(&target))?.expr;
+        values[visible.iter().position(|&at| at == position).expect("it was found by its name")] = converted;
+        let values = values.into_iter().enumerate().map(|(nth, value)| value.alias(nth.to_string()));
+        let rows = LogicalPlanBuilder::scan("altered", old.source(), None)?.project(values)?.build()?;
+
+        table.id = self.transaction.create_table().await.map_err(failed)?;
+        relation.body = Body::Table(table);
+        self.fill(Table::new(relation.clone())?, rows).await.map(drop)
     }
 
     /// Fails unless every row meets the table's constraints. The rows are tested where they are.

@@ -38,10 +38,16 @@ impl Work<'_> {
             not_null: false,
             default: None,
         });
-        let columns: Vec<_> = new.columns.iter().cloned().chain(selected).collect();
+        let written_out =
+            new.like.as_ref().map(|like| super::like::written_out(&self.scope(), new, like)).transpose()?;
+        let layout = written_out.as_ref().unwrap_or(new);
+        let columns: Vec<_> = layout.columns.iter().cloned().chain(selected).collect();
 
         let mut definition = TableDefinition::empty(self.transaction.create_table().await.map_err(failed)?);
-        fill_in(&mut definition, &self.scope(), &name, &columns, new)?;
+        fill_in(&mut definition, &self.scope(), &name, &columns, layout)?;
+        if let Some(like) = new.like.as_ref().filter(|like| like.comments) {
+            self.copy_comments(like, Oid::numbered(definition.id.0), &definition)?;
+        }
         let relation =
             Relation { oid: Oid::numbered(definition.id.0), schema, name, body: Body::Table(definition) };
         self.store(&relation);

@@ -9,6 +9,7 @@ mod columns;
 mod comment;
 mod create;
 mod drop;
+mod like;
 
 use understudy_dialect::{Result, SqlState};
 

@@ -5,7 +5,8 @@ use datafusion::sql::sqlparser::tokenizer::Token;
 use understudy_dialect::{Result, SqlError, SqlState};
 
 use super::{
-    AccessChange, Alteration, ColumnSpec, Constraint, Definition, Kind, NewTable, NewView, Reader, Target,
+    AccessChange, Alteration, ColumnSpec, Constraint, Definition, Kind, Likeness, NewTable, NewView, Reader,
+    Target,
 };
 
 const TABLE_CONSTRAINTS: [&str; 6] =
@@ -97,7 +98,7 @@ impl Reader<'_> {
             self.optional_list(|reader| reader.table_element(&mut table))?;
         }
         self.layout(&mut table)?;
-        if table.columns.is_empty() && table.constraints.is_empty() {
+        if table.columns.is_empty() && table.constraints.is_empty() && table.like.is_none() {
             self.expect("AS")?;
             table.query = Some(match self.take("TABLE") {
                 true => super::build::select_from(&self.table_name()?, &[]),
@@ -110,13 +111,35 @@ impl Reader<'_> {
     }
 
     fn table_element(&mut self, table: &mut NewTable) -> Result<()> {
-        self.refuse(&["LIKE"], "CREATE TABLE")?;
-        if TABLE_CONSTRAINTS.iter().any(|phrase| self.sees(phrase)) {
+        if self.take("LIKE") {
+            if table.like.is_some() || !table.columns.is_empty() {
+                return Err(SqlError::unsupported("LIKE after a table's first columns"));
+            }
+            table.like = Some(self.likeness()?);
+        } else if TABLE_CONSTRAINTS.iter().any(|phrase| self.sees(phrase)) {
             table.constraints.push(self.table_constraint()?);
         } else {
             table.columns.push(self.column_spec(&mut table.constraints)?);
         }
         Ok(())
+    }
+
+    fn likeness(&mut self) -> Result<Likeness> {
+        let mut like =
+            Likeness { table: self.name()?, defaults: false, checks: false, key: false, comments: false };
+        while let Some(verb) = self.take_any(&["INCLUDING", "EXCLUDING"]) {
+            let option = self.take_any(&["ALL", "DEFAULTS", "CONSTRAINTS", "INDEXES", "COMMENTS"]);
+            let option = option.ok_or_else(|| self.unsupported("LIKE .. INCLUDING"))?;
+            let Likeness { defaults, checks, key, comments, .. } = &mut like;
+            for (name, is_taken) in
+                [("DEFAULTS", defaults), ("CONSTRAINTS", checks), ("INDEXES", key), ("COMMENTS", comments)]
+            {
+                if option == name || option == "ALL" {
+                    *is_taken = verb == "INCLUDING";
+                }
+            }
+        }
+        Ok(like)
     }
 
     fn layout(&mut self, table: &mut NewTable) -> Result<()> {
@@ -262,6 +285,12 @@ impl Reader<'_> {
 
     fn column_alteration(&mut self) -> Result<Alteration> {
         let column = self.identifier()?;
+        if self.take_any(&["TYPE", "SET DATA TYPE"]).is_some() {
+            let sql_type = self.sql_type()?;
+            self.refuse(&["COLLATE"], "ALTER COLUMN")?;
+            let using = self.after("USING", Self::expression)?.map(Box::new);
+            return Ok(Alteration::SetType { column, sql_type, using });
+        }
         Ok(match self.take_any(&["SET DEFAULT", "DROP DEFAULT", "SET NOT NULL", "DROP NOT NULL"]) {
             Some("SET DEFAULT") => Alteration::SetDefault { column, default: Some(self.default_value()?) },
             Some("DROP DEFAULT") => Alteration::SetDefault { column, default: None },

@@ -55,6 +55,8 @@ pub struct NewTable {
     pub name: Name,
     pub temporary: bool,
     pub if_not_exists: bool,
+    /// Its columns come before `columns`.
+    pub like: Option<Likeness>,
     pub columns: Vec<ColumnSpec>,
     pub constraints: Vec<Constraint>,
     /// Empty for the default, as is `order_by`.
@@ -66,6 +68,17 @@ pub struct NewTable {
     /// Renames the first columns of `query`.
     pub column_names: Vec<String>,
     pub with_no_data: bool,
+}
+
+/// Another table, and what to take from it beside its columns.
+#[derive(Debug)]
+pub struct Likeness {
+    pub table: Name,
+    pub defaults: bool,
+    pub checks: bool,
+    /// The primary key, and with it the distribution and the order.
+    pub key: bool,
+    pub comments: bool,
 }
 
 #[derive(Debug)]
@@ -86,7 +99,7 @@ pub struct ColumnSpec {
     pub default: Option<String>,
 }
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub enum Constraint {
     PrimaryKey { name: Option<String>, columns: Vec<String> },
     Check { name: Option<String>, condition: String },
@@ -98,6 +111,7 @@ pub enum Alteration {
     DropColumn { name: String, if_exists: bool, cascade: bool },
     RenameColumn { from: String, to: String },
     SetDefault { column: String, default: Option<String> },
+    SetType { column: String, sql_type: SqlType, using: Option<Box<ast::Expr>> },
     SetNotNull { column: String, not_null: bool },
     AddConstraint(Constraint),
     DropConstraint { name: String, if_exists: bool },

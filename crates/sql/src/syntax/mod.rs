@@ -23,7 +23,7 @@ use understudy_transaction::LockMode;
 pub use access::{AccessChange, Password, RoleOption, Target};
 pub use changes::{Action, Arm, Assignment, Change, Conflict, ConflictTarget, Effect};
 pub use copy::{CopyFormat, CopyOptions};
-pub use definitions::{Alteration, ColumnSpec, Constraint, Definition, Kind, NewTable, NewView};
+pub use definitions::{Alteration, ColumnSpec, Constraint, Definition, Kind, Likeness, NewTable, NewView};
 use reader::Reader;
 
 /// The parts of a possibly qualified name.

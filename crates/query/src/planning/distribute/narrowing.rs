@@ -4,8 +4,9 @@
 use std::ops::Bound;
 
 use datafusion::arrow::array::{ArrayRef, RecordBatch};
-use datafusion::arrow::compute::{SortOptions, sort_limit};
 use datafusion::common::{JoinType, Result};
+use datafusion::functions_aggregate::min_max::{MaxAccumulator, MinAccumulator};
+use datafusion::logical_expr::Accumulator;
 use datafusion::physical_plan::aggregates::AggregateExec;
 use datafusion::physical_plan::coop::CooperativeExec;
 use datafusion::physical_plan::filter::FilterExec;
@@ -89,13 +90,15 @@ fn condition_for(scan: &Scan, column: usize, keys: &ArrayRef) -> Option<Conditio
     if !same_type || stored.column_type == ColumnType::Interval {
         return None;
     }
-    if keys.len() > MOST_SORTED {
-        let end = |descending| {
-            let first =
-                sort_limit(keys, Some(SortOptions { descending, nulls_first: false }), Some(1)).ok()?;
-            value_at(&first, 0).ok().filter(|value| !value.is_null()).map(Bound::Included)
+    if keys.len() > MOST_SORTED && !keys.data_type().is_floating() {
+        let end = |extreme: &mut dyn Accumulator| {
+            extreme.update_batch(std::slice::from_ref(keys)).ok()?;
+            let value = value_at(&extreme.evaluate().ok()?.to_array().ok()?, 0).ok()?;
+            (!value.is_null()).then_some(Bound::Included(value))
         };
-        return Some(Condition { column: stored.id, test: Test::Between(end(false)?, end(true)?) });
+        let least = end(&mut MinAccumulator::try_new(keys.data_type()).ok()?)?;
+        let greatest = end(&mut MaxAccumulator::try_new(keys.data_type()).ok()?)?;
+        return Some(Condition { column: stored.id, test: Test::Between(least, greatest) });
     }
     let values = (0..keys.len()).map(|row| value_at(keys, row));
     let Test::OneOf(values) = Test::one_of(values.collect::<Result<Vec<Value>, _>>().ok()?) else {
