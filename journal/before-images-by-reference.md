@@ -34,6 +34,33 @@ The median of three runs.
 | scan two columns of 2,724,000 sale lines, none hidden | 0.11 ms, since nothing is copied |
 | scan two columns of 416,000 stock rows, after Zipf updates | 1.4 ms, to gather around the hidden ones |
 
+**Against journaling by value, and writing only the changed column.** Commit `942bd82` built both from storage's own parts, in
+`examples/before_images.rs`, and `9c24dd2` removed them. They are prototypes: one slice of 416,000 rows, one thread, real synced
+files, no log and no second copy. One column is changed. Each figure is the median of seven, on a shared and busy machine.
+
+| table, rows changed | way | ns a row | bytes written a row | journal | pinned | rollback | scan of the column |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 4 columns, all | **by reference** | 165 | 9.6 | 0.25 | 9.6 | 0.05 ms | 0.16 ms |
+| | by value | 224 | 12.9 | 3.3 | 0 | 77 ms | 0.16 ms |
+| | changed column | 95 | 1.4 | 0.13 | 0 | 0.5 ms | 3.2 ms |
+| 4 columns, a tenth | **by reference** | 312 | 11.2 | 1.4 | 9.6 | 0.03 ms | 1.2 ms |
+| | by value | 543 | 15.2 | 4.0 | 0 | 14 ms | 1.3 ms |
+| | changed column | 327 | 2.6 | 1.3 | 0 | 2.4 ms | 0.8 ms |
+| 16 columns, all | **by reference** | 614 | 33.9 | 0.25 | 33.9 | 0.06 ms | 0.18 ms |
+| | by value | 869 | 54.0 | 20.1 | 0 | 275 ms | 0.17 ms |
+| | changed column | 99 | 1.4 | 0.13 | 0 | 3.7 ms | 3.2 ms |
+
+By value is slower, and its rollback grows with the rows. We had guessed that it would also hold more disk. It holds less, a third
+for narrow rows, because a pinned segment brings its key index with it.
+
+The changed column wins at writing: 1.7 times on `stock`, and 6 times on a wide table. We did not keep it. Every scan of that column
+then pays for laying the new values over the old (our prototype does it value by value, and could do better where all have changed),
+until a compaction writes the whole rows after all. And a row would lie in two files, so that a version is no longer one address,
+which is what commit, rollback, the check of reads and catch-up all rest on. It is the thing to build if wide tables are restated nightly.
+
+A batch that changes few of a segment's rows journals more than a byte for each: the set costs a bit for every row of the segment, or
+two bytes for each changed one, whichever is less.
+
 **What failed.** The first policy left alone any segment whose rows were all replaced, expecting the horizon to remove
 it. Under a held snapshot, every flush of a hot row is such a segment, so none of them would ever have been merged. They
 are merged now; the test that holds a snapshot over 3,000 commits ends with four segments.
