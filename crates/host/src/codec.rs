@@ -5,7 +5,9 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Deserializer, Serialize};
 
 /// Raised whenever any message or file changes its encoding. Nodes refuse peers and files of another version.
-pub const FORMAT_VERSION: u32 = 1;
+pub const FORMAT_VERSION: u32 = 2;
+
+const USUAL_MESSAGE_BYTES: usize = 256;
 
 #[derive(Debug, thiserror::Error)]
 pub enum DecodeError {
@@ -18,7 +20,9 @@ pub enum DecodeError {
 }
 
 pub fn encode<T: Serialize + ?Sized>(value: &T) -> Bytes {
-    postcard::to_stdvec(value).expect("every message has a known length").into()
+    postcard::to_io(value, Vec::with_capacity(USUAL_MESSAGE_BYTES))
+        .expect("every message has a known length")
+        .into()
 }
 
 pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, DecodeError> {

@@ -30,6 +30,10 @@ pub use testing::{Bug, note_probe};
 pub trait Tasks: Send + Sync {
     fn spawn(&self, task: BoxFuture<'static, ()>) -> AbortHandle;
 
+    fn spawn_beside(&self, task: BoxFuture<'static, ()>) -> AbortHandle {
+        self.spawn(task)
+    }
+
     /// Runs `work` where it cannot delay the tasks.
     fn compute(&self, work: Box<dyn FnOnce() + Send>);
 
@@ -63,6 +67,11 @@ impl Host {
     /// Starts a task that lives until it ends, is aborted, or the node dies.
     pub fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) -> AbortHandle {
         self.tasks.spawn(Box::pin(task))
+    }
+
+    /// Like [`spawn`](Self::spawn), on the thread that takes in [`Service::Replication`].
+    pub fn spawn_beside(&self, task: impl Future<Output = ()> + Send + 'static) -> AbortHandle {
+        self.tasks.spawn_beside(Box::pin(task))
     }
 
     /// Runs work that takes more than a fraction of a millisecond, such as building a segment.

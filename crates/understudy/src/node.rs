@@ -4,10 +4,11 @@ use std::sync::{Arc, OnceLock};
 
 use nix::sys::socket::{Backlog, listen, setsockopt, sockopt};
 use tokio::net::TcpListener;
+use tokio::runtime::Builder;
 use tracing_subscriber::EnvFilter;
 use understudy_gateway::{Access, Gateway};
 use understudy_host::Host;
-use understudy_host::real::{self, Priority};
+use understudy_host::real::{self, Priority, cores};
 use understudy_placement::NodeId;
 use understudy_sql::Database;
 use understudy_worker::Worker;
@@ -46,36 +47,56 @@ pub fn run(system: &System, node: NodeId) -> Result<()> {
     }
     // These threads carry heartbeats, replication and commits. Queries and compaction have their own.
     Priority::Protocol.adopt();
-    let mut runtime = tokio::runtime::Builder::new_multi_thread();
-    match node {
-        NodeId::Gateway(_) => {
-            runtime.worker_threads((cores() / 2).clamp(2, 16)).thread_stack_size(GATEWAY_STACK_BYTES)
-        }
-        NodeId::Council(_) if system.has_own_session(node) => runtime.worker_threads(cores().min(4)),
-        _ => runtime.worker_threads((cores() / system.machine.workers.max(1) as usize).clamp(1, 2)),
+    let threads = match node {
+        NodeId::Gateway(_) => (cores() / 2).clamp(2, 16),
+        NodeId::Council(_) if system.has_own_session(node) => cores().min(4),
+        _ if real::trial('m') => 2,
+        _ => 1,
     };
-    runtime.thread_name("protocol").enable_all().build().doing("start threads")?.block_on(async {
-        let upkeep = Upkeep::new(system, node)?;
-        let host =
-            real::open(node, &system.directory_of(&seat), &seat.address(), upkeep.addresses.clone()).await?;
-        tracing::info!(%node, address = seat.address(), version = env!("CARGO_PKG_VERSION"), "starting");
-        admin::serve_starting(&host, upkeep.clone());
-        match node {
-            NodeId::Council(_) => understudy_council::serve(&host, system.council_config()?),
-            NodeId::Gateway(_) => {
-                admin::serve_gateway(&host, upkeep, start_gateway(system, &seat, &host).await?)
+    let has_second = matches!(node, NodeId::Worker(_)) && cores() >= 2 * system.machine.workers as usize;
+    if has_second && real::trial('p') {
+        let mut workers =
+            system.local_seats().into_iter().filter(|seat| matches!(seat.node, NodeId::Worker(_)));
+        real::confine(
+            workers.position(|seat| seat.node == node).unwrap_or(0),
+            system.machine.workers as usize,
+        );
+    }
+    let second = (has_second && !real::trial('m')).then(real::SecondThread::start).transpose()?;
+    let mut runtime = if threads == 1 { Builder::new_current_thread() } else { Builder::new_multi_thread() };
+    if matches!(node, NodeId::Gateway(_)) {
+        runtime.thread_stack_size(GATEWAY_STACK_BYTES);
+    }
+    runtime
+        .worker_threads(threads)
+        .thread_name("protocol")
+        .enable_all()
+        .build()
+        .doing("start threads")?
+        .block_on(async {
+            let upkeep = Upkeep::new(system, node)?;
+            let host = real::open_with(
+                node,
+                &system.directory_of(&seat),
+                &seat.address(),
+                upkeep.addresses.clone(),
+                second,
+            )
+            .await?;
+            tracing::info!(%node, address = seat.address(), version = env!("CARGO_PKG_VERSION"), "starting");
+            admin::serve_starting(&host, upkeep.clone());
+            match node {
+                NodeId::Council(_) => understudy_council::serve(&host, system.council_config()?),
+                NodeId::Gateway(_) => {
+                    admin::serve_gateway(&host, upkeep, start_gateway(system, &seat, &host).await?)
+                }
+                NodeId::Worker(_) => {
+                    admin::serve_worker(&host, upkeep, start_worker(system, &seat, &host).await?)
+                }
+                NodeId::Operator => return Err(Error::UnknownNode(node)),
             }
-            NodeId::Worker(_) => {
-                admin::serve_worker(&host, upkeep, start_worker(system, &seat, &host).await?)
-            }
-            NodeId::Operator => return Err(Error::UnknownNode(node)),
-        }
-        std::future::pending().await
-    })
-}
-
-fn cores() -> usize {
-    std::thread::available_parallelism().map_or(1, usize::from)
+            std::future::pending().await
+        })
 }
 
 async fn start_worker(system: &System, seat: &Seat<'_>, host: &Host) -> Result<Worker> {

@@ -184,6 +184,9 @@ impl System {
         if matches!(node, NodeId::Worker(_)) && self.topology.settings.has_little_memory() {
             // The allocator would otherwise keep several times that much for reuse. It reads this as it starts.
             command.env("MIMALLOC_PURGE_DELAY", "0").env("MIMALLOC_ALLOW_THP", "0");
+        } else {
+            // Memory that one large query gives back is soon wanted by the next, and the kernel would clear it again.
+            command.env("MIMALLOC_PURGE_DELAY", "10000");
         }
         Ok(command)
     }

@@ -16,6 +16,7 @@ use tokio_rustls::TlsAcceptor;
 use super::detour;
 use super::frame::{self, Frame, FrameReader, Greeting, MAX_BODY_BYTES, NO_CALL, Status, Stream};
 use super::network::TcpNetwork;
+use super::second::{Movable, SecondThread};
 use super::threads::halt;
 use crate::Service;
 
@@ -25,13 +26,13 @@ const GREETING_LIMIT: Duration = Duration::from_secs(10);
 /// A caller that is turned away calls again as soon as the connection ends, and would fill both logs.
 const REFUSAL_PAUSE: Duration = Duration::from_secs(1);
 
-pub async fn accept_all(listener: TcpListener, network: Arc<TcpNetwork>) {
+pub async fn accept_all(listener: TcpListener, network: Arc<TcpNetwork>, second: Option<SecondThread>) {
     loop {
         match listener.accept().await {
             Ok((socket, address)) => {
-                let network = network.clone();
+                let (network, second) = (network.clone(), second.clone());
                 tokio::spawn(async move {
-                    if let Err(error) = answer(socket, &network).await
+                    if let Err(error) = answer(socket, network, second).await
                         && error.kind() == io::ErrorKind::InvalidData
                     {
                         tracing::warn!(%address, %error, "closed a connection");
@@ -46,9 +47,9 @@ pub async fn accept_all(listener: TcpListener, network: Arc<TcpNetwork>) {
     }
 }
 
-async fn answer(socket: TcpStream, network: &TcpNetwork) -> io::Result<()> {
+async fn answer(socket: TcpStream, network: Arc<TcpNetwork>, second: Option<SecondThread>) -> io::Result<()> {
     frame::tune(&socket)?;
-    let peers = network.book.peers();
+    let (socket, peers) = (Movable::new(socket), network.book.peers());
     let stream: Box<dyn Stream> = match &peers.tls {
         Some(tls) => {
             Box::new(timeout(GREETING_LIMIT, TlsAcceptor::from(tls.server.clone()).accept(socket)).await??)
@@ -74,11 +75,18 @@ async fn answer(socket: TcpStream, network: &TcpNetwork) -> io::Result<()> {
     if to_relay {
         return detour::relay(requests.into_source().unsplit(sink), &peers, &greeting).await;
     }
-    let (replies, mut queued) = mpsc::channel(MAX_UNANSWERED);
-    tokio::select! {
-        ended = frame::write_all(sink, &mut queued) => ended,
-        ended = dispatch(requests, &greeting, network, replies) => ended,
-        () = network.book.moved(from, &peers) => Ok(()),
+    let second = second.filter(|second| second.serves(greeting.service));
+    let serving = async move {
+        let (replies, mut queued) = mpsc::channel(MAX_UNANSWERED);
+        tokio::select! {
+            ended = dispatch(requests, &greeting, &network, replies) => ended,
+            ended = frame::write_all(sink, &mut queued) => ended,
+            () = network.book.moved(from, &peers) => Ok(()),
+        }
+    };
+    match second {
+        Some(second) => second.0.spawn(serving).await?,
+        None => serving.await,
     }
 }
 

@@ -1,12 +1,14 @@
 //! The host on a real machine: files, TCP and threads.
 
 mod connection;
+mod cores;
 mod detour;
 mod directory;
 mod frame;
 mod listener;
 mod network;
 mod priority;
+mod second;
 mod threads;
 
 use std::io;
@@ -16,9 +18,11 @@ use std::sync::Arc;
 use tokio::net::TcpListener;
 use understudy_placement::NodeId;
 
+pub use cores::{confine, cores};
 pub use frame::exercise_frames;
 pub use network::{AddressBook, Peers, Tls};
-pub use priority::Priority;
+pub use priority::{Priority, trial};
+pub use second::SecondThread;
 
 use crate::Host;
 use crate::codec::DecodeError;
@@ -47,12 +51,23 @@ pub async fn open(
     address: &str,
     peers: impl Into<AddressBook>,
 ) -> Result<Host, OpenError> {
+    open_with(node, directory, address, peers, None).await
+}
+
+/// The same, with some of the work on a second thread if there is one.
+pub async fn open_with(
+    node: NodeId,
+    directory: &Path,
+    address: &str,
+    peers: impl Into<AddressBook>,
+    second: Option<SecondThread>,
+) -> Result<Host, OpenError> {
     let disk = Directory::claim(directory)?;
     let socket = TcpListener::bind(address).await;
     let socket = socket.map_err(|source| OpenError::Listen { node, address: address.to_owned(), source })?;
     let network = TcpNetwork::new(node, peers.into());
-    tokio::spawn(listener::accept_all(socket, network.clone()));
-    Ok(Host::new(node, Arc::new(disk), network, Arc::new(Threads::start()?), rand::random()))
+    tokio::spawn(listener::accept_all(socket, network.clone(), second.clone()));
+    Ok(Host::new(node, Arc::new(disk), network, Arc::new(Threads::start(second)?), rand::random()))
 }
 
 /// The host of a command that calls nodes from outside. It listens nowhere and claims no directory.
@@ -62,7 +77,7 @@ pub fn operator(directory: &Path, peers: Peers) -> Result<Host, OpenError> {
         node,
         disk,
         TcpNetwork::new(node, peers.into()),
-        Arc::new(Threads::start()?),
+        Arc::new(Threads::start(None)?),
         rand::random(),
     ))
 }

@@ -7,32 +7,36 @@ use futures::future::BoxFuture;
 use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::task::AbortHandle;
 
-use super::{OpenError, Priority};
+use super::{OpenError, Priority, SecondThread};
 use crate::Tasks;
 
 pub struct Threads {
     protocol: Handle,
+    second: Handle,
     /// Only its pool of blocking threads is used, which starts them on demand and lets them go when idle.
     compute: Option<Runtime>,
 }
 
 impl Threads {
-    pub fn start() -> Result<Threads, OpenError> {
+    pub fn start(second: Option<SecondThread>) -> Result<Threads, OpenError> {
         let compute = Builder::new_current_thread()
-            .max_blocking_threads(std::thread::available_parallelism().map_or(2, |cores| cores.get().max(2)))
+            .max_blocking_threads(super::cores().max(2))
             .thread_name("compute")
             .on_thread_start(|| Priority::Compute.adopt())
             .build()
             .map_err(OpenError::Threads)?;
-        Ok(Threads { protocol: Handle::current(), compute: Some(compute) })
+        let second = second.map_or_else(Handle::current, |second| second.0);
+        Ok(Threads { protocol: Handle::current(), second, compute: Some(compute) })
     }
 }
 
 impl Tasks for Threads {
     fn spawn(&self, task: BoxFuture<'static, ()>) -> AbortHandle {
-        self.protocol
-            .spawn(AssertUnwindSafe(task).catch_unwind().map(|ended| ended.unwrap_or_else(|_| halt())))
-            .abort_handle()
+        spawn_or_halt(&self.protocol, task)
+    }
+
+    fn spawn_beside(&self, task: BoxFuture<'static, ()>) -> AbortHandle {
+        spawn_or_halt(&self.second, task)
     }
 
     fn compute(&self, work: Box<dyn FnOnce() + Send>) {
@@ -46,6 +50,12 @@ impl Tasks for Threads {
     fn halt(&self) {
         halt();
     }
+}
+
+fn spawn_or_halt(runtime: &Handle, task: BoxFuture<'static, ()>) -> AbortHandle {
+    runtime
+        .spawn(AssertUnwindSafe(task).catch_unwind().map(|ended| ended.unwrap_or_else(|_| halt())))
+        .abort_handle()
 }
 
 /// A panic in protocol code may have left its state half changed, and a node that limps on with a dead task

@@ -6,6 +6,8 @@
 //!
 //! A lane starts its threads when it is first used, so an idle worker has none.
 
+mod solo;
+
 use std::cell::Cell;
 use std::panic::AssertUnwindSafe;
 use std::sync::{Arc, OnceLock};
@@ -22,6 +24,7 @@ use tokio::sync::mpsc;
 use understudy_host::real::Priority;
 
 use crate::failure::Failure;
+use solo::Solo;
 
 /// How long work may keep a thread before it lets others in its lane have a turn.
 const TURN: Duration = Duration::from_micros(500);
@@ -43,11 +46,13 @@ pub(crate) enum Lane {
 }
 
 impl Lane {
-    fn priority(self) -> Priority {
+    /// Makes the calling thread one of this lane's.
+    fn adopt(self) {
+        CURRENT.set(Some(self));
         match self {
-            Lane::Quick => Priority::Quick,
-            Lane::Steady => Priority::Steady,
-            Lane::Heavy => Priority::Spare,
+            Lane::Quick => Priority::Quick.adopt(),
+            Lane::Steady => Priority::Steady.adopt(),
+            Lane::Heavy => Priority::Spare.adopt(),
         }
     }
 }
@@ -59,7 +64,9 @@ thread_local! {
 pub(crate) struct Lanes {
     threads: usize,
     quick_allowance: Duration,
-    runtimes: [OnceLock<Runtime>; 3],
+    quick: Solo,
+    /// The steady and the heavy lane. Their threads share work, since the library spawns tasks of its own there.
+    runtimes: [OnceLock<Runtime>; 2],
 }
 
 /// Stops the work when dropped.
@@ -74,7 +81,8 @@ impl Drop for Work {
 
 impl Lanes {
     pub fn new(threads: usize, quick_allowance: Duration) -> Arc<Lanes> {
-        Arc::new(Lanes { threads: threads.max(1), quick_allowance, runtimes: Default::default() })
+        let threads = threads.max(1);
+        Arc::new(Lanes { threads, quick_allowance, quick: Solo::new(threads), runtimes: Default::default() })
     }
 
     pub fn spawn(self: &Arc<Self>, lane: Lane, work: impl Future<Output = ()> + Send + 'static) -> Work {
@@ -135,7 +143,7 @@ impl Lanes {
             Lane::Heavy => return drop(self.runtime(lane).spawn(work)),
         };
         let lanes = Arc::downgrade(self);
-        self.runtime(lane).spawn(async move {
+        let metered = async move {
             let mut used = Duration::ZERO;
             let unfinished = poll_fn(|context| {
                 let before = processor_time();
@@ -150,19 +158,17 @@ impl Lanes {
             {
                 lanes.enter(lower, work);
             }
-        });
+        };
+        if lane == Lane::Quick { self.quick.spawn(metered) } else { drop(self.runtime(lane).spawn(metered)) }
     }
 
     fn runtime(&self, lane: Lane) -> &Runtime {
-        self.runtimes[lane as usize].get_or_init(|| {
+        self.runtimes[usize::from(lane == Lane::Heavy)].get_or_init(|| {
             Builder::new_multi_thread()
                 .worker_threads(self.threads)
                 .thread_name(format!("{lane:?}-lane").to_lowercase())
                 .thread_stack_size(STACK_BYTES)
-                .on_thread_start(move || {
-                    CURRENT.set(Some(lane));
-                    lane.priority().adopt();
-                })
+                .on_thread_start(move || lane.adopt())
                 // Work arrives from other threads, and must not wait while long work takes turn after turn.
                 .global_queue_interval(1)
                 .event_interval(4)
