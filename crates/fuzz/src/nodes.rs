@@ -21,10 +21,13 @@ static WORKED: LazyLock<()> = LazyLock::new(|| {
         "SELECT * FROM stock WHERE k = 2",
         "SELECT a.day, count(*) FROM stock a JOIN stock b ON a.price = b.k GROUP BY 1",
     ]);
+    // Most of the time goes in this transaction, so that a checkpoint is likely to hold its undo journal.
+    let undone =
+        ["BEGIN", &"UPDATE stock SET price = price + 1 WHERE k % 3 = 0;".repeat(10), "ROLLBACK"].join(";");
     while files("worker-0/checkpoints").len() < 2 {
         run([
             "BEGIN; SELECT * FROM stock WHERE price > 3; UPDATE stock SET name = repeat('x', 500) WHERE k = 1; COMMIT",
-            "BEGIN; UPDATE stock SET price = price + 1; DELETE FROM stock WHERE k > 30; ROLLBACK",
+            &undone,
             "BEGIN; UPDATE stock SET name = repeat('y', 500) WHERE k < 6; SELECT count(*) FROM stock; COMMIT",
         ]);
     }

@@ -62,7 +62,7 @@ impl Rig {
             let mut settings = understudy_worker::Settings::new(council.clone());
             // So that a little work leaves segments and checkpoints.
             settings.storage = understudy_storage::Settings::tiny();
-            settings.fallback.log_bytes = 256 << 10;
+            settings.fallback.log_bytes = 32 << 10;
             let mut workers = Vec::new();
             for &node in &nodes[1..3] {
                 let worker =

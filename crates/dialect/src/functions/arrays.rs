@@ -9,6 +9,7 @@ use arrow::buffer::{NullBuffer, OffsetBuffer};
 use arrow::compute::{interleave, take};
 use arrow::datatypes::{DataType, Field};
 
+use super::text::joined;
 use super::{Call, Input, Library, Output, Returns};
 use crate::values::calendar::{Instant, Timestamp};
 use crate::values::interval::Interval;
@@ -74,7 +75,7 @@ pub(super) fn declare(library: &mut Library) {
     library.internal("array_joined", Returns::Always(SqlType::Text), |call| {
         let ((texts, range), delimiter) = (elements(call, 0), call.argument::<&str>(1)?);
         let text = |index| texts.is_valid(index).then(|| texts.as_string_view().value(index));
-        call.rows(|row| Ok(Some(range(row).filter_map(text).collect::<Vec<_>>().join(delimiter(row)))))
+        call.rows(|row| joined(range(row).filter_map(text).collect(), delimiter(row)).map(Some))
     });
     library.internal("numerics_of_decimals", Returns::Always(SqlType::Numeric.array()), |call| {
         let column = call.column(0)?;

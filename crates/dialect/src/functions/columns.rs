@@ -13,7 +13,7 @@ use arrow::datatypes::{
 
 use crate::values::calendar::{Date, Instant, Time, Timestamp};
 use crate::values::interval::Interval;
-use crate::{Numeric, Result, SqlType, TimeZone};
+use crate::{Numeric, Result, SqlState, SqlType, TimeZone};
 
 pub trait Input<'a>: Sized {
     const TYPE: SqlType;
@@ -78,8 +78,11 @@ primitives! {
     Interval: SqlType::Interval, IntervalMonthDayNanoType, Interval::from, Interval::into;
 }
 
+/// Each value is bounded by itself, but a batch of thousands of the longest would not fit in memory.
+const MAX_BATCH_BYTES: usize = 1 << 30;
+
 macro_rules! built {
-    ($($rust:ty: $sql:expr, $builder:ty, $write:expr;)*) => {$(
+    ($($rust:ty: $sql:expr, $builder:ty, $write:expr, $bytes:expr;)*) => {$(
         impl Output for $rust {
             const TYPE: SqlType = $sql;
             fn collect(
@@ -87,9 +90,14 @@ macro_rules! built {
                 _: &DataType,
                 mut compute: impl FnMut(usize) -> Result<Option<Self>>,
             ) -> Result<ArrayRef> {
-                let mut builder = <$builder>::with_capacity(length);
+                let (mut builder, mut bytes) = (<$builder>::with_capacity(length), 0);
                 for row in 0..length {
-                    builder.append_option(compute(row)?.map($write));
+                    let value = compute(row)?.map($write);
+                    bytes += value.as_ref().map_or(0, $bytes);
+                    if bytes > MAX_BATCH_BYTES {
+                        return Err(SqlState::PROGRAM_LIMIT_EXCEEDED.error("a function's results for one batch of rows exceed 1 GiB"));
+                    }
+                    builder.append_option(value);
                 }
                 Ok(Arc::new(builder.finish()))
             }
@@ -98,11 +106,11 @@ macro_rules! built {
 }
 
 built! {
-    bool: SqlType::Bool, BooleanBuilder, std::convert::identity;
-    &str: SqlType::Text, StringViewBuilder, std::convert::identity;
-    String: SqlType::Text, StringViewBuilder, std::convert::identity;
-    Vec<u8>: SqlType::Bytea, BinaryViewBuilder, std::convert::identity;
-    Numeric: SqlType::Numeric, BinaryViewBuilder, |number| number.to_bytes();
+    bool: SqlType::Bool, BooleanBuilder, std::convert::identity, |_| 0;
+    &str: SqlType::Text, StringViewBuilder, std::convert::identity, |text| text.len();
+    String: SqlType::Text, StringViewBuilder, std::convert::identity, String::len;
+    Vec<u8>: SqlType::Bytea, BinaryViewBuilder, std::convert::identity, Vec::len;
+    Numeric: SqlType::Numeric, BinaryViewBuilder, |number| number.to_bytes(), |bytes| bytes.len();
 }
 
 impl<'a> Input<'a> for bool {

@@ -10,6 +10,7 @@ use memchr::memmem::Finder;
 use regex::{Captures, Regex, RegexBuilder};
 
 use super::arrays::Texts;
+use super::text::bounded;
 use super::{Call, Kernel, Library, Returns};
 use crate::{Result, SqlError, SqlState, SqlType};
 
@@ -123,9 +124,10 @@ fn split(text: &str, regex: &Regex) -> Texts {
 }
 
 fn replace(text: &str, pattern: &str, new: &str, flags: &str) -> Result<String> {
-    let expand = |captures: &Captures| {
-        let (mut expanded, mut characters) = (String::new(), new.chars().peekable());
+    let expand = |captures: &Captures, expanded: &mut String| {
+        let mut characters = new.chars().peekable();
         while let Some(character) = characters.next() {
+            bounded(expanded.len())?;
             match characters.next_if(|next| character == '\\' && matches!(next, '1'..='9' | '&' | '\\')) {
                 None | Some('\\') => expanded.push(character),
                 Some(group) => expanded.extend(
@@ -133,9 +135,18 @@ fn replace(text: &str, pattern: &str, new: &str, flags: &str) -> Result<String> 
                 ),
             }
         }
-        expanded
+        Ok::<_, SqlError>(())
     };
-    with(pattern, flags, |regex| regex.replacen(text, usize::from(!flags.contains('g')), expand).into_owned())
+    with(pattern, flags, |regex| {
+        let (mut replaced, mut copied) = (String::new(), 0);
+        for captures in regex.captures_iter(text).take(if flags.contains('g') { usize::MAX } else { 1 }) {
+            let found = captures.get_match();
+            replaced.push_str(&text[copied..found.start()]);
+            expand(&captures, &mut replaced)?;
+            copied = found.end();
+        }
+        Ok(replaced + &text[copied..])
+    })?
 }
 
 /// The same pattern with a backslash as its escape, before only the characters that need one.

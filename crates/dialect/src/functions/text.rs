@@ -70,9 +70,7 @@ pub(super) fn declare(library: &mut Library) {
         "convert_from"(bytes: &[u8], encoding: &str) -> &str { only(encoding, &["utf8", "utf-8"]).and_then(|()| utf8(bytes))? }
     }
     library.internal("join_texts", Returns::Always(SqlType::Text), |call| {
-        each_row(call, |separator, texts| {
-            Ok(texts.iter().flatten().copied().collect::<Vec<_>>().join(separator))
-        })
+        each_row(call, |separator, texts| joined(texts.iter().flatten().copied().collect(), separator))
     });
     library.internal("format_texts", Returns::Always(SqlType::Text), |call| each_row(call, format));
 }
@@ -97,7 +95,11 @@ fn only(encoding: &str, supported: &[&str]) -> Result<()> {
     if known { Ok(()) } else { Err(SqlError::unsupported(format!("the encoding \"{encoding}\""))) }
 }
 
-fn bounded(bytes: usize) -> Result<()> {
+pub(super) fn joined(parts: Vec<&str>, separator: &str) -> Result<String> {
+    bounded(parts.iter().map(|part| part.len() + separator.len()).sum()).map(|()| parts.join(separator))
+}
+
+pub(super) fn bounded(bytes: usize) -> Result<()> {
     if bytes <= MAX_LENGTH {
         Ok(())
     } else {

@@ -213,7 +213,7 @@ fn join(batches: &[RecordBatch], types: impl ExactSizeIterator<Item = ColumnType
 }
 
 /// Applying a change cannot fail, so a value that an array could not hold is refused here.
-fn check(values: &[Value], types: impl ExactSizeIterator<Item = ColumnType>) -> Result<()> {
+pub(crate) fn check(values: &[Value], types: impl ExactSizeIterator<Item = ColumnType>) -> Result<()> {
     use ColumnType::*;
     if values.len() != types.len() {
         return Err(ValueError::WrongWidth { found: values.len(), expected: types.len() }.into());
