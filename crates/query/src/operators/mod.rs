@@ -7,8 +7,10 @@ mod bad_row;
 mod codec;
 mod concat;
 mod confirm;
+mod dense;
 mod edges;
 mod forwarding;
+mod given;
 mod key_set;
 mod outline;
 mod parallel;
@@ -40,11 +42,12 @@ use futures::stream::BoxStream;
 pub(crate) use codec::Codec;
 pub(crate) use concat::Concat;
 pub(crate) use confirm::{Confirm, Premise};
+pub(crate) use dense::with_dense_aggregates;
 pub(crate) use edges::{Dealing, Exchange, Fragment, Gather, Load, Relayed};
 pub(crate) use forwarding::{Forwarded, Ring};
+use given::Given;
 pub(crate) use key_set::KeySet;
 pub(crate) use outline::{Outlines, pack};
-pub(crate) use parallel::with_threads;
 pub(crate) use per_part::{PartCache, PerPart};
 pub(crate) use scan::Scan;
 pub(crate) use sift::{Keys, NoteKeys, Notes, Sieve, Sift};
@@ -136,6 +139,11 @@ impl<T: Operation> ExecutionPlan for Operator<T> {
         let batches = self.operation.clone().run(&self.inputs, self.schema(), context)?;
         Ok(Box::pin(RecordBatchStreamAdapter::new(self.schema(), taking_turns(batches))))
     }
+}
+
+/// The last changes to a plan that is about to be run, and shares no state with any other.
+fn for_this_worker(plan: Plan) -> Result<Plan> {
+    with_dense_aggregates(&parallel::with_threads(plan)?)
 }
 
 /// The same columns under the names that `schema` gives them.

@@ -42,7 +42,7 @@ impl Outlines {
     pub fn unpack(&self, packed: &[u8], functions: &TaskContext) -> Result<Plan> {
         let (encoded, operations): (Bytes, Vec<Shipped>) = codec::decode(packed).map_err(garbled)?;
         let outline = self.0.get_or_insert_with(&encoded, || Codec::Outline.read(&encoded, functions))?;
-        super::with_threads(fill(&outline, &mut operations.into_iter())?)
+        super::for_this_worker(fill(&outline, &mut operations.into_iter())?)
     }
 }
 

@@ -27,8 +27,7 @@ use crate::lanes::Lane;
 use crate::node::provided;
 use crate::serving::Running;
 
-/// For a plan that is about to be run, and shares no state with any other.
-pub(crate) fn with_threads(plan: Plan) -> Result<Plan> {
+pub(super) fn with_threads(plan: Plan) -> Result<Plan> {
     if nodes_of(&plan).filter_map(Scan::of).any(|scan| scan.is_large) { arrange(&plan) } else { Ok(plan) }
 }
 

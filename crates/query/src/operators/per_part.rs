@@ -13,7 +13,6 @@ use datafusion::common::{Result, internal_datafusion_err};
 use datafusion::execution::TaskContext;
 use datafusion::physical_plan::execution_plan::reset_plan_states;
 use futures::{StreamExt, TryFutureExt, TryStreamExt};
-use parking_lot::Mutex;
 use quick_cache::Weighter;
 use quick_cache::sync::Cache;
 use serde::{Deserialize, Serialize};
@@ -21,7 +20,7 @@ use understudy_placement::SliceId;
 use understudy_storage::PartIdentity;
 
 use super::scan::{ChosenParts, Parts};
-use super::{Batches, Operation, Plan, Scan, nodes_of, relabel, with_like_inputs};
+use super::{Batches, Given, Operation, Plan, Scan, nodes_of, relabel, with_like_inputs};
 use crate::node::provided;
 use crate::serving::Running;
 use crate::transport::compact;
@@ -124,7 +123,7 @@ impl Operation for PerPart {
                 }
             });
             let all = futures::stream::iter(found).map(Ok).chain(rest).chain(computed.try_flatten());
-            let states = States(Mutex::new(Some(all.boxed()))).in_place_of(&partial, Vec::new());
+            let states = Given::once(all.boxed()).in_place_of(&partial, Vec::new());
             Result::<Batches>::Ok(
                 with_like_inputs(&merging, vec![states])?.execute(0, merging_context)?.boxed(),
             )
@@ -136,28 +135,5 @@ impl Operation for PerPart {
 impl fmt::Display for PerPart {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         formatter.write_str("Cached for each segment")
-    }
-}
-
-/// Stands in for the partial aggregate, and gives the states of all the parts. It runs once.
-struct States(Mutex<Option<Batches>>);
-
-impl Operation for States {
-    const NAME: &str = "States";
-
-    fn run(self: Arc<Self>, _: &[Plan], _: SchemaRef, _: Arc<TaskContext>) -> Result<Batches> {
-        self.0.lock().take().ok_or_else(|| internal_datafusion_err!("the parts' states were read twice"))
-    }
-}
-
-impl fmt::Display for States {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.write_str(Self::NAME)
-    }
-}
-
-impl fmt::Debug for States {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        fmt::Display::fmt(self, formatter)
     }
 }

@@ -19,7 +19,7 @@ use futures::{FutureExt, StreamExt};
 use serde::{Deserialize, Serialize};
 use understudy_placement::{BUCKETS, Bucket, buckets_of};
 
-use super::{Batches, Expression, Operation, Plan, with_threads};
+use super::{Batches, Expression, Operation, Plan, for_this_worker};
 use crate::failure::Failure;
 use crate::node::provided;
 use crate::serving::Running;
@@ -111,7 +111,7 @@ impl Operation for StageHead {
         let running = provided::<Running>(&context)?;
         // The library lets go of a plan some time after its query ends. A copy that only this stream holds frees
         // its hash tables at once.
-        let batches = with_threads(reset_plan_states(inputs[0].clone())?)?.execute(0, context)?;
+        let batches = for_this_worker(reset_plan_states(inputs[0].clone())?)?.execute(0, context)?;
         let mut batches = Some(batches.map(move |batch| self.label(batch?, &schema)));
         let mut closed = running.closed().boxed();
         Ok(futures::stream::poll_fn(move |context| match &mut batches {

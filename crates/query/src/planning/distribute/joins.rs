@@ -17,6 +17,7 @@ use crate::Tuning;
 use crate::operators::{Dealing, Operation, Plan, Spilling};
 use crate::planning::estimate::Estimate;
 use crate::planning::lineage::Join;
+use crate::planning::merge_again;
 
 /// A parcel is hashed but not sent, and what it is weighed against would be sent over several hops.
 const PARCEL_COST: f64 = 0.02;
@@ -63,7 +64,9 @@ impl Distributor<'_> {
         if let Some(labels) = self.labels_at_gateway(&join, &sides, &estimates)
             && let Some((kept, _)) = self.fetch(&sides, labels, &fetched).await?
         {
-            let mut inputs = vec![self.gather(sides[1 - labels].clone(), None).plan];
+            // Each worker sends its own copy of most groups, and only one need be labelled.
+            let groups = self.gather(sides[1 - labels].clone(), None).plan;
+            let mut inputs = vec![merge_again(join.sides[1 - labels], groups)?];
             inputs.insert(labels, kept.plan);
             return Ok(Placed::at_gateway(rebuild(node, inputs)?));
         }
