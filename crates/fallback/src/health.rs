@@ -30,6 +30,8 @@ const LINGER_FRACTION: u32 = 3;
 pub enum Trouble {
     Dead,
     Silent,
+    /// Its process runs, but its tasks do not.
+    Stuck,
     Restarted,
     /// By its own account.
     SlowDisk,
@@ -42,7 +44,7 @@ pub enum Trouble {
 impl Trouble {
     /// Whether the fault could as well be the observer's, so that the council must look for itself.
     pub fn needs_corroboration(self) -> bool {
-        matches!(self, Trouble::Dead | Trouble::Silent)
+        matches!(self, Trouble::Dead | Trouble::Silent | Trouble::Stuck)
     }
 }
 
@@ -51,6 +53,7 @@ impl fmt::Display for Trouble {
         formatter.write_str(match self {
             Trouble::Dead => "refuses connections",
             Trouble::Silent => "does not answer heartbeats",
+            Trouble::Stuck => "answers heartbeats but does nothing else",
             Trouble::Restarted => "has restarted",
             Trouble::SlowDisk => "reports that its disk has stalled",
             Trouble::Stalled => "answers heartbeats but makes nothing durable",
@@ -114,7 +117,7 @@ impl Node {
             new
         };
         if self.health.send_if_modified(add) {
-            self.host.spawn(self.clone().send_heartbeats(worker));
+            self.host.spawn_heartbeats(self.clone().send_heartbeats(worker));
         }
     }
 
@@ -186,21 +189,27 @@ impl Node {
         }
     }
 
-    fn take_pulse(&self, worker: WorkerId, Pulse { incarnation, slowness, disk_full, leaving }: Pulse) {
+    fn take_pulse(&self, worker: WorkerId, pulse: Pulse) {
+        let Pulse { incarnation, slowness, lateness, disk_full, leaving } = pulse;
         // A commit waits for several syncs in a row, so a disk far slower than this one is given up sooner.
-        let is_outpaced = slowness > self.settings.stall() / 2 && self.log.slowness() < slowness / 8;
+        let own = self.log.slowness().max(self.lateness.worst_lately());
+        let is_outpaced = slowness > self.settings.stall() / 2 && own < slowness / 8;
         let is_slow = is_outpaced || (slowness > self.settings.stall() && self.is_brisk());
-        let trouble = leaving.then_some(Trouble::Leaving).or(is_slow.then_some(Trouble::SlowDisk));
+        // When this worker is short of the processor too, the machine is to blame and not the peer.
+        let is_stuck = lateness > self.settings.stall() / 2 && self.lateness.worst_lately() < lateness / 16;
+        let troubles =
+            [(leaving, Trouble::Leaving), (is_stuck, Trouble::Stuck), (is_slow, Trouble::SlowDisk)];
+        let trouble = troubles.into_iter().find_map(|(holds, trouble)| holds.then_some(trouble));
         self.revise(worker, |known| match incarnation >= known.incarnation {
             true => Condition { incarnation, trouble, disk_full, ..known },
             false => known,
         });
     }
 
-    /// Whether this worker's own disk is doing well enough for it to blame another's. When all the disks are
+    /// Whether this worker's disk and tasks are doing well enough for it to blame another's. When all are
     /// saturated, evicting a copy helps nobody.
     pub fn is_brisk(&self) -> bool {
-        self.log.slowness() < self.settings.stall() / 4
+        self.log.slowness().max(self.lateness.worst_lately()) < self.settings.stall() / 4
     }
 
     pub fn serve_heartbeats(self: &Arc<Node>) {
@@ -218,7 +227,8 @@ impl Node {
                 }
                 let (slowness, disk_full) = (node.log.slowness(), node.is_disk_full());
                 let (incarnation, leaving) = (node.me.incarnation, node.is_leaving());
-                Some(codec::encode(&Pulse { incarnation, slowness, disk_full, leaving }))
+                let lateness = node.lateness.now();
+                Some(codec::encode(&Pulse { incarnation, slowness, lateness, disk_full, leaving }))
             };
             answering.boxed()
         };

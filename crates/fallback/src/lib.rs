@@ -28,6 +28,7 @@ mod files;
 pub mod fuzzing;
 mod health;
 mod housekeeping;
+mod lateness;
 mod levelling;
 mod log;
 mod machine;

@@ -23,6 +23,8 @@ pub struct Pulse {
     pub incarnation: Incarnation,
     /// The longest that a sync of the log has lately taken.
     pub slowness: Duration,
+    /// For how long its other tasks have not had their turn.
+    pub lateness: Duration,
     pub disk_full: bool,
     pub leaving: bool,
 }

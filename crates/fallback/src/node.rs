@@ -14,6 +14,7 @@ use understudy_placement::{Member, SliceId, WorkerId};
 
 use crate::Settings;
 use crate::health::{self, Health};
+use crate::lateness::Lateness;
 use crate::log::{Log, Record, Summary};
 use crate::messages::Request;
 use crate::missed_changes::Budget;
@@ -30,6 +31,7 @@ pub struct Node {
     pub health: watch::Sender<Health>,
     pub missed_change_budget: Budget,
     pub started: Instant,
+    pub lateness: Lateness,
     /// The slices that have something to send.
     pub outbox: Mutex<BTreeSet<SliceId>>,
     pub outbox_filled: Notify,

@@ -10,6 +10,7 @@ use understudy_host::Host;
 use understudy_placement::{Incarnation, Layout, Member, NodeId, SliceId};
 
 use crate::failover::Candidates;
+use crate::lateness::Lateness;
 use crate::log::{Log, LogFiles};
 use crate::missed_changes::Budget;
 use crate::node::Node;
@@ -52,6 +53,7 @@ impl<M: Machine> Fallback<M> {
             book: Mutex::new(book),
             missed_change_budget: Budget::new(settings.missed_change_budget, missed),
             started: Instant::now(),
+            lateness: Lateness::of_ticks_every(settings.tick()),
             host,
             me,
             settings,
@@ -97,6 +99,7 @@ impl<M: Machine> Fallback<M> {
             copy.learn(*map.roles(copy.slice()));
             host.spawn(copy.clone().stay_current());
         }
+        self.node.lateness.tick();
         self.serve_replication();
         self.serve_requests();
         self.node.serve_heartbeats();

@@ -44,6 +44,7 @@ impl<M: Machine> Fallback<M> {
                 Some(answered) = requests.next() => asking = &asking - &answered,
                 _ = health.changed() => {}
                 _ = ticks.tick() => {
+                    self.node.lateness.tick();
                     self.node.measure_disk();
                     self.copies().for_each(|copy| copy.tick());
                 }

@@ -34,6 +34,11 @@ pub trait Tasks: Send + Sync {
         self.spawn(task)
     }
 
+    /// For a task that only sends pings, and must not queue behind the node's work. Nor do their answers.
+    fn spawn_heartbeats(&self, task: BoxFuture<'static, ()>) -> AbortHandle {
+        self.spawn(task)
+    }
+
     /// Runs `work` where it cannot delay the tasks.
     fn compute(&self, work: Box<dyn FnOnce() + Send>);
 
@@ -72,6 +77,11 @@ impl Host {
     /// Like [`spawn`](Self::spawn), on the thread that takes in [`Service::Replication`].
     pub fn spawn_beside(&self, task: impl Future<Output = ()> + Send + 'static) -> AbortHandle {
         self.tasks.spawn_beside(Box::pin(task))
+    }
+
+    /// See [`Tasks::spawn_heartbeats`].
+    pub fn spawn_heartbeats(&self, task: impl Future<Output = ()> + Send + 'static) -> AbortHandle {
+        self.tasks.spawn_heartbeats(Box::pin(task))
     }
 
     /// Runs work that takes more than a fraction of a millisecond, such as building a segment.

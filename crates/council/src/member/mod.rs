@@ -132,6 +132,10 @@ async fn run(host: &Host, Config { members, layout }: Config) -> Result<Infallib
     });
     seat.listen();
     recovery::recover(&seat).await?;
+    host.spawn({
+        let seat = seat.clone();
+        async move { seat.fences.settle(&seat.host).await }
+    });
     let config = Arc::new(raft_config().validate()?);
     let raft = Raft::new(id.0, config, Peers(host.clone()), seat.store.clone(), seat.machine.clone()).await?;
     if fingerprint(seat.machine.state().slices.layout()) != fingerprint(&layout) {

@@ -32,6 +32,7 @@ use super::runtime::{LogId, Vote};
 use super::store::Store;
 
 const INSPECT_TIMEOUT: Duration = Duration::from_secs(1);
+const SETTLE_PAUSE: Duration = Duration::from_millis(250);
 const RETRY_PAUSE: Duration = Duration::from_millis(20);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -75,6 +76,19 @@ impl Fences {
             if let Some(fence) = self.0.lock().get_mut(&member).filter(|fence| **fence == unknown) {
                 *fence = Fence::ThroughTerm(summary.vote.leader_id.term);
             }
+        }
+    }
+
+    /// Asks absent members for their terms as soon as they answer. Left until one is next heard from, the question
+    /// would often meet it in the term of a new election, and cost the council that election.
+    pub async fn settle(&self, host: &Host) {
+        loop {
+            let unknown = |(member, fence): (&CouncilId, &Fence)| {
+                matches!(fence, Fence::TermUnknown(_)).then_some(*member)
+            };
+            let absent: Vec<_> = self.0.lock().iter().filter_map(unknown).collect();
+            join_all(absent.into_iter().map(|member| self.admit(host, member, 0))).await;
+            sleep(SETTLE_PAUSE).await;
         }
     }
 

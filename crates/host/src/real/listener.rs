@@ -75,7 +75,10 @@ async fn answer(socket: TcpStream, network: Arc<TcpNetwork>, second: Option<Seco
     if to_relay {
         return detour::relay(requests.into_source().unsplit(sink), &peers, &greeting).await;
     }
-    let second = second.filter(|second| second.serves(greeting.service));
+    let runtime = match second {
+        Some(second) if second.serves(greeting.service) => second.0,
+        _ => network.runtime_of(greeting.service).clone(),
+    };
     let serving = async move {
         let (replies, mut queued) = mpsc::channel(MAX_UNANSWERED);
         tokio::select! {
@@ -84,10 +87,7 @@ async fn answer(socket: TcpStream, network: Arc<TcpNetwork>, second: Option<Seco
             () = network.book.moved(from, &peers) => Ok(()),
         }
     };
-    match second {
-        Some(second) => second.0.spawn(serving).await?,
-        None => serving.await,
-    }
+    runtime.spawn(serving).await?
 }
 
 async fn turn_away(mut sink: impl AsyncWrite + Unpin, reason: String) -> io::Result<()> {

@@ -65,21 +65,18 @@ pub async fn open_with(
     let disk = Directory::claim(directory)?;
     let socket = TcpListener::bind(address).await;
     let socket = socket.map_err(|source| OpenError::Listen { node, address: address.to_owned(), source })?;
-    let network = TcpNetwork::new(node, peers.into());
-    tokio::spawn(listener::accept_all(socket, network.clone(), second.clone()));
-    Ok(Host::new(node, Arc::new(disk), network, Arc::new(Threads::start(second)?), rand::random()))
+    let threads = Threads::start(node, second.clone())?;
+    let network = TcpNetwork::new(node, peers.into(), threads.heartbeats());
+    tokio::spawn(listener::accept_all(socket, network.clone(), second));
+    Ok(Host::new(node, Arc::new(disk), network, Arc::new(threads), rand::random()))
 }
 
 /// The host of a command that calls nodes from outside. It listens nowhere and claims no directory.
 pub fn operator(directory: &Path, peers: Peers) -> Result<Host, OpenError> {
     let (node, disk) = (NodeId::Operator, Arc::new(Directory::unclaimed(directory)));
-    Ok(Host::new(
-        node,
-        disk,
-        TcpNetwork::new(node, peers.into()),
-        Arc::new(Threads::start(None)?),
-        rand::random(),
-    ))
+    let threads = Threads::start(node, None)?;
+    let network = TcpNetwork::new(node, peers.into(), threads.heartbeats());
+    Ok(Host::new(node, disk, network, Arc::new(threads), rand::random()))
 }
 
 /// A directory by itself, for tests and benchmarks of code that needs nothing else from a host.

@@ -73,15 +73,28 @@ pub struct TcpNetwork {
     pub book: AddressBook,
     /// Connections live on the node's own runtime, whichever thread first called.
     runtime: Handle,
+    heartbeats: Handle,
     connections: Mutex<HashMap<(NodeId, Service), Connection>>,
     cut_off: Mutex<HashMap<NodeId, Arc<Notify>>>,
     handlers: RwLock<HashMap<Service, Handler>>,
 }
 
 impl TcpNetwork {
-    pub fn new(node: NodeId, book: AddressBook) -> Arc<TcpNetwork> {
+    pub fn new(node: NodeId, book: AddressBook, heartbeats: Handle) -> Arc<TcpNetwork> {
         let (connections, cut_off, handlers) = Default::default();
-        Arc::new(TcpNetwork { node, book, runtime: Handle::current(), connections, cut_off, handlers })
+        Arc::new(TcpNetwork {
+            node,
+            book,
+            runtime: Handle::current(),
+            heartbeats,
+            connections,
+            cut_off,
+            handlers,
+        })
+    }
+
+    pub fn runtime_of(&self, service: Service) -> &Handle {
+        if service == Service::Ping { &self.heartbeats } else { &self.runtime }
     }
 
     pub fn handler(&self, service: Service) -> Option<Handler> {
@@ -100,7 +113,7 @@ impl Network for TcpNetwork {
             let (peers, from) = (self.book.peers(), self.node);
             let greeting = Greeting { system: peers.system, from, seat: peers.seat_of(from), to, service };
             let cut_off = self.cut_off.lock().entry(to).or_default().clone();
-            Connection::open(&self.runtime, self.book.clone(), greeting, cut_off)
+            Connection::open(self.runtime_of(service), self.book.clone(), greeting, cut_off)
         };
         let connection = {
             let mut connections = self.connections.lock();

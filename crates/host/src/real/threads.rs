@@ -1,4 +1,7 @@
-//! Tasks on the node's runtime, and heavy work on threads that yield to it.
+//! Tasks on the node's runtime, heavy work on threads that yield to it, and a worker's heartbeats on a thread apart.
+//!
+//! On a saturated machine one turn through the runtime's ready tasks can take seconds. A thread that wants only
+//! microseconds is still run promptly, so a busy worker is not taken for a dead one.
 
 use std::panic::AssertUnwindSafe;
 
@@ -6,6 +9,7 @@ use futures::FutureExt;
 use futures::future::BoxFuture;
 use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::task::AbortHandle;
+use understudy_placement::NodeId;
 
 use super::{OpenError, Priority, SecondThread};
 use crate::Tasks;
@@ -15,10 +19,11 @@ pub struct Threads {
     second: Handle,
     /// Only its pool of blocking threads is used, which starts them on demand and lets them go when idle.
     compute: Option<Runtime>,
+    heartbeats: Option<Runtime>,
 }
 
 impl Threads {
-    pub fn start(second: Option<SecondThread>) -> Result<Threads, OpenError> {
+    pub fn start(node: NodeId, second: Option<SecondThread>) -> Result<Threads, OpenError> {
         let compute = Builder::new_current_thread()
             .max_blocking_threads(super::cores().max(2))
             .thread_name("compute")
@@ -26,7 +31,15 @@ impl Threads {
             .build()
             .map_err(OpenError::Threads)?;
         let second = second.map_or_else(Handle::current, |second| second.0);
-        Ok(Threads { protocol: Handle::current(), second, compute: Some(compute) })
+        let apart =
+            || Builder::new_multi_thread().worker_threads(1).thread_name("heartbeats").enable_all().build();
+        let heartbeats =
+            matches!(node, NodeId::Worker(_)).then(apart).transpose().map_err(OpenError::Threads)?;
+        Ok(Threads { protocol: Handle::current(), second, compute: Some(compute), heartbeats })
+    }
+
+    pub fn heartbeats(&self) -> Handle {
+        self.heartbeats.as_ref().map_or(&self.protocol, Runtime::handle).clone()
     }
 }
 
@@ -37,6 +50,10 @@ impl Tasks for Threads {
 
     fn spawn_beside(&self, task: BoxFuture<'static, ()>) -> AbortHandle {
         spawn_or_halt(&self.second, task)
+    }
+
+    fn spawn_heartbeats(&self, task: BoxFuture<'static, ()>) -> AbortHandle {
+        spawn_or_halt(&self.heartbeats(), task)
     }
 
     fn compute(&self, work: Box<dyn FnOnce() + Send>) {
@@ -66,8 +83,6 @@ pub fn halt() -> ! {
 
 impl Drop for Threads {
     fn drop(&mut self) {
-        if let Some(compute) = self.compute.take() {
-            compute.shutdown_background();
-        }
+        self.compute.take().into_iter().chain(self.heartbeats.take()).for_each(Runtime::shutdown_background);
     }
 }
