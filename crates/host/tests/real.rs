@@ -49,6 +49,21 @@ async fn calls_arrive_in_order_and_strangers_are_turned_away() {
 }
 
 #[tokio::test]
+async fn heartbeats_go_on_while_a_workers_tasks_cannot_run() {
+    let (directory, address) = (tempfile::tempdir().unwrap(), free_address());
+    let worker = real::open(WORKER, directory.path(), &address, peers(1, &address)).await.unwrap();
+    worker.serve(Service::Ping, |_, ()| async {});
+    worker.call::<_, ()>(WORKER, Service::Ping, &()).await.unwrap();
+
+    let ((sender, answers), caller) = (std::sync::mpsc::channel(), worker.clone());
+    worker.spawn_heartbeats(async move {
+        _ = sender.send(caller.call::<_, ()>(WORKER, Service::Ping, &()).await)
+    });
+    // This blocks the only thread of the worker's runtime.
+    assert_eq!(answers.recv_timeout(std::time::Duration::from_secs(60)), Ok(Ok(())));
+}
+
+#[tokio::test]
 async fn a_directory_and_a_port_have_one_owner() {
     let (directory, other, address) =
         (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap(), free_address());
