@@ -46,6 +46,7 @@ impl<M: Machine> SliceCopy<M> {
     /// Locks the copy, if it is current in `epoch` or a later one.
     pub fn current(&self, epoch: Epoch) -> Result<Locked<'_, M>, NotCurrent> {
         let (state, host) = (self.state.lock(), &self.node.host);
+        self.node.lateness.note_work();
         let is_current = state.role != Role::Stale || host.planted(Bug::ServeBeforeCatchUp);
         let is_recent = state.roles.epoch >= epoch || host.planted(Bug::AcceptOldEpoch);
         if is_current && is_recent { Ok(Locked(state)) } else { Err(NotCurrent(self.slice.id)) }
@@ -54,6 +55,7 @@ impl<M: Machine> SliceCopy<M> {
     /// Locks the copy, if it is the acting primary in `epoch` or a later one.
     pub fn primary(&self, epoch: Epoch) -> Result<Primary<'_, M>, NotPrimary> {
         let state = self.state.lock();
+        self.node.lateness.note_work();
         if state.roles.epoch >= epoch && state.tenure.as_ref().is_some_and(Tenure::takes_entries) {
             Ok(Primary { copy: self, state })
         } else {

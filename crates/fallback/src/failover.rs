@@ -154,7 +154,8 @@ impl Outlook<'_> {
     }
 
     fn trouble(&self, member: Member, stream: &Stream) -> Option<Trouble> {
-        let stalled = (stream.is_stalled() && self.brisk).then_some(Trouble::Stalled);
+        let is_excused = !self.brisk || self.health.is_busy(member.worker);
+        let stalled = (stream.is_stalled() && !is_excused).then_some(Trouble::Stalled);
         self.health.trouble(member).or(stream.refused.then_some(Trouble::Refusing)).or(stalled)
     }
 

@@ -69,6 +69,7 @@ pub struct Condition {
     pub incarnation: Incarnation,
     pub trouble: Option<Trouble>,
     pub disk_full: bool,
+    busy: bool,
     /// How many of its troubles have ended.
     recoveries: u32,
 }
@@ -101,6 +102,10 @@ impl Health {
 
     pub fn accusation(&self, accused: WorkerId) -> Accusation {
         Accusation { accused, episode: self.0.get(&accused).map_or(0, |condition| condition.recoveries) }
+    }
+
+    pub fn is_busy(&self, worker: WorkerId) -> bool {
+        self.0.get(&worker).is_some_and(|condition| condition.busy)
     }
 
     pub fn is_full(&self, worker: WorkerId) -> bool {
@@ -190,18 +195,17 @@ impl Node {
     }
 
     fn take_pulse(&self, worker: WorkerId, pulse: Pulse) {
-        let Pulse { incarnation, slowness, lateness, disk_full, leaving } = pulse;
+        let Pulse { incarnation, slowness, stuck_for, busy, disk_full, leaving } = pulse;
         // A commit waits for several syncs in a row, so a disk far slower than this one is given up sooner.
         let own = self.log.slowness().max(self.lateness.worst_lately());
         let is_outpaced = slowness > self.settings.stall() / 2 && own < slowness / 8;
         let is_slow = is_outpaced || (slowness > self.settings.stall() && self.is_brisk());
-        // When this worker is short of the processor too, the machine is to blame and not the peer.
-        let is_stuck = lateness > self.settings.stall() / 2 && self.lateness.worst_lately() < lateness / 16;
+        let is_stuck = stuck_for > self.settings.stall() && self.is_brisk();
         let troubles =
             [(leaving, Trouble::Leaving), (is_stuck, Trouble::Stuck), (is_slow, Trouble::SlowDisk)];
         let trouble = troubles.into_iter().find_map(|(holds, trouble)| holds.then_some(trouble));
         self.revise(worker, |known| match incarnation >= known.incarnation {
-            true => Condition { incarnation, trouble, disk_full, ..known },
+            true => Condition { incarnation, trouble, disk_full, busy, ..known },
             false => known,
         });
     }
@@ -227,8 +231,9 @@ impl Node {
                 }
                 let (slowness, disk_full) = (node.log.slowness(), node.is_disk_full());
                 let (incarnation, leaving) = (node.me.incarnation, node.is_leaving());
-                let lateness = node.lateness.now();
-                Some(codec::encode(&Pulse { incarnation, slowness, lateness, disk_full, leaving }))
+                let stuck_for = node.lateness.stuck_for();
+                let busy = node.lateness.worst_lately() > node.settings.tick();
+                Some(codec::encode(&Pulse { incarnation, slowness, stuck_for, busy, disk_full, leaving }))
             };
             answering.boxed()
         };

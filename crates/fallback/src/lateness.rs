@@ -1,7 +1,10 @@
-//! How far a worker's tasks are behind their time.
+//! Tells a worker that is busy from one that is stuck.
 //!
-//! Heartbeats are answered on a thread apart, so they show only that the process runs. This shows that it works.
+//! Heartbeats are answered on a thread apart, so they show only that the process runs. Its tasks may be seconds late
+//! either because they are short of the processor, which an eviction only makes worse, or because their thread
+//! hangs. The difference is that a busy worker keeps getting something done.
 
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -12,33 +15,59 @@ const REMEMBERED: Duration = Duration::from_secs(10);
 pub struct Lateness {
     period: Duration,
     ticks: Mutex<Ticks>,
+    has_worked: AtomicBool,
 }
 
 struct Ticks {
     last: Instant,
+    seen_working: Instant,
     /// By how much each of the recent ticks was late, and when it came.
     late: Vec<(Duration, Instant)>,
 }
 
 impl Lateness {
     pub fn of_ticks_every(period: Duration) -> Lateness {
-        Lateness { period, ticks: Mutex::new(Ticks { last: Instant::now(), late: Vec::new() }) }
+        let ticks = Ticks { last: Instant::now(), seen_working: Instant::now(), late: Vec::new() };
+        Lateness { period, ticks: Mutex::new(ticks), has_worked: AtomicBool::new(false) }
     }
 
     pub fn tick(&self) {
-        let (by, now, mut ticks) = (self.now(), Instant::now(), self.ticks.lock());
+        let (now, ticks) = (Instant::now(), &mut *self.ticks.lock());
         ticks.late.retain(|(_, came)| now - *came < REMEMBERED);
-        ticks.late.push((by, now));
-        ticks.last = now;
+        ticks.late.push(((now - ticks.last).saturating_sub(self.period), now));
+        (ticks.last, ticks.seen_working) = (now, now);
     }
 
-    /// For how long the next tick has been overdue.
-    pub fn now(&self) -> Duration {
-        self.ticks.lock().last.elapsed().saturating_sub(self.period)
+    pub fn note_work(&self) {
+        self.has_worked.store(true, Relaxed);
+    }
+
+    /// For how long it has neither ticked nor done anything else.
+    pub fn stuck_for(&self) -> Duration {
+        let mut ticks = self.ticks.lock();
+        if self.has_worked.swap(false, Relaxed) {
+            ticks.seen_working = Instant::now();
+        }
+        ticks.seen_working.elapsed()
     }
 
     pub fn worst_lately(&self) -> Duration {
-        let now = self.now();
-        self.ticks.lock().late.iter().map(|(by, _)| *by).fold(now, Duration::max)
+        let ticks = self.ticks.lock();
+        let overdue = ticks.last.elapsed().saturating_sub(self.period);
+        ticks.late.iter().map(|(by, _)| *by).fold(overdue, Duration::max)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_worker_that_is_late_but_working_is_not_stuck() {
+        let (lateness, second) = (Lateness::of_ticks_every(Duration::ZERO), Duration::from_secs(1));
+        tokio::time::advance(5 * second).await;
+        assert_eq!(lateness.stuck_for(), 5 * second);
+        lateness.note_work();
+        assert_eq!((lateness.stuck_for(), lateness.worst_lately()), (Duration::ZERO, 5 * second));
     }
 }

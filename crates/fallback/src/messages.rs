@@ -23,8 +23,10 @@ pub struct Pulse {
     pub incarnation: Incarnation,
     /// The longest that a sync of the log has lately taken.
     pub slowness: Duration,
-    /// For how long its other tasks have not had their turn.
-    pub lateness: Duration,
+    /// For how long its other tasks have done nothing.
+    pub stuck_for: Duration,
+    /// They have lately had to wait long for the processor.
+    pub busy: bool,
     pub disk_full: bool,
     pub leaving: bool,
 }
