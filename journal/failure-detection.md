@@ -22,3 +22,26 @@ looked healthy for a moment and evicted a peer that was no slower than itself; t
 failover in the survivors' logs: 5 to 6 ms after each of three kills, and 1.56 to 1.68 s after each of three pauses, of
 which 0.75 s is the council's probe. Heartbeats then lingered a quarter of a second, and an idle worker was scheduled 85
 times a second for 5.4 ms of CPU. With a third of a second, and a first wait that outlasts it, that is 58 times and 4.0 ms.
+
+## A saturated system did evict
+
+**Problem.** The first long run under overload failed: 8 workers and the bench on three cores that other programs wanted too, with
+500 analysts who never pause and a feed of 200,000 changes a second. Slices failed over 119 times in 30 minutes, and since two peers
+were sometimes out at once, clients saw 226 refusals. No answer was wrong.
+
+**Cause.** The guesses were a lock held by a thread of low priority, and a file operation on the protocol thread. Sampling that thread
+in `/proc`, with 18 busy loops added on the same cores, showed neither. It was runnable all the time, and got 1% of a core. One turn
+through its ready tasks, 30 to 50 ms of work, took 3 to 6 s, and heartbeats waited their turn with the rest.
+
+| | slices failed over in about a minute of those busy loops |
+| --- | --- |
+| heartbeats on the protocol thread | 17 |
+| on a thread of their own, with a peer left behind if its tasks are far later than one's own | at least 7 |
+| the same, but only if its tasks have done nothing at all for 4 s | 2 |
+
+A longer silence was not tried, since it would add to every real failure. The second row failed because starvation is uneven: a worker
+with little to do is run promptly, and so thought itself fit to judge. Lateness cannot tell busy from hung, but progress can.
+
+**Cost.** One more thread in each worker. A worker whose protocol thread hangs in a running process is now left behind more slowly:
+with that thread stopped by a debugger, the longest write took 5.1 s. The two failovers that remain were for silence, with the whole system on
+about a seventh of its three cores. Their cause was not found.

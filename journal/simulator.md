@@ -28,7 +28,7 @@ Seeds name runs of the code as it was then. Most of these are also set up by han
 | 3 | 27288 | **The council stopped for good**, with all its members up. | A fence deposed a leader with a vote forged in the fencer's name. When the fencer led and was shown that vote, Raft neither stepped down nor committed, and its heartbeats blocked every election. | Such a vote names nobody. |
 | 4 | 319, 467 | After a power cut that one worker did not survive, a slice never served again. | The witness's tail named files that were on the disk, but not yet in the recovered state. | They are taken as whole. The fallback's own storms found this at the same time. |
 | 5 | 3053 | The same, once in 12,000 seeds. | The standby had been promoted after the file was shipped, and really lacked it. | The witness gets such an entry only after the standby has taken it. |
-| 6 | 1437, 2375 | A transaction saw half of another before failing. | It had been taken for an orphan and lost its locks on one slice, and then locked newer rows on another. | On meeting newer rows it confirms its locks, unless under 500 ms have passed with no change of the map. |
+| 6 | 1437, 2375 | A transaction saw half of another before failing. | It had been taken for an orphan and lost its locks on one slice, and then locked newer rows on another. | On meeting newer rows it confirms its locks: see below. |
 | 7 | 159 | `40001` for a healthy transaction when one worker could not reach its gateway. | The worker took the gateway for dead. | It asks through its peers too. |
 | 8 | 903, 1465 | Writes stood still for as long as one worker could not reach the council. | It needed the council as its witness, or to replace one. | It asks through a peer. |
 | 9 | 600, 507 | The faulty worker won the only copy of a slice. | The leader believed an accuser that could speak but not hear; and an earlier defeat outweighed the number of quarrels. | The accuser must answer a ping; a defeat only breaks ties. |
@@ -36,8 +36,21 @@ Seeds name runs of the code as it was then. Most of these are also set up by han
 | 11 | 204, 1961 | `check` reported a damaged file for ever. | Only a query's read started a repair. | A comparison reads and repairs every file. |
 | 12 | 42737 | As 10, through another gateway. | That gateway had seen nothing of the outage. | The wait for the snapshot counts too. |
 | 13 | 34853 | Recovery replayed a batch that had been trimmed long before, and reported damage. | In a reused log file, a write tore just after the marker, which the checksum did not cover. | It does. |
+| 14 | 66265 | A worker that was cut off from its peers won a slice without a hearing, and then died. | Its accusation from an outage that had just ended counted as kept up. | An accusation names its outage. |
+| 15 | 201042, 205122, 205491 | `40001` for a healthy transaction while one worker could hear nobody. | The worker took its own deafness for the gateway's silence. | A peer, or most of the council, must say that they cannot hear the gateway either. |
+| 16 | 207077 | Recovery reported damage after failed syncs and a power cut. | It had deleted old log files on the word of a batch that was only in the page cache. | It syncs that batch first. |
+| 17 | 318604 | Replacing a paused leader took 3.03 s. | A member had been fenced at start-up. Its term was asked for only when it next spoke, as the new leader, so the fence deposed it. | The term is asked for as soon as it answers. |
 
 The very first seed also hung, on a lock that a worker took twice, which had been fixed by the time it was traced.
+
+## Lost locks, without a clock
+
+The first fix of 6 confirmed a transaction's locks unless under 500 ms had passed with no news from the council. That left a
+hole: both copies can restart, and a rival commit, within that time and before the news arrives. Always confirming would close
+it, but adds a round to nearly every basket while it holds a hot row. Instead an eviction now moves the map's version before the
+locks pass on, as a change of roles always did, and a timestamp always brings the map. A gateway that has seen a timestamp as
+late as the rows that it is about to show, and the same version, knows that no lock went to their writers. A busy gateway nearly
+always has, so the common case sends nothing.
 
 ## Where the simulator was changed instead
 
