@@ -46,7 +46,6 @@ impl<M: Machine> SliceCopy<M> {
     /// Locks the copy, if it is current in `epoch` or a later one.
     pub fn current(&self, epoch: Epoch) -> Result<Locked<'_, M>, NotCurrent> {
         let (state, host) = (self.state.lock(), &self.node.host);
-        self.node.lateness.note_work();
         let is_current = state.role != Role::Stale || host.planted(Bug::ServeBeforeCatchUp);
         let is_recent = state.roles.epoch >= epoch || host.planted(Bug::AcceptOldEpoch);
         if is_current && is_recent { Ok(Locked(state)) } else { Err(NotCurrent(self.slice.id)) }

@@ -215,7 +215,6 @@ impl<M: Machine> SliceCopy<M> {
     /// Draws the consequences of any change to the state: wakes whoever can now go on.
     pub(crate) fn settle(&self, state: &mut State<M>) {
         let node = &self.node;
-        node.lateness.note_work();
         let mut standing = Standing { epoch: state.roles.epoch, ..Standing::default() };
         if let Some(tenure) = &mut state.tenure {
             tenure.advance(state.durable.index);

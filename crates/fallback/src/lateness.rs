@@ -38,6 +38,7 @@ impl Lateness {
         (ticks.last, ticks.seen_working) = (now, now);
     }
 
+    /// Only for work as a primary: what other threads do says nothing of the one that ticks.
     pub fn note_work(&self) {
         self.has_worked.store(true, Relaxed);
     }
