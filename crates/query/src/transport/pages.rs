@@ -6,8 +6,9 @@ use std::time::Duration;
 use bytes::Bytes;
 use datafusion::arrow::array::{ArrayRef, AsArray, RecordBatch};
 use datafusion::arrow::datatypes::DataType;
+use datafusion::arrow::ipc::CompressionType;
 use datafusion::arrow::ipc::reader::StreamReader;
-use datafusion::arrow::ipc::writer::StreamWriter;
+use datafusion::arrow::ipc::writer::{IpcWriteOptions, StreamWriter};
 use datafusion::arrow::record_batch::RecordBatchOptions;
 use datafusion::common::Result;
 use futures::{Stream, StreamExt};
@@ -67,6 +68,17 @@ pub(crate) fn paginate(
 pub(crate) fn encode_batches<'b>(batches: impl IntoIterator<Item = &'b RecordBatch>) -> Result<Bytes> {
     let mut encoder = Encoder::default();
     batches.into_iter().try_for_each(|batch| encoder.push(batch))?;
+    encoder.finish()
+}
+
+/// For rows that cross the network several times.
+pub(crate) fn encode_compressed(batch: &RecordBatch) -> Result<Bytes> {
+    const LEAST_ROWS_TO_COMPRESS: usize = 256;
+    let compression = (batch.num_rows() >= LEAST_ROWS_TO_COMPRESS).then_some(CompressionType::LZ4_FRAME);
+    let options = IpcWriteOptions::default().try_with_compression(compression)?;
+    let mut encoder =
+        Encoder(Some(StreamWriter::try_new_with_options(Vec::new(), batch.schema_ref(), options)?));
+    encoder.push(batch)?;
     encoder.finish()
 }
 

@@ -9,17 +9,20 @@ use datafusion::arrow::array::{AsArray, RecordBatch, UInt32Array};
 use datafusion::arrow::compute::{concat_batches, take_record_batch};
 use datafusion::arrow::datatypes::UInt32Type;
 use datafusion::common::Result;
-use futures::TryStreamExt;
-use futures::future::try_join_all;
+use futures::{StreamExt, TryStreamExt, stream};
 use understudy_placement::WorkerId;
 
 use super::ring::Hop;
 use crate::failure::Failure;
 use crate::operators::Batches;
-use crate::transport::{Address, Peers, Request, encode_batches};
+use crate::transport::{Address, Peers, Request, encode_compressed};
 
 /// About how much is sent to each peer at once.
 const LETTER_BYTES: usize = 128 << 10;
+
+/// Every task of the system sends at the same time. With a letter to each peer under way, they fill the network's
+/// queues for so long that heartbeats seem lost.
+const BYTES_IN_FLIGHT: usize = 64 << 10;
 
 /// What a value counts as, if its width varies.
 const VARYING_BYTES: usize = 64;
@@ -53,13 +56,21 @@ impl Carrier {
     }
 
     async fn send(&self, lot: Vec<RecordBatch>, last: bool) -> Result<(), Failure> {
-        let letters =
-            self.peers.iter().zip(self.sort(lot)?).filter(|(_, batches)| last || !batches.is_empty());
-        let post = |(&peer, batches)| {
+        let letters = self
+            .peers
+            .iter()
+            .copied()
+            .zip(self.sort(lot)?)
+            .filter(|(_, batches)| last || !batches.is_empty());
+        let letters: Vec<_> = letters.collect();
+        let post = |(peer, batches)| {
             self.network.call(peer, &Request::Post { address: self.address, batches, last })
         };
-        let posted: Vec<_> = letters.map(post).collect();
-        try_join_all(posted).await.map(drop)
+        let bytes: usize = letters.iter().map(|(_, batches)| batches.len()).sum();
+        let at_once = (letters.len() * BYTES_IN_FLIGHT / bytes.max(1)).max(1);
+        let mut posted = stream::iter(letters).map(post).buffer_unordered(at_once).boxed();
+        while posted.try_next().await?.is_some() {}
+        Ok(())
     }
 
     /// Each peer's rows, encoded.
@@ -88,7 +99,7 @@ impl Carrier {
             }
             let (schema, mut columns, _) = take_record_batch(&rows, &UInt32Array::from(chosen))?.into_parts();
             columns[width] = Arc::new(UInt32Array::from(rest));
-            encode_batches([&RecordBatch::try_new(schema, columns)?])
+            encode_compressed(&RecordBatch::try_new(schema, columns)?)
         };
         shares.into_iter().map(encode).collect()
     }
