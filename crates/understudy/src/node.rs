@@ -27,6 +27,8 @@ const GATEWAY_STACK_BYTES: usize = 32 << 20;
 /// The allocator keeps pages for each thread, so a worker with little memory cannot have many.
 const BYTES_PER_LANE_THREAD: u64 = 32 << 20;
 
+const TASKS_BETWEEN_POLLS: u32 = 7;
+
 pub fn run(system: &System, node: NodeId) -> Result<()> {
     let seat = system.local_seat(node)?;
     let _claim = system.claim(&node.to_string())?;
@@ -66,6 +68,11 @@ pub fn run(system: &System, node: NodeId) -> Result<()> {
     let mut runtime = if threads == 1 { Builder::new_current_thread() } else { Builder::new_multi_thread() };
     if matches!(node, NodeId::Gateway(_)) {
         runtime.thread_stack_size(GATEWAY_STACK_BYTES);
+    }
+    if matches!(node, NodeId::Worker(_)) && !has_second {
+        // By default a busy thread runs 61 tasks between looks at its sockets. With bulk rows to move and a small share
+        // of a core, that can take so long that heartbeats go unanswered.
+        runtime.event_interval(TASKS_BETWEEN_POLLS).global_queue_interval(TASKS_BETWEEN_POLLS);
     }
     runtime
         .worker_threads(threads)
