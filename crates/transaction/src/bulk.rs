@@ -22,7 +22,7 @@ use tokio::task::AbortHandle;
 use tokio::time::{Instant, sleep, timeout};
 use understudy_council::Client;
 use understudy_host::{Host, Service};
-use understudy_placement::{MapVersion, SliceId, Statement, Timestamp, TransactionId, buckets_of};
+use understudy_placement::{MapVersion, NodeId, SliceId, Statement, Timestamp, TransactionId, buckets_of};
 use understudy_rows::TableShape;
 use understudy_storage::BulkAction;
 
@@ -31,6 +31,8 @@ use crate::router::{GIVE_UP_AFTER, Router, unexpected};
 use crate::{Participant, Result, TransactionError};
 
 const MAX_BATCHES_IN_FLIGHT: usize = 32;
+/// Workers all write at once, so each receives as much as it sends, on the threads that must also answer heartbeats.
+const MAX_BATCHES_IN_FLIGHT_FROM_A_WORKER: usize = 6;
 /// However much memory is allowed, so that no message comes near the network's limit.
 const MAX_LOT_BYTES: usize = 256 << 20;
 const GATEWAY_RETRY_GAP: Duration = Duration::from_millis(100);
@@ -225,7 +227,11 @@ impl Courier {
                     self.send(slice, batch, action, snapshot, rows).await
                 }
             };
-            let counts = stream::iter(gathered.places).map(send).buffer_unordered(MAX_BATCHES_IN_FLIGHT);
+            let at_once = match self.router.host.node {
+                NodeId::Worker(_) => MAX_BATCHES_IN_FLIGHT_FROM_A_WORKER,
+                _ => MAX_BATCHES_IN_FLIGHT,
+            };
+            let counts = stream::iter(gathered.places).map(send).buffer_unordered(at_once);
             written += counts.try_collect::<Vec<u64>>().await?.into_iter().sum::<u64>();
         }
         Ok(written)

@@ -57,6 +57,7 @@ pub(super) fn gather(attempt: &Arc<Attempt>, gather: &Gather, context: &Arc<Task
         leader: shares[0].1.first().expect("a fragment without exchanges scans some slice").0,
         page_bytes: (BYTES_IN_FLIGHT / shares.len()).clamp(PAGE_BYTES / 16, PAGE_BYTES),
         lane: attempt.first_lane(fragment),
+        tasks: shares.len(),
         repeatable: Sink::of(&fragment.plan).is_none() && !exchanges,
         confirms: carried.is_some(),
         parcels: Relayed::parcels_of(&plan),

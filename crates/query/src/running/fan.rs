@@ -71,6 +71,8 @@ pub(crate) struct Job {
     pub leader: SliceId,
     pub page_bytes: usize,
     pub lane: Lane,
+    /// How many there are in all. The more, the longer the slowest usually takes.
+    pub tasks: usize,
     /// False if the tasks write, or exchange rows.
     pub repeatable: bool,
     /// Whether each task confirms premises before its first page.
@@ -187,7 +189,7 @@ impl Fan {
     /// probes is late only if it straggles: otherwise the task is just long, and would be as long anywhere.
     async fn hedge_when_due(&self, worker: WorkerId, slices: &[SliceId], setbacks: &Setbacks) -> Vec<Errand> {
         let node = &self.line.node;
-        let mut patience = FIRST_PATIENCE + PATIENCE_PER_TASK * self.errands as u32;
+        let mut patience = (FIRST_PATIENCE + PATIENCE_PER_TASK * self.job.tasks as u32).min(LAST_PATIENCE);
         loop {
             sleep(patience).await;
             if self.is_straggling() || !node.peers.answers_within(worker, patience).await {
