@@ -75,8 +75,10 @@ pub struct Tuning {
     pub passing: f64,
     /// To find them the gateway may have this share of that scan's rows read, perhaps for a second time.
     pub read_twice: f64,
-    /// A fragment with more tasks than this is sent through delegates. A system with more workers is *wide*.
+    /// A fragment with more tasks than this is sent through delegates.
     pub most_direct_tasks: usize,
+    /// A system with more workers than this is *wide*: its exchanges are forwarded, and its workers keep relayed tables.
+    pub most_narrow_workers: usize,
     /// In a wide system, an exchange takes as many hops as keep each task to this many peers in each.
     pub most_peers: u32,
     /// Runs even fragments without exchanges as stages, to measure what sending them straight saves.
@@ -96,6 +98,7 @@ impl Default for Tuning {
             passing: 0.5,
             read_twice: 0.8,
             most_direct_tasks: 128,
+            most_narrow_workers: 32,
             most_peers: 20,
             always_staged: false,
         }

@@ -193,9 +193,9 @@ impl Attempt {
         }
     }
 
-    /// Whether there are too many workers for each to talk to all the others, or for the gateway to talk to each.
+    /// Whether there are too many workers for each to talk to all the others, or for the gateway to send each a table.
     pub fn is_wide(&self) -> bool {
-        self.layout.worker_count() > self.tuning().most_direct_tasks && !self.tuning().always_staged
+        self.layout.worker_count() > self.tuning().most_narrow_workers && !self.tuning().always_staged
     }
 
     pub(super) fn is_direct(&self, fragment: &Fragment) -> bool {

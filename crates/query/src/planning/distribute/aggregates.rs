@@ -53,6 +53,7 @@ impl Distributor<'_> {
             // Delegates merge their groups' states, so the gateway gets each group once from each of them.
             let merges = merge_again(&states.plan, states.plan.clone())
                 .is_ok_and(|merged| merged.is::<AggregateExec>());
+            let merges = merges && self.estimator.workers > self.attempt.tuning().most_direct_tasks;
             let merged = self.estimator.of(node).rows * (self.estimator.workers as f64).sqrt();
             if (if merges { rows.min(merged) } else { rows })
                 <= self.attempt.tuning().gather_rows * WIDE_GATHER
