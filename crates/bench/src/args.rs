@@ -7,6 +7,7 @@ use clap::value_parser;
 use humantime::parse_duration;
 
 use crate::connection::Isolation;
+use crate::drive::neighbours::Neighbour;
 use crate::drive::plan::{Arrivals, Batches, FaultKind, FaultPlan, Plan, Script};
 use crate::error::BenchError;
 use crate::feed::Stream;
@@ -197,6 +198,9 @@ struct LoadOptions {
     /// How many transactions of one shape a store may have open at once.
     #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(1..), default_value_t = 4)]
     tills: u32,
+    /// Clients that misbehave throughout, separated by commas.
+    #[arg(long, value_enum, value_delimiter = ',', value_name = "KINDS")]
+    neighbours: Vec<Neighbour>,
     /// How long a request is tried for before it has failed [default: 5m; 2h at night]
     #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
     patience: Option<Duration>,
@@ -311,6 +315,7 @@ impl Workload {
             feed: streams.into_iter().filter(|_| each > 0.0).map(|stream| (stream, each)).collect(),
             feeders: load.feeders.unwrap_or(profile.feeders),
             tills: load.tills,
+            neighbours: load.neighbours.clone(),
             patience: load.patience.unwrap_or(Duration::from_secs(if is_night { 7200 } else { 300 })),
             rollbacks: self.extras().map_or(0, |extras| extras.rollbacks.unwrap_or(1)),
             crashes: self.extras().is_some_and(|extras| extras.crash),

@@ -80,6 +80,7 @@ impl Demo {
             feed: vec![(Stream::Basket, 1_000.0)],
             feeders: profile.feeders,
             tills: 4,
+            neighbours: Vec::new(),
             heavy_share: 1.0,
             patience: Duration::from_secs(60),
             rollbacks: 0,

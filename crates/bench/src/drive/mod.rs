@@ -10,6 +10,7 @@ mod attempts;
 pub mod catch_up;
 mod fault;
 mod feeders;
+pub mod neighbours;
 pub mod night;
 pub mod plan;
 mod pool;
@@ -62,6 +63,7 @@ pub async fn measure(
     };
     let (_, outcome) = tokio::select! {
         both = async { tokio::join!(load, script) } => both,
+        never = neighbours::disturb(&run) => match never {},
         never = ticker::show_each_second(&run) => match never {},
     };
     let (night, trouble) = match outcome {

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use serde::{Serialize, Serializer};
 
+use super::neighbours::Neighbour;
 use crate::feed::Stream;
 use crate::grocery::schema::Table;
 
@@ -22,6 +23,7 @@ pub struct Plan {
     pub feed: Vec<(Stream, f64)>,
     pub feeders: u32,
     pub tills: u32,
+    pub neighbours: Vec<Neighbour>,
     #[serde(rename = "patience_seconds", serialize_with = "seconds")]
     pub patience: Duration,
     pub fault: Option<FaultPlan>,

@@ -56,7 +56,14 @@ pub fn decode(
     format: Format,
     context: Context,
 ) -> Result<ScalarValue> {
-    Ok(ScalarValue::try_from_array(&decode_one(bytes, sql_type, format, context)?, 0)?)
+    // A statement may have thousands of these, and a column for each would cost more than running it.
+    Ok(match (sql_type, format, bytes) {
+        (SqlType::Int4, Format::Binary, Some(bytes)) => i32::from_be_bytes(exactly(bytes)?).into(),
+        (SqlType::Int8, Format::Binary, Some(bytes)) => i64::from_be_bytes(exactly(bytes)?).into(),
+        (SqlType::Int4, Format::Text, Some(bytes)) => parse_integer::<i32>(bytes, sql_type)?.into(),
+        (SqlType::Int8, Format::Text, Some(bytes)) => parse_integer::<i64>(bytes, sql_type)?.into(),
+        _ => ScalarValue::try_from_array(&decode_one(bytes, sql_type, format, context)?, 0)?,
+    })
 }
 
 /// Like [`decode`], as a stored value. Not for array types.

@@ -1,0 +1,69 @@
+//! Clients that misbehave for the whole run, to see what they cost the others.
+//!
+//! The server may refuse or end any of them. That is no failure, and the neighbour starts again.
+
+use std::convert::Infallible;
+use std::future::pending;
+use std::pin::pin;
+use std::time::Duration;
+
+use futures::TryStreamExt;
+use futures::future::join_all;
+use serde::Serialize;
+use tokio::time::sleep;
+
+use super::run::Run;
+use crate::connection::Connection;
+use crate::error::Failure;
+
+const PAUSE: Duration = Duration::from_millis(100);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, clap::ValueEnum)]
+#[serde(rename_all = "snake_case")]
+pub enum Neighbour {
+    /// Reads once in a transaction that it never ends.
+    HeldSnapshot,
+    /// Changes a store and a product, and neither commits nor rolls back.
+    IdleTransaction,
+    /// Asks for every sale line, and takes ten a second.
+    SlowReader,
+    /// Compares every sale of a product with every other.
+    RunawayJoin,
+}
+
+pub async fn disturb(run: &Run) -> Infallible {
+    let keep_on = async |neighbour: &Neighbour| {
+        loop {
+            _ = neighbour.misbehave(&mut run.server.connect_later()).await;
+            sleep(PAUSE).await;
+        }
+    };
+    join_all(run.plan.neighbours.iter().map(keep_on)).await;
+    pending().await
+}
+
+impl Neighbour {
+    async fn misbehave(self, connection: &mut Connection) -> Result<(), Failure> {
+        let script = match self {
+            Self::HeldSnapshot => "BEGIN; SELECT count(*) FROM store",
+            Self::IdleTransaction => {
+                "BEGIN; UPDATE store SET name = name WHERE store_id = 1; \
+                 UPDATE product SET price = price WHERE sku = 1; SELECT count(*) FROM store JOIN product ON sku = store_id"
+            }
+            Self::SlowReader => {
+                let rows = connection.client().await?.simple_query_raw("SELECT * FROM sale_line").await?;
+                let mut rows = pin!(rows);
+                while rows.try_next().await?.is_some() {
+                    sleep(PAUSE).await;
+                }
+                return Ok(());
+            }
+            Self::RunawayJoin => {
+                let join = "SELECT count(*) FROM sale_line a JOIN sale_line b ON a.sku = b.sku AND a.amount < b.amount";
+                return connection.query_text(join).await.map(drop);
+            }
+        };
+        connection.query_text(script).await?;
+        pending().await
+    }
+}
