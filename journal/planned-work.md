@@ -16,3 +16,7 @@ in a term. A connection's greeting therefore names the caller's own address, and
 
 **Formats.** The log named its version in its first record. A later format that changed that record's encoding would have read as an
 empty log, which recovery clears away. A node's directory now bears a mark, which is checked before any file is opened.
+
+**Measured**, with an unoptimised build on a shared machine: under `bench day`, with credentials, `restart` took 8 workers and the
+council through in 4 s. No request failed, and the slowest commit meanwhile took 147 ms. Ten seconds afterwards commits stalled for up to
+4.7 s, with every node serving. Runs on that machine without a restart stalled in the same way, so the shared disk is the likely cause.

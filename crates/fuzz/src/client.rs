@@ -211,7 +211,8 @@ pub fn value(bytes: &[u8]) {
 
 pub fn samples() -> Vec<Vec<u8>> {
     let texts = "t;-12;1.50e-7;Infinity;\\x00ff;a\\\\b;2024-02-29;Jan 8, 1999 BC;12:34:56.789 PM;P1Y2M3DT4H5.5S;\
-        2024-02-29T01:02:03+02:30;1999-01-08 04:05 Europe/London;1 year -2.5 days 00:00:03 ago;{1,NULL,\"2\"}";
+        2024-02-29T01:02:03+02:30;1999-01-08 04:05 Europe/London;1 year -2.5 days 00:00:03 ago;{1,NULL,\"2\"};\
+        a0eebc99-9c0b-4ef8-bb6d-6bb9bd380a11;{\"a\": [1, 2.5e3, null, \"\\u00e9\"]}";
     let mut seeds = Vec::new();
     for (variant, &sql_type) in (0..).step_by(2).zip(TYPES.iter()) {
         for text in texts.split(';').map(str::as_bytes) {

@@ -29,7 +29,7 @@ fn mutation(seeds: &[Vec<u8>], random: &mut ChaCha8Rng) -> Vec<u8> {
 }
 
 /// Each is what comes first, what is repeated before and after the middle, and the middle.
-const NESTINGS: [[&str; 4]; 24] = [
+const NESTINGS: [[&str; 4]; 26] = [
     ["SELECT ", "(", ")", "1"],
     ["SELECT ", "- ", "", "1"],
     ["SELECT ", "NOT ", "", "true"],
@@ -53,6 +53,8 @@ const NESTINGS: [[&str; 4]; 24] = [
     ["SELECT ", "case - ", "", "1"],
     ["SELECT FROM ", "((SELECT FROM ", "", "t"],
     ["SELECT ", "nullif(", ", 2)", "random()"],
+    ["SELECT jsonb '", "[", "", "'"],
+    ["SELECT regtype 'int", "[]", "", "'"],
     ["SELECT ", "/*", "*/", " "],
 ];
 
