@@ -44,7 +44,15 @@ impl<M: Machine> SliceCopy<M> {
         let request = Request::Replay { after, upto: upto.index };
         let entries: Vec<Entry> = self.node.ask(self.peer, self.slice.id, request).await.ok()?;
         // Files first: this copy may yet be the last, and must never name one that it lacks.
-        self.pull(entries.iter().flat_map(Entry::files::<M>).collect()).await.ok()?;
+        let files: Vec<_> = entries.iter().flat_map(Entry::files::<M>).collect();
+        for file in &files {
+            // It was shipped before the entry was written, and the peer's state may have dropped it since.
+            if !self.is_whole(file) && self.is_intact(file).await {
+                self.sync_files(std::slice::from_ref(file)).await.ok()?;
+                self.files.lock().whole.insert(file.clone());
+            }
+        }
+        self.pull(files).await.ok()?;
         let state = &mut *self.state.lock();
         // A later run of the peer may have been told where this log ends, and be counting on it.
         let is_wanted = state.roles.epoch == roles.epoch

@@ -93,7 +93,7 @@ impl<M: Machine> SliceCopy<M> {
         FileError::Peer { path: path.to_owned(), peer: self.peer, reason: reason.to_string() }
     }
 
-    async fn sync_files(&self, files: &[FilePath]) -> Result<(), FileError> {
+    pub(crate) async fn sync_files(&self, files: &[FilePath]) -> Result<(), FileError> {
         let (host, directory) = (&self.node.host, directory_of(self.slice.id));
         let sync = async |path: &FilePath| {
             let file = host.disk.open(path).map_err(|error| self.disk_error(path, error))?;
