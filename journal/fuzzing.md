@@ -24,7 +24,8 @@ The worst finding was not the fuzzer's. Mutation hardly ever repeats one constru
 
 ## The runs
 
-Three runs of just over ten minutes each, with one corpus, on a busy machine. The last found nothing.
+Three runs of just over ten minutes each, with one corpus, on a busy machine. The last found nothing, nor did a fourth, of the
+first four targets, after `json` and `uuid` had been added.
 
 | target | what it is given | inputs in the last run | in all |
 | --- | --- | --- | --- |
