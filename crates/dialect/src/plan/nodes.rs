@@ -11,7 +11,9 @@ use datafusion::logical_expr::{
     LogicalPlanBuilder, Projection, Union, lit,
 };
 
-use crate::{Result, SqlType};
+use crate::{Result, SqlError, SqlType};
+
+const MAX_NODES: usize = 10_000;
 
 pub fn one_row() -> LogicalPlan {
     LogicalPlan::EmptyRelation(EmptyRelation {
@@ -51,6 +53,7 @@ pub fn join(
     kind: JoinType,
     conditions: Vec<Expr>,
 ) -> Result<LogicalPlan> {
+    check_size([&left, &right])?;
     let condition =
         crate::balanced(conditions, &Expr::and).or_else(|| (kind != JoinType::Inner).then(|| lit(true)));
     let (left, right, nulls) = (Arc::new(left), Arc::new(right), NullEquality::NullEqualsNothing);
@@ -66,6 +69,17 @@ pub fn join(
     )?))
 }
 
+/// Parts of a plan are shared until the optimiser copies them, so nested subqueries or `WITH` queries can double its
+/// size at each level and seem to cost nothing.
+fn check_size<'p>(plans: impl IntoIterator<Item = &'p LogicalPlan>) -> Result<()> {
+    let mut unvisited = Vec::from_iter(plans);
+    for _ in 0..=MAX_NODES {
+        let Some(node) = unvisited.pop() else { return Ok(()) };
+        unvisited.extend(node.inputs());
+    }
+    Err(SqlError::unsupported(format!("a query whose plan has more than {MAX_NODES} steps")))
+}
+
 pub fn aggregate(input: LogicalPlan, keys: Vec<Expr>, aggregates: Vec<Expr>) -> Result<LogicalPlan> {
     let input = super::padding::shield(input, &keys)?;
     Ok(LogicalPlan::Aggregate(Aggregate::try_new(Arc::new(input), keys, aggregates)?))
@@ -75,6 +89,7 @@ pub fn union_all(mut inputs: Vec<LogicalPlan>) -> Result<LogicalPlan> {
     if inputs.len() == 1 {
         return Ok(inputs.remove(0));
     }
+    check_size(&inputs)?;
     Ok(LogicalPlan::Union(Union::try_new(inputs.into_iter().map(Arc::new).collect())?))
 }
 

@@ -2,10 +2,11 @@
 //!
 //! DataFusion believes that a column which is constant beneath an outer join is constant above it, and then skips
 //! sorting by it, or takes its groups to be contiguous. So before such a column is sorted or grouped by, it is passed
-//! through a function that the optimiser cannot take for a constant.
+//! through a function that the optimiser cannot take for a constant. So is an aggregate over a window: it believes a
+//! running `max` to be sorted with its nulls last, although they come first.
 
 use datafusion::common::Column;
-use datafusion::logical_expr::{Expr, JoinType, LogicalPlan};
+use datafusion::logical_expr::{Expr, JoinType, LogicalPlan, WindowFunctionDefinition};
 
 use super::nodes;
 use crate::Result;
@@ -44,6 +45,13 @@ fn may_be_padded(plan: &LogicalPlan, column: &Column) -> bool {
             let padding = if is_left { JoinType::Right } else { JoinType::Left };
             [padding, JoinType::Full].contains(&join.join_type)
                 || may_be_padded(if is_left { &join.left } else { &join.right }, column)
+        }
+        LogicalPlan::Window(window) if !window.input.schema().has_column(column) => {
+            let call = &window.window_expr[position - window.input.schema().fields().len()];
+            nodes::contains(
+                call,
+                |part| matches!(part, Expr::WindowFunction(call) if matches!(call.fun, WindowFunctionDefinition::AggregateUDF(_))),
+            )
         }
         LogicalPlan::Projection(projection) => {
             let expr = &projection.expr[position];
