@@ -246,10 +246,15 @@ impl Planner<'_> {
 
     pub(super) fn in_list(&mut self, value: &ast::Expr, list: &[ast::Expr]) -> Result<Expr> {
         let value = self.fields(value)?;
-        let tests = list.iter().map(|item| {
-            let item = self.fields(item)?;
-            self.compare_rows(value.clone(), Operator::Eq, item)
-        });
+        let mut items = list.iter().map(|item| self.fields(item)).collect::<Result<Vec<_>>>()?;
+        // Several constants take the value's type, so that trailing spaces do not count. One alone would not.
+        let mut constants: Vec<_> = items.iter_mut().flatten().filter(|item| is_constant(item)).collect();
+        if matches!(value[..], [Typed { sql_type: SqlType::Char(_), .. }]) && constants.len() > 1 {
+            for constant in constants.iter_mut().filter(|constant| constant.sql_type == SqlType::Text) {
+                constant.sql_type = SqlType::Char(None);
+            }
+        }
+        let tests = items.into_iter().map(|item| self.compare_rows(value.clone(), Operator::Eq, item));
         Ok(one_of(tests.collect::<Result<_>>()?))
     }
 
