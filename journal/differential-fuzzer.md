@@ -17,6 +17,7 @@ Without it, 100,000 statements showed four differences. With it, the next 150,00
 | groups were merged | a column that was once unique was taken to determine the others of a later `GROUP BY` | DataFusion |
 | `ORDER BY` a running `min` left nulls first | it was taken to be sorted already | DataFusion |
 | `char(n) IN (..)` counted the trailing spaces of `text` constants | PostgreSQL gives several constants the value's type | ours |
+| an extra total of nothing from `ROLLUP` within a `UNION ALL` | its rows lay on one worker, so the totals were not merged, but every task gave one | ours |
 | an internal error from `PARTITION BY` an expression | its order was not recognised | DataFusion |
 | no answer, and a gateway that grew past 15 GB | three levels of correlated `NOT IN` multiply the plan; such plans now get `0A000` | ours |
 

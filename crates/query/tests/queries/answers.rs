@@ -56,6 +56,7 @@ const QUERIES: &[&str] = &[
     "SELECT sku FROM line UNION ALL SELECT sku FROM product UNION ALL SELECT -1",
     "SELECT sku, count(*) FROM (SELECT sku FROM line WHERE store = 1 AND receipt = 1 UNION ALL SELECT max(sku) FROM product UNION ALL SELECT count(*) FROM line GROUP BY day) GROUP BY sku",
     "SELECT sku FROM line UNION ALL SELECT a.store FROM store a FULL JOIN store b ON a.store > b.store + 15",
+    "SELECT count(*) FROM line WHERE store = 3 AND receipt = 26 GROUP BY ROLLUP (sku) UNION ALL SELECT sku FROM product",
     "SELECT sku FROM line EXCEPT SELECT sku FROM product",
     "SELECT sku FROM line INTERSECT SELECT price FROM product",
     "SELECT count(*) FROM line WHERE day = (SELECT max(day) FROM line WHERE sku < (SELECT avg(sku) FROM product))",

@@ -38,8 +38,12 @@ impl Distributor<'_> {
         let states = match partial.filter(|_| self.runs_on_workers(below)) {
             None => self.place(below).await?,
             Some(partial) => {
-                let input = self.place(partial.input()).await?;
+                let mut input = self.place(partial.input()).await?;
                 let groups = partial.group_expr();
+                // Every task gives a grand total, even one that has none of the rows.
+                if !groups.is_single() && input.is_on_workers() {
+                    input.place = Place::Workers(None);
+                }
                 if groups.is_single() && !groups.is_empty() && input.keeps_together(&groups.input_exprs()) {
                     self.attempt.expect_work(self.estimator.of(node).rows);
                     return input.under(&in_one_step(partial)?);
