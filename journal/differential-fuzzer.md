@@ -24,4 +24,4 @@ Without it, 100,000 statements showed four differences. With it, the next 150,00
 Reading the rule behind the third showed that DataFusion also mistakes the strictest of two comparisons when a constant is null or on the left.
 [The dialect's note](../docs/design/dialect.md) says how each is avoided.
 
-RESULTS
+**The runs.** 570,000 statements had been compared since the first of these corrections when the last was made.
