@@ -14,7 +14,7 @@ With it came equalities inferred from others, `IN` moved down to its table, an o
 text compared by its views, and `LIKE '%a%b%'` without a regular expression.
 
 **Measured** as the workers' processor time for one warm run, in seconds, with 8 workers at scale 10. The machine was overloaded by
-other work, so its clock meant nothing, and these figures vary by about a fifth. [Elapsed times](../docs/benchmarks.md#tpc-h) are from a quiet one.
+other work, so its clock meant nothing, and these figures vary by about a fifth. [Elapsed times](../docs/benchmarks.md#tpc-h) are from another.
 
 | | Q2 | Q7 | Q9 | Q10 | Q13 | Q16 | Q17 | Q18 | Q19 | Q20 | Q21 | geometric mean of 22 |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
