@@ -18,4 +18,9 @@ placed by its expected work. And admission, which bounds memory and not processo
 
 A thread of low priority can be starved while it holds a lock. Opening a view takes the slice's lock, which commits need, so that step always runs in the quick lane.
 
-The allowances (15 ms, then 300 ms) and the places (24 and 3) are first guesses, not yet tuned by measurement.
+**Later, under the trading day.** Trusting no estimate had a cost. A report is 48 tasks, and each spent its first 5 ms in the quick lane, so twenty
+times a second reports took every core at the priority of commits. A profile of that lane was mostly their joins. Now a fragment that is expected to
+read over 100,000 rows a worker starts in the steady lane, and a repeated aggregate is expected to read what it read last time, which for a cached
+one is little. The quick lane fell from 3.8 cores to 2.5 in adjacent runs. How the lanes' threads are scheduled is in [threads](threads.md).
+
+The allowances (5 ms on a worker, then 300 ms) and the places (24 and 3) have not been tuned further.

@@ -46,3 +46,5 @@ Eight seconds of them take about thirteen, so it commits about 200 a second and 
 are hardly affected. A row is held through the prepare, the timestamp and the decision, and shaving messages will not halve that.
 The way on is to hand a row over at the prepare, with the successor's commit depending on its predecessor's. That needs several
 undecided versions of one row in storage, and a rule for what the successor's client may be shown.
+
+That was built: see [lending hot rows](lending-hot-rows.md).

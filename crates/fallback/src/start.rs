@@ -86,7 +86,7 @@ impl<M: Machine> Fallback<M> {
 
     fn start_log(&self) {
         let Fallback { node, copies } = self.clone();
-        self.node.host.spawn_beside(async move {
+        self.node.host.spawn(async move {
             node.log.write_batches(|slice, record| copies[&slice].log_synced(record)).await;
         });
         let node = self.node.clone();

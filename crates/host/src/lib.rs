@@ -30,10 +30,6 @@ pub use testing::{Bug, note_probe};
 pub trait Tasks: Send + Sync {
     fn spawn(&self, task: BoxFuture<'static, ()>) -> AbortHandle;
 
-    fn spawn_beside(&self, task: BoxFuture<'static, ()>) -> AbortHandle {
-        self.spawn(task)
-    }
-
     /// For a task that only sends pings, and must not queue behind the node's work. Nor do their answers.
     fn spawn_heartbeats(&self, task: BoxFuture<'static, ()>) -> AbortHandle {
         self.spawn(task)
@@ -72,11 +68,6 @@ impl Host {
     /// Starts a task that lives until it ends, is aborted, or the node dies.
     pub fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) -> AbortHandle {
         self.tasks.spawn(Box::pin(task))
-    }
-
-    /// Like [`spawn`](Self::spawn), on the thread that takes in [`Service::Replication`].
-    pub fn spawn_beside(&self, task: impl Future<Output = ()> + Send + 'static) -> AbortHandle {
-        self.tasks.spawn_beside(Box::pin(task))
     }
 
     /// See [`Tasks::spawn_heartbeats`].

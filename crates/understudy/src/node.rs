@@ -8,7 +8,7 @@ use tokio::runtime::Builder;
 use tracing_subscriber::EnvFilter;
 use understudy_gateway::{Access, Gateway};
 use understudy_host::Host;
-use understudy_host::real::{self, Priority, cores};
+use understudy_host::real::{self, Priority};
 use understudy_placement::NodeId;
 use understudy_sql::Database;
 use understudy_worker::Worker;
@@ -47,49 +47,14 @@ pub fn run(system: &System, node: NodeId) -> Result<()> {
         // This fails for a node that was started by hand, which only leaves it less of the processors.
         _ = nix::unistd::setsid();
     }
-    // These threads carry heartbeats, replication and commits. Queries and compaction have their own.
+    // These threads carry replication and commits. Queries and compaction have their own.
     Priority::Protocol.adopt();
-    let threads = match node {
-        NodeId::Gateway(_) => (cores() / 2).clamp(2, 16),
-        NodeId::Council(_) if system.has_own_session(node) => cores().min(4),
-        _ if real::trial('m') => 2,
-        _ => 1,
-    };
-    let has_second = matches!(node, NodeId::Worker(_)) && cores() >= 2 * system.machine.workers as usize;
-    if has_second && real::trial('p') {
-        let mut workers =
-            system.local_seats().into_iter().filter(|seat| matches!(seat.node, NodeId::Worker(_)));
-        real::confine(
-            workers.position(|seat| seat.node == node).unwrap_or(0),
-            system.machine.workers as usize,
-        );
-    }
-    let second = (has_second && !real::trial('m')).then(real::SecondThread::start).transpose()?;
-    let mut runtime = if threads == 1 { Builder::new_current_thread() } else { Builder::new_multi_thread() };
-    if matches!(node, NodeId::Gateway(_)) {
-        runtime.thread_stack_size(GATEWAY_STACK_BYTES);
-    }
-    if matches!(node, NodeId::Worker(_)) && !has_second {
-        // By default a busy thread runs 61 tasks between looks at its sockets. With bulk rows to move and a small share
-        // of a core, that can take so long that heartbeats go unanswered.
-        runtime.event_interval(TASKS_BETWEEN_POLLS).global_queue_interval(TASKS_BETWEEN_POLLS);
-    }
-    runtime
-        .worker_threads(threads)
-        .thread_name("protocol")
-        .enable_all()
-        .build()
-        .doing("start threads")?
-        .block_on(async {
+    runtime_of(system, node).thread_name("protocol").enable_all().build().doing("start threads")?.block_on(
+        async {
             let upkeep = Upkeep::new(system, node)?;
-            let host = real::open_with(
-                node,
-                &system.directory_of(&seat),
-                &seat.address(),
-                upkeep.addresses.clone(),
-                second,
-            )
-            .await?;
+            let host =
+                real::open(node, &system.directory_of(&seat), &seat.address(), upkeep.addresses.clone())
+                    .await?;
             tracing::info!(%node, address = seat.address(), version = env!("CARGO_PKG_VERSION"), "starting");
             admin::serve_starting(&host, upkeep.clone());
             match node {
@@ -103,7 +68,32 @@ pub fn run(system: &System, node: NodeId) -> Result<()> {
                 NodeId::Operator => return Err(Error::UnknownNode(node)),
             }
             std::future::pending().await
-        })
+        },
+    )
+}
+
+fn cores() -> usize {
+    std::thread::available_parallelism().map_or(1, usize::from)
+}
+
+fn runtime_of(system: &System, node: NodeId) -> Builder {
+    let threads = match node {
+        NodeId::Gateway(_) => (cores() / 2).clamp(2, 16),
+        NodeId::Council(_) if system.has_own_session(node) => cores().min(4),
+        _ => (cores() / system.machine.workers.max(1) as usize).clamp(1, 2),
+    };
+    let mut runtime = if threads == 1 { Builder::new_current_thread() } else { Builder::new_multi_thread() };
+    runtime.worker_threads(threads);
+    match node {
+        NodeId::Gateway(_) => _ = runtime.thread_stack_size(GATEWAY_STACK_BYTES),
+        // By default a busy thread runs 61 tasks between looks at its sockets. With bulk rows to move and a small share
+        // of a core, that leaves small requests waiting for seconds.
+        NodeId::Worker(_) if threads == 1 => {
+            _ = runtime.event_interval(TASKS_BETWEEN_POLLS).global_queue_interval(TASKS_BETWEEN_POLLS)
+        }
+        _ => {}
+    }
+    runtime
 }
 
 async fn start_worker(system: &System, seat: &Seat<'_>, host: &Host) -> Result<Worker> {

@@ -15,8 +15,8 @@ use tokio_rustls::TlsAcceptor;
 
 use super::detour;
 use super::frame::{self, Frame, FrameReader, Greeting, MAX_BODY_BYTES, NO_CALL, Status, Stream};
+use super::movable::Movable;
 use super::network::TcpNetwork;
-use super::second::{Movable, SecondThread};
 use super::threads::halt;
 use crate::Service;
 
@@ -26,13 +26,13 @@ const GREETING_LIMIT: Duration = Duration::from_secs(10);
 /// A caller that is turned away calls again as soon as the connection ends, and would fill both logs.
 const REFUSAL_PAUSE: Duration = Duration::from_secs(1);
 
-pub async fn accept_all(listener: TcpListener, network: Arc<TcpNetwork>, second: Option<SecondThread>) {
+pub async fn accept_all(listener: TcpListener, network: Arc<TcpNetwork>) {
     loop {
         match listener.accept().await {
             Ok((socket, address)) => {
-                let (network, second) = (network.clone(), second.clone());
+                let network = network.clone();
                 tokio::spawn(async move {
-                    if let Err(error) = answer(socket, network, second).await
+                    if let Err(error) = answer(socket, network).await
                         && error.kind() == io::ErrorKind::InvalidData
                     {
                         tracing::warn!(%address, %error, "closed a connection");
@@ -47,7 +47,7 @@ pub async fn accept_all(listener: TcpListener, network: Arc<TcpNetwork>, second:
     }
 }
 
-async fn answer(socket: TcpStream, network: Arc<TcpNetwork>, second: Option<SecondThread>) -> io::Result<()> {
+async fn answer(socket: TcpStream, network: Arc<TcpNetwork>) -> io::Result<()> {
     frame::tune(&socket)?;
     let (socket, peers) = (Movable::new(socket), network.book.peers());
     let stream: Box<dyn Stream> = match &peers.tls {
@@ -75,10 +75,7 @@ async fn answer(socket: TcpStream, network: Arc<TcpNetwork>, second: Option<Seco
     if to_relay {
         return detour::relay(requests.into_source().unsplit(sink), &peers, &greeting).await;
     }
-    let runtime = match second {
-        Some(second) if second.serves(greeting.service) => second.0,
-        _ => network.runtime_of(greeting.service).clone(),
-    };
+    let runtime = network.runtime_of(greeting.service).clone();
     let serving = async move {
         let (replies, mut queued) = mpsc::channel(MAX_UNANSWERED);
         tokio::select! {

@@ -1,14 +1,13 @@
 //! The host on a real machine: files, TCP and threads.
 
 mod connection;
-mod cores;
 mod detour;
 mod directory;
 mod frame;
 mod listener;
+mod movable;
 mod network;
 mod priority;
-mod second;
 mod threads;
 
 use std::io;
@@ -18,11 +17,9 @@ use std::sync::Arc;
 use tokio::net::TcpListener;
 use understudy_placement::NodeId;
 
-pub use cores::{confine, cores};
 pub use frame::exercise_frames;
 pub use network::{AddressBook, Peers, Tls};
-pub use priority::{Priority, trial};
-pub use second::SecondThread;
+pub use priority::Priority;
 
 use crate::Host;
 use crate::codec::DecodeError;
@@ -51,30 +48,19 @@ pub async fn open(
     address: &str,
     peers: impl Into<AddressBook>,
 ) -> Result<Host, OpenError> {
-    open_with(node, directory, address, peers, None).await
-}
-
-/// The same, with some of the work on a second thread if there is one.
-pub async fn open_with(
-    node: NodeId,
-    directory: &Path,
-    address: &str,
-    peers: impl Into<AddressBook>,
-    second: Option<SecondThread>,
-) -> Result<Host, OpenError> {
     let disk = Directory::claim(directory)?;
     let socket = TcpListener::bind(address).await;
     let socket = socket.map_err(|source| OpenError::Listen { node, address: address.to_owned(), source })?;
-    let threads = Threads::start(node, second.clone())?;
+    let threads = Threads::start(node)?;
     let network = TcpNetwork::new(node, peers.into(), threads.heartbeats());
-    tokio::spawn(listener::accept_all(socket, network.clone(), second));
+    tokio::spawn(listener::accept_all(socket, network.clone()));
     Ok(Host::new(node, Arc::new(disk), network, Arc::new(threads), rand::random()))
 }
 
 /// The host of a command that calls nodes from outside. It listens nowhere and claims no directory.
 pub fn operator(directory: &Path, peers: Peers) -> Result<Host, OpenError> {
     let (node, disk) = (NodeId::Operator, Arc::new(Directory::unclaimed(directory)));
-    let threads = Threads::start(node, None)?;
+    let threads = Threads::start(node)?;
     let network = TcpNetwork::new(node, peers.into(), threads.heartbeats());
     Ok(Host::new(node, disk, network, Arc::new(threads), rand::random()))
 }

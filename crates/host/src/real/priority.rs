@@ -24,15 +24,11 @@ impl Priority {
     /// Applies to the calling thread, and to any that it starts. A thread can never raise its priority again.
     #[allow(unsafe_code)]
     pub fn adopt(self) {
-        if self != Priority::Protocol {
-            super::cores::roam();
-        }
         let default_slice = Duration::ZERO;
         let (policy, niceness, slice) = match self {
             Priority::Protocol => (libc::SCHED_OTHER, 0, Duration::from_micros(100)),
             Priority::Quick => (libc::SCHED_OTHER, 0, Duration::from_micros(700)),
             Priority::Compute => (libc::SCHED_BATCH, 8, default_slice),
-            Priority::Steady if trial('i') => (libc::SCHED_IDLE, 19, default_slice),
             Priority::Steady => (libc::SCHED_BATCH, 10, default_slice),
             Priority::Spare => (libc::SCHED_IDLE, 19, default_slice),
         };
@@ -50,9 +46,4 @@ impl Priority {
         // leaves the scheduling as it was, which costs only time.
         unsafe { libc::syscall(libc::SYS_sched_setattr, 0, &raw const attributes, 0) };
     }
-}
-
-/// Chooses between ways of scheduling that are being compared.
-pub fn trial(letter: char) -> bool {
-    std::env::var("UNDERSTUDY_TRIAL").is_ok_and(|letters| letters.contains(letter))
 }

@@ -11,31 +11,29 @@ use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::task::AbortHandle;
 use understudy_placement::NodeId;
 
-use super::{OpenError, Priority, SecondThread};
+use super::{OpenError, Priority};
 use crate::Tasks;
 
 pub struct Threads {
     protocol: Handle,
-    second: Handle,
     /// Only its pool of blocking threads is used, which starts them on demand and lets them go when idle.
     compute: Option<Runtime>,
     heartbeats: Option<Runtime>,
 }
 
 impl Threads {
-    pub fn start(node: NodeId, second: Option<SecondThread>) -> Result<Threads, OpenError> {
+    pub fn start(node: NodeId) -> Result<Threads, OpenError> {
         let compute = Builder::new_current_thread()
-            .max_blocking_threads(super::cores().max(2))
+            .max_blocking_threads(std::thread::available_parallelism().map_or(2, |cores| cores.get().max(2)))
             .thread_name("compute")
             .on_thread_start(|| Priority::Compute.adopt())
             .build()
             .map_err(OpenError::Threads)?;
-        let second = second.map_or_else(Handle::current, |second| second.0);
         let apart =
             || Builder::new_multi_thread().worker_threads(1).thread_name("heartbeats").enable_all().build();
         let heartbeats =
             matches!(node, NodeId::Worker(_)).then(apart).transpose().map_err(OpenError::Threads)?;
-        Ok(Threads { protocol: Handle::current(), second, compute: Some(compute), heartbeats })
+        Ok(Threads { protocol: Handle::current(), compute: Some(compute), heartbeats })
     }
 
     pub fn heartbeats(&self) -> Handle {
@@ -46,10 +44,6 @@ impl Threads {
 impl Tasks for Threads {
     fn spawn(&self, task: BoxFuture<'static, ()>) -> AbortHandle {
         spawn_or_halt(&self.protocol, task)
-    }
-
-    fn spawn_beside(&self, task: BoxFuture<'static, ()>) -> AbortHandle {
-        spawn_or_halt(&self.second, task)
     }
 
     fn spawn_heartbeats(&self, task: BoxFuture<'static, ()>) -> AbortHandle {

@@ -1,0 +1,48 @@
+# Lending a hot row before its commit has ended
+
+**Problem.** At `box` the baseline did not hold the feed. Baskets had a p50 of 80 to 424 ms and a p99 of 52 to 66 s, and only
+43,000 to 47,000 changes a second got through. With a fifth of the history the median fell to 21 ms and the p99 was still 27 s,
+so it was not the queries. It was one store. The busiest gets 13% of all baskets, 170 a second, and three in five of its baskets
+share a row with the one before. A row stayed locked from the lock's answer, through the client's `COMMIT`, a durable prepare,
+a timestamp and a durable decision, to the resolve: 5 to 9 ms on a loaded machine.
+
+**Options.** Only the last was built. The others were judged by counting what stays inside the lock.
+
+| way | still inside the lock | why not |
+| --- | --- | --- |
+| run the `UPDATE`'s arithmetic on the worker, at commit | all but the client's round trip | a third less at best |
+| commit a queue of transactions as one group | everything, once a group | a store has four tills, so groups of two |
+| commuting increments under a shared lock | nothing | only for `x = x + c`; two that then read the row deadlock; one stuck prepare keeps readers from every later increment |
+| no separate decision: prepared everywhere means committed | prepare, timestamp | the timestamp would not be durable, and a reader could see a commit that recovery then stamps differently |
+| **lend the row at the prepare** | timestamp, decision | |
+
+**How it works.** A prepared transaction with no reads left to check *lends* its new rows. The next in line computes from them and
+prepares behind it, so the two wait for their clients and disks at the same time. The borrower's prepare is answered only when
+the lender has committed. So the coordinator's commit is unchanged, and the borrower's timestamp is the later one.
+
+Three choices kept it small.
+
+- **A loan is checked by value.** The first design had the slice mark everyone behind an aborted lender. But the loan is not
+  logged, and after a failover the new primary may never have heard of the prepare that was lent. Now the borrower's prepare carries the
+  rows that it was given, and is refused unless they are still the newest.
+- **Only a statement that shows nothing may borrow:** an `UPDATE` by key with no `RETURNING`, of rows that exist with or without
+  the lenders. Reading the row back, or an error that might quote it, first waits for the lenders. No client sees an uncommitted value.
+- **Storage hardly changed.** A journal already said which positions a transaction created and replaced. A chain of undecided
+  versions is several such journals, as long as they commit in order.
+
+**What failed.** At first any transaction could borrow from any other. An existing fault test then failed: a paused gateway's
+transaction was aborted, and took with it a borrower on a healthy gateway. One gateway's trouble must not reach another's clients,
+so rows are lent only within a gateway. Writers of one hot row should therefore share a gateway. A borrower still gets `40001` if
+its lender fails in the prepare, by `lock_timeout` or as a deadlock's victim.
+
+**Measured.** `bench day --profile box`, 20 s, on a shared 32-core machine, a few minutes apart:
+
+| | changes/s | basket p50 | basket p99 |
+| --- | --- | --- | --- |
+| baseline | 48,388 | 21 ms | 12 s |
+| lending, four runs | 49,069 to 49,853 | 20 to 27 ms | 0.6, 0.8, 1.1 and 5.1 s |
+| and cheaper edits of small sets, when the machine was at its quickest | 50,000 held | 13 ms | 96 ms |
+
+**The wrong guess** was that this would be enough. It moved the limit from the row to the tills: four of them can send 170 baskets a
+second only if each takes under 24 ms, however little it waits for others. When the machine was slow a basket took 30 ms, and the
+busiest store's queue grew again. That is a matter of [processor time](threads.md).
