@@ -29,4 +29,6 @@ pace of every all-worker query. Shared clusters of 8 give nearly the same relief
 risk. Risk follows the number of peer machines and nothing else, so the only good use of a peer machine is to
 load it evenly.
 
-**Not yet known.** The extra load here is counted, not measured on running workers.
+**Measured** on 16 machines ([the table](../docs/scale.md#cluster-size)). Under scans a dead worker's peers spent 98%, 35%, 12% and
+−3% more at sizes 2, 4, 8 and 16, which is the theory within the noise. Under the day's mix it was less, since a fallback already
+does its share of the writing. Only pairs slowed by more than the noise, so 4 stays. Scattering has not been measured.

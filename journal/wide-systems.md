@@ -1,0 +1,41 @@
+# Exchanges go round a ring, and workers keep relayed tables
+
+**Problem.** A shuffle between 3,200 tasks is ten million streams, and as many connections. A relayed table travels in every
+task's plan, so at that size none above 80 KB could be relayed, and joining sales to stores needed an exchange. Both were
+found by arithmetic, before any run.
+
+**Options for exchanges.** Only the last was built.
+
+| | streams at 3,200 | |
+| --- | --- | --- |
+| the library's stages | 10,240,000 | each task is also told of every other |
+| through 57 middle tasks | 186,000 | all rows pass through 57 workers |
+| a grid, in two hops | 365,000 | needs a task count that factors well |
+| **a ring, in three hops of 15** | 144,000 | any number of tasks; rows cross the network three times |
+
+Every worker runs the whole plan and [pushes rows on](../crates/query/src/operators/forwarding), so a plan with exchanges goes
+out through the delegates like any other. Writes that are not in place take the ring to their slices too.
+
+**Relays** become [parcels](../crates/query/src/transport/parcels.rs): named by a hash, kept by workers, and handed down through
+the delegates only when one is lacking. Delegates also carry the check that a kept table is unchanged, which saves a round.
+
+**Measured** ([in full](../docs/scale.md)). At 400 workers a report that joins 200,000 products takes 130 ms at the median. At
+3,200 a shuffle of 10 million rows takes 2.2 s, once its connections are open.
+
+**What failed.**
+
+- Sending to all of a hop's peers at once. Heartbeats went unanswered, healthy workers were evicted, and the load failed within
+  ten seconds. With 64 KB in flight for each hop, and LZ4, it finished.
+- We blamed the network. But in a like failure at 64 workers its round trips stayed under 90 ms, and the protocol threads were never
+  blocked for long: they were runnable and behind, leaving sockets unread for two seconds. Workers now poll their sockets more often,
+  and keep 6 bulk batches in flight instead of 32. Neither change was measured alone.
+- The ring was first used only past 128 workers. At 64, a report on products stalled for over a minute; we suspect its 64 copies
+  of the table. The threshold is now 32. That case was not run again.
+- 3,200 workers on one busy machine did not start in 130 s: the council kept losing its leader. With its members in sessions
+  of their own, and watches that rest between changes, they start in 22 s.
+- Looking at an idle slice once a second took a worker from 74 wake-ups a second to about 55, and saved no processor time that
+  we could measure. The aim of 4 cores for 3,200 idle workers needs fewer heartbeats.
+
+**Still wrong.** The ring makes every task depend on every other, and at 3,200 some worker is nearly always a second late when
+connections are cold or processors are full. A query should believe the council about who is lost, not its own probe. Seats on
+the ring should stay fixed when a worker is absent. A ring also needs every slice to have a copy up, even those that it does not read.
