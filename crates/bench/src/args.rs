@@ -172,6 +172,9 @@ struct DataOptions {
     /// Keep the history that an earlier run loaded, if it proves to be the same.
     #[arg(long, requires = "seed", requires = "server", conflicts_with = "postgres")]
     reuse: bool,
+    /// Keep each store's stock on one slice. This is not the standard schema.
+    #[arg(long, conflicts_with = "postgres")]
+    stock_by_store: bool,
 }
 
 #[derive(Debug, clap::Args)]
@@ -372,7 +375,13 @@ impl Options {
     }
 
     pub fn loading(&self, tables: &'static [Table]) -> Loading {
-        Loading { tables, streams: self.loaders() as usize, reuse: self.data.reuse, quiet: self.output.quiet }
+        Loading {
+            tables,
+            streams: self.loaders() as usize,
+            reuse: self.data.reuse,
+            stock_by_store: self.data.stock_by_store,
+            quiet: self.output.quiet,
+        }
     }
 }
 

@@ -52,7 +52,12 @@ impl Demo {
         let system = System::running(dir, None)?;
         let server = Server::identify(&system.status().await?.sql).await?;
         let data = Arc::new(parallel::aside(|| DataSet::new(Grocery::new(SIZE, SEED))).await);
-        load(&server, &data, Loading { tables: &Table::DAY, streams: 2, reuse: false, quiet: false }).await?;
+        load(
+            &server,
+            &data,
+            Loading { tables: &Table::DAY, streams: 2, reuse: false, stock_by_store: false, quiet: false },
+        )
+        .await?;
         Ok(Self { system, server, data })
     }
 

@@ -37,6 +37,7 @@ pub struct Loading {
     pub streams: usize,
     /// Keep `sale_line` if, less an earlier run's feed, it is exactly this data set's.
     pub reuse: bool,
+    pub stock_by_store: bool,
     pub quiet: bool,
 }
 
@@ -69,7 +70,7 @@ pub async fn load(server: &Arc<Server>, data: &Arc<DataSet>, loading: Loading) -
     }
     let tables: Vec<Table> = loading.tables.iter().copied().filter(is_replaced).collect();
     for table in &tables {
-        connection.set_up(&table.create(server.engine)).await?;
+        connection.set_up(&table.create(server.engine, loading.stock_by_store)).await?;
     }
 
     let bar = if loading.quiet { ProgressBar::hidden() } else { ProgressBar::no_length() };

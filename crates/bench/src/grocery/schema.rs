@@ -57,10 +57,13 @@ impl Table {
         }
     }
 
-    pub fn create(self, engine: Engine) -> String {
+    pub fn create(self, engine: Engine, stock_by_store: bool) -> String {
         let layout = match (engine, self) {
             (Engine::Understudy, Self::SaleLine) => {
                 " DISTRIBUTED BY (store_id, receipt_id) ORDER BY (sold_on, store_id)"
+            }
+            (Engine::Understudy, Self::Stock | Self::Delivery) if stock_by_store => {
+                " DISTRIBUTED BY (store_id)"
             }
             (Engine::Understudy, Self::Stock | Self::Delivery) => " DISTRIBUTED BY (store_id, sku)",
             // Room for a second version of every row on its own page, so that no update touches the index.

@@ -46,7 +46,7 @@ pub async fn one_stream(
     let mut connection = server.connect().await?;
     connection.set_up(&format!("DROP TABLE IF EXISTS {TABLE}")).await?;
     connection
-        .set_up(&Table::SaleLine.create(server.engine).replacen(Table::SaleLine.name(), TABLE, 1))
+        .set_up(&Table::SaleLine.create(server.engine, false).replacen(Table::SaleLine.name(), TABLE, 1))
         .await?;
     let began = Instant::now();
     send(&mut connection, &texts, rows).await.map_err(BenchError::sql("copy in one stream"))?;
