@@ -17,7 +17,7 @@ two copies and a witness, 6 to decide, 18 to resolve and forget, and 8 for times
 is system calls, and half the feed's rate still took 85% of its processor time, because messages then share fewer wake-ups. So
 the cost is in waking threads, which is dear in a virtual machine, and a request's time is mostly its dozen waits for a core.
 
-**Method.** The machine's speed changed twofold from minute to minute: one binary gave a dashboard p99 of 21 ms and then of 49. So
+**Method.** The machine was shared with other work, and its speed changed twofold from minute to minute: one binary gave a dashboard p99 of 21 ms and then of 49. So
 whatever could be switched in a running system was switched every 0.6 s within one run, under a probe. Builds were compared by running
 them side by side. Candidates were then run alternately on a machine that ran nothing else, though its host was busy too.
 
@@ -67,6 +67,10 @@ beat the plain arrangement by more than the noise, so the simplest stays.
 
 ## What is left
 
-Only fewer messages will change the picture. Not logging key locks would save 18 of a basket's 116 and a round trip in each statement, but
-a new primary would then have to collect the locks from every gateway before granting any. A user can do more with one clause: stock that is
-`DISTRIBUTED BY (store_id)` would put a basket on two slices instead of ten. Neither has been measured.
+Only fewer messages and syncs will change the picture. Not logging key locks would save 18 of a basket's 116 messages and a round trip in each
+statement, but a new primary would then have to collect the locks from every gateway before granting any. That has not been tried.
+
+A user can do more with one clause. Stock that is `DISTRIBUTED BY (store_id)` puts a basket on two slices instead of ten. In adjacent runs
+on the shared machine (`--stock-by-store`), basket p50 and p99 fell from 35 ms and 9.4 s to 13 and 126 ms, and dashboard p99 from 31 to 24 ms.
+We expected the protocol's processor time to fall fourfold, and it fell only from 13.9 cores to 10.8. Each worker's log still syncs
+back to back, whatever it holds, and that with its wake-ups was then about three tenths of the cost. It is the next thing to try.
