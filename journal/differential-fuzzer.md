@@ -24,4 +24,18 @@ Without it, 100,000 statements showed four differences. With it, the next 150,00
 Reading the rule behind the third showed that DataFusion also mistakes the strictest of two comparisons when a constant is null or on the left.
 [The dialect's note](../docs/design/dialect.md) says how each is avoided.
 
-**The runs.** 570,000 statements had been compared since the first of these corrections when the last was made.
+**The runs.** 1.33 million statements were compared on two late versions, on systems of 2 to 4 workers. No single version has had a million.
+
+| version | seeds | statements | differences |
+| --- | --- | --- | --- |
+| the first four rows and `PARTITION BY` corrected | 201, 202, 203 | 560,000 | 7: the running `min`, three of `char(n)`, one of `ROLLUP`, one endless plan, and the open one below |
+| all but `char(n)` and `ROLLUP` corrected | 301, 302, 303 | 770,000 | 9: five of `ROLLUP`, and four in which PostgreSQL is wrong |
+
+Of those 770,000, 729,436 had the same answer and 3,678 the same error. PostgreSQL refused 27,013 and we refused 8,195, with `0A000`; 1,640 differed only in
+trailing zeros or padding, and 29 in an error that one plan did not reach. The rounds of the corrected differences were run again on the corrected version, and agreed.
+
+**Where PostgreSQL 15.18 is wrong.** It stops a window early by a condition on an outer row, and then reuses those rows for the next outer row (seed 301 round 237,
+seed 303 round 1024, and by its shape round 377). Made to plan the first two otherwise, it gives our answer. It also leaves a column that `WHERE` has fixed out of an `ORDER BY`,
+although `CUBE` has put nulls in it (seed 302 round 713).
+
+**Still open.** Seed 203 round 319, a valid query, gets `42701` from DataFusion's planning of a join. It is an error and not a wrong answer, and came once.
