@@ -35,6 +35,10 @@ transaction was aborted, and took with it a borrower on a healthy gateway. One g
 so rows are lent only within a gateway. Writers of one hot row should therefore share a gateway. A borrower still gets `40001` if
 its lender fails in the prepare, by `lock_timeout` or as a deadlock's victim.
 
+An independent review then found two wrong answers that 1,500 simulated seeds had not. Loans were compared with `==`, so an aborted lender's `-0`
+passed for the committed `0` and was written back; they are now compared bit for bit. And `SET note = set_config('x', amount::text, false)` carried a
+borrowed value out to the client; a statement with a volatile function no longer borrows. The simulator has no floats and no SQL.
+
 **Measured.** `bench day --profile box`, 20 s, on a shared 32-core machine, a few minutes apart:
 
 | | changes/s | basket p50 | basket p99 |

@@ -118,7 +118,8 @@ impl Connection<'_> {
             (Expecting::CopyData, _) => Err(violation("unexpected message during COPY from stdin")),
 
             (_, Message::Sync(_)) => {
-                self.session.sync().await?;
+                // Some drivers take a `COPY`'s tag for success, and never look at what follows it.
+                self.session.sync().await.inspect_err(|_| self.outbox.withdraw_tag())?;
                 self.ready().await
             }
             (Expecting::Sync, _) => Ok(()),

@@ -2,6 +2,7 @@
 //! client that reads slowly holds back its own query and nothing else.
 
 use std::io;
+use std::ops::Range;
 
 use bytes::{BufMut, BytesMut};
 use pgwire::messages::Message;
@@ -16,11 +17,13 @@ const FULL_BYTES: usize = 64 << 10;
 pub struct Outbox {
     sink: WriteHalf<Box<dyn Socket>>,
     buffer: BytesMut,
+    /// Where the latest tag lies in the buffer, until it is sent.
+    tag: Option<Range<usize>>,
 }
 
 impl Outbox {
     pub fn new(sink: WriteHalf<Box<dyn Socket>>) -> Outbox {
-        Outbox { sink, buffer: BytesMut::new() }
+        Outbox { sink, buffer: BytesMut::new(), tag: None }
     }
 
     pub fn put(&mut self, message: impl Message) -> Result {
@@ -28,7 +31,17 @@ impl Outbox {
     }
 
     pub fn put_tag(&mut self, tag: String) -> Result {
-        self.put(CommandComplete::new(tag))
+        let start = self.buffer.len();
+        self.put(CommandComplete::new(tag))?;
+        self.tag = Some(start..self.buffer.len());
+        Ok(())
+    }
+
+    /// Takes back the last message, if it is a tag that has not been sent.
+    pub fn withdraw_tag(&mut self) {
+        if let Some(tag) = self.tag.take().filter(|tag| tag.end == self.buffer.len()) {
+            self.buffer.truncate(tag.start);
+        }
     }
 
     pub fn put_error(&mut self, severity: &str, error: SqlError) -> Result {
@@ -55,6 +68,7 @@ impl Outbox {
     }
 
     pub async fn flush(&mut self) -> Result {
+        self.tag = None;
         self.sink.write_all_buf(&mut self.buffer).await?;
         Ok(self.sink.flush().await?)
     }

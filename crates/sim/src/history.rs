@@ -2,7 +2,7 @@
 
 use parking_lot::Mutex;
 use tokio::time::Instant;
-use understudy_placement::{Timestamp, TransactionId};
+use understudy_placement::{NodeId, Timestamp, TransactionId};
 use understudy_rows::TableId;
 use understudy_transaction::TransactionError;
 
@@ -59,6 +59,8 @@ pub enum Ending {
 pub struct Record {
     pub number: usize,
     pub kind: Kind,
+    pub gateway: NodeId,
+    /// Known once it has asked to commit.
     pub id: Option<TransactionId>,
     pub began: Moment,
     pub ended: Option<Moment>,
@@ -93,13 +95,14 @@ pub struct Wait {
 pub struct History(Mutex<(Vec<Record>, Moment)>);
 
 impl History {
-    pub fn begin(&self, kind: Kind) -> usize {
+    pub fn begin(&self, gateway: NodeId, kind: Kind) -> usize {
         let (records, moment) = &mut *self.0.lock();
         *moment += 1;
         let (number, ending) = (records.len(), Ending::Abandoned);
         records.push(Record {
             number,
             kind,
+            gateway,
             id: None,
             began: *moment,
             ended: None,

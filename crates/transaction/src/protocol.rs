@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use understudy_host::Service;
+use understudy_host::{Service, codec};
 use understudy_placement::{Epoch, Member, Outcome, SliceId, Statement, Timestamp, TransactionId};
 use understudy_rows::{Filter, Key, Row, TableId, TableShape};
 use understudy_storage::{BulkAction, Edit, TableSize};
@@ -164,6 +164,13 @@ pub struct KeyLock {
 pub struct Loan {
     pub table: Arc<TableShape>,
     pub rows: BTreeMap<Key, Option<Row>>,
+}
+
+impl Loan {
+    /// Bit for bit, since values that are equal may still differ, as the two zeros of a float do.
+    pub fn has_rows<'r>(&self, rows: impl IntoIterator<Item = &'r Option<Row>>) -> bool {
+        codec::encode(&Vec::from_iter(self.rows.values())) == codec::encode(&Vec::from_iter(rows))
+    }
 }
 
 /// A lock on the rows that pass a filter.

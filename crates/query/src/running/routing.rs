@@ -1,10 +1,13 @@
 //! Which worker runs which task, and when to stop trying.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use tokio::time::{Instant, sleep};
+use bytes::Bytes;
+use futures::future::join_all;
+use tokio::time::{Instant, sleep, timeout};
 use understudy_dialect::SqlState;
+use understudy_host::Service;
 use understudy_placement::{Epoch, Map, Roles, SliceId, WorkerId};
 
 use crate::failure::Failure;
@@ -15,6 +18,7 @@ const PATIENCE: Duration = Duration::from_secs(6);
 
 /// Failures further apart than this had progress between them.
 const STREAK_GAP: Duration = Duration::from_secs(3);
+const HEARTBEAT_PATIENCE: Duration = Duration::from_millis(500);
 const MOST_STREAKS: usize = 20;
 const PAUSE: Duration = Duration::from_millis(50);
 
@@ -24,6 +28,8 @@ pub(crate) type Share = (WorkerId, Vec<(SliceId, Epoch)>);
 #[derive(Clone, Default)]
 pub(crate) struct Setbacks {
     failures: BTreeMap<WorkerId, usize>,
+    /// Those that have answered with a refusal, and so are no help however alive.
+    refusing: BTreeSet<WorkerId>,
     /// When the present run of failures began, and its latest.
     streak: Option<(Instant, Instant)>,
     streaks: usize,
@@ -88,6 +94,9 @@ impl Setbacks {
         let Some(culprit) = failure.culprit() else { return Err(failure) };
         tracing::debug!(%failure, "a query goes on without a worker");
         self.avoid(culprit);
+        if !matches!(failure, Failure::Lost(_)) {
+            self.refusing.insert(culprit);
+        }
         let now = Instant::now();
         let began = match self.streak {
             Some((began, latest)) if now - latest < STREAK_GAP => began,
@@ -97,13 +106,32 @@ impl Setbacks {
             }
         };
         self.streak = Some((began, now));
-        if now - began > PATIENCE || self.streaks > MOST_STREAKS {
+        if now - began > PATIENCE
+            && matches!(failure, Failure::Lost(_))
+            && self.has_live_copies(node, slices).await
+        {
+            // Workers have failed one after another, or are only slow. Neither is a reason to refuse.
+            (self.streak, self.refusing) = Default::default();
+        } else if now - began > PATIENCE || self.streaks > MOST_STREAKS {
             return Err(self.give_up(failure, &node.council.map(), slices));
         }
         if self.failures[&culprit] > 1 {
             sleep(PAUSE).await;
         }
         Ok(())
+    }
+
+    /// Whether each slice has a copy that has not failed, or has only been slow and still has a heartbeat.
+    async fn has_live_copies(&self, node: &Node, slices: &[SliceId]) -> bool {
+        let ping = async |&worker: &WorkerId| {
+            let reply = node.host.network.call(worker.into(), Service::Ping, Bytes::new());
+            matches!(timeout(HEARTBEAT_PATIENCE, reply).await, Ok(Ok(_))).then_some(worker)
+        };
+        let slow = self.failures.keys().filter(|worker| !self.refusing.contains(worker));
+        let beating: BTreeSet<_> = join_all(slow.map(ping)).await.into_iter().flatten().collect();
+        let is_live = |worker| !self.failures.contains_key(&worker) || beating.contains(&worker);
+        let map = node.council.map();
+        slices.iter().all(|&slice| map.roles(slice).copies().any(|copy| is_live(copy.worker)))
     }
 
     fn give_up(&self, last: Failure, map: &Map, slices: &[SliceId]) -> Failure {

@@ -1,6 +1,7 @@
 //! Promise 3: while the faults are ones that the system tolerates, clients get no error that they would not
 //! have got anyway, and small requests stall only briefly.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use tokio::time::Instant;
@@ -9,6 +10,7 @@ use understudy_transaction::TransactionError;
 
 use super::Violation;
 use crate::history::{Ending, Kind, Record, Wait};
+use crate::observer;
 use crate::plan::{Plan, Regime};
 use crate::system::System;
 
@@ -23,9 +25,11 @@ pub struct Stalls {
 }
 
 pub fn service(history: &[Record], system: &System) -> Result<(), Violation> {
+    let fallen = fallen_borrowers(history, &system.plan);
     for record in history {
         if let Ending::Failed(error) = &record.ending
             && !is_fair(error, record.kind, &system.plan)
+            && !fallen.contains(&record.number)
         {
             return Err(Violation::Refused(format!("transaction {} got {error:?}", record.number)));
         }
@@ -41,6 +45,31 @@ pub fn service(history: &[Record], system: &System) -> Result<(), Violation> {
         }
     }
     Ok(())
+}
+
+/// The transactions that may have fallen with a lender: each was under way while a commit on its own gateway failed
+/// for a fair reason, or for this one.
+fn fallen_borrowers(history: &[Record], plan: &Plan) -> BTreeSet<usize> {
+    let failed_fairly = |record: &&Record| match (&record.ending, record.id) {
+        (Ending::Failed(error), Some(_)) => is_fair(error, record.kind, plan),
+        // Its client did not stay to hear why.
+        (Ending::InDoubt, Some(id)) => record.kind == Kind::Contended && observer::commit_of(id).is_none(),
+        _ => false,
+    };
+    let (mut lenders, mut fallen) = (Vec::from_iter(history.iter().filter(failed_fairly)), BTreeSet::new());
+    while let Some(lender) = lenders.pop() {
+        for borrower in history {
+            if borrower.ending == Ending::Failed(TransactionError::LenderAborted)
+                && (borrower.kind, borrower.gateway) == (Kind::Contended, lender.gateway)
+                && Some(lender.began) < borrower.ended
+                && lender.ended.is_none_or(|ended| ended > borrower.began)
+                && fallen.insert(borrower.number)
+            {
+                lenders.extend(borrower.id.map(|_| borrower));
+            }
+        }
+    }
+    fallen
 }
 
 fn is_fair(error: &TransactionError, kind: Kind, plan: &Plan) -> bool {

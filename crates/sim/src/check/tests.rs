@@ -1,6 +1,6 @@
 //! Small histories with known anomalies, so that each checker is shown to work by itself.
 
-use understudy_placement::Timestamp;
+use understudy_placement::{NodeId, Timestamp};
 
 use super::{cycles, serial};
 use crate::history::{Ending, Kind, Record, Step};
@@ -30,6 +30,7 @@ fn accepted<const N: usize>(transactions: [(u64, u64, Vec<Step>, Ending); N]) ->
     let record = |(number, (began, ended, steps, ending))| Record {
         number,
         kind: Kind::Contended,
+        gateway: NodeId::Operator,
         id: None,
         began,
         ended: Some(ended),

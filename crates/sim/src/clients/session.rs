@@ -37,7 +37,7 @@ impl Session {
             dice: system.dice.clone(),
             gateway: gateway.clone(),
             transaction: gateway.begin(),
-            number: system.history.begin(kind),
+            number: system.history.begin(gateway.host().node, kind),
             savepoint: None,
         }
     }

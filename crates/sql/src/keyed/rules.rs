@@ -13,7 +13,7 @@ use crate::catalog::Table;
 pub struct Rules {
     pub table: Arc<Table>,
     /// One for each of the table's checks.
-    checks: Vec<Formula>,
+    pub checks: Vec<Formula>,
 }
 
 impl Rules {

@@ -79,12 +79,14 @@ impl Update {
         Ok(Some(Effected { count: rows.len() as u64, rows: shown.transpose()? }))
     }
 
+    /// A volatile function may have effects, through which a row would show.
     fn shows_only_a_count(&self) -> bool {
-        let keeps_keys =
-            |(assignments, _): &(Assignments, Rules)| !assignments.may_move(&self.search.table.shape);
+        let Some((assignments, rules)) = &self.assignments else { return false };
+        let mut formulas = assignments.0.iter().map(|(_, formula)| formula).chain(&rules.checks);
         self.returning.is_none()
             && self.search.goes_by_key_alone()
-            && self.assignments.as_ref().is_some_and(keeps_keys)
+            && !assignments.may_move(&self.search.table.shape)
+            && !formulas.any(Formula::is_volatile)
     }
 }
 

@@ -1,8 +1,9 @@
 //! Changing a hot row before its last writer has finished committing.
 //!
-//! A transaction that is prepared, and has nothing left that could fail it, *lends* its new rows to the next in
+//! A transaction that is prepared, and has no reads left to check, *lends* its new rows to the next in
 //! line. The borrower computes its own change from them and prepares behind the lender, so the two wait for their
-//! disks together. Its prepare is answered only once the lender has committed, and fails if the lender did not.
+//! disks together. Its prepare is answered only once the lender has committed, and fails if the lender did not:
+//! a prepare may yet meet a range lock on another slice, and lose a deadlock or run out of time there.
 //!
 //! The invariant: nothing computed from a borrowed row reaches a client until the loan is *settled*, by waiting
 //! for the lenders and finding the committed row equal to the borrowed one.
@@ -56,13 +57,13 @@ impl Transaction {
 
     /// Waits until every borrowed row is committed. If one never will be, this fails, and so will the commit.
     pub async fn settle_loans(&mut self) -> Result<()> {
-        while let Some(Loan { table, rows }) = self.loans.0.values().next().cloned() {
+        while let Some(loan) = self.loans.0.values().next().cloned() {
             probe!("transaction: a loan is settled before the commit");
-            let (keys, borrowed): (Vec<_>, Vec<_>) = rows.into_iter().unzip();
-            if self.take_locks(&table, &keys, false).await? != borrowed {
+            let keys = Vec::from_iter(loan.rows.keys().cloned());
+            if !loan.has_rows(&self.take_locks(&loan.table, &keys, false).await?) {
                 return Err(TransactionError::LenderAborted);
             }
-            self.loans.0.remove(&table.id);
+            self.loans.0.remove(&loan.table.id);
         }
         Ok(())
     }

@@ -63,7 +63,7 @@ impl Visit<'_> {
         let Attempt::Ready(found) = self.look_up(state, lookup, borrower, END_OF_TIME)? else {
             return Ok(Attempt::Cold);
         };
-        let is_unchanged = found.iter().map(|current| &current.row).eq(loan.rows.values());
+        let is_unchanged = loan.has_rows(found.iter().map(|current| &current.row));
         if is_unchanged { Ok(Attempt::Ready(())) } else { Err(TransactionError::LenderAborted) }
     }
 

@@ -107,3 +107,16 @@ async fn a_long_stream_survives_each_format_and_its_first_bad_line_is_named() {
         assert!(copy_out(&client, options).await == data, "{options}");
     }
 }
+
+/// This driver stops reading at the tag, and in the extended protocol the commit comes after that.
+#[tokio::test]
+async fn a_copy_whose_commit_is_refused_gives_no_count() {
+    let system = System::start(&["--workers", "4"]);
+    let client = system.connect().await;
+    client.batch_execute(TABLE).await.unwrap();
+    let mut sink = pin!(client.copy_in("COPY t FROM STDIN").await.unwrap());
+    sink.send(Bytes::from("1\tone\t1\n")).await.unwrap();
+    // Rows can be written without the council, but not committed.
+    ["council-0", "council-1"].into_iter().for_each(|member| system.kill(member));
+    assert_eq!(sink.finish().await.unwrap_err().code().unwrap().code(), "58000");
+}
