@@ -29,3 +29,28 @@ segments.
 **Measured**, with a machine that only lists its files, on loopback and one disk (development profile, a busy machine):
 an empty worker fetched 1.2 GB in 240 files and was serving after 0.76 s and 0.83 s in two runs, while 48 writers appended as
 fast as they could. The longest that one of them waited meanwhile was 56 ms. The files were in the senders' page cache.
+
+## At `box`
+
+Each is one run with the feed and the analysts going. Only the first had a machine to itself, and a slow one; the others shared
+32 cores with a load of 120 to 220, so they are upper bounds. Times run from `understudy start` until `status` calls every node
+serving. In the first three no answer was wrong, and `understudy check` found the copies equal. The commands are in
+[the benchmarks](../docs/benchmarks.md#catch-up-and-stalls).
+
+| the worker had | copied | serving after |
+| --- | --- | --- |
+| been down for 60 s | 41 MB | 2.2 s |
+| missed the first 40 s of the night's batch, which took 82 s | 66 MB | 1.4 s |
+| an empty disk, with the feed running as fast as it could | 197 MB | 3.7 s |
+| been down for 60 s, with a `missed_change_budget` of 1 MiB | not recorded | about 7 s; the run later [collapsed](failure-detection.md), and was not checked |
+
+From the empty disk, `status` reported:
+
+| seconds | 1.4 | 1.6 | 1.9 | 2.4 | 2.9 |
+| --- | --- | --- | --- | --- | --- |
+| MB copied | 7 | 56 | 85 | 148 | 197 |
+| MB left | 61 | 108 | 81 | 49 | 0.2 |
+| seconds left, by its estimate | | | 0.9 | 0.4 | 0.0 |
+
+That is 127 MB/s while it copied, and 55 MB/s over the whole return. A worker's share of `box` is too small to show a steady rate. What
+is left rises at first, because each slice learns its backlog only when it joins; no estimate is given until all have.

@@ -45,3 +45,13 @@ with little to do is run promptly, and so thought itself fit to judge. Lateness 
 **Cost.** One more thread in each worker. A worker whose protocol thread hangs in a running process is now left behind more slowly:
 with that thread stopped by a debugger, the longest write took 5.1 s. The two failovers that remain were for silence, with the whole system on
 about a seventh of its three cores. Their cause was not found.
+
+**The long run again**, without the busy loops: no failover in 30 minutes, at 112 queries and 9,847 changes a second, with
+a backlog of 9.6 million transactions at the end.
+
+    taskset -c 0-2 understudy bench stampede --duration 30m --analysts 500 --changes-per-second 200000 --feeders 64 --patience 1h
+
+**What is still wrong.** That run's clients saw 151 refusals with `58000` although no worker was down, and 185 aborts with `40001`, some
+for a gateway that was only slow. All succeeded when retried. And two runs at `box`, on a machine that other programs had at a load of
+120 to 220 on 32 cores, had 40 and 48 needless failovers. The second run's were all for silence, so even the heartbeats' thread can go
+without the processor, or wait on something, for 1.75 s. That run did not recover: queries piled up, and after 200 s in which almost none finished it was stopped.

@@ -20,6 +20,7 @@ flat: no function has 5%.
 
 Seeds name runs of the code as it was then. Most of these are also set up by hand, in
 `crates/worker/tests/transactions/regressions.rs` or beside the fix; the tests of 1, 2 and 6 to 11 were seen to fail without theirs.
+The seeds of 14 and 18 passed with only their fix added. 16 to 18 have no test by hand.
 
 | | seeds | symptom | cause | fix |
 | --- | --- | --- | --- | --- |
@@ -40,6 +41,7 @@ Seeds name runs of the code as it was then. Most of these are also set up by han
 | 15 | 201042, 205122, 205491 | `40001` for a healthy transaction while one worker could hear nobody. | The worker took its own deafness for the gateway's silence. | A peer, or most of the council, must say that they cannot hear the gateway either. |
 | 16 | 207077 | Recovery reported damage after failed syncs and a power cut. | It had deleted old log files on the word of a batch that was only in the page cache. | It syncs that batch first. |
 | 17 | 318604 | Replacing a paused leader took 3.03 s. | A member had been fenced at start-up. Its term was asked for only when it next spoke, as the new leader, so the fence deposed it. | The term is asked for as soon as it answers. |
+| 18 | 419771 | After two power cuts and a lost disk, a slice waited for the lost worker. | [Levelling](witness.md#after-a-power-cut) asked the peer for a file that a compaction had dropped, and gave up. | It uses the one on its own disk. |
 
 The very first seed also hung, on a lock that a worker took twice, which had been fixed by the time it was traced.
 
@@ -93,11 +95,13 @@ deposed leader that issues timestamps, which made eleven. These six were not, so
 | after 5 | 15,000 | 2 |
 | after 3 | 10,000 | 1 |
 | after 12 and 13 | 12,000 | 1 |
+| the same with slight changes, from seed 200,000 | 12,000 | 4 |
+| after 14 to 16, from 300,000 | 40,000 | 1 |
+| after 17, with second crashes in a blackout, from 400,000 | 24,000 | 1 |
+| after 18, with rows lent between commits (`d1b40b9`), from 0 | 23,500 | 1 |
 
-The first six rows start at seed 0, and the last three at 20,000, 40,000 and 60,000. The last covered 73 simulated hours, 204,239
-faults and 1,841,166 transactions. **The run of 100,000 seeds on one version has yet to be made**, and at the rate of the rows
-before the last it should be expected to find more.
+The first six rows start at seed 0, and the next three at 20,000, 40,000 and 60,000. **A clean run of 100,000 seeds on one version has
+yet to be made.** It takes about five hours of one core.
 
-**Open: seed 66265**, the one failure in the last row. A worker that was cut off from its peers evicted one of them without
-the 600 ms hearing, and then died, so a slice had no current copy while it was down. The likely cause is that its accusation
-from a partition that had just healed was still open, and so counted as kept up.
+**Open: seed 4490**, in the last row. A transaction got `40001` because the one from which it had borrowed a row failed, apparently by
+losing a deadlock in its commit. No answer was wrong, but a lender is meant to have nothing left that can fail it.

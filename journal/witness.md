@@ -39,3 +39,17 @@ the first way.
   evicted copy could never claim, so the slice was refused for ever. It now may, if the witness shows that it lacks nothing.
 - A last copy that restarts just after its witness was wiped cannot be confirmed by anybody. That is not a bug that can be
   fixed, so an operator can vouch for the disk.
+
+## After a power cut
+
+Two more failures came from tests that crash everything and then take disks away.
+
+**A second crash, just as the slice came back.** One log is usually a few entries ahead, and that copy claimed the slice alone. If it
+was then lost before the other had caught up, the other held every acknowledged row and could not serve. Letting it take over when
+the witness has seen only blank entries was considered, but orphans are aborted within half a second, and those decisions cannot be
+dropped. Instead the copy that is behind takes the missing entries before anybody claims, and both are named at once. A peer that is
+still reading its disk is waited for, up to 10 s. One that has not started after 2 s, or whose log went another way, is still left out.
+
+**Clusters of two, with a disk lost in each.** A pair's witness was a worker of the next cluster, and so could be among the lost.
+Pairs are now witnessed by the council, which works the first way above, and puts an entry in its log for each batch of commits.
+Attempts to measure that cost were lost in the noise of a busy machine. Larger clusters, the default included, are not affected.
