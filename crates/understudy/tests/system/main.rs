@@ -8,6 +8,7 @@ mod clients;
 mod commands;
 mod copy;
 mod faults;
+mod lending;
 mod protocol;
 mod roles;
 mod seeing;
