@@ -6,13 +6,15 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 use understudy_council::CouncilError;
+use understudy_rows::TableId;
 use understudy_transaction::TransactionError;
 
 use super::Violation;
-use crate::history::{Ending, Kind, Record, Wait};
+use crate::history::{Ending, Kind, Record, Step, Wait};
 use crate::observer;
 use crate::plan::{Plan, Regime};
 use crate::system::System;
+use crate::tables::Selection;
 
 /// What a small request may take when nothing is wrong.
 const HEALTHY_LIMIT: Duration = Duration::from_secs(1);
@@ -47,8 +49,8 @@ pub fn service(history: &[Record], system: &System) -> Result<(), Violation> {
     Ok(())
 }
 
-/// The transactions that may have fallen with a lender: each was under way while a commit on its own gateway failed
-/// for a fair reason, or for this one.
+/// The transactions that may have fallen with a lender: each borrowed a key of a commit that, at the time and on its
+/// own gateway, failed for a fair reason or for this one.
 fn fallen_borrowers(history: &[Record], plan: &Plan) -> BTreeSet<usize> {
     let failed_fairly = |record: &&Record| match (&record.ending, record.id) {
         (Ending::Failed(error), Some(_)) => is_fair(error, record.kind, plan),
@@ -63,6 +65,7 @@ fn fallen_borrowers(history: &[Record], plan: &Plan) -> BTreeSet<usize> {
                 && (borrower.kind, borrower.gateway) == (Kind::Contended, lender.gateway)
                 && Some(lender.began) < borrower.ended
                 && lender.ended.is_none_or(|ended| ended > borrower.began)
+                && could_borrow(borrower, lender)
                 && fallen.insert(borrower.number)
             {
                 lenders.extend(borrower.id.map(|_| borrower));
@@ -70,6 +73,25 @@ fn fallen_borrowers(history: &[Record], plan: &Plan) -> BTreeSet<usize> {
         }
     }
     fallen
+}
+
+/// A lender lends every key that it has locked, whether or not it changed the row.
+fn could_borrow(borrower: &Record, lender: &Record) -> bool {
+    let was_locked = |table: &TableId, key: &i64| {
+        lender.steps.iter().any(|step| match step {
+            Step::Read { table: theirs, selection: Selection::Keys(keys), .. }
+            | Step::Borrowed { table: theirs, keys: Selection::Keys(keys), .. } => {
+                theirs == table && keys.contains(key)
+            }
+            _ => false,
+        })
+    };
+    borrower.steps.iter().any(|step| match step {
+        Step::Borrowed { table, keys: Selection::Keys(keys), .. } => {
+            keys.iter().any(|key| was_locked(table, key))
+        }
+        _ => false,
+    })
 }
 
 fn is_fair(error: &TransactionError, kind: Kind, plan: &Plan) -> bool {

@@ -79,6 +79,8 @@ impl Transaction {
             // These rows must not be seen beside older ones that have changed since.
             if self.reads.is_empty() {
                 self.confirm_locks(newest).await?;
+                // Nor under an old catalog: the table may have been dropped, and its rows discarded.
+                self.check_catalog(newest).await?;
             } else {
                 self.catch_up().await?;
             }
