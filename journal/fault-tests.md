@@ -1,9 +1,10 @@
 # Real clients under real faults
 
 `understudy bench faults` records what SQL clients send and get back, and judges that record against
-[the promises](../docs/promises.md). These runs were made by someone who wrote none of the system. In 3.0 million transactions
-no acknowledged commit was lost and no answer was wrong. Two bugs of availability were found and fixed: see
-[what was found](#what-was-found).
+[the promises](../docs/promises.md). There were two audits, by people who wrote none of the system. In the first's 3.0 million transactions
+no acknowledged commit was lost and no answer was wrong, and [two bugs of availability](#what-was-found) were fixed.
+[The second](#the-second-audit) followed the lending of hot rows. Its 2.8 million transactions had no loss or wrong answer either, but cases written by
+hand gave two wrong answers, since fixed. One breach of the third promise is open.
 
 ## On separate machines
 
@@ -58,7 +59,7 @@ each core.
 
 | | what | state |
 | --- | --- | --- |
-| 1 | In clusters of two, when everything stops and each cluster loses a disk, every row is refused. Each survivor's witness was one of the lost disks. After `understudy vouch` all 3,003 acknowledged appends and transfers were there. | Fixed in `9193903`: the council witnesses pairs. The same seed passes; not yet tried with real power cuts. |
+| 1 | In clusters of two, when everything stops and each cluster loses a disk, every row is refused. Each survivor's witness was one of the lost disks. After `understudy vouch` all 3,003 acknowledged appends and transfers were there. | Fixed in `9193903`: the council witnesses pairs. The same seed passes. The second audit's power cuts took one disk of the system, not one in each cluster. |
 | 2 | A gateway that was paused as it committed `CREATE`, `DROP` and `RENAME` held up the other gateways' clients for 4.2 s. New snapshots wait for a prepared catalog change, which the council aborted after 4 s. | Fixed in `9193903`. Pausing a gateway that does nothing but DDL cost 4.3 s before and 1.9 s after. The bench's 31 pauses had missed it. |
 | 3 | A disk that all but stops costs more than a dead one: 3.7 to 6.6 s in four trials. | Now a stated limit. |
 | 4 | So does a full one. Writes to its slices got `53100` until it had room, though no read failed. A council member on it halts, and is started again. | A stated limit. |
@@ -101,3 +102,72 @@ Its data is small, so it says nothing of how long catch-up takes. Backups, roles
 
 The simulator's replay has always let a transaction that writes only a table of its own making read at its snapshot. A reader can
 therefore see a later change to the source, and not yet the table. PostgreSQL allows the same history; it is now a stated limit.
+
+## The second audit
+
+It began on `e1a3978`. `2b6136b` has the fixes for what it found, and `0682c48` adds one check of the catalog (12). Only the
+runs marked so were made on that last version. The round of disks and clocks, and the control without `fsync`, were not repeated.
+
+The machines, systems and rounds were as above. The bench does not aim at [lending](lending-hot-rows.md), so four more clients a gateway ran beside
+it, updating a few rows by key, with savepoints, lock timeouts and a `CHECK` that often failed. Their totals had to match the
+acknowledged commits, and every value that they were shown, in a row or in an error's text, had to come from a committed transaction.
+
+| round | code | transactions | and on hot rows | verdict |
+| --- | --- | --- | --- | --- |
+| overlapping | `e1a3978` | 375,653 | 54,632 | kept |
+| leader: the council's leader paused 6 times, for 0.7 to 8 s; 3 full and 2 one-way partitions | `e1a3978` | 220,046 | none, by a slip in the script | kept |
+| power | `2b6136b` | 450,876 | 61,024 | kept |
+| network | `2b6136b` | 492,620 | 90,910 | kept; one stall of 3.7 s |
+| leader | `0682c48` | 231,521 | 43,388 | kept |
+
+The copies agreed after every round. The longest waits were 1.2 s for a power cut (2.8 s if the machine had fallen silent first),
+1.3 s for a paused leader, 2.0 s for a paused machine, and 8.2 s to be refused with two down. Partitions cost up to 3.0 s, and once
+3.7 s, when a machine that held two workers and the council's leader could send but not hear.
+
+On one machine, again badly overloaded:
+
+| seeds | code | system and faults | transactions | verdict |
+| --- | --- | --- | --- | --- |
+| 4, 22 | `e1a3978` | clusters of 2; of 3; all 22 kinds | 118,352 | kept |
+| 21 | `e1a3978` | clusters of 4; all kinds | 56,183 | **failed** once (9) |
+| 23 | `e1a3978` | `rolling-replace` for 70 s, batches of 500,000 rows | 38,075 | **failed** 3 times (9) |
+| 21, 23 | `2b6136b` | the same two | 134,141 | kept |
+| 4 | `2b6136b` | clusters of 2; all kinds | 78,519 | kept |
+| 24 | `2b6136b` | `two-down`, `two-paused` and `stale-return`, 3 times each | 20,490 | kept; refused within 8.2 s |
+| 26 | `2b6136b` | `rolling-replace` for 150 s, 4 workers, 500,000 rows | 161,281 | kept |
+| 25 | `2b6136b` | the same, 8 workers, 2 million rows | 111,290 | **failed** once (10) |
+| 21, 22 | `0682c48` | clusters of 4; of 3; all kinds | 275,030 | kept |
+
+The fix for 9 makes queries more patient, and the bench times only one-row refusals. So a scan, a join, an `INSERT … SELECT` and an
+`UPDATE` of every row were timed by hand with two workers killed, and with two paused. All were refused within 8.7 s.
+
+Faults seldom catch a lender failing, so 21 cases were written that hold one in its prepare, let a borrower try to learn or keep its value,
+and abort it. Two succeeded on `e1a3978`, and none on either later version.
+
+| | what | state |
+| --- | --- | --- |
+| 7 | **An aborted write became durable.** A lender changed a float from `0` to `-0` and aborted. The loan still compared equal, so the borrower committed the `-0`. | Fixed in `2b6136b`: `an_aborted_value_that_equals_the_committed_one_is_not_kept`. |
+| 8 | **An uncommitted value was shown**, by `set_config` in a borrowing `UPDATE`. | Fixed in `2b6136b`: `a_function_with_effects_sees_no_borrowed_row`. |
+| 9 | Long statements got `58000` with one worker down in each cluster. Failures of different workers, one after another, counted as one outage. | Fixed in `2b6136b`. Both seeds pass, though a seed does not fix the timing. |
+| 10 | A streamed `SELECT` of 2 million rows had not ended after the checker's 2 minutes, while a worker in each cluster was killed about every 1.5 s. The next took 39 s; with no worker failing it takes 6 s. The likely cause is that each failure starts it again from its first row. | **Open**, and a stated limit. |
+| 11 | A driver reported a `COPY` done whose commit had failed. Found [at scale](../docs/scale.md#what-fails), not by this audit, whose clients use neither `COPY` nor the extended protocol. | Fixed in `2b6136b`. The fix was read, but not run under these faults. |
+| 12 | A transaction whose gateway had been paused saw a dropped table as empty, and then failed. Found by the simulator's seed 54520, not by this audit. | Fixed in `0682c48`. The seed was seen to fail before and pass after. |
+
+### Changes to fault tests
+
+Those made between `5642441` and `e1a3978` are no weaker. One made afterwards is.
+
+**The simulator now excuses a borrower's `40001`, which is weaker.** Under tolerated faults it used to accept that error from nobody, until in
+seed 4490 a lender lost a deadlock in its prepare. The test was changed and the system was not. Answers, durability and stalls are judged as before, and
+the new rule is within the promises, since a writer of contended rows could always get `40001`. But it could hide a borrower that fails needlessly.
+
+To see how much, seeds 4,000 to 4,999 were asked which of their 2,822 possible borrowers would have been excused had they failed. One did fail so.
+
+| a contended transaction is excused if | would be excused |
+| --- | --- |
+| never (before) | 0 |
+| it overlapped a commit on its gateway that failed for a fair reason (`2b6136b`) | 833 |
+| and it borrowed a key that the other had read by key (`0682c48`, after this count) | 123 |
+
+The last rule is narrow enough to accept. It is still looser than it need be: a plain read counts as a lock, and a commit whose client
+never heard its end counts as under way for ever, which accounts for 29 of the 123.
