@@ -31,7 +31,7 @@ them side by side. Candidates were then run alternately on a machine that ran no
 | small sets of positions are edited in place | applying an entry: 11% of the protocol's time, then 8% | yes |
 | [reports skip the quick lane](lanes.md) | quick lane 3.8 cores, then 2.5 | yes |
 | each quick thread has a runtime to itself; [sums in arrays](dense-aggregates.md) | workers' quick lanes 2.3 cores, then 1.6 | yes |
-| long queries yield to the kernel each half millisecond | probe's p98 26 ms, then 22 | yes |
+| long queries yield to the kernel each half millisecond | probe's p98 26 ms, then 22; but see the end | no |
 | jemalloc | 6.39 cores against 6.26, two fifths less memory, slower waits in both runs | no |
 | code aligned for huge pages | this kernel did not map it so | no |
 | `O_DIRECT` for the log | in a trial program, 490 µs a sync against 680, for half the processor time | no: catch-up reads those files through the page cache |
@@ -64,6 +64,13 @@ Then whole runs of 30 s, alternately, twice each (p99 in ms):
 The host was taking cores away during these, most of all in the first run. Our reading is that a pinned thread cannot leave a core that
 has been taken, and a divided one has nobody to take over its work. The probe had also hidden what the idle class does to reports. Nothing
 beat the plain arrangement by more than the noise, so the simplest stays.
+
+## What it all came to
+
+Less than the parts promised. [Alternately with the baseline](../docs/benchmarks.md#alternately-with-the-baseline), `e1a3978` had a dashboard p99 of
+40 to 66 ms against 56 to 78, which is within the noise. It made a little more of the feed, and still not all. Its reports were 2.5 to 4.6 times
+slower at p99, and the machine was just as busy. Reports had lost their first 5 ms in the quick lane, and also gave up their core every half millisecond.
+The yielding has since been removed, because runs without it had a report p99 of 1.1 to 2.0 s, against 1.3 to 3.2 s. The result has not been measured.
 
 ## What is left
 

@@ -192,10 +192,6 @@ pub(crate) fn taking_turns<S: Stream + Send + Unpin>(mut stream: S) -> impl Stre
     futures::stream::poll_fn(move |context| {
         if turn_began.get_or_insert_with(Instant::now).elapsed() > TURN {
             turn_began = None;
-            if CURRENT.get() != Some(Lane::Quick) {
-                // A thread of higher priority that has to queue would otherwise wait for the kernel's next tick.
-                std::thread::yield_now();
-            }
             // Unlike a plain wake, this puts the work behind all else that is ready.
             let _ = std::pin::pin!(tokio::task::yield_now()).poll(context);
             return Poll::Pending;
