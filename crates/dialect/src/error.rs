@@ -198,7 +198,7 @@ impl SqlError {
     }
 
     #[cold]
-    pub(crate) fn invalid_parameter(message: impl Into<String>) -> SqlError {
+    pub fn invalid_parameter(message: impl Into<String>) -> SqlError {
         SqlState::INVALID_PARAMETER_VALUE.error(message)
     }
 

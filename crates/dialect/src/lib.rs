@@ -9,6 +9,7 @@
 mod error;
 mod functions;
 mod optimizer;
+mod packing;
 mod parse;
 mod plan;
 mod types;
@@ -20,10 +21,11 @@ pub use error::{Result, SqlError, SqlState};
 pub use functions::LIKE_PIECES;
 pub use functions::quote_identifier;
 pub use optimizer::install;
+pub use packing::{pack_column, packed, round_column, round_microseconds, rounded, unpacked};
 pub use parse::{Tokens, identifier, name_parts, parse_expression, parse_name, parse_query, reserved_words};
 pub use plan::{
     Catalog, ForeignFunction, PlannedQuery, Planner, Relation, RelationColumn, ResultColumn, Typed,
-    assign_value, assignment_cast, column_name,
+    assign_value, assignment_cast, check_collation, column_name,
 };
 pub use types::{Element, SqlType};
 pub use values::numeric::Numeric;

@@ -64,6 +64,8 @@ pub struct Relation {
     pub kind: Kind,
     pub columns: Vec<Column>,
     pub constraints: Vec<Constraint>,
+    /// Those of constraints too, which have their names.
+    pub indexes: Vec<Index>,
     pub comment: Option<String>,
     /// The privileges that the user has on it, such as `SELECT`.
     pub privileges: Vec<&'static str>,
@@ -77,11 +79,49 @@ pub enum Kind {
     },
     /// A system table outside `pg_catalog`, so that tools do not take it for one of the user's tables.
     SystemView,
-    /// Of a primary key. `columns` are the table's column numbers.
+    MaterializedView {
+        query: String,
+        uses: Vec<Oid>,
+        is_populated: bool,
+    },
     Index {
         table: Oid,
-        columns: Vec<usize>,
+        index: Index,
     },
+    Sequence(Sequence),
+}
+
+#[derive(Clone)]
+pub struct Index {
+    pub name: String,
+    pub is_primary: bool,
+    pub is_unique: bool,
+    /// For each key, the number of its column, or zero if it is computed.
+    pub columns: Vec<usize>,
+    pub keys: Vec<String>,
+    pub predicate: Option<String>,
+    pub nulls_are_distinct: bool,
+}
+
+#[derive(Clone, Copy)]
+pub struct Sequence {
+    pub sql_type: SqlType,
+    pub start: i64,
+    pub increment: i64,
+    pub least: i64,
+    pub greatest: i64,
+    pub cycles: bool,
+    /// A table, and the number of its column.
+    pub owner: Option<(Oid, usize)>,
+}
+
+/// What a foreign key refers to. Its reactions are as a statement spells them.
+pub struct Reference {
+    pub table: Oid,
+    pub columns: Vec<usize>,
+    pub on_delete: &'static str,
+    pub on_update: &'static str,
+    pub is_deferred: bool,
 }
 
 #[derive(Clone)]
@@ -90,6 +130,10 @@ pub struct Column {
     pub sql_type: SqlType,
     pub not_null: bool,
     pub default: Option<String>,
+    /// Present for an identity column.
+    pub is_always_generated: Option<bool>,
+    /// The decimals of a second that a time keeps, if not all.
+    pub precision: Option<u8>,
     pub comment: Option<String>,
 }
 
@@ -103,6 +147,8 @@ pub struct Constraint {
 pub enum Rule {
     PrimaryKey,
     Check(String),
+    Unique { nulls_are_distinct: bool },
+    ForeignKey(Reference),
 }
 
 impl Role {
@@ -112,7 +158,15 @@ impl Role {
 
 impl Column {
     pub fn new(name: &str, sql_type: SqlType) -> Column {
-        Column { name: name.to_owned(), sql_type, not_null: false, default: None, comment: None }
+        Column {
+            name: name.to_owned(),
+            sql_type,
+            not_null: false,
+            default: None,
+            is_always_generated: None,
+            precision: None,
+            comment: None,
+        }
     }
 }
 
@@ -142,13 +196,28 @@ impl Relation {
     /// A view's query as it was written, with a semicolon.
     pub fn definition(&self) -> Option<String> {
         match &self.kind {
-            Kind::View { query, .. } => Some(format!(" {query};")),
+            Kind::View { query, .. } | Kind::MaterializedView { query, .. } => Some(format!(" {query};")),
             _ => None,
         }
     }
 
-    pub fn primary_key(&self) -> Option<&Constraint> {
-        self.constraints.iter().find(|constraint| matches!(constraint.rule, Rule::PrimaryKey))
+    /// The relations that a view reads.
+    pub fn uses(&self) -> Option<&[Oid]> {
+        if let Kind::View { uses, .. } | Kind::MaterializedView { uses, .. } = &self.kind {
+            Some(uses)
+        } else {
+            None
+        }
+    }
+
+    pub fn sequence(&self) -> Option<Sequence> {
+        if let Kind::Sequence(sequence) = self.kind { Some(sequence) } else { None }
+    }
+
+    pub fn references(&self) -> impl Iterator<Item = &Reference> {
+        self.constraints
+            .iter()
+            .filter_map(|it| if let Rule::ForeignKey(reference) = &it.rule { Some(reference) } else { None })
     }
 
     pub fn column(&self, number: usize) -> Option<&Column> {

@@ -45,6 +45,7 @@ const DEFINITIONS: &[Definition] = &[
     Definition("pg_get_ruledef", &[OID, Bool], 1, Text, |all, it| answer(rule_definition(all, it))),
     Definition("pg_get_indexdef", &[OID, Int4, Bool], 2, Text, |all, it| answer(index_definition(all, it))),
     Definition("pg_get_constraintdef", &[OID, Bool], 1, Text, |all, it| answer(constraint_definition(all, it))),
+    Definition("pg_get_serial_sequence", &[Text, Text], 0, Text, serial_sequence),
     Definition("pg_get_userbyid", &[OID], 0, Name, |all, it| {
         answer(all.role_name(it).map_or_else(|| format!("unknown (OID={})", it.oid(0)), str::to_owned))
     }),
@@ -83,7 +84,7 @@ const DEFINITIONS: &[Definition] = &[
     Definition("pg_database_size", &[Name], 0, Int8, nothing),
     // No object of these kinds exists.
     Definition("pg_function_is_visible pg_statistics_obj_is_visible", &[OID], 0, Bool, nothing),
-    Definition("pg_get_serial_sequence", &[Text, Text], 0, Text, nothing),
+    Definition("pg_partition_ancestors", &[RegClass], 0, RegClass, nothing),
     Definition("shobj_description", &[OID, Name], 0, Text, nothing),
     Definition(
         "pg_get_function_result pg_get_function_arguments pg_get_function_identity_arguments pg_get_functiondef \
@@ -166,6 +167,9 @@ fn type_of(oid: &Arguments) -> Option<SqlType> {
 
 fn format_type(arguments: &Arguments) -> String {
     match (type_of(arguments), arguments.integer(1)) {
+        (Some(time @ (SqlType::Time | SqlType::Timestamp | SqlType::TimestampTz)), Some(precision @ 0..)) => {
+            time.to_string().replacen(' ', &format!("({precision}) "), 1)
+        }
         (Some(SqlType::Char(_)), Some(-1)) => "bpchar".to_owned(),
         (Some(found), modifier) => {
             found.with_typmod(modifier.map_or(-1, |modifier| modifier.max(-1) as i32)).to_string()
@@ -186,12 +190,12 @@ fn rule_definition(inventory: &Inventory, arguments: &Arguments) -> Option<Strin
 /// The whole index or one of its columns; the last argument asks for the table's short name.
 fn index_definition(inventory: &Inventory, arguments: &Arguments) -> Option<String> {
     let index = inventory.class(arguments)?;
-    let Kind::Index { table, .. } = &index.kind else { return None };
+    let Kind::Index { table, index: crate::Index { keys, .. } } = &index.kind else { return None };
     let table = &inventory.classes[table];
     Some(match arguments.oid(1) {
         0 if arguments.is_true(2) => index.index_definition(&inventory.short_name(table)),
         0 => index.index_definition(&table.full_name()),
-        number => index.column_list(&[number as usize]),
+        number => keys.get(number as usize - 1).cloned().unwrap_or_default(),
     })
 }
 
@@ -201,9 +205,36 @@ fn constraint_definition(inventory: &Inventory, arguments: &Arguments) -> Option
         &table.constraints[table.constraint_oids.iter().position(|&oid| oid == arguments.oid(0))?];
     Some(match &constraint.rule {
         Rule::PrimaryKey => format!("PRIMARY KEY ({})", table.column_list(&constraint.columns)),
+        Rule::Unique { nulls_are_distinct } => {
+            format!(
+                "UNIQUE {}({})",
+                if *nulls_are_distinct { "" } else { "NULLS NOT DISTINCT " },
+                table.column_list(&constraint.columns)
+            )
+        }
+        Rule::ForeignKey(reference) => {
+            let parent = inventory.classes.get(&reference.table)?;
+            let (ours, theirs) =
+                (table.column_list(&constraint.columns), parent.column_list(&reference.columns));
+            let mut text =
+                format!("FOREIGN KEY ({ours}) REFERENCES {}({theirs})", inventory.short_name(parent));
+            for (event, reaction) in [("UPDATE", reference.on_update), ("DELETE", reference.on_delete)] {
+                text.extend((reaction != "NO ACTION").then(|| format!(" ON {event} {reaction}")));
+            }
+            text + if reference.is_deferred { " DEFERRABLE INITIALLY DEFERRED" } else { "" }
+        }
         Rule::Check(condition) if arguments.is_true(1) => format!("CHECK ({condition})"),
         Rule::Check(condition) => format!("CHECK (({condition}))"),
     })
+}
+
+fn serial_sequence(inventory: &Inventory, names: &Arguments) -> Result<Option<String>> {
+    let Some(table) = inventory.relation_named(names.text(0))? else {
+        return required(names, "relation", None);
+    };
+    let position = inventory.classes[&table].columns.iter().position(|column| column.name == names.text(1));
+    let missing = || SqlState::UNDEFINED_COLUMN.error(format!("column \"{}\" does not exist", names.text(1)));
+    answer(inventory.sequence_of(table, position.ok_or_else(missing)? + 1).map(Class::full_name))
 }
 
 fn object_comment(inventory: &Inventory, arguments: &Arguments) -> Option<String> {

@@ -12,8 +12,7 @@ use understudy_dialect::{self as dialect, quote_identifier};
 
 use crate::table::Source;
 use crate::{
-    Access, Column, Constraint, Contents, Kind, Oid, Relation, Role, Rule, Schema, Standing, SystemTable,
-    tables,
+    Access, Column, Contents, Index, Kind, Oid, Relation, Role, Schema, Standing, SystemTable, tables,
 };
 
 /// The schemas that hold system tables.
@@ -55,6 +54,7 @@ pub struct Inventory {
     by_name: BTreeMap<(String, String), Oid>,
     system_tables: BTreeMap<(&'static str, &'static str), Arc<dyn SystemTable>>,
     hashed: BTreeSet<Oid>,
+    referenced: BTreeSet<Oid>,
 }
 
 /// A relation, with the oids of what it refers to and of its parts.
@@ -62,6 +62,8 @@ pub(crate) struct Class {
     relation: Relation,
     pub namespace: Oid,
     pub owner: Role,
+    /// By a foreign key.
+    pub is_referenced: bool,
     pub constraint_oids: Vec<Oid>,
     /// For each column; zero where it has no default.
     pub default_oids: Vec<Oid>,
@@ -94,6 +96,7 @@ impl Inventory {
             by_name: BTreeMap::new(),
             system_tables: system_tables.map(|table| (table.name(), table)).collect(),
             hashed: BTreeSet::new(),
+            referenced: contents.relations.iter().flat_map(Relation::references).map(|it| it.table).collect(),
         };
         for table in inventory.system_tables.clone().into_values() {
             inventory.add_system_table(&*table);
@@ -128,6 +131,7 @@ impl Inventory {
                 .map(|column| Column::new(&column.name, column.sql_type))
                 .collect(),
             constraints: Vec::new(),
+            indexes: Vec::new(),
             comment: None,
             privileges: vec!["SELECT"],
         });
@@ -143,11 +147,15 @@ impl Inventory {
             relation.constraints.iter().map(|each| part("constraint", &each.name)).collect();
         let default = |column: &Column| column.default.as_ref().map_or(0, |_| part("default", &column.name));
         let default_oids = relation.columns.iter().map(default).collect();
-        for (constraint, &oid) in relation.constraints.iter().zip(&constraint_oids) {
-            self.constrained.insert(oid, relation.oid);
-            if let Rule::PrimaryKey = constraint.rule {
-                self.add(index(&relation, constraint, oid));
-            }
+        self.constrained.extend(constraint_oids.iter().map(|&oid| (oid, relation.oid)));
+        for each in &relation.indexes {
+            // A constraint's index shares its name and its oid.
+            let shared = relation.constraints.iter().position(|constraint| constraint.name == each.name);
+            let oid = shared.map_or_else(
+                || self.hashed_oid(&format!("{} index {}", relation.oid, each.name)),
+                |at| constraint_oids[at],
+            );
+            self.add(index(&relation, each, oid));
         }
         // An index's name is not reserved, and must not hide a table's.
         let name = (relation.schema.clone(), relation.name.clone());
@@ -159,7 +167,14 @@ impl Inventory {
             (self.schemas[&relation.schema].oid, self.owner(self.access.relations.get(&owned)).clone());
         self.classes.insert(
             relation.oid,
-            Arc::new(Class { relation, namespace, owner, constraint_oids, default_oids }),
+            Arc::new(Class {
+                is_referenced: self.referenced.contains(&relation.oid),
+                relation,
+                namespace,
+                owner,
+                constraint_oids,
+                default_oids,
+            }),
         );
     }
 
@@ -201,6 +216,24 @@ impl Inventory {
         }
     }
 
+    /// The sequence that a column owns.
+    pub(crate) fn sequence_of(&self, table: Oid, column: usize) -> Option<&Class> {
+        let is_it =
+            |class: &&Class| class.sequence().is_some_and(|sequence| sequence.owner == Some((table, column)));
+        self.classes.values().map(|class| &**class).find(is_it)
+    }
+
+    /// The index by which a foreign key's referents are unique.
+    pub(crate) fn referenced_index(&self, reference: &crate::Reference) -> Option<&Class> {
+        let fits = |index: &Index| {
+            index.is_unique
+                && index.columns.len() == reference.columns.len()
+                && index.columns.iter().all(|it| reference.columns.contains(it))
+        };
+        let is_it = |class: &&Class| matches!(&class.kind, Kind::Index { table, index } if *table == reference.table && fits(index));
+        self.classes.values().map(|class| &**class).find(is_it)
+    }
+
     pub(crate) fn is_visible(&self, class: &Class) -> bool {
         self.find(std::slice::from_ref(&class.name)) == Some(class.oid)
     }
@@ -224,24 +257,27 @@ impl Class {
 
     /// For an index, the statement that would make it in PostgreSQL.
     pub fn index_definition(&self, table_name: &str) -> String {
-        let columns = self.column_list(&Vec::from_iter(1..=self.columns.len()));
-        format!(
-            "CREATE UNIQUE INDEX {} ON {table_name} USING btree ({columns})",
-            quote_identifier(&self.name)
-        )
+        let Kind::Index { index, .. } = &self.kind else { return String::new() };
+        let (name, keys) = (quote_identifier(&self.name), index.keys.join(", "));
+        let unique = if index.is_unique { "UNIQUE " } else { "" };
+        let nulls = if index.nulls_are_distinct { "" } else { " NULLS NOT DISTINCT" };
+        let predicate =
+            index.predicate.as_ref().map_or(String::new(), |predicate| format!(" WHERE {predicate}"));
+        format!("CREATE {unique}INDEX {name} ON {table_name} USING btree ({keys}){nulls}{predicate}")
     }
 }
 
-/// It shares its constraint's name and oid.
-fn index(table: &Relation, key: &Constraint, oid: Oid) -> Relation {
-    let columns = key.columns.iter().filter_map(|&number| table.column(number));
+fn index(table: &Relation, key: &Index, oid: Oid) -> Relation {
+    let computed = Column::new("expr", dialect::SqlType::Text);
+    let columns = key.columns.iter().map(|&number| table.column(number).unwrap_or(&computed));
     Relation {
         oid,
         schema: table.schema.clone(),
         name: key.name.clone(),
-        kind: Kind::Index { table: table.oid, columns: key.columns.clone() },
+        kind: Kind::Index { table: table.oid, index: key.clone() },
         columns: columns.map(|column| Column::new(&column.name, column.sql_type)).collect(),
         constraints: Vec::new(),
+        indexes: Vec::new(),
         comment: None,
         privileges: Vec::new(),
     }

@@ -15,7 +15,10 @@ mod table;
 mod tables;
 
 pub use cell::Cell;
-pub use contents::{Access, Column, Constraint, Contents, Kind, Oid, Relation, Role, Rule, Schema, Standing};
+pub use contents::{
+    Access, Column, Constraint, Contents, Index, Kind, Oid, Reference, Relation, Role, Rule, Schema,
+    Sequence, Standing,
+};
 pub use function::{Arguments, function};
 pub use functions::catalog_function;
 pub use inventory::{Inventory, SYSTEM_SCHEMAS};

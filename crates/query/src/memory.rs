@@ -37,7 +37,7 @@ impl Pool {
 
 impl MemoryPool for Pool {
     fn name(&self) -> &str {
-        "worker_memory"
+        if matches!(self.node, NodeId::Worker(_)) { "worker_memory" } else { "gateway_memory" }
     }
 
     fn grow(&self, _: &MemoryReservation, additional: usize) {
@@ -55,8 +55,9 @@ impl MemoryPool for Pool {
         };
         self.reserved.try_update(Ordering::Relaxed, Ordering::Relaxed, grown).map(drop).map_err(|_| {
             DataFusionError::ResourcesExhausted(format!(
-                "{} is out of memory for queries ({self}): raise worker_memory",
-                self.node
+                "{} is out of memory for queries ({self}): raise {}",
+                self.node,
+                self.name()
             ))
         })
     }

@@ -20,6 +20,7 @@ use crate::catalog::{Identity, TEMPORARY_PREFIX};
 use crate::error::failed;
 use crate::interrupt::Interrupt;
 use crate::plan::{PlanCache, Query};
+use crate::sequences::Counters;
 use crate::{Account, Session, ddl};
 
 /// A system holds one database.
@@ -61,6 +62,7 @@ struct Shared {
     engine: Engine,
     plans: PlanCache,
     all_workers_bytes: u64,
+    counters: Counters,
     planners: Arc<Semaphore>,
     /// How the names of this process's temporary schemas begin.
     temporary_prefix: String,
@@ -80,8 +82,10 @@ impl Database {
         let Settings { memory_bytes, spill_directory, all_workers_bytes } = settings;
         let of_gateway = format!("{TEMPORARY_PREFIX}{}_", host.node).replace('-', "_");
         let of_process = format!("{of_gateway}{incarnation}_");
+        let coordinator = Coordinator::start(host.clone(), council.clone(), incarnation);
         let database = Database(Arc::new(Shared {
-            coordinator: Coordinator::start(host.clone(), council.clone(), incarnation),
+            counters: Counters::new(coordinator.clone()),
+            coordinator,
             engine: Engine::new(
                 host.clone(),
                 council,
@@ -131,6 +135,7 @@ impl Database {
             database: login.database,
             process_id,
             temporary_schema,
+            drawn: Mutex::default(),
         };
         let interrupt = Arc::new(Interrupt::default());
         let session = Session::new(self.clone(), identity, &login.parameters, key, interrupt)?;
@@ -186,6 +191,10 @@ impl Database {
 
     pub(crate) fn engine(&self) -> &Engine {
         &self.0.engine
+    }
+
+    pub(crate) fn counters(&self) -> &Counters {
+        &self.0.counters
     }
 
     pub(crate) fn plans(&self) -> &PlanCache {

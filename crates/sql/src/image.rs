@@ -57,7 +57,8 @@ impl Database {
         }
         let mut transaction = self.coordinator().begin();
         transaction.next_statement().await.map_err(failed)?;
-        if transaction.catalog().scan("").next().is_some() {
+        // Counters outlast their sequences.
+        if transaction.catalog().scan("").any(|(key, _)| !key.starts_with(crate::sequences::COUNTERS)) {
             let message = "the system is not empty: it has tables, views, schemas, roles or grants";
             return Err(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE.error(message));
         }

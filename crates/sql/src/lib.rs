@@ -8,6 +8,7 @@
 //! A statement that names its rows takes the `keyed` one, and is evaluated here. Any other becomes a query for
 //! the workers, which also write the rows of a `bulk` change. `work` follows a plan inside the transaction that
 //! the `session` keeps open. `ddl` changes the catalog, `copy` streams tables in and out, and `access` says who may.
+//! `integrity` upholds `UNIQUE` and foreign keys after a change, and `sequences` hands out numbers.
 
 mod access;
 mod activity;
@@ -18,10 +19,12 @@ mod database;
 mod ddl;
 mod error;
 mod image;
+mod integrity;
 mod interrupt;
 mod keyed;
 mod plan;
 mod response;
+mod sequences;
 mod session;
 mod syntax;
 mod variables;

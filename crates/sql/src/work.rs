@@ -14,6 +14,7 @@ use crate::Database;
 use crate::bulk::run_chain;
 use crate::catalog::{Body, Scope, Table};
 use crate::error::{failed, no_parameter};
+use crate::integrity::Touch;
 use crate::keyed::Arguments;
 use crate::plan::{self, Plan, PlanKey, Query, Route};
 use crate::response::{Batches, Response, Rows, Tag, one_batch};
@@ -125,16 +126,24 @@ impl Work<'_> {
         } else if plan::lock_of(command).is_some() {
             self.may_write("SELECT FOR UPDATE", None)?;
         }
+        let touch = |table: &Arc<Table>, rows| Some(Touch::of(table.clone(), command.change()?, rows));
         let done = match &plan.route {
             Route::Keyed(keyed) => {
-                let effected =
+                let mut effected =
                     keyed.run(self.transaction, Arguments { values, context: self.context }).await?;
+                if let Some(rows) = effected.as_mut().and_then(|effected| effected.touched.take()) {
+                    Box::pin(self.uphold(touch(keyed.table(), Some(rows)))).await?;
+                }
                 effected.map(|effected| (effected.count, effected.rows.map(one_batch)))
             }
             Route::Query(query) => {
                 Some((0, Some(Box::pin(self.select(query, plan::lock_of(command))).await?)))
             }
-            Route::Bulk(write) => Some(Box::pin(write.run(self)).await?),
+            Route::Bulk(write) => {
+                let (count, rows) = Box::pin(write.run(self)).await?;
+                Box::pin(self.uphold(touch(write.table(), None).filter(|_| count > 0))).await?;
+                Some((count, rows))
+            }
             Route::Chain => {
                 Some(Box::pin(run_chain(self, command.parts(), &plan.parameter_types, values)).await?)
             }

@@ -16,7 +16,7 @@ use understudy_worker::Worker;
 use crate::console::Console;
 use crate::error::{Context, Error, Result};
 use crate::lookout::Lookout;
-use crate::settings::machine_memory_bytes;
+
 use crate::system::System;
 use crate::topology::Seat;
 use crate::upkeep::Upkeep;
@@ -139,7 +139,7 @@ async fn start_gateway(system: &System, seat: &Seat<'_>, host: &Host) -> Result<
     let settings = understudy_sql::Settings {
         all_workers_bytes: workers
             * system.topology.settings.worker_memory_bytes(system.machine.workers.max(1)),
-        memory_bytes: (machine_memory_bytes() / 8 / u64::from(system.machine.gateways)) as usize,
+        memory_bytes: system.topology.settings.gateway_memory_bytes(system.machine.gateways) as usize,
         spill_directory: system.directory_of(seat).join("spill"),
     };
     let council = understudy_council::Client::new(host, system.council_config()?);

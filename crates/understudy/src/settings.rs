@@ -17,7 +17,7 @@ pub enum SettingError {
     #[error("\"{0}\" is not of the form KEY=VALUE")]
     Malformed(String),
     #[error(
-        "unknown setting \"{0}\"; the settings are undo_budget, missed_change_budget, disk_reserve and worker_memory"
+        "unknown setting \"{0}\"; the settings are undo_budget, missed_change_budget, disk_reserve, worker_memory and gateway_memory"
     )]
     Unknown(String),
     #[error("{name} must be a size such as 64MiB, not \"{value}\"")]
@@ -33,6 +33,7 @@ pub struct Settings {
     missed_change_budget: Option<Size>,
     disk_reserve: Option<Size>,
     worker_memory: Option<Size>,
+    gateway_memory: Option<Size>,
 }
 
 /// Read as people write it, and written back exactly.
@@ -60,6 +61,7 @@ impl Settings {
             "missed_change_budget" => &mut self.missed_change_budget,
             "disk_reserve" => &mut self.disk_reserve,
             "worker_memory" => &mut self.worker_memory,
+            "gateway_memory" => &mut self.gateway_memory,
             _ => return Err(SettingError::Unknown(name.into())),
         };
         let not_a_size = |_| SettingError::NotASize { name: name.into(), value: value.into() };
@@ -73,6 +75,7 @@ impl Settings {
             ("missed_change_budget", self.missed_change_budget, LEAST_BUDGET),
             ("disk_reserve", self.disk_reserve, LEAST_BUDGET),
             ("worker_memory", self.worker_memory, LEAST_WORKER_MEMORY),
+            ("gateway_memory", self.gateway_memory, LEAST_WORKER_MEMORY),
         ] {
             if size.is_some_and(|size| size.0 < least) {
                 return Err(SettingError::TooSmall { name, least });
@@ -96,6 +99,12 @@ impl Settings {
 
     pub fn disk_reserve_bytes(&self) -> u64 {
         self.disk_reserve.map_or(DEFAULT_DISK_RESERVE, |size| size.0).as_u64()
+    }
+
+    /// For the parts of queries that run there.
+    pub fn gateway_memory_bytes(&self, gateways_on_machine: u32) -> u64 {
+        let fair_share = || machine_memory_bytes() / 8 / u64::from(gateways_on_machine.max(1));
+        self.gateway_memory.map_or_else(fair_share, |size| size.0.as_u64())
     }
 
     pub fn worker_memory_bytes(&self, workers_on_machine: u32) -> u64 {

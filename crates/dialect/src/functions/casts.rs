@@ -65,6 +65,9 @@ pub(super) fn declare(library: &mut Library) {
     });
     let mut strict =
         |name: &str, returns, run| drop(library.add(Kernel::new(name.to_owned(), returns, run).strict()));
+    strict("round_seconds", Returns::LikeFirst, |call| {
+        crate::round_column(&call.column(0)?, call.argument::<i32>(1)?(0) as u8)
+    });
     strict("text_of", Returns::Always(SqlType::Text), text_of);
     strict("value_of_text", Returns::LikeLast, value_of_text);
     strict("fit_text", Returns::LikeFirst, |call| {

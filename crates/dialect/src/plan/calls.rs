@@ -67,6 +67,9 @@ impl Planner<'_> {
         if let ("make_interval", FunctionArguments::List(list)) = (name.as_str(), &function.args) {
             return self.make_interval(&list.args);
         }
+        if matches!(name.as_str(), "nextval" | "currval" | "setval") {
+            return self.sequence_call(&name, &plain_arguments(function)?);
+        }
         let keeps_scale = matches!(name.as_str(), "coalesce" | "nullif" | "greatest" | "least" | "abs");
         let arguments = self.padding_scale(self.may_pad_scale && keeps_scale, |planner| {
             planner.bind_all(plain_arguments(function)?)
@@ -91,6 +94,21 @@ impl Planner<'_> {
             true => SqlError::unsupported(format!("the function {name}")),
             false => no_function(name, &arguments),
         })
+    }
+
+    /// The catalog takes a sequence's name as text, which spares it listing every relation to make a `regclass`.
+    fn sequence_call(&mut self, name: &str, written: &[&ast::Expr]) -> Result<Typed> {
+        let mut written = written.to_vec();
+        if let Some(first) = written.first_mut()
+            && let ast::Expr::Cast { expr, data_type: ast::DataType::Regclass, .. } = *first
+        {
+            *first = expr;
+        }
+        let mut arguments = self.bind_all(written)?;
+        if let Some(first) = arguments.first_mut() {
+            *first = self.cast(first.clone(), SqlType::Text, super::Coercion::Explicit)?;
+        }
+        self.scalar_call(name, arguments)
     }
 
     /// The only function whose arguments are usually named.

@@ -21,6 +21,14 @@ fn check_size(expr: &Expr) -> Result<()> {
     if nodes <= MAX_NODES { Ok(()) } else { Err(crate::parse::too_deep()) }
 }
 
+/// Text has one order, which goes by these names.
+pub fn check_collation(name: &[String]) -> Result<()> {
+    match name.last().map(String::as_str) {
+        Some("C" | "POSIX" | "default" | "ucs_basic") => Ok(()),
+        _ => Err(SqlError::unsupported(format!("the collation \"{}\"", name.join(".")))),
+    }
+}
+
 pub fn negated_if(negated: bool, expr: Expr) -> Typed {
     Typed::boolean(if negated { not(expr) } else { expr })
 }
@@ -98,10 +106,7 @@ impl Planner<'_> {
                 format: None,
             } => self.written_cast(expr, data_type),
             Form::Collate { expr, collation } => {
-                match crate::name_parts(collation).last().map(String::as_str) {
-                    Some("C" | "POSIX" | "default" | "ucs_basic") => self.bind(expr),
-                    _ => Err(SqlError::unsupported(format!("the collation {collation}"))),
-                }
+                check_collation(&crate::name_parts(collation)).and_then(|()| self.bind(expr))
             }
 
             Form::UnaryOp { op, expr } => self.unary(op, expr),

@@ -159,7 +159,11 @@ impl Planner<'_> {
         {
             if *field.data_type() != stored.sql_type.arrow() {
                 let held = std::mem::replace(&mut column, self.fresh(&stored.name));
-                converted.push(named(cast(Expr::Column(held), stored.sql_type.arrow()), &column));
+                let value = match *field.data_type() == stored.sql_type.packed().arrow() {
+                    true => crate::unpacked(Expr::Column(held), stored.sql_type),
+                    false => cast(Expr::Column(held), stored.sql_type.arrow()),
+                };
+                converted.push(named(value, &column));
             }
             scope.columns.push(ScopeColumn::stored(name, stored, column));
         }

@@ -92,7 +92,7 @@ impl Planner<'_> {
             let operand = self.bind(operand)?;
             return self.convert_name("regproc", "in", operand);
         }
-        let target = SqlType::from_ast(data_type)?;
+        let (target, precision) = SqlType::with_precision(data_type)?;
         if let (ast::Expr::Array(array), Some(element)) = (operand, target.element()) {
             let elements = array.elem.iter().map(|item| {
                 let item = self.bind(item)?;
@@ -101,7 +101,8 @@ impl Planner<'_> {
             return Ok(array_of(elements.collect::<Result<_>>()?, element));
         }
         let operand = self.padding_scale(false, |planner| planner.bind(operand))?;
-        self.cast(operand, target, Coercion::Explicit)
+        let value = self.cast(operand, target, Coercion::Explicit)?;
+        Ok(Typed::new(precision.into_iter().fold(value.expr, crate::rounded), target))
     }
 
     pub(super) fn array(&mut self, items: &[ast::Expr]) -> Result<Typed> {

@@ -46,6 +46,7 @@ use datafusion::logical_expr::{Expr, LogicalPlan};
 use understudy_rows::Value;
 
 pub use catalog::{Catalog, ForeignFunction, Relation, RelationColumn};
+pub use expression::check_collation;
 pub use select::column_name;
 
 use crate::{Context, Result, SqlError, SqlState, SqlType, ast};

@@ -28,8 +28,8 @@ pub fn column_name(expr: &ast::Expr) -> String {
 fn own_name(expr: &ast::Expr) -> Option<(String, bool)> {
     use ast::Expr as Form;
     let type_name = |data_type: &ast::DataType| {
-        SqlType::from_ast(data_type)
-            .map_or_else(|_| data_type.to_string().to_lowercase(), |known| known.name().to_owned())
+        SqlType::with_precision(data_type)
+            .map_or_else(|_| data_type.to_string().to_lowercase(), |(known, _)| known.name().to_owned())
     };
     let firm = |inner: &ast::Expr| own_name(inner).filter(|(_, firm)| *firm);
     let name = match expr {

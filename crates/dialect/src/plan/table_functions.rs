@@ -125,10 +125,14 @@ impl Planner<'_> {
                     let (mut value, _) = self.within(Scope::default(), Clause::Plain("FROM"), |planner| {
                         planner.scalar_call(&name.join(".").replace("pg_catalog.", ""), arguments)
                     })?;
-                    super::query::refuse(&[(with_ordinality, "WITH ORDINALITY here")])?;
+                    let plan =
+                        self.join_subqueries(nodes::one_row(), std::slice::from_mut(&mut value.expr))?;
                     (
-                        self.join_subqueries(nodes::one_row(), std::slice::from_mut(&mut value.expr))?,
-                        vec![value],
+                        plan,
+                        [value]
+                            .into_iter()
+                            .chain(with_ordinality.then(|| Typed::new(lit(1i64), SqlType::Int8)))
+                            .collect(),
                     )
                 }
                 _ => self.unnested(sets, with_ordinality)?,

@@ -58,7 +58,7 @@ pub enum SqlType {
     RegRole,
     /// Held as text, as is `Jsonb`.
     Json,
-    /// One-dimensional; made by [`SqlType::array`]. Not storable.
+    /// One-dimensional; made by [`SqlType::array`]. Stored only once it is [packed](crate::packed).
     Array(Element),
     /// A string literal, null or parameter that its context has not yet given a type. Never a result.
     Unknown,
@@ -268,6 +268,11 @@ impl SqlType {
                 return Err(SqlError::unsupported(format!("a column of type {self}")));
             }
         })
+    }
+
+    /// The type that a table's column of this type is stored as.
+    pub fn packed(self) -> SqlType {
+        if matches!(self, SqlType::Array(_)) { SqlType::Text } else { self }
     }
 
     /// Whether values that are equal in SQL are equal as stored, as keys, distribution columns and storage's

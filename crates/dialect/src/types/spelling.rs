@@ -22,6 +22,20 @@ impl SqlType {
         SqlType::from_name(&data_type.to_string())
     }
 
+    /// As [`SqlType::from_ast`], but a time may keep fewer than six decimals of a second. Their number is no part of its type.
+    pub fn with_precision(data_type: &ast::DataType) -> Result<(SqlType, Option<u8>)> {
+        let spelling = data_type.to_string();
+        let parts = spelling.split_once('(').and_then(|(head, rest)| Some((head, rest.split_once(')')?)));
+        if let Some((head, (digits, tail))) = parts
+            && let (Ok(precision @ 0..=5), Ok(time)) =
+                (digits.parse(), SqlType::from_name(&format!("{head}{tail}")))
+            && matches!(time, SqlType::Time | SqlType::Timestamp | SqlType::TimestampTz)
+        {
+            return Ok((time, Some(precision)));
+        }
+        Ok((SqlType::from_ast(data_type)?, None))
+    }
+
     /// A type from any of its spellings, such as `int`, `pg_catalog.int4` or `character varying(20)`.
     pub fn from_name(spelling: &str) -> Result<SqlType> {
         let lower = spelling.to_ascii_lowercase().replace("\"char\"", "'char'").replace('"', "");

@@ -27,10 +27,6 @@ const ABSENT: &[(&str, &str)] = &[
     ("pg_inherits", "oid: inhrelid inhparent; int4: inhseqno; bool: inhdetachpending"),
     ("pg_language", "oid: oid lanowner; name: lanname; bool: lanispl lanpltrusted; text[]: lanacl"),
     (
-        "pg_matviews",
-        "name: schemaname matviewname matviewowner tablespace; bool: hasindexes ispopulated; text: definition",
-    ),
-    (
         "pg_opclass",
         "oid: oid opcmethod opcnamespace opcowner opcfamily opcintype; name: opcname; bool: opcdefault",
     ),
@@ -57,15 +53,6 @@ const ABSENT: &[(&str, &str)] = &[
     ("pg_publication_namespace", "oid: oid pnpubid pnnspid"),
     ("pg_publication_rel", "oid: oid prpubid prrelid; text: prqual; int2[]: prattrs"),
     ("pg_range", "oid: rngtypid rngsubtype rngmultitypid rngcollation rngsubopc"),
-    (
-        "pg_sequence",
-        "oid: seqrelid seqtypid; int8: seqstart seqincrement seqmax seqmin seqcache; bool: seqcycle",
-    ),
-    (
-        "pg_sequences",
-        "name: schemaname sequencename sequenceowner data_type; bool: cycle; \
-         int8: start_value min_value max_value increment_by cache_size last_value",
-    ),
     ("pg_shdescription", "oid: objoid classoid; text: description"),
     (
         "pg_statistic_ext",
@@ -78,19 +65,9 @@ const ABSENT: &[(&str, &str)] = &[
          \"char\": tgenabled; bool: tgisinternal tgdeferrable tginitdeferred",
     ),
     (
-        "information_schema.referential_constraints",
-        "name: constraint_catalog constraint_schema constraint_name unique_constraint_catalog \
-         unique_constraint_schema unique_constraint_name; text: match_option update_rule delete_rule",
-    ),
-    (
         "information_schema.routines",
         "name: specific_catalog specific_schema specific_name routine_catalog routine_schema routine_name; \
          text: routine_type data_type routine_body routine_definition external_language",
-    ),
-    (
-        "information_schema.sequences",
-        "name: sequence_catalog sequence_schema sequence_name; \
-         text: data_type start_value minimum_value maximum_value increment cycle_option",
     ),
     (
         "information_schema.triggers",

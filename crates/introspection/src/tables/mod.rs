@@ -1,6 +1,7 @@
 //! The system tables, with the columns that they have in PostgreSQL 15, though not always in its order.
 
 mod absent;
+mod links;
 mod relations;
 mod server;
 mod standard;
@@ -24,6 +25,7 @@ pub fn built_in_tables() -> &'static [Arc<dyn SystemTable>] {
 static ALL: LazyLock<Tables> = LazyLock::new(|| {
     [
         absent::tables(),
+        links::tables(),
         relations::tables(),
         server::tables(),
         standard::tables(),
@@ -75,11 +77,25 @@ impl Constrained {
         &self.class.constraints[self.position]
     }
 
-    /// `None` for a primary key.
     fn condition(&self) -> Option<String> {
-        match &self.constraint().rule {
-            Rule::Check(condition) => Some(condition.clone()),
-            Rule::PrimaryKey => None,
+        if let Rule::Check(condition) = &self.constraint().rule { Some(condition.clone()) } else { None }
+    }
+
+    fn reference(&self) -> Option<&crate::Reference> {
+        if let Rule::ForeignKey(reference) = &self.constraint().rule { Some(reference) } else { None }
+    }
+
+    fn is_deferred(&self) -> bool {
+        self.reference().is_some_and(|reference| reference.is_deferred)
+    }
+
+    /// As `pg_constraint` and as the standard have it.
+    fn kind(&self) -> (&'static str, &'static str) {
+        match self.constraint().rule {
+            Rule::PrimaryKey => ("p", "PRIMARY KEY"),
+            Rule::Check(_) => ("c", "CHECK"),
+            Rule::Unique { .. } => ("u", "UNIQUE"),
+            Rule::ForeignKey(_) => ("f", "FOREIGN KEY"),
         }
     }
 }

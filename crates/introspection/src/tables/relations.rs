@@ -3,26 +3,16 @@
 
 use std::sync::Arc;
 
-use understudy_dialect::SqlType::{Bool, Float4, Int2, Int2Vector, Int4, Letter, Name, Oid, Text};
+use understudy_dialect::SqlType::{Bool, Float4, Int2, Int4, Letter, Name, Oid, Text};
 
 use super::server::{INDEX_METHOD, TABLE_METHOD};
 use super::types::{alignment, collation, storage};
-use super::{Attribute, Constrained, Tables};
+use super::{Attribute, Tables};
 use crate::inventory::{Class, PG_CLASS, PG_NAMESPACE, PG_REWRITE};
 use crate::{Inventory, Kind, SystemTable, Table};
 
 pub fn tables() -> Tables {
-    vec![
-        namespaces(),
-        classes(),
-        attributes(),
-        defaults(),
-        indexes(),
-        constraints(),
-        rules(),
-        dependencies(),
-        comments(),
-    ]
+    vec![namespaces(), classes(), attributes(), defaults(), rules(), dependencies(), comments()]
 }
 
 fn every_class(inventory: &Arc<Inventory>) -> Vec<Arc<Class>> {
@@ -44,7 +34,6 @@ fn namespaces() -> Arc<dyn SystemTable> {
 }
 
 fn classes() -> Arc<dyn SystemTable> {
-    let has_key = |class: &Arc<Class>| class.primary_key().is_some();
     Table::new("pg_class", every_class)
         .column("oid", Oid, |class| class.oid)
         .column("relname", Name, |class| class.name.clone())
@@ -54,28 +43,32 @@ fn classes() -> Arc<dyn SystemTable> {
             Kind::Table => "r",
             Kind::View { .. } | Kind::SystemView => "v",
             Kind::Index { .. } => "i",
+            Kind::MaterializedView { .. } => "m",
+            Kind::Sequence(_) => "S",
         })
         .column("relam", Oid, |class| match class.kind {
-            Kind::Table => TABLE_METHOD,
-            Kind::View { .. } | Kind::SystemView => 0,
+            Kind::Table | Kind::MaterializedView { .. } => TABLE_METHOD,
+            Kind::View { .. } | Kind::SystemView | Kind::Sequence(_) => 0,
             Kind::Index { .. } => INDEX_METHOD,
         })
         .column("relpersistence", Letter, |class| if class.is_temporary() { "t" } else { "p" })
         .column("relnatts", Int2, |class| class.columns.len())
-        .column("relchecks", Int2, move |class| class.constraints.len() - usize::from(has_key(class)))
-        .column("relhasindex", Bool, has_key)
-        .column("relhasrules", Bool, |class| matches!(class.kind, Kind::View { .. }))
+        .column("relchecks", Int2, |class| {
+            class.constraints.iter().filter(|it| matches!(it.rule, crate::Rule::Check(_))).count()
+        })
+        .column("relhasindex", Bool, |class| !class.indexes.is_empty())
+        .column("relhasrules", Bool, |class| class.uses().is_some())
+        // PostgreSQL upholds a foreign key by triggers on both its tables, and `psql` looks for keys only where it is told of those.
+        .column("relhastriggers", Bool, |class| class.is_referenced || class.references().next().is_some())
+        .column("relispopulated", Bool, |class| {
+            !matches!(class.kind, Kind::MaterializedView { is_populated: false, .. })
+        })
         .column("relreplident", Letter, |class| if class.is_table() { "d" } else { "n" })
         // PostgreSQL's way of saying that it does not know.
         .fixed("reltuples", Float4, -1)
         .fixed("relpages relallvisible", Int4, 0)
         .fixed("reltype reloftype relfilenode reltablespace reltoastrelid relrewrite", Oid, 0)
-        .fixed(
-            "relisshared relhastriggers relhassubclass relrowsecurity relforcerowsecurity relispartition",
-            Bool,
-            false,
-        )
-        .fixed("relispopulated", Bool, true)
+        .fixed("relisshared relhassubclass relrowsecurity relforcerowsecurity relispartition", Bool, false)
         .null("relacl reloptions", Text.array())
         .null("relpartbound", Text)
         .finish()
@@ -89,7 +82,12 @@ fn attributes() -> Arc<dyn SystemTable> {
         .column("attlen", Int2, |it| it.column().sql_type.size())
         .column("attnum", Int2, |it| it.number)
         .column("attndims", Int4, |it| i32::from(it.column().sql_type.element().is_some()))
-        .column("atttypmod", Int4, |it| it.column().sql_type.typmod())
+        .column("atttypmod", Int4, |it| {
+            it.column().precision.map_or(it.column().sql_type.typmod(), i32::from)
+        })
+        .column("attidentity", Letter, |it| {
+            it.column().is_always_generated.map_or("", |always| if always { "a" } else { "d" })
+        })
         .column("attbyval", Bool, |it| (1..=8).contains(&it.column().sql_type.size()))
         .column("attalign", Letter, |it| alignment(it.column().sql_type))
         .column("attstorage", Letter, |it| storage(it.column().sql_type))
@@ -97,7 +95,7 @@ fn attributes() -> Arc<dyn SystemTable> {
         .column("atthasdef", Bool, |it| it.column().default.is_some())
         .column("attcollation", Oid, |it| collation(it.column().sql_type))
         .fixed("attstattarget attcacheoff", Int4, -1)
-        .fixed("attcompression attidentity attgenerated", Letter, "")
+        .fixed("attcompression attgenerated", Letter, "")
         .fixed("atthasmissing attisdropped", Bool, false)
         .fixed("attislocal", Bool, true)
         .fixed("attinhcount", Int4, 0)
@@ -117,51 +115,9 @@ fn defaults() -> Arc<dyn SystemTable> {
     .finish()
 }
 
-fn indexes() -> Arc<dyn SystemTable> {
-    let index = |class: &Arc<Class>| match &class.kind {
-        Kind::Index { table, columns } => Some((class.oid, *table, columns.clone())),
-        _ => None,
-    };
-    let vector = |numbers: &[usize]| numbers.iter().map(usize::to_string).collect::<Vec<_>>().join(" ");
-    Table::new("pg_index", move |all| all.classes.values().filter_map(index).collect())
-        .column("indexrelid", Oid, |(index, ..)| *index)
-        .column("indrelid", Oid, |(_, table, _)| *table)
-        .column("indnatts", Int2, |(.., columns)| columns.len())
-        .column("indnkeyatts", Int2, |(.., columns)| columns.len())
-        .column("indkey", Int2Vector, move |(.., columns)| vector(columns))
-        .column("indoption", Int2Vector, move |(.., columns)| vector(&vec![0; columns.len()]))
-        .column("indcollation", Oid.array(), |(.., columns)| vec![0; columns.len()])
-        .column("indclass", Oid.array(), |(.., columns)| vec![0; columns.len()])
-        .fixed("indisunique indisprimary indimmediate indisvalid indisready indislive", Bool, true)
-        .fixed("indnullsnotdistinct indisexclusion indisclustered indcheckxmin indisreplident", Bool, false)
-        .null("indexprs indpred", Text)
-        .finish()
-}
-
-fn constraints() -> Arc<dyn SystemTable> {
-    Table::new("pg_constraint", |all| Constrained::all(every_class(all)))
-        .column("oid", Oid, Constrained::oid)
-        .column("conname", Name, |it| it.constraint().name.clone())
-        .column("connamespace", Oid, |it| it.class.namespace)
-        .column("contype", Letter, |it| it.condition().map_or("p", |_| "c"))
-        .column("conrelid", Oid, |it| it.class.oid)
-        .column("conindid", Oid, |it| it.condition().map_or(it.oid(), |_| 0))
-        .column("conkey", Int2.array(), |it| it.constraint().columns.clone())
-        .column("conbin", Text, Constrained::condition)
-        .column("connoinherit", Bool, |it| it.condition().is_none())
-        .fixed("condeferrable condeferred", Bool, false)
-        .fixed("convalidated conislocal", Bool, true)
-        .fixed("contypid conparentid confrelid", Oid, 0)
-        .fixed("confupdtype confdeltype confmatchtype", Letter, " ")
-        .fixed("coninhcount", Int4, 0)
-        .null("confkey confdelsetcols", Int2.array())
-        .null("conpfeqop conppeqop conffeqop conexclop", Oid.array())
-        .finish()
-}
-
 /// PostgreSQL keeps a view's query as a rule. Here the rule has the view's oid.
 fn rules() -> Arc<dyn SystemTable> {
-    Table::new("pg_rewrite", |all| all.classes_where(|class| matches!(class.kind, Kind::View { .. })))
+    Table::new("pg_rewrite", |all| all.classes_where(|class| class.uses().is_some()))
         .column("oid", Oid, |view| view.oid)
         .fixed("rulename", Name, "_RETURN")
         .column("ev_class", Oid, |view| view.oid)
@@ -173,19 +129,32 @@ fn rules() -> Arc<dyn SystemTable> {
         .finish()
 }
 
-/// A view's rule is internal to the view, and depends on the relations that it reads.
+/// A view's rule is internal to the view, and depends on the relations that it reads. A sequence depends on its column.
 fn dependencies() -> Arc<dyn SystemTable> {
-    let of = |class: &Arc<Class>| match &class.kind {
-        Kind::View { uses, .. } => uses.iter().chain([&class.oid]).map(|&used| (class.oid, used)).collect(),
-        _ => Vec::new(),
-    };
-    Table::new("pg_depend", move |all| all.classes.values().flat_map(of).collect())
-        .fixed("classid", Oid, PG_REWRITE)
-        .column("objid", Oid, |(view, _)| *view)
+    let list =
+        |all: &Arc<Inventory>| {
+            let mut rows = Vec::new();
+            for class in all.classes.values() {
+                let used = class.uses().into_iter().flat_map(|uses| uses.iter().chain([&class.oid]));
+                rows.extend(used.map(|&used| {
+                    (PG_REWRITE, class.oid, (used, 0), if used == class.oid { "i" } else { "n" })
+                }));
+                if let Some((table, number)) = class.sequence().and_then(|sequence| sequence.owner) {
+                    let identity =
+                        all.classes.get(&table).and_then(|table| table.column(number)?.is_always_generated);
+                    rows.push((PG_CLASS, class.oid, (table, number), identity.map_or("a", |_| "i")));
+                }
+            }
+            rows
+        };
+    Table::new("pg_depend", list)
+        .column("classid", Oid, |(catalog, ..)| *catalog)
+        .column("objid", Oid, |(_, object, ..)| *object)
+        .fixed("objsubid", Int4, 0)
         .fixed("refclassid", Oid, PG_CLASS)
-        .column("refobjid", Oid, |(_, used)| *used)
-        .fixed("objsubid refobjsubid", Int4, 0)
-        .column("deptype", Letter, |(view, used)| if view == used { "i" } else { "n" })
+        .column("refobjid", Oid, |(.., (used, _), _)| *used)
+        .column("refobjsubid", Int4, |(.., (_, column), _)| *column)
+        .column("deptype", Letter, |(.., kind)| *kind)
         .finish()
 }
 

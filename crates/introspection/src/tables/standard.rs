@@ -20,12 +20,18 @@ pub fn tables() -> Tables {
         key_columns(),
         constraint_columns(),
         checks(),
+        references(),
+        sequences(),
     ]
 }
 
-fn shown(inventory: &Inventory) -> Vec<Arc<Class>> {
+fn permitted(inventory: &Inventory) -> Vec<Arc<Class>> {
     inventory
         .classes_where(|class| !class.privileges.is_empty() && !inventory.is_others_temporary(&class.schema))
+}
+
+fn shown(inventory: &Inventory) -> Vec<Arc<Class>> {
+    permitted(inventory).into_iter().filter(|class| class.is_table() || class.is_view()).collect()
 }
 
 /// Every row here names the database.
@@ -118,7 +124,9 @@ fn columns() -> Arc<dyn SystemTable> {
         .column("numeric_precision", Int4, of_type(precision))
         .column("numeric_precision_radix", Int4, of_type(radix))
         .column("numeric_scale", Int4, of_type(scale))
-        .column("datetime_precision", Int4, of_type(digits_of_second))
+        .column("datetime_precision", Int4, |(_, it)| {
+            it.column().precision.map(u32::from).or(digits_of_second(it.column().sql_type))
+        })
         .null("interval_type", Text)
         .null("interval_precision", Int4)
         .null("character_set_catalog character_set_schema character_set_name", Name)
@@ -132,8 +140,12 @@ fn columns() -> Arc<dyn SystemTable> {
         .null("scope_catalog scope_schema scope_name", Name)
         .null("maximum_cardinality", Int4)
         .column("dtd_identifier", Name, |(_, it)| it.number)
-        .fixed("is_self_referencing is_identity", Text, "NO")
-        .null("identity_generation identity_start identity_increment identity_maximum identity_minimum", Text)
+        .fixed("is_self_referencing", Text, "NO")
+        .column("is_identity", Text, |(_, it)| yes_or_no(it.column().is_always_generated.is_some()))
+        .column("identity_generation", Text, |(_, it)| {
+            it.column().is_always_generated.map(|always| if always { "ALWAYS" } else { "BY DEFAULT" })
+        })
+        .null("identity_start identity_increment identity_maximum identity_minimum", Text)
         .fixed("identity_cycle", Text, "NO")
         .fixed("is_generated", Text, "NEVER")
         .null("generation_expression", Text)
@@ -185,8 +197,9 @@ fn table_constraints() -> Arc<dyn SystemTable> {
     listing("information_schema.table_constraints", |all| Constrained::all(shown(all)))
         .constraint_name(|it| it)
         .table_name(|it| &it.class)
-        .column("constraint_type", Text, |(_, it)| it.condition().map_or("PRIMARY KEY", |_| "CHECK"))
-        .fixed("is_deferrable initially_deferred", Text, "NO")
+        .column("constraint_type", Text, |(_, it)| it.kind().1)
+        .column("is_deferrable", Text, |(_, it)| yes_or_no(it.is_deferred()))
+        .column("initially_deferred", Text, |(_, it)| yes_or_no(it.is_deferred()))
         .fixed("enforced", Text, "YES")
         .null("nulls_distinct", Text)
         .finish()
@@ -215,15 +228,63 @@ fn key_columns() -> Arc<dyn SystemTable> {
         .table_name(|usage| &usage.0.class)
         .column("column_name", Name, |(_, usage)| usage.column_name())
         .column("ordinal_position", Int4, |(_, usage)| usage.1 + 1)
-        .null("position_in_unique_constraint", Int4)
+        .column("position_in_unique_constraint", Int4, |(_, usage)| usage.0.reference().map(|_| usage.1 + 1))
         .finish()
 }
 
+/// For a foreign key these are the columns that it refers to.
 fn constraint_columns() -> Arc<dyn SystemTable> {
-    listing("information_schema.constraint_column_usage", Usage::all)
-        .table_name(|usage| &usage.0.class)
-        .column("column_name", Name, |(_, usage)| usage.column_name())
-        .constraint_name(|usage| &usage.0)
+    let list = |all: &Inventory| {
+        let used = |Usage(it, place)| match it.reference() {
+            Some(reference) => {
+                Some((all.classes.get(&reference.table)?.clone(), reference.columns[place], it.clone()))
+            }
+            None => Some((it.class.clone(), it.constraint().columns[place], it)),
+        };
+        Usage::all(all).into_iter().filter_map(used).collect()
+    };
+    listing::<(Arc<Class>, usize, Constrained)>("information_schema.constraint_column_usage", list)
+        .table_name(|(table, ..)| table)
+        .column("column_name", Name, |(_, (table, number, _))| {
+            table.column(*number).map(|column| column.name.clone())
+        })
+        .constraint_name(|(.., it)| it)
+        .finish()
+}
+
+fn references() -> Arc<dyn SystemTable> {
+    let list = |all: &Inventory| {
+        let with_index = |it: Constrained| {
+            all.referenced_index(it.reference()?)
+                .map(|index| (it.clone(), index.schema.clone(), index.name.clone()))
+        };
+        Constrained::all(shown(all)).into_iter().filter_map(with_index).collect()
+    };
+    listing::<(Constrained, String, String)>("information_schema.referential_constraints", list)
+        .constraint_name(|(it, ..)| it)
+        .database("unique_constraint_catalog")
+        .column("unique_constraint_schema", Name, |(_, (_, schema, _))| schema.clone())
+        .column("unique_constraint_name", Name, |(_, (.., name))| name.clone())
+        .fixed("match_option", Text, "NONE")
+        .column("update_rule", Text, |(_, (it, ..))| it.reference().map(|reference| reference.on_update))
+        .column("delete_rule", Text, |(_, (it, ..))| it.reference().map(|reference| reference.on_delete))
+        .finish()
+}
+
+fn sequences() -> Arc<dyn SystemTable> {
+    let list = |all: &Inventory| {
+        permitted(all).into_iter().filter_map(|class| Some((class.sequence()?, class))).collect()
+    };
+    listing::<(crate::Sequence, Arc<Class>)>("information_schema.sequences", list)
+        .database("sequence_catalog")
+        .column("sequence_schema", Name, |(_, (_, class))| class.schema.clone())
+        .column("sequence_name", Name, |(_, (_, class))| class.name.clone())
+        .column("data_type", Text, |(_, (it, _))| it.sql_type.to_string())
+        .column("start_value", Text, |(_, (it, _))| it.start)
+        .column("minimum_value", Text, |(_, (it, _))| it.least)
+        .column("maximum_value", Text, |(_, (it, _))| it.greatest)
+        .column("increment", Text, |(_, (it, _))| it.increment)
+        .column("cycle_option", Text, |(_, (it, _))| yes_or_no(it.cycles))
         .finish()
 }
 

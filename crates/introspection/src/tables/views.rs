@@ -9,7 +9,7 @@ use crate::inventory::Class;
 use crate::{Kind, SYSTEM_SCHEMAS, SystemTable, Table};
 
 pub fn tables() -> Tables {
-    vec![all_tables(), views(), indexes(), table_statistics()]
+    vec![all_tables(), views(), materialized_views(), indexes(), table_statistics()]
 }
 
 fn all_tables() -> Arc<dyn SystemTable> {
@@ -18,7 +18,7 @@ fn all_tables() -> Arc<dyn SystemTable> {
         .column("tablename", Name, |table| table.name.clone())
         .column("tableowner", Name, |table| table.owner.name.clone())
         .null("tablespace", Name)
-        .column("hasindexes", Bool, |table| table.primary_key().is_some())
+        .column("hasindexes", Bool, |table| !table.indexes.is_empty())
         .fixed("hasrules hastriggers rowsecurity", Bool, false)
         .finish()
 }
@@ -30,6 +30,22 @@ fn views() -> Arc<dyn SystemTable> {
         .column("viewowner", Name, |view| view.owner.name.clone())
         .column("definition", Text, |view| view.definition())
         .finish()
+}
+
+fn materialized_views() -> Arc<dyn SystemTable> {
+    Table::new("pg_matviews", |all| {
+        all.classes_where(|class| matches!(class.kind, Kind::MaterializedView { .. }))
+    })
+    .column("schemaname", Name, |view| view.schema.clone())
+    .column("matviewname", Name, |view| view.name.clone())
+    .column("matviewowner", Name, |view| view.owner.name.clone())
+    .null("tablespace", Name)
+    .column("hasindexes", Bool, |view| !view.indexes.is_empty())
+    .column("ispopulated", Bool, |view| {
+        matches!(view.kind, Kind::MaterializedView { is_populated: true, .. })
+    })
+    .column("definition", Text, |view| view.definition())
+    .finish()
 }
 
 fn indexes() -> Arc<dyn SystemTable> {

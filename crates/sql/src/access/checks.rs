@@ -4,7 +4,7 @@ use understudy_dialect::{Result, SqlState};
 
 use super::{Actor, Object, Privileges, denied};
 use crate::catalog::{Body, Relation, Scope, TEMPORARY_PREFIX};
-use crate::syntax::{Action, Change, Definition, Effect, Kind, Name};
+use crate::syntax::{Action, Change, Definition, Effect, Kind};
 
 impl Scope {
     pub fn actor(&self) -> Result<Actor> {
@@ -13,6 +13,9 @@ impl Scope {
 
     /// The user, unless nothing can be refused to it.
     fn limited_actor(&self) -> Result<Option<Actor>> {
+        if self.notes.lock().is_privileged {
+            return Ok(None);
+        }
         Ok(Some(self.actor()?).filter(|actor| !actor.is_superuser))
     }
 
@@ -101,24 +104,25 @@ impl Scope {
             _ => self.find(name)?.map_or(Ok(()), |relation| self.must_own_relation(&relation)),
         };
         match definition {
-            Definition::CreateTable(_) | Definition::CreateView(_) | Definition::Access(_) => Ok(()),
+            Definition::CreateTable(_)
+            | Definition::CreateView(_)
+            | Definition::CreateSequence { .. }
+            | Definition::Access(_) => Ok(()),
+            // An index is its table's, and a truncation may cascade, so each is checked where its table is found.
+            Definition::Alter { kind: Kind::Index, .. }
+            | Definition::Drop { kind: Kind::Index, .. }
+            | Definition::Truncate { .. } => Ok(()),
             Definition::CreateSchema { .. } => self.may(Object::Database, Privileges::CREATE, || {
                 format!("for database {}", self.identity.database)
             }),
-            Definition::Alter { name, .. } | Definition::CreateIndex { table: name, .. } => {
-                must_own(None, name)
-            }
+            Definition::Alter { name, .. }
+            | Definition::CreateIndex { table: name, .. }
+            | Definition::Refresh(name) => must_own(None, name),
             Definition::Drop { kind, names, .. } => {
                 names.iter().try_for_each(|name| must_own(Some(*kind), name))
             }
             Definition::Comment { kind: None, name, .. } => must_own(None, &name[..name.len() - 1]),
             Definition::Comment { kind, name, .. } => must_own(*kind, name),
-            Definition::Truncate(names) => {
-                names.iter().try_for_each(|name: &Name| match self.find(name)? {
-                    Some(table) if table.kind() == Kind::Table => self.may_use(&table, Privileges::TRUNCATE),
-                    _ => Ok(()),
-                })
-            }
         }
     }
 }

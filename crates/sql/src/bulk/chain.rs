@@ -11,6 +11,7 @@ use understudy_dialect::{Result, ResultColumn, SqlError, SqlType};
 
 use super::layout::Twice;
 use crate::catalog::Scope;
+use crate::integrity::Touch;
 use crate::keyed::Compiler;
 use crate::plan::{Plan, Route, lock_of};
 use crate::response::Batches;
@@ -60,7 +61,7 @@ pub async fn run_chain(
     values: &[ScalarValue],
 ) -> Result<(u64, Option<Batches>)> {
     let scope = Arc::new(work.scope());
-    let (mut writes, mut count, mut rows) = (Vec::new(), 0, None);
+    let (mut writes, mut touches, mut count, mut rows) = (Vec::new(), Vec::new(), 0, None);
     for (index, part) in parts.iter().enumerate() {
         match plan_part(work, &scope, part, types, values).await?.route {
             Route::Bulk(write) => {
@@ -72,12 +73,17 @@ pub async fn run_chain(
                     Some(returning) => {
                         scope.provide(
                             &index.to_string(),
-                            returning.of(staged.scan.clone())?,
+                            returning.of(write.table().unpack(staged.scan.clone())?)?,
                             returning.described(),
                         );
                     }
                     None => {}
                 }
+                touches.extend(
+                    part.change()
+                        .filter(|_| count > 0)
+                        .map(|change| Touch::of(write.table().clone(), change, None)),
+                );
                 writes.push((write, staged));
             }
             Route::Query(query) => {
@@ -90,6 +96,7 @@ pub async fn run_chain(
     for (write, staged) in &writes {
         write.apply(work, staged).await?;
     }
+    work.uphold(touches).await?;
     Ok((count, rows))
 }
 

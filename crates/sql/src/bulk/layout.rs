@@ -27,6 +27,8 @@ pub struct Lowered {
     pub twice: Twice,
     /// Whether rows change their keys, and so are deleted and inserted again.
     pub moves_keys: bool,
+    /// Whether `ON CONFLICT` searched the table by its primary key.
+    pub is_arbitrated_by_key: bool,
     pub returning: Option<Returning>,
 }
 
@@ -49,6 +51,8 @@ pub struct Selected {
     pub arms: Vec<SelectedArm>,
     pub arm_number: Option<usize>,
     pub first_carried: usize,
+    /// Of `ON CONFLICT`.
+    pub arbiters: Vec<Vec<usize>>,
 }
 
 /// The lists pair a position in the table with the query's column that holds its new value.
@@ -74,6 +78,7 @@ impl Lowered {
             outputs: vec![Output { action: BulkAction::Insert, columns: row, when: None }],
             twice: Twice::Duplicate,
             moves_keys: false,
+            is_arbitrated_by_key: false,
             returning,
         })
     }
@@ -121,7 +126,9 @@ impl Lowered {
         let plan = match twice {
             // A slice ignores a second change of a row, which is enough unless the rows are used for more.
             Twice::ChangeOnce if moves_keys || returning.is_some() => one_for_each(state, plan, &old_key)?,
-            Twice::InsertOne => one_for_each(state, plan, key)?,
+            Twice::InsertOne => {
+                selected.arbiters.iter().try_fold(plan, |plan, key| one_for_each(state, plan, key))?
+            }
             _ => plan,
         };
         let assigned: Vec<_> =
@@ -129,6 +136,7 @@ impl Lowered {
         Ok(Lowered {
             plan: checked(compiler, &table, plan, &assigned)?,
             moves_keys,
+            is_arbitrated_by_key: selected.arbiters.contains(key),
 
             table,
             outputs,
@@ -214,6 +222,9 @@ pub fn checked(
         return Ok(rows);
     }
     let mut columns = columns_of(&rows);
+    for (own, column) in table.definition.columns.iter().zip(&mut columns) {
+        *column = own.precision.into_iter().fold(column.clone(), understudy_dialect::rounded);
+    }
     let not_null =
         (0..table.columns.len()).filter(|at| table.definition.columns[*at].not_null && assigned.contains(at));
     let mut tests: Vec<(Expr, SqlError)> = not_null
@@ -251,8 +262,10 @@ fn one_for_each(state: &SessionState, rows: LogicalPlan, key: &[usize]) -> Resul
     let place = Expr::from(WindowFunction::new(row_number.clone(), Vec::new()))
         .partition_by(key.iter().map(|&position| columns[position].clone()).collect())
         .build()?;
-    let first =
-        LogicalPlanBuilder::new(rows).window([place.alias("place")])?.filter(ident("place").eq(lit(1)))?;
+    let is_kept = key
+        .iter()
+        .fold(ident("place").eq(lit(1)), |kept, &position| kept.or(columns[position].clone().is_null()));
+    let first = LogicalPlanBuilder::new(rows).window([place.alias("place")])?.filter(is_kept)?;
     Ok(first.project(columns)?.build()?)
 }
 

@@ -33,11 +33,14 @@ pub fn lower(compiler: &mut Compiler, change: &Change) -> Result<Lowered> {
         condition,
         arms,
         twice,
+        arbiters: Vec::new(),
     };
     match &change.action {
-        Action::Insert { columns, source, conflict } => {
-            let rows = proposed_rows(compiler, change, &table, columns, source.as_deref())?;
-            let Some(arm) = targets::conflict_arm(&table, conflict.as_ref())? else {
+        Action::Insert { columns, overrides, source, conflict } => {
+            let rows = proposed_rows(compiler, change, &table, columns, *overrides, source.as_deref())?;
+            let Some(targets::Arbitration { arm, arbiters }) =
+                targets::arbitration(&table, conflict.as_ref())?
+            else {
                 let returning =
                     Returning::bind(compiler, &change.returning, &[(&change.alias, &table.columns)])?;
                 return Lowered::inserting(compiler, table, rows, returning);
@@ -46,25 +49,32 @@ pub fn lower(compiler: &mut Compiler, change: &Change) -> Result<Lowered> {
             let rows = checked(compiler, &table, rows, &Vec::from_iter(0..table.columns.len()))?;
             compiler.scope.provide("excluded", rows, table.columns.clone());
             let excluded = |column: &RelationColumn| build::column("excluded", &column.name);
-            let same_key = table.shape.key.iter().map(|&position| &table.columns[position]).map(|column| {
+            let same = |&position: &usize| {
+                let column = &table.columns[position];
                 build::binary(
                     excluded(column),
                     BinaryOperator::Eq,
                     build::column(&change.alias, &column.name),
                 )
-            });
-            let on = build::all(same_key).expect("a key has columns");
+            };
+            let conflicts = arbiters.iter().filter_map(|key| build::all(key.iter().map(same)));
+            let on = conflicts
+                .reduce(|one, other| build::binary(one, BinaryOperator::Or, other))
+                .expect("there is an arbiter");
             let from = build::join(build::table(&Scope::provided("excluded"), None), target, on, true);
             let effect =
                 Effect::Insert { columns: Vec::new(), values: table.columns.iter().map(excluded).collect() };
             let twice =
                 if matches!(arm.effect, Effect::Nothing) { Twice::InsertOne } else { Twice::Fail(UPSERT) };
-            lowering(
-                vec![from],
-                None,
-                vec![arm.clone(), Arm { matched: false, condition: None, effect }],
-                twice,
-            )
+            Lowering {
+                arbiters,
+                ..lowering(
+                    vec![from],
+                    None,
+                    vec![arm.clone(), Arm { matched: false, condition: None, effect }],
+                    twice,
+                )
+            }
         }
         Action::Search { effect, from, condition } => {
             let arm = Arm { matched: true, condition: None, effect: effect.clone() };
@@ -74,6 +84,14 @@ pub fn lower(compiler: &mut Compiler, change: &Change) -> Result<Lowered> {
         Action::Merge { source, on, arms } => {
             let from =
                 build::join((**source).clone(), target, on.clone(), arms.iter().any(|arm| !arm.matched));
+            for arm in arms {
+                if let Effect::Insert { columns, values } = &arm.effect {
+                    targets::leave_generated(
+                        &table,
+                        RowPattern::new(&table, columns, values.len())?.overridden(&[values]),
+                    )?;
+                }
+            }
             let arms = arms.iter().map(|arm| without_target(arm.clone(), &table, source)).collect();
             lowering(vec![from], None, arms, Twice::Fail("MERGE"))
         }
@@ -87,6 +105,7 @@ fn proposed_rows(
     change: &Change,
     table: &Table,
     columns: &[String],
+    overrides: bool,
     source: Option<&ast::Query>,
 ) -> Result<LogicalPlan> {
     let Some(source) = source else {
@@ -94,6 +113,7 @@ fn proposed_rows(
         return whole_rows(compiler, table, one_row, &RowPattern::new(table, &[], 0)?);
     };
     let positions = table.positions(columns)?;
+    let written = build::rows_of_values(source);
     let mut source = build::within(change.with.as_ref(), Box::new(source.clone()));
     if let ast::SetExpr::Values(values) = source.body.as_mut() {
         let cells = values.rows.iter_mut().flat_map(|row| row.content.iter_mut().zip(&positions));
@@ -103,7 +123,13 @@ fn proposed_rows(
     }
     let assigned: Vec<_> = positions.iter().map(|&position| Some(table.target(position))).collect();
     let planned = compiler.planner.query_into(&source, &assigned)?;
-    whole_rows(compiler, table, planned.plan, &RowPattern::new(table, columns, planned.columns.len())?)
+    let pattern = RowPattern::new(table, columns, planned.columns.len())?;
+    match written {
+        _ if overrides => {}
+        Some(rows) => targets::leave_generated(table, pattern.overridden(&rows))?,
+        None => targets::leave_generated(table, pattern.given.clone())?,
+    }
+    whole_rows(compiler, table, planned.plan, &pattern)
 }
 
 /// An arm for rows with no match cannot see the target, so a name that both tables have is the source's.
@@ -134,6 +160,7 @@ struct Lowering<'c> {
     condition: Option<Expr>,
     arms: Vec<Arm>,
     twice: Twice,
+    arbiters: Vec<Vec<usize>>,
 }
 
 /// The query's list, and the column that each item is assigned to.
@@ -181,7 +208,8 @@ impl Lowering<'_> {
             .collect();
         let returning =
             Returning::bind(compiler, &returning, &[(alias, &table.columns), (CARRIED, &carried)])?;
-        let selected = Selected { plan: planned.plan, arms, arm_number, first_carried };
+        let selected =
+            Selected { plan: planned.plan, arms, arm_number, first_carried, arbiters: self.arbiters };
         Lowered::changing(compiler, self.table, selected, self.twice, returning)
     }
 

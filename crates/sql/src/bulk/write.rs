@@ -24,6 +24,8 @@ use crate::plan::Query;
 use crate::response::Batches;
 use crate::work::Work;
 
+const MOST_ROWS_IN_ORDER: u64 = 8192;
+
 #[derive(Debug)]
 pub struct BulkWrite {
     lowered: Lowered,
@@ -38,10 +40,14 @@ pub struct Staged {
 
 impl BulkWrite {
     pub fn new(state: &SessionState, lowered: Lowered) -> Result<BulkWrite> {
-        Ok(BulkWrite { query: Query::optimize(state, &lowered.plan)?, lowered })
+        // A plain `DELETE` gives only keys.
+        let has_rows = lowered.returning.is_some()
+            || lowered.outputs.iter().any(|output| output.action != BulkAction::Delete);
+        let plan = if has_rows { lowered.table.pack(lowered.plan.clone())? } else { lowered.plan.clone() };
+        Ok(BulkWrite { query: Query::optimize(state, &plan)?, lowered })
     }
 
-    pub fn table(&self) -> &Table {
+    pub fn table(&self) -> &Arc<Table> {
         &self.lowered.table
     }
 
@@ -81,7 +87,13 @@ impl BulkWrite {
 
     pub async fn returned(&self, work: &mut Work<'_>, staged: &Staged) -> Result<Option<Batches>> {
         let Some(returning) = self.returning() else { return Ok(None) };
-        let query = work.database.optimize(returning.of(staged.scan.clone())?).await?;
+        // The ids of one batch are consecutive, and clients match a few returned rows to what they sent by their order.
+        let id = staged.scan.schema().columns().pop().filter(|_| staged.count <= MOST_ROWS_IN_ORDER);
+        let rows = match id {
+            Some(id) => LogicalPlanBuilder::new(staged.scan.clone()).sort_by([Expr::Column(id)])?.build()?,
+            None => staged.scan.clone(),
+        };
+        let query = work.database.optimize(returning.of(self.table().unpack(rows)?)?).await?;
         work.next_statement().await?;
         work.stream(&query).await.map(Some)
     }
@@ -128,7 +140,7 @@ impl BulkWrite {
             (WriteError::Transaction(ChangedTwice { .. }), Twice::Fail(command)) => affected_twice(command),
             // The table was locked and searched for each key, so a duplicate can only be the statement's own.
             (WriteError::Transaction(DuplicateKey { .. }), Twice::Fail(UPSERT))
-                if !self.lowered.moves_keys =>
+                if !self.lowered.moves_keys && self.lowered.is_arbitrated_by_key =>
             {
                 affected_twice(UPSERT)
             }

@@ -9,7 +9,7 @@ use understudy_dialect::{self as dialect, ForeignFunction, Result, ast, quote_id
 use understudy_introspection::{self as shown, Contents, Inventory, Rule, SYSTEM_SCHEMAS};
 use understudy_rows::ColumnId;
 
-use super::{Body, Relation, Scope, Subject, TableDefinition};
+use super::{Body, Generated, IndexKind, Relation, Scope, SequenceDefinition, Subject, TableDefinition};
 
 impl Scope {
     /// The system table that a name means, unless a relation of the user's comes first.
@@ -55,6 +55,7 @@ impl Scope {
     fn contents(&self) -> Result<Contents> {
         let user = self.identity.user.to_string();
         let access = crate::access::shown_access(&self.catalog, &self.identity.role)?;
+        let relations = super::relations(&self.catalog)?;
         let schema = |(name, oid): (String, super::Oid)| shown::Schema {
             oid: oid.0,
             comment: super::comment(&self.catalog, Subject::Object(oid)),
@@ -64,9 +65,9 @@ impl Scope {
             database: self.identity.database.clone(),
             user,
             schemas: super::schemas(&self.catalog)?.into_iter().map(schema).collect(),
-            relations: super::relations(&self.catalog)?
-                .into_iter()
-                .map(|relation| self.show(relation, &access))
+            relations: relations
+                .iter()
+                .map(|relation| self.show(relation.clone(), &relations, &access))
                 .collect(),
             search_path: self.schemas_searched(true).map(str::to_owned).collect(),
             temporary_schema: self.identity.temporary_schema.to_string(),
@@ -79,50 +80,148 @@ impl Scope {
     fn show(
         &self,
         Relation { oid, schema, name, body }: Relation,
+        all: &[Relation],
         access: &shown::Access,
     ) -> shown::Relation {
         let column = |id: ColumnId, name: &str, sql_type| shown::Column {
             comment: super::comment(&self.catalog, Subject::Column(oid, id)),
             ..shown::Column::new(name, sql_type)
         };
+        let indexes = if let Body::Table(table) = &body { indexes(table) } else { Vec::new() };
         let (kind, columns, constraints) = match body {
+            Body::Sequence(it) => {
+                let owner = it
+                    .owner
+                    .and_then(|(oid, id)| Some((oid.0, *numbers(table_in(all, oid)?, &[id]).first()?)));
+                let SequenceDefinition { sql_type, start, increment, least, greatest, cycles, .. } = it;
+                let sequence = shown::Sequence { sql_type, start, increment, least, greatest, cycles, owner };
+                (shown::Kind::Sequence(sequence), Vec::new(), Vec::new())
+            }
             Body::Table(table) => {
                 let visible = table.columns.iter().filter(|column| !column.is_hidden());
                 let columns = visible.map(|it| shown::Column {
                     not_null: it.not_null,
-                    default: it.default.clone(),
+                    default: it
+                        .default
+                        .as_ref()
+                        .filter(|_| it.identity.is_none())
+                        .map(|default| self.with_names(default, all)),
+                    is_always_generated: it.identity.map(|generated| generated == Generated::Always),
+                    precision: it.precision,
                     ..column(it.id, &it.name, it.sql_type)
                 });
-                (shown::Kind::Table, columns.collect(), constraints(&table))
+                let kind =
+                    table.query.as_ref().map_or(shown::Kind::Table, |view| shown::Kind::MaterializedView {
+                        query: view.query.clone(),
+                        uses: uses(view),
+                        is_populated: table.is_populated,
+                    });
+                (kind, columns.collect(), constraints(&table, all))
             }
             Body::View(view) => {
                 let columns = (0..).zip(&view.columns).map(|(id, it)| column(ColumnId(id), &it.0, it.1));
-                let mut uses: Vec<_> = view.bindings.iter().map(|binding| binding.oid.0).collect();
-                uses.sort_unstable();
-                uses.dedup();
-                (shown::Kind::View { query: view.query.clone(), uses }, columns.collect(), Vec::new())
+                (
+                    shown::Kind::View { query: view.query.clone(), uses: uses(&view) },
+                    columns.collect(),
+                    Vec::new(),
+                )
             }
         };
         let comment = super::comment(&self.catalog, Subject::Object(oid));
         let privileges = access.relations.get(&oid.0).map(|it| it.privileges.clone()).unwrap_or_default();
-        shown::Relation { oid: oid.0, schema, name, kind, columns, constraints, comment, privileges }
+        shown::Relation { oid: oid.0, schema, name, kind, columns, constraints, indexes, comment, privileges }
+    }
+
+    /// A stored default, with the names of the sequences that it calls.
+    fn with_names(&self, default: &str, all: &[Relation]) -> String {
+        all.iter().filter(|relation| relation.sequence().is_some()).fold(
+            default.to_owned(),
+            |default, sequence| {
+                let is_visible = self.schemas_searched(true).any(|schema| schema == sequence.schema);
+                let schema = if is_visible {
+                    String::new()
+                } else {
+                    format!("{}.", quote_identifier(&sequence.schema))
+                };
+                default.replace(
+                    &super::next_value_of(sequence.oid),
+                    &format!("nextval('{schema}{}'::regclass)", quote_identifier(&sequence.name)),
+                )
+            },
+        )
     }
 }
 
-fn constraints(table: &TableDefinition) -> Vec<shown::Constraint> {
+fn table_in(all: &[Relation], oid: super::Oid) -> Option<&TableDefinition> {
+    all.iter().find(|relation| relation.oid == oid)?.table()
+}
+
+fn uses(view: &super::ViewDefinition) -> Vec<shown::Oid> {
+    Vec::from_iter(std::collections::BTreeSet::from_iter(view.bindings.iter().map(|binding| binding.oid.0)))
+}
+
+/// Clients count the visible columns, from one.
+fn numbers(table: &TableDefinition, ids: &[ColumnId]) -> Vec<usize> {
     let visible = || table.columns.iter().filter(|column| !column.is_hidden());
-    let number = |id: &ColumnId| visible().position(|column| column.id == *id).map(|position| position + 1);
-    let key = table.key_name.iter().map(|name| shown::Constraint {
+    ids.iter()
+        .filter_map(|id| visible().position(|column| column.id == *id))
+        .map(|position| position + 1)
+        .collect()
+}
+
+fn constraints(table: &TableDefinition, all: &[Relation]) -> Vec<shown::Constraint> {
+    let constraint = |name: &String, rule, ids: &[ColumnId]| shown::Constraint {
         name: name.clone(),
-        rule: Rule::PrimaryKey,
-        columns: table.key.iter().filter_map(number).collect(),
+        rule,
+        columns: numbers(table, ids),
+    };
+    let key = table.key_name.iter().map(|name| constraint(name, Rule::PrimaryKey, &table.key));
+    let checks = table.checks.iter().map(|check| {
+        constraint(
+            &check.name,
+            Rule::Check(table.current_condition(check)),
+            &Vec::from_iter(check.columns.iter().map(|(id, _)| *id)),
+        )
     });
-    let checks = table.checks.iter().map(|check| shown::Constraint {
-        name: check.name.clone(),
-        rule: Rule::Check(table.current_condition(check)),
-        columns: check.columns.iter().filter_map(|(id, _)| number(id)).collect(),
+    let unique = table.indexes.iter().filter(|index| index.kind == IndexKind::UniqueConstraint);
+    let unique = unique.map(|index| {
+        constraint(&index.name, Rule::Unique { nulls_are_distinct: index.nulls_are_distinct }, &index.columns)
     });
-    key.chain(checks).collect()
+    let foreign = table.foreign_keys.iter().filter_map(|key| {
+        let (on_delete, on_update) = (key.on_delete.words(), key.on_update.words());
+        let columns = numbers(table_in(all, key.parent)?, &key.referenced);
+        let reference = shown::Reference {
+            table: key.parent.0,
+            columns,
+            on_delete,
+            on_update,
+            is_deferred: key.is_deferred,
+        };
+        Some(constraint(&key.name, Rule::ForeignKey(reference), &key.columns))
+    });
+    key.chain(checks).chain(unique).chain(foreign).collect()
+}
+
+fn indexes(table: &TableDefinition) -> Vec<shown::Index> {
+    let key = table.key_name.iter().map(|name| shown::Index {
+        name: name.clone(),
+        is_primary: true,
+        is_unique: true,
+        columns: numbers(table, &table.key),
+        keys: table.key.iter().map(|&id| table.list(&[id])).collect(),
+        predicate: None,
+        nulls_are_distinct: true,
+    });
+    let others = table.indexes.iter().map(|index| shown::Index {
+        name: index.name.clone(),
+        is_primary: false,
+        is_unique: index.is_unique(),
+        columns: index.keys.iter().map(|key| key.column().map_or(0, |id| numbers(table, &[id])[0])).collect(),
+        keys: table.keys_of(index),
+        predicate: index.predicate.clone(),
+        nulls_are_distinct: index.nulls_are_distinct,
+    });
+    key.chain(others).collect()
 }
 
 impl TableDefinition {

@@ -8,7 +8,7 @@
 //! | `use/OID/VIEW` | nothing: it is there so that dropping a relation conflicts with making a view of it |
 //! | `comment/OID/`, `comment/OID/COLUMN` | the text of a `COMMENT ON` |
 //!
-//! Roles and rights have entries too: see [`access`](crate::access).
+//! Roles and rights have entries too, as do counters: see [`access`](crate::access) and [`sequences`](crate::sequences).
 //!
 //! A name is an entry of its own so that a view can follow a table through a rename, and so that two
 //! transactions that take one name conflict. Temporary relations are here too, in a schema for each session,
@@ -16,7 +16,9 @@
 
 mod functions;
 mod introspection;
+mod links;
 mod objects;
+mod packing;
 mod scope;
 mod table;
 mod views;
@@ -26,6 +28,9 @@ use understudy_host::codec;
 use understudy_rows::ColumnId;
 use understudy_transaction::{Catalog, CatalogEntry, Transaction};
 
+pub use links::{
+    ForeignKey, Generated, Index, IndexKey, IndexKind, Reaction, SequenceDefinition, next_value_of,
+};
 pub use objects::{Binding, Body, Check, ColumnDefinition, Oid, Relation, TableDefinition, ViewDefinition};
 pub use scope::{Dependencies, Environment, Identity, Scope};
 pub use table::Table;
@@ -122,10 +127,7 @@ pub fn store(transaction: &mut Transaction, relation: &Relation) {
     let name = CatalogEntry { value: codec::encode(&relation.oid), table: None };
     transaction.change_catalog(name_key(&relation.schema, &relation.name), Some(name));
     set_uses(transaction, relation, Some(CatalogEntry { value: Default::default(), table: None }));
-    let table = match &relation.body {
-        Body::Table(table) => Some(table.id),
-        Body::View(_) => None,
-    };
+    let table = relation.table().map(|table| table.id);
     transaction.change_catalog(
         relation_key(relation.oid),
         Some(CatalogEntry { value: codec::encode(relation), table }),
@@ -139,7 +141,7 @@ pub fn remove(transaction: &mut Transaction, relation: &Relation) {
 }
 
 fn set_uses(transaction: &mut Transaction, relation: &Relation, entry: Option<CatalogEntry>) {
-    let Body::View(view) = &relation.body else { return };
+    let Some(view) = relation.view() else { return };
     for binding in &view.bindings {
         transaction.change_catalog(format!("{}{}", uses_prefix(binding.oid), relation.oid.0), entry.clone());
     }

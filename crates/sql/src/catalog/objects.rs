@@ -5,10 +5,10 @@
 //! later never appears in an old view's `*`.
 
 use serde::{Deserialize, Serialize};
-use understudy_dialect::{Result, SqlState, SqlType};
+use understudy_dialect::{Result, SqlError, SqlState, SqlType, quote_identifier};
 use understudy_rows::{ColumnId, TableId, Value};
 
-use super::TEMPORARY_PREFIX;
+use super::{ForeignKey, Generated, Index, IndexKey, IndexKind, SequenceDefinition, TEMPORARY_PREFIX};
 use crate::syntax::{Kind, Name};
 
 /// Names a schema or a relation for its whole life.
@@ -37,6 +37,7 @@ pub struct Relation {
 pub enum Body {
     Table(TableDefinition),
     View(ViewDefinition),
+    Sequence(SequenceDefinition),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -50,6 +51,13 @@ pub struct TableDefinition {
     pub distribution: Vec<ColumnId>,
     pub order: Vec<ColumnId>,
     pub checks: Vec<Check>,
+    pub indexes: Vec<Index>,
+    pub foreign_keys: Vec<ForeignKey>,
+    /// The tables whose foreign keys refer to this one, and perhaps some whose keys no longer do.
+    pub referrers: Vec<Oid>,
+    /// What fills a materialized view.
+    pub query: Option<ViewDefinition>,
+    pub is_populated: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -59,6 +67,9 @@ pub struct ColumnDefinition {
     pub sql_type: SqlType,
     pub not_null: bool,
     pub default: Option<String>,
+    pub identity: Option<Generated>,
+    /// The decimals of a second that a time keeps, if not all.
+    pub precision: Option<u8>,
     /// What the rows that are older than the column hold in it.
     pub missing: Value,
 }
@@ -89,9 +100,31 @@ pub struct Binding {
 impl Relation {
     pub fn kind(&self) -> Kind {
         match self.body {
-            Body::Table(_) => Kind::Table,
+            Body::Table(TableDefinition { query: None, .. }) => Kind::Table,
+            Body::Table(_) => Kind::MaterializedView,
             Body::View(_) => Kind::View,
+            Body::Sequence(_) => Kind::Sequence,
         }
+    }
+
+    /// Of a materialized view too, as are the next two.
+    pub fn table(&self) -> Option<&TableDefinition> {
+        if let Body::Table(table) = &self.body { Some(table) } else { None }
+    }
+
+    pub fn table_mut(&mut self) -> Result<&mut TableDefinition> {
+        match (self.kind(), &mut self.body) {
+            (_, Body::Table(table)) => Ok(table),
+            (kind, _) => Err(SqlError::unsupported(format!("this change to a {kind}"))),
+        }
+    }
+
+    pub fn view(&self) -> Option<&ViewDefinition> {
+        if let Body::View(view) = &self.body { Some(view) } else { self.table()?.query.as_ref() }
+    }
+
+    pub fn sequence(&self) -> Option<&SequenceDefinition> {
+        if let Body::Sequence(sequence) = &self.body { Some(sequence) } else { None }
     }
 
     pub fn is_temporary(&self) -> bool {
@@ -111,6 +144,7 @@ impl Relation {
             Body::Table(table) => {
                 table.columns.iter().map(|column| (column.id, column.name.clone())).collect()
             }
+            Body::Sequence(_) => Vec::new(),
             Body::View(view) => {
                 (0..).map(ColumnId).zip(view.columns.iter().map(|(name, _)| name.clone())).collect()
             }
@@ -118,7 +152,7 @@ impl Relation {
     }
 
     pub fn depends_on(&self, oid: Oid) -> bool {
-        matches!(&self.body, Body::View(view) if view.bindings.iter().any(|binding| binding.oid == oid))
+        self.view().is_some_and(|view| view.bindings.iter().any(|binding| binding.oid == oid))
     }
 }
 
@@ -128,5 +162,49 @@ impl ColumnDefinition {
 
     pub fn is_hidden(&self) -> bool {
         self.name == ColumnDefinition::ROW_ID
+    }
+}
+
+impl TableDefinition {
+    /// The position of a column that the table has.
+    pub fn place_of(&self, id: ColumnId) -> usize {
+        self.columns
+            .iter()
+            .position(|column| column.id == id)
+            .expect("whatever names a column is dropped with it")
+    }
+
+    pub fn name_of(&self, id: ColumnId) -> &str {
+        &self.columns[self.place_of(id)].name
+    }
+
+    /// The columns' names, as a statement lists them.
+    pub fn list(&self, ids: &[ColumnId]) -> String {
+        ids.iter().map(|&id| quote_identifier(self.name_of(id))).collect::<Vec<_>>().join(", ")
+    }
+
+    pub fn keys_of(&self, index: &Index) -> Vec<String> {
+        let text = |key: &IndexKey| match key {
+            IndexKey::Column(id) => self.list(&[*id]),
+            IndexKey::Expression(text) => text.clone(),
+        };
+        index.keys.iter().map(text).collect()
+    }
+
+    /// Each set of columns in which no two rows are equal, after the name of what makes it so.
+    pub fn unique_sets(&self) -> impl Iterator<Item = (&str, Vec<ColumnId>)> {
+        let unique = self.indexes.iter().filter(|index| index.is_unique());
+        let key = self.key_name.as_deref().map(|name| (name, self.key.clone()));
+        key.into_iter().chain(unique.filter_map(|index| Some((&*index.name, index.plain_columns()?))))
+    }
+
+    pub fn has_constraint(&self, name: &str) -> bool {
+        self.key_name.as_deref() == Some(name)
+            || self.checks.iter().any(|check| check.name == name)
+            || self.foreign_keys.iter().any(|key| key.name == name)
+            || self
+                .indexes
+                .iter()
+                .any(|index| index.kind == IndexKind::UniqueConstraint && index.name == name)
     }
 }

@@ -33,6 +33,7 @@ pub struct Identity {
     pub is_superuser: bool,
     pub database: String,
     pub process_id: i32,
+    pub drawn: Mutex<crate::sequences::Drawn>,
     pub temporary_schema: Arc<str>,
 }
 
@@ -92,6 +93,11 @@ pub struct Notes {
     provided: HashMap<String, (LogicalPlan, Vec<RelationColumn>)>,
     /// The statement locks the rows that it reads, which takes more than `SELECT`.
     pub locks_rows: bool,
+    /// The statement is the system's own, and is refused nothing.
+    pub is_privileged: bool,
+    /// What is being compiled will run on a thread that carries commits, and so must not call a sequence.
+    pub cannot_wait: bool,
+    pub uses_sequences: bool,
     pub(super) inventory: Option<Arc<Inventory>>,
 }
 
@@ -99,6 +105,28 @@ impl Scope {
     /// Lets a lowered statement select from rows that it computes itself, by the name [`Scope::provided`].
     pub fn provide(&self, name: &str, rows: LogicalPlan, columns: Vec<RelationColumn>) {
         self.notes.lock().provided.insert(name.to_owned(), (rows, columns));
+    }
+
+    /// A scope with the same meanings and notes of its own.
+    pub fn fork(&self) -> Scope {
+        Scope {
+            database: self.database.clone(),
+            catalog: self.catalog.clone(),
+            identity: self.identity.clone(),
+            environment: self.environment.clone(),
+            variables: self.variables.clone(),
+            requests: self.requests.clone(),
+            context: self.context,
+            notes: Mutex::default(),
+        }
+    }
+
+    /// Compiles what can, or cannot, [wait](Notes::cannot_wait).
+    pub fn waiting<T>(&self, can_wait: bool, compile: impl FnOnce() -> T) -> T {
+        let before = std::mem::replace(&mut self.notes.lock().cannot_wait, !can_wait);
+        let compiled = compile();
+        self.notes.lock().cannot_wait = before;
+        compiled
     }
 
     /// No real schema's name is empty.
@@ -138,13 +166,36 @@ impl Scope {
         })
     }
 
+    /// A relation that another's entry names, and that therefore exists.
+    pub fn relation_of(&self, oid: Oid) -> Result<Relation> {
+        self.find_oid(oid)?.ok_or_else(|| SqlError::internal(format!("the catalog lacks relation {}", oid.0)))
+    }
+
+    pub fn table_of(&self, oid: Oid) -> Result<Arc<Table>> {
+        Table::new(self.relation_of(oid)?)
+    }
+
+    /// The foreign keys that refer to `parent`, each with its own table.
+    pub fn references_to(&self, parent: &Table) -> Result<Vec<(Arc<Table>, super::ForeignKey)>> {
+        let mut found = Vec::new();
+        for &oid in &parent.definition.referrers {
+            let Some(child) = self.find_oid(oid)?.map(Table::new).transpose()? else { continue };
+            let keys = child.definition.foreign_keys.iter().filter(|key| key.parent == parent.oid);
+            found.extend(keys.map(|key| (child.clone(), key.clone())));
+        }
+        Ok(found)
+    }
+
     /// A table whose rows are to be changed.
     pub fn writable_table(&self, name: &[String], needed: Privileges) -> Result<Arc<Table>> {
         match self.require(name)? {
             Relation { body: Body::View(_), .. } => {
                 Err(SqlError::unsupported("changing rows through a view"))
             }
-            table => self.may_use(&table, needed).and_then(|()| Table::new(table)),
+            table => table
+                .expect_kind(crate::syntax::Kind::Table)
+                .and(self.may_use(&table, needed))
+                .and_then(|()| Table::new(table)),
         }
     }
 
@@ -201,13 +252,13 @@ impl Scope {
     }
 
     /// The schemas of the path that exist, and with `implicit` those that are searched without being in it.
-    pub(super) fn schemas_searched(&self, implicit: bool) -> impl Iterator<Item = &str> {
+    pub fn schemas_searched(&self, implicit: bool) -> impl Iterator<Item = &str> {
         let catalog = self.search_path().all(|schema| schema != "pg_catalog").then_some("pg_catalog");
         let unlisted = self.environment.temporary_schema.as_deref().into_iter().chain(catalog);
         unlisted.filter(move |_| implicit).chain(self.search_path().filter(|schema| self.has_schema(schema)))
     }
 
-    pub(super) fn split<'n>(&'n self, name: &'n [String]) -> Result<(Option<&'n str>, &'n str)> {
+    pub fn split<'n>(&'n self, name: &'n [String]) -> Result<(Option<&'n str>, &'n str)> {
         let own = &*self.identity.temporary_schema;
         match name {
             [name] => Ok((None, name)),
@@ -290,6 +341,7 @@ impl dialect::Catalog for Scope {
     }
 
     fn function(&self, name: &str, arguments: usize) -> Result<Option<dialect::ForeignFunction>> {
-        self.catalog_function(name, arguments)
+        self.sequence_function(name, arguments)?
+            .map_or_else(|| self.catalog_function(name, arguments), |found| Ok(Some(found)))
     }
 }

@@ -12,12 +12,13 @@ use understudy_query::StoredTable;
 use understudy_rows::{Column, ColumnId, TableShape, Value};
 use understudy_transaction::TransactionError;
 
-use super::{Body, Check, ColumnDefinition, Relation, TableDefinition};
+use super::{Body, Check, ColumnDefinition, Index, Oid, Relation, TableDefinition};
 use crate::syntax::{Kind, build};
 
 /// `definition.columns`, `shape.columns` and `columns` list the same columns in the same order.
 #[derive(Debug)]
 pub struct Table {
+    pub oid: Oid,
     pub schema: String,
     pub name: String,
     pub is_temporary: bool,
@@ -28,15 +29,17 @@ pub struct Table {
 
 impl Table {
     pub fn new(relation: Relation) -> Result<Arc<Table>> {
-        relation.expect_kind(Kind::Table)?;
+        if relation.table().is_none() {
+            relation.expect_kind(Kind::Table)?;
+        }
         let is_temporary = relation.is_temporary();
-        let Relation { schema, name, body: Body::Table(definition), .. } = relation else {
+        let Relation { oid, schema, name, body: Body::Table(definition), .. } = relation else {
             unreachable!("the kind was checked");
         };
         let stored = |column: &ColumnDefinition| {
             Ok(Column {
                 id: column.id,
-                column_type: column.sql_type.column_type()?,
+                column_type: column.sql_type.packed().column_type()?,
                 missing: column.missing.clone(),
             })
         };
@@ -58,11 +61,12 @@ impl Table {
             hidden: column.is_hidden(),
         };
         let columns = definition.columns.iter().map(described).collect();
-        Ok(Arc::new(Table { schema, name, is_temporary, definition, shape, columns }))
+        Ok(Arc::new(Table { oid, schema, name, is_temporary, definition, shape, columns }))
     }
 
     pub fn source(&self) -> Arc<dyn TableSource> {
-        let field = |column: &RelationColumn| Field::new(&column.name, column.sql_type.arrow(), true);
+        let field =
+            |column: &RelationColumn| Field::new(&column.name, column.sql_type.packed().arrow(), true);
         let schema = Arc::new(Schema::new(self.columns.iter().map(field).collect::<Vec<_>>()));
         provider_as_source(Arc::new(StoredTable::new(&self.name, self.shape.clone(), schema)))
     }
@@ -95,6 +99,16 @@ impl Table {
             false => self.position(name),
         };
         names.iter().enumerate().map(position).collect()
+    }
+
+    pub fn ids(&self, names: &[String]) -> Result<Vec<ColumnId>> {
+        Ok(self.positions(names)?.into_iter().map(|position| self.definition.columns[position].id).collect())
+    }
+
+    /// Whether a change to one of its rows can break a constraint that [concerns others](crate::integrity).
+    pub fn is_linked(&self) -> bool {
+        let TableDefinition { indexes, foreign_keys, referrers, .. } = &self.definition;
+        indexes.iter().any(Index::is_unique) || !foreign_keys.is_empty() || !referrers.is_empty()
     }
 
     /// A column as the target of an assignment.
@@ -164,8 +178,9 @@ impl Table {
         time_zone: TimeZone,
     ) -> String {
         let visible = values.filter(|&(position, _)| !self.columns[position].hidden);
-        let shown =
-            visible.map(|(position, value)| display_value(value, self.columns[position].sql_type, time_zone));
+        let shown = visible.map(|(position, value)| {
+            display_value(value, self.columns[position].sql_type.packed(), time_zone)
+        });
         shown.collect::<Vec<_>>().join(", ")
     }
 }

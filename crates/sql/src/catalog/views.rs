@@ -27,6 +27,9 @@ impl Scope {
                 let (plan, columns) = self.bind_view(&relation.name, view, depth)?;
                 Ok(computed(plan, as_known(columns, ids, known)))
             }
+            Body::Sequence(_) => Err(dialect::SqlError::unsupported("a sequence as a table")),
+            Body::Table(table) if !table.is_populated => Err(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE
+                .error(format!("materialized view \"{}\" has not been populated", relation.name))),
             Body::Table(_) => {
                 let table = Table::new(relation)?;
                 let primary_key = if table.row_id().is_none() { table.shape.key.clone() } else { Vec::new() };

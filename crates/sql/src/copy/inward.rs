@@ -6,7 +6,7 @@ use arrow::array::{ArrayRef, RecordBatch};
 use bytes::Bytes;
 use tokio::sync::mpsc;
 use tokio_util::task::AbortOnDropHandle;
-use understudy_dialect::{ColumnDecoder, Context, Result, SqlError};
+use understudy_dialect::{ColumnDecoder, Context, Result, SqlError, pack_column, round_column};
 use understudy_query::row_ids;
 use understudy_transaction::{BulkAction, BulkWriter};
 
@@ -15,7 +15,7 @@ use super::fields::Fields;
 use super::{malformed, named_by};
 use crate::Database;
 use crate::access::Privileges;
-use crate::catalog::Scope;
+use crate::catalog::{ColumnDefinition, Scope, Table};
 use crate::error::failed;
 use crate::keyed::{Arguments, Compiler, Formula, Inputs, Rules};
 use crate::response::Response;
@@ -95,6 +95,10 @@ impl CopyIn {
             blocks,
             writer,
         })
+    }
+
+    pub fn table(&self) -> &Arc<Table> {
+        &self.decoder.rules.table
     }
 
     pub fn response(&self) -> Response {
@@ -217,7 +221,12 @@ impl Decoder {
         if let Some((index, error)) = violation.map_err(bad(first_row, None))? {
             return Err(BadRow { line: first_row + index as u64, column: None, error });
         }
-        let rows = RecordBatch::try_new(self.rules.table.shape.schema(), arrays).map_err(SqlError::from);
+        let table = &self.rules.table;
+        let packed =
+            arrays.iter().zip(&table.columns).map(|(array, column)| pack_column(array, column.sql_type));
+        let rows = packed
+            .collect::<Result<_>>()
+            .and_then(|arrays| Ok(RecordBatch::try_new(table.shape.schema(), arrays)?));
         Ok(Block { rows: rows.map_err(bad(first_row, None))?, lines: line, ends_data: fields.has_ended })
     }
 
@@ -255,7 +264,11 @@ impl Decoder {
             arrays.push((*position, array));
         }
         arrays.sort_by_key(|(position, _)| *position);
-        Ok(arrays.into_iter().map(|(_, array)| array).collect())
+        let rounded = |((_, array), column): ((_, ArrayRef), &ColumnDefinition)| match column.precision {
+            Some(precision) => round_column(&array, precision),
+            None => Ok(array),
+        };
+        arrays.into_iter().zip(&self.rules.table.definition.columns).map(rounded).collect()
     }
 
     fn locate(&self, BadRow { line, column, error }: BadRow, lines_before: u64) -> SqlError {

@@ -2,7 +2,7 @@
 //!
 //! Stored rows know their columns only by id, and a column that they lack reads as its `missing` value, so
 //! adding, dropping and renaming columns touches no row. A new constraint is proved by a scan.
-//! Only a new primary key, which changes where every row belongs, or a new type copies the table.
+//! Only a new primary key, which changes where every row belongs, a new type or a volatile default copies the table.
 //! Every change locks the table first, so that writers in progress finish instead of being overtaken.
 
 use std::sync::Arc;
@@ -11,14 +11,15 @@ use datafusion::common::Column;
 use datafusion::functions_aggregate::count::count;
 use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder};
 use futures::TryStreamExt;
-use understudy_dialect::{Result, ResultColumn, SqlError, SqlState, SqlType, ast};
+use understudy_dialect::{Result, ResultColumn, SqlError, SqlState, SqlType, ast, round_microseconds};
 use understudy_rows::{ColumnId, Value};
 use understudy_transaction::LockMode;
 
 use super::columns::default_formula;
 use super::create::{key_name, second_primary_key};
+use super::sequences::with_oids;
 use crate::bulk::checked;
-use crate::catalog::{self, Body, Relation, Table, TableDefinition};
+use crate::catalog::{self, Body, IndexKind, Relation, Table, TableDefinition};
 use crate::error::failed;
 use crate::keyed::{Arguments, Compiler};
 use crate::syntax::{Alteration, ColumnSpec, Constraint, Kind, Name, build};
@@ -32,6 +33,11 @@ impl Work<'_> {
         if_exists: bool,
         alterations: &[Alteration],
     ) -> Result<()> {
+        match (kind, alterations) {
+            (Kind::Index, [Alteration::Rename(new)]) => return self.rename_index(name, new, if_exists),
+            (Kind::Index, _) => return Err(SqlError::unsupported("this change to an index")),
+            _ => {}
+        }
         let mut relation = match self.scope().require(name) {
             Err(missing) if missing.state == SqlState::UNDEFINED_TABLE => {
                 return self.client.excuse(missing, if_exists);
@@ -39,16 +45,22 @@ impl Work<'_> {
             found => found?,
         };
         // As in PostgreSQL, `ALTER TABLE` may rename a view.
-        if kind == Kind::View {
+        if kind != Kind::Table {
             relation.expect_kind(kind)?;
         }
-        if relation.kind() == Kind::Table {
+        if relation.table().is_some() {
             self.lock_table(&*Table::new(relation.clone())?, LockMode::Exclusive).await?;
         }
         for alteration in alterations {
             match alteration {
                 Alteration::Rename(name) => self.rename(&mut relation, None, Some(name))?,
                 Alteration::SetSchema(schema) => self.rename(&mut relation, Some(schema), None)?,
+                Alteration::Restart { column: None, first } => self.restart(&mut relation, *first).await?,
+                Alteration::OwnedBy(column) => {
+                    if let Body::Sequence(sequence) = &mut relation.body {
+                        sequence.owner = self.sequence_owner(column.as_ref())?;
+                    }
+                }
                 _ => self.alter_table(&mut relation, alteration).await?,
             }
             self.store(&relation);
@@ -68,26 +80,29 @@ impl Work<'_> {
             return Err(SqlError::unsupported("moving a relation into or out of a temporary schema"));
         }
         self.ensure_free(&schema, &name)?;
+        for mut sequence in
+            if schema == relation.schema { Vec::new() } else { self.sequences_of(relation.oid, None)? }
+        {
+            self.rename(&mut sequence, Some(&schema), None)?;
+            self.store(&sequence);
+        }
         catalog::remove(self.transaction, relation);
         (relation.schema, relation.name) = (schema, name);
         Ok(())
     }
 
     async fn alter_table(&mut self, relation: &mut Relation, alteration: &Alteration) -> Result<()> {
-        let Body::Table(table) = &mut relation.body else {
-            return Err(SqlError::unsupported("altering the columns of a view"));
+        let (oid, Body::Table(table @ TableDefinition { query: None, .. })) =
+            (relation.oid, &mut relation.body)
+        else {
+            return Err(SqlError::unsupported(format!("altering the columns of a {}", relation.kind())));
         };
         match alteration {
             Alteration::AddColumn { column, constraints, if_not_exists } => {
                 if let Err(taken) = table.ensure_unused(&column.name) {
                     return self.client.excuse(taken, *if_not_exists);
                 }
-                let missing = self.value_for_old_rows(column)?;
-                let may_break = column.not_null && missing.is_null();
-                table.add_column(column, missing)?;
-                if may_break {
-                    self.prove_constraints(relation).await?;
-                }
+                self.add_column(relation, column).await?;
                 for constraint in constraints {
                     self.add_constraint(relation, constraint).await?;
                 }
@@ -96,7 +111,12 @@ impl Work<'_> {
                 Err(missing) => self.client.excuse(missing, *if_exists)?,
                 Ok(&mut catalog::ColumnDefinition { id, .. }) => {
                     drop_column(table, id, name)?;
-                    self.store(relation);
+                    self.drop_broken_references(
+                        relation,
+                        &format!("column {name} of table {}", relation.name),
+                        *cascade,
+                    )?;
+                    self.drop_relations(self.sequences_of(oid, Some(id))?, *cascade).await?;
                     self.drop_broken_views(relation, name, *cascade).await?;
                 }
             },
@@ -104,13 +124,21 @@ impl Work<'_> {
                 table.column_mut(from)?;
                 table.ensure_unused(to)?;
                 table.column_mut(from)?.name.clone_from(to);
+                table.rename_in_indexes(from, to)?;
             }
             Alteration::SetDefault { column, default } => {
                 let column = table.column_mut(column)?;
                 if let Some(default) = default {
                     default_formula(&self.scope(), &column.name, column.sql_type, default)?;
                 }
-                column.default.clone_from(default);
+                if column.identity.is_some() {
+                    return Err(SqlError::syntax(format!(
+                        "column \"{}\" is an identity column",
+                        column.name
+                    )));
+                }
+                column.default =
+                    default.as_deref().map(|default| with_oids(&self.scope(), default)).transpose()?;
             }
             Alteration::SetNotNull { column, not_null } => {
                 let id = table.column_mut(column)?.id;
@@ -122,32 +150,98 @@ impl Work<'_> {
                     self.prove_constraints(relation).await?;
                 }
             }
-            Alteration::SetType { column, sql_type, using } => {
-                self.set_type(relation, column, *sql_type, using.as_deref()).await?;
+            Alteration::SetType { column, sql_type, precision, using } => {
+                self.set_type(relation, column, (*sql_type, *precision), using.as_deref()).await?;
+                self.prove_links(relation).await?;
+            }
+            Alteration::AddIdentity { column: name, generated, options } => {
+                let column = table.column_mut(name)?.clone();
+                if !column.not_null || column.default.is_some() {
+                    return Err(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE
+                        .error(format!("column \"{name}\" must be NOT NULL and have no default")));
+                }
+                let spec = ColumnSpec {
+                    sequence: Some(options.clone()),
+                    ..ColumnSpec::new(column.name, column.sql_type)
+                };
+                let default = self.default_for(relation, column.id, &spec).await?;
+                let column = relation.table_mut()?.column_mut(name)?;
+                (column.default, column.identity) = (default, Some(*generated));
+            }
+            Alteration::Restart { column: Some(name), first } => {
+                let column = table.column_mut(name)?;
+                let sequence =
+                    self.sequences_of(oid, Some(column.id))?.pop().filter(|_| column.identity.is_some());
+                let plain = || {
+                    SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE
+                        .error(format!("column \"{name}\" is not an identity column"))
+                };
+                self.restart(&mut sequence.ok_or_else(plain)?, *first).await?;
+            }
+            Alteration::RenameConstraint { from, .. } if !table.has_constraint(from) => {
+                return Err(no_constraint(from, &relation.name));
+            }
+            Alteration::RenameConstraint { from, to } => {
+                table.ensure_no_constraint(to, &relation.name).map(|()| table.rename_part(from, to))?
             }
             Alteration::AddConstraint(constraint) => self.add_constraint(relation, constraint).await?,
             Alteration::DropConstraint { name, .. } if table.key_name.as_ref() == Some(name) => {
                 return Err(SqlError::unsupported("dropping a primary key"));
             }
-            Alteration::DropConstraint { name, if_exists } if !table.has_constraint(name) => {
-                let message =
-                    format!("constraint \"{name}\" of relation \"{}\" does not exist", relation.name);
-                self.client.excuse(SqlState::UNDEFINED_OBJECT.error(message), *if_exists)?;
+            Alteration::DropConstraint { name, if_exists, .. } if !table.has_constraint(name) => {
+                self.client.excuse(no_constraint(name, &relation.name), *if_exists)?
             }
-            Alteration::DropConstraint { name, .. } => table.checks.retain(|check| check.name != *name),
-            Alteration::Rename(_) | Alteration::SetSchema(_) => unreachable!("these apply to any relation"),
+            Alteration::DropConstraint { name, cascade, .. } => {
+                table.checks.retain(|check| check.name != *name);
+                table
+                    .indexes
+                    .retain(|index| index.name != *name || index.kind != IndexKind::UniqueConstraint);
+                table.foreign_keys.retain(|key| key.name != *name);
+                self.drop_broken_references(
+                    relation,
+                    &format!("constraint {name} on table {}", relation.name),
+                    *cascade,
+                )?;
+            }
+            Alteration::Rename(_)
+            | Alteration::SetSchema(_)
+            | Alteration::Restart { .. }
+            | Alteration::OwnedBy(_) => unreachable!("these apply to any relation"),
         }
         Ok(())
     }
 
-    fn value_for_old_rows(&self, column: &ColumnSpec) -> Result<Value> {
-        let Some(default) = &column.default else { return Ok(Value::Null) };
-        match default_formula(&self.scope(), &column.name, column.sql_type, default)? {
-            formula if formula.is_volatile() => {
-                Err(SqlError::unsupported("adding a column with a volatile default"))
+    async fn add_column(&mut self, relation: &mut Relation, column: &ColumnSpec) -> Result<()> {
+        let old = Table::new(relation.clone())?;
+        let default = self.default_for(relation, old.definition.next_column, column).await?;
+        let formula = default
+            .as_ref()
+            .map(|text| default_formula(&self.scope(), &column.name, column.sql_type, text))
+            .transpose()?;
+        let (column, table) = (ColumnSpec { default, ..column.clone() }, relation.table_mut()?);
+        let missing = match formula {
+            Some(formula) if formula.is_volatile() || column.sql_type.element().is_some() => {
+                table.add_column(&column, Value::Null)?;
+                table.id = self.transaction.create_table().await.map_err(failed)?;
+                return self
+                    .fill(Table::new(relation.clone())?, scan(&old, old.positions(&[])?)?)
+                    .await
+                    .map(drop);
             }
-            formula => formula.value(Arguments::none(self.context)),
-        }
+            Some(formula) => formula.value(Arguments::none(self.context))?,
+            None => Value::Null,
+        };
+        let may_break = column.not_null && missing.is_null();
+        table.add_column(
+            &column,
+            match (missing, column.precision) {
+                (Value::Integer(microseconds), Some(precision)) => {
+                    Value::Integer(round_microseconds(microseconds, precision))
+                }
+                (missing, _) => missing,
+            },
+        )?;
+        if may_break { self.prove_constraints(relation).await } else { Ok(()) }
     }
 
     async fn add_constraint(&mut self, relation: &mut Relation, constraint: &Constraint) -> Result<()> {
@@ -159,6 +253,8 @@ impl Work<'_> {
                 relation.body = Body::Table(table);
                 self.prove_constraints(relation).await
             }
+            Constraint::Unique(index) => self.add_index(relation, index, true).await,
+            Constraint::ForeignKey(key) => self.add_foreign_key(relation, key, true).await,
             Constraint::PrimaryKey { .. } if table.key_name.is_some() => Err(second_primary_key(&old.name)),
             Constraint::PrimaryKey { name, columns } => {
                 // What was left to the default followed the hidden key, and now follows the new one.
@@ -180,19 +276,19 @@ impl Work<'_> {
         &mut self,
         relation: &mut Relation,
         name: &str,
-        sql_type: SqlType,
+        (sql_type, precision): (SqlType, Option<u8>),
         using: Option<&ast::Expr>,
     ) -> Result<()> {
         let (old, scope) = (Table::new(relation.clone())?, self.scope());
         let (position, mut table) = (old.position(name)?, old.definition.clone());
-        sql_type.column_type()?;
+        sql_type.packed().column_type()?;
         if !sql_type.can_be_key()
             && (old.shape.key.contains(&position) || old.shape.order.contains(&position))
         {
             return Err(SqlError::unsupported(format!("a key or an order of type {sql_type}")));
         }
         let column = &mut table.columns[position];
-        (column.sql_type, column.missing) = (sql_type, Value::Null);
+        (column.sql_type, column.precision, column.missing) = (sql_type, precision, Value::Null);
         if let Some(default) = &column.default {
             default_formula(&scope, name, sql_type, default)?;
         }
@@ -216,7 +312,7 @@ impl Work<'_> {
         let converted = Compiler::new(&scope, &[]).planner.expression(&written, &tables, Some(&target))?.expr;
         values[visible.iter().position(|&at| at == position).expect("it was found by its name")] = converted;
         let values = values.into_iter().enumerate().map(|(nth, value)| value.alias(nth.to_string()));
-        let rows = LogicalPlanBuilder::scan("altered", old.source(), None)?.project(values)?.build()?;
+        let rows = LogicalPlanBuilder::new(old.scan("altered")?).project(values)?.build()?;
 
         table.id = self.transaction.create_table().await.map_err(failed)?;
         relation.body = Body::Table(table);
@@ -240,11 +336,9 @@ impl Work<'_> {
     async fn drop_broken_views(&mut self, table: &Relation, column: &str, cascade: bool) -> Result<()> {
         let scope = self.scope();
         catalog::rely_on_views_of(&scope.catalog, table.oid);
-        let is_broken = |relation: &Relation| match &relation.body {
-            Body::View(view) => {
-                relation.depends_on(table.oid) && scope.bind_view(&relation.name, view, 0).is_err()
-            }
-            Body::Table(_) => false,
+        let is_broken = |relation: &Relation| {
+            relation.depends_on(table.oid)
+                && relation.view().is_some_and(|view| scope.bind_view(&relation.name, view, 0).is_err())
         };
         let broken: Vec<_> = catalog::relations(&scope.catalog)?.into_iter().filter(is_broken).collect();
         match broken.first() {
@@ -256,6 +350,10 @@ impl Work<'_> {
     }
 }
 
+fn no_constraint(name: &str, table: &str) -> SqlError {
+    SqlState::UNDEFINED_OBJECT.error(format!("constraint \"{name}\" of relation \"{table}\" does not exist"))
+}
+
 fn drop_column(table: &mut TableDefinition, id: ColumnId, name: &str) -> Result<()> {
     if table.key.contains(&id) || table.order.contains(&id) {
         return Err(SqlError::unsupported(format!(
@@ -263,10 +361,12 @@ fn drop_column(table: &mut TableDefinition, id: ColumnId, name: &str) -> Result<
         )));
     }
     table.columns.retain(|column| column.id != id);
+    table.indexes.retain(|index| !index.columns.contains(&id));
+    table.foreign_keys.retain(|key| !key.columns.contains(&id));
     table.checks.retain(|check| check.columns.iter().all(|(used, _)| *used != id));
     Ok(())
 }
 
 fn scan(table: &Table, positions: Vec<usize>) -> Result<LogicalPlan> {
-    Ok(LogicalPlanBuilder::scan("altered", table.source(), None)?.select(positions)?.build()?)
+    Ok(LogicalPlanBuilder::new(table.scan("altered")?).select(positions)?.build()?)
 }

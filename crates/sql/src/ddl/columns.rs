@@ -20,6 +20,11 @@ impl TableDefinition {
             distribution: Vec::new(),
             order: Vec::new(),
             checks: Vec::new(),
+            indexes: Vec::new(),
+            foreign_keys: Vec::new(),
+            referrers: Vec::new(),
+            query: None,
+            is_populated: true,
         }
     }
 
@@ -37,7 +42,7 @@ impl TableDefinition {
 
     pub(super) fn add_column(&mut self, spec: &ColumnSpec, missing: Value) -> Result<()> {
         self.ensure_unused(&spec.name)?;
-        spec.sql_type.column_type()?;
+        spec.sql_type.packed().column_type()?;
         if self.columns.len() >= MOST_COLUMNS {
             return Err(
                 SqlState::new("54011").error(format!("tables can have at most {MOST_COLUMNS} columns"))
@@ -48,8 +53,18 @@ impl TableDefinition {
     }
 
     fn push(&mut self, spec: &ColumnSpec, missing: Value) -> ColumnId {
-        let (id, ColumnSpec { name, sql_type, not_null, default }) = (self.next_column, spec.clone());
-        self.columns.push(ColumnDefinition { id, name, sql_type, not_null, default, missing });
+        let (id, ColumnSpec { name, sql_type, not_null, default, precision, identity, .. }) =
+            (self.next_column, spec.clone());
+        self.columns.push(ColumnDefinition {
+            id,
+            name,
+            sql_type,
+            not_null,
+            default,
+            identity,
+            precision,
+            missing,
+        });
         self.next_column = ColumnId(id.0 + 1);
         id
     }
@@ -73,10 +88,7 @@ impl TableDefinition {
             }
         } else {
             let name = ColumnDefinition::ROW_ID.to_owned();
-            let row_id = self.push(
-                &ColumnSpec { name, sql_type: SqlType::Bytea, not_null: false, default: None },
-                Value::Null,
-            );
+            let row_id = self.push(&ColumnSpec::new(name, SqlType::Bytea), Value::Null);
             self.key = self.distribution.iter().copied().chain([row_id]).collect();
         }
         for list in [&mut self.distribution, &mut self.order].into_iter().filter(|list| list.is_empty()) {
@@ -102,10 +114,6 @@ impl TableDefinition {
         names.iter().enumerate().map(id).collect()
     }
 
-    pub(super) fn has_constraint(&self, name: &str) -> bool {
-        self.key_name.as_deref() == Some(name) || self.checks.iter().any(|check| check.name == name)
-    }
-
     pub(super) fn add_check(
         &mut self,
         scope: &Scope,
@@ -119,22 +127,18 @@ impl TableDefinition {
             hidden: false,
         };
         let all: Vec<_> = self.columns.iter().map(described).collect();
-        let formula =
-            stored_formula(scope, condition, |compiler, expr| compiler.condition(expr, &[(table, &all)]))?;
+        let formula = scope.waiting(false, || {
+            stored_formula(scope, condition, |compiler, expr| compiler.condition(expr, &[(table, &all)]))
+        })?;
         let used = formula.columns().into_iter().map(|position| &self.columns[position]);
         let columns: Vec<_> = used.map(|column| (column.id, column.name.clone())).collect();
         let stem = match &columns[..] {
             [(_, column)] => format!("{table}_{column}_check"),
             _ => format!("{table}_check"),
         };
-        let mut invented = [stem.clone()].into_iter().chain((1..).map(|number| format!("{stem}{number}")));
         let name = match name {
-            Some(name) if self.has_constraint(name) => {
-                let message = format!("constraint \"{name}\" for relation \"{table}\" already exists");
-                return Err(SqlState::DUPLICATE_OBJECT.error(message));
-            }
-            Some(name) => name.to_owned(),
-            None => invented.find(|name| !self.has_constraint(name)).expect("there is no end of numbers"),
+            Some(name) => self.ensure_no_constraint(name, table).map(|()| name.to_owned())?,
+            None => super::indexes::invented_name(&stem, |name| self.has_constraint(name)),
         };
         self.checks.push(Check { name, condition: condition.to_owned(), columns });
         Ok(())
@@ -153,7 +157,7 @@ pub(super) fn default_formula(
 }
 
 /// An expression in the catalog is bound among the parameters of other statements, so it must have none.
-fn stored_formula(
+pub(super) fn stored_formula(
     scope: &Scope,
     text: &str,
     compile: impl FnOnce(&mut Compiler, &ast::Expr) -> Result<Formula>,

@@ -26,18 +26,34 @@ impl Work<'_> {
         if new.has_fill_factor {
             self.client.notice("fillfactor has no effect, since rows are not stored in pages".to_owned());
         }
-        let planned = match &new.query {
-            Some(query) => Some(self.bind_query(query.clone()).await?.0),
-            None => None,
+        if new.is_unlogged {
+            self.client.notice("UNLOGGED has no effect, since every table is kept on two workers".to_owned());
+        }
+        if new.drops_on_commit && !schema.starts_with(catalog::TEMPORARY_PREFIX) {
+            return Err(
+                SqlState::INVALID_TABLE_DEFINITION.error("ON COMMIT can only be used on temporary tables")
+            );
+        }
+        let (planned, bindings) = match &new.query {
+            Some(query) => {
+                let (planned, scope) = self.bind_query(query.clone()).await?;
+                (Some(planned), scope.notes.into_inner().bindings)
+            }
+            None => (None, Vec::new()),
         };
         let selected =
             planned.as_ref().map(|planned| result_columns(planned, &new.column_names)).transpose()?;
-        let selected = selected.into_iter().flatten().map(|(name, sql_type)| ColumnSpec {
-            name,
-            sql_type,
-            not_null: false,
-            default: None,
-        });
+        let remembered = new
+            .remembered
+            .clone()
+            .zip(selected.clone())
+            .map(|(query, columns)| ViewDefinition { query, columns, bindings });
+        for binding in remembered.iter().flat_map(|view| &view.bindings) {
+            if self.scope().relation_of(binding.oid)?.is_temporary() {
+                return Err(SqlError::unsupported("a materialized view of a temporary relation"));
+            }
+        }
+        let selected = selected.into_iter().flatten().map(|(name, sql_type)| ColumnSpec::new(name, sql_type));
         let written_out =
             new.like.as_ref().map(|like| super::like::written_out(&self.scope(), new, like)).transpose()?;
         let layout = written_out.as_ref().unwrap_or(new);
@@ -48,17 +64,35 @@ impl Work<'_> {
         if let Some(like) = new.like.as_ref().filter(|like| like.comments) {
             self.copy_comments(like, Oid::numbered(definition.id.0), &definition)?;
         }
-        let relation =
+        (definition.is_populated, definition.query) = (remembered.is_none() || !new.with_no_data, remembered);
+        let mut relation =
             Relation { oid: Oid::numbered(definition.id.0), schema, name, body: Body::Table(definition) };
+        for column in &columns {
+            let id = relation.table_mut()?.column_mut(&column.name)?.id;
+            let default = self.default_for(&relation, id, column).await?;
+            relation.table_mut()?.column_mut(&column.name)?.default = default;
+        }
         self.store(&relation);
         self.own(&relation);
+        self.client.at_commit.doomed.extend(new.drops_on_commit.then_some(relation.oid));
+        // A foreign key may refer to a unique column of its own table that is declared later.
+        for constraint in &layout.constraints {
+            if let Constraint::Unique(index) = constraint {
+                self.add_index(&mut relation, index, false).await?;
+            }
+        }
+        for constraint in &layout.constraints {
+            if let Constraint::ForeignKey(key) = constraint {
+                self.add_foreign_key(&mut relation, key, false).await?;
+            }
+        }
         match planned.filter(|_| !new.with_no_data) {
             Some(planned) => self.fill(Table::new(relation)?, planned.plan).await.map(Some),
             None => Ok(None),
         }
     }
 
-    /// Inserts the rows of a plan that has exactly the table's visible columns.
+    /// Inserts the rows of a plan that has the table's first visible columns. Any others get their defaults.
     pub(super) async fn fill(&mut self, table: Arc<Table>, rows: LogicalPlan) -> Result<u64> {
         let scope = self.scope();
         let write = self.database.plan_aside(move || {
@@ -158,6 +192,7 @@ fn fill_in(
             Constraint::Check { name, condition } => {
                 definition.add_check(scope, table, name.as_deref(), condition)?
             }
+            Constraint::Unique(_) | Constraint::ForeignKey(_) => {}
             Constraint::PrimaryKey { .. } if primary_key.is_some() => return Err(second_primary_key(table)),
             Constraint::PrimaryKey { name, columns } => {
                 primary_key = Some((key_name(table, name), &columns[..]))
@@ -206,6 +241,6 @@ fn ensure_replaceable(old: &Relation, new: &ViewDefinition) -> Result<()> {
         Body::View(old) if new.columns.starts_with(&old.columns) => Ok(()),
         Body::View(_) => Err(SqlState::INVALID_TABLE_DEFINITION
             .error(format!("cannot drop, rename or change the type of a column of view \"{}\"", old.name))),
-        Body::Table(_) => old.expect_kind(Kind::View),
+        Body::Table(_) | Body::Sequence(_) => old.expect_kind(Kind::View),
     }
 }

@@ -7,8 +7,8 @@ use understudy_dialect::{Result, SqlError, SqlState};
 use understudy_transaction::{LockMode, Transaction};
 
 use crate::Database;
-use crate::access::Object;
-use crate::catalog::{self, BUILT_IN_SCHEMAS, Body, Relation, Table};
+use crate::access::{Object, Privileges};
+use crate::catalog::{self, BUILT_IN_SCHEMAS, Relation, Table};
 use crate::error::failed;
 use crate::syntax::{Kind, Name};
 use crate::work::Work;
@@ -27,6 +27,8 @@ impl Work<'_> {
         for name in names {
             if kind == Kind::Schema {
                 doomed.extend(self.drop_schema(&name.join("."), if_exists, cascade)?);
+            } else if kind == Kind::Index {
+                self.drop_index(name, if_exists, cascade).await?;
             } else if let Some(relation) = self.scope().find(name)? {
                 relation.expect_kind(kind)?;
                 doomed.push(relation);
@@ -60,7 +62,7 @@ impl Work<'_> {
         Ok(members)
     }
 
-    pub(super) async fn drop_relations(&mut self, mut doomed: Vec<Relation>, cascade: bool) -> Result<()> {
+    pub async fn drop_relations(&mut self, mut doomed: Vec<Relation>, cascade: bool) -> Result<()> {
         let mut others = catalog::relations(self.transaction.catalog())?;
         others.retain(|other| doomed.iter().all(|relation| relation.oid != other.oid));
         while let Some(relation) = doomed.pop() {
@@ -69,27 +71,60 @@ impl Work<'_> {
                 if !cascade {
                     return Err(still_needed(&format!("{} {}", relation.kind(), relation.name), &view));
                 }
-                self.client.notice(format!("drop cascades to view {}", view.name));
+                self.client.notice(format!("drop cascades to {} {}", view.kind(), view.name));
                 doomed.push(view);
             }
+            let is_owned = |other: &mut Relation| {
+                other.sequence().and_then(|it| it.owner).is_some_and(|(table, _)| table == relation.oid)
+            };
+            doomed.extend(others.extract_if(.., is_owned));
             catalog::remove(self.transaction, &relation);
             catalog::remove_comments(self.transaction, relation.oid);
             Object::Relation(relation.oid).forget(self.transaction);
-            if relation.kind() == Kind::Table {
-                self.lock_table(&*Table::new(relation)?, LockMode::Exclusive).await?;
+            if relation.sequence().is_some() {
+                self.drop_defaults_of(&relation, &doomed, cascade)?;
+            } else if relation.table().is_some() {
+                let table = Table::new(relation)?;
+                self.lock_table(&table, LockMode::Exclusive).await?;
+                for (child, key) in self.scope().references_to(&table)? {
+                    if doomed.iter().all(|other| other.oid != child.oid) {
+                        self.drop_reference(child.oid, &key, &format!("table {}", table.name), cascade)?;
+                    }
+                }
             }
         }
         Ok(())
     }
 
-    pub(super) async fn truncate(&mut self, names: &[Name]) -> Result<()> {
-        for name in names {
-            let mut relation = self.scope().require(name)?;
-            self.lock_table(&*Table::new(relation.clone())?, LockMode::Exclusive).await?;
-            if let Body::Table(table) = &mut relation.body {
-                table.id = self.transaction.create_table().await.map_err(failed)?;
+    pub(super) async fn truncate(&mut self, names: &[Name], restart: bool, cascade: bool) -> Result<()> {
+        let mut emptied =
+            names.iter().map(|name| Ok(self.scope().require(name)?.oid)).collect::<Result<Vec<_>>>()?;
+        for nth in 0.. {
+            let Some(&oid) = emptied.get(nth) else { break };
+            let mut relation = self.scope().relation_of(oid)?;
+            relation.expect_kind(Kind::Table).and(self.scope().may_use(&relation, Privileges::TRUNCATE))?;
+            let table = Table::new(relation.clone())?;
+            self.lock_table(&table, LockMode::Exclusive).await?;
+            for (child, _) in self.scope().references_to(&table)? {
+                if emptied.contains(&child.oid) {
+                    continue;
+                } else if !cascade {
+                    return Err(SqlState::FEATURE_NOT_SUPPORTED
+                        .error("cannot truncate a table referenced in a foreign key constraint")
+                        .with_hint(format!(
+                            "Truncate table \"{}\" at the same time, or use TRUNCATE ... CASCADE.",
+                            child.name
+                        )));
+                }
+                self.client.notice(format!("truncate cascades to table \"{}\"", child.name));
+                emptied.push(child.oid);
             }
+            relation.table_mut()?.id = self.transaction.create_table().await.map_err(failed)?;
             self.store(&relation);
+            for mut sequence in if restart { self.sequences_of(oid, None)? } else { Vec::new() } {
+                self.scope().must_own_relation(&relation)?;
+                self.restart(&mut sequence, None).await?;
+            }
         }
         Ok(())
     }
@@ -100,9 +135,13 @@ impl Work<'_> {
 }
 
 pub(super) fn still_needed(what: &str, by: &Relation) -> SqlError {
+    needed_by(what, &format!("{} {}", by.kind(), by.name))
+}
+
+pub(super) fn needed_by(what: &str, by: &str) -> SqlError {
     SqlState::DEPENDENT_OBJECTS_STILL_EXIST
         .error(format!("cannot drop {what} because other objects depend on it"))
-        .with_detail(format!("{} {} depends on {what}", by.kind(), by.name))
+        .with_detail(format!("{by} depends on {what}"))
         .with_hint("Use DROP ... CASCADE to drop the dependent objects too.")
 }
 

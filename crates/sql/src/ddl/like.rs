@@ -5,18 +5,36 @@ use std::sync::Arc;
 use understudy_dialect::{Result, SqlError};
 
 use crate::catalog::{self, Oid, Relation, Scope, Subject, Table, TableDefinition};
-use crate::syntax::{ColumnSpec, Constraint, Likeness, NewTable};
+use crate::syntax::{ColumnSpec, Constraint, IndexSpec, Likeness, NewTable, SequenceOptions};
 use crate::work::Work;
 
 /// What one table takes from another, as if it had been written out.
 pub(super) fn written_out(scope: &Scope, new: &NewTable, like: &Likeness) -> Result<NewTable> {
     let (_, model) = model(scope, like)?;
+    let relations = catalog::relations(&scope.catalog)?;
+    let options_of = |id| {
+        let its =
+            relations.iter().filter_map(Relation::sequence).find(|it| it.owner == Some((model.oid, id)))?;
+        let [start, increment, least, greatest] =
+            [its.start, its.increment, its.least, its.greatest].map(Some);
+        Some(SequenceOptions {
+            start,
+            increment,
+            least,
+            greatest,
+            cycles: its.cycles,
+            ..SequenceOptions::default()
+        })
+    };
     let columns =
         model.definition.columns.iter().filter(|column| !column.is_hidden()).map(|column| ColumnSpec {
             name: column.name.clone(),
             sql_type: column.sql_type,
             not_null: column.not_null,
-            default: column.default.clone().filter(|_| like.defaults),
+            default: column.default.clone().filter(|_| like.defaults && column.identity.is_none()),
+            precision: column.precision,
+            identity: column.identity.filter(|_| like.identity),
+            sequence: column.identity.filter(|_| like.identity).and_then(|_| options_of(column.id)),
         });
     let mut constraints = Vec::new();
     for check in model.definition.checks.iter().filter(|_| like.checks) {
@@ -39,6 +57,16 @@ pub(super) fn written_out(scope: &Scope, new: &NewTable, like: &Likeness) -> Res
     if like.key && model.row_id().is_none() {
         constraints.push(Constraint::PrimaryKey { name: None, columns: names(&model.shape.key) });
     }
+    constraints.extend(model.definition.indexes.iter().filter(|_| like.key).map(|index| {
+        let (keys, predicate) = (model.definition.keys_of(index), index.predicate.clone());
+        Constraint::Unique(IndexSpec {
+            name: None,
+            kind: index.kind,
+            keys,
+            predicate,
+            nulls_are_distinct: index.nulls_are_distinct,
+        })
+    }));
     let or_like =
         |written: &[String], positions| if written.is_empty() { names(positions) } else { written.to_vec() };
     Ok(NewTable {

@@ -9,14 +9,17 @@ mod columns;
 mod comment;
 mod create;
 mod drop;
+mod indexes;
 mod like;
+mod materialized;
+mod sequences;
 
 use understudy_dialect::{Result, SqlState};
 
 pub use drop::{remove_within, sweep_schemas};
 
 use crate::access::Object;
-use crate::catalog::{self, Oid, Relation, Table};
+use crate::catalog::{self, Oid, Relation};
 use crate::error::failed;
 use crate::syntax::Definition;
 use crate::work::Work;
@@ -44,12 +47,23 @@ impl Work<'_> {
             Definition::Drop { kind, names, if_exists, cascade } => {
                 self.drop(*kind, names, *if_exists, *cascade).await?
             }
-            Definition::Truncate(names) => self.truncate(names).await?,
+            Definition::Truncate { names, restart, cascade } => {
+                self.truncate(names, *restart, *cascade).await?
+            }
+            Definition::Refresh(name) => self.refresh(name).await?,
+            Definition::CreateSequence { name, temporary, if_not_exists, options } => {
+                let place = self.scope().place(name, *temporary)?;
+                match self.ensure_free(&place.0, &place.1) {
+                    Err(taken) => self.client.excuse(taken, *if_not_exists)?,
+                    Ok(()) => drop(
+                        self.create_sequence(place, options, self.sequence_owner(options.owner.as_ref())?)
+                            .await?,
+                    ),
+                }
+            }
             Definition::Comment { kind, name, text } => self.comment(*kind, name, text.as_deref())?,
-            Definition::CreateIndex { table, columns } => {
-                Table::new(self.scope().require(table)?)?.positions(columns)?;
-                let advice = "scans skip data by the table's PRIMARY KEY, DISTRIBUTED BY and ORDER BY";
-                self.client.notice(format!("no index is built: {advice}"));
+            Definition::CreateIndex { table, if_not_exists, index } => {
+                self.create_index(table, index, *if_not_exists).await?
             }
         }
         Ok(tag)

@@ -1,7 +1,9 @@
 //! `INSERT .. VALUES`, with or without `ON CONFLICT`. Locking a key also tells whether it is taken.
 
+use std::sync::Arc;
+
 use foldhash::HashSet;
-use understudy_dialect::Result;
+use understudy_dialect::{Result, SqlError};
 use understudy_query::row_ids;
 use understudy_rows::{Key, Row, value_at};
 use understudy_transaction::Transaction;
@@ -17,7 +19,9 @@ use crate::syntax::{Action, Change, Effect, build};
 pub struct Insert {
     pub rules: Rules,
     /// A formula for every column, but for a hidden one, which is null here.
-    pub rows: Vec<Vec<Formula>>,
+    pub rows: Arc<Vec<Vec<Formula>>>,
+    /// Whether those call a sequence, and so may have to wait for the council.
+    may_wait: bool,
     on_conflict: OnConflict,
     pub returning: Option<Projection>,
 }
@@ -35,12 +39,14 @@ enum OnConflict {
 
 impl Insert {
     pub fn compile(compiler: &mut Compiler, change: &Change) -> Result<Option<Insert>> {
-        let Action::Insert { columns, source, conflict } = &change.action else { return Ok(None) };
+        let Action::Insert { columns, overrides, source, conflict } = &change.action else { return Ok(None) };
         let Some(written) = source.as_deref().map_or(Some(vec![&[][..]]), build::rows_of_values) else {
             return Ok(None);
         };
         let table = compiler.scope.writable_table(&change.table, change.privileges())?;
         let row = targets::RowPattern::new(&table, columns, written[0].len())?;
+        targets::leave_generated(&table, row.overridden(&written).filter(|_| !overrides))?;
+        let scope = compiler.scope;
         let assigned: Vec<_> = (0..table.columns.len()).map(|position| table.target(position)).collect();
         let mut compile = |cells| -> Result<Vec<Formula>> {
             row.complete(cells)?
@@ -48,11 +54,16 @@ impl Insert {
                 .map(|(cell, target)| compiler.formula(cell, &[], Some(target)))
                 .collect()
         };
-        let rows = written.into_iter().map(&mut compile).collect::<Result<_>>()?;
+        let rows =
+            Arc::new(scope.waiting(true, || written.into_iter().map(&mut compile).collect::<Result<_>>())?);
+        let may_wait = scope.notes.lock().uses_sequences;
         let both = [("excluded", &*table.columns), (&*change.alias, &*table.columns)];
-        let on_conflict = match targets::conflict_arm(&table, conflict.as_ref())? {
+        let on_conflict = match targets::arbitration(&table, conflict.as_ref())? {
             None => OnConflict::Fail,
-            Some(arm) => match &arm.effect {
+            Some(targets::Arbitration { arbiters, .. }) if arbiters != [&table.shape.key[..]] => {
+                return Ok(None);
+            }
+            Some(targets::Arbitration { arm, .. }) => match &arm.effect {
                 Effect::Update(written) => OnConflict::Update {
                     assignments: Assignments::compile(compiler, &table, written, &both)?,
                     condition: arm
@@ -65,12 +76,19 @@ impl Insert {
             },
         };
         let returning = Projection::compile(compiler, &change.returning, &both[1..])?;
-        Ok(Some(Insert { rules: Rules::compile(compiler, table.clone())?, rows, on_conflict, returning }))
+        Ok(Some(Insert {
+            rules: Rules::compile(compiler, table.clone())?,
+            rows,
+            may_wait,
+            on_conflict,
+            returning,
+        }))
     }
 
     pub async fn run(&self, transaction: &mut Transaction, arguments: Arguments<'_>) -> Result<Effected> {
         let (table, shape) = (&self.rules.table, &self.rules.table.shape);
-        let proposed = self.proposed(arguments)?;
+        let proposed = self.proposed(arguments).await?;
+        let mut touched = table.is_linked().then(Vec::new);
         let keys: Vec<Key> = proposed.iter().map(|row| shape.key_of(row)).collect();
         let present = transaction.lock(shape, &keys).await.map_err(failed)?;
         let (mut taken, mut count, mut shown, mut conflicts) =
@@ -80,6 +98,7 @@ impl Insert {
                 (_, None, true) => {
                     count += 1;
                     shown.extend(self.returning.is_some().then(|| row.clone()));
+                    touched.iter_mut().for_each(|touched| touched.push((None, Some(row.clone()))));
                     transaction.put(shape, row);
                 }
                 (OnConflict::Fail, ..) => return Err(table.duplicate_key(key, arguments.context.time_zone)),
@@ -94,7 +113,7 @@ impl Insert {
             if !conflicts.iter().all(|pair| updated.insert(shape.key_of(pair))) {
                 return Err(affected_twice(UPSERT));
             }
-            assignments.apply(transaction, &self.rules, &mut conflicts, arguments).await?;
+            assignments.apply(transaction, &self.rules, &mut conflicts, touched.as_mut(), arguments).await?;
             count += conflicts.len() as u64;
             if self.returning.is_some() {
                 // Clients match what is returned to what they sent by its order.
@@ -107,11 +126,21 @@ impl Insert {
             }
         }
         let rows = self.returning.as_ref().map(|list| list.batch(Inputs::Rows(&shown), arguments));
-        Ok(Effected { count, rows: rows.transpose()? })
+        Ok(Effected { count, rows: rows.transpose()?, touched })
     }
 
-    fn proposed(&self, arguments: Arguments) -> Result<Vec<Row>> {
-        let mut rows = rows_of(&self.rows, arguments)?;
+    async fn proposed(&self, arguments: Arguments<'_>) -> Result<Vec<Row>> {
+        let mut rows = if self.may_wait {
+            let (formulas, values, context) =
+                (self.rows.clone(), arguments.values.to_vec(), arguments.context);
+            let computing = tokio::task::spawn_blocking(move || {
+                rows_of(&formulas, Arguments { values: &values, context })
+            });
+            computing.await.map_err(SqlError::internal)??
+        } else {
+            rows_of(&self.rows, arguments)?
+        };
+        rows.iter_mut().for_each(|row| self.rules.table.round(row));
         if let Some(position) = self.rules.table.row_id() {
             let ids = row_ids(rows.len());
             for (index, row) in rows.iter_mut().enumerate() {

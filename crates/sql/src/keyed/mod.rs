@@ -17,6 +17,8 @@ mod select;
 mod source;
 mod update;
 
+use std::sync::Arc;
+
 use arrow::array::RecordBatch;
 use understudy_dialect::Result;
 use understudy_transaction::Transaction;
@@ -26,6 +28,7 @@ pub use projection::{Projection, named_items};
 pub use rules::Rules;
 
 use crate::catalog::Table;
+use crate::integrity::TouchedRows;
 use crate::syntax::{Action, Command};
 
 #[derive(Debug)]
@@ -39,6 +42,8 @@ pub enum Keyed {
 pub struct Effected {
     pub count: u64,
     pub rows: Option<RecordBatch>,
+    /// Only of a table that [is linked](Table::is_linked).
+    pub touched: Option<TouchedRows>,
 }
 
 impl Keyed {
@@ -68,7 +73,7 @@ impl Keyed {
         }
     }
 
-    pub fn table(&self) -> &Table {
+    pub fn table(&self) -> &Arc<Table> {
         match self {
             Keyed::Select(select) => &select.search.table,
             Keyed::Insert(insert) => &insert.rules.table,

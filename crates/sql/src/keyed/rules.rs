@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use arrow::array::{Array, AsArray};
-use understudy_dialect::{Result, SqlError};
+use understudy_dialect::{Result, SqlError, pack_column};
 use understudy_rows::{Row, value_at};
 
 use super::{Arguments, Compiler, Formula, Inputs};
@@ -50,7 +50,11 @@ impl Rules {
         let row = match inputs {
             Inputs::Rows(rows) => rows[index].clone(),
             Inputs::Arrays(arrays, _) => {
-                arrays.iter().map(|array| value_at(array, index)).collect::<Result<_, _>>()?
+                let packed = arrays
+                    .iter()
+                    .zip(&self.table.columns)
+                    .map(|(array, column)| pack_column(array, column.sql_type));
+                packed.map(|array| Ok(value_at(&array?, index)?)).collect::<Result<_>>()?
             }
         };
         let shown = self.table.display(row.iter().enumerate(), arguments.context.time_zone);

@@ -69,6 +69,7 @@ impl Select {
         });
         Ok(Some(Effected {
             count: rows.len() as u64,
+            touched: None,
             rows: Some(self.list.batch(Inputs::Rows(&rows), arguments)?),
         }))
     }

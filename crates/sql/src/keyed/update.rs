@@ -11,6 +11,7 @@ use super::source::Source;
 use super::{Arguments, Compiler, Effected, Formula, Inputs, Projection, Rules};
 use crate::catalog::Table;
 use crate::error::failed;
+use crate::integrity::TouchedRows;
 use crate::plan::targets;
 use crate::syntax::{Action, Assignment, Change, Effect};
 
@@ -65,18 +66,26 @@ impl Update {
             return Ok(None);
         };
         let (shape, offset) = (&self.search.table.shape, self.search.offset());
+        let mut touched = self.search.table.is_linked().then(Vec::new);
         match &self.assignments {
             Some((assignments, rules)) => {
-                if let Err(error) = assignments.apply(transaction, rules, &mut rows, arguments).await {
+                if let Err(error) =
+                    assignments.apply(transaction, rules, &mut rows, touched.as_mut(), arguments).await
+                {
                     // It may have come of a borrowed row, and may quote it.
                     transaction.settle_loans().await.map_err(failed)?;
                     return Err(error);
                 }
             }
-            None => rows.iter().for_each(|row| transaction.delete(shape, shape.key_of(&row[offset..]))),
+            None => {
+                for row in rows.iter().map(|row| &row[offset..]) {
+                    touched.iter_mut().for_each(|touched| touched.push((Some(row.to_vec()), None)));
+                    transaction.delete(shape, shape.key_of(row));
+                }
+            }
         }
         let shown = self.returning.as_ref().map(|list| list.batch(Inputs::Rows(&rows), arguments));
-        Ok(Some(Effected { count: rows.len() as u64, rows: shown.transpose()? }))
+        Ok(Some(Effected { count: rows.len() as u64, rows: shown.transpose()?, touched }))
     }
 
     /// A volatile function may have effects, through which a row would show.
@@ -114,6 +123,7 @@ impl Assignments {
         transaction: &mut Transaction,
         rules: &Rules,
         rows: &mut [Row],
+        touched: Option<&mut TouchedRows>,
         arguments: Arguments<'_>,
     ) -> Result<()> {
         let shape = &rules.table.shape;
@@ -121,13 +131,20 @@ impl Assignments {
         let may_move = self.may_move(shape);
         let old_keys: Vec<Key> =
             rows.iter().filter(|_| may_move).map(|row| shape.key_of(&row[offset..])).collect();
+        let old_rows: Vec<Row> =
+            rows.iter().filter(|_| touched.is_some()).map(|row| row[offset..].to_vec()).collect();
         // Every formula sees the old row.
         let values: Vec<_> =
             self.0.iter().map(|(_, formula)| formula.values(rows, arguments)).collect::<Result<_>>()?;
         for ((position, _), values) in self.0.iter().zip(values) {
             rows.iter_mut().zip(values).for_each(|(row, value)| row[offset + position] = value);
         }
+        rows.iter_mut().for_each(|row| rules.table.round(&mut row[offset..]));
         let changed: Vec<Row> = rows.iter().map(|row| row[offset..].to_vec()).collect();
+        if let Some(touched) = touched {
+            touched
+                .extend(old_rows.into_iter().zip(&changed).map(|(old, new)| (Some(old), Some(new.clone()))));
+        }
         rules.enforce(&changed, arguments)?;
         if may_move {
             old_keys.into_iter().for_each(|key| transaction.delete(shape, key));

@@ -61,7 +61,10 @@ impl Plan {
     pub fn keyed(scope: &Scope, command: &Command, declared: &[Option<SqlType>]) -> Option<Plan> {
         scope.notes.lock().locks_rows = lock_of(command).is_some();
         let mut compiler = Compiler::new(scope, declared);
-        let keyed = Keyed::compile(&mut compiler, command).ok()??;
+        let keyed = scope.waiting(false, || Keyed::compile(&mut compiler, command)).ok()??;
+        if keyed.table().has_arrays() {
+            return None;
+        }
         let columns = keyed.shown().map(|list| list.columns.clone());
         Plan::new(&compiler, columns, Route::Keyed(Box::new(keyed))).ok()
     }

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use understudy_dialect::{Result, SqlError, SqlState};
 
+use super::at_commit::AtCommit;
 use crate::activity::Activity;
 use crate::catalog::{Environment, Identity};
 use crate::interrupt::Interrupt;
@@ -17,6 +18,7 @@ pub struct Client {
     /// Never unset: an empty schema changes the meaning of no name.
     pub has_temporary_schema: bool,
     pub notices: Vec<Notice>,
+    pub at_commit: AtCommit,
     pub interrupt: Arc<Interrupt>,
     pub activity: Arc<Activity>,
 }
@@ -45,6 +47,7 @@ impl Client {
             requests: Requests::default(),
             has_temporary_schema: false,
             notices: Vec::new(),
+            at_commit: AtCommit::default(),
             interrupt,
         })
     }

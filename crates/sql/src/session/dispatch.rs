@@ -186,6 +186,7 @@ impl Session {
             )));
         }
         let scope = self.work().await?.scope();
+        scope.notes.lock().cannot_wait = true;
         let mut compiler = Compiler::new(&scope, &[]);
         let value = |((number, expr), &sql_type): ((usize, _), _)| {
             let formula =

@@ -1,5 +1,6 @@
 //! One client's connection: its statements, its variables and the state of its transaction.
 
+mod at_commit;
 mod client;
 mod cursors;
 mod dispatch;
@@ -20,6 +21,7 @@ pub(crate) use transactions::now;
 use crate::activity::Activity;
 use crate::catalog::Identity;
 use crate::copy::CopyIn;
+use crate::integrity::Touch;
 use crate::interrupt::Interrupt;
 use crate::plan::Plan;
 use crate::response::{Notice, Response};
@@ -183,7 +185,12 @@ impl Session {
     /// Gives the command tag.
     pub async fn copy_done(&mut self) -> Result<String> {
         let copy = self.copy.take().ok_or_else(no_copy)?;
-        self.client.interrupt.guard(copy.finish()).await.map(|count| format!("COPY {count}"))
+        let (interrupt, table) = (self.client.interrupt.clone(), copy.table().clone());
+        let count = interrupt.guard(copy.finish()).await?;
+        if table.is_linked() {
+            interrupt.guard(async { self.work().await?.uphold([Touch::loading(table)]).await }).await?;
+        }
+        Ok(format!("COPY {count}"))
     }
 
     /// Names a statement. The protocol and `PREPARE` share these names; only the empty one may be reused.
@@ -216,6 +223,7 @@ impl Drop for Session {
     fn drop(&mut self) {
         self.database.disconnect(self.cancel_key);
         (self.copy, self.open) = (None, None);
+        self.forget_unfinished();
         if self.client.has_temporary_schema {
             let own = self.client.identity.temporary_schema.clone();
             crate::ddl::sweep_schemas(&self.database, move |schema| *schema == *own);

@@ -240,6 +240,13 @@ impl Session {
     }
 
     async fn commit(&mut self) -> Result<()> {
+        if self.open.is_some() && !self.client.at_commit.is_empty() {
+            if let Err(error) = Box::pin(async { self.work().await?.before_commit().await }).await {
+                self.roll_back();
+                return Err(error);
+            }
+            self.forget_unfinished();
+        }
         let Some(Open { cursors, transaction, variables_before, variables_to_keep, .. }) = self.open.take()
         else {
             return Ok(());
@@ -255,7 +262,13 @@ impl Session {
         outcome.map(drop).map_err(failed)
     }
 
+    pub(super) fn forget_unfinished(&mut self) {
+        let counters = std::mem::take(&mut self.client.at_commit).counters;
+        counters.into_iter().for_each(|(_, counter)| self.database.counters().forget(counter));
+    }
+
     fn roll_back(&mut self) {
+        self.forget_unfinished();
         if let Some(Open { transaction, variables_before, .. }) = self.open.take() {
             self.client.variables = variables_before;
             transaction.rollback();

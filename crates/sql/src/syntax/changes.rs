@@ -22,6 +22,8 @@ pub enum Action {
     /// No `source` is `DEFAULT VALUES`; no `columns` is all of them.
     Insert {
         columns: Vec<String>,
+        /// `OVERRIDING SYSTEM VALUE`.
+        overrides: bool,
         source: Option<Box<ast::Query>>,
         conflict: Option<Conflict>,
     },
@@ -116,6 +118,7 @@ impl Reader<'_> {
         let opens_query = ["SELECT", "WITH", "VALUES"].iter().any(|word| self.sees_ahead(1, word))
             || self.tokens.parser.peek_nth_token_ref(1).token == Token::LParen;
         let columns = if opens_query { Vec::new() } else { self.optional_list(Self::identifier)? };
+        let overrides = self.take("OVERRIDING SYSTEM VALUE");
         self.refuse(&["OVERRIDING"], "INSERT")?;
         let source = if columns.is_empty() && self.take("DEFAULT VALUES") {
             None
@@ -124,14 +127,25 @@ impl Reader<'_> {
         } else {
             Some(self.query_before(&["ON CONFLICT", "RETURNING"])?)
         };
-        Ok(Action::Insert { columns, source, conflict: self.after("ON CONFLICT", Self::conflict)? })
+        Ok(Action::Insert {
+            columns,
+            overrides,
+            source,
+            conflict: self.after("ON CONFLICT", Self::conflict)?,
+        })
     }
 
     fn conflict(&mut self) -> Result<Conflict> {
         let target = if self.take("ON CONSTRAINT") {
             ConflictTarget::Constraint(self.identifier()?)
         } else if *self.token() == Token::LParen {
-            ConflictTarget::Columns(self.columns()?)
+            let column = |reader: &mut Self| {
+                let named = build::column_reference(&reader.expression()?);
+                named
+                    .map(|(_, name)| name)
+                    .ok_or_else(|| SqlError::unsupported("an expression as the target of ON CONFLICT"))
+            };
+            ConflictTarget::Columns(self.parenthesized(|reader| reader.list(column))?)
         } else {
             ConflictTarget::Any
         };
@@ -167,7 +181,12 @@ impl Reader<'_> {
         self.expect_token(Token::Eq)?;
         self.take("ROW");
         if self.sees_ahead(1, "SELECT") {
-            return Err(SqlError::unsupported("assigning a subquery to several columns"));
+            let query = self.parenthesized(Self::query)?;
+            let one = |(nth, column): (usize, &String)| Assignment {
+                column: column.clone(),
+                value: build::nth_result(&query, &columns, nth),
+            };
+            return Ok(columns.iter().enumerate().map(one).collect());
         }
         let values = self.parenthesized(|reader| reader.list(Self::expression))?;
         if values.len() != columns.len() {

@@ -9,7 +9,7 @@ use understudy_transaction::LockMode;
 use super::{Command, Control, Definition, Discard, Parsed, Reader};
 
 /// First words of PostgreSQL's other statements, which deserve `0A000` and not a syntax error.
-const OTHER_STATEMENTS: &str = "CALL CHECKPOINT CLUSTER DO IMPORT LISTEN LOAD NOTIFY REASSIGN REFRESH REINDEX \
+const OTHER_STATEMENTS: &str = "CALL CHECKPOINT CLUSTER DO IMPORT LISTEN LOAD NOTIFY REASSIGN REINDEX \
      SECURITY";
 
 impl Reader<'_> {
@@ -46,6 +46,7 @@ impl Reader<'_> {
             "DROP" => |reader| Ok(Command::Define(Box::new(reader.drop()?))),
             "TRUNCATE" => |reader| Ok(Command::Define(Box::new(reader.truncate()?))),
             "COMMENT" => |reader| Ok(Command::Define(Box::new(reader.comment()?))),
+            "REFRESH" => |reader| Ok(Command::Define(Box::new(reader.refresh()?))),
             "COPY" => Self::copy,
             "EXPLAIN" => Self::explain,
             "LOCK" => Self::lock,

@@ -2,13 +2,30 @@
 
 use datafusion::sql::sqlparser::dialect::{Dialect, PostgreSqlDialect, Precedence};
 use datafusion::sql::sqlparser::tokenizer::Token;
-use understudy_dialect::{Result, SqlError, SqlState};
+use understudy_dialect::{Result, SqlError, SqlState, SqlType};
 
 use super::{
     AccessChange, Alteration, ColumnSpec, Constraint, Definition, Kind, Likeness, NewTable, NewView, Reader,
     Target,
 };
+use crate::catalog::IndexKind;
 
+const KINDS: [(&str, Kind); 6] = [
+    ("TABLE", Kind::Table),
+    ("VIEW", Kind::View),
+    ("MATERIALIZED VIEW", Kind::MaterializedView),
+    ("SCHEMA", Kind::Schema),
+    ("SEQUENCE", Kind::Sequence),
+    ("INDEX", Kind::Index),
+];
+const SERIALS: [(&str, SqlType); 6] = [
+    ("SMALLSERIAL", SqlType::Int2),
+    ("SERIAL2", SqlType::Int2),
+    ("SERIAL", SqlType::Int4),
+    ("SERIAL4", SqlType::Int4),
+    ("BIGSERIAL", SqlType::Int8),
+    ("SERIAL8", SqlType::Int8),
+];
 const TABLE_CONSTRAINTS: [&str; 6] =
     ["CONSTRAINT", "PRIMARY KEY", "CHECK", "UNIQUE", "FOREIGN KEY", "EXCLUDE USING"];
 
@@ -25,8 +42,21 @@ impl Reader<'_> {
             let query = self.with_text(Self::query)?.1.to_owned();
             self.refuse(&["WITH"], "CREATE VIEW")?;
             Ok(Definition::CreateView(NewView { name, temporary, or_replace, column_names, query }))
-        } else if !or_replace && self.take("TABLE") {
-            self.create_table(temporary).map(Definition::CreateTable)
+        } else if !or_replace && let Some(words) = self.take_any(&["TABLE", "UNLOGGED TABLE"]) {
+            Ok(Definition::CreateTable(NewTable {
+                is_unlogged: words != "TABLE",
+                ..self.create_table(temporary, false)?
+            }))
+        } else if !or_replace && !temporary && self.take("MATERIALIZED VIEW") {
+            self.create_table(false, true).map(Definition::CreateTable)
+        } else if !or_replace && self.take("SEQUENCE") {
+            let (if_not_exists, name) = (self.take("IF NOT EXISTS"), self.name()?);
+            Ok(Definition::CreateSequence {
+                name,
+                temporary,
+                if_not_exists,
+                options: self.sequence_options()?,
+            })
         } else if !or_replace && !temporary && self.take("SCHEMA") {
             let if_not_exists = self.take("IF NOT EXISTS");
             self.refuse(&["AUTHORIZATION"], "CREATE SCHEMA")?;
@@ -38,55 +68,39 @@ impl Reader<'_> {
                 if_not_exists,
                 owner,
             })
-        } else if !or_replace && !temporary && self.take("INDEX") {
-            self.create_index()
-        } else if self.sees("UNIQUE INDEX") {
-            Err(SqlError::unsupported("CREATE UNIQUE INDEX").with_hint("Only a PRIMARY KEY is kept unique."))
+        } else if !or_replace
+            && !temporary
+            && let Some(words) = self.take_any(&["INDEX", "UNIQUE INDEX"])
+        {
+            self.create_index(if words == "INDEX" { IndexKind::Plain } else { IndexKind::Unique })
         } else {
             Err(self.unsupported(if or_replace { "CREATE OR REPLACE" } else { "CREATE" }))
         }
     }
 
-    /// pandas cannot be told to store a frame's index without asking for one.
-    fn create_index(&mut self) -> Result<Definition> {
+    fn kind(&mut self, but: &[Kind], statement: &str) -> Result<Kind> {
+        let found = KINDS.into_iter().find(|(words, kind)| !but.contains(kind) && self.take(words));
+        found.map(|(_, kind)| kind).ok_or_else(|| self.unsupported(statement))
+    }
+
+    pub(super) fn refresh(&mut self) -> Result<Definition> {
+        self.expect("MATERIALIZED VIEW")?;
         self.take("CONCURRENTLY");
-        self.take("IF NOT EXISTS");
-        if !self.sees("ON") {
-            self.identifier()?;
-        }
-        self.expect("ON")?;
-        let table = self.table_name()?;
-        self.take("USING BTREE");
-        self.refuse(&["USING"], "CREATE INDEX")?;
-        let column = |reader: &mut Self| {
-            let name = reader.identifier()?;
-            reader.take_any(&["ASC", "DESC"]);
-            match reader.token() {
-                Token::Comma | Token::RParen => Ok(name),
-                _ => Err(SqlError::unsupported("an index of anything but plain columns")),
-            }
-        };
-        let columns = self.parenthesized(|reader| reader.list(column))?;
-        self.refuse(&["INCLUDE", "NULLS", "WITH", "TABLESPACE", "WHERE"], "CREATE INDEX")?;
-        Ok(Definition::CreateIndex { table, columns })
+        let name = self.name()?;
+        self.take("WITH DATA");
+        self.refuse(&["WITH NO DATA"], "REFRESH").map(|()| Definition::Refresh(name))
     }
 
     pub(super) fn comment(&mut self) -> Result<Definition> {
         self.expect("ON")?;
-        let kind = match self.take_any(&["TABLE", "VIEW", "SCHEMA", "COLUMN"]) {
-            Some("TABLE") => Some(Kind::Table),
-            Some("VIEW") => Some(Kind::View),
-            Some("SCHEMA") => Some(Kind::Schema),
-            Some(_) => None,
-            None => return Err(self.unsupported("COMMENT ON")),
-        };
+        let kind = (!self.take("COLUMN")).then(|| self.kind(&[Kind::Index], "COMMENT ON")).transpose()?;
         let name = self.name()?;
         self.expect("IS")?;
         let text = if self.take("NULL") { None } else { Some(self.value()?) };
         Ok(Definition::Comment { kind, name, text })
     }
 
-    fn create_table(&mut self, temporary: bool) -> Result<NewTable> {
+    fn create_table(&mut self, temporary: bool, is_view: bool) -> Result<NewTable> {
         let if_not_exists = self.take("IF NOT EXISTS");
         let mut table = NewTable { if_not_exists, ..NewTable::named(self.name()?, temporary) };
         self.refuse(&["OF", "PARTITION OF"], "CREATE TABLE")?;
@@ -94,16 +108,17 @@ impl Reader<'_> {
             return Err(SqlError::unsupported("a table without columns"));
         } else if matches!(self.tokens.parser.peek_nth_token_ref(2).token, Token::Comma | Token::RParen) {
             table.column_names = self.optional_list(Self::identifier)?;
-        } else {
+        } else if !is_view {
             self.optional_list(|reader| reader.table_element(&mut table))?;
         }
         self.layout(&mut table)?;
         if table.columns.is_empty() && table.constraints.is_empty() && table.like.is_none() {
             self.expect("AS")?;
-            table.query = Some(match self.take("TABLE") {
-                true => super::build::select_from(&self.table_name()?, &[]),
-                false => self.query_before(&["DISTRIBUTED BY", "WITH DATA", "WITH NO DATA"])?,
-            });
+            let (query, text) = self.with_text(|reader| match !is_view && reader.take("TABLE") {
+                true => Ok(super::build::select_from(&reader.table_name()?, &[])),
+                false => reader.query_before(&["DISTRIBUTED BY", "WITH DATA", "WITH NO DATA"]),
+            })?;
+            (table.query, table.remembered) = (Some(query), is_view.then(|| text.to_owned()));
             table.with_no_data = self.take_any(&["WITH DATA", "WITH NO DATA"]) == Some("WITH NO DATA");
             self.layout(&mut table)?;
         }
@@ -125,15 +140,26 @@ impl Reader<'_> {
     }
 
     fn likeness(&mut self) -> Result<Likeness> {
-        let mut like =
-            Likeness { table: self.name()?, defaults: false, checks: false, key: false, comments: false };
+        let mut like = Likeness {
+            table: self.name()?,
+            defaults: false,
+            checks: false,
+            key: false,
+            comments: false,
+            identity: false,
+        };
         while let Some(verb) = self.take_any(&["INCLUDING", "EXCLUDING"]) {
-            let option = self.take_any(&["ALL", "DEFAULTS", "CONSTRAINTS", "INDEXES", "COMMENTS"]);
+            let option =
+                self.take_any(&["ALL", "DEFAULTS", "CONSTRAINTS", "INDEXES", "COMMENTS", "IDENTITY"]);
             let option = option.ok_or_else(|| self.unsupported("LIKE .. INCLUDING"))?;
-            let Likeness { defaults, checks, key, comments, .. } = &mut like;
-            for (name, is_taken) in
-                [("DEFAULTS", defaults), ("CONSTRAINTS", checks), ("INDEXES", key), ("COMMENTS", comments)]
-            {
+            let Likeness { defaults, checks, key, comments, identity, .. } = &mut like;
+            for (name, is_taken) in [
+                ("DEFAULTS", defaults),
+                ("CONSTRAINTS", checks),
+                ("INDEXES", key),
+                ("COMMENTS", comments),
+                ("IDENTITY", identity),
+            ] {
                 if option == name || option == "ALL" {
                     *is_taken = verb == "INCLUDING";
                 }
@@ -144,8 +170,7 @@ impl Reader<'_> {
 
     fn layout(&mut self, table: &mut NewTable) -> Result<()> {
         loop {
-            let others =
-                ["INHERITS", "PARTITION BY", "USING", "TABLESPACE", "ON COMMIT DROP", "ON COMMIT DELETE"];
+            let others = ["INHERITS", "PARTITION BY", "USING", "TABLESPACE", "ON COMMIT DELETE"];
             self.refuse(&others, "CREATE TABLE")?;
             if self.take("DISTRIBUTED BY") {
                 table.distributed_by = self.columns()?;
@@ -154,6 +179,8 @@ impl Reader<'_> {
             } else if self.take("WITH") {
                 self.parenthesized(|reader| reader.list(Self::fill_factor))?;
                 table.has_fill_factor = true;
+            } else if self.take("ON COMMIT DROP") {
+                table.drops_on_commit = true;
             } else if self.take_any(&["ON COMMIT PRESERVE ROWS", "WITHOUT OIDS"]).is_none() {
                 return Ok(());
             }
@@ -177,15 +204,39 @@ impl Reader<'_> {
 
     fn column_spec(&mut self, constraints: &mut Vec<Constraint>) -> Result<ColumnSpec> {
         let name = self.identifier()?;
-        self.refuse(&["SERIAL", "BIGSERIAL", "SMALLSERIAL", "SERIAL4", "SERIAL8"], "a column definition")?;
-        let mut column = ColumnSpec { name, sql_type: self.sql_type()?, not_null: false, default: None };
+        let mut column = match SERIALS.into_iter().find(|(word, _)| self.take(word)) {
+            Some((_, sql_type)) => ColumnSpec {
+                not_null: true,
+                sequence: Some(Default::default()),
+                ..ColumnSpec::new(name, sql_type)
+            },
+            None => self
+                .column_type()
+                .map(|(sql_type, precision)| ColumnSpec { precision, ..ColumnSpec::new(name, sql_type) })?,
+        };
         let mut nullable = false;
         loop {
             let name = self.after("CONSTRAINT", Self::identifier)?;
-            let others =
-                ["UNIQUE", "REFERENCES", "GENERATED", "COLLATE", "COMPRESSION", "DEFERRABLE", "INITIALLY"];
-            self.refuse(&others, "a column definition")?;
-            match self.take_any(&["NOT NULL", "NULL", "DEFAULT", "PRIMARY KEY", "CHECK"]) {
+            self.refuse(&["COMPRESSION", "DEFERRABLE", "INITIALLY"], "a column definition")?;
+            match self.take_any(&[
+                "NOT NULL",
+                "NULL",
+                "DEFAULT",
+                "PRIMARY KEY",
+                "CHECK",
+                "UNIQUE",
+                "REFERENCES",
+                "GENERATED",
+                "COLLATE",
+            ]) {
+                Some("UNIQUE") => constraints.push(self.unique(name, Some(&column.name))?),
+                Some("REFERENCES") => constraints.push(self.references(name, vec![column.name.clone()])?),
+                Some("COLLATE") => understudy_dialect::check_collation(&self.name()?)?,
+                Some("GENERATED") => {
+                    let (generated, options) = self.identity()?;
+                    (column.identity, column.sequence, column.not_null) =
+                        (Some(generated), Some(options), true);
+                }
                 Some("NOT NULL") => column.not_null = true,
                 Some("NULL") => nullable = true,
                 Some("DEFAULT") => column.default = Some(self.default_value()?),
@@ -220,9 +271,14 @@ impl Reader<'_> {
 
     fn table_constraint(&mut self) -> Result<Constraint> {
         let name = self.after("CONSTRAINT", Self::identifier)?;
-        self.refuse(&["UNIQUE", "FOREIGN KEY", "EXCLUDE", "PRIMARY KEY USING"], "a table's constraints")?;
+        self.refuse(&["EXCLUDE", "PRIMARY KEY USING"], "a table's constraints")?;
         let constraint = if self.take("PRIMARY KEY") {
             Constraint::PrimaryKey { name, columns: self.columns()? }
+        } else if self.take("UNIQUE") {
+            self.unique(name, None)?
+        } else if self.take("FOREIGN KEY") {
+            let columns = self.columns()?;
+            self.expect("REFERENCES").and_then(|()| self.references(name, columns))?
         } else {
             self.expect("CHECK").and_then(|()| self.check(name))?
         };
@@ -231,11 +287,7 @@ impl Reader<'_> {
     }
 
     pub(super) fn alter(&mut self) -> Result<Definition> {
-        let kind = match self.take_any(&["TABLE", "VIEW"]) {
-            Some("TABLE") => Kind::Table,
-            Some(_) => Kind::View,
-            None => return Err(self.unsupported("ALTER")),
-        };
+        let kind = self.kind(&[Kind::Schema], "ALTER")?;
         let if_exists = self.take("IF EXISTS");
         let name = self.table_name()?;
         if !if_exists && let Some(owner) = self.after("OWNER TO", Self::identifier)? {
@@ -245,12 +297,29 @@ impl Reader<'_> {
                 owner,
             }));
         }
-        Ok(Definition::Alter { kind, name, if_exists, alterations: self.list(Self::alteration)? })
+        let alterations = if kind == Kind::Sequence {
+            vec![self.sequence_alteration()?]
+        } else {
+            self.list(Self::alteration)?
+        };
+        if kind == Kind::Sequence && !self.is_at_end() {
+            return Err(self.unsupported("ALTER SEQUENCE .."));
+        }
+        Ok(Definition::Alter { kind, name, if_exists, alterations })
     }
 
     fn alteration(&mut self) -> Result<Alteration> {
-        self.refuse(&["RENAME CONSTRAINT", "ALTER CONSTRAINT"], "ALTER TABLE")?;
-        let verbs = ["RENAME TO", "SET SCHEMA", "DROP CONSTRAINT", "RENAME", "ADD", "DROP", "ALTER"];
+        self.refuse(&["ALTER CONSTRAINT"], "ALTER TABLE")?;
+        let verbs = [
+            "RENAME CONSTRAINT",
+            "RENAME TO",
+            "SET SCHEMA",
+            "DROP CONSTRAINT",
+            "RENAME",
+            "ADD",
+            "DROP",
+            "ALTER",
+        ];
         let verb = self.take_any(&verbs).ok_or_else(|| self.unsupported("ALTER TABLE .."))?;
         if verb == "ADD" && TABLE_CONSTRAINTS.iter().any(|phrase| self.sees(phrase)) {
             return self.table_constraint().map(Alteration::AddConstraint);
@@ -259,10 +328,15 @@ impl Reader<'_> {
         Ok(match verb {
             "RENAME TO" => Alteration::Rename(self.identifier()?),
             "SET SCHEMA" => Alteration::SetSchema(self.identifier()?),
-            "RENAME" => {
+            "RENAME" | "RENAME CONSTRAINT" => {
                 let from = self.identifier()?;
                 self.expect("TO")?;
-                Alteration::RenameColumn { from, to: self.identifier()? }
+                let to = self.identifier()?;
+                if verb == "RENAME" {
+                    Alteration::RenameColumn { from, to }
+                } else {
+                    Alteration::RenameConstraint { from, to }
+                }
             }
             "ADD" => {
                 let (if_not_exists, mut constraints) = (self.take("IF NOT EXISTS"), Vec::new());
@@ -277,7 +351,7 @@ impl Reader<'_> {
                 let (if_exists, name, cascade) = (self.take("IF EXISTS"), self.identifier()?, self.cascade());
                 match verb {
                     "DROP" => Alteration::DropColumn { name, if_exists, cascade },
-                    _ => Alteration::DropConstraint { name, if_exists },
+                    _ => Alteration::DropConstraint { name, if_exists, cascade },
                 }
             }
         })
@@ -286,10 +360,18 @@ impl Reader<'_> {
     fn column_alteration(&mut self) -> Result<Alteration> {
         let column = self.identifier()?;
         if self.take_any(&["TYPE", "SET DATA TYPE"]).is_some() {
-            let sql_type = self.sql_type()?;
+            let (sql_type, precision) = self.column_type()?;
             self.refuse(&["COLLATE"], "ALTER COLUMN")?;
             let using = self.after("USING", Self::expression)?.map(Box::new);
-            return Ok(Alteration::SetType { column, sql_type, using });
+            return Ok(Alteration::SetType { column, sql_type, precision, using });
+        } else if self.take("RESTART") {
+            return self.restart(Some(column));
+        } else if self.take("ADD GENERATED") {
+            return self.identity().map(|(generated, options)| Alteration::AddIdentity {
+                column,
+                generated,
+                options,
+            });
         }
         Ok(match self.take_any(&["SET DEFAULT", "DROP DEFAULT", "SET NOT NULL", "DROP NOT NULL"]) {
             Some("SET DEFAULT") => Alteration::SetDefault { column, default: Some(self.default_value()?) },
@@ -300,23 +382,17 @@ impl Reader<'_> {
     }
 
     pub(super) fn drop(&mut self) -> Result<Definition> {
-        let kind = match self.take_any(&["TABLE", "VIEW", "SCHEMA"]) {
-            Some("TABLE") => Kind::Table,
-            Some("VIEW") => Kind::View,
-            Some(_) => Kind::Schema,
-            None => return Err(self.unsupported("DROP")),
-        };
+        let kind = self.kind(&[], "DROP")?;
+        self.take_any(if kind == Kind::Index { &["CONCURRENTLY"] } else { &[] });
         let if_exists = self.take("IF EXISTS");
         Ok(Definition::Drop { kind, if_exists, names: self.list(Self::name)?, cascade: self.cascade() })
     }
 
-    /// With no sequences to restart and no foreign keys to follow, every option holds without asking.
     pub(super) fn truncate(&mut self) -> Result<Definition> {
         self.take("TABLE");
         let names = self.list(Self::table_name)?;
-        self.take_any(&["RESTART IDENTITY", "CONTINUE IDENTITY"]);
-        self.cascade();
-        Ok(Definition::Truncate(names))
+        let restart = self.take_any(&["RESTART IDENTITY", "CONTINUE IDENTITY"]) == Some("RESTART IDENTITY");
+        Ok(Definition::Truncate { names, restart, cascade: self.cascade() })
     }
 
     fn cascade(&mut self) -> bool {

@@ -4,7 +4,8 @@ use std::fmt;
 
 use understudy_dialect::{SqlType, ast};
 
-use super::{AccessChange, Name};
+use super::{AccessChange, ForeignKeySpec, IndexSpec, Name, SequenceOptions};
+use crate::catalog::Generated;
 
 /// A statement that changes the catalog.
 #[derive(Debug)]
@@ -28,7 +29,18 @@ pub enum Definition {
         if_exists: bool,
         cascade: bool,
     },
-    Truncate(Vec<Name>),
+    Truncate {
+        names: Vec<Name>,
+        restart: bool,
+        cascade: bool,
+    },
+    Refresh(Name),
+    CreateSequence {
+        name: Name,
+        temporary: bool,
+        if_not_exists: bool,
+        options: SequenceOptions,
+    },
     Access(AccessChange),
     /// Of a column, if there is no `kind`.
     Comment {
@@ -36,10 +48,10 @@ pub enum Definition {
         name: Name,
         text: Option<String>,
     },
-    /// One that is not unique, and so would change no answer.
     CreateIndex {
         table: Name,
-        columns: Vec<String>,
+        if_not_exists: bool,
+        index: IndexSpec,
     },
 }
 
@@ -48,6 +60,9 @@ pub enum Kind {
     Table,
     View,
     Schema,
+    MaterializedView,
+    Sequence,
+    Index,
 }
 
 #[derive(Debug, Default)]
@@ -63,6 +78,10 @@ pub struct NewTable {
     pub distributed_by: Vec<String>,
     pub order_by: Vec<String>,
     pub has_fill_factor: bool,
+    pub is_unlogged: bool,
+    pub drops_on_commit: bool,
+    /// The text of `query`, for a materialized view.
+    pub remembered: Option<String>,
     /// What gives the table its columns and rows, in place of `columns`.
     pub query: Option<Box<ast::Query>>,
     /// Renames the first columns of `query`.
@@ -76,7 +95,8 @@ pub struct Likeness {
     pub table: Name,
     pub defaults: bool,
     pub checks: bool,
-    /// The primary key, and with it the distribution and the order.
+    pub identity: bool,
+    /// The indexes and the primary key, and with that the distribution and the order.
     pub key: bool,
     pub comments: bool,
 }
@@ -97,24 +117,85 @@ pub struct ColumnSpec {
     pub sql_type: SqlType,
     pub not_null: bool,
     pub default: Option<String>,
+    pub precision: Option<u8>,
+    /// Of a `serial` or an identity column.
+    pub sequence: Option<SequenceOptions>,
+    pub identity: Option<Generated>,
+}
+
+impl ColumnSpec {
+    pub fn new(name: String, sql_type: SqlType) -> ColumnSpec {
+        ColumnSpec {
+            name,
+            sql_type,
+            not_null: false,
+            default: None,
+            precision: None,
+            sequence: None,
+            identity: None,
+        }
+    }
 }
 
 #[derive(Clone, Debug)]
 pub enum Constraint {
     PrimaryKey { name: Option<String>, columns: Vec<String> },
     Check { name: Option<String>, condition: String },
+    Unique(IndexSpec),
+    ForeignKey(ForeignKeySpec),
 }
 
 #[derive(Debug)]
 pub enum Alteration {
-    AddColumn { column: ColumnSpec, constraints: Vec<Constraint>, if_not_exists: bool },
-    DropColumn { name: String, if_exists: bool, cascade: bool },
-    RenameColumn { from: String, to: String },
-    SetDefault { column: String, default: Option<String> },
-    SetType { column: String, sql_type: SqlType, using: Option<Box<ast::Expr>> },
-    SetNotNull { column: String, not_null: bool },
+    AddColumn {
+        column: ColumnSpec,
+        constraints: Vec<Constraint>,
+        if_not_exists: bool,
+    },
+    DropColumn {
+        name: String,
+        if_exists: bool,
+        cascade: bool,
+    },
+    RenameColumn {
+        from: String,
+        to: String,
+    },
+    SetDefault {
+        column: String,
+        default: Option<String>,
+    },
+    SetType {
+        column: String,
+        sql_type: SqlType,
+        precision: Option<u8>,
+        using: Option<Box<ast::Expr>>,
+    },
+    SetNotNull {
+        column: String,
+        not_null: bool,
+    },
     AddConstraint(Constraint),
-    DropConstraint { name: String, if_exists: bool },
+    DropConstraint {
+        name: String,
+        if_exists: bool,
+        cascade: bool,
+    },
+    RenameConstraint {
+        from: String,
+        to: String,
+    },
+    AddIdentity {
+        column: String,
+        generated: Generated,
+        options: SequenceOptions,
+    },
+    /// Of a sequence, or of a table's identity `column`.
+    Restart {
+        column: Option<String>,
+        first: Option<i64>,
+    },
+    OwnedBy(Option<Name>),
     Rename(String),
     SetSchema(String),
 }
@@ -125,6 +206,9 @@ impl fmt::Display for Kind {
             Kind::Table => "table",
             Kind::View => "view",
             Kind::Schema => "schema",
+            Kind::MaterializedView => "materialized view",
+            Kind::Sequence => "sequence",
+            Kind::Index => "index",
         })
     }
 }
@@ -138,6 +222,11 @@ impl NewTable {
 impl Definition {
     pub fn tag(&self) -> String {
         match self {
+            Definition::CreateTable(NewTable { remembered: Some(_), .. }) => {
+                "CREATE MATERIALIZED VIEW".to_owned()
+            }
+            Definition::CreateSequence { .. } => "CREATE SEQUENCE".to_owned(),
+            Definition::Refresh(_) => "REFRESH MATERIALIZED VIEW".to_owned(),
             Definition::CreateTable(NewTable { query: Some(_), .. }) => "CREATE TABLE AS".to_owned(),
             Definition::CreateTable(_) => "CREATE TABLE".to_owned(),
             Definition::CreateView(_) => "CREATE VIEW".to_owned(),
@@ -145,7 +234,7 @@ impl Definition {
             Definition::Alter { kind, .. } => format!("alter {kind}").to_uppercase(),
             Definition::Drop { kind, .. } => format!("drop {kind}").to_uppercase(),
             Definition::Access(change) => change.tag(),
-            Definition::Truncate(_) => "TRUNCATE TABLE".to_owned(),
+            Definition::Truncate { .. } => "TRUNCATE TABLE".to_owned(),
             Definition::Comment { .. } => "COMMENT".to_owned(),
             Definition::CreateIndex { .. } => "CREATE INDEX".to_owned(),
         }

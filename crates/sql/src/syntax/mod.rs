@@ -12,6 +12,7 @@ mod commands;
 mod copy;
 mod ddl;
 mod definitions;
+mod links;
 mod queries;
 mod reader;
 
@@ -24,6 +25,7 @@ pub use access::{AccessChange, Password, RoleOption, Target};
 pub use changes::{Action, Arm, Assignment, Change, Conflict, ConflictTarget, Effect};
 pub use copy::{CopyFormat, CopyOptions};
 pub use definitions::{Alteration, ColumnSpec, Constraint, Definition, Kind, Likeness, NewTable, NewView};
+pub use links::{ForeignKeySpec, IndexSpec, SequenceOptions};
 use reader::Reader;
 
 /// The parts of a possibly qualified name.

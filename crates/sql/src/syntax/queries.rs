@@ -61,12 +61,9 @@ impl Reader<'_> {
         if let ast::SetExpr::Select(select) = query.body.as_mut()
             && let Some(into) = select.into.take()
         {
-            let table =
-                NewTable { query: Some(query), ..NewTable::named(name_parts(&into.name), into.temporary) };
-            return match into.unlogged {
-                true => Err(SqlError::unsupported("UNLOGGED")),
-                false => Ok(Command::Define(Box::new(Definition::CreateTable(table)))),
-            };
+            let named = NewTable::named(name_parts(&into.name), into.temporary);
+            let table = NewTable { query: Some(query), is_unlogged: into.unlogged, ..named };
+            return Ok(Command::Define(Box::new(Definition::CreateTable(table))));
         }
         // `OF` would let fewer rows be locked; locking the others too is never wrong.
         let locks = std::mem::take(&mut query.locks);

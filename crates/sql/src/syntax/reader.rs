@@ -210,6 +210,11 @@ impl<'t> Reader<'t> {
         SqlType::from_ast(&self.tokens.read(Parser::parse_data_type)?)
     }
 
+    /// A type, and the decimals of a second that it keeps if not all.
+    pub fn column_type(&mut self) -> Result<(SqlType, Option<u8>)> {
+        SqlType::with_precision(&self.tokens.read(Parser::parse_data_type)?)
+    }
+
     /// What `step` reads, with its text as it was written. Printing a syntax tree is not as faithful.
     pub fn with_text<T>(&mut self, step: impl FnOnce(&mut Self) -> Result<T>) -> Result<(T, &'t str)> {
         let start = self.offset();

@@ -1,0 +1,112 @@
+//! What the catalog stores of the things that tie a row to others: indexes, foreign keys and sequences.
+
+use serde::{Deserialize, Serialize};
+use understudy_dialect::SqlType;
+use understudy_rows::ColumnId;
+
+use super::Oid;
+
+/// No structure is stored for it. One that is unique is [upheld](crate::integrity) by searching the table.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Index {
+    pub name: String,
+    pub kind: IndexKind,
+    pub keys: Vec<IndexKey>,
+    pub predicate: Option<String>,
+    /// Those that the keys and the predicate use. Their texts follow a column's change of name.
+    pub columns: Vec<ColumnId>,
+    pub nulls_are_distinct: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum IndexKind {
+    Plain,
+    Unique,
+    UniqueConstraint,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum IndexKey {
+    Column(ColumnId),
+    Expression(String),
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ForeignKey {
+    pub name: String,
+    pub columns: Vec<ColumnId>,
+    pub parent: Oid,
+    pub referenced: Vec<ColumnId>,
+    pub on_delete: Reaction,
+    pub on_update: Reaction,
+    /// Tested at commit, and not after each statement.
+    pub is_deferred: bool,
+}
+
+/// What becomes of the rows that refer to a key which is taken away.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Reaction {
+    NoAction,
+    Restrict,
+    Cascade,
+    SetNull,
+    SetDefault,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SequenceDefinition {
+    /// Names the [counter](crate::sequences). A restart makes a new one, and so can be rolled back.
+    pub counter: Oid,
+    pub sql_type: SqlType,
+    pub start: i64,
+    pub increment: i64,
+    pub least: i64,
+    pub greatest: i64,
+    pub cycles: bool,
+    /// The column with which it is dropped.
+    pub owner: Option<(Oid, ColumnId)>,
+}
+
+/// When an identity column takes its value from its sequence.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Generated {
+    Always,
+    ByDefault,
+}
+
+impl Index {
+    pub fn is_unique(&self) -> bool {
+        self.kind != IndexKind::Plain
+    }
+
+    /// Its columns, if it holds those of every row and nothing computed.
+    pub fn plain_columns(&self) -> Option<Vec<ColumnId>> {
+        self.keys.iter().map(IndexKey::column).collect::<Option<_>>().filter(|_| self.predicate.is_none())
+    }
+}
+
+impl IndexKey {
+    pub fn column(&self) -> Option<ColumnId> {
+        if let IndexKey::Column(id) = self { Some(*id) } else { None }
+    }
+}
+
+impl Reaction {
+    pub const ALL: [Reaction; 5] =
+        [Reaction::NoAction, Reaction::Restrict, Reaction::Cascade, Reaction::SetNull, Reaction::SetDefault];
+
+    pub fn words(self) -> &'static str {
+        match self {
+            Reaction::NoAction => "NO ACTION",
+            Reaction::Restrict => "RESTRICT",
+            Reaction::Cascade => "CASCADE",
+            Reaction::SetNull => "SET NULL",
+            Reaction::SetDefault => "SET DEFAULT",
+        }
+    }
+}
+
+/// How a stored default calls a sequence: by its oid, which outlasts its name.
+pub fn next_value_of(sequence: Oid) -> String {
+    format!("nextval('{}'::REGCLASS)", sequence.0)
+}

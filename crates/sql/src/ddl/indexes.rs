@@ -1,0 +1,346 @@
+//! Indexes and foreign keys: making them, and keeping them true to the columns and tables that they name.
+
+use understudy_dialect::{Result, SqlError, SqlState, ast, parse_expression, quote_identifier};
+use understudy_rows::ColumnId;
+use understudy_transaction::LockMode;
+
+use super::columns::stored_formula;
+use crate::catalog::{self, ForeignKey, Index, IndexKey, IndexKind, Oid, Relation, Table, TableDefinition};
+use crate::syntax::{ForeignKeySpec, IndexSpec, Kind, Name, build};
+use crate::work::Work;
+
+/// The first of `stem`, `stem1`, `stem2` and so on that is free.
+pub(super) fn invented_name(stem: &str, is_taken: impl Fn(&str) -> bool) -> String {
+    let mut names = [stem.to_owned()].into_iter().chain((1..).map(|number| format!("{stem}{number}")));
+    names.find(|name| !is_taken(name)).expect("there is no end of numbers")
+}
+
+impl Work<'_> {
+    pub(super) async fn create_index(
+        &mut self,
+        table: &Name,
+        spec: &IndexSpec,
+        if_not_exists: bool,
+    ) -> Result<()> {
+        let mut relation = self.scope().require(table)?;
+        if let Some(Err(taken)) = spec.name.as_ref().map(|name| self.ensure_no_index(&relation.schema, name))
+        {
+            return self.client.excuse(taken, if_not_exists);
+        }
+        self.lock_table(&*Table::new(relation.clone())?, LockMode::Exclusive).await?;
+        if spec.kind == IndexKind::Plain {
+            let reason = "every column already has the least and greatest value of each block, by which scans skip data";
+            self.client.notice(format!("the index is recorded, and nothing is built: {reason}"));
+        }
+        self.add_index(&mut relation, spec, true).await
+    }
+
+    fn ensure_no_index(&self, schema: &str, name: &str) -> Result<()> {
+        match self.holder_of_index(schema, name)? {
+            Some(_) => Err(SqlState::DUPLICATE_TABLE.error(format!("relation \"{name}\" already exists"))),
+            None => self.ensure_free(schema, name),
+        }
+    }
+
+    fn holder_of_index(&self, schema: &str, name: &str) -> Result<Option<Relation>> {
+        let holds = |table: &TableDefinition| {
+            table.key_name.as_deref() == Some(name) || table.indexes.iter().any(|it| it.name == name)
+        };
+        let mut relations = catalog::relations(self.transaction.catalog())?.into_iter();
+        Ok(relations.find(|relation| relation.schema == schema && relation.table().is_some_and(holds)))
+    }
+
+    /// Stores the relation too.
+    pub(super) async fn add_index(
+        &mut self,
+        relation: &mut Relation,
+        spec: &IndexSpec,
+        has_rows: bool,
+    ) -> Result<()> {
+        let (table, scope) = (Table::new(relation.clone())?, self.scope());
+        let (mut keys, mut columns) = (Vec::new(), Vec::new());
+        for (nth, text) in spec.keys.iter().chain(&spec.predicate).enumerate() {
+            let (is_key, tables) = (nth < spec.keys.len(), [(&*table.name, &*table.columns)]);
+            let formula = stored_formula(&scope, text, |compiler, expr| {
+                let formula = if is_key {
+                    compiler.formula(expr, &tables, None)
+                } else {
+                    compiler.condition(expr, &tables)
+                }?;
+                match formula.is_volatile() || compiler.planner.is_momentary() {
+                    true => {
+                        Err(SqlState::new("42P17").error("functions in an index must be marked IMMUTABLE"))
+                    }
+                    false => Ok(formula),
+                }
+            })?;
+            let id = |position: usize| table.definition.columns[position].id;
+            columns.extend(formula.columns().into_iter().map(id));
+            let key = || {
+                formula.as_column().map_or_else(
+                    || unqualified(text).map(IndexKey::Expression),
+                    |at| Ok(IndexKey::Column(id(at))),
+                )
+            };
+            keys.extend(is_key.then(key).transpose()?);
+        }
+        let word = |key: &IndexKey| match key {
+            IndexKey::Column(id) => Ok(table.definition.name_of(*id).to_owned()),
+            IndexKey::Expression(text) => {
+                Ok(understudy_dialect::column_name(&parse_expression(text)?).replace("?column?", "expr"))
+            }
+        };
+        let words = keys.iter().map(word).collect::<Result<Vec<_>>>()?.join("_");
+        let stem = format!(
+            "{}_{words}_{}",
+            table.name,
+            if spec.kind == IndexKind::UniqueConstraint { "key" } else { "idx" }
+        );
+        let name = spec.name.clone().unwrap_or_else(|| {
+            invented_name(&stem, |name| self.ensure_no_index(&table.schema, name).is_err())
+        });
+        self.ensure_no_index(&table.schema, &name)?;
+        let predicate = spec.predicate.as_deref().map(unqualified).transpose()?;
+        let index = Index {
+            name,
+            kind: spec.kind,
+            keys,
+            predicate,
+            columns,
+            nulls_are_distinct: spec.nulls_are_distinct,
+        };
+        relation.table_mut()?.indexes.push(index.clone());
+        self.store(relation);
+        if has_rows && index.is_unique() { self.prove_unique(&table, &index).await } else { Ok(()) }
+    }
+
+    /// The table that has the index which a statement names, and the index's own name.
+    fn find_index(&self, name: &Name) -> Result<(Relation, String)> {
+        let scope = self.scope();
+        let (schema, own) = scope.split(name)?;
+        for schema in schema.map_or_else(|| scope.schemas_searched(true).collect(), |schema| vec![schema]) {
+            if let Some(relation) = self.holder_of_index(schema, own)? {
+                return scope.must_own_relation(&relation).map(|()| (relation, own.to_owned()));
+            }
+        }
+        Err(SqlState::UNDEFINED_OBJECT.error(format!("index \"{}\" does not exist", name.join("."))))
+    }
+
+    pub(super) async fn drop_index(&mut self, name: &Name, if_exists: bool, cascade: bool) -> Result<()> {
+        let (mut relation, name) = match self.find_index(name) {
+            Err(missing) if missing.state == SqlState::UNDEFINED_OBJECT => {
+                return self.client.excuse(missing, if_exists);
+            }
+            found => found?,
+        };
+        self.lock_table(&*Table::new(relation.clone())?, LockMode::Exclusive).await?;
+        if relation.table_mut()?.has_constraint(&name) {
+            let message = format!(
+                "cannot drop index {name} because constraint {name} on table {} requires it",
+                relation.name
+            );
+            return Err(SqlState::DEPENDENT_OBJECTS_STILL_EXIST.error(message));
+        }
+        relation.table_mut()?.indexes.retain(|index| index.name != name);
+        self.drop_broken_references(&mut relation, &format!("index {name}"), cascade)
+    }
+
+    pub(super) fn rename_index(&mut self, name: &Name, new: &str, if_exists: bool) -> Result<()> {
+        let (mut relation, name) = match self.find_index(name) {
+            Err(missing) if missing.state == SqlState::UNDEFINED_OBJECT => {
+                return self.client.excuse(missing, if_exists);
+            }
+            found => found?,
+        };
+        self.ensure_no_index(&relation.schema, new)?;
+        relation.table_mut()?.rename_part(&name, new);
+        self.store(&relation);
+        Ok(())
+    }
+
+    /// Stores the relation too.
+    pub(super) async fn add_foreign_key(
+        &mut self,
+        relation: &mut Relation,
+        spec: &ForeignKeySpec,
+        has_rows: bool,
+    ) -> Result<()> {
+        self.store(relation);
+        let mut parent = self.scope().require(&spec.parent)?;
+        parent.expect_kind(Kind::Table)?;
+        self.scope().must_own_relation(&parent)?;
+        if parent.is_temporary() != relation.is_temporary() {
+            return Err(SqlState::INVALID_TABLE_DEFINITION
+                .error("a foreign key cannot join a temporary table and a permanent one"));
+        }
+        let (ours, theirs) = (Table::new(relation.clone())?, Table::new(parent.clone())?);
+        self.lock_table(&theirs, LockMode::Exclusive).await?;
+        let columns = ours.ids(&spec.columns)?;
+        let referenced = match spec.referenced[..] {
+            [] if theirs.row_id().is_some() => {
+                return Err(SqlState::UNDEFINED_OBJECT
+                    .error(format!("there is no primary key for referenced table \"{}\"", theirs.name)));
+            }
+            [] => theirs.definition.key.clone(),
+            _ => theirs.ids(&spec.referenced)?,
+        };
+        if columns.len() != referenced.len() {
+            return Err(SqlState::new("42830")
+                .error("number of referencing and referenced columns for foreign key disagree"));
+        } else if !theirs.definition.is_unique_by(&referenced) {
+            let message = format!(
+                "there is no unique constraint matching given keys for referenced table \"{}\"",
+                theirs.name
+            );
+            return Err(SqlState::new("42830").error(message));
+        }
+        let name = match &spec.name {
+            Some(name) => ours.definition.ensure_no_constraint(name, &ours.name).map(|()| name.clone())?,
+            None => invented_name(&format!("{}_{}_fkey", ours.name, spec.columns.join("_")), |name| {
+                ours.definition.has_constraint(name)
+            }),
+        };
+        let equal = |(&id, &other): (_, _)| {
+            format!("child.{} = parent.{}", ours.definition.list(&[id]), theirs.definition.list(&[other]))
+        };
+        let (test, tables) = (
+            Vec::from_iter(columns.iter().zip(&referenced).map(equal)).join(" AND "),
+            [("child", &*ours.columns), ("parent", &*theirs.columns)],
+        );
+        stored_formula(&self.scope(), &test, |compiler, expr| compiler.condition(expr, &tables)).map_err(
+            |error| {
+                SqlState::DATATYPE_MISMATCH
+                    .error(format!("foreign key constraint \"{name}\" cannot be implemented"))
+                    .with_detail(error.message)
+            },
+        )?;
+
+        let ForeignKeySpec { on_delete, on_update, is_deferred, .. } = *spec;
+        let key = ForeignKey {
+            name: name.clone(),
+            columns,
+            parent: parent.oid,
+            referenced,
+            on_delete,
+            on_update,
+            is_deferred,
+        };
+        relation.table_mut()?.foreign_keys.push(key);
+        let (child, mut referrers) = (
+            relation.oid,
+            Vec::from_iter(self.scope().references_to(&theirs)?.iter().map(|(table, _)| table.oid)),
+        );
+        referrers.retain(|&other| other != child);
+        referrers.dedup();
+        referrers.push(child);
+        let parent = if parent.oid == child { &mut *relation } else { &mut parent };
+        parent.table_mut()?.referrers = referrers;
+        self.store(parent);
+        self.store(relation);
+        if has_rows { self.prove_reference(child, name).await } else { Ok(()) }
+    }
+
+    /// Stores a table that has lost `what`, and deals with the foreign keys that needed it.
+    pub(super) fn drop_broken_references(
+        &mut self,
+        relation: &mut Relation,
+        what: &str,
+        cascade: bool,
+    ) -> Result<()> {
+        self.store(relation);
+        let table = Table::new(relation.clone())?;
+        for (child, key) in self.scope().references_to(&table)? {
+            if !table.definition.is_unique_by(&key.referenced) {
+                self.drop_reference(child.oid, &key, what, cascade)?;
+            }
+        }
+        self.scope().relation_of(relation.oid).map(|stored| *relation = stored)
+    }
+
+    pub(super) fn drop_reference(
+        &mut self,
+        child: Oid,
+        key: &ForeignKey,
+        needing: &str,
+        cascade: bool,
+    ) -> Result<()> {
+        let mut child = self.scope().relation_of(child)?;
+        let constraint = format!("constraint {} on table {}", key.name, child.name);
+        if !cascade {
+            return Err(super::drop::needed_by(needing, &constraint));
+        }
+        self.client.notice(format!("drop cascades to {constraint}"));
+        child.table_mut()?.foreign_keys.retain(|other| other.name != key.name);
+        self.store(&child);
+        Ok(())
+    }
+
+    /// After a table's values have been computed anew.
+    pub(super) async fn prove_links(&mut self, relation: &Relation) -> Result<()> {
+        self.store(relation);
+        let table = Table::new(relation.clone())?;
+        for index in table.definition.indexes.iter().filter(|index| index.is_unique()) {
+            self.prove_unique(&table, index).await?;
+        }
+        let own = table.definition.foreign_keys.iter().map(|key| (table.clone(), key.clone()));
+        for (child, key) in own.chain(self.scope().references_to(&table)?).collect::<Vec<_>>() {
+            self.prove_reference(child.oid, key.name).await?;
+        }
+        Ok(())
+    }
+}
+
+/// The table's name may change, so an index's expression must not hold it.
+fn unqualified(text: &str) -> Result<String> {
+    renamed(text, |name| name.to_owned())
+}
+
+fn renamed(text: &str, new_name: impl Fn(&str) -> String) -> Result<String> {
+    let mut expr = build::unnested(&parse_expression(text)?).clone();
+    build::replace_columns(&mut expr, |_, name| {
+        Some(ast::Expr::Identifier(ast::Ident::new(quote_identifier(&new_name(name)))))
+    });
+    Ok(expr.to_string())
+}
+
+impl TableDefinition {
+    /// Of a constraint or an index.
+    pub(super) fn rename_part(&mut self, old: &str, new: &str) {
+        let checks = self.checks.iter_mut().map(|it| &mut it.name);
+        let links = self
+            .indexes
+            .iter_mut()
+            .map(|it| &mut it.name)
+            .chain(self.foreign_keys.iter_mut().map(|it| &mut it.name));
+        checks
+            .chain(links)
+            .chain(&mut self.key_name)
+            .filter(|name| *name == old)
+            .for_each(|name| *name = new.to_owned());
+    }
+
+    pub(super) fn rename_in_indexes(&mut self, old: &str, new: &str) -> Result<()> {
+        for Index { keys, predicate, .. } in &mut self.indexes {
+            let expressions = keys
+                .iter_mut()
+                .filter_map(|key| if let IndexKey::Expression(text) = key { Some(text) } else { None });
+            for text in expressions.chain(predicate) {
+                *text = renamed(text, |name| if name == old { new } else { name }.to_owned())?;
+            }
+        }
+        Ok(())
+    }
+
+    fn is_unique_by(&self, columns: &[ColumnId]) -> bool {
+        self.unique_sets()
+            .any(|(_, set)| set.len() == columns.len() && set.iter().all(|id| columns.contains(id)))
+    }
+
+    pub(super) fn ensure_no_constraint(&self, name: &str, table: &str) -> Result<(), SqlError> {
+        let taken = || {
+            SqlState::DUPLICATE_OBJECT
+                .error(format!("constraint \"{name}\" for relation \"{table}\" already exists"))
+        };
+        if self.has_constraint(name) { Err(taken()) } else { Ok(()) }
+    }
+}

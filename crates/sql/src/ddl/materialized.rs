@@ -1,0 +1,31 @@
+//! A materialized view is a table that remembers its query, and that only `REFRESH` writes.
+
+use understudy_dialect::Result;
+use understudy_transaction::LockMode;
+
+use crate::catalog::Table;
+use crate::error::failed;
+use crate::syntax::{Kind, Name};
+use crate::work::Work;
+
+impl Work<'_> {
+    /// Readers go on seeing the old rows until it commits, so it is always what `CONCURRENTLY` asks for.
+    pub(super) async fn refresh(&mut self, name: &Name) -> Result<()> {
+        let (scope, mut relation) = (self.scope(), self.scope().require(name)?);
+        relation.expect_kind(Kind::MaterializedView)?;
+        self.lock_table(&*Table::new(relation.clone())?, LockMode::Exclusive).await?;
+        let (view, own) = (relation.view().expect("the kind was checked").clone(), relation.name.clone());
+        let binding = self.database.plan_aside(move || {
+            let (plan, _) = scope.bind_view(&own, &view, 0)?;
+            view.bindings
+                .iter()
+                .try_for_each(|binding| scope.may_read(&scope.relation_of(binding.oid)?))
+                .map(|()| plan)
+        });
+        let rows = binding.await?;
+        let table = relation.table_mut()?;
+        (table.id, table.is_populated) = (self.transaction.create_table().await.map_err(failed)?, true);
+        self.fill(Table::new(relation.clone())?, rows).await?;
+        self.prove_links(&relation).await
+    }
+}

@@ -1,0 +1,170 @@
+//! `CREATE SEQUENCE`, its alterations, and the sequences that `serial` and identity columns bring with them.
+
+use std::ops::ControlFlow;
+
+use understudy_dialect::{Result, SqlError, SqlType, ast, name_parts, parse_expression};
+use understudy_rows::ColumnId;
+
+use super::indexes::invented_name;
+use crate::catalog::{self, Body, Oid, Relation, Scope, SequenceDefinition, Table, next_value_of};
+use crate::syntax::{ColumnSpec, Kind, Name, SequenceOptions, build};
+use crate::work::Work;
+
+impl Work<'_> {
+    pub(super) async fn create_sequence(
+        &mut self,
+        (schema, name): (String, String),
+        options: &SequenceOptions,
+        owner: Option<(Oid, ColumnId)>,
+    ) -> Result<Oid> {
+        let (oid, increment) = (self.new_oid().await?, options.increment.unwrap_or(1));
+        let sql_type = options.sql_type.unwrap_or(SqlType::Int8);
+        if !sql_type.is_integer() {
+            return Err(SqlError::invalid_parameter("sequence type must be smallint, integer, or bigint"));
+        }
+        let limit = i64::MAX >> (64 - 8 * sql_type.size());
+        let least = options.least.unwrap_or(if increment > 0 { 1 } else { !limit });
+        let greatest = options.greatest.unwrap_or(if increment > 0 { limit } else { -1 });
+        let start = options.start.unwrap_or(if increment > 0 { least } else { greatest });
+        if increment == 0 || least >= greatest || least < !limit || greatest > limit {
+            return Err(SqlError::invalid_parameter(
+                "a sequence needs an increment, and a range within that of its type",
+            ));
+        }
+        let definition = SequenceDefinition {
+            counter: oid,
+            sql_type,
+            start,
+            increment,
+            least,
+            greatest,
+            cycles: options.cycles,
+            owner,
+        };
+        let mut relation = Relation { oid, schema, name, body: Body::Sequence(definition) };
+        self.restart(&mut relation, None).await?;
+        self.own(&relation);
+        Ok(oid)
+    }
+
+    /// Gives a sequence a new counter, and stores it.
+    pub(super) async fn restart(&mut self, relation: &mut Relation, first: Option<i64>) -> Result<()> {
+        relation.expect_kind(Kind::Sequence)?;
+        let Body::Sequence(sequence) = &mut relation.body else { unreachable!("the kind was checked") };
+        let first = first.unwrap_or(sequence.start);
+        if !(sequence.least..=sequence.greatest).contains(&first) {
+            return Err(SqlError::invalid_parameter(format!(
+                "the first value ({first}) is outside the sequence's range"
+            )));
+        }
+        sequence.counter = self.new_oid().await?;
+        self.database.counters().create(sequence.counter, first);
+        self.client.at_commit.counters.push((relation.oid, sequence.counter));
+        self.store(relation);
+        Ok(())
+    }
+
+    /// The column that `OWNED BY` names.
+    pub(super) fn sequence_owner(&self, name: Option<&Name>) -> Result<Option<(Oid, ColumnId)>> {
+        let Some((column, table)) = name.and_then(|name| name.split_last()) else { return Ok(None) };
+        let relation = self.scope().require(table)?;
+        self.scope().must_own_relation(&relation)?;
+        let table = Table::new(relation)?;
+        Ok(Some((table.oid, table.definition.columns[table.position(column)?].id)))
+    }
+
+    pub(super) fn sequences_of(&self, table: Oid, column: Option<ColumnId>) -> Result<Vec<Relation>> {
+        let is_owner = |(oid, id): (Oid, ColumnId)| oid == table && column.is_none_or(|column| column == id);
+        let mut relations = catalog::relations(self.transaction.catalog())?;
+        relations
+            .retain(|relation| relation.sequence().and_then(|sequence| sequence.owner).is_some_and(is_owner));
+        Ok(relations)
+    }
+
+    /// The default that is stored for a column of `table`. It makes the column's sequence, if it is to have one.
+    pub(super) async fn default_for(
+        &mut self,
+        table: &Relation,
+        id: ColumnId,
+        column: &ColumnSpec,
+    ) -> Result<Option<String>> {
+        let Some(options) = &column.sequence else {
+            return column.default.as_deref().map(|default| with_oids(&self.scope(), default)).transpose();
+        };
+        if column.default.is_some() {
+            return Err(SqlError::syntax(format!(
+                "multiple default values specified for column \"{}\"",
+                column.name
+            )));
+        }
+        let name = invented_name(&format!("{}_{}_seq", table.name, column.name), |name| {
+            self.ensure_free(&table.schema, name).is_err()
+        });
+        let options = SequenceOptions { sql_type: Some(column.sql_type), ..options.clone() };
+        let sequence =
+            self.create_sequence((table.schema.clone(), name), &options, Some((table.oid, id))).await?;
+        Ok(Some(next_value_of(sequence)))
+    }
+
+    /// Deals with the defaults that call a sequence which is being dropped.
+    pub(super) fn drop_defaults_of(
+        &mut self,
+        sequence: &Relation,
+        doomed: &[Relation],
+        cascade: bool,
+    ) -> Result<()> {
+        let call = next_value_of(sequence.oid);
+        let calls =
+            |default: &Option<String>| default.as_ref().is_some_and(|default| default.contains(&call));
+        for mut relation in catalog::relations(self.transaction.catalog())? {
+            let is_user = relation
+                .table()
+                .is_some_and(|table| table.columns.iter().any(|column| calls(&column.default)));
+            if !is_user || doomed.iter().any(|other| other.oid == relation.oid) {
+                continue;
+            } else if !cascade {
+                let user = format!("a default of table {}", relation.name);
+                return Err(super::drop::needed_by(&format!("sequence {}", sequence.name), &user));
+            }
+            for column in relation.table_mut()?.columns.iter_mut().filter(|column| calls(&column.default)) {
+                (column.default, column.identity) = (None, None);
+            }
+            self.store(&relation);
+        }
+        Ok(())
+    }
+}
+
+/// The same default, with each sequence that it names as in [`next_value_of`].
+pub(super) fn with_oids(scope: &Scope, default: &str) -> Result<String> {
+    let (mut expr, mut has_changed) = (parse_expression(default)?, false);
+    let outcome = ast::visit_expressions_mut(&mut expr, |part| {
+        let Some(name) = sequence_called(part) else { return ControlFlow::Continue(()) };
+        has_changed = true;
+        match scope.sequence_named(&name).and_then(|sequence| parse_expression(&next_value_of(sequence.oid)))
+        {
+            Ok(call) => ControlFlow::Continue(*part = call),
+            Err(error) => ControlFlow::Break(error),
+        }
+    });
+    outcome
+        .break_value()
+        .map_or_else(|| Ok(if has_changed { expr.to_string() } else { default.to_owned() }), Err)
+}
+
+fn sequence_called(expr: &ast::Expr) -> Option<String> {
+    let ast::Expr::Function(ast::Function { name, args: ast::FunctionArguments::List(list), .. }) = expr
+    else {
+        return None;
+    };
+    let [ast::FunctionArg::Unnamed(ast::FunctionArgExpr::Expr(argument))] = &list.args[..] else {
+        return None;
+    };
+    let argument = if let ast::Expr::Cast { expr, .. } = build::unnested(argument) { expr } else { argument };
+    let ast::Expr::Value(value) = argument else { return None };
+    value
+        .value
+        .clone()
+        .into_string()
+        .filter(|_| name_parts(name).last().is_some_and(|name| name == "nextval"))
+}

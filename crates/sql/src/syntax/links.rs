@@ -1,0 +1,179 @@
+//! The grammar of indexes, `UNIQUE`, foreign keys and sequences.
+
+use datafusion::sql::sqlparser::tokenizer::Token;
+use understudy_dialect::{Result, SqlError, SqlType};
+
+use super::{Alteration, Constraint, Definition, Name, Reader};
+use crate::catalog::{Generated, IndexKind, Reaction};
+
+#[derive(Clone, Debug)]
+pub struct IndexSpec {
+    pub name: Option<String>,
+    pub kind: IndexKind,
+    /// Expressions, of which most only name a column.
+    pub keys: Vec<String>,
+    pub predicate: Option<String>,
+    pub nulls_are_distinct: bool,
+}
+
+#[derive(Clone, Debug)]
+pub struct ForeignKeySpec {
+    pub name: Option<String>,
+    pub columns: Vec<String>,
+    pub parent: Name,
+    /// Empty for the parent's primary key.
+    pub referenced: Vec<String>,
+    pub on_delete: Reaction,
+    pub on_update: Reaction,
+    pub is_deferred: bool,
+}
+
+#[derive(Clone, Debug, Default)]
+pub struct SequenceOptions {
+    pub sql_type: Option<SqlType>,
+    pub start: Option<i64>,
+    pub increment: Option<i64>,
+    pub least: Option<i64>,
+    pub greatest: Option<i64>,
+    pub cycles: bool,
+    /// A column, after its table.
+    pub owner: Option<Name>,
+}
+
+impl Reader<'_> {
+    /// An index is never built, so how it would be ordered, or built beside writers, changes nothing.
+    pub(super) fn create_index(&mut self, kind: IndexKind) -> Result<Definition> {
+        self.take("CONCURRENTLY");
+        let if_not_exists = self.take("IF NOT EXISTS");
+        let name = (!self.sees("ON")).then(|| self.identifier()).transpose()?;
+        self.expect("ON")?;
+        let table = self.table_name()?;
+        if self.take("USING") && !self.take("BTREE") {
+            return Err(self.unsupported("CREATE INDEX .. USING"));
+        }
+        let key = |reader: &mut Self| {
+            let text = reader.with_text(Self::expression)?.1.to_owned();
+            reader.take_any(&["text_pattern_ops", "varchar_pattern_ops", "bpchar_pattern_ops"]);
+            reader.take_any(&["ASC", "DESC"]);
+            reader.take_any(&["NULLS FIRST", "NULLS LAST"]);
+            Ok(text)
+        };
+        let keys = self.parenthesized(|reader| reader.list(key))?;
+        let nulls_are_distinct = self.nulls_are_distinct();
+        self.refuse(&["INCLUDE", "WITH", "TABLESPACE"], "CREATE INDEX")?;
+        let predicate = self.after("WHERE", |reader| Ok(reader.with_text(Self::expression)?.1.to_owned()))?;
+        let index = IndexSpec { name, kind, keys, predicate, nulls_are_distinct };
+        Ok(Definition::CreateIndex { table, if_not_exists, index })
+    }
+
+    fn nulls_are_distinct(&mut self) -> bool {
+        self.take_any(&["NULLS DISTINCT", "NULLS NOT DISTINCT"]) != Some("NULLS NOT DISTINCT")
+    }
+
+    /// What follows `UNIQUE`, which has a list unless it belongs to a `column`.
+    pub(super) fn unique(&mut self, name: Option<String>, column: Option<&str>) -> Result<Constraint> {
+        let nulls_are_distinct = self.nulls_are_distinct();
+        self.refuse(&["USING"], "UNIQUE")?;
+        let columns = column.map_or_else(|| self.columns(), |column| Ok(vec![column.to_owned()]))?;
+        let keys = columns.iter().map(|column| super::build::ident(column).to_string()).collect();
+        let kind = IndexKind::UniqueConstraint;
+        Ok(Constraint::Unique(IndexSpec { name, kind, keys, predicate: None, nulls_are_distinct }))
+    }
+
+    /// What follows `REFERENCES`. With no `SET CONSTRAINTS`, a key that starts as immediate stays so.
+    pub(super) fn references(&mut self, name: Option<String>, columns: Vec<String>) -> Result<Constraint> {
+        let (parent, referenced) = (self.name()?, self.optional_list(Self::identifier)?);
+        self.take("MATCH SIMPLE");
+        self.refuse(&["MATCH"], "a foreign key")?;
+        let (mut on_delete, mut on_update) = (Reaction::NoAction, Reaction::NoAction);
+        while let Some(event) = self.take_any(&["ON DELETE", "ON UPDATE"]) {
+            let reaction = Reaction::ALL.into_iter().find(|reaction| self.take(reaction.words()));
+            *(if event == "ON DELETE" { &mut on_delete } else { &mut on_update }) =
+                reaction.ok_or_else(|| self.unexpected())?;
+        }
+        self.take_any(&["DEFERRABLE", "NOT DEFERRABLE"]);
+        let is_deferred =
+            self.take_any(&["INITIALLY DEFERRED", "INITIALLY IMMEDIATE"]) == Some("INITIALLY DEFERRED");
+        Ok(Constraint::ForeignKey(ForeignKeySpec {
+            name,
+            columns,
+            parent,
+            referenced,
+            on_delete,
+            on_update,
+            is_deferred,
+        }))
+    }
+
+    /// What follows `GENERATED`.
+    pub(super) fn identity(&mut self) -> Result<(Generated, SequenceOptions)> {
+        let generated = if self.take("ALWAYS") {
+            Generated::Always
+        } else {
+            self.expect("BY DEFAULT").map(|()| Generated::ByDefault)?
+        };
+        if !self.take("AS IDENTITY") {
+            return Err(SqlError::unsupported("a column that is generated from others"));
+        }
+        let has_options = *self.token() == Token::LParen;
+        Ok((
+            generated,
+            has_options.then(|| self.parenthesized(Self::sequence_options)).transpose()?.unwrap_or_default(),
+        ))
+    }
+
+    pub(super) fn sequence_options(&mut self) -> Result<SequenceOptions> {
+        let mut options = SequenceOptions::default();
+        let words = [
+            "AS",
+            "START WITH",
+            "START",
+            "INCREMENT BY",
+            "INCREMENT",
+            "MINVALUE",
+            "MAXVALUE",
+            "CYCLE",
+            "CACHE",
+            "OWNED BY NONE",
+            "OWNED BY",
+            "NO MINVALUE",
+            "NO MAXVALUE",
+            "NO CYCLE",
+        ];
+        while let Some(word) = self.take_any(&words) {
+            match word {
+                "AS" => options.sql_type = Some(self.sql_type()?),
+                "START WITH" | "START" => options.start = Some(self.integer()?),
+                "INCREMENT BY" | "INCREMENT" => options.increment = Some(self.integer()?),
+                "MINVALUE" => options.least = Some(self.integer()?),
+                "MAXVALUE" => options.greatest = Some(self.integer()?),
+                "CYCLE" => options.cycles = true,
+                "OWNED BY" => options.owner = Some(self.name()?),
+                // A gateway always takes values ahead, and as many as their use calls for.
+                "CACHE" => drop(self.integer()?),
+                _ => {}
+            }
+        }
+        Ok(options)
+    }
+
+    pub(super) fn sequence_alteration(&mut self) -> Result<Alteration> {
+        match self.take_any(&["RESTART", "OWNED BY NONE", "OWNED BY", "RENAME TO", "SET SCHEMA"]) {
+            Some("RESTART") => self.restart(None),
+            Some("OWNED BY NONE") => Ok(Alteration::OwnedBy(None)),
+            Some("OWNED BY") => Ok(Alteration::OwnedBy(Some(self.name()?))),
+            Some("RENAME TO") => self.identifier().map(Alteration::Rename),
+            Some(_) => self.identifier().map(Alteration::SetSchema),
+            None => Err(self.unsupported("ALTER SEQUENCE ..")),
+        }
+    }
+
+    pub(super) fn restart(&mut self, column: Option<String>) -> Result<Alteration> {
+        let has_value = self.take("WITH") || matches!(self.token(), Token::Number(..) | Token::Minus);
+        Ok(Alteration::Restart { column, first: has_value.then(|| self.integer()).transpose()? })
+    }
+
+    fn integer(&mut self) -> Result<i64> {
+        self.value()?.parse().map_err(|_| SqlError::syntax("an integer is required"))
+    }
+}
