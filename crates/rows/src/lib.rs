@@ -2,6 +2,7 @@
 //! and the simple filters that storage can evaluate without a query engine.
 
 mod arrays;
+mod checked;
 mod filter;
 mod shape;
 mod value;

@@ -82,6 +82,7 @@ pub struct Column {
 /// A table's columns and physical arrangement. The three lists hold positions in `columns`, and name the
 /// same columns for as long as the table keeps its id.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub struct TableShape {
     pub id: TableId,
     pub columns: Vec<Column>,
@@ -94,7 +95,21 @@ pub struct TableShape {
     pub order: Vec<usize>,
 }
 
+crate::checked_when_decoded!(TableShape);
+
 impl TableShape {
+    fn flaw(&self) -> Option<&'static str> {
+        if self.key.is_empty() {
+            Some("a table has no key")
+        } else if self.key.iter().chain(&self.order).any(|&position| position >= self.columns.len()) {
+            Some("a table's key or order names a column that it lacks")
+        } else if !self.distribution.iter().all(|position| self.key.contains(position)) {
+            Some("a table is distributed by a column outside its key")
+        } else {
+            None
+        }
+    }
+
     pub fn position_of(&self, id: ColumnId) -> Option<usize> {
         self.columns.iter().position(|column| column.id == id)
     }

@@ -93,13 +93,21 @@ pub(crate) fn prefix(key: &[u8], columns: usize) -> &[u8] {
 
 /// A list of encoded keys in one allocation.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub(crate) struct Keys {
     #[serde(with = "serde_bytes")]
     bytes: Vec<u8>,
     ends: Vec<u32>,
 }
 
+understudy_rows::checked_when_decoded!(Keys);
+
 impl Keys {
+    fn flaw(&self) -> Option<&'static str> {
+        let within = self.ends.last().is_none_or(|&end| end as usize <= self.bytes.len());
+        (!within || !self.ends.is_sorted()).then_some("a key lies outside its list")
+    }
+
     /// The key that `columns` give each of `rows` rows.
     pub fn of_columns<'a>(columns: impl IntoIterator<Item = &'a ArrayRef>, rows: usize) -> Keys {
         let native = |array: &'a ArrayRef| (array, array.nulls(), Native::of(array));

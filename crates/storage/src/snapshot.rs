@@ -85,3 +85,38 @@ impl Digest {
             row_hashes.iter().fold(self.hash, |sum, hash| sum.wrapping_add(xxh3_64(&hash.to_le_bytes())));
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use understudy_rows::{Column, ColumnId, ColumnType, Value};
+
+    use super::*;
+    use crate::part::{Body, Part, PartId};
+    use crate::tablet::Tablet;
+
+    fn is_refused(spoil: fn(&mut Tablet)) -> bool {
+        let column = |id| Column { id: ColumnId(id), column_type: ColumnType::Int32, missing: Value::Null };
+        let (id, columns) = (TableId(1), vec![column(0), column(1)]);
+        let shape = TableShape { id, columns, key: vec![0], distribution: vec![0], order: vec![1] };
+        let mut tablet = Tablet { next_part: PartId(1), ..Tablet::new(Arc::new(shape)) };
+        tablet.parts.insert(PartId(0), Arc::new(Part::new(Body::Recent(Default::default()))));
+        spoil(&mut tablet);
+        let state = State { tablets: [(id, tablet)].into(), horizon: Timestamp(0) };
+        postcard::from_bytes::<State>(&postcard::to_stdvec(&state).unwrap()).is_err()
+    }
+
+    /// The fuzzer found the first. It is built here, because a file of its bytes would not outlast their format.
+    #[test]
+    fn a_state_that_names_what_it_lacks_is_not_decoded() {
+        assert!(!is_refused(|_| {}));
+        assert!(is_refused(|tablet| Arc::make_mut(&mut tablet.shape).key.push(157)));
+        assert!(is_refused(|tablet| Arc::make_mut(&mut tablet.shape).key.clear()));
+        assert!(is_refused(|tablet| Arc::make_mut(&mut tablet.shape).order.push(2)));
+        assert!(is_refused(|tablet| Arc::make_mut(&mut tablet.shape).distribution.push(1)));
+        assert!(is_refused(|tablet| tablet.open_run = Some(PartId(1))));
+        assert!(is_refused(|tablet| tablet.next_part = PartId(0)));
+        assert!(is_refused(|tablet| {
+            Arc::make_mut(&mut Arc::make_mut(&mut tablet.parts[&PartId(0)]).hidden).insert(0);
+        }));
+    }
+}

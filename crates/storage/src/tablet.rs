@@ -23,6 +23,7 @@ pub(crate) type Parts = OrdMap<PartId, Arc<Part>>;
 pub(crate) type Removed = Vec<(PartId, Arc<Part>)>;
 
 #[derive(Clone, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub(crate) struct Tablet {
     /// The shape of the latest write, from which maintenance learns the key and the order.
     pub shape: Arc<TableShape>,
@@ -41,7 +42,25 @@ pub(crate) struct Tablet {
     pub lineage: Arc<()>,
 }
 
+understudy_rows::checked_when_decoded!(Tablet);
+
 impl Tablet {
+    fn flaw(&self) -> Option<&'static str> {
+        let mut journaled = self.journals.values().flat_map(|journal| journal.parts.keys());
+        let is_run = |id: PartId| self.parts.get(&id).is_some_and(|part| part.segment().is_none());
+        if !journaled.all(|id| self.parts.contains_key(id)) {
+            Some("a journal names a part that does not exist")
+        } else if !self.open_run.is_none_or(is_run) {
+            Some("the open run is not a run")
+        } else if self.parts.keys().any(|id| *id >= self.next_part) {
+            Some("a part has an id that is yet to be given out")
+        } else if self.parts.values().any(|part| part.hidden.max().is_some_and(|last| last >= part.rows())) {
+            Some("a part hides a row that it lacks")
+        } else {
+            None
+        }
+    }
+
     pub fn new(shape: Arc<TableShape>) -> Tablet {
         let (parts, journals, next_part, lineage) = Default::default();
         Tablet {

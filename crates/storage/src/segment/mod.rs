@@ -43,6 +43,7 @@ const fn stamp_column(id: u32) -> Column {
 }
 
 #[derive(Debug, Serialize, Deserialize)]
+#[serde(remote = "Self")]
 pub(crate) struct Segment {
     pub file: FileId,
     pub file_bytes: u64,
@@ -91,7 +92,19 @@ pub(crate) struct OpenSegment<'a> {
     directory: &'a Directory,
 }
 
+understudy_rows::checked_when_decoded!(Segment);
+
 impl Segment {
+    fn flaw(&self) -> Option<&'static str> {
+        if self.block_rows == 0 {
+            Some("a segment's blocks hold no rows")
+        } else if self.extents.len() != self.columns.len() {
+            Some("a segment lacks an extent for each column")
+        } else {
+            None
+        }
+    }
+
     pub fn directory<R: Reach>(&self, store: &Store) -> Result<Arc<Directory>, R::Failure> {
         store.load::<R, _>(self.file, &self.directory, |bytes| Ok(postcard::from_bytes(&bytes)?))
     }
