@@ -222,7 +222,7 @@ impl Node {
             let node = node.clone();
             let answering = async move {
                 if request.is_empty() {
-                    return Some(request);
+                    return Some(codec::encode(&node.me.incarnation));
                 }
                 let Heartbeat { from, linger } = codec::decode(&request).ok()?;
                 node.heard_of(from);

@@ -5,6 +5,7 @@
 
 pub mod codec;
 mod disk;
+mod liveness;
 mod network;
 pub mod real;
 #[cfg(feature = "simulated")]
@@ -23,6 +24,7 @@ use tokio::task::AbortHandle;
 use understudy_placement::NodeId;
 
 pub use disk::{Disk, File};
+pub use liveness::{DOWN_AFTER, HUNG_AFTER};
 pub use network::{Handler, Network, NetworkError, Service};
 pub use testing::{Bug, note_probe};
 
@@ -50,6 +52,7 @@ pub struct Host {
     pub network: Arc<dyn Network>,
     tasks: Arc<dyn Tasks>,
     random: Arc<Mutex<ChaCha8Rng>>,
+    watches: liveness::Watches,
     planted: Option<Bug>,
 }
 
@@ -62,7 +65,7 @@ impl Host {
         seed: u64,
     ) -> Host {
         let random = Arc::new(Mutex::new(ChaCha8Rng::seed_from_u64(seed)));
-        Host { node, disk, network, tasks, random, planted: None }
+        Host { node, disk, network, tasks, random, watches: Default::default(), planted: None }
     }
 
     /// Starts a task that lives until it ends, is aborted, or the node dies.

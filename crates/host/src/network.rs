@@ -19,7 +19,7 @@ use crate::{Host, codec};
 /// Each service has connections of its own, so that a heartbeat never queues behind a segment.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Service {
-    /// Liveness: heartbeats between peers, and the council's probes. An empty request gets an empty reply.
+    /// Liveness: heartbeats between peers, and probes. To an empty request a worker replies with its incarnation.
     Ping,
     /// Between council members.
     Raft,

@@ -19,15 +19,15 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 use tokio::task::AbortHandle;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep};
 use understudy_council::Client;
-use understudy_host::{Host, Service};
+use understudy_host::{DOWN_AFTER, Host, Service};
 use understudy_placement::{MapVersion, NodeId, SliceId, Statement, Timestamp, TransactionId, buckets_of};
 use understudy_rows::TableShape;
 use understudy_storage::BulkAction;
 
 use crate::protocol::{Advice, Answer, BatchId, BulkRequest, Question, Request, Turn};
-use crate::router::{GIVE_UP_AFTER, Router, unexpected};
+use crate::router::{Router, unexpected};
 use crate::{Participant, Result, TransactionError};
 
 const MAX_BATCHES_IN_FLIGHT: usize = 32;
@@ -305,7 +305,15 @@ impl Courier {
                 sleep(GATEWAY_RETRY_GAP).await;
             }
         };
-        timeout(GIVE_UP_AFTER, asking).await.map_err(|_| TransactionError::GatewayUnreachable(gateway))
+        let down = async {
+            sleep(DOWN_AFTER).await;
+            self.router.host.until_silent(gateway.into(), DOWN_AFTER).await;
+        };
+        tokio::select! {
+            biased;
+            reply = asking => Ok(reply),
+            () = down => Err(TransactionError::GatewayUnreachable(gateway)),
+        }
     }
 }
 

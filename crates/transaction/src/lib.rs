@@ -18,7 +18,6 @@ mod bulk;
 mod coordinator;
 mod error;
 pub mod fuzzing;
-mod liveness;
 mod participant;
 mod protocol;
 mod router;

@@ -4,8 +4,10 @@
 //! promptly is then pursued alone, along every route that the newest map offers: to a new primary, to the
 //! standby if it is a read, or through a peer if only this node is cut off. Earlier attempts are left running
 //! and the first answer wins, which is safe because every request is idempotent.
+//!
+//! Slowness is never a reason to give up. A request fails when its slice's copies are down, or the council that it needs.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
@@ -13,21 +15,19 @@ use std::time::Duration;
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
-use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 use understudy_council::Client;
-use understudy_host::{Host, codec, probe};
+use understudy_host::{DOWN_AFTER, HUNG_AFTER, Host, codec, probe};
 use understudy_placement::{Map, Member, SliceId, WorkerId};
 
-use crate::liveness::Liveness;
 use crate::protocol::{Answer, Envelope, Request};
 use crate::{Result, TransactionError};
 
-/// How long a slice may be without a current copy before its requests fail.
-pub const GIVE_UP_AFTER: Duration = Duration::from_secs(8);
+/// After this much silence, a worker is also called through its peer.
+const SILENCE: Duration = Duration::from_millis(500);
 
-/// How long a slice whose workers all answer may take over its syncs. Slow disks are no outage.
-pub const SLOW_DISK_PATIENCE: Duration = Duration::from_secs(60);
+/// How long a damaged file is given to be repaired.
+const REPAIR_PATIENCE: Duration = Duration::from_secs(8);
 
 /// The delay before a read is hedged, and before a request that was refused or lost is sent again.
 const SHORT_PAUSE: Duration = Duration::from_millis(20);
@@ -35,12 +35,11 @@ const SHORT_PAUSE: Duration = Duration::from_millis(20);
 /// How often a request that is still under way looks for new routes.
 const LONG_PAUSE: Duration = Duration::from_millis(125);
 
-/// A request that joins an outage late waits only this long: it may have been held up by the same outage already.
-const LEAST_PATIENCE: Duration = Duration::from_secs(3);
-const HELD_UP: Duration = Duration::from_secs(1);
+/// Both pauses grow by this for each request sent at the same time, or thousands would swamp their sender.
+const PAUSE_PER_REQUEST: Duration = Duration::from_micros(75);
 
-/// A worker that cannot make progress says so sooner than this. One that is alive and says nothing is busy.
-const BUSY_AFTER: Duration = Duration::from_secs(4);
+/// A request that joins an outage late still waits this long, in case the map has news.
+const LEAST_PATIENCE: Duration = Duration::from_secs(2);
 
 const REFRESH_GAP: Duration = Duration::from_millis(200);
 
@@ -48,9 +47,7 @@ const REFRESH_GAP: Duration = Duration::from_millis(200);
 pub struct Router {
     pub host: Host,
     pub council: Client,
-    liveness: Liveness,
     refreshing: Arc<AtomicBool>,
-    held_up: Arc<Mutex<Option<(Instant, Instant)>>>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -65,25 +62,26 @@ impl Route {
     }
 }
 
+/// What has befallen one request.
+#[derive(Default)]
+struct Setbacks {
+    damage: Option<TransactionError>,
+    was_turned_away: bool,
+}
+
 /// `None` if the message was lost.
 type Attempt = BoxFuture<'static, (Route, Option<Result<Answer>>)>;
 
 impl Router {
     pub fn new(host: Host, council: Client) -> Router {
-        Router {
-            host,
-            council,
-            liveness: Liveness::default(),
-            refreshing: Arc::default(),
-            held_up: Arc::default(),
-        }
+        Router { host, council, refreshing: Arc::default() }
     }
 
     pub async fn ask(&self, slice: SliceId, request: &Request) -> Result<Answer> {
         let map = self.council.map();
         let route = Route::direct(map.roles(slice).acting);
         let first = self.post(&map, route, &[(slice, request)]).remove(0);
-        self.pursue(slice, request, route, first).await
+        self.pursue(slice, request, (route, first), Duration::ZERO).await
     }
 
     /// Sends the requests before returning, and yields each slice's answer as it comes.
@@ -96,11 +94,12 @@ impl Router {
         for (&slice, request) in requests {
             by_worker.entry(map.roles(slice).acting).or_default().push((slice, request));
         }
-        let answers = FuturesUnordered::new();
+        let (answers, grace) = (FuturesUnordered::new(), PAUSE_PER_REQUEST * requests.len() as u32);
         for (member, requests) in by_worker {
             let route = Route::direct(member);
             for (first, (slice, request)) in self.post(&map, route, &requests).into_iter().zip(requests) {
-                answers.push(async move { (slice, self.pursue(slice, request, route, first).await) });
+                answers
+                    .push(async move { (slice, self.pursue(slice, request, (route, first), grace).await) });
             }
         }
         answers
@@ -116,15 +115,19 @@ impl Router {
         Ok(gathered)
     }
 
-    pub fn unavailable(&self, slice: SliceId) -> TransactionError {
+    fn unavailable(&self, slice: SliceId) -> TransactionError {
         let place = *self.council.map().layout.slice(slice);
         TransactionError::Unavailable { slice, primary: place.primary, fallback: place.fallback }
     }
 
-    /// Ends when the slice's acting primary does not answer.
-    pub async fn until_silent(&self, slice: SliceId) {
-        while !self.liveness.is_silent(&self.host, self.council.map().roles(slice).acting.worker) {
+    /// Ends when a request to the slice would be refused for want of a copy.
+    pub async fn until_down(&self, slice: SliceId) -> TransactionError {
+        let started = Instant::now();
+        loop {
             sleep(LONG_PAUSE).await;
+            if self.is_down(&self.council.map(), slice) && started.elapsed() >= LEAST_PATIENCE {
+                return self.unavailable(slice);
+            }
         }
     }
 
@@ -150,96 +153,96 @@ impl Router {
         &self,
         slice: SliceId,
         request: &Request,
-        route: Route,
-        mut first: Attempt,
+        (route, mut first): (Route, Attempt),
+        grace: Duration,
     ) -> Result<Answer> {
         let started = Instant::now();
         let mut attempts = FuturesUnordered::new();
-        let mut under_way = BTreeMap::new();
-        let mut damage = None;
-        let mut judge = |result: Option<Result<Answer>>| match result {
-            Some(Err(error @ TransactionError::Damaged { .. })) => {
-                damage = Some(error);
-                None
-            }
-            None | Some(Err(TransactionError::TryOtherCopy { .. })) => {
-                self.refresh_map();
-                None
-            }
-            answered => answered,
-        };
+        let mut under_way = BTreeSet::new();
+        let mut setbacks = Setbacks::default();
         let pause = if request.is_read() { SHORT_PAUSE } else { LONG_PAUSE };
-        match timeout_at(started + pause, &mut first).await {
+        match timeout_at(started + pause + grace, &mut first).await {
             Ok((_, result)) => {
-                if let Some(answered) = judge(result) {
+                if let Some(answered) = self.judge(result, &mut setbacks) {
                     return answered;
                 }
             }
             Err(_) => {
                 attempts.push(first);
-                under_way.insert(route, started);
+                under_way.insert(route);
             }
         }
         loop {
             let map = self.council.map();
-            let busy = |(route, sent): (&Route, &Instant)| {
-                let acting = map.roles(slice).acting;
-                route.to == acting
-                    && sent.elapsed() > BUSY_AFTER
-                    && !self.liveness.is_silent(&self.host, acting.worker)
-            };
-            let outage = self.outage_of(&map, slice);
-            let is_hopeless =
-                outage >= LEAST_PATIENCE && outage + self.held_up_before(started) >= GIVE_UP_AFTER;
-            let patience = if is_hopeless { LEAST_PATIENCE } else { GIVE_UP_AFTER };
-            if started.elapsed() >= patience && !under_way.iter().any(busy) {
-                break;
+            if let Some(error) = self.reason_to_give_up(&map, slice, started.elapsed(), &setbacks) {
+                probe!("transaction: a slice is unavailable");
+                return Err(error);
             }
             for route in self.routes(&map, slice, request) {
-                under_way.entry(route).or_insert_with(|| {
+                if under_way.insert(route) {
                     attempts.extend(self.post(&map, route, &[(slice, request)]));
-                    Instant::now()
-                });
+                }
             }
-            let mut next_look = Instant::now() + LONG_PAUSE;
+            let mut next_look = Instant::now() + LONG_PAUSE.max(grace);
             while let Ok(Some((route, result))) = timeout_at(next_look, attempts.next()).await {
                 under_way.remove(&route);
-                if let Some(answered) = judge(result) {
+                if let Some(answered) = self.judge(result, &mut setbacks) {
                     return answered;
                 }
                 next_look = next_look.min(Instant::now() + SHORT_PAUSE.max(started.elapsed() / 20));
             }
             sleep_until(next_look).await;
         }
-        probe!("transaction: a slice is unavailable");
-        Err(damage.unwrap_or_else(|| self.unavailable(slice)))
     }
 
-    /// Notes a long wait for another gateway's catalog change, which an outage may have caused unseen from here.
-    pub fn note_held_up(&self, since: Instant) {
-        if since.elapsed() > HELD_UP {
-            *self.held_up.lock() = Some((since, Instant::now()));
+    /// The result, unless another attempt may do better.
+    fn judge(&self, result: Option<Result<Answer>>, setbacks: &mut Setbacks) -> Option<Result<Answer>> {
+        match result {
+            Some(Err(error @ TransactionError::Damaged { .. })) => setbacks.damage = Some(error),
+            None | Some(Err(TransactionError::TryOtherCopy { .. })) => {
+                setbacks.was_turned_away = true;
+                self.refresh_map();
+            }
+            answered => return answered,
         }
+        None
     }
 
-    /// The wait that came just before a request, and so is part of its client's.
-    fn held_up_before(&self, started: Instant) -> Duration {
-        let just_before = self.held_up.lock().filter(|&(_, until)| started - until < HELD_UP);
-        just_before.map_or(Duration::ZERO, |(since, until)| until - since)
+    fn reason_to_give_up(
+        &self,
+        map: &Map,
+        slice: SliceId,
+        waited: Duration,
+        setbacks: &Setbacks,
+    ) -> Option<TransactionError> {
+        if self.is_down(map, slice) && waited >= LEAST_PATIENCE {
+            return Some(self.unavailable(slice));
+        }
+        if setbacks.damage.is_some() && waited >= REPAIR_PATIENCE {
+            return setbacks.damage.clone();
+        }
+        // Only a slice whose roles must change needs the council.
+        let needs_council = setbacks.was_turned_away || self.is_silent(map.roles(slice).acting);
+        if !needs_council || waited < LEAST_PATIENCE {
+            return None;
+        }
+        let hung = || (waited >= HUNG_AFTER).then(|| self.unavailable(slice));
+        self.council.outage().map(TransactionError::from).or_else(hung)
     }
 
-    /// For how long neither of the slice's workers has answered this node.
-    fn outage_of(&self, map: &Map, slice: SliceId) -> Duration {
-        let place = map.layout.slice(slice);
-        let silence = |worker| self.liveness.silence_of(&self.host, worker);
-        silence(place.primary).min(silence(place.fallback))
+    fn is_down(&self, map: &Map, slice: SliceId) -> bool {
+        map.roles(slice).copies().map(|copy| self.host.absence_of(copy)).min() >= Some(DOWN_AFTER)
+    }
+
+    fn is_silent(&self, member: Member) -> bool {
+        self.host.silence_of(member.worker.into()) >= SILENCE
     }
 
     fn routes(&self, map: &Map, slice: SliceId, request: &Request) -> Vec<Route> {
         let roles = map.roles(slice);
         let mut routes = vec![Route::direct(roles.acting)];
         routes.extend(roles.standby.filter(|_| request.is_read()).map(Route::direct));
-        if self.liveness.is_silent(&self.host, roles.acting.worker) {
+        if self.is_silent(roles.acting) {
             self.refresh_map();
             let through = map.layout.slice(slice).peer_of(roles.acting.worker);
             routes.push(Route { to: roles.acting, through });

@@ -16,13 +16,14 @@ use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
-use understudy_host::{Host, Service, codec, probe};
+use understudy_host::{DOWN_AFTER, HUNG_AFTER, Host, Service, codec, probe};
 use understudy_placement::{CouncilId, WorkerId};
 
 use crate::protocol::{Question, Reply, Request};
-use crate::{Config, CouncilError, MemberState, MemberStatus};
+use crate::{Config, CouncilError, MemberStatus};
 
 const GIVE_UP_AFTER: Duration = Duration::from_secs(8);
+const WATCH_AFTER: Duration = Duration::from_secs(3);
 const ASK_ANOTHER_AFTER: Duration = Duration::from_millis(300);
 const ASK_PEERS_AFTER: Duration = Duration::from_millis(600);
 const PEER_TIMEOUT: Duration = Duration::from_millis(1_500);
@@ -46,15 +47,13 @@ struct Route {
     detour_until: Instant,
     /// Until then a peer is asked at once, since one has lately been quicker than any member.
     through_peers_until: Instant,
-    /// When each member last replied as one that can vote.
-    heard: Vec<Option<Instant>>,
 }
 
 impl Link {
     pub fn new(host: &Host, &Config { members, ref layout }: &Config) -> Link {
         assert!(members > 0, "a council has members");
-        let (now, heard) = (Instant::now(), vec![None; members as usize]);
-        let route = Route { first: CouncilId(0), detour_until: now, through_peers_until: now, heard };
+        let now = Instant::now();
+        let route = Route { first: CouncilId(0), detour_until: now, through_peers_until: now };
         let cluster =
             layout.clusters().iter().find(|cluster| cluster.iter().any(|&it| host.node == it.into()));
         let peers = cluster.into_iter().flatten().copied().filter(|&it| host.node != it.into()).collect();
@@ -131,12 +130,7 @@ impl Link {
                         self.note_answer(member, leader, unheard.contains(&leader));
                         return answer;
                     }
-                    Ok(Ok(Reply::Status(status))) => {
-                        unheard.remove(&member);
-                        if status.state != MemberState::Recovering {
-                            self.route.lock().heard[member.0 as usize] = Some(Instant::now());
-                        }
-                    }
+                    Ok(Ok(Reply::Status(_))) => _ = unheard.remove(&member),
                     _ => {}
                 }
                 // The pause grows with the outage, so that thousands of workers do not hammer a dead council.
@@ -148,7 +142,7 @@ impl Link {
 
     fn note_answer(&self, member: CouncilId, leader: CouncilId, leader_is_silent: bool) {
         let (mut route, now) = (self.route.lock(), Instant::now());
-        (route.heard[member.0 as usize], route.through_peers_until) = (Some(now), now);
+        route.through_peers_until = now;
         if member != leader && leader_is_silent {
             probe!("council: a client took a detour");
             (route.first, route.detour_until) = (member, now + DETOUR);
@@ -157,15 +151,36 @@ impl Link {
         }
     }
 
-    /// Gives up on `waiting`, naming the members that have not been heard from.
+    /// Gives up on `waiting` if the council is down. One that is only slow is waited for.
     pub async fn bounded<T>(&self, waiting: impl Future<Output = Option<T>>) -> Result<T, CouncilError> {
-        timeout(GIVE_UP_AFTER, waiting).await.ok().flatten().ok_or_else(|| {
-            let route = self.route.lock();
-            let silent =
-                |heard: &Option<Instant>| heard.is_none_or(|heard| heard.elapsed() > ATTEMPT_TIMEOUT);
-            let down = (0..).zip(&route.heard).filter(|(_, heard)| silent(heard));
-            CouncilError::Unavailable { down: down.map(|(member, _)| CouncilId(member)).collect() }
-        })
+        tokio::select! {
+            biased;
+            outcome = waiting => outcome.ok_or_else(|| CouncilError::Unavailable { down: Vec::new() }),
+            outage = self.until_down() => Err(outage),
+        }
+    }
+
+    pub async fn until_down(&self) -> CouncilError {
+        let began = Instant::now();
+        sleep(WATCH_AFTER).await;
+        while began.elapsed() < HUNG_AFTER {
+            if let Some(outage) = self.outage().filter(|_| began.elapsed() >= GIVE_UP_AFTER) {
+                return outage;
+            }
+            sleep(LONGEST_PAUSE).await;
+        }
+        CouncilError::Unavailable { down: self.members_down() }
+    }
+
+    pub fn outage(&self) -> Option<CouncilError> {
+        let down = self.members_down();
+        (2 * down.len() >= self.members as usize).then_some(CouncilError::Unavailable { down })
+    }
+
+    /// A member answers pings only once it can vote.
+    fn members_down(&self) -> Vec<CouncilId> {
+        let members = (0..self.members).map(CouncilId);
+        members.filter(|&member| self.host.silence_of(member.into()) >= DOWN_AFTER).collect()
     }
 
     /// Sends `request` to every member, and gives the status with which each replies.

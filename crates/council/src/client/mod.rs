@@ -40,7 +40,7 @@ use crate::{
 };
 
 /// Clones share everything. Every call finds the leader and retries by itself, and gives
-/// [`CouncilError::Unavailable`] after 8 seconds without one.
+/// [`CouncilError::Unavailable`] after 8 seconds, but only if a majority is down.
 #[derive(Clone)]
 pub struct Client {
     link: Arc<Link>,
@@ -264,6 +264,16 @@ impl Client {
     /// Lets a commit's record go, once every participant has logged it. Only its coordinator may call this.
     pub async fn forget(&self, transaction: TransactionId) -> Result<(), CouncilError> {
         self.propose(Command::Forget(transaction)).await
+    }
+
+    /// The error to give if no majority has answered pings for some seconds, counted from the first asking.
+    pub fn outage(&self) -> Option<CouncilError> {
+        self.link.outage()
+    }
+
+    /// Ends when a call that began now would give up.
+    pub async fn until_down(&self) -> CouncilError {
+        self.link.until_down().await
     }
 
     /// Each member's own account of itself, in order, or `None` if it gives none within a second.

@@ -142,6 +142,7 @@ async fn run(host: &Host, Config { members, layout }: Config) -> Result<Infallib
         return Err(CouncilError::WrongTopology(host.node).into());
     }
     assert!(seat.raft.set(raft.clone()).is_ok(), "a member recovers once");
+    host.answer_pings();
     tracing::info!(member = %id, "recovered");
     seat.follow_elections(&raft).await
 }

@@ -72,10 +72,11 @@ async fn answer(socket: TcpStream, network: Arc<TcpNetwork>) -> io::Result<()> {
         // Were a machine that has been replaced to come back, the council would have two members with one vote.
         return turn_away(sink, format!("the topology has {from} at another address")).await;
     }
-    if to_relay {
-        return detour::relay(requests.into_source().unsplit(sink), &peers, &greeting).await;
-    }
     let runtime = network.runtime_of(greeting.service).clone();
+    if to_relay {
+        let caller = requests.into_source().unsplit(sink);
+        return runtime.spawn(async move { detour::relay(caller, &peers, &greeting).await }).await?;
+    }
     let serving = async move {
         let (replies, mut queued) = mpsc::channel(MAX_UNANSWERED);
         tokio::select! {

@@ -15,6 +15,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use tokio::net::TcpListener;
+use tokio::runtime::Handle;
 use understudy_placement::NodeId;
 
 pub use frame::exercise_frames;
@@ -49,11 +50,18 @@ pub async fn open(
     peers: impl Into<AddressBook>,
 ) -> Result<Host, OpenError> {
     let disk = Directory::claim(directory)?;
-    let socket = TcpListener::bind(address).await;
-    let socket = socket.map_err(|source| OpenError::Listen { node, address: address.to_owned(), source })?;
+    let socket = TcpListener::bind(address).await.and_then(TcpListener::into_std);
+    let cannot_listen = |source| OpenError::Listen { node, address: address.to_owned(), source };
+    let socket = socket.map_err(cannot_listen)?;
     let threads = Threads::start(node)?;
     let network = TcpNetwork::new(node, peers.into(), threads.heartbeats());
-    tokio::spawn(listener::accept_all(socket, network.clone()));
+    // The first ping to a worker often comes just when it is busy. The others have too many callers for one thread.
+    let acceptor = if matches!(node, NodeId::Worker(_)) { threads.heartbeats() } else { Handle::current() };
+    let socket = {
+        let _registers_there = acceptor.enter();
+        TcpListener::from_std(socket).map_err(cannot_listen)?
+    };
+    acceptor.spawn(listener::accept_all(socket, network.clone()));
     Ok(Host::new(node, Arc::new(disk), network, Arc::new(threads), rand::random()))
 }
 

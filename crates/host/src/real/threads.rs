@@ -1,7 +1,7 @@
-//! Tasks on the node's runtime, heavy work on threads that yield to it, and a worker's heartbeats on a thread apart.
+//! Tasks on the node's runtime, heavy work on threads that yield to it, and heartbeats on a thread apart.
 //!
 //! On a saturated machine one turn through the runtime's ready tasks can take seconds. A thread that wants only
-//! microseconds is still run promptly, so a busy worker is not taken for a dead one.
+//! microseconds is still run promptly, so a busy node is not taken for a dead one.
 
 use std::panic::AssertUnwindSafe;
 
@@ -31,8 +31,7 @@ impl Threads {
             .map_err(OpenError::Threads)?;
         let apart =
             || Builder::new_multi_thread().worker_threads(1).thread_name("heartbeats").enable_all().build();
-        let heartbeats =
-            matches!(node, NodeId::Worker(_)).then(apart).transpose().map_err(OpenError::Threads)?;
+        let heartbeats = (node != NodeId::Operator).then(apart).transpose().map_err(OpenError::Threads)?;
         Ok(Threads { protocol: Handle::current(), compute: Some(compute), heartbeats })
     }
 

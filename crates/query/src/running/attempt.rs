@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use datafusion::common::Result;
 use datafusion::execution::TaskContext;
-use futures::StreamExt;
+use futures::{StreamExt, TryFutureExt};
 use parking_lot::Mutex;
 use understudy_placement::{Layout, Timestamp};
 use understudy_transaction::ReadView;
@@ -12,6 +12,7 @@ use understudy_transaction::ReadView;
 use super::admission::{Place, Queueing};
 use super::premises::Premises;
 use super::routing::Share;
+use super::spool::Spool;
 use super::{Kept, Relay, Setbacks, direct, staged};
 use crate::engine::{Gateway, Reuse, Tuning};
 use crate::lanes::Lane;
@@ -188,6 +189,10 @@ impl Attempt {
     pub fn gather(self: Arc<Self>, gather: &Gather, context: &Arc<TaskContext>) -> Result<Batches> {
         if self.is_direct(&gather.fragment) || self.is_wide() {
             direct::gather(&self, gather, context)
+        } else if self.setbacks.holds_rows() {
+            // Its tasks cannot be replaced singly, but at least they need not outlive a slow client.
+            let spool = Spool::new(self.node().state().runtime_env());
+            Ok(spool.fill(staged::gather(self, gather)?).try_flatten_stream().boxed())
         } else {
             staged::gather(self, gather)
         }

@@ -59,6 +59,7 @@ pub(super) fn gather(attempt: &Arc<Attempt>, gather: &Gather, context: &Arc<Task
         lane: attempt.first_lane(fragment),
         tasks: shares.len(),
         repeatable: Sink::of(&fragment.plan).is_none() && !exchanges,
+        holds_rows: attempt.setbacks.holds_rows(),
         confirms: carried.is_some(),
         parcels: Relayed::parcels_of(&plan),
     };

@@ -3,6 +3,8 @@
 //! Until its first page is used a task can be replaced by tasks on the other copies of its slices. That is done when
 //! it fails, and also as a *hedge* when it is merely late, and then the first to answer wins. So a paused worker
 //! costs a dashboard some milliseconds, and not the second or two that it takes to be sure.
+//!
+//! A job that *holds* its rows uses no page of a task before the last has come, so the task can be replaced at any time.
 
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -21,10 +23,11 @@ use understudy_transaction::ReadView;
 
 use super::Setbacks;
 use super::routing::Share;
+use super::spool::Spool;
 use crate::failure::Failure;
 use crate::lanes::Lane;
 use crate::operators::Batches;
-use crate::transport::{Cursor, FragmentId, Line, Parcel, Request, Task};
+use crate::transport::{FragmentId, Line, Parcel, Request, Task};
 
 /// How long a task is left alone before its worker is asked whether it is there, and then has to say so.
 const FIRST_PATIENCE: Duration = Duration::from_millis(8);
@@ -75,6 +78,9 @@ pub(crate) struct Job {
     pub tasks: usize,
     /// False if the tasks write, or exchange rows.
     pub repeatable: bool,
+    /// Only the gateway holds rows, since a delegate is itself replaced as a whole.
+    #[serde(skip)]
+    pub holds_rows: bool,
     /// Whether each task confirms premises before its first page.
     pub confirms: bool,
     /// Those that the plan names. A delegate has been sent its own.
@@ -101,7 +107,7 @@ pub(super) struct Fan {
     usual: OnceLock<Duration>,
 }
 
-type Opening<'f> = BoxFuture<'f, Result<Vec<Cursor>, Failure>>;
+type Opening<'f> = BoxFuture<'f, Result<Vec<Batches>, Failure>>;
 
 impl Fan {
     /// Streams that between them cover each of the errands' slices once, each as its first page arrives.
@@ -117,7 +123,7 @@ impl Fan {
         let fan = Arc::new(Fan { line, job, given, errands: errands.len(), answered, started, usual });
         let secure = |errand| fan.clone().secure(errand, setbacks.clone());
         let answers: FuturesUnordered<_> = errands.into_iter().map(secure).collect();
-        let streams = |cursors: Vec<Cursor>| futures::stream::iter(cursors).map(Cursor::into_batches).map(Ok);
+        let streams = |streams: Vec<Batches>| futures::stream::iter(streams).map(Ok);
         answers
             .inspect(move |_| fan.note_answer())
             .map_ok(streams)
@@ -138,7 +144,7 @@ impl Fan {
                 biased;
                 outcome = &mut original => outcome,
                 elsewhere = self.hedge_when_due(worker, &slices, &setbacks) => {
-                    select_ok([original, self.open(elsewhere)]).await.map(|(cursors, _)| cursors)
+                    select_ok([original, self.open(elsewhere)]).await.map(|(streams, _)| streams)
                 }
             };
             let Err(failure) = outcome else { return outcome };
@@ -148,8 +154,8 @@ impl Fan {
             }
             setbacks.recover(failure, node, &slices).await?;
             let errands = self.errands_for(&slices, &setbacks).into_iter();
-            let cursors = try_join_all(errands.map(|errand| self.clone().secure(errand, setbacks.clone())));
-            Ok(cursors.await?.into_iter().flatten().collect())
+            let streams = try_join_all(errands.map(|errand| self.clone().secure(errand, setbacks.clone())));
+            Ok(streams.await?.into_iter().flatten().collect())
         }
         .boxed()
     }
@@ -174,11 +180,15 @@ impl Fan {
                     let parcels = parcels.iter().map(|parcel| parcel.name).collect();
                     Request::Run { ticket, task: task.clone(), plan: plan.clone(), parcels, page_bytes }
                 };
-                loop {
+                let batches = loop {
                     match self.line.open(worker, &run).await {
                         Err(Failure::Lacking) => node.parcels.hand_over(&node.peers, worker, parcels).await?,
-                        outcome => return outcome,
+                        outcome => break outcome?.into_batches(),
                     }
+                };
+                match self.job.holds_rows {
+                    true => Ok(Spool::new(node.state().runtime_env()).fill(batches).await?),
+                    false => Ok(batches),
                 }
             }
         };

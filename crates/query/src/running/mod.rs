@@ -7,6 +7,9 @@
 //! - Otherwise the whole query starts a new `attempt`, which avoids the lost worker. `delivery` makes sure that the
 //!   client still gets each row once.
 //!
+//! If workers keep failing, new attempts might never catch up with the client. So from the third on, the gateway uses no
+//! row of a task before it has them all. A failure then costs only the task that it struck.
+//!
 //! A task that writes is replaced by itself only if its rows can be undone apart from the others' (`redo`).
 
 mod admission;

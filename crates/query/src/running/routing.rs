@@ -1,24 +1,29 @@
 //! Which worker runs which task, and when to stop trying.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
-use bytes::Bytes;
-use futures::future::join_all;
-use tokio::time::{Instant, sleep, timeout};
-use understudy_dialect::SqlState;
-use understudy_host::Service;
+use tokio::time::{Instant, sleep};
+use understudy_host::{DOWN_AFTER, HUNG_AFTER};
 use understudy_placement::{Epoch, Map, Roles, SliceId, WorkerId};
+use understudy_transaction::TransactionError;
 
 use crate::failure::Failure;
 use crate::node::Node;
 
-/// Longer than any failover, and short enough that with the time to notice a silent worker it is under 10 seconds.
-const PATIENCE: Duration = Duration::from_secs(6);
+/// How long a damaged file is given to be repaired.
+const REPAIR_PATIENCE: Duration = Duration::from_secs(6);
+
+/// A slice whose copies have all been silent for this long is not tried until one of them answers.
+const DOUBTFUL_AFTER: Duration = Duration::from_millis(500);
+
+/// A query that joins an outage late still waits this long, in case the map has news.
+const LEAST_PATIENCE: Duration = Duration::from_secs(2);
 
 /// Failures further apart than this had progress between them.
 const STREAK_GAP: Duration = Duration::from_secs(3);
-const HEARTBEAT_PATIENCE: Duration = Duration::from_millis(500);
+
+/// A query that is there whenever a worker dies may well be the cause.
 const MOST_STREAKS: usize = 20;
 const PAUSE: Duration = Duration::from_millis(50);
 
@@ -28,8 +33,6 @@ pub(crate) type Share = (WorkerId, Vec<(SliceId, Epoch)>);
 #[derive(Clone, Default)]
 pub(crate) struct Setbacks {
     failures: BTreeMap<WorkerId, usize>,
-    /// Those that have answered with a refusal, and so are no help however alive.
-    refusing: BTreeSet<WorkerId>,
     /// When the present run of failures began, and its latest.
     streak: Option<(Instant, Instant)>,
     streaks: usize,
@@ -79,12 +82,17 @@ impl Setbacks {
         !self.failures.is_empty()
     }
 
+    /// Whether to hold each task's rows at the gateway until the task has ended. A single failure is not worth the disk.
+    pub fn holds_rows(&self) -> bool {
+        self.failures.values().sum::<usize>() >= 2
+    }
+
     pub fn avoid(&mut self, worker: WorkerId) {
         *self.failures.entry(worker).or_default() += 1;
     }
 
-    /// Returns when it is time to try again. Gives the error for the client instead if that would not help, or has
-    /// not for too long, naming the copies of whichever of `slices` seem to have none left.
+    /// Returns when it is time to try again. Gives the error for the client instead if that would not help: above all,
+    /// if the copies of one of `slices` are down.
     pub async fn recover(
         &mut self,
         failure: Failure,
@@ -94,9 +102,6 @@ impl Setbacks {
         let Some(culprit) = failure.culprit() else { return Err(failure) };
         tracing::debug!(%failure, "a query goes on without a worker");
         self.avoid(culprit);
-        if !matches!(failure, Failure::Lost(_)) {
-            self.refusing.insert(culprit);
-        }
         let now = Instant::now();
         let began = match self.streak {
             Some((began, latest)) if now - latest < STREAK_GAP => began,
@@ -106,53 +111,40 @@ impl Setbacks {
             }
         };
         self.streak = Some((began, now));
-        if now - began > PATIENCE
-            && matches!(failure, Failure::Lost(_))
-            && self.has_live_copies(node, slices).await
-        {
-            // Workers have failed one after another, or are only slow. Neither is a reason to refuse.
-            (self.streak, self.refusing) = Default::default();
-        } else if now - began > PATIENCE || self.streaks > MOST_STREAKS {
-            return Err(self.give_up(failure, &node.council.map(), slices));
+        let is_damage = matches!(failure, Failure::Refused(_, TransactionError::Damaged { .. }));
+        if now - began > if is_damage { REPAIR_PATIENCE } else { HUNG_AFTER } || self.streaks > MOST_STREAKS {
+            return Err(Failure::Sql(failure.into()));
         }
+        await_copies(node, slices, culprit, began).await?;
         if self.failures[&culprit] > 1 {
             sleep(PAUSE).await;
         }
         Ok(())
     }
+}
 
-    /// Whether each slice has a copy that has not failed, or has only been slow and still has a heartbeat.
-    async fn has_live_copies(&self, node: &Node, slices: &[SliceId]) -> bool {
-        let ping = async |&worker: &WorkerId| {
-            let reply = node.host.network.call(worker.into(), Service::Ping, Bytes::new());
-            matches!(timeout(HEARTBEAT_PATIENCE, reply).await, Ok(Ok(_))).then_some(worker)
-        };
-        let slow = self.failures.keys().filter(|worker| !self.refusing.contains(worker));
-        let beating: BTreeSet<_> = join_all(slow.map(ping)).await.into_iter().flatten().collect();
-        let is_live = |worker| !self.failures.contains_key(&worker) || beating.contains(&worker);
+/// Waits while all the copies are silent of any of the slices that `culprit` holds, and fails once they are down.
+async fn await_copies(
+    node: &Node,
+    slices: &[SliceId],
+    culprit: WorkerId,
+    since: Instant,
+) -> Result<(), Failure> {
+    let layout = node.council.map().layout.clone();
+    let places = slices.iter().map(|&slice| layout.slice(slice));
+    let held: Vec<_> = places.filter(|place| [place.primary, place.fallback].contains(&culprit)).collect();
+    loop {
         let map = node.council.map();
-        slices.iter().all(|&slice| map.roles(slice).copies().any(|copy| is_live(copy.worker)))
-    }
-
-    fn give_up(&self, last: Failure, map: &Map, slices: &[SliceId]) -> Failure {
-        if let Failure::Refused(_, error) = &last
-            && error.sqlstate() != SqlState::SYSTEM_ERROR.code()
-        {
-            return Failure::Transaction(error.clone());
+        let outage = |slice| map.roles(slice).copies().map(|copy| node.host.absence_of(copy)).min();
+        let outages = held.iter().filter_map(|place| Some((outage(place.id)?, place)));
+        match outages.max_by_key(|(outage, _)| *outage) {
+            Some((outage, place)) if outage >= DOWN_AFTER && since.elapsed() >= LEAST_PATIENCE => {
+                let (slice, primary, fallback) = (place.id, place.primary, place.fallback);
+                return Err(Failure::Transaction(TransactionError::Unavailable { slice, primary, fallback }));
+            }
+            Some((outage, _)) if outage >= DOUBTFUL_AFTER => sleep(PAUSE).await,
+            _ => return Ok(()),
         }
-        let failures = |slice: &&SliceId| {
-            map.roles(**slice)
-                .copies()
-                .map(|copy| self.failures.get(&copy.worker).copied().unwrap_or(0))
-                .min()
-        };
-        let Some(&slice) = slices.iter().max_by_key(failures) else { return Failure::Sql(last.into()) };
-        let (primary, fallback) = (map.layout.slice(slice).primary, map.layout.slice(slice).fallback);
-        Failure::Transaction(understudy_transaction::TransactionError::Unavailable {
-            slice,
-            primary,
-            fallback,
-        })
     }
 }
 

@@ -1,4 +1,4 @@
-//! Rows that are held back from the client: in memory while they are few, and then in a file.
+//! Rows that are held back: in memory while they are few, and then in a file.
 
 use std::fs::File;
 use std::io::{BufReader, BufWriter};
@@ -11,6 +11,9 @@ use datafusion::common::{Result, internal_datafusion_err};
 use datafusion::execution::memory_pool::{MemoryConsumer, MemoryReservation};
 use datafusion::execution::runtime_env::RuntimeEnv;
 use datafusion::execution::{SpillFile, SpillWriter};
+use futures::{StreamExt, TryStreamExt};
+
+use crate::operators::Batches;
 
 const MOST_BYTES_IN_MEMORY: usize = 16 << 20;
 
@@ -31,6 +34,14 @@ impl Spool {
     pub fn new(runtime: &Arc<RuntimeEnv>) -> Spool {
         let reservation = MemoryConsumer::new("Spool").with_can_spill(true).register(&runtime.memory_pool);
         Spool { runtime: runtime.clone(), reservation, first: Vec::new(), rest: None, rows: 0 }
+    }
+
+    /// Takes all of `batches` as fast as they come, and then gives them again.
+    pub async fn fill(mut self, mut batches: Batches) -> Result<Batches> {
+        while let Some(batch) = batches.try_next().await? {
+            self.push(batch)?;
+        }
+        Ok(futures::stream::iter(self.drain()?).boxed())
     }
 
     pub fn push(&mut self, batch: RecordBatch) -> Result<()> {

@@ -62,6 +62,7 @@ impl Coordinator {
             newest_timestamp: AtomicU64::default(),
             last_turn: AtomicU64::default(),
         }));
+        host.answer_pings();
         let serving = coordinator.clone();
         host.network.serve(
             Service::Coordinator,

@@ -120,9 +120,7 @@ impl Transaction {
         if self.hold.is_none() {
             let snapshot = self.coordinator.timestamp().await?;
             let hold = self.coordinator.council().hold(snapshot);
-            let asked = Instant::now();
             self.catalog.committed = self.coordinator.council().catalog_at(snapshot).await?;
-            self.coordinator.router().note_held_up(asked);
             (self.snapshot, self.hold) = (snapshot, Some(hold));
         }
         self.close_grants();

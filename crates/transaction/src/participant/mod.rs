@@ -27,7 +27,7 @@ use parking_lot::Mutex;
 use tokio::time::timeout;
 use understudy_council::Client;
 use understudy_fallback::Fallback;
-use understudy_host::{Host, Service, probe};
+use understudy_host::{DOWN_AFTER, Host, Service, probe};
 use understudy_placement::{Epoch, GatewayId, Member, SliceId, TransactionId};
 use understudy_rows::{Filter, TableShape};
 use understudy_storage::{StorageError, Store, TableView};
@@ -36,7 +36,7 @@ pub use budget::UndoUsage;
 pub use state::{Entry, SliceState};
 
 use crate::protocol::{Answer, BulkRequest, Envelope, ReadView, Request};
-use crate::router::{GIVE_UP_AFTER, Router};
+use crate::router::Router;
 use crate::{Result, TransactionError};
 use visit::Visit;
 
@@ -184,7 +184,7 @@ impl Participant {
         if envelope.to.worker != self.0.member.worker {
             probe!("transaction: a request goes through a peer");
             let relayed = self.host().call(envelope.to.worker.into(), service, &envelope);
-            return timeout(GIVE_UP_AFTER, relayed).await.ok().and_then(Result::ok).unwrap_or_default();
+            return timeout(2 * DOWN_AFTER, relayed).await.ok().and_then(Result::ok).unwrap_or_default();
         }
         if envelope.to != self.0.member {
             return Vec::new();

@@ -7,9 +7,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep, timeout_at};
 use understudy_council::CouncilError;
-use understudy_host::{NetworkError, Service, codec, probe};
+use understudy_host::{HUNG_AFTER, NetworkError, Service, codec, probe};
 use understudy_placement::{Epoch, GatewayId, Outcome, SliceId, Timestamp, TransactionId};
 
 use super::deciding::NO_LOW_WATER;
@@ -20,12 +20,13 @@ use crate::router::unexpected;
 use crate::{Result, TransactionError};
 
 const SWEEP_EVERY: Duration = Duration::from_millis(200);
-const ASK_OTHERS_AFTER: Duration = Duration::from_millis(300);
+const WATCH_AFTER: Duration = Duration::from_millis(100);
+const ASK_OTHERS_AFTER: Duration = Duration::from_millis(200);
 
 /// A transaction that holds nobody up is asked after only on every so many sweeps.
 const SWEEPS_BETWEEN_ROLL_CALLS: u64 = 25;
 
-/// A gateway that answers nothing for this long loses the transactions that others are waiting for.
+/// A gateway that answers nothing, not even pings, for this long loses the transactions that others are waiting for.
 const GATEWAY_SILENCE: Duration = Duration::from_secs(2);
 
 /// A transaction that has lasted from one sweep to the next.
@@ -106,9 +107,19 @@ impl Participant {
         };
         // The fault may be in this worker's own links, which must cost no transaction its locks.
         let through_others = async {
-            sleep(ASK_OTHERS_AFTER).await;
-            let (question, patience) = (codec::encode(&question), GATEWAY_SILENCE - ASK_OTHERS_AFTER);
-            let answer = self.0.router.council.ask_through_others(gateway, question, patience).await;
+            let hung_at = Instant::now() + HUNG_AFTER;
+            sleep(WATCH_AFTER).await;
+            let answer = loop {
+                let silence = self.host().until_silent(gateway.into(), ASK_OTHERS_AFTER);
+                let is_hung = timeout_at(hung_at, silence).await.is_err();
+                let patience = GATEWAY_SILENCE - WATCH_AFTER - ASK_OTHERS_AFTER;
+                let council = &self.0.router.council;
+                tokio::select! {
+                    biased;
+                    answer = council.ask_through_others(gateway, codec::encode(&question), patience) => break answer,
+                    () = self.host().until_heard(gateway.into()), if !is_hung => {}
+                }
+            };
             let answer = answer.ok_or(NetworkError::Broken(gateway.into()))?;
             probe!("transaction: a gateway is asked through a peer");
             codec::decode(&answer).map_err(|_| NetworkError::Garbled(gateway.into()))

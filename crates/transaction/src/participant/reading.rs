@@ -10,8 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::try_join_all;
-use tokio::time::{sleep, timeout};
-use understudy_council::CouncilError;
+use tokio::time::sleep;
 use understudy_host::probe;
 use understudy_placement::{Outcome, Timestamp, TransactionId};
 use understudy_rows::{Filter, Key, TableId, TableShape, rows_of};
@@ -19,7 +18,6 @@ use understudy_storage::TableView;
 
 use super::visit::{FEW_KEYS, Visit};
 use crate::protocol::{Answer, Fate, Home, ReadView, TableReads};
-use crate::router::{GIVE_UP_AFTER, SLOW_DISK_PATIENCE};
 use crate::{Result, TransactionError};
 
 /// A read waits this long for an outcome before it asks again, and then twice as long each time.
@@ -171,16 +169,13 @@ impl Visit<'_> {
         }
     }
 
-    /// A home that answers is given longer: a commit that is merely slow must not fail those who wait for it.
+    /// A commit that is merely slow must not fail those who wait for it.
     async fn give_up_on(&self, home: Home) -> TransactionError {
-        let Home::Slice(home) = home else {
-            sleep(GIVE_UP_AFTER).await;
-            return CouncilError::Unavailable { down: Vec::new() }.into();
-        };
         let router = &self.participant.0.router;
-        sleep(GIVE_UP_AFTER).await;
-        _ = timeout(SLOW_DISK_PATIENCE, router.until_silent(home)).await;
-        router.unavailable(home)
+        match home {
+            Home::Slice(home) => router.until_down(home).await,
+            Home::Council => router.council.until_down().await.into(),
+        }
     }
 
     async fn await_resolution(&self, writer: TransactionId) -> Result<()> {

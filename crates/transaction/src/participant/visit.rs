@@ -7,13 +7,12 @@ use std::time::Duration;
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout, timeout_at};
 use understudy_fallback::{Locked, NotPrimary, Primary, SliceCopy, Ticket};
-use understudy_host::Host;
+use understudy_host::{HUNG_AFTER, Host};
 use understudy_placement::{Epoch, SliceId, TransactionId};
 use understudy_storage::StorageError;
 
 use super::{Participant, SliceState};
 use crate::protocol::{Answer, Blocker};
-use crate::router::SLOW_DISK_PATIENCE;
 use crate::{Result, TransactionError};
 
 /// How long a request waits for the other copy before telling its caller to ask again.
@@ -105,7 +104,7 @@ impl<'p> Visit<'p> {
         loop {
             match timeout(REPLICATION_PATIENCE, &mut wait).await {
                 Ok(outcome) => return Ok(outcome),
-                Err(_) if self.copy.waits_only_for_disks() && began.elapsed() < SLOW_DISK_PATIENCE => {}
+                Err(_) if self.copy.waits_only_for_disks() && began.elapsed() < HUNG_AFTER => {}
                 Err(_) => return Err(self.elsewhere()),
             }
         }

@@ -1,0 +1,150 @@
+//! Which nodes this one cannot hear: the only ground on which a request is refused.
+//!
+//! A slow answer says nothing, since either end may be short of the processor. So whoever has been kept waiting asks
+//! here, and the node is *watched*: pinged from the heartbeats' thread to the heartbeats' thread, where no work queues.
+//! Nothing is watched until somebody asks, and all who ask about one node share one watch.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep, timeout};
+use understudy_placement::{Incarnation, Member, NodeId};
+
+use crate::{Host, Service, codec};
+
+/// A node that has been silent for this long is down. That is twice what the council takes to evict a worker, and leaves
+/// room under the promised 10 s for a request that first waited out a change to the catalog.
+pub const DOWN_AFTER: Duration = Duration::from_secs(4);
+
+/// A node that answers pings and yet does nothing for this long is taken to hang.
+pub const HUNG_AFTER: Duration = Duration::from_secs(120);
+
+const WAIT: Duration = Duration::from_millis(100);
+/// A ping may be lost, so another is sent after this many waits.
+const WAITS_PER_PING: usize = 10;
+const REST: Duration = Duration::from_millis(250);
+/// Bounds the pings of a node that watches thousands.
+const REST_PER_WATCH: Duration = Duration::from_micros(200);
+/// The council is few, and every other node may be watching it.
+const COUNCIL_REST: Duration = Duration::from_secs(1);
+/// For how long a silent node is still watched when nobody asks.
+const REMEMBERED: Duration = Duration::from_secs(2);
+
+#[derive(Clone, Default)]
+pub(crate) struct Watches(Arc<Mutex<BTreeMap<NodeId, Watch>>>);
+
+#[derive(Clone, Copy)]
+struct Watch {
+    /// Time since the watch began, less any in which the watcher itself did not run.
+    clock: Duration,
+    incarnation: Incarnation,
+    /// By `clock`: until when that incarnation is known to have lived, and the one before it.
+    alive_until: Duration,
+    predecessor_alive_until: Duration,
+    asked: Instant,
+}
+
+impl Host {
+    /// For how long `node` has left pings unanswered. It counts from the first asking, and asking keeps it going.
+    pub fn silence_of(&self, node: NodeId) -> Duration {
+        let watch = self.watch(node);
+        watch.clock - watch.alive_until
+    }
+
+    /// The same for one run of a worker. An answer from a later run is no sign of it.
+    pub fn absence_of(&self, member: Member) -> Duration {
+        let watch = self.watch(member.worker.into());
+        let is_succeeded = watch.incarnation > member.incarnation;
+        watch.clock - if is_succeeded { watch.predecessor_alive_until } else { watch.alive_until }
+    }
+
+    /// Ends once `node` has been silent for `limit`.
+    pub async fn until_silent(&self, node: NodeId, limit: Duration) {
+        while self.silence_of(node) < limit {
+            sleep(WAIT).await;
+        }
+    }
+
+    /// Ends once `node` answers.
+    pub async fn until_heard(&self, node: NodeId) {
+        loop {
+            sleep(WAIT).await;
+            if self.silence_of(node) < WAIT {
+                return;
+            }
+        }
+    }
+
+    /// For a node that has nothing more to say in its answers than that it lives.
+    pub fn answer_pings(&self) {
+        self.serve(Service::Ping, |_, ()| async {});
+    }
+
+    fn watch(&self, node: NodeId) -> Watch {
+        let (zero, asked) = (Duration::ZERO, Instant::now());
+        let mut watches = self.watches.0.lock();
+        let watch = watches.entry(node).or_insert_with(|| {
+            self.spawn_heartbeats(self.clone().keep_watch(node));
+            let incarnation = Incarnation::default();
+            Watch { clock: zero, incarnation, alive_until: zero, predecessor_alive_until: zero, asked }
+        });
+        watch.asked = asked;
+        *watch
+    }
+
+    async fn keep_watch(self, node: NodeId) {
+        let least_rest = if matches!(node, NodeId::Council(_)) { COUNCIL_REST } else { REST };
+        loop {
+            let answer = self.ping(node).await;
+            let rest = least_rest.max(REST_PER_WATCH * self.watches.0.lock().len() as u32);
+            if let Some(incarnation) = answer {
+                self.revise(node, |watch| watch.note_answer(incarnation, rest));
+                sleep(rest).await;
+            }
+            let mut watches = self.watches.0.lock();
+            if watches[&node].asked.elapsed() >= if answer.is_some() { rest } else { REMEMBERED } {
+                watches.remove(&node);
+                return;
+            }
+        }
+    }
+
+    /// Time is counted in short waits, so that a watcher which was itself paused or starved blames nobody for it.
+    async fn ping(&self, node: NodeId) -> Option<Incarnation> {
+        let mut reply = self.network.call(node, Service::Ping, Bytes::new());
+        for _ in 0..WAITS_PER_PING {
+            let began = Instant::now();
+            let has_failed = match timeout(WAIT, &mut reply).await {
+                Ok(Ok(answer)) => return Some(codec::decode(&answer).unwrap_or_default()),
+                Ok(Err(_)) => true,
+                Err(_) => false,
+            };
+            if has_failed {
+                sleep(WAIT).await;
+            }
+            self.revise(node, |watch| watch.clock += began.elapsed().min(2 * WAIT));
+            if has_failed {
+                break;
+            }
+        }
+        None
+    }
+
+    fn revise(&self, node: NodeId, change: impl FnOnce(&mut Watch)) {
+        change(self.watches.0.lock().get_mut(&node).expect("only a watch's own task removes it"));
+    }
+}
+
+impl Watch {
+    /// An answer vouches for the rest that follows it.
+    fn note_answer(&mut self, incarnation: Incarnation, rest: Duration) {
+        if incarnation > self.incarnation {
+            (self.incarnation, self.predecessor_alive_until) = (incarnation, self.alive_until);
+        }
+        self.clock += rest;
+        self.alive_until = self.clock;
+    }
+}
