@@ -222,7 +222,9 @@ impl Node {
             let node = node.clone();
             let answering = async move {
                 if request.is_empty() {
-                    return Some(codec::encode(&node.me.incarnation));
+                    // Peers leave a stuck worker behind sooner. This is for a last copy, which has none to do so.
+                    let hangs = node.lateness.stuck_for() > 2 * node.settings.stall();
+                    return (!hangs).then(|| codec::encode(&node.me.incarnation));
                 }
                 let Heartbeat { from, linger } = codec::decode(&request).ok()?;
                 node.heard_of(from);
