@@ -5,7 +5,7 @@
 use std::path::Path;
 use std::sync::LazyLock;
 
-use understudy_fuzz::{TARGETS, Target};
+use understudy_fuzz::{TARGETS, Target, keep_files_in};
 
 static TARGET: LazyLock<&Target> = LazyLock::new(|| {
     let name = std::env::var("FUZZ_TARGET").unwrap_or_default();
@@ -13,6 +13,7 @@ static TARGET: LazyLock<&Target> = LazyLock::new(|| {
 });
 
 fn prepare() {
+    keep_files_in(&std::env::temp_dir().join(format!("understudy-fuzz-{}", TARGET.name)));
     let Some(directory) = std::env::var_os("FUZZ_SEEDS") else { return };
     for (number, seed) in (TARGET.seeds)().iter().enumerate() {
         std::fs::write(Path::new(&directory).join(format!("seed-{number}")), seed).expect("it is writable");

@@ -183,7 +183,9 @@ pub fn copy(bytes: &[u8]) {
 pub fn copies() -> Vec<Vec<u8>> {
     LazyLock::force(&SAMPLE_MADE);
     let copy_out = |(variant, options)| {
-        let data = bodies(&run([&*format!("COPY sample TO STDOUT ({options})")]), b'd').concat();
+        let data =
+            bodies(&run([&*format!("COPY (SELECT * FROM sample ORDER BY k) TO STDOUT ({options})")]), b'd')
+                .concat();
         assert!(!data.is_empty(), "nothing was copied with {options}");
         [vec![variant, 99], data].concat()
     };

@@ -1,48 +1,34 @@
-//! What nodes send each other and keep on disk. The seeds are what a short spell of work really sent and left.
+//! What nodes send each other and keep on disk. The seeds come from the simulator, so they follow every change of
+//! format and are the same in every run.
 
+use std::collections::BTreeSet;
 use std::path::Path;
 use std::sync::LazyLock;
 
+use rand::{Rng, SeedableRng};
+use rand_chacha::ChaCha8Rng;
 use understudy_host::real;
 use understudy_placement::{Incarnation, WorkerId};
+use understudy_sim::{Specimens, specimens};
 use understudy_storage::Store;
 use understudy_transaction::SliceState;
 
-use crate::client::run;
-use crate::rig::RIG;
-
 const SEED_BYTES: usize = 16 << 10;
+const MOST_SEEDS: usize = 500;
 
-/// Goes on until the log has been trimmed, which leaves checkpoints.
-static WORKED: LazyLock<()> = LazyLock::new(|| {
-    run([
-        "CREATE TABLE stock (k int PRIMARY KEY, name text, price numeric(8,2), day date)",
-        "INSERT INTO stock SELECT n, 'item ' || n, n, date '2024-01-01' + n FROM generate_series(1, 40) n",
-        "SELECT * FROM stock WHERE k = 2",
-        "SELECT a.day, count(*) FROM stock a JOIN stock b ON a.price = b.k GROUP BY 1",
-    ]);
-    // Most of the time goes in this transaction, so that a checkpoint is likely to hold its undo journal.
-    let undone =
-        ["BEGIN", &"UPDATE stock SET price = price + 1 WHERE k % 3 = 0;".repeat(10), "ROLLBACK"].join(";");
-    while files("worker-0/checkpoints").len() < 2 {
-        run([
-            "BEGIN; SELECT * FROM stock WHERE price > 3; UPDATE stock SET name = repeat('x', 500) WHERE k = 1; COMMIT",
-            &undone,
-            "BEGIN; UPDATE stock SET name = repeat('y', 500) WHERE k < 6; SELECT count(*) FROM stock; COMMIT",
-        ]);
-    }
-});
+static SPECIMENS: LazyLock<Specimens> = LazyLock::new(|| specimens(0..8));
 
-fn files(directory: &str) -> Vec<Vec<u8>> {
-    let entries = RIG.directory.join(directory).read_dir().into_iter().flatten().flatten();
-    entries.filter_map(|entry| std::fs::read(entry.path()).ok()).collect()
+fn files(is_wanted: impl Fn(&str) -> bool) -> Vec<Vec<u8>> {
+    let files = SPECIMENS.files.iter().filter(|(path, _)| is_wanted(path));
+    files.map(|(_, bytes)| bytes.clone()).collect()
 }
 
-fn seeds_from(directory: &str) -> Vec<Vec<u8>> {
-    LazyLock::force(&WORKED);
-    let files = files(directory);
-    assert!(!files.is_empty(), "there is nothing in {directory}");
-    files
+/// An even sample of those that are small enough to be run quickly.
+fn some_of(all: impl IntoIterator<Item = Vec<u8>>) -> Vec<Vec<u8>> {
+    let small: BTreeSet<_> = all.into_iter().filter(|seed| (1..=SEED_BYTES).contains(&seed.len())).collect();
+    assert!(!small.is_empty(), "the simulator left nothing of this kind");
+    let step = small.len().div_ceil(MOST_SEEDS);
+    small.into_iter().step_by(step).collect()
 }
 
 pub fn message(bytes: &[u8]) {
@@ -53,10 +39,16 @@ pub fn message(bytes: &[u8]) {
     understudy_query::fuzzing::messages(bytes);
 }
 
-pub fn overheard() -> Vec<Vec<u8>> {
-    LazyLock::force(&WORKED);
-    let overheard = RIG.overheard.lock();
-    overheard.values().filter(|message| message.len() <= SEED_BYTES).map(|message| message.to_vec()).collect()
+/// The query engine does not run in the simulator. But a tag and then small numbers are most often a whole message,
+/// since they pass for any variant, length or integer.
+pub fn messages() -> Vec<Vec<u8>> {
+    let mut random = ChaCha8Rng::seed_from_u64(0);
+    let invented = (0..MOST_SEEDS).map(|number| {
+        let greatest = random.random_range(1..=3);
+        let rest = (0..200).map(|_| random.random_range(0..=greatest));
+        [number as u8 % 16].into_iter().chain(rest).collect()
+    });
+    SPECIMENS.messages.iter().filter(|message| message.len() <= SEED_BYTES).cloned().chain(invented).collect()
 }
 
 pub fn log(bytes: &[u8]) {
@@ -66,12 +58,13 @@ pub fn log(bytes: &[u8]) {
 
 /// Each of a worker's batches, which begin as their file does, and the council's file.
 pub fn logs() -> Vec<Vec<u8>> {
-    let mut seeds = seeds_from("council-0");
-    for file in seeds_from("worker-0/log").iter().filter(|file| file.iter().take(8).any(|&byte| byte != 0)) {
-        let starts: Vec<_> = (0..file.len()).filter(|&at| file[at..].starts_with(&file[..8])).collect();
-        seeds.extend(starts.windows(2).map(|batch| file[batch[0]..batch[1]].to_vec()));
+    let mut batches = Vec::new();
+    for file in files(|path| path.starts_with("log/")) {
+        let Some(marker) = file.first_chunk::<8>().filter(|marker| **marker != [0; 8]) else { continue };
+        let starts: Vec<_> = (0..file.len()).filter(|&at| file[at..].starts_with(marker)).collect();
+        batches.extend(starts.windows(2).map(|batch| file[batch[0]..batch[1]].to_vec()));
     }
-    seeds
+    [some_of(batches), some_of(files(|path| !path.contains('/')))].concat()
 }
 
 /// A checkpoint holds a slice's undo journal, with its recent rows and its locks.
@@ -82,11 +75,17 @@ pub fn checkpoint(bytes: &[u8]) {
 }
 
 pub fn checkpoints() -> Vec<Vec<u8>> {
-    seeds_from("worker-0/checkpoints")
+    some_of(files(|path| path.starts_with("checkpoints/")))
+}
+
+pub fn segment(bytes: &[u8]) {
+    understudy_storage::fuzzing::pieces(bytes);
 }
 
 /// Only a segment's summary says where its pieces begin, so every place is tried.
 pub fn segments() -> Vec<Vec<u8>> {
-    let file = seeds_from("worker-0/slice-0").remove(0);
+    let mut files = some_of(files(|path| path.ends_with(".parquet")));
+    files.sort_by_key(Vec::len);
+    let file = &files[files.len() / 2];
     (0..file.len().min(SEED_BYTES / 8)).map(|start| file[start..].to_vec()).collect()
 }

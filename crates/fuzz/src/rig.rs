@@ -1,18 +1,15 @@
 //! A whole system inside this process, so that the fuzzer sees all of it run.
 
-use std::collections::{BTreeMap, HashMap};
-use std::path::PathBuf;
-use std::sync::{Arc, LazyLock};
+use std::collections::HashMap;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, LazyLock, OnceLock};
 use std::time::Duration;
 
-use bytes::Bytes;
-use futures::future::BoxFuture;
-use parking_lot::Mutex;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::runtime::{Builder, Runtime};
 use understudy_council::{Client, Config};
 use understudy_gateway::Gateway;
-use understudy_host::{Handler, Host, Network, NetworkError, Service, real};
+use understudy_host::{Host, real};
 use understudy_placement::{CouncilId, GatewayId, Layout, NodeId, WorkerId};
 use understudy_sql::Database;
 use understudy_worker::Worker;
@@ -22,24 +19,27 @@ const STACK_BYTES: usize = 32 << 20;
 /// Of a longer answer, the rest is read and dropped.
 const KEPT_BYTES: u64 = 1 << 20;
 
-pub static RIG: LazyLock<Rig> = LazyLock::new(Rig::start);
+static DIRECTORY: OnceLock<PathBuf> = OnceLock::new();
 
-/// One message of each service, size and opening.
-type Overheard = Arc<Mutex<BTreeMap<(Service, u32, Option<u8>), Bytes>>>;
+/// Empties the directory. The system lasts as long as the process, and would halt it if its files were removed sooner.
+pub fn keep_files_in(directory: &Path) {
+    _ = std::fs::remove_dir_all(directory);
+    DIRECTORY.set(directory.to_owned()).expect("it is called once");
+}
+
+pub static RIG: LazyLock<Rig> = LazyLock::new(Rig::start);
 
 pub struct Rig {
     runtime: Runtime,
     gateway: Gateway,
-    pub directory: PathBuf,
-    pub overheard: Overheard,
 }
 
 impl Rig {
     fn start() -> Rig {
         let runtime =
             Builder::new_multi_thread().worker_threads(2).thread_stack_size(STACK_BYTES).enable_all().build();
-        let (runtime, overheard) = (runtime.expect("threads start"), Overheard::default());
-        let directory = tempfile::tempdir().expect("there is a temporary directory").keep();
+        let runtime = runtime.expect("threads start");
+        let directory = DIRECTORY.get().expect("`keep_files_in` is called first");
         let nodes: [NodeId; 4] =
             [CouncilId(0).into(), WorkerId(0).into(), WorkerId(1).into(), GatewayId(0).into()];
         // An address that no other process has, so that none can take these ports.
@@ -49,10 +49,7 @@ impl Rig {
         let peers = real::Peers { system: std::process::id().into(), addresses, tls: None };
         let open = async |node: NodeId| -> Host {
             let path = directory.join(node.to_string());
-            let mut host =
-                real::open(node, &path, &peers.addresses[&node], peers.clone()).await.expect("it opens");
-            host.network = Arc::new(Tap(host.network, overheard.clone()));
-            host
+            real::open(node, &path, &peers.addresses[&node], peers.clone()).await.expect("it opens")
         };
         let council =
             Config { members: 1, layout: Arc::new(Layout::even(2, 2).expect("two make a cluster")) };
@@ -60,7 +57,7 @@ impl Rig {
         let database = runtime.block_on(async {
             understudy_council::serve(&open(nodes[0]).await, council.clone());
             let mut settings = understudy_worker::Settings::new(council.clone());
-            // So that a little work leaves segments and checkpoints.
+            // So that a little work reaches segments and checkpoints.
             settings.storage = understudy_storage::Settings::tiny();
             settings.fallback.log_bytes = 32 << 10;
             let mut workers = Vec::new();
@@ -82,7 +79,7 @@ impl Rig {
             let host = open(nodes[3]).await;
             Database::start(&host, Client::new(&host, council), settings).await.expect("the gateway starts")
         });
-        Rig { runtime, gateway: Gateway { database, access: None }, directory, overheard }
+        Rig { runtime, gateway: Gateway { database, access: None } }
     }
 
     /// Sends everything that a client has to say, and gives the answer. Only a client that `hangs_up` need not end
@@ -103,34 +100,5 @@ impl Rig {
         };
         self.runtime.block_on(async { tokio::join!(say, listen, serving).2 }).expect("the gateway panicked");
         answer
-    }
-}
-
-/// The system itself lasts as long as the process.
-pub fn remove_files() {
-    _ = std::fs::remove_dir_all(&RIG.directory);
-}
-
-struct Tap(Arc<dyn Network>, Overheard);
-
-impl Network for Tap {
-    fn call(
-        &self,
-        to: NodeId,
-        service: Service,
-        request: Bytes,
-    ) -> BoxFuture<'static, Result<Bytes, NetworkError>> {
-        let overheard = self.1.clone();
-        let note = move |message: &Bytes| {
-            let sort = (service, (message.len() + 1).pow(2).ilog2(), message.first().copied());
-            overheard.lock().entry(sort).or_insert_with(|| message.clone());
-        };
-        note(&request);
-        let reply = self.0.call(to, service, request);
-        Box::pin(async move { reply.await.inspect(note) })
-    }
-
-    fn serve(&self, service: Service, handler: Handler) {
-        self.0.serve(service, handler);
     }
 }

@@ -1,14 +1,16 @@
 //! A short, seeded run of every target, everything that longer runs have found, and statements nested too deeply.
+//!
+//! `FUZZ_SEED=N` chooses other mutations.
 
+use std::collections::BTreeSet;
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::path::Path;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use understudy_fuzz::{TARGETS, remove_files, run};
-
-const MUTATIONS: usize = 1_000;
+use understudy_fuzz::{TARGETS, keep_files_in, run};
 
 /// The system catches some panics and carries on, so they are noted as they happen.
 static PANICKED: AtomicBool = AtomicBool::new(false);
@@ -26,6 +28,12 @@ fn mutation(seeds: &[Vec<u8>], random: &mut ChaCha8Rng) -> Vec<u8> {
         bytes.splice(removed, inserted);
     }
     bytes
+}
+
+fn findings(target: &str) -> impl Iterator<Item = Vec<u8>> {
+    let entries = Path::new(env!("CARGO_MANIFEST_DIR")).join("findings").join(target).read_dir();
+    let paths: BTreeSet<_> = entries.into_iter().flatten().map(|entry| entry.unwrap().path()).collect();
+    paths.into_iter().map(|path| std::fs::read(path).unwrap())
 }
 
 /// Each is what comes first, what is repeated before and after the middle, and the middle.
@@ -58,20 +66,26 @@ const NESTINGS: [[&str; 4]; 26] = [
     ["SELECT ", "/*", "*/", " "],
 ];
 
-/// One test, because the system lasts as long as the process and its files are removed at the end.
+/// One test, because the system lasts as long as the process, and so does the hook.
 #[test]
 fn no_decoder_panics() {
+    let seed = std::env::var("FUZZ_SEED").map_or(1, |seed| seed.parse().expect("FUZZ_SEED is a number"));
+    keep_files_in(&Path::new(env!("CARGO_TARGET_TMPDIR")).join(format!("fuzz-{seed}")));
     let report = std::panic::take_hook();
     std::panic::set_hook(Box::new(move |panic| {
         PANICKED.store(true, Relaxed);
         report(panic);
     }));
     for target in &TARGETS {
-        let (seeds, mut random) = ((target.seeds)(), ChaCha8Rng::seed_from_u64(1));
-        let findings = Path::new(env!("CARGO_MANIFEST_DIR")).join("findings").join(target.name).read_dir();
-        let findings =
-            findings.into_iter().flatten().map(|file| std::fs::read(file.unwrap().path()).unwrap());
-        for input in findings.chain((0..MUTATIONS).map(|_| mutation(&seeds, &mut random))) {
+        let (seeds, mut random) = ((target.seeds)(), ChaCha8Rng::seed_from_u64(seed));
+        println!(
+            "{}: {} seeds, whose hash is {:x}",
+            target.name,
+            seeds.len(),
+            BuildHasherDefault::<DefaultHasher>::new().hash_one(&seeds)
+        );
+        let mutations = (0..target.brief).map(|_| mutation(&seeds, &mut random));
+        for input in findings(target.name).chain(mutations) {
             _ = std::panic::catch_unwind(|| (target.run)(&input));
             assert!(!PANICKED.load(Relaxed), "{} was given {}", target.name, input.escape_ascii());
         }
@@ -83,5 +97,4 @@ fn no_decoder_panics() {
             assert!(!PANICKED.load(Relaxed), "{first}{before}{middle}{after}, to a depth of {depth}");
         }
     }
-    remove_files();
 }

@@ -12,6 +12,7 @@ mod history;
 mod observer;
 mod plan;
 mod query;
+mod specimens;
 mod sweep;
 mod system;
 mod tables;
@@ -27,6 +28,7 @@ use understudy_host::simulated;
 
 pub use check::Violation;
 pub use observer::print_logs;
+pub use specimens::{Specimens, specimens};
 pub use sweep::{Totals, sweep};
 pub use understudy_host::Bug;
 

@@ -1,6 +1,6 @@
 //! The simulator's own runs: a few hundred seeds, the planted bugs, and replay.
 
-use understudy_sim::{Bug, Violation, simulate, sweep};
+use understudy_sim::{Bug, Violation, simulate, specimens, sweep};
 
 const SEEDS: u64 = 400;
 
@@ -37,6 +37,12 @@ fn a_seed_replays_exactly() {
         let (first, again) = (simulate(seed, None), again.join().unwrap());
         assert_eq!((first.trace, first.counts), (again.trace, again.counts), "seed {seed}");
     }
+}
+
+#[test]
+fn a_seed_sends_and_writes_the_same_bytes_every_time() {
+    let again = std::thread::spawn(|| specimens(0..2));
+    assert!(specimens(0..2) == again.join().unwrap());
 }
 
 /// A planted bug must be caught by what clients saw. An assertion or a stall that it sets off does not count.

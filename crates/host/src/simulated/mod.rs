@@ -13,6 +13,7 @@ use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::FutureExt;
 use parking_lot::Mutex;
 use rand::{Rng, SeedableRng};
@@ -23,7 +24,7 @@ use understudy_placement::NodeId;
 pub use disk::{DiskFaults, DiskImage, SimulatedDisk};
 pub use process::{Scheduling, current_node};
 
-use crate::{Bug, Host};
+use crate::{Bug, Host, Service};
 use network::SimulatedNetwork;
 use process::{Panics, Process};
 
@@ -68,7 +69,10 @@ struct State {
     loss_percent: u64,
     scheduling: Scheduling,
     planted: Option<Bug>,
+    eavesdropper: Option<Eavesdropper>,
 }
+
+type Eavesdropper = Box<dyn FnMut(Service, &Bytes) + Send>;
 
 #[derive(Clone)]
 struct Dice(Arc<Mutex<ChaCha8Rng>>);
@@ -92,6 +96,7 @@ impl World {
             loss_percent: 0,
             scheduling: Scheduling::default(),
             planted: None,
+            eavesdropper: None,
         };
         let dice = Dice(Arc::new(Mutex::new(ChaCha8Rng::seed_from_u64(seed))));
         World { state: Arc::new(Mutex::new(state)), dice, panics, cuts: watch::Sender::default() }
@@ -194,8 +199,17 @@ impl World {
         self.state.lock().planted = Some(bug);
     }
 
+    /// Shows `listen` every request and reply from now on.
+    pub fn eavesdrop(&self, listen: impl FnMut(Service, &Bytes) + Send + 'static) {
+        self.state.lock().eavesdropper = Some(Box::new(listen));
+    }
+
     pub fn roll(&self, range: RangeInclusive<u64>) -> u64 {
         self.dice.roll(range)
+    }
+
+    fn overhear(&self, service: Service, message: &Bytes) {
+        self.state.lock().eavesdropper.iter_mut().for_each(|listen| listen(service, message));
     }
 
     fn process(&self, node: NodeId) -> Option<Arc<Process>> {

@@ -48,6 +48,7 @@ impl Network for SimulatedNetwork {
             return Box::pin(std::future::pending());
         }
         let (world, from) = (self.world.clone(), self.node);
+        world.overhear(service, &request);
         let (caller, reply) = oneshot::channel();
         let call =
             Call { arrival: Instant::now() + world.latency(), listener: world.process(to), request, caller };
@@ -64,6 +65,7 @@ impl Network for SimulatedNetwork {
                 return Err(NetworkError::Congested(to));
             }
             let reply = reply.await.unwrap_or(Err(NetworkError::Broken(to)));
+            reply.iter().for_each(|reply| world.overhear(service, reply));
             sleep(world.latency()).await;
             if passes(&world, to, from, Instant::now()).await { reply } else { Err(NetworkError::Broken(to)) }
         })
