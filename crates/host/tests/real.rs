@@ -1,6 +1,7 @@
 //! The real host's promises to the code above it.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU16, Ordering::Relaxed};
 
 use parking_lot::Mutex;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -14,8 +15,11 @@ fn peers(system: u64, address: &str) -> Peers {
     Peers { system, addresses: Arc::new([(WORKER, address.to_owned())].into()), tls: None }
 }
 
+/// On a host of this process's own, so that nothing can take the port before it is used.
 fn free_address() -> String {
-    std::net::TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().to_string()
+    static NEXT_PORT: AtomicU16 = AtomicU16::new(7400);
+    let [_, high, middle, low] = std::process::id().to_be_bytes();
+    format!("127.{}.{middle}.{low}:{}", high + 1, NEXT_PORT.fetch_add(1, Relaxed))
 }
 
 #[tokio::test]
@@ -77,7 +81,7 @@ async fn a_directory_and_a_port_have_one_owner() {
 #[tokio::test]
 async fn a_node_that_cannot_be_reached_is_called_through_another_machine() {
     const RELAY: NodeId = NodeId::Worker(WorkerId(1));
-    let (address, relay_address) = (free_address(), free_address().replace("127.0.0.1", "127.0.0.2"));
+    let (address, relay_address) = (free_address(), free_address());
     let peers = |worker: &str| {
         let addresses = [(WORKER, worker.to_owned()), (RELAY, relay_address.clone())];
         Peers { system: 1, addresses: Arc::new(addresses.into()), tls: None }

@@ -3,8 +3,7 @@
 mod postgres;
 mod system;
 
-use std::hash::{BuildHasher, RandomState};
-use std::net::TcpListener;
+use std::net::{TcpListener, TcpStream};
 use std::path::Path;
 use std::process::{Command, Stdio};
 use std::sync::Arc;
@@ -74,20 +73,28 @@ pub fn temporary_dir(parent: Option<&Path>) -> Result<TempDir, BenchError> {
     tempfile::Builder::new().prefix("understudy-bench-").tempdir_in(parent).map_err(BenchError::io(action))
 }
 
-/// The first of `count` consecutive ports that are free now.
-///
-/// They lie below the range that the kernel gives to outgoing connections, one of which could otherwise take a
-/// killed node's port before it returns.
-fn free_ports(count: u16) -> Result<u16, BenchError> {
-    let is_free = |port| TcpListener::bind(("127.0.0.1", port)).is_ok();
-    // Chosen at random, since another run may be between finding its ports and binding them.
-    let random = RandomState::new();
-    let mut candidates = (0..100).map(|attempt| 12_000 + (random.hash_one(attempt) % 8_000) as u16);
-    let none_free = std::io::Error::from(std::io::ErrorKind::AddrInUse);
-    candidates
-        .find(|first| (*first..first + count).all(is_free))
-        .ok_or(none_free)
-        .map_err(BenchError::io("find a free port"))
+/// Consecutive ports that are free, and that no other run will choose while this lasts.
+struct Ports {
+    first: u16,
+    /// The last port of their block, which a run binds before it uses the rest.
+    _claim: TcpListener,
+}
+
+impl Ports {
+    const BLOCK: u16 = 128;
+
+    /// They lie below the range that the kernel gives to outgoing connections, one of which could otherwise take a
+    /// killed node's port before it returns. The consoles of their gateways lie above them all.
+    fn claim(count: u16) -> Result<Ports, BenchError> {
+        let is_free = |port| TcpStream::connect(("127.0.0.1", port)).is_err();
+        let claim = |first| {
+            let _claim = TcpListener::bind(("127.0.0.1", first + Self::BLOCK - 1)).ok()?;
+            (first..first + count).all(is_free).then_some(Ports { first, _claim })
+        };
+        let none_free = std::io::Error::from(std::io::ErrorKind::AddrInUse);
+        let claimed = (12_000..14_800).step_by(Self::BLOCK.into()).find_map(claim);
+        claimed.ok_or(none_free).map_err(BenchError::io("find a free port"))
+    }
 }
 
 /// Runs a program to its end, and returns what it printed.

@@ -13,7 +13,7 @@ use std::time::Duration;
 use nix::unistd::{Uid, User};
 use tempfile::TempDir;
 
-use super::{free_ports, output, temporary_dir};
+use super::{Ports, output, temporary_dir};
 use crate::args::TargetOptions;
 use crate::connection::Server;
 use crate::error::BenchError;
@@ -25,7 +25,7 @@ const COPIES: [&str; 2] = ["primary", "standby"];
 pub struct Postgres {
     programs: PathBuf,
     dir: TempDir,
-    port: u16,
+    ports: Ports,
     /// PostgreSQL refuses to run as root, so root runs it as this user.
     user: Option<User>,
 }
@@ -35,7 +35,7 @@ impl Postgres {
         let postgres = Self {
             programs: options.postgres_bin.clone().map_or_else(installed_programs, Ok)?,
             dir: temporary_dir(options.temp_dir.as_deref())?,
-            port: free_ports(2)?,
+            ports: Ports::claim(2)?,
             user: unprivileged_user()?,
         };
         if let Some(user) = &postgres.user {
@@ -49,17 +49,17 @@ impl Postgres {
         let settings = settings(size, connections) + &options.set.join("\n") + "\n";
         let file = postgres.dir.path().join(primary).join("postgresql.conf");
         std::fs::write(file, settings).map_err(BenchError::io("write PostgreSQL's settings"))?;
-        postgres.launch(primary, postgres.port)?;
+        postgres.launch(primary, postgres.ports.first)?;
         let copy =
             ["--checkpoint=fast", "--write-recovery-conf", "--pgdata", standby, "--dbname", &postgres.url()];
         output(postgres.command("pg_basebackup").args(copy))?;
         // From here on no commit returns until the standby has it, so there is no need to wait for it to join.
-        postgres.launch(standby, postgres.port + 1)?;
+        postgres.launch(standby, postgres.ports.first + 1)?;
         Ok(postgres)
     }
 
     pub fn url(&self) -> String {
-        format!("postgresql://postgres@127.0.0.1:{}/postgres", self.port)
+        format!("postgresql://postgres@127.0.0.1:{}/postgres", self.ports.first)
     }
 
     fn launch(&self, copy: &str, port: u16) -> Result<(), BenchError> {

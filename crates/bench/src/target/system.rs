@@ -6,7 +6,7 @@ use std::process::Command;
 use serde::Deserialize;
 use tempfile::TempDir;
 
-use super::{free_ports, output, temporary_dir};
+use super::{Ports, output, temporary_dir};
 use crate::args::TargetOptions;
 use crate::error::BenchError;
 use crate::parallel;
@@ -18,6 +18,7 @@ pub struct System {
     temporary: Option<TempDir>,
     /// Of a temporary system with credentials.
     password: Option<String>,
+    ports: Option<Ports>,
 }
 
 /// What the bench needs of `understudy status --json`.
@@ -69,7 +70,7 @@ impl System {
             Some(program) => program.to_owned(),
             None => std::env::current_exe().map_err(BenchError::io("find this program"))?,
         };
-        Ok(Self { program, dir: dir.to_owned(), temporary: None, password: None })
+        Ok(Self { program, dir: dir.to_owned(), temporary: None, password: None, ports: None })
     }
 
     pub fn temporary(options: &TargetOptions, workers: u32) -> Result<Self, BenchError> {
@@ -77,7 +78,7 @@ impl System {
         let mut system = Self::running(&parent.path().join("system"), options.program.as_deref())?;
         let credentials = parent.path().join("credentials");
         system.temporary = Some(parent);
-        let port = free_ports(options.gateways.unwrap_or(1).min(100) as u16)?;
+        let port = system.ports.insert(Ports::claim(options.gateways.unwrap_or(1).min(100) as u16)?).first;
         let mut up = system.command("up");
         up.args(["--detach", "--no-restart"]);
         let numbers = [

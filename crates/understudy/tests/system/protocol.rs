@@ -2,13 +2,12 @@
 
 use std::io::{Read, Write};
 use std::net::{Shutdown, TcpStream};
-use std::time::Duration;
 
 use rand::{Rng, SeedableRng};
 use tokio_postgres::NoTls;
 use tokio_postgres::error::SqlState;
 
-use crate::support::{System, rows};
+use crate::support::{System, rows, until};
 
 const STARTUP: &[u8] = b"\0\0\0\x19\0\x03\0\0user\0understudy\0\0";
 
@@ -72,15 +71,12 @@ async fn a_waiting_statement_can_be_cancelled_and_a_vanished_client_is_rolled_ba
     rows(&holder, "BEGIN; UPDATE t SET v = 100 WHERE k = 1").await;
     let update = "UPDATE t SET v = v + 1 WHERE k = 1 RETURNING v";
     let cancelling = async {
-        loop {
-            tokio::time::sleep(Duration::from_millis(500)).await;
-            waiter.cancel_token().cancel_query(NoTls).await.unwrap();
-        }
+        let (watcher, waits) = (system.connect().await, "SELECT count(*) FROM understudy.lock_waits");
+        until(&watcher, waits, &["1"]).await;
+        waiter.cancel_token().cancel_query(NoTls).await.unwrap();
     };
-    tokio::select! {
-        result = waiter.simple_query(update) => assert_eq!(result.unwrap_err().code(), Some(&SqlState::QUERY_CANCELED)),
-        () = cancelling => {}
-    }
+    let (result, ()) = tokio::join!(waiter.simple_query(update), cancelling);
+    assert_eq!(result.unwrap_err().code(), Some(&SqlState::QUERY_CANCELED));
     drop(holder);
     assert_eq!(rows(&waiter, update).await, ["1"]);
 }

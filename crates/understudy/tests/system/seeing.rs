@@ -1,7 +1,6 @@
 //! System tables, stopping another's statement, the metrics and the console.
 
 use std::process::Command;
-use std::time::Duration;
 
 use tempfile::TempDir;
 use tokio::task::JoinHandle;
@@ -9,21 +8,11 @@ use tokio_postgres::Client;
 
 use crate::access::credentials;
 use crate::roles::url_for;
-use crate::support::{System, connect, free_port, refusal, repository, rows, succeed};
+use crate::support::{System, connect, free_port, refusal, repository, rows, succeed, until};
 
 const STOCK: &str = "CREATE TABLE stock (sku int PRIMARY KEY, on_hand int);
     INSERT INTO stock SELECT n, 10 FROM generate_series(1, 5000) n";
 const RESTOCK: &str = "UPDATE stock SET on_hand = on_hand + 5 WHERE on_hand < 20";
-
-async fn until(client: &Client, sql: &str, expected: &[&str]) {
-    let start = std::time::Instant::now();
-    while let answer = rows(client, sql).await
-        && answer != expected
-    {
-        assert!(start.elapsed() < Duration::from_secs(180), "{sql} still gives {answer:?}");
-        tokio::time::sleep(Duration::from_millis(50)).await;
-    }
-}
 
 async fn pid_of(client: &Client) -> String {
     rows(client, "SELECT pg_backend_pid()").await.remove(0)

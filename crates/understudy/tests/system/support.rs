@@ -1,6 +1,7 @@
 //! Systems and PostgreSQL servers that last as long as a test.
 
-use std::net::TcpListener;
+use std::collections::BTreeMap;
+use std::net::{TcpListener, TcpStream};
 use std::os::unix::fs::PermissionsExt;
 use std::path::{Path, PathBuf};
 use std::process::{Command, Output};
@@ -40,20 +41,26 @@ pub fn fail(command: &mut Command) -> String {
     String::from_utf8_lossy(&[output.stdout, output.stderr].concat()).into_owned()
 }
 
+/// The last port of each block that is in use stays bound, which also keeps off other runs of the tests on this machine.
+static RESERVATIONS: Mutex<BTreeMap<u16, TcpListener>> = Mutex::new(BTreeMap::new());
+
 /// The first of a few free ports, which no other test will be given. They lie below the consoles' ports.
 pub fn free_port() -> u16 {
-    static RESERVATIONS: Mutex<Vec<TcpListener>> = Mutex::new(Vec::new());
-    let bind = |port| TcpListener::bind(("127.0.0.1", port)).ok();
+    // Not by binding it: a child that another test is starting would inherit the socket for a moment.
+    let is_free = |port| TcpStream::connect(("127.0.0.1", port)).is_err();
     loop {
-        let first = rand::random_range(140..520) * 8;
-        // The block's last port stays bound, which also keeps off other runs of the tests on this machine.
-        if let Some(reservation) = bind(first + 7)
-            && (first..first + 7).all(|port| bind(port).is_some())
+        let first = rand::random_range(140..515) * 8;
+        if let Ok(reservation) = TcpListener::bind(("127.0.0.1", first + 7))
+            && (first..first + 7).all(is_free)
         {
-            RESERVATIONS.lock().unwrap().push(reservation);
+            RESERVATIONS.lock().unwrap().insert(first, reservation);
             return first;
         }
     }
+}
+
+fn give_back(port: u16) {
+    RESERVATIONS.lock().unwrap().remove(&port);
 }
 
 pub fn eventually(what: &str, mut condition: impl FnMut() -> bool) {
@@ -80,6 +87,17 @@ pub async fn rows(client: &Client, sql: &str) -> Vec<String> {
         _ => None,
     };
     messages.iter().filter_map(row).collect()
+}
+
+/// Asks again and again, until the answer is the one expected.
+pub async fn until(client: &Client, sql: &str, expected: &[&str]) {
+    let start = Instant::now();
+    while let answer = rows(client, sql).await
+        && answer != expected
+    {
+        assert!(start.elapsed() < PATIENCE, "{sql} still gives {answer:?}");
+        tokio::time::sleep(Duration::from_millis(50)).await;
+    }
 }
 
 /// The SQLSTATE and message with which `sql` must fail.
@@ -157,6 +175,7 @@ impl System {
 impl Drop for System {
     fn drop(&mut self) {
         drop(self.command("down").output());
+        give_back(self.port);
         let logs = std::fs::read_dir(self.directory.path().join("logs")).into_iter().flatten().flatten();
         let text: String = logs.map(|log| std::fs::read_to_string(log.path()).unwrap_or_default()).collect();
         if std::thread::panicking() {
@@ -217,5 +236,6 @@ impl Postgres {
 impl Drop for Postgres {
     fn drop(&mut self) {
         drop(self.program("pg_ctl").args(["stop", "-m", "immediate"]).output());
+        give_back(self.port);
     }
 }
