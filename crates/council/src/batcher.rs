@@ -39,4 +39,11 @@ impl<Input: Send + 'static, Output: Send + 'static> Batcher<Input, Output> {
         self.queue.send((input, caller)).await.ok()?;
         output.await.ok()
     }
+
+    /// Joins the line before returning, or fails if the line is full.
+    pub fn call_now(&self, input: Input) -> impl Future<Output = Option<Output>> + use<Input, Output> {
+        let (caller, output) = oneshot::channel();
+        drop(self.queue.try_send((input, caller)));
+        async { output.await.ok() }
+    }
 }

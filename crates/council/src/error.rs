@@ -10,7 +10,7 @@ pub enum CouncilError {
     /// Another transaction changed this catalog entry after the snapshot, or is about to (40001).
     #[error("a concurrent transaction changed the catalog entry \"{key}\"")]
     Conflict { key: String },
-    /// The transaction was given up for dead before it had prepared (40001).
+    /// The transaction was given up for dead before it had committed (40001).
     #[error("transaction {0} was aborted while its gateway was silent")]
     Aborted(TransactionId),
     /// Every participant has logged this transaction's outcome: look at the slice again.

@@ -1,5 +1,5 @@
 //! The council: the few processes that agree on the map, the catalog and which copies are current, and
-//! that issue timestamps.
+//! that issue timestamps and decide commits.
 //!
 //! A council process calls [`serve`]. Everybody else holds a [`Client`].
 //!
@@ -18,7 +18,10 @@ mod relay;
 mod state;
 
 pub use catalog::{CatalogChange, CatalogEntry, CatalogVersion, CatalogView};
-pub use client::{Client, Hold};
+pub use client::{Client, Hold, Placed};
 pub use error::CouncilError;
 pub use member::{Config, fuzzing, serve};
-pub use protocol::{Accusation, Change, Decision, MemberState, MemberStatus, Refusal, Stamp, Verdict};
+pub use protocol::{
+    Accusation, Change, Commit, Decision, MemberState, MemberStatus, Proposal, Refusal, Ruling, Stamp,
+    Verdict, When,
+};

@@ -13,9 +13,9 @@ use understudy_placement::{
 };
 
 use crate::member::Vote;
-use crate::news::{Cursor, Interest};
-use crate::state::Command;
-use crate::{CatalogChange, CatalogVersion};
+use crate::news::{Cursor, Interest, News};
+use crate::state::{Command, Run};
+use crate::{CatalogChange, CatalogVersion, CouncilError};
 
 /// How long the leader keeps a [`Question::Watch`] that it has no news for.
 pub(crate) const WATCH_HOLD: Duration = Duration::from_millis(1_500);
@@ -33,8 +33,7 @@ pub(crate) enum Request {
     /// leads. The client does that, with `Consent`.
     Timestamps {
         under: Vote,
-        count: u32,
-        known: Cursor,
+        wanted: StampsWanted,
     },
     /// Gives an empty answer if the member has voted for nobody later.
     Consent(Vote),
@@ -52,8 +51,8 @@ pub(crate) enum Reply {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Question {
-    /// Gives the first of `count` consecutive timestamps, the `News`, and the leader's `Vote`.
-    Timestamps { count: u32, known: Cursor },
+    /// Gives [`StampsIssued`].
+    Timestamps(StampsWanted),
     /// Gives the `News`.
     News { interest: Interest, known: Cursor },
     /// Gives the `News`, once there is some or [`WATCH_HOLD`] has passed.
@@ -68,8 +67,27 @@ pub(crate) enum Question {
     Witnessed(SliceId),
     /// Gives a [`Decision`].
     Outcome(TransactionId),
+    /// Gives the [`Commit`]s that are kept for the earlier runs of this gateway, each with its transaction.
+    LeftBehind(Run),
     /// Goes into the log as it is, and gives what the command gives.
     Propose(Command),
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct StampsWanted {
+    pub count: u32,
+    pub known: Cursor,
+    /// A gateway also asks for its own commits after this timestamp.
+    pub commits: Option<(Run, Timestamp)>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct StampsIssued {
+    /// The others follow it.
+    pub first: Timestamp,
+    pub news: News,
+    pub commits: Vec<(u64, Timestamp)>,
+    pub under: Vote,
 }
 
 impl Question {
@@ -134,12 +152,52 @@ pub enum Refusal {
     Uncorroborated,
 }
 
-/// What the council knows of a transaction whose home it is.
+/// A request to commit a transaction that is prepared on all its participants.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Proposal {
+    pub transaction: TransactionId,
+    pub participants: Vec<SliceId>,
+    pub when: When,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum When {
+    /// It holds locks on all the rows that it read, so the council may choose the timestamp.
+    Now {
+        snapshot: Timestamp,
+        /// It conflicts if one of these entries has changed since its snapshot.
+        catalog_keys: Vec<String>,
+        /// It has built on their rows, and commits only after them.
+        lenders: Vec<TransactionId>,
+    },
+    /// It has checked its reads at this timestamp.
+    At(Timestamp),
+}
+
+/// Kept until every participant has logged it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Commit {
+    pub timestamp: Timestamp,
+    pub participants: Vec<SliceId>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Ruling {
+    Committed(Timestamp),
+    /// It is aborted.
+    Refused(CouncilError),
+    /// It is still undecided: a lender is not on record as committed, or a change to one of its keys is prepared.
+    Deferred,
+    /// Another process has taken the gateway's place, and the outcome is no longer kept.
+    Forgotten,
+}
+
+/// What the council knows of a transaction.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Decision {
     Undecided,
     Decided(Outcome),
-    /// Every participant has logged the outcome: look at the slice again.
+    /// It did not commit, or else every participant has logged that it did: look at the slice again.
     Forgotten,
 }
 
@@ -158,4 +216,6 @@ pub struct MemberStatus {
     pub term: u64,
     /// How many entries of the council's log it has applied.
     pub applied: u64,
+    /// Commits that some participant may not have logged.
+    pub kept_commits: usize,
 }

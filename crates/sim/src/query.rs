@@ -120,7 +120,7 @@ impl Scan<'_> {
         while start.elapsed() < GIVE_UP_AFTER {
             for &worker in &workers {
                 let epoch = self.gateway.council().map().roles(slice).epoch;
-                let (view, table, filter) = (self.view, self.table, self.filter.clone());
+                let (view, table, filter) = (self.view.clone(), self.table, self.filter.clone());
                 let request = Request::Scan { slice, epoch, view, table, filter };
                 let call = self.gateway.host().call(worker.into(), Service::Query, &request);
                 match timeout(patience, call).await {

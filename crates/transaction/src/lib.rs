@@ -9,7 +9,7 @@
 //!    reader may skip whatever is not prepared, and need only learn the outcome of what is.
 //! 2. What a transaction read is unchanged at that timestamp, either because it held a lock that it proves
 //!    it still has when it prepares, or because it checks the undo journal afterwards.
-//! 3. The outcome is decided in one place, the transaction's home, by compare-and-swap. Anyone may propose an
+//! 3. The outcome is decided in one place, the council, by compare-and-swap. Anyone may propose an
 //!    abort there, so nothing waits for ever on a gateway.
 //!
 //! No clock is needed for any of them. `docs/design/transactions.md` has the whole story.
@@ -18,6 +18,7 @@ mod bulk;
 mod coordinator;
 mod error;
 pub mod fuzzing;
+mod outcomes;
 mod participant;
 mod protocol;
 mod router;
@@ -25,6 +26,7 @@ mod router;
 pub use bulk::{BulkGrant, BulkWriter};
 pub use coordinator::{Catalog, Coordinator, OpenTransaction, Savepoint, Transaction};
 pub use error::{Result, TransactionError};
+pub use outcomes::Outcomes;
 pub use participant::{Entry, Participant, SliceState, UndoUsage};
 pub use protocol::{LockMode, ReadView};
 pub use understudy_council::{CatalogEntry, CatalogVersion};

@@ -14,13 +14,16 @@ use understudy_placement::{Epoch, Member, Outcome, SliceId, Statement, Timestamp
 use understudy_rows::{Filter, Key, Row, TableId, TableShape};
 use understudy_storage::{BulkAction, Edit, TableSize};
 
+use crate::Outcomes;
+
 /// All that a worker needs, beside a slice and its epoch, to show a statement the right rows. Take the epochs
 /// from the gateway's map *after* getting the view.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct ReadView {
     pub snapshot: Timestamp,
     /// If the transaction has written: it sees its own changes from before this statement.
     pub own: Option<(TransactionId, Statement)>,
+    pub outcomes: Outcomes,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -38,12 +41,8 @@ pub struct Turn(pub u64);
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct RequestNumber(pub u64);
 
-/// Where a transaction's outcome is decided.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Home {
-    Slice(SliceId),
-    Council,
-}
+/// For a `Resolve` that does not come from the process that ran the transaction.
+pub const NO_LOW_WATER: u64 = 0;
 
 /// Requests for the slices of one worker. Another worker that gets them passes them on.
 #[derive(Serialize, Deserialize)]
@@ -86,23 +85,12 @@ pub enum Request {
         from: Statement,
         next: Statement,
     },
-    /// To the home slice. Answered with [`Answer::Decided`], as is `Abort`.
-    Commit {
-        transaction: TransactionId,
-        timestamp: Timestamp,
-        participants: Vec<SliceId>,
-    },
-    /// To the home slice, from anyone who takes the transaction for an orphan.
-    Abort(TransactionId),
+    /// Waits until the lenders of a prepared transaction have committed.
+    AwaitLenders(Caller),
     /// Tells a participant the outcome, and that the gateway's transactions below `low_water` are over.
     Resolve {
         transaction: TransactionId,
         outcome: Outcome,
-        low_water: u64,
-    },
-    /// To the home slice, once every other participant's `Resolve` counts.
-    Forget {
-        transaction: TransactionId,
         low_water: u64,
     },
     Get {
@@ -132,6 +120,11 @@ impl Request {
         matches!(self, Self::Get { .. } | Self::Scan { .. } | Self::Check { .. } | Self::Size(_))
     }
 
+    /// Whether it waits for something, and is not logged.
+    pub fn only_waits(&self) -> bool {
+        matches!(self, Self::AwaitKeys(_) | Self::AwaitLenders(_))
+    }
+
     pub fn service(&self) -> Service {
         if matches!(self, Self::Bulk(_)) { Service::Bulk } else { Service::Transaction }
     }
@@ -142,6 +135,7 @@ impl Request {
             | Self::AwaitKeys(KeyLock { caller, .. })
             | Self::LockRange(RangeRequest { caller, .. })
             | Self::Write(WriteRequest { caller, .. })
+            | Self::AwaitLenders(caller)
             | Self::Release { caller, .. }
             | Self::Undo { caller, .. } => Some(caller),
             _ => None,
@@ -211,7 +205,6 @@ pub struct WriteRequest {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Prepared {
-    pub home: Home,
     /// A timestamp issued before the prepare. Snapshots up to it need not ask for the outcome.
     pub floor: Timestamp,
     /// It is all but sure to commit, so the next in line for its rows may borrow them.
@@ -259,8 +252,8 @@ pub enum Answer {
     Scanned(Option<Vec<Row>>),
     /// How many rows a batch changed.
     Written(u64),
-    /// The commit timestamp. `None` if the transaction aborted, or committed and has been forgotten.
-    Decided(Option<Timestamp>),
+    /// It is prepared, on rows of these lenders, which have yet to commit.
+    Behind(Vec<TransactionId>),
     Size(TableSize),
 }
 
@@ -274,8 +267,8 @@ pub struct Blocker {
 /// A question to a gateway about its transactions.
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Question {
-    /// Answered with a [`Fate`] for each.
-    Fates(Vec<TransactionId>),
+    /// Answered with a [`Fate`] for each, for a reader at this snapshot.
+    Fates(Vec<TransactionId>, Timestamp),
     /// Answered with an optional [`Waiter`] for each.
     Waits(Vec<TransactionId>),
     /// A bulk writer is about to send rows to these slices. Answered with the snapshot, or with nothing if the
@@ -288,14 +281,14 @@ pub enum Question {
 /// How far a transaction has got, by its gateway's account.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Fate {
-    /// It has not asked for a timestamp, so it will get a later one than any issued so far.
-    Open,
-    /// It is asking for one.
+    /// It commits after the asker's snapshot, if at all.
+    Later,
+    /// It is asking for a timestamp.
     Stamping,
     /// It commits at this timestamp, if at all.
     Stamped(Timestamp),
     Ended(Outcome),
-    /// The gateway has done all that it will for the transaction: its home knows the rest.
+    /// The gateway has done all that it will for the transaction: the council knows the rest.
     Unknown,
 }
 

@@ -120,17 +120,6 @@ impl Router {
         TransactionError::Unavailable { slice, primary: place.primary, fallback: place.fallback }
     }
 
-    /// Ends when a request to the slice would be refused for want of a copy.
-    pub async fn until_down(&self, slice: SliceId) -> TransactionError {
-        let started = Instant::now();
-        loop {
-            sleep(LONG_PAUSE).await;
-            if self.is_down(&self.council.map(), slice) && started.elapsed() >= LEAST_PATIENCE {
-                return self.unavailable(slice);
-            }
-        }
-    }
-
     /// Sends one message, and gives an attempt for each request in it.
     fn post(&self, map: &Map, route: Route, requests: &[(SliceId, &Request)]) -> Vec<Attempt> {
         let addressed = requests.iter().map(|&(slice, request)| (slice, map.roles(slice).epoch, request));

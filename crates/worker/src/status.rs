@@ -20,8 +20,6 @@ pub struct Status {
     pub unswept_bytes: u64,
     /// Transactions that hold locks or undecided rows here.
     pub open_transactions: usize,
-    /// Commits decided here that some participant may not have logged.
-    pub kept_decisions: usize,
     /// Committed rows in the slices of which this worker is the acting primary.
     pub rows: u64,
     /// Segments and recent rows of all its copies.
@@ -41,7 +39,6 @@ impl Worker {
             let state = copy.inspect();
             status.undo_space += state.rows().undo_space();
             open.extend(state.open_transactions());
-            status.kept_decisions += state.kept_decisions();
             status.undo_bytes += state.rows().undo_bytes();
             for size in state.rows().tables().into_iter().map(|table| state.rows().size(table)) {
                 status.rows += if state.role() == Role::Acting { size.rows } else { 0 };

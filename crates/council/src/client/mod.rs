@@ -3,6 +3,7 @@
 //! Reads of the map, the catalog and the horizon are local. They are kept fresh by the news that comes with
 //! every timestamp, and by one standing question to the leader.
 
+mod commits;
 mod holds;
 mod knowledge;
 mod link;
@@ -24,6 +25,8 @@ use understudy_placement::{
 };
 use understudy_rows::TableId;
 
+use self::commits::Commits;
+pub use self::commits::Placed;
 pub use self::holds::Hold;
 use self::holds::Holds;
 use self::knowledge::Knowledge;
@@ -31,8 +34,8 @@ use self::link::Link;
 use self::shortcut::Shortcut;
 use crate::batcher::Batcher;
 use crate::catalog::Catalog;
-use crate::news::{Interest, News};
-use crate::protocol::{Question, REPORT_PERIOD, Request};
+use crate::news::Interest;
+use crate::protocol::{Question, REPORT_PERIOD, Request, StampsIssued, StampsWanted};
 use crate::state::{Command, Registration, fingerprint};
 use crate::{
     Accusation, CatalogChange, CatalogView, Change, Config, CouncilError, Decision, MemberStatus, Stamp,
@@ -49,6 +52,7 @@ pub struct Client {
     /// Tells this process's registration from another's, however often it is sent.
     process: u64,
     stamps: Arc<Batcher<(), Stamp>>,
+    commits: Arc<Commits>,
     positions: Arc<Batcher<(SliceId, Epoch, Position), bool>>,
 }
 
@@ -57,11 +61,18 @@ impl Client {
     pub fn new(host: &Host, config: Config) -> Client {
         let link = Arc::new(Link::new(host, &config));
         let knowledge = Arc::new(Knowledge::new(config.layout));
+        let commits = Arc::new(Commits::start(host, link.clone()));
         let stamps = Batcher::start(host, {
-            let (link, knowledge) = (link.clone(), knowledge.clone());
+            let (link, knowledge, commits) = (link.clone(), knowledge.clone(), commits.clone());
             let shortcut = Arc::new(Shortcut::new(host, config.members));
             move |callers: Vec<()>| {
-                fetch_stamps(link.clone(), shortcut.clone(), knowledge.clone(), callers.len() as u32)
+                fetch_stamps(
+                    link.clone(),
+                    shortcut.clone(),
+                    knowledge.clone(),
+                    commits.clone(),
+                    callers.len() as u32,
+                )
             }
         });
         let positions = Batcher::start(host, {
@@ -77,6 +88,7 @@ impl Client {
             holds: Holds::default(),
             process: host.random(),
             stamps: Arc::new(stamps),
+            commits,
             positions: Arc::new(positions),
         }
     }
@@ -99,7 +111,10 @@ impl Client {
         self.refresh(self.interest()).await?;
         host.spawn(self.clone().follow_news());
         match host.node {
-            NodeId::Gateway(gateway) => _ = host.spawn(self.clone().keep_reporting(gateway, incarnation)),
+            NodeId::Gateway(gateway) => {
+                self.commits.belong_to((gateway, incarnation));
+                host.spawn(self.clone().keep_reporting(gateway, incarnation));
+            }
             _ => self.link.relay_for_peers(),
         }
         Ok(incarnation)
@@ -236,7 +251,7 @@ impl Client {
     }
 
     /// Prepares all of a transaction's catalog changes; the first writer of a key wins. New snapshots wait
-    /// from now until `decide`, so call this last, just before taking the commit timestamp. The leader
+    /// from now until the outcome, so call this last, just before taking the commit timestamp. The leader
     /// aborts a transaction that keeps them waiting for 4 seconds.
     pub async fn prepare_catalog(
         &self,
@@ -247,33 +262,18 @@ impl Client {
         self.ask(Question::PrepareCatalog { transaction, snapshot, changes }).await?
     }
 
-    /// Decides a transaction whose home is the council, unless it is decided already, and gives the
-    /// outcome that stands. Nothing has to be begun first: an abort is remembered for good.
-    pub async fn decide(
-        &self,
-        transaction: TransactionId,
-        proposed: Outcome,
-    ) -> Result<Outcome, CouncilError> {
-        self.propose(Command::Decide(transaction, proposed)).await?
+    /// Aborts a transaction, unless it is decided already, and gives the outcome that stands.
+    pub async fn abort(&self, transaction: TransactionId) -> Result<Outcome, CouncilError> {
+        self.propose(Command::Abort(transaction)).await?
     }
 
     pub async fn outcome(&self, transaction: TransactionId) -> Result<Decision, CouncilError> {
         self.ask(Question::Outcome(transaction)).await
     }
 
-    /// Lets a commit's record go, once every participant has logged it. Only its coordinator may call this.
-    pub async fn forget(&self, transaction: TransactionId) -> Result<(), CouncilError> {
-        self.propose(Command::Forget(transaction)).await
-    }
-
     /// The error to give if no majority has answered pings for some seconds, counted from the first asking.
     pub fn outage(&self) -> Option<CouncilError> {
         self.link.outage()
-    }
-
-    /// Ends when a call that began now would give up.
-    pub async fn until_down(&self) -> CouncilError {
-        self.link.until_down().await
     }
 
     /// Each member's own account of itself, in order, or `None` if it gives none within a second.
@@ -344,6 +344,8 @@ impl Client {
             let oldest = self.holds.oldest().map_or(taken[0], |held| held.min(taken[0]));
             self.link.ask::<()>(Question::Report { gateway, incarnation, oldest }).await;
             taken = [taken[1], stamp.timestamp];
+            let client = self.clone();
+            self.link.host.spawn(async move { client.finish_forgetting().await });
             sleep(REPORT_PERIOD).await;
         }
     }
@@ -353,14 +355,17 @@ async fn fetch_stamps(
     link: Arc<Link>,
     shortcut: Arc<Shortcut>,
     knowledge: Arc<Knowledge>,
+    commits: Arc<Commits>,
     count: u32,
 ) -> Vec<Stamp> {
-    let known = knowledge.cursor(Interest::MapAndCatalog);
-    let (first, news, vote): (Timestamp, News, _) = match shortcut.timestamps(count, known).await {
-        Some(answer) => answer,
-        None => link.ask(Question::Timestamps { count, known }).await,
+    let wanted =
+        StampsWanted { count, known: knowledge.cursor(Interest::MapAndCatalog), commits: commits.wanted() };
+    let StampsIssued { first, news, commits: committed, under } = match shortcut.timestamps(wanted).await {
+        Some(issued) => issued,
+        None => link.ask(Question::Timestamps(wanted)).await,
     };
-    shortcut.learn(vote);
+    shortcut.learn(under);
+    commits.learn(committed, Timestamp(first.0 + u64::from(count) - 1));
     let (map_version, catalog_version) = (news.cursor.map, news.cursor.catalog);
     knowledge.learn(Interest::MapAndCatalog, news);
     let timestamps = (first.0..).take(count as usize).map(Timestamp);

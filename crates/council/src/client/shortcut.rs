@@ -8,14 +8,12 @@ use std::time::Duration;
 
 use futures::future::try_join_all;
 use parking_lot::Mutex;
-use serde::de::DeserializeOwned;
 use tokio::time::{Instant, timeout};
 use understudy_host::{Host, Service, codec, probe};
 use understudy_placement::CouncilId;
 
 use crate::member::Vote;
-use crate::news::Cursor;
-use crate::protocol::{Reply, Request};
+use crate::protocol::{Reply, Request, StampsIssued, StampsWanted};
 
 /// What a paused member costs a timestamp, once.
 const PATIENCE: Duration = Duration::from_millis(50);
@@ -47,14 +45,14 @@ impl Shortcut {
     }
 
     /// What `Question::Timestamps` gives, or `None` if that must be asked after all.
-    pub async fn timestamps<Answer: DeserializeOwned>(&self, count: u32, known: Cursor) -> Option<Answer> {
+    pub async fn timestamps(&self, wanted: StampsWanted) -> Option<StampsIssued> {
         let (vote, rotation) = {
             let state = self.state.lock();
             (state.vote.filter(|_| Instant::now() >= state.resting_until)?, state.rotation)
         };
         let leader = vote.leader_id.node_id;
         let follower = |nth| (leader + 1 + (rotation + nth) % (self.members - 1)) % self.members;
-        let stamps = self.ask(leader, &Request::Timestamps { under: vote, count, known });
+        let stamps = self.ask(leader, &Request::Timestamps { under: vote, wanted });
         let consents = (0..self.members / 2).map(|nth| self.ask(follower(nth), &Request::Consent(vote)));
         let asking = futures::future::try_join(stamps, try_join_all(consents));
         if let Ok(Ok((answer, _))) = timeout(PATIENCE, asking).await {

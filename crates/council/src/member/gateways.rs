@@ -6,7 +6,7 @@
 
 use std::collections::BTreeMap;
 
-use understudy_placement::{GatewayId, Incarnation, Outcome, Timestamp, TransactionId};
+use understudy_placement::{GatewayId, Incarnation, Timestamp, TransactionId};
 
 use crate::state::{Command, State};
 
@@ -78,7 +78,7 @@ impl Gateways {
                 standings.get(&transaction.gateway).is_some_and(|standing| standing.orphans(transaction));
             let is_missing = review.missing.contains(&(transaction.gateway, transaction.incarnation));
             if orphan || age >= if is_missing { UNATTENDED_ABORTED_AFTER } else { PREPARED_ABORTED_AFTER } {
-                review.commands.push(Command::Decide(transaction, Outcome::Aborted));
+                review.commands.push(Command::Abort(transaction));
             }
         }
         review

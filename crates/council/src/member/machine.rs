@@ -53,9 +53,7 @@ impl Machine {
         let Applied { state, meta } = &mut *self.applied.write();
         meta.last_log_id = Some(entry.log_id);
         match entry.payload {
-            EntryPayload::Normal(Commands(commands)) => {
-                return commands.into_iter().map(|command| state.apply(command)).collect();
-            }
+            EntryPayload::Normal(Commands(commands)) => return state.apply_all(commands),
             EntryPayload::Membership(members) => {
                 meta.last_membership = StoredMembership::new(meta.last_log_id, members)
             }

@@ -204,11 +204,10 @@ impl Seat {
                     return reply;
                 }
             }
-            Request::Timestamps { under, count, known } => {
+            Request::Timestamps { under, wanted } => {
                 if let Leader::This(tenure) = &*self.leader.borrow()
                     && tenure.vote == under
-                    && self.accepts(under)
-                    && let Some(answer) = tenure.timestamps(count, known)
+                    && let Some(answer) = tenure.timestamps(wanted)
                 {
                     return Reply::Answer { leader: self.id, answer };
                 }
@@ -267,7 +266,8 @@ impl Seat {
             Leader::This(_) => (MemberState::Leading, Some(self.id)),
         };
         let term = self.store.image().vote.leader_id.term;
-        MemberStatus { state, leader, term, applied: self.machine.applied_count() }
+        let kept_commits = self.machine.state().decisions.kept_commits();
+        MemberStatus { state, leader, term, applied: self.machine.applied_count(), kept_commits }
     }
 
     fn others(&self) -> impl Iterator<Item = CouncilId> + use<> {

@@ -1,6 +1,6 @@
 //! One spell as leader: answering questions, and issuing timestamps.
 //!
-//! A tenure begins by raising the timestamp ceiling in the log. That gives it a range of timestamps above all
+//! A tenure begins by opening a new span of timestamps in the log. The span lies above all
 //! that any earlier leader could issue, and once the entry is applied, so is everything before it.
 //!
 //! Every answer that does not go through the log waits for a confirmation: a round, begun after the question
@@ -16,8 +16,9 @@ use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
+use tokio::sync::Notify;
 use tokio::time::{Instant, sleep, timeout};
-use understudy_host::codec::{decode, encode};
+use understudy_host::codec::encode;
 use understudy_host::{NetworkError, Service, probe};
 use understudy_placement::{Member, NodeId, Timestamp, WorkerId};
 
@@ -28,8 +29,8 @@ use super::runtime::{Commands, Raft, Vote, on_host};
 use super::{Leader, RETRY_PAUSE, Seat};
 use crate::batcher::Batcher;
 use crate::news::{Cursor, Interest};
-use crate::protocol::{PROBE_TIMEOUT, Question, REPORT_PERIOD, WATCH_HOLD};
-use crate::state::{Command, TIMESTAMPS_PER_CEILING};
+use crate::protocol::{PROBE_TIMEOUT, Question, REPORT_PERIOD, StampsIssued, StampsWanted, WATCH_HOLD};
+use crate::state::{Command, SPAN, State};
 use crate::{Accusation, Change, Refusal, Verdict};
 
 const CONFIRM_TIMEOUT: Duration = Duration::from_secs(2);
@@ -43,7 +44,7 @@ pub(super) struct Tenure {
     seat: Arc<Seat>,
     pub vote: Vote,
     last_issued: AtomicU64,
-    ceiling: u64,
+    running_low: Notify,
     confirmations: Batcher<(), ()>,
     proposals: Batcher<Command, Bytes>,
     accusations: Mutex<Accusations>,
@@ -52,24 +53,34 @@ pub(super) struct Tenure {
 
 /// Leads under `vote` until it is aborted.
 pub(super) async fn lead(seat: Arc<Seat>, raft: Raft, vote: Vote) {
-    loop {
-        let Some(tenure) = Tenure::begin(&seat, &raft, vote).await.map(Arc::new) else {
-            sleep(RETRY_PAUSE).await;
-            continue;
-        };
-        tracing::info!(member = %seat.id, term = vote.leader_id.term, "leading");
-        seat.leader.send_if_modified(|leader| {
-            let still_leading = seat.accepts(vote);
-            if still_leading {
-                *leader = Leader::This(tenure.clone());
-            }
-            still_leading
-        });
-        while tenure.last_issued().0 < tenure.ceiling {
+    let tenure = loop {
+        match Tenure::begin(&seat, &raft, vote).await {
+            Some(tenure) => break Arc::new(tenure),
+            None => sleep(RETRY_PAUSE).await,
+        }
+    };
+    tracing::info!(member = %seat.id, term = vote.leader_id.term, "leading");
+    seat.leader.send_if_modified(|leader| {
+        let still_leading = seat.accepts(vote);
+        if still_leading {
+            *leader = Leader::This(tenure.clone());
+        }
+        still_leading
+    });
+    let review = async {
+        loop {
             sleep(REPORT_PERIOD).await;
             tenure.review_gateways().await;
         }
-    }
+    };
+    // Each commit opens a new span too, so this is for long spells of reading alone.
+    let renew = async {
+        loop {
+            tenure.running_low.notified().await;
+            tenure.proposals.call(Command::NewSpan).await;
+        }
+    };
+    futures::future::join(review, renew).await;
 }
 
 impl Tenure {
@@ -82,12 +93,12 @@ impl Tenure {
             let seat = seat.clone();
             move |callers| confirm(seat.clone(), vote, callers)
         });
-        let old_ceiling: Timestamp = decode(&proposals.call(Command::RaiseCeiling).await?).ok()?;
+        proposals.call(Command::NewSpan).await?;
         Some(Tenure {
             seat: seat.clone(),
             vote,
-            last_issued: AtomicU64::new(old_ceiling.0),
-            ceiling: old_ceiling.0 + TIMESTAMPS_PER_CEILING,
+            last_issued: AtomicU64::default(),
+            running_low: Notify::new(),
             confirmations,
             proposals,
             accusations: Mutex::default(),
@@ -99,9 +110,9 @@ impl Tenure {
     pub async fn answer(&self, question: &Question) -> Option<Bytes> {
         let machine = &self.seat.machine;
         match *question {
-            Question::Timestamps { count, known } => {
+            Question::Timestamps(wanted) => {
                 self.confirmations.call(()).await?;
-                self.timestamps(count, known)
+                self.timestamps(wanted)
             }
             Question::News { interest, known } | Question::Watch { interest, known } => {
                 if let Question::Watch { .. } = question {
@@ -118,6 +129,12 @@ impl Tenure {
                 self.confirmations.call(()).await?;
                 Some(encode(&machine.state().decisions.of(transaction)))
             }
+            Question::LeftBehind((gateway, incarnation)) => {
+                self.confirmations.call(()).await?;
+                let state = machine.state();
+                let commits = state.decisions.commits_of(gateway);
+                Some(encode(&Vec::from_iter(commits.filter(|(id, _)| id.incarnation < incarnation))))
+            }
             Question::Report { gateway, incarnation, oldest } => {
                 self.gateways.lock().report(gateway, incarnation, oldest);
                 Some(encode(&()))
@@ -126,7 +143,7 @@ impl Tenure {
                 self.reconfigure(from, changes, accusation).await
             }
             Question::PrepareCatalog { transaction, snapshot, ref changes } => {
-                let (above, changes) = (self.last_issued(), changes.clone());
+                let (above, changes) = (self.last_issued(&machine.state()), changes.clone());
                 self.proposals.call(Command::PrepareCatalog { transaction, snapshot, above, changes }).await
             }
             Question::Propose(ref command) => self.proposals.call(command.clone()).await,
@@ -134,19 +151,38 @@ impl Tenure {
     }
 
     /// They are good only with a confirmation.
-    pub fn timestamps(&self, count: u32, known: Cursor) -> Option<Bytes> {
-        // In this order, so that the news holds all that was prepared before any lower timestamp.
-        let first = self.issue(count)?;
-        Some(encode(&(first, self.seat.machine.state().news(Interest::MapAndCatalog, known), self.vote)))
+    pub fn timestamps(&self, wanted: StampsWanted) -> Option<Bytes> {
+        // One state gives the timestamps and the news, which thus holds all that was prepared or stamped below them.
+        let state = self.seat.machine.state();
+        let commits_after = |((gateway, incarnation), since)| {
+            let commits = state.decisions.commits_of(gateway);
+            let new =
+                commits.filter(|(id, commit)| id.incarnation == incarnation && commit.timestamp > since);
+            new.map(|(id, commit)| (id.sequence, commit.timestamp)).collect()
+        };
+        let issued = StampsIssued {
+            first: self.issue(&state, wanted.count.into())?,
+            news: state.news(Interest::MapAndCatalog, wanted.known),
+            commits: wanted.commits.map_or_else(Vec::new, commits_after),
+            under: self.vote,
+        };
+        drop(state);
+        // A member takes a later leader's vote before its entries, so this shows that the span was this tenure's own.
+        self.seat.accepts(self.vote).then(|| encode(&issued))
     }
 
-    fn issue(&self, count: u32) -> Option<Timestamp> {
-        let before = self.last_issued.fetch_add(u64::from(count), Ordering::SeqCst);
-        (before + u64::from(count) <= self.ceiling).then_some(Timestamp(before + 1))
+    fn issue(&self, state: &State, count: u64) -> Option<Timestamp> {
+        let span = state.timestamps;
+        let advance = |last: u64| Some(last.max(span.floor) + count).filter(|&last| last <= span.ceiling);
+        let before = self.last_issued.fetch_update(Ordering::SeqCst, Ordering::SeqCst, advance);
+        if self.last_issued(state).0 + count > span.floor + SPAN / 2 {
+            self.running_low.notify_one();
+        }
+        Some(Timestamp(before.ok()?.max(span.floor) + 1))
     }
 
-    fn last_issued(&self) -> Timestamp {
-        Timestamp(self.last_issued.load(Ordering::SeqCst).min(self.ceiling))
+    fn last_issued(&self, state: &State) -> Timestamp {
+        Timestamp(self.last_issued.load(Ordering::SeqCst).max(state.timestamps.floor))
     }
 
     async fn await_news(&self, interest: Interest, mut known: Cursor) {
@@ -217,7 +253,10 @@ impl Tenure {
     }
 
     async fn review_gateways(self: &Arc<Tenure>) {
-        let review = self.gateways.lock().review(&self.seat.machine.state(), self.last_issued());
+        let review = {
+            let state = self.seat.machine.state();
+            self.gateways.lock().review(&state, self.last_issued(&state))
+        };
         for (gateway, incarnation) in review.missing {
             let tenure = self.clone();
             self.seat.host.spawn(async move {

@@ -1,59 +1,89 @@
-//! The outcomes of the transactions whose home is the council.
+//! The outcomes of transactions.
 //!
 //! The first outcome proposed stands. A commit's timestamp is kept until its coordinator says that every
-//! participant has logged it. That a transaction was decided at all is kept for ever, as one bit, so neither a
-//! paused gateway nor a delayed message can decide it again, and "undecided" always means just that.
+//! participant has logged it. After that it is one bit, and below its gateway's low-water mark not even that. A
+//! forgotten transaction can never be decided, so neither a paused gateway nor a delayed message decides one twice.
 
 use std::collections::BTreeMap;
 
 use roaring::RoaringTreemap;
 use serde::{Deserialize, Serialize};
-use understudy_placement::{GatewayId, Incarnation, Outcome, Timestamp, TransactionId};
+use understudy_placement::{GatewayId, Incarnation, Outcome, TransactionId};
 
-use crate::{CouncilError, Decision};
+use crate::{Commit, Decision};
 
-/// The transactions of one run of one gateway, by sequence number.
+/// One run of one gateway's process.
+pub(crate) type Run = (GatewayId, Incarnation);
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Decisions(BTreeMap<GatewayId, Decided>);
+
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 struct Decided {
-    committed: BTreeMap<u64, Timestamp>,
+    /// Of any run.
+    committed: BTreeMap<TransactionId, Commit>,
+    /// The rest is about this run, by sequence number. Nothing more can be decided for an earlier one.
+    newest: Incarnation,
     aborted: RoaringTreemap,
     forgotten: RoaringTreemap,
+    /// The gateway has done all that it will for the transactions below this.
+    low_water: u64,
 }
-
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Decisions(BTreeMap<(GatewayId, Incarnation), Decided>);
 
 impl Decisions {
     pub fn of(&self, transaction: TransactionId) -> Decision {
         let TransactionId { gateway, incarnation, sequence } = transaction;
-        let Some(decided) = self.0.get(&(gateway, incarnation)) else { return Decision::Undecided };
-        match decided.committed.get(&sequence) {
-            Some(&timestamp) => Decision::Decided(Outcome::Committed(timestamp)),
+        let Some(decided) = self.0.get(&gateway) else { return Decision::Undecided };
+        match decided.committed.get(&transaction) {
+            Some(commit) => Decision::Decided(Outcome::Committed(commit.timestamp)),
+            None if incarnation > decided.newest => Decision::Undecided,
+            None if incarnation < decided.newest => Decision::Forgotten,
             None if decided.aborted.contains(sequence) => Decision::Decided(Outcome::Aborted),
-            None if decided.forgotten.contains(sequence) => Decision::Forgotten,
+            None if sequence < decided.low_water || decided.forgotten.contains(sequence) => {
+                Decision::Forgotten
+            }
             None => Decision::Undecided,
         }
     }
 
-    pub fn decide(&mut self, transaction: TransactionId, proposed: Outcome) -> Result<Outcome, CouncilError> {
-        match self.of(transaction) {
-            Decision::Decided(outcome) => return Ok(outcome),
-            Decision::Forgotten => return Err(CouncilError::Forgotten(transaction)),
-            Decision::Undecided => {}
-        }
-        let decided = self.0.entry((transaction.gateway, transaction.incarnation)).or_default();
-        match proposed {
-            Outcome::Committed(timestamp) => _ = decided.committed.insert(transaction.sequence, timestamp),
-            Outcome::Aborted => _ = decided.aborted.insert(transaction.sequence),
-        }
-        Ok(proposed)
+    /// Those that are not forgotten, of all the gateway's runs.
+    pub fn commits_of(&self, gateway: GatewayId) -> impl Iterator<Item = (&TransactionId, &Commit)> {
+        self.0.get(&gateway).into_iter().flat_map(|decided| &decided.committed)
     }
 
-    pub fn forget(&mut self, transaction: TransactionId) {
-        if let Some(decided) = self.0.get_mut(&(transaction.gateway, transaction.incarnation))
-            && decided.committed.remove(&transaction.sequence).is_some()
-        {
-            decided.forgotten.insert(transaction.sequence);
+    pub fn kept_commits(&self) -> usize {
+        self.0.values().map(|decided| decided.committed.len()).sum()
+    }
+
+    /// Ends the gateway's earlier runs.
+    pub fn begin_run(&mut self, (gateway, incarnation): Run) {
+        let decided = self.0.entry(gateway).or_default();
+        if incarnation > decided.newest {
+            let committed = std::mem::take(&mut decided.committed);
+            *decided = Decided { committed, newest: incarnation, ..Decided::default() };
+        }
+    }
+
+    /// For an undecided transaction. `None` aborts it.
+    pub fn decide(&mut self, transaction: TransactionId, commit: Option<Commit>) {
+        self.begin_run((transaction.gateway, transaction.incarnation));
+        let decided = self.0.entry(transaction.gateway).or_default();
+        match commit {
+            Some(commit) => _ = decided.committed.insert(transaction, commit),
+            None => _ = decided.aborted.insert(transaction.sequence),
+        }
+    }
+
+    pub fn forget(&mut self, transaction: TransactionId, low_water: u64) {
+        let Some(decided) = self.0.get_mut(&transaction.gateway) else { return };
+        if decided.committed.remove(&transaction).is_none() || transaction.incarnation != decided.newest {
+            return;
+        }
+        decided.forgotten.insert(transaction.sequence);
+        if low_water > decided.low_water {
+            decided.low_water = low_water;
+            decided.forgotten.remove_range(..low_water);
+            decided.aborted.remove_range(..low_water);
         }
     }
 }

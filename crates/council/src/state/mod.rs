@@ -1,11 +1,12 @@
 //! What the council's members agree on, and the commands that change it.
 //!
-//! [`State::apply`] is deterministic and never fails: a command that is out of date, repeated or nonsense
+//! [`State::apply_all`] is deterministic and never fails: a command that is out of date, repeated or nonsense
 //! changes nothing and says so in its answer.
 
 mod decisions;
 mod nodes;
 mod slices;
+mod timestamps;
 
 use std::sync::Arc;
 
@@ -19,20 +20,20 @@ use understudy_placement::{
 use understudy_rows::TableId;
 
 use self::decisions::Decisions;
+pub(crate) use self::decisions::Run;
 use self::nodes::Nodes;
 pub(crate) use self::nodes::Registration;
 use self::slices::Slices;
+pub(crate) use self::timestamps::SPAN;
+use self::timestamps::Span;
 use crate::catalog::Catalog;
 use crate::news::{Cursor, Interest, News};
-use crate::{CatalogChange, Change, CouncilError, Decision};
-
-/// How many timestamps a leader may issue for one entry in the log.
-pub(crate) const TIMESTAMPS_PER_CEILING: u64 = 1 << 32;
+use crate::{CatalogChange, Change, Commit, CouncilError, Decision, Proposal, Ruling, When};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Command {
-    /// Gives the old ceiling. The timestamps from there to the new one are the proposer's alone.
-    RaiseCeiling,
+    /// Opens a span of timestamps above all that have been issued.
+    NewSpan,
     /// Gives a [`Registration`].
     Register {
         node: NodeId,
@@ -59,8 +60,12 @@ pub(crate) enum Command {
         changes: Vec<CatalogChange>,
     },
     /// Gives a `Result<Outcome, CouncilError>`.
-    Decide(TransactionId, Outcome),
-    Forget(TransactionId),
+    Abort(TransactionId),
+    /// Gives a [`Ruling`] for each proposal.
+    Commit {
+        proposals: Vec<Proposal>,
+        forget: Vec<(TransactionId, u64)>,
+    },
     DiscardTables(Vec<TableId>),
     SetLapsed {
         gateway: GatewayId,
@@ -78,8 +83,7 @@ pub(crate) struct State {
     pub catalog: Catalog,
     pub decisions: Decisions,
     pub horizon: Timestamp,
-    /// No timestamp above this has been issued.
-    ceiling: Timestamp,
+    pub timestamps: Span,
     last_id: u64,
     /// In order of dropping. Never shortened, since a worker may return after any absence.
     dropped: Vec<TableId>,
@@ -93,16 +97,23 @@ impl State {
             catalog: Catalog::default(),
             decisions: Decisions::default(),
             horizon: Timestamp::default(),
-            ceiling: Timestamp::default(),
+            timestamps: Span::default(),
             last_id: 0,
             dropped: Vec::new(),
         }
     }
 
+    /// Applies one entry of the log, and gives an answer for each of its commands.
+    pub fn apply_all(&mut self, commands: Vec<Command>) -> Vec<Bytes> {
+        let answers = commands.into_iter().map(|command| self.apply(command)).collect();
+        self.timestamps.reopen();
+        answers
+    }
+
     /// Gives the encoding of the answer that the command names, or of `()`.
-    pub fn apply(&mut self, command: Command) -> Bytes {
+    fn apply(&mut self, command: Command) -> Bytes {
         match command {
-            Command::RaiseCeiling => return encode(&self.raise_ceiling()),
+            Command::NewSpan => _ = self.timestamps.stamp(),
             Command::Register { node, process, previous, layout } => {
                 return encode(&self.register(node, process, previous, layout));
             }
@@ -114,9 +125,15 @@ impl State {
             Command::PrepareCatalog { transaction, snapshot, above, changes } => {
                 return encode(&self.prepare_catalog(transaction, snapshot, above, changes));
             }
-            Command::Decide(transaction, proposed) => return encode(&self.decide(transaction, proposed)),
+            Command::Abort(transaction) => return encode(&self.abort(transaction)),
             Command::AdvanceMapVersion => self.slices.advance_version(),
-            Command::Forget(transaction) => self.decisions.forget(transaction),
+            Command::Commit { proposals, forget } => {
+                let rulings: Vec<_> = proposals.into_iter().map(|proposal| self.rule_on(proposal)).collect();
+                for (transaction, low_water) in forget {
+                    self.decisions.forget(transaction, low_water);
+                }
+                return encode(&rulings);
+            }
             Command::DiscardTables(tables) => self.dropped.extend(tables),
             Command::SetLapsed { gateway, incarnation, lapsed } => {
                 self.nodes.set_lapsed(gateway, incarnation, lapsed)
@@ -152,11 +169,6 @@ impl State {
         }
     }
 
-    fn raise_ceiling(&mut self) -> Timestamp {
-        let raised = Timestamp(self.ceiling.0 + TIMESTAMPS_PER_CEILING);
-        std::mem::replace(&mut self.ceiling, raised)
-    }
-
     fn allocate_ids(&mut self, count: u32) -> u64 {
         let first = self.last_id + 1;
         self.last_id += u64::from(count);
@@ -167,7 +179,11 @@ impl State {
         if layout != fingerprint(self.slices.layout()) {
             return Registration::WrongTopology;
         }
-        self.nodes.register(node, process, previous)
+        let registration = self.nodes.register(node, process, previous);
+        if let (NodeId::Gateway(gateway), Registration::Granted(incarnation)) = (node, &registration) {
+            self.decisions.begin_run((gateway, *incarnation));
+        }
+        registration
     }
 
     fn prepare_catalog(
@@ -184,10 +200,53 @@ impl State {
         }
     }
 
-    fn decide(&mut self, transaction: TransactionId, proposed: Outcome) -> Result<Outcome, CouncilError> {
-        let outcome = self.decisions.decide(transaction, proposed)?;
-        self.catalog.resolve(transaction, outcome);
-        Ok(outcome)
+    fn abort(&mut self, transaction: TransactionId) -> Result<Outcome, CouncilError> {
+        // Changes that are still prepared have not been committed, whatever else is known.
+        self.catalog.resolve(transaction, Outcome::Aborted);
+        match self.decisions.of(transaction) {
+            Decision::Decided(outcome) => Ok(outcome),
+            Decision::Forgotten => Err(CouncilError::Forgotten(transaction)),
+            Decision::Undecided => {
+                self.decisions.decide(transaction, None);
+                Ok(Outcome::Aborted)
+            }
+        }
+    }
+
+    fn rule_on(&mut self, Proposal { transaction, participants, when }: Proposal) -> Ruling {
+        match self.decisions.of(transaction) {
+            Decision::Decided(Outcome::Committed(timestamp)) => return Ruling::Committed(timestamp),
+            Decision::Decided(Outcome::Aborted) => {
+                return Ruling::Refused(CouncilError::Aborted(transaction));
+            }
+            Decision::Forgotten => return Ruling::Forgotten,
+            Decision::Undecided => {}
+        }
+        let timestamp = match when {
+            When::At(timestamp) => timestamp,
+            When::Now { snapshot, catalog_keys, lenders } => {
+                let has_committed =
+                    |lender| matches!(self.decisions.of(lender), Decision::Decided(Outcome::Committed(_)));
+                if !lenders.into_iter().all(has_committed) {
+                    return Ruling::Deferred;
+                }
+                let checked = match &catalog_keys[..] {
+                    [] => Ok(Some(())),
+                    keys => self.catalog.check(transaction, keys, snapshot, Timestamp(u64::MAX)),
+                };
+                match checked {
+                    Ok(Some(())) => self.timestamps.stamp(),
+                    Ok(None) => return Ruling::Deferred,
+                    Err(error) => {
+                        self.decisions.decide(transaction, None);
+                        return Ruling::Refused(error);
+                    }
+                }
+            }
+        };
+        self.decisions.decide(transaction, Some(Commit { timestamp, participants }));
+        self.catalog.resolve(transaction, Outcome::Committed(timestamp));
+        Ruling::Committed(timestamp)
     }
 }
 

@@ -1,8 +1,10 @@
 //! The catalog, decisions, the horizon, and gateways that go away.
 
 use tokio::time::sleep;
-use understudy_council::{CatalogChange, CatalogEntry, Client, CouncilError, Decision};
-use understudy_placement::{GatewayId, Outcome, Timestamp, TransactionId};
+use understudy_council::{
+    CatalogChange, CatalogEntry, Client, CouncilError, Decision, Placed, Proposal, Ruling, When,
+};
+use understudy_placement::{GatewayId, Timestamp, TransactionId};
 use understudy_rows::TableId;
 
 use crate::{seconds, simulate};
@@ -24,8 +26,16 @@ async fn now(client: &Client) -> Timestamp {
 
 async fn commit(client: &Client, transaction: TransactionId, changes: Vec<CatalogChange>) {
     client.prepare_catalog(transaction, now(client).await, changes).await.unwrap();
-    let outcome = Outcome::Committed(now(client).await);
-    assert_eq!(client.decide(transaction, outcome).await, Ok(outcome));
+    let timestamp = now(client).await;
+    assert_eq!(propose(client, transaction, When::At(timestamp)).await, Ruling::Committed(timestamp));
+}
+
+async fn propose(client: &Client, transaction: TransactionId, when: When) -> Ruling {
+    client.commit(Proposal { transaction, participants: Vec::new(), when }).await.unwrap()
+}
+
+fn after_lenders(lenders: &[TransactionId]) -> When {
+    When::Now { snapshot: Timestamp::default(), catalog_keys: Vec::new(), lenders: lenders.to_vec() }
 }
 
 async fn keys(client: &Client, snapshot: Timestamp) -> Vec<String> {
@@ -46,7 +56,7 @@ fn a_reader_waits_for_a_change_that_may_commit_below_it() {
 
         let decide = async {
             sleep(seconds(1)).await;
-            writer.decide(transaction(1), Outcome::Committed(committed)).await.unwrap();
+            propose(&writer, transaction(1), When::At(committed)).await;
         };
         assert_eq!(tokio::join!(keys(&reader, after), decide).0, ["a"]);
 
@@ -86,7 +96,7 @@ fn a_paused_gateway_is_given_up_and_cannot_commit_afterwards() {
         let ((worker, _), snapshot) = (system.worker(0).await, now(&paused).await);
         let _hold = paused.hold(snapshot);
         paused.prepare_catalog(transaction(1), snapshot, vec![put("table/a", 1)]).await.unwrap();
-        let late = Outcome::Committed(now(&paused).await);
+        let late = When::At(now(&paused).await);
         system.world.pause(GatewayId(0));
         let began = tokio::time::Instant::now();
         assert!(keys(&reader, now(&reader).await).await.is_empty());
@@ -98,7 +108,8 @@ fn a_paused_gateway_is_given_up_and_cannot_commit_afterwards() {
         assert!(worker.horizon() > snapshot);
 
         system.world.resume(GatewayId(0));
-        assert_eq!(paused.decide(transaction(1), late).await, Ok(Outcome::Aborted));
+        let refused = Ruling::Refused(CouncilError::Aborted(transaction(1)));
+        assert_eq!(propose(&paused, transaction(1), late).await, refused);
         sleep(seconds(2)).await;
         assert!(!worker.is_orphan(transaction(2)));
         system.world.kill(GatewayId(0));
@@ -113,11 +124,50 @@ fn a_forgotten_commit_is_never_read_as_an_abort() {
         let (gateway, transaction) = system.gateway(0).await;
         assert_eq!(gateway.outcome(transaction(1)).await, Ok(Decision::Undecided));
         commit(&gateway, transaction(1), Vec::new()).await;
-        gateway.forget(transaction(1)).await.unwrap();
+        gateway.forget(transaction(1), 0);
+        gateway.finish_forgetting().await;
         assert_eq!(gateway.outcome(transaction(1)).await, Ok(Decision::Forgotten));
-        assert_eq!(
-            gateway.decide(transaction(1), Outcome::Aborted).await,
-            Err(CouncilError::Forgotten(transaction(1)))
+        assert_eq!(gateway.abort(transaction(1)).await, Err(CouncilError::Forgotten(transaction(1))));
+    });
+}
+
+#[test]
+fn a_commit_is_stamped_above_every_snapshot_that_was_issued_before_it() {
+    simulate(5, 3, |system| async move {
+        let (gateway, transaction) = system.gateway(0).await;
+        let ruling = propose(&gateway, transaction(1), after_lenders(&[]));
+        let (ruling, during) = tokio::join!(ruling, now(&gateway));
+        let Ruling::Committed(committed) = ruling else { panic!("{ruling:?}") };
+        assert!(during < committed);
+        assert_eq!(gateway.place(transaction(1), during), Placed::Later);
+        let after = now(&gateway).await;
+        assert!(committed < after);
+        assert_eq!(gateway.place(transaction(1), after), Placed::Committed(committed));
+    });
+}
+
+#[test]
+fn a_borrower_commits_only_after_its_lenders() {
+    simulate(6, 3, |system| async move {
+        let (gateway, transaction) = system.gateway(0).await;
+        let borrow = || propose(&gateway, transaction(2), after_lenders(&[transaction(1)]));
+        assert_eq!(borrow().await, Ruling::Deferred);
+        let rulings = (propose(&gateway, transaction(1), after_lenders(&[])).await, borrow().await);
+        assert!(
+            matches!(rulings, (Ruling::Committed(lender), Ruling::Committed(borrower)) if lender < borrower)
         );
+    });
+}
+
+#[test]
+fn a_gateways_next_run_inherits_its_commits_and_fences_the_rest() {
+    simulate(7, 3, |system| async move {
+        let ((first, transaction), (other, _)) = (system.gateway(0).await, system.gateway(1).await);
+        propose(&first, transaction(1), after_lenders(&[])).await;
+        system.world.kill(GatewayId(0));
+        let (second, next) = system.gateway(0).await;
+        let left = second.left_behind(GatewayId(0), next(1).incarnation).await;
+        assert_eq!(Vec::from_iter(left.iter().map(|(id, _)| *id)), [transaction(1)]);
+        assert_eq!(propose(&other, transaction(2), after_lenders(&[])).await, Ruling::Forgotten);
     });
 }

@@ -52,7 +52,7 @@ pub(super) async fn open_views(
         let Running { worker, task, .. } = &*owned;
         let views = task.slices.iter().map(|&(slice, epoch)| {
             worker
-                .open_view(slice, epoch, task.view, table.clone(), &filter)
+                .open_view(slice, epoch, task.view.clone(), table.clone(), &filter)
                 .map_ok(move |view| (slice, view))
         });
         try_join_all(views).await.map_err(|error| Failure::reading(worker.id(), error))

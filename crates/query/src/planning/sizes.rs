@@ -110,8 +110,12 @@ async fn measure(node: Arc<Node>, table: Arc<TableShape>, view: ReadView) -> Opt
     let wanted = slices.iter().take_while(|slice| (slice.primary.0 as usize) < WORKERS_COUNTED);
     let shares = Setbacks::default().share_out(&node, &map, wanted.map(|slice| slice.id));
     let asked = shares.into_iter().enumerate().map(|(nth, (worker, slices))| {
-        let request =
-            Request::Sample { table: table.clone(), view, slices, with_columns: nth < WORKERS_SAMPLED };
+        let request = Request::Sample {
+            table: table.clone(),
+            view: view.clone(),
+            slices,
+            with_columns: nth < WORKERS_SAMPLED,
+        };
         timeout(SAMPLE_WAIT, node.peers.call(worker, &request))
     });
     let samples: Vec<_> = (join_all(asked).await.into_iter())

@@ -53,7 +53,7 @@ pub(super) fn gather(attempt: &Arc<Attempt>, gather: &Gather, context: &Arc<Task
     let job = Job {
         fragment: fragment.id,
         plan: pack(&plan)?,
-        view: attempt.view,
+        view: attempt.view.clone(),
         leader: shares[0].1.first().expect("a fragment without exchanges scans some slice").0,
         page_bytes: (BYTES_IN_FLIGHT / shares.len()).clamp(PAGE_BYTES / 16, PAGE_BYTES),
         lane: attempt.first_lane(fragment),

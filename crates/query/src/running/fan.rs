@@ -168,12 +168,12 @@ impl Fan {
     }
 
     fn open(&self, errands: Vec<Errand>) -> Opening<'_> {
-        let Job { fragment, view, leader, page_bytes, lane, .. } = self.job;
+        let Job { fragment, ref view, leader, page_bytes, lane, .. } = self.job;
         let open = |Errand { share: (worker, slices), delegation }| {
             let (slices, plan) =
                 delegation.map_or_else(|| (slices, self.job.plan.clone()), |plan| (Vec::new(), plan));
             let leads = slices.iter().any(|&(slice, _)| slice == leader);
-            let task = Task { fragment, view, slices, leads, lane };
+            let task = Task { fragment, view: view.clone(), slices, leads, lane };
             async move {
                 let (node, parcels) = (&self.line.node, &self.job.parcels);
                 let run = |ticket| {

@@ -117,7 +117,8 @@ impl Query {
     ) -> Result<(Arc<Attempt>, Plan), Failure> {
         let Gateway { node, sizes, .. } = &*self.gateway;
         let tables = reads(&self.plan);
-        let measured = join_all(tables.iter().map(|(table, _)| sizes.of(node, table, self.view))).await;
+        let measured =
+            join_all(tables.iter().map(|(table, _)| sizes.of(node, table, self.view.clone()))).await;
         let tables: HashMap<_, _> =
             tables.iter().zip(measured).filter_map(|((table, _), size)| Some((table.id, size?))).collect();
         let mut setbacks = setbacks.clone();
@@ -125,7 +126,7 @@ impl Query {
         setbacks.wary |= sink.is_some();
         let attempt = Attempt::new(
             self.gateway.clone(),
-            self.view,
+            self.view.clone(),
             self.queueing.clone(),
             self.reuse,
             setbacks,

@@ -97,9 +97,9 @@ impl Lowering<'_> {
         let (plan, keys) = with_key_columns(plan, keys)?;
 
         let count = shares.len();
-        let (view, lane) = (self.attempt.view, self.lane);
+        let (view, lane) = (&self.attempt.view, self.lane);
         let task = |(nth, (worker, slices))| {
-            (worker, Task { fragment: fragment.id, view, slices, leads: nth == 0, lane })
+            (worker, Task { fragment: fragment.id, view: view.clone(), slices, leads: nth == 0, lane })
         };
         let tasks = shares.into_iter().enumerate().map(task).collect();
         let replaced =

@@ -27,7 +27,7 @@ pub(super) async fn take(
     let nothing = Filter { conditions: vec![nothing] };
     let mut parts = Vec::new();
     for &(slice, epoch) in &slices {
-        let view = worker.open_view(slice, epoch, view, table.clone(), &nothing).await;
+        let view = worker.open_view(slice, epoch, view.clone(), table.clone(), &nothing).await;
         parts.extend(view.map_err(|error| Failure::reading(worker.id(), error))?.parts(&Filter::default()));
     }
     let rows = parts.iter().map(|part| part.stored_rows() as u64).sum();

@@ -19,7 +19,7 @@ async fn times(system: &System, engine: &Engine, sql: &str, runs: usize) -> Vec<
     let mut times = Vec::new();
     for _ in 0..runs {
         let started = Instant::now();
-        engine.run(plan.clone(), view).try_collect::<Vec<_>>().await.unwrap();
+        engine.run(plan.clone(), view.clone()).try_collect::<Vec<_>>().await.unwrap();
         times.push(started.elapsed());
     }
     if setting("EXPLAIN", false) {

@@ -9,14 +9,18 @@ pub async fn convergence(system: &System) -> Result<(), Violation> {
         system.whole_map().await?;
         for id in system.layout.workers() {
             let status = system.worker(id).ok_or(format!("{id} has halted"))?.status();
-            if status.open_transactions + status.kept_decisions > 0
+            if status.open_transactions > 0
                 || status.undo_bytes > 0
                 || status.fallback.missed_change_bytes > 0
             {
                 return Err(format!("{id} has not drained: {status:?}"));
             }
         }
-        Ok(())
+        let members = system.operator.status().await;
+        match members.iter().all(|member| member.is_some_and(|member| member.kept_commits == 0)) {
+            true => Ok(()),
+            false => Err(format!("the council still keeps commits: {members:?}")),
+        }
     })
     .await?;
     copies_agree(system).await

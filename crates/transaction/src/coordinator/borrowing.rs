@@ -2,7 +2,7 @@
 //!
 //! A transaction that is prepared, and has no reads left to check, *lends* its new rows to the next in
 //! line. The borrower computes its own change from them and prepares behind the lender, so the two wait for their
-//! disks together. Its prepare is answered only once the lender has committed, and fails if the lender did not:
+//! disks together. The council commits it only after the lender, often in the same entry. It fails if the lender does:
 //! a prepare may yet meet a range lock on another slice, and lose a deadlock or run out of time there.
 //!
 //! The invariant: nothing computed from a borrowed row reaches a client until the loan is *settled*, by waiting
@@ -10,14 +10,51 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
+use tokio::sync::watch;
+use tokio::time::timeout;
 use understudy_host::probe;
-use understudy_placement::{Layout, SliceId};
+use understudy_placement::{Layout, Outcome, SliceId, TransactionId};
 use understudy_rows::{Key, Row, TableId, TableShape};
 
 use super::Transaction;
-use crate::protocol::Loan;
+use super::stage::Stage;
+use crate::protocol::{Answer, Loan, Request};
 use crate::{Result, TransactionError};
+
+/// A lender that takes longer than this to reach the council may be in a deadlock, which only its slice can report.
+const LENDER_PATIENCE: Duration = Duration::from_millis(100);
+
+/// Lenders that have been proposed to the council, and may not have committed yet.
+#[derive(Default)]
+pub struct Lenders(BTreeMap<TransactionId, watch::Receiver<Stage>>);
+
+impl Lenders {
+    /// Fails if one has aborted.
+    pub fn uncommitted(&self) -> Result<Vec<TransactionId>> {
+        let uncommitted = |(&lender, stage): (_, &watch::Receiver<Stage>)| match *stage.borrow() {
+            Stage::Ended(Outcome::Committed(_)) => None,
+            Stage::Ended(Outcome::Aborted) => Some(Err(TransactionError::LenderAborted)),
+            _ => Some(Ok(lender)),
+        };
+        self.0.iter().filter_map(uncommitted).collect()
+    }
+
+    /// False if one's outcome will never be known here.
+    pub async fn end(&mut self) -> bool {
+        self.reach(|stage| matches!(stage, Stage::Ended(_))).await
+    }
+
+    async fn reach(&mut self, reached: impl Fn(&Stage) -> bool) -> bool {
+        for stage in self.0.values_mut() {
+            if stage.wait_for(&reached).await.is_err() {
+                return false;
+            }
+        }
+        true
+    }
+}
 
 #[derive(Default)]
 pub struct Loans(BTreeMap<TableId, Loan>);
@@ -66,6 +103,33 @@ impl Transaction {
             self.loans.0.remove(&loan.table.id);
         }
         Ok(())
+    }
+
+    /// Given the answers to its prepare, waits until the lenders have committed or, if it `may_follow` them to the
+    /// council, until they are ahead of it there.
+    pub(super) async fn await_lenders(
+        &mut self,
+        answers: Vec<(SliceId, Answer)>,
+        may_follow: bool,
+    ) -> Result<Lenders> {
+        let behind = |(slice, answer)| {
+            if let Answer::Behind(lenders) = answer { Some((slice, lenders)) } else { None }
+        };
+        let behind: Vec<_> = answers.into_iter().filter_map(behind).collect();
+        if behind.is_empty() {
+            return Ok(Lenders::default());
+        }
+        let follow = |&lender| Some((lender, self.coordinator.registry().follow(lender)?));
+        let followed: Option<_> = behind.iter().flat_map(|(_, lenders)| lenders).map(follow).collect();
+        if let Some(mut lenders) = followed.map(Lenders).filter(|_| may_follow) {
+            let proposed = lenders.reach(|stage| matches!(stage, Stage::Proposed | Stage::Ended(_)));
+            if timeout(LENDER_PATIENCE, proposed).await == Ok(true) {
+                return Ok(lenders);
+            }
+        }
+        probe!("transaction: a borrower waits for its lenders at the slices");
+        let requests = self.address(behind, |caller, _| Request::AwaitLenders(caller));
+        self.insist(requests).await.map(|_| Lenders::default())
     }
 
     pub(super) async fn settle_loans_of(&mut self, table: TableId, keys: &[Key]) -> Result<()> {

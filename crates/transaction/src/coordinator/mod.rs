@@ -8,22 +8,26 @@ mod buffer;
 mod catalog;
 mod commit;
 mod deadlock;
+mod ending;
 mod locking;
 mod reading;
 mod registry;
 mod sizes;
+mod stage;
 mod transaction;
 mod writing;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::FutureExt;
 use parking_lot::Mutex;
+use tokio::time::timeout;
 use understudy_council::Client;
 use understudy_host::{Host, Service, codec};
-use understudy_placement::{Incarnation, NodeId, Timestamp};
+use understudy_placement::{Incarnation, NodeId, Timestamp, TransactionId};
 
 pub use catalog::Catalog;
 pub use registry::OpenTransaction;
@@ -31,13 +35,16 @@ pub use transaction::Transaction;
 pub use writing::Savepoint;
 
 use crate::Result;
-use crate::protocol::{Question, Turn};
+use crate::protocol::{Fate, Question, Turn};
 use crate::router::Router;
 use registry::Registry;
 use sizes::Sizes;
 
-/// A gateway's turns run ahead of the timestamps only if it makes more lock calls than this between two.
-const TURNS_PER_TIMESTAMP: u64 = 256;
+/// How far a call that was overtaken moves its gateway's turns, for each time that it has been.
+const TURNS_AHEAD: u64 = 256;
+
+/// How long another gateway's reader is kept waiting for news of a commit, before it is told to ask again.
+const NEWS_PATIENCE: Duration = Duration::from_millis(100);
 
 /// Runs one gateway's transactions. Clones share everything.
 #[derive(Clone)]
@@ -63,6 +70,7 @@ impl Coordinator {
             last_turn: AtomicU64::default(),
         }));
         host.answer_pings();
+        host.spawn(coordinator.clone().finish_earlier_runs(gateway, incarnation));
         let serving = coordinator.clone();
         host.network.serve(
             Service::Coordinator,
@@ -114,9 +122,8 @@ impl Coordinator {
 
     async fn answer(&self, question: Question) -> Bytes {
         match question {
-            Question::Fates(transactions) => {
-                let registry = self.registry();
-                codec::encode(&transactions.into_iter().map(|id| registry.fate(id)).collect::<Vec<_>>())
+            Question::Fates(transactions, snapshot) => {
+                codec::encode(&self.fates(&transactions, snapshot).await)
             }
             Question::Waits(transactions) => codec::encode(&self.registry().waiters(&transactions)),
             Question::Enlist { transaction, statement, slices, rows } => {
@@ -128,10 +135,23 @@ impl Coordinator {
         }
     }
 
+    async fn fates(&self, transactions: &[TransactionId], snapshot: Timestamp) -> Vec<Fate> {
+        let look = || -> Vec<_> {
+            let registry = self.registry();
+            transactions.iter().map(|&id| registry.fate(self.council(), id, snapshot)).collect()
+        };
+        let mut fates = look();
+        if fates.contains(&None) {
+            _ = timeout(NEWS_PATIENCE, self.timestamp()).await;
+            fates = look();
+        }
+        fates.into_iter().map(|fate| fate.unwrap_or(Fate::Stamping)).collect()
+    }
+
     async fn timestamp(&self) -> Result<Timestamp> {
         let timestamp = self.council().timestamp().await?.timestamp;
         self.0.newest_timestamp.fetch_max(timestamp.0, Ordering::Relaxed);
-        self.0.last_turn.fetch_max(timestamp.0.saturating_mul(TURNS_PER_TIMESTAMP), Ordering::Relaxed);
+        self.0.last_turn.fetch_max(timestamp.0, Ordering::Relaxed);
         Ok(timestamp)
     }
 
@@ -145,6 +165,6 @@ impl Coordinator {
 
     /// Moves this gateway's turns past another's, and the further the more often the call has lost.
     fn overtaken_by(&self, turn: Turn, times: u64) {
-        self.0.last_turn.fetch_max(turn.0 + times * TURNS_PER_TIMESTAMP, Ordering::Relaxed);
+        self.0.last_turn.fetch_max(turn.0 + times * TURNS_AHEAD, Ordering::Relaxed);
     }
 }

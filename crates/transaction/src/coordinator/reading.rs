@@ -98,7 +98,7 @@ impl Transaction {
         let view = self.view_before(self.statement.next()).await?;
         keys.iter().for_each(|key| self.note_read(table, &Filter::for_key(table, key)));
         let spread = Spread::new(&self.coordinator.council().map().layout, table, keys);
-        let get = |(slice, keys)| (slice, Request::Get { view, table: table.clone(), keys });
+        let get = |(slice, keys)| (slice, Request::Get { view: view.clone(), table: table.clone(), keys });
         let requests = spread.parts().map(get).collect();
         let mut rows = vec![None; keys.len()];
         for (slice, answer) in self.coordinator.router().gather(&requests).await? {
@@ -121,8 +121,9 @@ impl Transaction {
         let view = self.view_before(self.statement.next()).await?;
         self.note_read(table, filter);
         let slices = self.coordinator.council().map().layout.slices_for_filter(table, filter);
-        let scan =
-            |slice| (slice, Request::Scan { view, table: table.clone(), filter: filter.clone(), limit });
+        let scan = |slice| {
+            (slice, Request::Scan { view: view.clone(), table: table.clone(), filter: filter.clone(), limit })
+        };
         let requests = slices.into_iter().map(scan).collect();
         let mut rows = Vec::new();
         for (_, answer) in self.coordinator.router().gather(&requests).await? {
@@ -165,7 +166,8 @@ impl Transaction {
         }
         self.map_is_behind = false;
         let own = self.id.filter(|_| self.has_sent_rows()).map(|id| (id, statement));
-        Ok(ReadView { snapshot: self.snapshot, own })
+        let outcomes = self.coordinator.registry().outcomes(self.coordinator.council(), self.snapshot);
+        Ok(ReadView { snapshot: self.snapshot, own, outcomes })
     }
 
     fn note_read(&mut self, table: &Arc<TableShape>, filter: &Filter) {

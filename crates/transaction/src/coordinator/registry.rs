@@ -1,20 +1,27 @@
 //! What a gateway tells others about its writing transactions.
 //!
 //! A transaction is entered before its first request leaves, and removed when the gateway has done all that it
-//! will for it. Its fate moves to [`Fate::Stamping`] before its timestamp is asked for, which is what lets a
-//! reader trust [`Fate::Open`].
+//! will for it. Its stage moves on before the council hears of it, which is what lets a
+//! reader trust [`Fate::Later`].
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use tokio::sync::watch;
 use tokio::time::Instant;
-use understudy_placement::{GatewayId, Incarnation, SliceId, Statement, Timestamp, TransactionId};
+use understudy_council::Client;
+use understudy_placement::{GatewayId, Incarnation, Outcome, SliceId, Statement, Timestamp, TransactionId};
 
+use super::stage::Stage;
+use crate::outcomes::{Outcomes, Shown};
 use crate::protocol::{Blocker, Fate, Turn, Waiter};
 
 /// A wait that has not been reported again for this long is over, or its bulk writer is dead.
 const WAIT_LAPSES_AFTER: Duration = Duration::from_secs(5);
+
+/// A reader asks about any that are left out.
+const MOST_LISTED: usize = 4096;
 
 pub struct Registry {
     gateway: GatewayId,
@@ -25,7 +32,9 @@ pub struct Registry {
 
 pub struct Standing {
     pub session: Option<i32>,
-    pub fate: Fate,
+    stage: Stage,
+    /// Made when a borrower first asks.
+    followers: Option<watch::Sender<Stage>>,
     pub birth: Turn,
     pub heavy: bool,
     /// By bulk writer, or `None` for the coordinator's own requests.
@@ -74,8 +83,15 @@ impl Registry {
     pub fn enter(&mut self, birth: Turn, session: Option<i32>) -> TransactionId {
         let sequence = self.next_sequence;
         self.next_sequence += 1;
-        let standing =
-            Standing { session, fate: Fate::Open, birth, heavy: false, waits: BTreeMap::new(), bulk: None };
+        let standing = Standing {
+            session,
+            stage: Stage::Open,
+            followers: None,
+            birth,
+            heavy: false,
+            waits: BTreeMap::new(),
+            bulk: None,
+        };
         self.open.insert(sequence, standing);
         TransactionId { gateway: self.gateway, incarnation: self.incarnation, sequence }
     }
@@ -106,15 +122,42 @@ impl Registry {
         self.open.get_mut(&transaction.sequence).filter(|_| ours).map(change)
     }
 
-    pub fn fate(&self, transaction: TransactionId) -> Fate {
-        self.get(transaction).map_or(Fate::Unknown, |standing| standing.fate)
+    /// `None` if a newer timestamp from the council would tell.
+    pub fn fate(&self, council: &Client, transaction: TransactionId, snapshot: Timestamp) -> Option<Fate> {
+        self.get(transaction).map_or(Some(Fate::Unknown), |it| it.stage.fate(council, transaction, snapshot))
     }
 
-    pub fn set_fate(&mut self, transaction: TransactionId, fate: Fate) {
+    /// For a snapshot that this gateway obtained. A transaction that prepares after this has it for its floor.
+    pub fn outcomes(&self, council: &Client, snapshot: Timestamp) -> Outcomes {
+        let shown = |(&sequence, standing): (&u64, &Standing)| {
+            let transaction =
+                TransactionId { gateway: self.gateway, incarnation: self.incarnation, sequence };
+            match standing.stage.fate(council, transaction, snapshot)? {
+                Fate::Ended(Outcome::Committed(at)) if at <= snapshot => Some((sequence, Shown::At(at))),
+                Fate::Later | Fate::Ended(_) => Some((sequence, Shown::Never)),
+                Fate::Stamping | Fate::Stamped(_) | Fate::Unknown => None,
+            }
+        };
+        let committing = self.open.iter().filter(|(_, standing)| standing.stage != Stage::Open);
+        Outcomes::list(
+            (self.gateway, self.incarnation),
+            snapshot,
+            committing.filter_map(shown).take(MOST_LISTED),
+        )
+    }
+
+    pub fn set_stage(&mut self, transaction: TransactionId, stage: Stage) {
         self.update(transaction, |standing| {
-            standing.fate = fate;
+            standing.stage = stage;
             standing.waits.clear();
+            standing.followers.iter().for_each(|followers| _ = followers.send_replace(stage));
         });
+    }
+
+    pub fn follow(&mut self, transaction: TransactionId) -> Option<watch::Receiver<Stage>> {
+        self.update(transaction, |it| {
+            it.followers.get_or_insert_with(|| watch::Sender::new(it.stage)).subscribe()
+        })
     }
 
     pub fn waiters(&self, transactions: &[TransactionId]) -> Vec<Option<Waiter>> {
@@ -135,14 +178,14 @@ impl Registry {
                 id: TransactionId { gateway: self.gateway, incarnation: self.incarnation, sequence },
                 session: standing.session,
                 is_heavy: standing.heavy,
-                is_committing: !matches!(standing.fate, Fate::Open),
+                is_committing: !matches!(standing.stage, Stage::Open | Stage::Preparing),
                 bulk_rows: standing.bulk.as_ref().map(|bulk| bulk.rows),
                 blockers: waits.flat_map(|wait| &wait.blockers).map(|blocker| blocker.transaction).collect(),
             }
         };
         self.open
             .iter()
-            .filter(|(_, standing)| !matches!(standing.fate, Fate::Ended(_)))
+            .filter(|(_, standing)| !matches!(standing.stage, Stage::Ended(_)))
             .map(describe)
             .collect()
     }

@@ -262,7 +262,7 @@ impl Transaction {
     }
 
     pub(super) fn acknowledge(&mut self, slice: SliceId, request: Option<Request>) {
-        let mut logged = request.filter(|request| !matches!(request, Request::AwaitKeys(_)));
+        let mut logged = request.filter(|request| !request.only_waits());
         if let Some(caller) = logged.as_mut().and_then(Request::caller) {
             self.slices.entry(slice).or_default().acknowledged = caller.number;
         }

@@ -14,7 +14,7 @@ use super::Transaction;
 use super::buffer::Buffer;
 use super::catalog::OwnChanges;
 use super::registry::BulkStatement;
-use crate::protocol::{Prepared, ReadView, Request, TableEdits, WriteRequest};
+use crate::protocol::{Answer, Prepared, ReadView, Request, TableEdits, WriteRequest};
 use crate::{BulkGrant, Result, TransactionError};
 
 /// A place in a transaction to roll back to. It can be used many times.
@@ -152,7 +152,7 @@ impl Transaction {
         if edits.is_empty() {
             return Ok(());
         }
-        self.send_edits(edits, None).await
+        self.send_edits(edits, None).await.map(drop)
     }
 
     /// The buffer's edits, by slice. They stay in the buffer until they are acknowledged.
@@ -169,7 +169,7 @@ impl Transaction {
         &mut self,
         edits: BTreeMap<SliceId, Vec<TableEdits>>,
         prepare: Option<Prepared>,
-    ) -> Result<()> {
+    ) -> Result<Vec<(SliceId, Answer)>> {
         self.doubtful_from = self.buffer.first_statement();
         let mut loans = self.loans.by_slice(&self.coordinator.council().map().layout);
         let parts = edits
@@ -178,9 +178,9 @@ impl Transaction {
         let requests = self.address(parts, |caller, (edits, loans)| {
             Request::Write(WriteRequest { caller, edits, prepare, loans })
         });
-        self.insist(requests).await?;
+        let answers = self.insist(requests).await?;
         (self.buffer, self.doubtful_from) = (Buffer::default(), None);
         self.advance_statement();
-        Ok(())
+        Ok(answers)
     }
 }

@@ -1,5 +1,4 @@
-//! What one slice knows of transactions: those that are open here, the commits that it decided as their home,
-//! and which are over.
+//! What one slice knows of transactions: those that are open here, and which are over.
 //!
 //! A transaction that is over can never be opened again, so a request that was delayed in the network locks
 //! and writes nothing. That costs a bit for each transaction above its gateway's low-water mark.
@@ -9,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use roaring::RoaringTreemap;
 use serde::{Deserialize, Serialize};
 use understudy_host::probe;
-use understudy_placement::{GatewayId, Incarnation, Outcome, SliceId, Statement, Timestamp, TransactionId};
+use understudy_placement::{GatewayId, Incarnation, Outcome, SliceId, Statement, TransactionId};
 use understudy_rows::TableId;
 
 use crate::protocol::{BatchId, Caller, Prepared, RequestNumber};
@@ -18,9 +17,7 @@ use crate::{Result, TransactionError};
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Ledger {
     pub open: BTreeMap<TransactionId, Record>,
-    /// Kept until every participant has logged the outcome.
-    pub commits: BTreeMap<TransactionId, Commit>,
-    /// Transactions that this slice will neither prepare nor decide to commit, with what to tell them.
+    /// Transactions that this slice will not prepare, with what to tell them.
     pub doomed: BTreeMap<TransactionId, TransactionError>,
     /// Who has rows in which tables without a claim on their keys.
     pub bulk_writers: BTreeSet<(TableId, TransactionId)>,
@@ -37,12 +34,6 @@ pub struct Record {
     pub first_live_statement: Statement,
     /// How many rows each batch changed.
     pub batches: BTreeMap<BatchId, u64>,
-}
-
-#[derive(Clone, Serialize, Deserialize)]
-pub struct Commit {
-    pub timestamp: Timestamp,
-    pub participants: Vec<SliceId>,
 }
 
 /// The transactions of a gateway's earlier incarnations are all over.

@@ -67,24 +67,27 @@ impl Visit<'_> {
         if is_unchanged { Ok(Attempt::Ready(())) } else { Err(TransactionError::LenderAborted) }
     }
 
-    /// Gives nothing once the lenders of a logged prepare have committed, or else the answer to a caller whose
-    /// patience is over.
-    pub async fn await_lenders(&self, caller: &Caller, until: Instant) -> Result<Option<Answer>> {
+    pub async fn await_lenders(&self, caller: &Caller) -> Result<Answer> {
+        let until = Instant::now() + caller.patience;
         loop {
             let blocked = {
                 let mut state = self.primary()?;
-                if state.ledger.is_new(self.slice, caller)? {
-                    // This copy was deposed, and has since been given the other's log.
+                state.ledger.require_live(self.slice, caller.transaction)?;
+                if state.ledger.prepared(caller.transaction).is_none() {
+                    // The prepare has counted, so a copy without it has been deposed.
                     return Err(self.elsewhere());
                 }
-                let lenders = state.ledger.lenders_of(caller.transaction).iter().copied();
-                let blockers = lenders.map(Blocker::holder).collect();
-                Blocked::by(&mut state, blockers)
+                behind_lenders(&mut state, caller.transaction)
             };
-            let Some(blocked) = blocked else { return Ok(None) };
+            let Some(blocked) = blocked else { return Ok(Answer::Done) };
             if let Some(waiting) = blocked.wait(until).await {
-                return Ok(Some(waiting));
+                return Ok(waiting);
             }
         }
     }
+}
+
+pub fn behind_lenders(state: &mut SliceState, borrower: TransactionId) -> Option<Blocked> {
+    let lenders = state.ledger.lenders_of(borrower).iter().copied().map(Blocker::holder).collect();
+    Blocked::by(state, lenders)
 }

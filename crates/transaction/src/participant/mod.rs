@@ -6,13 +6,13 @@
 
 mod budget;
 mod bulk;
-mod deciding;
 mod ledger;
 mod lending;
 mod locking;
 mod locks;
 mod orphans;
 mod reading;
+mod resolving;
 mod state;
 mod visit;
 mod writing;
@@ -222,15 +222,9 @@ impl Participant {
             Request::Write(request) => visit.write(request).await,
             Request::Bulk(request) => Box::pin(visit.write_bulk(request)).await,
             Request::Undo { caller, from, next } => visit.undo(caller, from, next).await,
-            Request::Commit { transaction, timestamp, participants } => {
-                visit.commit(transaction, timestamp, participants).await.map(Answer::Decided)
-            }
-            Request::Abort(transaction) => visit.abort(transaction).await.map(Answer::Decided),
+            Request::AwaitLenders(caller) => Box::pin(visit.await_lenders(&caller)).await,
             Request::Resolve { transaction, outcome, low_water } => {
                 visit.resolve(transaction, outcome, low_water).await.map(|()| Answer::Done)
-            }
-            Request::Forget { transaction, low_water } => {
-                visit.forget(transaction, low_water).map(|()| Answer::Done)
             }
             Request::Get { view, table, keys } => Box::pin(visit.get(view, table, keys)).await,
             Request::Scan { view, table, filter, limit } => {

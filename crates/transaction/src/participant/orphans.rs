@@ -2,7 +2,7 @@
 //!
 //! Age is never held against a transaction. Its gateway is asked first, and it is settled only if the gateway
 //! no longer knows it, is dead, or is silent while others wait. Settling a live transaction by mistake costs it
-//! a retry and nothing else, because the outcome is always the home's.
+//! a retry and nothing else, because the outcome is always the council's.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -12,11 +12,9 @@ use understudy_council::CouncilError;
 use understudy_host::{HUNG_AFTER, NetworkError, Service, codec, probe};
 use understudy_placement::{Epoch, GatewayId, Outcome, SliceId, Timestamp, TransactionId};
 
-use super::deciding::NO_LOW_WATER;
 use super::visit::Visit;
 use super::{Chore, Participant};
-use crate::protocol::{Answer, Fate, Home, Question, Request};
-use crate::router::unexpected;
+use crate::protocol::{Fate, Question};
 use crate::{Result, TransactionError};
 
 const SWEEP_EVERY: Duration = Duration::from_millis(200);
@@ -46,7 +44,7 @@ impl Participant {
             let mut by_gateway = BTreeMap::<GatewayId, Vec<Lingering>>::new();
             for copy in self.0.fallback.copies() {
                 let (slice, Ok(state)) = (copy.slice(), copy.primary(Epoch::default())) else { continue };
-                for &transaction in state.ledger.open.keys().chain(state.ledger.commits.keys()) {
+                for &transaction in state.ledger.open.keys() {
                     let urgent =
                         state.is_awaited(transaction) || self.0.router.council.is_orphan(transaction);
                     let due = urgent
@@ -71,18 +69,17 @@ impl Participant {
     }
 
     async fn roll_call(&self, gateway: GatewayId, lingering: Vec<Lingering>) {
-        let fates = self.ask_fates(gateway, lingering.iter().map(|one| one.transaction).collect()).await;
+        let transactions = lingering.iter().map(|one| one.transaction).collect();
+        let fates = self.ask_fates(gateway, transactions, Timestamp::default()).await;
         for (nth, Lingering { slice, transaction, urgent }) in lingering.into_iter().enumerate() {
-            let disowned = match fates.as_ref().map(|fates| fates.get(nth)) {
-                Ok(Some(Fate::Unknown)) => true,
-                Err(NetworkError::Refused(_)) => false,
-                Err(_) if urgent => false,
+            match fates.as_ref().map(|fates| fates.get(nth)) {
+                Ok(Some(Fate::Unknown)) | Err(NetworkError::Refused(_)) => {}
+                Err(_) if urgent => {}
                 Ok(_) | Err(_) => continue,
-            };
+            }
             self.once_at_a_time(Chore::Settle(slice, transaction), |participant| async move {
-                let settling = async {
-                    participant.visit(slice, Epoch::default()).await?.settle(transaction, disowned).await
-                };
+                let settling =
+                    async { participant.visit(slice, Epoch::default()).await?.settle(transaction).await };
                 if let Err(error) = settling.await {
                     tracing::debug!(%slice, %transaction, %error, "an orphan must wait for the next sweep");
                 }
@@ -95,8 +92,9 @@ impl Participant {
         &self,
         gateway: GatewayId,
         transactions: Vec<TransactionId>,
+        snapshot: Timestamp,
     ) -> Result<Vec<Fate>, NetworkError> {
-        let question = Question::Fates(transactions);
+        let question = Question::Fates(transactions, snapshot);
         let asking = async {
             loop {
                 match self.host().call(gateway.into(), Service::Coordinator, &question).await {
@@ -133,52 +131,26 @@ impl Participant {
 }
 
 impl Visit<'_> {
-    /// `disowned` if the gateway has said that it will never ask about the transaction again.
-    async fn settle(&self, transaction: TransactionId, disowned: bool) -> Result<()> {
-        let (record, commit) = {
-            let ledger = &self.primary()?.ledger;
-            (
-                ledger.open.get(&transaction).map(|record| record.prepared),
-                ledger.commits.get(&transaction).cloned(),
-            )
-        };
-        match (record, commit) {
-            (Some(None), _) => {
+    async fn settle(&self, transaction: TransactionId) -> Result<()> {
+        let record = self.primary()?.ledger.open.get(&transaction).map(|record| record.prepared);
+        match record {
+            Some(None) => {
                 probe!("transaction: an orphan's locks are freed");
                 self.evict(transaction, TransactionError::Lost(self.slice)).await
             }
-            (Some(Some(prepared)), _) => self.settle_through(prepared.home, transaction).await.map(drop),
-            (None, Some(commit)) if disowned => {
-                probe!("transaction: a home finishes a commit");
-                let outcome = Outcome::Committed(commit.timestamp);
-                let resolve =
-                    |slice| (slice, Request::Resolve { transaction, outcome, low_water: NO_LOW_WATER });
-                self.participant
-                    .0
-                    .router
-                    .gather(&commit.participants.into_iter().map(resolve).collect())
-                    .await?;
-                self.forget(transaction, NO_LOW_WATER)
-            }
-            (None, _) => Ok(()),
+            Some(Some(_)) => self.force_outcome(transaction).await.map(drop),
+            None => Ok(()),
         }
     }
 
     /// Forces the outcome of a transaction that is prepared here. Gives its timestamp if it is known to have
     /// committed; otherwise this copy has logged the outcome.
-    pub async fn settle_through(&self, home: Home, transaction: TransactionId) -> Result<Option<Timestamp>> {
+    pub async fn force_outcome(&self, transaction: TransactionId) -> Result<Option<Timestamp>> {
         probe!("transaction: a prepared orphan is settled");
-        let router = &self.participant.0.router;
-        let committed = match home {
-            Home::Slice(home) => match router.ask(home, &Request::Abort(transaction)).await? {
-                Answer::Decided(committed) => committed,
-                other => return Err(unexpected(other)),
-            },
-            Home::Council => match router.council.decide(transaction, Outcome::Aborted).await {
-                Ok(Outcome::Committed(timestamp)) => Some(timestamp),
-                Ok(Outcome::Aborted) | Err(CouncilError::Forgotten(_)) => None,
-                Err(error) => return Err(error.into()),
-            },
+        let committed = match self.participant.0.router.council.abort(transaction).await {
+            Ok(Outcome::Committed(timestamp)) => Some(timestamp),
+            Ok(Outcome::Aborted) | Err(CouncilError::Forgotten(_)) => None,
+            Err(error) => return Err(error.into()),
         };
         if let Some(timestamp) = committed {
             self.resolve_if_acting(transaction, Outcome::Committed(timestamp));

@@ -2,8 +2,8 @@
 //!
 //! A transaction that commits by the snapshot was prepared on this copy before the snapshot was issued. So a
 //! read need only know the outcomes of those that are prepared when it first looks, and that touch its rows.
-//! Their gateway is asked, and one that has yet to take its timestamp is skipped, so a read waits for a disk only
-//! behind a decision that is being logged. Only a transaction whose gateway is gone is forced to an outcome.
+//! The reader's own gateway has sent those along. Any other is asked, and answers at once, except for a transaction
+//! that is checking its reads at an earlier timestamp. Only one whose gateway is gone is forced to an outcome.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -17,7 +17,8 @@ use understudy_rows::{Filter, Key, TableId, TableShape, rows_of};
 use understudy_storage::TableView;
 
 use super::visit::{FEW_KEYS, Visit};
-use crate::protocol::{Answer, Fate, Home, ReadView, TableReads};
+use crate::outcomes::{Outcomes, Shown};
+use crate::protocol::{Answer, Fate, ReadView, TableReads};
 use crate::{Result, TransactionError};
 
 /// A read waits this long for an outcome before it asks again, and then twice as long each time.
@@ -25,8 +26,8 @@ const FIRST_PAUSE: Duration = Duration::from_millis(1);
 const LONGEST_PAUSE: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Copy)]
-struct Reader {
-    view: ReadView,
+struct Reader<'v> {
+    view: &'v ReadView,
     /// Never waited for.
     transaction: Option<TransactionId>,
     /// It may itself be committing at the snapshot.
@@ -74,8 +75,8 @@ impl Visit<'_> {
         upto: Timestamp,
         reads: Vec<TableReads>,
     ) -> Result<Answer> {
-        let reader =
-            Reader { view: ReadView { snapshot: upto, own: None }, transaction: checker, is_check: true };
+        let view = &ReadView { snapshot: upto, own: None, outcomes: Outcomes::default() };
+        let reader = Reader { view, transaction: checker, is_check: true };
         for (table, filters) in reads {
             let view = self.settled_view(reader, &table, &filters).await?;
             let little = filters.len() <= FEW_KEYS && filters.iter().all(|filter| is_narrow(&table, filter));
@@ -96,18 +97,18 @@ impl Visit<'_> {
         filters: &[Filter],
     ) -> Result<TableView> {
         let transaction = view.own.map(|(transaction, _)| transaction);
-        self.settled_view(Reader { view, transaction, is_check: false }, table, filters).await
+        self.settled_view(Reader { view: &view, transaction, is_check: false }, table, filters).await
     }
 
     /// A view that shows every commit by the snapshot, among the rows that pass any of the filters.
     async fn settled_view(
         &self,
-        reader: Reader,
+        reader: Reader<'_>,
         table: &Arc<TableShape>,
         filters: &[Filter],
     ) -> Result<TableView> {
-        let (view, homes) = self.view_watching(reader, table, |_| true)?;
-        if homes.is_empty() {
+        let (view, in_doubt) = self.view_knowing(reader, table, |_| None)?;
+        if !in_doubt {
             return Ok(view);
         }
         let (examined, filters) = (view.clone(), filters.to_vec());
@@ -118,35 +119,43 @@ impl Visit<'_> {
         if undecided.is_empty() {
             return Ok(view);
         }
-        let learn = |&writer| self.learn(reader, table.id, writer, homes[&writer]);
-        let timestamps = try_join_all(undecided.iter().map(learn)).await?;
-        let learned: BTreeMap<_, _> =
-            undecided.into_iter().zip(timestamps).filter_map(|(writer, at)| Some((writer, at?))).collect();
-        let (mut view, homes) = self.view_watching(reader, table, |writer| learned.contains_key(&writer))?;
-        homes.into_keys().for_each(|writer| view.learn(writer, Outcome::Committed(learned[&writer])));
-        Ok(view)
+        let learned =
+            try_join_all(undecided.iter().map(|&writer| self.learn(reader, table.id, writer))).await?;
+        let learned: BTreeMap<_, _> = undecided.into_iter().zip(learned).collect();
+        let shown = |writer| Some(learned.get(&writer).copied().flatten().map_or(Shown::Never, Shown::At));
+        Ok(self.view_knowing(reader, table, shown)?.0)
     }
 
-    /// The table as it is now, watching the chosen transactions that may commit by the snapshot, and their homes.
-    fn view_watching(
+    /// The table as it is now, with the commits that the reader's gateway or `learned` knows of. It watches the other
+    /// transactions that may commit by the snapshot, and says whether there are any.
+    fn view_knowing(
         &self,
-        reader: Reader,
+        reader: Reader<'_>,
         table: &Arc<TableShape>,
-        chosen: impl Fn(TransactionId) -> bool,
-    ) -> Result<(TableView, BTreeMap<TransactionId, Home>)> {
-        let ReadView { snapshot, own } = reader.view;
+        learned: impl Fn(TransactionId) -> Option<Shown>,
+    ) -> Result<(TableView, bool)> {
+        let ReadView { snapshot, own, ref outcomes } = *reader.view;
         let state = self.current()?;
         if let Some((transaction, _)) = own {
             state.ledger.require_live(self.slice, transaction)?;
         }
-        let others =
-            state.rows.writers(table.id).into_iter().filter(|writer| Some(*writer) != reader.transaction);
-        let home = |writer| {
-            Some((writer, state.ledger.prepared(writer).filter(|prepared| prepared.floor < snapshot)?.home))
+        let may_precede = |writer: &_| {
+            Some(*writer) != reader.transaction
+                && state.ledger.prepared(*writer).is_some_and(|prepared| prepared.floor < snapshot)
         };
-        let homes: BTreeMap<_, _> = others.filter(|writer| chosen(*writer)).filter_map(home).collect();
-        let view = state.rows.view(table.clone(), snapshot, own, |writer| homes.contains_key(&writer));
-        Ok((view.map_err(|error| self.explain(error))?, homes))
+        let writers = state.rows.writers(table.id).into_iter().filter(may_precede);
+        let writers =
+            writers.map(|writer| (writer, outcomes.of(writer, snapshot).or_else(|| learned(writer))));
+        let watched: BTreeMap<_, _> = writers.filter(|(_, shown)| *shown != Some(Shown::Never)).collect();
+        let view = state.rows.view(table.clone(), snapshot, own, |writer| watched.contains_key(&writer));
+        drop(state);
+        let mut view = view.map_err(|error| self.explain(error))?;
+        for (&writer, shown) in &watched {
+            if let Some(Shown::At(timestamp)) = *shown {
+                view.learn(writer, Outcome::Committed(timestamp));
+            }
+        }
+        Ok((view, watched.values().any(Option::is_none)))
     }
 
     pub fn has_only_small_writes(&self, table: TableId) -> Result<bool> {
@@ -156,25 +165,14 @@ impl Visit<'_> {
     /// The writer's timestamp, if it committed and this copy may not know. Otherwise a new view is right as it is.
     async fn learn(
         &self,
-        reader: Reader,
+        reader: Reader<'_>,
         table: TableId,
         writer: TransactionId,
-        home: Home,
     ) -> Result<Option<Timestamp>> {
         tokio::select! {
             biased;
             resolved = self.await_resolution(writer) => resolved.map(|()| None),
-            asked = self.ask_after(reader, table, writer, home) => asked,
-            error = self.give_up_on(home) => Err(error),
-        }
-    }
-
-    /// A commit that is merely slow must not fail those who wait for it.
-    async fn give_up_on(&self, home: Home) -> TransactionError {
-        let router = &self.participant.0.router;
-        match home {
-            Home::Slice(home) => router.until_down(home).await,
-            Home::Council => router.council.until_down().await.into(),
+            asked = self.ask_after(reader, table, writer) => asked,
         }
     }
 
@@ -193,25 +191,23 @@ impl Visit<'_> {
 
     async fn ask_after(
         &self,
-        reader: Reader,
+        reader: Reader<'_>,
         table: TableId,
         writer: TransactionId,
-        home: Home,
     ) -> Result<Option<Timestamp>> {
         let snapshot = reader.view.snapshot;
         let mut pause = FIRST_PAUSE;
         loop {
-            let fates = self.participant.ask_fates(writer.gateway, vec![writer]).await;
+            let fates = self.participant.ask_fates(writer.gateway, vec![writer], snapshot).await;
             match fates.ok().and_then(|mut fates| fates.pop()).unwrap_or(Fate::Unknown) {
-                Fate::Open | Fate::Ended(Outcome::Aborted) => return Ok(None),
-                Fate::Stamped(timestamp) if timestamp > snapshot => return Ok(None),
+                Fate::Later | Fate::Ended(Outcome::Aborted) => return Ok(None),
                 Fate::Stamped(timestamp) if timestamp == snapshot && reader.is_check => {
                     // Each of two transactions with one timestamp could be waiting for the other's check.
                     return Err(TransactionError::Conflict { table });
                 }
                 Fate::Stamping | Fate::Stamped(_) => probe!("transaction: a read waits for a decision"),
                 Fate::Ended(Outcome::Committed(timestamp)) => return Ok(Some(timestamp)),
-                Fate::Unknown => return self.settle_through(home, writer).await,
+                Fate::Unknown => return self.force_outcome(writer).await,
             }
             sleep(pause).await;
             pause = LONGEST_PAUSE.min(2 * pause);

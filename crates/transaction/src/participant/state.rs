@@ -17,7 +17,7 @@ use understudy_rows::{Key, TableId};
 use understudy_storage::{Change, SliceRows, Store};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::ledger::{Commit, Ledger};
+use super::ledger::Ledger;
 use super::locks::Locks;
 use crate::TransactionError;
 use crate::protocol::{BatchId, Prepared, Range, RequestNumber, Turn};
@@ -75,13 +75,9 @@ pub(super) enum Step {
         from: Statement,
         next: Statement,
     },
-    Commit(Commit),
     Doom(TransactionError),
     Resolve {
         outcome: Outcome,
-        low_water: u64,
-    },
-    Forget {
         low_water: u64,
     },
 }
@@ -106,11 +102,6 @@ impl SliceState {
 
     pub fn open_transactions(&self) -> impl Iterator<Item = TransactionId> {
         self.ledger.open.keys().copied()
-    }
-
-    /// How many decisions it keeps for participants that may not have logged them.
-    pub fn kept_decisions(&self) -> usize {
-        self.ledger.commits.len()
     }
 
     /// Fires when the transaction gives up or lends anything, or this copy changes its role.
@@ -162,7 +153,6 @@ impl SliceState {
                 (record.last_request, record.first_live_statement) = (number, next);
                 self.rows.apply(&Change::Undo { transaction, from });
             }
-            Step::Commit(commit) => _ = self.ledger.commits.insert(transaction, commit),
             Step::Doom(reason) => _ = self.ledger.doomed.entry(transaction).or_insert(reason),
             Step::Resolve { outcome, low_water } => {
                 if let Outcome::Committed(timestamp) = outcome {
@@ -172,10 +162,6 @@ impl SliceState {
                 self.rows.apply(&Change::Resolve { transaction, outcome });
                 self.locks.release(transaction, None);
                 self.ledger.end_loans(transaction, outcome);
-                self.ledger.finish(transaction, low_water);
-            }
-            Step::Forget { low_water } => {
-                self.ledger.commits.remove(&transaction);
                 self.ledger.finish(transaction, low_water);
             }
         }
@@ -240,7 +226,7 @@ impl Machine for SliceState {
 
     fn digest(_store: &Arc<Store>, snapshot: Snapshot) -> Result<u64, MachineError> {
         let Snapshot { rows, locks, ledger } = snapshot;
-        Ok(xxh3_64(&codec::encode(&(rows.digests(END_OF_TIME)?, locks, ledger.open, ledger.commits))))
+        Ok(xxh3_64(&codec::encode(&(rows.digests(END_OF_TIME)?, locks, ledger.open))))
     }
 
     fn is_intact(store: &Arc<Store>, file: &str) -> bool {

@@ -58,12 +58,19 @@ impl Visit<'_> {
             }
         };
         self.counted(ticket).await?;
-        if !request.loans.is_empty()
-            && let Some(waiting) = self.await_lenders(&request.caller, until).await?
-        {
-            return Ok(waiting);
+        self.participant.charge(self, request.caller.transaction)?;
+        if request.loans.is_empty() {
+            return Ok(Answer::Done);
         }
-        self.participant.charge(self, request.caller.transaction).map(|()| Answer::Done)
+        let state = self.primary()?;
+        if state.ledger.is_new(self.slice, &request.caller)? {
+            // This copy was deposed, and has since been given the other's log.
+            return Err(self.elsewhere());
+        }
+        Ok(match state.ledger.lenders_of(request.caller.transaction) {
+            [] => Answer::Done,
+            lenders => Answer::Behind(lenders.to_vec()),
+        })
     }
 
     /// Whether the table's flushes have caught up by `until`.

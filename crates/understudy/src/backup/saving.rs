@@ -38,7 +38,7 @@ pub async fn run(database: &Database, to: &Path, progress: &Mutex<Progress>) -> 
         let directory =
             Path::new("tables").join(format!("{}.{}", escape(&table.schema), escape(&table.name)));
         let save = async |slice: SliceId| {
-            let saved = save_slice(database, table, slice, view, &unfinished.0).await?;
+            let saved = save_slice(database, table, slice, &view, &unfinished.0).await?;
             progress.lock().count(saved.as_ref().map(|(_, summary)| summary));
             let name = directory.join(format!("slice-{}.parquet", slice.0));
             Ok::<_, BackupError>(saved.map(|(written, summary)| (written, name, summary)))
@@ -62,7 +62,7 @@ async fn save_slice(
     database: &Database,
     table: &NamedTable,
     slice: SliceId,
-    view: ReadView,
+    view: &ReadView,
     directory: &Path,
 ) -> Result<Option<(PathBuf, Summary)>> {
     let (host, council) = (database.host(), database.council());
@@ -72,7 +72,8 @@ async fn save_slice(
         let worker = roles.standby.filter(|_| attempt % 2 == 1).unwrap_or(roles.acting).worker;
         let path = directory.join(format!("{:016x}", host.random()));
         // Even an empty table gets one file, which shows its columns.
-        let direction = Direction::Write { slice, epoch: roles.epoch, view, even_if_empty: slice.0 == 0 };
+        let direction =
+            Direction::Write { slice, epoch: roles.epoch, view: view.clone(), even_if_empty: slice.0 == 0 };
         let task = FileTask { path: path.clone(), columns: Columns::of(table), direction };
         attempt += 1;
         match admin::work_on_file(host, worker, task).await {

@@ -143,10 +143,13 @@ impl System {
         self.await_serving().await;
         for worker in self.workers() {
             let status = worker.status();
-            assert_eq!((status.open_transactions, status.kept_decisions), (0, 0), "on {}", worker.id());
+            assert_eq!(status.open_transactions, 0, "on {}", worker.id());
             for (slice, comparison) in worker.compare_copies().await {
                 assert!(comparison.unwrap().agrees(), "the copies of {slice} differ");
             }
+        }
+        for member in self.gateway(0).council().status().await {
+            assert_eq!(member.expect("every member answers").kept_commits, 0);
         }
         assert!((0..2).all(|id| self.gateway(id).writing_transactions() == 0));
     }

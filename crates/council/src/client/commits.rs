@@ -1,0 +1,121 @@
+//! A gateway's commits: many to one entry of the council's log, and what it has heard of them.
+//!
+//! Every timestamp arrives with news of the gateway's own commits below it. So the gateway can tell a reader
+//! whether a proposal lies before its snapshot without waiting for the ruling: one that is not listed never will.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use understudy_host::Host;
+use understudy_placement::{GatewayId, Incarnation, Timestamp, TransactionId};
+
+use super::Client;
+use super::link::Link;
+use crate::batcher::Batcher;
+use crate::protocol::Question;
+use crate::state::{Command, Run};
+use crate::{Commit, CouncilError, Proposal, Ruling};
+
+pub(super) struct Commits {
+    proposals: Batcher<Proposal, Ruling>,
+    /// Each with the low-water mark of its time. They go with the next proposals.
+    finished: Arc<Mutex<Vec<(TransactionId, u64)>>>,
+    heard: Mutex<Heard>,
+}
+
+#[derive(Default)]
+struct Heard {
+    run: Option<Run>,
+    /// Every commit up to here is in `committed`, unless it has been forgotten.
+    upto: Timestamp,
+    committed: BTreeMap<u64, Timestamp>,
+}
+
+/// Where a proposal stands in relation to a snapshot.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Placed {
+    Committed(Timestamp),
+    /// It commits after the snapshot, if at all.
+    Later,
+    /// The snapshot is newer than any timestamp that this client has obtained.
+    Unheard,
+}
+
+impl Commits {
+    pub fn start(host: &Host, link: Arc<Link>) -> Commits {
+        let finished = Arc::<Mutex<Vec<_>>>::default();
+        let proposals = Batcher::start(host, {
+            let finished = finished.clone();
+            move |proposals| {
+                let (link, forget) = (link.clone(), std::mem::take(&mut *finished.lock()));
+                async move { link.ask(Question::Propose(Command::Commit { proposals, forget })).await }
+            }
+        });
+        Commits { proposals, finished, heard: Mutex::default() }
+    }
+
+    pub fn belong_to(&self, run: Run) {
+        self.heard.lock().run = Some(run);
+    }
+
+    /// What to ask for along with timestamps.
+    pub fn wanted(&self) -> Option<(Run, Timestamp)> {
+        let heard = self.heard.lock();
+        heard.run.map(|run| (run, heard.upto))
+    }
+
+    pub fn learn(&self, committed: Vec<(u64, Timestamp)>, upto: Timestamp) {
+        let mut heard = self.heard.lock();
+        heard.committed.extend(committed);
+        heard.upto = upto;
+    }
+}
+
+impl Client {
+    /// The proposal takes its place in line before this returns. After an error it may still commit, at any later time.
+    pub fn commit(&self, proposal: Proposal) -> impl Future<Output = Result<Ruling, CouncilError>> + use<> {
+        let (link, ruling) = (self.link.clone(), self.commits.proposals.call_now(proposal));
+        async move { link.bounded(ruling).await }
+    }
+
+    /// For a transaction that this client has proposed, and not yet told the council to forget.
+    pub fn place(&self, transaction: TransactionId, snapshot: Timestamp) -> Placed {
+        let heard = self.commits.heard.lock();
+        match heard.committed.get(&transaction.sequence) {
+            Some(&timestamp) => Placed::Committed(timestamp),
+            None if heard.upto >= snapshot => Placed::Later,
+            None => Placed::Unheard,
+        }
+    }
+
+    /// Lets a commit's record go, once every participant has logged it. Only its gateway may call this. That run
+    /// will propose nothing more for the transactions below `low_water`.
+    pub fn forget(&self, transaction: TransactionId, low_water: u64) {
+        self.commits.finished.lock().push((transaction, low_water));
+        let heard = &mut *self.commits.heard.lock();
+        if heard.run == Some((transaction.gateway, transaction.incarnation)) {
+            heard.committed.remove(&transaction.sequence);
+            // News that was on its way may have brought back some that were forgotten earlier.
+            heard.committed.extract_if(..low_water, |_, _| true).for_each(drop);
+        }
+    }
+
+    /// The commits that the gateway's earlier runs did not see through. No more can follow once it has registered.
+    pub async fn left_behind(
+        &self,
+        gateway: GatewayId,
+        incarnation: Incarnation,
+    ) -> Vec<(TransactionId, Commit)> {
+        self.link.ask(Question::LeftBehind((gateway, incarnation))).await
+    }
+
+    /// Sends what [`forget`](Self::forget) has left waiting for a proposal to travel with.
+    pub async fn finish_forgetting(&self) {
+        let forget = std::mem::take(&mut *self.commits.finished.lock());
+        if !forget.is_empty() {
+            let command = Command::Commit { proposals: Vec::new(), forget };
+            self.link.ask::<Vec<Ruling>>(Question::Propose(command)).await;
+        }
+    }
+}

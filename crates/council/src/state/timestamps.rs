@@ -1,0 +1,31 @@
+//! Which timestamps the leader may issue from memory, and which the log has given to commits.
+//!
+//! A commit is stamped above the whole span at the moment that it is applied, and a new span then opens above it.
+//! So no snapshot is ever later than a commit that is still on its way through the log, and no reader waits for one.
+
+use serde::{Deserialize, Serialize};
+use understudy_placement::Timestamp;
+
+/// Enough for seconds of snapshots while the log's disk stalls, and few enough that 64 bits last for centuries.
+pub(crate) const SPAN: u64 = 1 << 18;
+
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Span {
+    /// The last timestamp that the log gave out. The span begins after it.
+    pub floor: u64,
+    /// No timestamp above this has been issued.
+    pub ceiling: u64,
+}
+
+impl Span {
+    /// A timestamp above all that any leader can have issued. It leaves the span empty.
+    pub fn stamp(&mut self) -> Timestamp {
+        self.ceiling += 1;
+        self.floor = self.ceiling;
+        Timestamp(self.floor)
+    }
+
+    pub fn reopen(&mut self) {
+        self.ceiling = self.floor + SPAN;
+    }
+}

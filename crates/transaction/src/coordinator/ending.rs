@@ -1,0 +1,100 @@
+//! What remains to be done once a transaction's client can be answered.
+//!
+//! A slice that is not told learns the outcome from the council, once the gateway no longer knows the transaction.
+//! The council keeps a commit until the gateway, or its next run, has heard from every participant.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use futures::StreamExt;
+use tokio::time::sleep;
+use understudy_council::CouncilError;
+use understudy_host::probe;
+use understudy_placement::{GatewayId, Incarnation, Outcome, SliceId, TransactionId};
+
+use super::Coordinator;
+use super::stage::Stage;
+use crate::protocol::{NO_LOW_WATER, Request};
+
+const TELL_AGAIN_AFTER: Duration = Duration::from_secs(1);
+
+pub struct Ending {
+    pub coordinator: Coordinator,
+    pub id: TransactionId,
+    pub participants: Vec<SliceId>,
+    /// The council may hold changes of the transaction.
+    pub prepared_catalog: bool,
+}
+
+impl Ending {
+    /// Tells the participants. `on_sent` runs once the messages are on their way, so that the next transaction
+    /// in line for a hot row is not kept waiting by the client's answer.
+    pub async fn announce(self, outcome: Outcome, on_sent: impl FnOnce()) {
+        let Ending { ref coordinator, id: transaction, .. } = self;
+        let low_water = {
+            let mut registry = coordinator.registry();
+            registry.set_stage(transaction, Stage::Ended(outcome));
+            registry.low_water()
+        };
+        let requests = resolutions(transaction, outcome, &self.participants, low_water);
+        let answers = coordinator.router().ask_all(&requests);
+        on_sent();
+        if self.prepared_catalog && outcome == Outcome::Aborted {
+            self.abort_unless_decided().await;
+        }
+        let all_told = answers.fold(true, |all, (_, answer)| std::future::ready(all && answer.is_ok())).await;
+        coordinator.registry().remove(transaction);
+        match outcome {
+            Outcome::Aborted => {}
+            Outcome::Committed(_) if all_told => coordinator.council().forget(transaction, low_water),
+            Outcome::Committed(_) => coordinator.see_through(transaction, requests).await,
+        }
+    }
+
+    /// For a commit whose outcome the council has not told in time. Readers then put the question there themselves.
+    pub async fn disown(self, on_disowned: impl FnOnce()) {
+        probe!("transaction: the outcome of a commit is unknown");
+        self.coordinator.registry().remove(self.id);
+        on_disowned();
+        if let Some(outcome) = self.abort_unless_decided().await {
+            Ending { prepared_catalog: false, ..self }.announce(outcome, || ()).await;
+        }
+    }
+
+    /// New snapshots wait for prepared catalog changes, so this is tried for as long as it takes.
+    async fn abort_unless_decided(&self) -> Option<Outcome> {
+        loop {
+            match self.coordinator.council().abort(self.id).await {
+                Err(CouncilError::Unavailable { .. }) => {}
+                decided => return decided.ok(),
+            }
+        }
+    }
+}
+
+impl Coordinator {
+    pub(super) async fn finish_earlier_runs(self, gateway: GatewayId, incarnation: Incarnation) {
+        for (transaction, commit) in self.council().left_behind(gateway, incarnation).await {
+            probe!("transaction: a gateway finishes a commit of its last run");
+            let (coordinator, outcome) = (self.clone(), Outcome::Committed(commit.timestamp));
+            let requests = resolutions(transaction, outcome, &commit.participants, NO_LOW_WATER);
+            self.host().spawn(async move { coordinator.see_through(transaction, requests).await });
+        }
+    }
+
+    async fn see_through(&self, transaction: TransactionId, requests: BTreeMap<SliceId, Request>) {
+        while self.router().gather(&requests).await.is_err() {
+            sleep(TELL_AGAIN_AFTER).await;
+        }
+        self.council().forget(transaction, NO_LOW_WATER);
+    }
+}
+
+fn resolutions(
+    transaction: TransactionId,
+    outcome: Outcome,
+    participants: &[SliceId],
+    low_water: u64,
+) -> BTreeMap<SliceId, Request> {
+    participants.iter().map(|&slice| (slice, Request::Resolve { transaction, outcome, low_water })).collect()
+}

@@ -1,0 +1,46 @@
+//! What a gateway tells its own readers in advance, so that their workers need not come back to ask.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use understudy_placement::{GatewayId, Incarnation, Timestamp, TransactionId};
+
+/// How one gateway's committing transactions stand to one snapshot. It may leave any of them out.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Outcomes(Option<Arc<Listed>>);
+
+#[derive(Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+struct Listed {
+    run: (GatewayId, Incarnation),
+    /// In order of sequence number, each with how long before the snapshot it committed.
+    transactions: Vec<(u64, Option<u64>)>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Shown {
+    /// It committed at this timestamp, which is not after the snapshot.
+    At(Timestamp),
+    Never,
+}
+
+impl Outcomes {
+    /// `transactions` are sequence numbers, in rising order.
+    pub(crate) fn list(
+        run: (GatewayId, Incarnation),
+        snapshot: Timestamp,
+        transactions: impl Iterator<Item = (u64, Shown)>,
+    ) -> Outcomes {
+        let age =
+            |shown| if let Shown::At(timestamp) = shown { Some(snapshot.0 - timestamp.0) } else { None };
+        let transactions: Vec<_> = transactions.map(|(sequence, shown)| (sequence, age(shown))).collect();
+        Outcomes((!transactions.is_empty()).then(|| Arc::new(Listed { run, transactions })))
+    }
+
+    pub(crate) fn of(&self, transaction: TransactionId, snapshot: Timestamp) -> Option<Shown> {
+        let listed = self.0.as_ref().filter(|it| it.run == (transaction.gateway, transaction.incarnation))?;
+        let found =
+            listed.transactions.binary_search_by_key(&transaction.sequence, |(sequence, _)| *sequence);
+        let (_, age) = listed.transactions[found.ok()?];
+        Some(age.map_or(Shown::Never, |age| Shown::At(Timestamp(snapshot.0.saturating_sub(age)))))
+    }
+}

@@ -1,0 +1,93 @@
+//! Logging what became of a transaction.
+//!
+//! The council keeps a commit only until every participant has logged it. So "no commit on record" means abort
+//! only to a copy that is known to be current, and that still has the transaction prepared.
+
+use std::time::Duration;
+
+use tokio::time::Instant;
+use understudy_fallback::{Primary, Ticket};
+use understudy_host::probe;
+use understudy_placement::{Outcome, Timestamp, TransactionId};
+
+use super::SliceState;
+use super::lending::behind_lenders;
+use super::state::Step;
+use super::visit::Visit;
+use crate::protocol::NO_LOW_WATER;
+use crate::{Result, TransactionError};
+
+/// A borrower and its lenders often commit together, and their outcomes then arrive in any order.
+const LENDERS_FOLLOW_WITHIN: Duration = Duration::from_millis(100);
+
+impl Visit<'_> {
+    /// Aborts a transaction that is not prepared here, which is enough to keep it from committing anywhere.
+    pub async fn evict(&self, transaction: TransactionId, reason: TransactionError) -> Result<()> {
+        let ticket = {
+            let mut state = self.primary()?;
+            if state.ledger.open.get(&transaction).is_none_or(|record| record.prepared.is_some()) {
+                return Ok(());
+            }
+            state.append(Step::Doom(reason).of(transaction))
+        };
+        // Its locks must not pass on until the doom counts, or a failover could bring it back to life.
+        self.counted(ticket).await?;
+        // Nor until its gateway is bound to notice, on meeting the work of whoever gets them: see `confirm_locks`.
+        self.participant.0.router.council.advance_map_version().await?;
+        self.resolve_if_acting(transaction, Outcome::Aborted);
+        Ok(())
+    }
+
+    pub async fn resolve(&self, transaction: TransactionId, outcome: Outcome, low_water: u64) -> Result<()> {
+        let until = Instant::now() + LENDERS_FOLLOW_WITHIN;
+        let ticket = loop {
+            let blocked = {
+                let mut state = self.primary()?;
+                let must_wait = outcome != Outcome::Aborted && Instant::now() < until;
+                match must_wait.then(|| behind_lenders(&mut state, transaction)).flatten() {
+                    Some(blocked) => blocked,
+                    None => break self.log_outcome(&mut state, transaction, outcome, low_water)?,
+                }
+            };
+            blocked.wait(until).await;
+        };
+        self.replicated(self.copy.counted_eventually(ticket)).await
+    }
+
+    /// If this copy is no longer acting, its successor finds the transaction and settles it.
+    pub fn resolve_if_acting(&self, transaction: TransactionId, outcome: Outcome) {
+        _ = self
+            .primary()
+            .and_then(|mut state| self.log_outcome(&mut state, transaction, outcome, NO_LOW_WATER));
+    }
+
+    fn log_outcome(
+        &self,
+        state: &mut Primary<'_, SliceState>,
+        transaction: TransactionId,
+        mut outcome: Outcome,
+        low_water: u64,
+    ) -> Result<Ticket> {
+        if state.ledger.is_over(transaction) {
+            return Ok(state.ticket());
+        }
+        let prepared = state.ledger.prepared(transaction);
+        if outcome != Outcome::Aborted && prepared.is_none() {
+            // A deposed copy, which lacks the transaction's rows and must not hand on its locks.
+            return Err(self.elsewhere());
+        }
+        if outcome == Outcome::Aborted && state.rows.undo_bytes_of(transaction) > 0 {
+            probe!("transaction: rows are undone");
+        }
+        if outcome != Outcome::Aborted && !state.ledger.lenders_of(transaction).is_empty() {
+            // A failover lost the news that they committed, which must be logged first. It is being sent again.
+            probe!("transaction: a borrower's outcome comes before its lender's");
+            return Err(self.elsewhere());
+        }
+        if outcome == Outcome::Aborted && self.skips_this_undo() {
+            let floor = prepared.map_or_else(Timestamp::default, |prepared| prepared.floor);
+            outcome = Outcome::Committed(floor.max(state.rows.horizon().next()));
+        }
+        Ok(state.append_quietly(Step::Resolve { outcome, low_water }.of(transaction)))
+    }
+}
