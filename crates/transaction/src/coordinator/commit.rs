@@ -98,6 +98,10 @@ impl Transaction {
         let prepared = Prepared { floor: self.coordinator.newest_timestamp(), lends };
         let answers = self.send_edits(edits, Some(prepared)).await?;
         let lenders = self.await_lenders(answers, needs_no_check).await?;
+        if needs_no_check && !lends {
+            // Doubt about a large load is dear, so it is refused outright if the council is already down.
+            self.coordinator.timestamp().await?;
+        }
         match needs_no_check {
             true => self.propose(id, lenders).await.map(Some),
             false => Box::pin(self.check_and_decide(id, changes, prepared_catalog)).await.map(Some),

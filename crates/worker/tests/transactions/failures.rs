@@ -2,9 +2,9 @@
 
 use std::time::Duration;
 
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use understudy_host::simulated::DiskFaults;
-use understudy_placement::{GatewayId, WorkerId};
+use understudy_placement::{GatewayId, NodeId, WorkerId};
 use understudy_rows::Filter;
 
 use crate::locking::tills;
@@ -205,5 +205,25 @@ fn slow_disks_fail_neither_a_commit_nor_its_readers() {
         }
         committing.join().await.unwrap();
         set_disks(DiskFaults::default());
+    });
+}
+
+#[test]
+fn no_reader_waits_for_a_commit_that_is_on_its_way_to_the_councils_disks() {
+    transcript(async |system| {
+        system.open(0..10).await;
+        let members = system.world.running().into_iter().filter(|node| matches!(node, NodeId::Council(_)));
+        let disks: Vec<_> = members.map(|member| system.world.disk(member)).collect();
+        disks.iter().for_each(|disk| disk.set_faults(DiskFaults { sync_ms: 400..=400, ..DiskFaults::default() }));
+        let began = Instant::now();
+        let writer = system.spawn(0, |transaction| add_and_commit(transaction, vec![(1, -10), (2, 10)]));
+        sleep(Duration::from_millis(150)).await;
+        for gateway in 0..2 {
+            assert_eq!(system.begin(gateway).await.balances(&[1, 2]).await.unwrap(), [100, 100]);
+        }
+        assert!(began.elapsed() < Duration::from_millis(400));
+        writer.join().await.unwrap();
+        disks.iter().for_each(|disk| disk.set_faults(DiskFaults::default()));
+        assert_eq!(system.balances(&[1, 2]).await, [90, 110]);
     });
 }
