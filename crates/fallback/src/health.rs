@@ -231,7 +231,7 @@ impl Node {
                 if linger {
                     sleep(node.settings.silence / LINGER_FRACTION).await;
                 }
-                let (slowness, disk_full) = (node.log.slowness(), node.is_disk_full());
+                let (slowness, disk_full) = (node.log.slowness_to_report(), node.is_disk_full());
                 let (incarnation, leaving) = (node.me.incarnation, node.is_leaving());
                 let stuck_for = node.lateness.stuck_for();
                 let busy = node.lateness.worst_lately() > node.settings.tick();

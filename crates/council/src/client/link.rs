@@ -160,7 +160,7 @@ impl Link {
         }
     }
 
-    pub async fn until_down(&self) -> CouncilError {
+    async fn until_down(&self) -> CouncilError {
         let began = Instant::now();
         sleep(WATCH_AFTER).await;
         while began.elapsed() < HUNG_AFTER {

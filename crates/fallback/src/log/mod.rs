@@ -23,6 +23,9 @@ pub use format::{Batch, DIRECTORY, FileName, HEADER_BYTES, Record, Serial, Summa
 const SLOW: Duration = Duration::from_millis(100);
 /// How long a slow sync is held against the disk.
 const SLOWNESS_REMEMBERED: Duration = Duration::from_secs(10);
+/// And for how long peers hear of it. This is shorter, so that when all disks recover together, the first worker
+/// to forget its own slowness does not blame the others for theirs.
+const SLOWNESS_REPORTED: Duration = Duration::from_secs(3);
 const FULL_DISK_RETRY: Duration = Duration::from_millis(100);
 
 pub struct Log {
@@ -57,9 +60,9 @@ struct Pace {
 }
 
 impl Pace {
-    fn slowest_lately(&self) -> Duration {
-        let recent = self.slow.iter().filter(|(_, ended)| ended.elapsed() < SLOWNESS_REMEMBERED);
-        recent.map(|(took, _)| *took).max().unwrap_or_default()
+    fn slowest_within(&self, period: Duration) -> Duration {
+        let recent = self.slow.iter().filter(|(_, ended)| ended.elapsed() < period);
+        recent.map(|(took, _)| *took).fold(self.waited, Duration::max)
     }
 }
 
@@ -110,8 +113,11 @@ impl Log {
 
     /// The longest that a sync has lately taken, or is taking.
     pub fn slowness(&self) -> Duration {
-        let pace = self.pace.lock();
-        pace.slowest_lately().max(pace.waited)
+        self.pace.lock().slowest_within(SLOWNESS_REMEMBERED)
+    }
+
+    pub fn slowness_to_report(&self) -> Duration {
+        self.pace.lock().slowest_within(SLOWNESS_REPORTED)
     }
 
     /// Runs for the life of the process. Each slice with entries in a batch is told the number of the batch's

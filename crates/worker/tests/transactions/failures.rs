@@ -214,7 +214,9 @@ fn no_reader_waits_for_a_commit_that_is_on_its_way_to_the_councils_disks() {
         system.open(0..10).await;
         let members = system.world.running().into_iter().filter(|node| matches!(node, NodeId::Council(_)));
         let disks: Vec<_> = members.map(|member| system.world.disk(member)).collect();
-        disks.iter().for_each(|disk| disk.set_faults(DiskFaults { sync_ms: 400..=400, ..DiskFaults::default() }));
+        disks
+            .iter()
+            .for_each(|disk| disk.set_faults(DiskFaults { sync_ms: 400..=400, ..DiskFaults::default() }));
         let began = Instant::now();
         let writer = system.spawn(0, |transaction| add_and_commit(transaction, vec![(1, -10), (2, 10)]));
         sleep(Duration::from_millis(150)).await;
