@@ -69,8 +69,9 @@ impl Worker {
     pub async fn compare_copies(&self) -> Vec<(SliceId, Result<Comparison, CompareError>)> {
         let mut comparisons = Vec::new();
         for copy in self.fallback.copies() {
-            if copy.inspect().role() == Role::Acting {
-                comparisons.push((copy.slice(), copy.compare().await));
+            match copy.compare().await {
+                Err(CompareError::NotPrimary(_)) => {}
+                compared => comparisons.push((copy.slice(), compared)),
             }
         }
         comparisons

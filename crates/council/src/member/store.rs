@@ -22,6 +22,7 @@ use super::runtime::{Entry, LogId, SnapshotMeta, Types, Vote};
 pub(super) const FILE: &str = "raft";
 
 const MAX_QUEUED_WRITES: usize = 1_024;
+const MOST_ZEROS_BYTES: u64 = 256 << 10;
 
 struct Write {
     bytes: Vec<u8>,
@@ -86,17 +87,25 @@ impl Store {
 }
 
 async fn keep_writing(disk: &dyn Disk, mut queue: mpsc::Receiver<Write>) -> io::Result<()> {
-    let (mut batch, mut file, mut size) = (Vec::new(), None, 0);
+    let (mut batch, mut file, mut size, mut room) = (Vec::new(), None, 0, 0);
     while queue.recv_many(&mut batch, MAX_QUEUED_WRITES).await > 0 {
         let replacement = batch.iter().rposition(|write| write.replaces_file);
         let needed = batch[replacement.unwrap_or(0)..].iter().map(|write| write.bytes.as_slice());
-        let bytes = Bytes::from(needed.collect::<Vec<_>>().concat());
+        let mut bytes = needed.collect::<Vec<_>>().concat();
         let length = bytes.len() as u64;
         if replacement.is_some() {
-            disk.replace(FILE, bytes).await?;
-            (file, size) = (Some(disk.open(FILE)?), length);
+            disk.replace(FILE, bytes.into()).await?;
+            (file, size, room) = (Some(disk.open(FILE)?), length, length);
         } else {
-            file.as_ref().expect("the first write replaces the file").write_and_sync(size, bytes).await?;
+            // Every commit waits for this sync, which is several times cheaper when the file does not grow.
+            if size + length > room {
+                room = size + length + size.min(MOST_ZEROS_BYTES);
+                bytes.resize((room - size) as usize, 0);
+            }
+            file.as_ref()
+                .expect("the first write replaces the file")
+                .write_and_sync(size, bytes.into())
+                .await?;
             size += length;
         }
         batch.drain(..).for_each(|write| (write.on_durable)());

@@ -1,6 +1,6 @@
 //! `understudy check`: each acting primary digests its own copy and its standby's at one log position.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use futures::future::join_all;
 use understudy_fallback::Comparison;
@@ -11,10 +11,18 @@ use crate::admin::{self, Reply, Request};
 use crate::error::{Error, Result};
 use crate::system::System;
 
+const ROUNDS: usize = 2;
+
 pub async fn run(system: &System) -> Result<()> {
     let (host, layout) = (system.operator()?, system.topology.layout()?);
-    let findings = join_all(layout.workers().map(|worker| compare(&host, worker))).await;
-    let findings: BTreeMap<_, _> = findings.into_iter().flatten().collect();
+    let mut findings = BTreeMap::new();
+    // A slice that is being handed back may be missed by both its workers.
+    for _ in 0..ROUNDS {
+        let missed = layout.slices().iter().filter(|slice| !findings.contains_key(&slice.id));
+        let workers: BTreeSet<_> = missed.flat_map(|slice| [slice.primary, slice.fallback]).collect();
+        let found = join_all(workers.into_iter().map(|worker| compare(&host, worker))).await;
+        found.into_iter().flatten().for_each(|(slice, finding)| _ = findings.entry(slice).or_insert(finding));
+    }
     let mut failures = 0;
     for slice in layout.slices() {
         let complaint = match findings.get(&slice.id) {
