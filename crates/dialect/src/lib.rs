@@ -18,8 +18,7 @@ mod wire;
 
 pub use datafusion::sql::sqlparser::ast;
 pub use error::{Result, SqlError, SqlState};
-pub use functions::LIKE_PIECES;
-pub use functions::quote_identifier;
+pub use functions::{LIKE_PIECES, held_bytes, quote_identifier};
 pub use optimizer::install;
 pub use packing::{pack_column, packed, round_column, round_microseconds, rounded, unpacked};
 pub use parse::{Tokens, identifier, name_parts, parse_expression, parse_name, parse_query, reserved_words};

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use datafusion::common::tree_node::{Transformed, TreeNode};
-use datafusion::common::{FunctionalDependencies, Result};
+use datafusion::common::{FunctionalDependencies, NullEquality, Result};
 use datafusion::execution::SessionStateBuilder;
 use datafusion::logical_expr::utils::{conjunction, split_conjunction, split_conjunction_owned};
 use datafusion::logical_expr::{Expr, JoinType, LogicalPlan, Operator, binary_expr, lit};
@@ -12,13 +12,16 @@ use datafusion::optimizer::push_down_filter::PushDownFilter;
 use datafusion::optimizer::simplify_expressions::SimplifyExpressions;
 use datafusion::optimizer::{ApplyOrder, OptimizerConfig, OptimizerRule};
 
-use crate::functions::{EXACT_SUM, scalar_functions};
+use crate::functions::{EXACT_SUM, GATHER, GATHER_FRAME, scalar_functions};
 
 /// Registers the functions and rules that plans from [`Planner`](crate::Planner) need. Call it after
 /// `with_default_features` and `with_config`, on gateways and workers alike.
 pub fn install(mut builder: SessionStateBuilder) -> SessionStateBuilder {
     builder.scalar_functions().get_or_insert_default().extend(scalar_functions());
-    builder.aggregate_functions().get_or_insert_default().push(EXACT_SUM.clone());
+    builder
+        .aggregate_functions()
+        .get_or_insert_default()
+        .extend([&EXACT_SUM, &GATHER, &GATHER_FRAME].map(|it| Arc::clone(it)));
     // The check fails where the logical plan knows, and the physical one does not, that `x IS FALSE` is never null.
     builder.config().get_or_insert_default().options_mut().execution.skip_physical_aggregate_schema_check =
         true;
@@ -155,9 +158,24 @@ impl OptimizerRule for KeepScanConditions {
         if matches!(plan, LogicalPlan::TableScan(_)) {
             Ok(Transformed::no(plan))
         } else {
-            self.0.rewrite(plan, config)
+            Ok(self.0.rewrite(plan, config)?.update_data(without_constant_keys))
         }
     }
+}
+
+/// A join's key that has become a constant is named by its value, and two of one name cannot be planned.
+fn without_constant_keys(mut plan: LogicalPlan) -> LogicalPlan {
+    if let LogicalPlan::Join(join) = &mut plan {
+        let operator = match join.null_equality {
+            NullEquality::NullEqualsNothing => Operator::Eq,
+            NullEquality::NullEqualsNull => Operator::IsNotDistinctFrom,
+        };
+        let constant =
+            join.on.extract_if(.., |(left, right)| !left.any_column_refs() || !right.any_column_refs());
+        let tests = constant.map(|(left, right)| binary_expr(left, operator, right));
+        join.filter = conjunction(join.filter.take().into_iter().chain(tests));
+    }
+    plan
 }
 
 /// Rearranges inner joins as DataFusion does, unless a key such as `a.x + b.y` spans tables that it might pull

@@ -74,7 +74,13 @@ impl Connection<'_> {
     async fn run(mut self, inbox: &mut Inbox) -> Result {
         self.ready().await?;
         loop {
-            let message = inbox.next(Stage::LoggedIn).await?;
+            let message = match self.session.patience().filter(|_| self.expecting != Expecting::CopyData) {
+                None => inbox.next(Stage::LoggedIn).await?,
+                Some(patience) => timeout(patience, inbox.next(Stage::LoggedIn)).await.map_err(|_| {
+                    let reason = "terminating connection due to idle-in-transaction timeout";
+                    Interruption::Fatal(SqlState::new("25P03").error(reason))
+                })??,
+            };
             if matches!(message, Message::Terminate(_)) {
                 return Ok(());
             }

@@ -32,5 +32,5 @@ pub use node::Settings;
 pub use operators::Output;
 pub use planning::{StoredTable, filter_of, reads};
 pub use row_functions::{new_row_id, require, required_value, row_ids};
-pub use running::Queueing;
+pub use running::{Queueing, Spool};
 pub use serving::{Serving, serve};

@@ -22,6 +22,8 @@ enum Rule {
     OneOf(&'static [&'static str]),
     /// Each of these spellings is satisfied by the default, which stays.
     SatisfiedBy(&'static [&'static str]),
+    /// It tunes what PostgreSQL has and we do not, and cannot change an answer. `SET` says that it has no effect.
+    Tuning,
     Boolean,
     Milliseconds,
     TimeZone,
@@ -34,17 +36,22 @@ const LEVELS: Rule =
     Rule::SatisfiedBy(&["serializable", "repeatable read", "read committed", "read uncommitted"]);
 const ONLY_OFF: Rule = Rule::SatisfiedBy(&["off", "false", "0"]);
 const ONLY_ON: Rule = Rule::SatisfiedBy(&["on", "true", "1"]);
-const NO_TIMEOUT: Rule = Rule::SatisfiedBy(&["0"]);
+
 const UTF8: &[&str] = &["utf8", "utf-8", "'utf-8'", "utf_8", "unicode", "sql_ascii"];
 const MESSAGE_LEVELS: &[&str] = &["debug", "log", "notice", "warning", "error"];
 
 const VARIABLES: &[Variable] = &[
     Variable("application_name", "", true, Rule::Any),
     Variable("bytea_output", "hex", false, Rule::SatisfiedBy(&["hex"])),
+    // There are no functions, policies, tablespaces or XML for these four to concern. Dumps set them.
+    Variable("check_function_bodies", "on", false, Rule::Boolean),
+    Variable("row_security", "on", false, Rule::Boolean),
+    Variable("default_tablespace", "", false, Rule::SatisfiedBy(&[""])),
+    Variable("xmloption", "content", false, Rule::SatisfiedBy(&["content"])),
     Variable("client_encoding", "UTF8", true, Rule::SatisfiedBy(UTF8)),
     Variable("client_min_messages", "notice", false, Rule::OneOf(MESSAGE_LEVELS)),
     Variable("DateStyle", "ISO, MDY", true, Rule::SatisfiedBy(&["iso", "iso, mdy", "iso,mdy", "mdy"])),
-    Variable("default_table_access_method", "segments", false, Rule::SatisfiedBy(&["segments"])),
+    Variable("default_table_access_method", "segments", false, Rule::SatisfiedBy(&["segments", "heap"])),
     Variable("default_transaction_deferrable", "off", false, Rule::Boolean),
     Variable("default_transaction_isolation", "serializable", false, LEVELS),
     Variable("default_transaction_read_only", "off", true, Rule::Boolean),
@@ -53,7 +60,7 @@ const VARIABLES: &[Variable] = &[
     Variable("forbid_result_reuse", "off", false, Rule::Boolean),
     // For tests: plans small tables as large ones would be planned.
     Variable("force_plan_shape", "none", false, Rule::OneOf(&["none", "sifting", "exchanging"])),
-    Variable("idle_in_transaction_session_timeout", "0", false, NO_TIMEOUT),
+    Variable("idle_in_transaction_session_timeout", "0", false, Rule::Milliseconds),
     Variable("in_hot_standby", "off", true, Rule::Fixed),
     Variable("integer_datetimes", "on", true, Rule::Fixed),
     Variable("IntervalStyle", "postgres", true, Rule::SatisfiedBy(&["postgres"])),
@@ -76,6 +83,21 @@ const VARIABLES: &[Variable] = &[
     Variable("TimeZone", "UTC", true, Rule::TimeZone),
     Variable("transaction_isolation", "serializable", false, LEVELS),
     Variable("transaction_read_only", "off", false, Rule::Boolean),
+    Variable("effective_cache_size", "4GB", false, Rule::Tuning),
+    Variable("enable_hashagg", "on", false, Rule::Tuning),
+    Variable("enable_hashjoin", "on", false, Rule::Tuning),
+    Variable("enable_indexscan", "on", false, Rule::Tuning),
+    Variable("enable_mergejoin", "on", false, Rule::Tuning),
+    Variable("enable_nestloop", "on", false, Rule::Tuning),
+    Variable("enable_seqscan", "on", false, Rule::Tuning),
+    Variable("from_collapse_limit", "8", false, Rule::Tuning),
+    Variable("join_collapse_limit", "8", false, Rule::Tuning),
+    Variable("maintenance_work_mem", "64MB", false, Rule::Tuning),
+    Variable("max_parallel_workers_per_gather", "2", false, Rule::Tuning),
+    Variable("plan_cache_mode", "auto", false, Rule::Tuning),
+    Variable("random_page_cost", "4", false, Rule::Tuning),
+    Variable("temp_buffers", "8MB", false, Rule::Tuning),
+    Variable("work_mem", "4MB", false, Rule::Tuning),
 ];
 
 /// Cheap to clone, so that a transaction or a savepoint can remember the values to go back to.
@@ -87,6 +109,7 @@ pub struct Variables {
     pub time_zone: TimeZone,
     pub statement_timeout: Option<Duration>,
     pub lock_timeout: Option<Duration>,
+    pub idle_in_transaction_timeout: Option<Duration>,
 }
 
 impl Variables {
@@ -99,6 +122,7 @@ impl Variables {
             time_zone: TimeZone::default(),
             statement_timeout: None,
             lock_timeout: None,
+            idle_in_transaction_timeout: None,
         }
     }
 
@@ -158,7 +182,7 @@ impl Variables {
         // As in PostgreSQL, a name with a dot is the application's own.
         let rule = find(&name).map(|variable| variable.3).or(name.contains('.').then_some(Rule::Any));
         let value = match rule.ok_or_else(|| unrecognized(&name))? {
-            Rule::Any => value.to_owned(),
+            Rule::Any | Rule::Tuning => value.to_owned(),
             Rule::Fixed => {
                 return Err(SqlState::new("55P02").error(format!("parameter \"{name}\" cannot be changed")));
             }
@@ -170,8 +194,11 @@ impl Variables {
             Rule::Boolean => if boolean(value).ok_or_else(invalid)? { "on" } else { "off" }.to_owned(),
             Rule::Milliseconds => {
                 let milliseconds = milliseconds(value).ok_or_else(invalid)?;
-                let timeout =
-                    if name == "lock_timeout" { &mut self.lock_timeout } else { &mut self.statement_timeout };
+                let timeout = match name.as_str() {
+                    "lock_timeout" => &mut self.lock_timeout,
+                    "statement_timeout" => &mut self.statement_timeout,
+                    _ => &mut self.idle_in_transaction_timeout,
+                };
                 *timeout = (milliseconds > 0).then(|| Duration::from_millis(milliseconds));
                 show_milliseconds(milliseconds)
             }
@@ -219,6 +246,10 @@ impl Requests {
 
 fn find(name: &str) -> Option<&'static Variable> {
     VARIABLES.iter().find(|variable| variable.0.eq_ignore_ascii_case(name))
+}
+
+pub fn has_no_effect(name: &str) -> bool {
+    find(name).is_some_and(|variable| matches!(variable.3, Rule::Tuning))
 }
 
 fn unrecognized(name: &str) -> SqlError {

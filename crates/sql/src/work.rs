@@ -126,6 +126,9 @@ impl Work<'_> {
         } else if plan::lock_of(command).is_some() {
             self.may_write("SELECT FOR UPDATE", None)?;
         }
+        if !plan.pause.is_zero() && !matches!(plan.route, Route::Unbound) {
+            Box::pin(tokio::time::sleep(plan.pause)).await;
+        }
         let touch = |table: &Arc<Table>, rows| Some(Touch::of(table.clone(), command.change()?, rows));
         let done = match &plan.route {
             Route::Keyed(keyed) => {
@@ -140,6 +143,7 @@ impl Work<'_> {
                 Some((0, Some(Box::pin(self.select(query, plan::lock_of(command))).await?)))
             }
             Route::Bulk(write) => {
+                Box::pin(self.prepare_for(touch(write.table(), None))).await?;
                 let (count, rows) = Box::pin(write.run(self)).await?;
                 Box::pin(self.uphold(touch(write.table(), None).filter(|_| count > 0))).await?;
                 Some((count, rows))

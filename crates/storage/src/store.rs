@@ -207,6 +207,22 @@ impl Store {
         })
     }
 
+    /// Something that is computed from a file, and cached as if it were its `number`th piece from the end.
+    pub(crate) fn derive<T: Decoded>(
+        &self,
+        file: FileId,
+        number: usize,
+        compute: impl FnOnce() -> Result<T>,
+    ) -> Result<Arc<T>> {
+        let key = (file, u64::MAX - number as u64);
+        if let Some(cached) = self.cache.get(&key) {
+            return Ok(cached.decoded.downcast().expect("a number always stands for the same type"));
+        }
+        let derived = Arc::new(compute()?);
+        self.cache.insert(key, Cached { bytes: derived.memory_bytes(), decoded: derived.clone() });
+        Ok(derived)
+    }
+
     fn read(&self, path: &str, piece: &Piece) -> DecodeResult<Bytes> {
         let bytes = self.disk.open(path)?.read_at(piece.offset, piece.length)?;
         if xxh3_64(&bytes) != piece.checksum {

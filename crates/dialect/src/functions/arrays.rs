@@ -9,6 +9,7 @@ use arrow::buffer::{NullBuffer, OffsetBuffer};
 use arrow::compute::{interleave, take};
 use arrow::datatypes::{DataType, Field};
 
+use super::columns::check_batch;
 use super::text::joined;
 use super::{Call, Input, Library, Output, Returns};
 use crate::values::calendar::{Instant, Timestamp};
@@ -19,6 +20,31 @@ const MAX_SERIES_LENGTH: usize = 20_000_000;
 
 /// A `text[]`.
 pub struct Texts(pub Vec<Option<String>>);
+
+impl Texts {
+    /// Gives up before the parts of a long text have filled the memory.
+    pub fn of<'t>(parts: impl IntoIterator<Item = &'t str>) -> Result<Texts> {
+        const LEAST_BYTES: usize = 2 * size_of::<String>();
+        let owned =
+            |(count, part): (usize, &str)| check_batch(count * LEAST_BYTES).map(|()| Some(part.to_owned()));
+        parts.into_iter().enumerate().map(owned).collect::<Result<_>>().map(Texts)
+    }
+
+    /// As an array is written.
+    pub fn literal(&self) -> String {
+        let quoted = |text: &String| format!("\"{}\"", text.replace('\\', "\\\\").replace('"', "\\\""));
+        let items = self.0.iter().map(|text| text.as_ref().map_or("NULL".to_owned(), quoted));
+        format!("{{{}}}", Vec::from_iter(items).join(","))
+    }
+}
+
+fn split(text: &str, delimiter: &str) -> Result<Texts> {
+    match (text, delimiter) {
+        ("", _) => Texts::of([]),
+        (_, "") => Texts::of([text]),
+        _ => Texts::of(text.split(delimiter)),
+    }
+}
 
 impl<'a> Input<'a> for Texts {
     const TYPE: SqlType = SqlType::TEXT_ARRAY;
@@ -37,9 +63,16 @@ impl Output for Texts {
         _: &DataType,
         mut compute: impl FnMut(usize) -> Result<Option<Self>>,
     ) -> Result<ArrayRef> {
-        let mut builder = ListBuilder::new(StringViewBuilder::new());
+        let (mut builder, mut bytes) = (ListBuilder::new(StringViewBuilder::new()), 0);
         for row in 0..length {
-            builder.append_option(compute(row)?.map(|texts| texts.0));
+            let texts = compute(row)?.map(|texts| texts.0);
+            bytes += texts
+                .iter()
+                .flatten()
+                .map(|text| size_of::<u128>() + text.as_ref().map_or(0, String::len))
+                .sum::<usize>();
+            check_batch(bytes)?;
+            builder.append_option(texts);
         }
         Ok(Arc::new(builder.finish()))
     }
@@ -47,13 +80,13 @@ impl Output for Texts {
 
 pub(super) fn declare(library: &mut Library) {
     functions! { library;
-        "string_to_array"(text: &str, delimiter: &str) -> Texts {
-            let parts = match (text, delimiter) {
-                ("", _) => Vec::new(),
-                (_, "") => vec![text],
-                _ => text.split(delimiter).collect(),
-            };
-            Texts(parts.into_iter().map(|part| Some(part.to_owned())).collect())
+        "string_to_array"(text: &str, delimiter: &str) -> Texts { split(text, delimiter)? }
+        "string_to_array"(text: &str, delimiter: &str, null: &str) -> Texts {
+            Texts(split(text, delimiter)?.0.into_iter().map(|part| part.filter(|part| part != null)).collect())
+        }
+        "characters_of"(text: &str) -> Texts { Texts::of(text.split_inclusive(|_| true))? }
+        "nulls_filled"(texts: Texts, filling: &str) -> Texts {
+            Texts(texts.0.into_iter().map(|text| text.or_else(|| Some(filling.to_owned()))).collect())
         }
     }
     library.internal("array_of_values", Returns::ArrayOfFirst, of_values);
@@ -116,7 +149,10 @@ pub(super) fn declare(library: &mut Library) {
 }
 
 /// The elements of every row of an array argument, and where each row's are among them.
-fn elements<'c>(call: &'c Call, position: usize) -> (&'c ArrayRef, impl Fn(usize) -> Range<usize>) {
+pub(super) fn elements<'c>(
+    call: &'c Call,
+    position: usize,
+) -> (&'c ArrayRef, impl Fn(usize) -> Range<usize>) {
     let argument = &call.arguments[position];
     let list = argument.array.as_list::<i32>();
     let offset = |index: usize| list.offsets()[index] as usize;
@@ -129,7 +165,7 @@ fn elements<'c>(call: &'c Call, position: usize) -> (&'c ArrayRef, impl Fn(usize
     })
 }
 
-fn list(values: ArrayRef, lengths: Vec<usize>, nulls: Option<NullBuffer>) -> ArrayRef {
+pub(super) fn list(values: ArrayRef, lengths: Vec<usize>, nulls: Option<NullBuffer>) -> ArrayRef {
     let field = Arc::new(Field::new_list_field(values.data_type().clone(), true));
     Arc::new(ListArray::new(field, OffsetBuffer::from_lengths(lengths), values, nulls))
 }

@@ -79,7 +79,13 @@ primitives! {
 }
 
 /// Each value is bounded by itself, but a batch of thousands of the longest would not fit in memory.
-const MAX_BATCH_BYTES: usize = 1 << 30;
+const MAX_BATCH_BYTES: usize = 256 << 20;
+
+pub fn check_batch(bytes: usize) -> Result<()> {
+    let too_much =
+        || SqlState::OUT_OF_MEMORY.error("a function's results for one batch of rows exceed 256 MiB");
+    if bytes <= MAX_BATCH_BYTES { Ok(()) } else { Err(too_much()) }
+}
 
 macro_rules! built {
     ($($rust:ty: $sql:expr, $builder:ty, $write:expr, $bytes:expr;)*) => {$(
@@ -94,9 +100,7 @@ macro_rules! built {
                 for row in 0..length {
                     let value = compute(row)?.map($write);
                     bytes += value.as_ref().map_or(0, $bytes);
-                    if bytes > MAX_BATCH_BYTES {
-                        return Err(SqlState::PROGRAM_LIMIT_EXCEEDED.error("a function's results for one batch of rows exceed 1 GiB"));
-                    }
+                    check_batch(bytes)?;
                     builder.append_option(value);
                 }
                 Ok(Arc::new(builder.finish()))

@@ -24,11 +24,13 @@ macro_rules! functions {
     )*};
 }
 
+mod array_parts;
 mod arrays;
 mod casts;
 mod columns;
 mod decimals;
 mod fields;
+mod gathering;
 mod json;
 mod kernel;
 mod numbers;
@@ -46,6 +48,7 @@ use datafusion::logical_expr::{Expr, ScalarUDF};
 
 use columns::{Input, Output};
 pub use fields::Field;
+pub use gathering::{GATHER, GATHER_FRAME, held_bytes};
 use kernel::{Call, Kernel, Returns};
 pub use patterns::LIKE_PIECES;
 pub use text::quote_identifier;
@@ -60,6 +63,7 @@ pub fn scalar_functions() -> impl Iterator<Item = Arc<ScalarUDF>> {
 static LIBRARY: LazyLock<Library> = LazyLock::new(|| {
     let mut library = Library::default();
     let parts = [
+        array_parts::declare,
         arrays::declare,
         casts::declare,
         decimals::declare,

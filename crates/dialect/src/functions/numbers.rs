@@ -148,6 +148,13 @@ fn declare_numerics(library: &mut Library) {
         "log" | "log10"(value: Numeric) -> Numeric { value.log(&10.into())? }
         "log"(base: Numeric, value: Numeric) -> Numeric { value.log(&base)? }
         "power" | "pow"(base: Numeric, exponent: Numeric) -> Numeric { base.power(&exponent)? }
+        "fit_numeric"(value: Numeric, precision: i32, scale: i32) -> Numeric {
+            let (rounded, bound) = (value.round(scale), Numeric::parse(&format!("1e{}", precision - scale))?);
+            if !matches!(rounded, Numeric::NaN) && rounded.clone().abs().compare(&bound).is_ge() {
+                return Err(SqlState::NUMERIC_VALUE_OUT_OF_RANGE.error("numeric field overflow"));
+            }
+            rounded
+        }
         "width_bucket"(value: Numeric, first: Numeric, last: Numeric, count: i32) -> i32 {
             let width = last.minus(&first)?;
             check_buckets(count, !matches!(value, Numeric::NaN) && width.is_finite() && width.signum() != 0)?;

@@ -4,6 +4,7 @@
 //! refused by name, and among alternatives it prefers the first where PostgreSQL prefers the longest.
 
 use std::cell::RefCell;
+use std::ops::Range;
 
 use arrow::array::ArrayRef;
 use memchr::memmem::Finder;
@@ -27,7 +28,23 @@ pub(super) fn declare(library: &mut Library) {
         "regexp_replace"(text: &str, pattern: &str, new: &str, flags: &str) -> String { replace(text, pattern, new, flags)? }
         "regexp_match"(text: &str, pattern: &str) -> Texts { with(pattern, "", |regex| regex.captures(text).map(groups))? }
         "regexp_match"(text: &str, pattern: &str, flags: &str) -> Texts { with(pattern, flags, |regex| regex.captures(text).map(groups))? }
-        "regexp_split_to_array"(text: &str, pattern: &str) -> Texts { with(pattern, "", |regex| split(text, regex))? }
+        "regexp_split_to_array"(text: &str, pattern: &str) -> Texts { with(pattern, "", |regex| split(text, regex))?? }
+        "regexp_split_to_array"(text: &str, pattern: &str, flags: &str) -> Texts { with(pattern, flags, |regex| split(text, regex))?? }
+        // Each match is written as an array, for the planner to make a row of.
+        "regexp_matches "(text: &str, pattern: &str, flags: &str) -> Texts {
+            let most = if flags.contains('g') { usize::MAX } else { 1 };
+            with(pattern, flags, |regex| Texts(regex.captures_iter(text).take(most).map(|it| Some(groups(it).literal())).collect()))?
+        }
+        "regexp_count"(text: &str, pattern: &str, start: i32) -> i32 { matches_from(text, pattern, start, "")?.len() as i32 }
+        "regexp_count"(text: &str, pattern: &str, start: i32, flags: &str) -> i32 { matches_from(text, pattern, start, flags)?.len() as i32 }
+        "regexp_substr"(text: &str, pattern: &str, start: i32) -> &str { nth_match(text, pattern, start, 1, "")?.map(|at| &text[at]) }
+        "regexp_substr"(text: &str, pattern: &str, start: i32, nth: i32) -> &str { nth_match(text, pattern, start, nth, "")?.map(|at| &text[at]) }
+        "regexp_substr"(text: &str, pattern: &str, start: i32, nth: i32, flags: &str) -> &str {
+            nth_match(text, pattern, start, nth, flags)?.map(|at| &text[at])
+        }
+        "regexp_instr"(text: &str, pattern: &str) -> i32 { place(text, nth_match(text, pattern, 1, 1, "")?) }
+        "regexp_instr"(text: &str, pattern: &str, start: i32) -> i32 { place(text, nth_match(text, pattern, start, 1, "")?) }
+        "regexp_instr"(text: &str, pattern: &str, start: i32, nth: i32) -> i32 { place(text, nth_match(text, pattern, start, nth, "")?) }
         "similar_to_escape"(pattern: &str, escape: &str) -> String { similar(&with_backslashes(pattern, escape)?) }
         "like_escape"(pattern: &str, escape: &str) -> String { with_backslashes(pattern, escape)? }
     }
@@ -111,16 +128,42 @@ fn groups(captures: Captures) -> Texts {
 }
 
 /// An empty match at either end, or right after another match, splits nothing.
-fn split(text: &str, regex: &Regex) -> Texts {
-    let (mut parts, mut start) = (Vec::new(), 0);
-    for found in regex.find_iter(text) {
-        if !found.is_empty() || (found.start() > start && found.start() < text.len()) {
-            parts.push(Some(text[start..found.start()].to_owned()));
-            start = found.end();
-        }
-    }
-    parts.push(Some(text[start..].to_owned()));
-    Texts(parts)
+fn split(text: &str, regex: &Regex) -> Result<Texts> {
+    let (mut start, end) = (0, text.len());
+    let part_before = |found: Option<Range<usize>>| match found {
+        Some(found) if found.is_empty() && (found.start <= start || found.start == end) => None,
+        Some(found) => Some(&text[std::mem::replace(&mut start, found.end)..found.start]),
+        None => Some(&text[start..]),
+    };
+    Texts::of(regex.find_iter(text).map(|found| Some(found.range())).chain([None]).filter_map(part_before))
+}
+
+/// Counted from zero, where SQL counts from one.
+fn ordinal(number: i32) -> Result<usize> {
+    usize::try_from(i64::from(number) - 1)
+        .map_err(|_| SqlError::invalid_parameter(format!("invalid value for a position: {number}")))
+}
+
+/// The matches from the `start`th character on.
+fn matches_from(text: &str, pattern: &str, start: i32, flags: &str) -> Result<Vec<Range<usize>>> {
+    let boundaries =
+        |from: usize| text[from..].char_indices().map(move |(at, _)| from + at).chain([text.len()]);
+    let mut next = boundaries(0).nth(ordinal(start)?);
+    with(pattern, flags, |regex| {
+        Vec::from_iter(std::iter::from_fn(|| {
+            let found = regex.find_at(text, next?)?;
+            next = boundaries(found.end()).nth(usize::from(found.is_empty()));
+            Some(found.range())
+        }))
+    })
+}
+
+fn nth_match(text: &str, pattern: &str, start: i32, nth: i32, flags: &str) -> Result<Option<Range<usize>>> {
+    Ok(matches_from(text, pattern, start, flags)?.into_iter().nth(ordinal(nth)?))
+}
+
+fn place(text: &str, found: Option<Range<usize>>) -> i32 {
+    found.map_or(0, |found| text[..found.start].chars().count() as i32 + 1)
 }
 
 fn replace(text: &str, pattern: &str, new: &str, flags: &str) -> Result<String> {

@@ -47,7 +47,8 @@ fn pieces(mut rest: &str) -> Vec<Piece<'_>> {
     }
     let mut pieces = Vec::new();
     loop {
-        let padded = take(&mut rest, "FM").is_none();
+        // Names are translated only into English, and then have no padding.
+        let padded = take(&mut rest, "FM").is_none() & take(&mut rest, "TM").is_none();
         let Some(first) = rest.chars().next() else { return pieces };
         if let Some((name, written)) =
             PATTERNS.split(' ').find_map(|name| Some((name, take(&mut rest, name)?)))
@@ -165,6 +166,11 @@ fn show_moment(
             "J" => Shown::Number(i64::from(date.0 - crate::values::calendar::FIRST_DAY), 0),
             "TZ" => {
                 Shown::Word(zoned.map(|(instant, zone)| zone.abbreviation_at(instant)).unwrap_or_default(), 0)
+            }
+            "TZH" | "TZM" => {
+                let offset = zoned.map_or(0, |(instant, zone)| zone.offset_at(instant));
+                let hours = format!("{}{:02}", if offset < 0 { '-' } else { '+' }, offset.abs() / 3600);
+                Shown::Word(if name == "TZH" { hours } else { format!("{:02}", offset.abs() / 60 % 60) }, 0)
             }
             "OF" => {
                 let mut text = BytesMut::new();

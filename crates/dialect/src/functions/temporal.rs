@@ -68,6 +68,15 @@ pub(super) fn declare(library: &mut Library) {
         "make_timestamptz"(year: i32, month: i32, day: i32, hour: i32, minute: i32, seconds: f64, zone: TimeZone) -> Instant {
             zone.instant(date(year, month, day)?.midnight()?.later(time(hour, minute, seconds)?.0.into())?)
         }
+        "make_timestamptz"(year: i32, month: i32, day: i32, hour: i32, minute: i32, seconds: f64, zone: &str) -> Instant {
+            // Here alone a bare offset counts east.
+            let zone = match zone.split_at_checked(1) {
+                Some(("+", offset)) => TimeZone::named(&format!("-{offset}"))?,
+                Some(("-", offset)) => TimeZone::named(&format!("+{offset}"))?,
+                _ => TimeZone::named(zone)?,
+            };
+            zone.instant(date(year, month, day)?.midnight()?.later(time(hour, minute, seconds)?.0.into())?)
+        }
         "make_interval"(years: i32, months: i32, weeks: i32, days: i32, hours: i32, minutes: i32, seconds: f64) -> Interval {
             let [years, months, weeks, days, hours, minutes] = [years, months, weeks, days, hours, minutes].map(i64::from);
             let time = (hours * HOUR + minutes * MINUTE).saturating_add(microseconds(seconds));

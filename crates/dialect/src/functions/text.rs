@@ -1,12 +1,15 @@
 //! Functions of strings and bytes. Positions and lengths count characters, from one.
 
 use arrow::array::ArrayRef;
+use base64::Engine;
+use base64::engine::general_purpose::STANDARD;
 
 use super::{Call, Library, Returns};
 use crate::values::primitive::{hex, parse_hex, utf8};
 use crate::{Result, SqlError, SqlState, SqlType};
 
 const MAX_LENGTH: usize = 1 << 28;
+const BASE64_LINE_BYTES: usize = 57;
 
 pub(super) fn declare(library: &mut Library) {
     functions! { library;
@@ -64,8 +67,34 @@ pub(super) fn declare(library: &mut Library) {
         "md5"(text: &str) -> String { hex(&<md5::Md5 as md5::Digest>::digest(text)) }
         "md5"(bytes: &[u8]) -> String { hex(&<md5::Md5 as md5::Digest>::digest(bytes)) }
         "sha256"(bytes: &[u8]) -> Vec<u8> { <sha2::Sha256 as sha2::Digest>::digest(bytes).to_vec() }
-        "encode"(bytes: &[u8], encoding: &str) -> String { only(encoding, &["hex"]).map(|()| hex(bytes))? }
-        "decode"(text: &str, encoding: &str) -> Vec<u8> { only(encoding, &["hex"]).and_then(|()| parse_hex(text))? }
+        "sha512"(bytes: &[u8]) -> Vec<u8> { <sha2::Sha512 as sha2::Digest>::digest(bytes).to_vec() }
+        "encode"(bytes: &[u8], encoding: &str) -> String {
+            if only(encoding, &["base64"]).is_ok() {
+                Vec::from_iter(bytes.chunks(BASE64_LINE_BYTES).map(|line| STANDARD.encode(line) + if line.len() == BASE64_LINE_BYTES { "\n" } else { "" })).concat()
+            } else {
+                only(encoding, &["hex"]).map(|()| hex(bytes))?
+            }
+        }
+        "decode"(text: &str, encoding: &str) -> Vec<u8> {
+            if only(encoding, &["base64"]).is_ok() {
+                STANDARD.decode(text.replace(char::is_whitespace, "")).map_err(|_| SqlError::invalid_parameter("invalid base64 sequence"))?
+            } else {
+                only(encoding, &["hex"]).and_then(|()| parse_hex(text))?
+            }
+        }
+        // The first so many bits of `x` and hexadecimal digits, as a cast through `bit(n)` gives them.
+        "leading_bits"(text: &str, count: i32) -> i64 {
+            let digits = text.strip_prefix(['x', 'X']).ok_or_else(|| SqlError::unsupported("bits that are not written in hexadecimal"))?;
+            let invalid = || SqlState::INVALID_TEXT_REPRESENTATION.error(format!("\"{digits}\" is not hexadecimal"));
+            let nibbles = digits.chars().map(|digit| digit.to_digit(16).ok_or_else(invalid)).collect::<Result<Vec<_>>>()?;
+            let word = nibbles.into_iter().chain([0; 16]).take(16).fold(0, |word, nibble| word << 4 | u64::from(nibble));
+            (word >> (64 - count)) as i64
+        }
+        "low_bits"(bits: i64) -> i32 { bits as i32 }
+        "row_count"(count: i64, clause: &str) -> i64 {
+            let state = if clause == "LIMIT" { SqlState::INVALID_ROW_COUNT_IN_LIMIT_CLAUSE } else { SqlState::INVALID_ROW_COUNT_IN_OFFSET_CLAUSE };
+            (count >= 0).then_some(count).ok_or_else(|| state.error(format!("{clause} must not be negative")))?
+        }
         "convert_to"(text: &str, encoding: &str) -> Vec<u8> { only(encoding, &["utf8", "utf-8"]).map(|()| text.as_bytes().to_vec())? }
         "convert_from"(bytes: &[u8], encoding: &str) -> &str { only(encoding, &["utf8", "utf-8"]).and_then(|()| utf8(bytes))? }
     }
@@ -196,25 +225,34 @@ fn quote_literal(text: &str) -> String {
 }
 
 fn format(template: &str, arguments: &[Option<&str>]) -> Result<String> {
-    let (mut result, mut rest, mut arguments) = (String::new(), template, arguments.iter());
-    while let Some((before, after)) = rest.split_once('%') {
+    let (mut result, mut rest, mut next) = (String::new(), template, 0);
+    let digits = |text: &str| text.bytes().take_while(u8::is_ascii_digit).count();
+    while let Some((before, mut after)) = rest.split_once('%') {
         result.push_str(before);
-        let mut next = || {
-            arguments
-                .next()
-                .copied()
-                .ok_or_else(|| SqlError::invalid_parameter("too few arguments for format()"))
-        };
-        match after.chars().next() {
-            Some('%') => result.push('%'),
-            Some('s') => result.push_str(next()?.unwrap_or("")),
-            Some('L') => result.push_str(&next()?.map_or("NULL".to_owned(), quote_literal)),
-            Some('I') => result.push_str(&quote_identifier(next()?.ok_or_else(|| {
-                SqlState::NULL_VALUE_NOT_ALLOWED.error("null values cannot be formatted as an SQL identifier")
-            })?)),
-            _ => return Err(SqlError::unsupported("a format() specifier other than %s, %I, %L and %%")),
+        if let Some(after) = after.strip_prefix('%') {
+            result.push('%');
+            rest = after;
+            continue;
         }
-        rest = &after[1..];
+        if let (position, Some(later)) = (&after[..digits(after)], after[digits(after)..].strip_prefix('$')) {
+            (next, after) = (position.parse().unwrap_or(0usize).wrapping_sub(1), later);
+        }
+        let (is_left, after) = (after.starts_with('-'), after.trim_start_matches('-'));
+        let (width, after) = after.split_at(digits(after));
+        let argument = *arguments
+            .get(next)
+            .ok_or_else(|| SqlError::invalid_parameter("too few arguments for format()"))?;
+        let text = match after.chars().next() {
+            Some('s') => argument.unwrap_or("").to_owned(),
+            Some('L') => argument.map_or("NULL".to_owned(), quote_literal),
+            Some('I') => quote_identifier(argument.ok_or_else(|| {
+                SqlState::NULL_VALUE_NOT_ALLOWED.error("null values cannot be formatted as an SQL identifier")
+            })?),
+            _ => return Err(SqlError::unsupported("a format() specifier other than %s, %I, %L and %%")),
+        };
+        result += &pad(&text, width.parse().unwrap_or(0).max(length(&text) as i32), " ", !is_left)?;
+        bounded(result.len())?;
+        (rest, next) = (&after[1..], next + 1);
     }
     Ok(result + rest)
 }

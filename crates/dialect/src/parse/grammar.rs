@@ -67,6 +67,10 @@ impl Dialect for Grammar {
         take_step()
     }
 
+    fn supports_left_associative_joins_without_parens(&self) -> bool {
+        false
+    }
+
     fn prec_value(&self, prec: Precedence) -> u8 {
         POSTGRESQL.prec_value(prec)
     }

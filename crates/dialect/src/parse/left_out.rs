@@ -6,9 +6,8 @@ use datafusion::sql::sqlparser::tokenizer::Token;
 use crate::SqlError;
 
 /// Words that come together, and the feature that they spell.
-const SPELLINGS: [(&str, &str); 14] = [
+const SPELLINGS: [(&str, &str); 13] = [
     ("between symmetric", "BETWEEN SYMMETRIC"),
-    ("between asymmetric", "BETWEEN ASYMMETRIC"),
     ("using <", "ORDER BY .. USING"),
     ("using >", "ORDER BY .. USING"),
     ("exclude current", "EXCLUDE in a window frame"),

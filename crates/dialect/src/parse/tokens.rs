@@ -25,6 +25,8 @@ impl<'t> Tokens<'t> {
         tokens.retain(|token| !matches!(token.token, Token::Whitespace(_)));
         precedence::disguise_listed_subqueries(&mut tokens);
         precedence::spell_out_isnull(&mut tokens);
+        free_names(&mut tokens);
+        respell(&mut tokens);
         strengthen_row_locks(&mut tokens);
         split_off_signs(&mut tokens);
         let mut may_be_deep = false;
@@ -94,6 +96,44 @@ fn strengthen_row_locks(tokens: &mut Vec<TokenWithSpan>) {
                 words[1..phrase.len() - 1].fill(TokenWithSpan::new_eof());
             }
         }
+    }
+    tokens.retain(|token| token.token != Token::EOF);
+}
+
+/// Other systems reserve these, and so `sqlparser` will not have them as aliases.
+fn free_names(tokens: &mut [TokenWithSpan]) {
+    use Keyword::{
+        ANTI, ASOF, CLUSTER, CONNECT, DISTRIBUTE, FORMAT, GLOBAL, MAP, MINUS, OPEN, OUTPUT, PIVOT, PRIOR,
+        SAMPLE, SEMI, SETTINGS, SORT, START, STRUCT, TOP, UNPIVOT, VIEW,
+    };
+    for token in tokens {
+        if let Token::Word(word) = &mut token.token
+            && let ANTI | ASOF | CLUSTER | CONNECT | DISTRIBUTE | FORMAT | GLOBAL | MAP | MINUS | OPEN
+            | OUTPUT | PIVOT | PRIOR | SAMPLE | SEMI | SETTINGS | SORT | START | STRUCT | TOP | UNPIVOT
+            | VIEW = word.keyword
+        {
+            word.keyword = Keyword::NoKeyword;
+        }
+    }
+}
+
+/// Phrases that `sqlparser` cannot read, and that mean the same with some of their words left out or exchanged.
+fn respell(tokens: &mut Vec<TokenWithSpan>) {
+    use Keyword::{ANY, ASYMMETRIC, BETWEEN, FOR, FROM, JOIN, ONLY, READ, VALUES};
+    let keyword =
+        |token: &TokenWithSpan| if let Token::Word(word) = &token.token { Some(word.keyword) } else { None };
+    for at in 0..tokens.len() {
+        let word = |ahead: usize| tokens.get(at + ahead).and_then(keyword);
+        let dropped = match (word(0), word(1)) {
+            (Some(FROM | JOIN), Some(ONLY)) | (Some(BETWEEN), Some(ASYMMETRIC)) => 1..2,
+            (Some(FOR), Some(READ)) if word(2) == Some(ONLY) => 0..3,
+            (None, Some(ANY)) if tokens[at] == Token::Eq && word(3) == Some(VALUES) => {
+                tokens[at].token = Token::make_keyword("IN");
+                1..2
+            }
+            _ => continue,
+        };
+        tokens[at..][dropped].fill(TokenWithSpan::new_eof());
     }
     tokens.retain(|token| token.token != Token::EOF);
 }

@@ -6,7 +6,6 @@
 
 use std::sync::Arc;
 
-use datafusion::functions_aggregate::array_agg::array_agg_udaf;
 use datafusion::functions_aggregate::first_last::first_value_udaf;
 use datafusion::functions_aggregate::{all_default_aggregate_functions, average, count, min_max, sum};
 use datafusion::logical_expr::expr::{AggregateFunction, Case};
@@ -21,7 +20,7 @@ use super::scope::Clause;
 use super::windows::Window;
 use super::{Planner, Typed};
 use crate::ast::{self, FunctionArg, FunctionArgExpr, FunctionArgumentClause, FunctionArguments};
-use crate::functions::{EXACT_SUM, call};
+use crate::functions::{EXACT_SUM, GATHER, GATHER_FRAME, call};
 use crate::{Result, SqlError, SqlState, SqlType};
 
 /// DataFusion's sum of decimals adds this many digits, and is used only where they fit.
@@ -31,11 +30,11 @@ pub fn is_aggregate(name: &str) -> bool {
     const NAMES: &str = "count sum avg min max bool_and bool_or every bit_and bit_or bit_xor array_agg string_agg stddev \
         stddev_samp stddev_pop variance var_samp var_pop corr covar_pop covar_samp regr_avgx regr_avgy regr_count \
         regr_intercept regr_r2 regr_slope regr_sxx regr_sxy regr_syy percentile_cont percentile_disc mode \
-        json_agg jsonb_agg";
+        json_agg jsonb_agg json_object_agg jsonb_object_agg";
     NAMES.split(' ').any(|known| known == name)
 }
 
-fn built_in(name: &str) -> Arc<AggregateUDF> {
+pub fn built_in(name: &str) -> Arc<AggregateUDF> {
     let is_named = |function: &Arc<AggregateUDF>| {
         function.name() == name || function.aliases().iter().any(|alias| alias == name)
     };
@@ -47,17 +46,15 @@ fn built_in(name: &str) -> Arc<AggregateUDF> {
 pub struct Gathering {
     distinct: bool,
     filter: Option<Expr>,
-    order: Vec<SortExpr>,
+    pub(super) order: Vec<SortExpr>,
     window: Option<Window>,
 }
 
 impl Gathering {
-    fn of(&self, function: Arc<AggregateUDF>, arguments: Vec<Expr>) -> Expr {
-        let order = if matches!(function.name(), "array_agg" | "first_value") {
-            self.order.clone()
-        } else {
-            Vec::new()
-        };
+    pub(super) fn of(&self, function: Arc<AggregateUDF>, arguments: Vec<Expr>) -> Expr {
+        let gathers = function == *GATHER;
+        let function = if gathers && self.window.is_some() { GATHER_FRAME.clone() } else { function };
+        let order = if gathers || function.name() == "first_value" { self.order.clone() } else { Vec::new() };
         match (&self.window, self.filter.clone()) {
             (Some(window), None) => window.over(function.into(), arguments),
             // A window's own filter is lost when DataFusion sends its plan to a worker.
@@ -67,11 +64,11 @@ impl Gathering {
                 };
                 let gathered =
                     window.over(function.clone().into(), arguments.into_iter().map(only_if).collect());
-                match function.name() {
-                    "array_agg" => {
+                match gathers {
+                    true => {
                         call("array_where", [gathered, window.over(function.into(), vec![filter.is_true()])])
                     }
-                    _ => gathered,
+                    false => gathered,
                 }
             }
             (None, filter) => {
@@ -88,7 +85,7 @@ impl Gathering {
         }
     }
 
-    fn without_nulls(&self, value: &Expr) -> Gathering {
+    pub(super) fn without_nulls(&self, value: &Expr) -> Gathering {
         let tests = self.filter.iter().cloned().chain([value.clone().is_not_null()]);
         Gathering { filter: Some(nodes::all(tests.collect())), ..self.clone() }
     }
@@ -111,10 +108,10 @@ impl Gathering {
                 return Err(SqlState::INVALID_COLUMN_REFERENCE.error(message));
             }
         };
-        Ok(Gathering { order, ..self.clone() }.of(array_agg_udaf(), vec![value.expr.clone()]))
+        Ok(Gathering { order, ..self.clone() }.of(GATHER.clone(), vec![value.expr.clone()]))
     }
 
-    fn count(&self, value: &Typed) -> Result<Typed> {
+    pub(super) fn count(&self, value: &Typed) -> Result<Typed> {
         let counted = if self.distinct { sort_key(value)? } else { value.expr.clone() };
         Ok(Typed::new(self.of(count::count_udaf(), vec![counted]), SqlType::Int8))
     }
@@ -137,21 +134,7 @@ impl Planner<'_> {
             }
         };
         self.in_clause(inner_clause, |planner| {
-            let arguments = match list.args.as_slice() {
-                [FunctionArg::Unnamed(FunctionArgExpr::Wildcard)] if name == "count" => {
-                    vec![Typed::new(lit(1i64), SqlType::Int8)]
-                }
-                [FunctionArg::Unnamed(FunctionArgExpr::Expr(row @ ast::Expr::Tuple(_)))]
-                    if name == "count" =>
-                {
-                    let fields =
-                        planner.fields(row)?.into_iter().map(|field| sort_key(&planner.known(field)?));
-                    vec![Typed::new(call("row_key", fields.collect::<Result<Vec<_>>>()?), SqlType::Bytea)]
-                }
-                written => planner.padding_scale(false, |planner| {
-                    written.iter().map(|argument| planner.bind(super::calls::unnamed(argument)?)).collect()
-                })?,
-            };
+            let (arguments, starts_with_record) = planner.aggregate_arguments(name, &list.args)?;
             let gathering = planner.gathering(function, list)?;
             if super::windows::is_window_function(name) {
                 let needs_over = || {
@@ -177,12 +160,69 @@ impl Planner<'_> {
                 [] if let Some(padded) = padded => {
                     planner.total_of_padded(name, padded, &gathering).map(Some)
                 }
+                [] if name.starts_with("json") => {
+                    planner.json_aggregate(name, &arguments, starts_with_record, &gathering)
+                }
                 [] => planner.aggregate(name, &arguments, &gathering),
                 [order] => planner.ordered_set(name, &arguments, order, gathering),
                 _ => Ok(None),
             }?
             .ok_or_else(|| no_function(name, &arguments))
         })
+    }
+
+    /// Also says whether the first is a row that has become JSON.
+    fn aggregate_arguments(&mut self, name: &str, written: &[FunctionArg]) -> Result<(Vec<Typed>, bool)> {
+        let arguments = match (name, written) {
+            _ if name.starts_with("json") => return self.json_arguments(written),
+            ("count", [FunctionArg::Unnamed(FunctionArgExpr::Wildcard)]) => {
+                vec![Typed::new(lit(1i64), SqlType::Int8)]
+            }
+            ("count", [row]) if let Some(record) = self.record_argument(row)? => {
+                let keys = record.fields.iter().map(|(_, field)| {
+                    let field = self.known(field.clone())?;
+                    // A row may be counted although it cannot be compared.
+                    if field.sql_type == SqlType::Json { Ok(field.expr) } else { sort_key(&field) }
+                });
+                vec![record.guarding(call("row_key", keys.collect::<Result<Vec<_>>>()?), SqlType::Bytea)?]
+            }
+            _ => self.padding_scale(false, |planner| {
+                written.iter().map(|argument| planner.bind(super::calls::unnamed(argument)?)).collect()
+            })?,
+        };
+        Ok((arguments, false))
+    }
+
+    fn json_aggregate(
+        &mut self,
+        name: &str,
+        arguments: &[Typed],
+        of_records: bool,
+        gathering: &Gathering,
+    ) -> Result<Option<Typed>> {
+        let (texts, brackets, separator) = match (name.ends_with("object_agg"), arguments) {
+            (false, [value]) if gathering.distinct => {
+                let distinct = self.aggregate("array_agg", std::slice::from_ref(value), gathering)?;
+                let Some(array) = distinct.filter(|_| name == "jsonb_agg") else {
+                    return refuse_distinct(name, gathering).map(|()| None);
+                };
+                return self.scalar_call("to_jsonb", vec![array]).map(Some);
+            }
+            (false, [value]) => {
+                let breaks_lines = of_records || value.sql_type.element().is_some();
+                (
+                    nodes::coalesce(self.as_json(value.clone())?, text("null")),
+                    ["[", "]"],
+                    if breaks_lines { ", \n " } else { ", " },
+                )
+            }
+            (true, [key, value]) => (call("json_member", self.json_member(key, value)?), ["{ ", " }"], ", "),
+            _ => return Ok(None),
+        };
+        refuse_distinct(name, gathering)?;
+        let joined =
+            call("array_joined", [gathering.array(&Typed::new(texts, SqlType::Text))?, text(separator)]);
+        self.json_around(name, brackets, joined).map(Some)
     }
 
     fn gathering(&mut self, function: &ast::Function, list: &ast::FunctionArgumentList) -> Result<Gathering> {
@@ -249,12 +289,7 @@ impl Planner<'_> {
                     _ => Typed::new(gathered, sql_type.array()),
                 }
             }
-            ("json_agg" | "jsonb_agg", []) => {
-                let json = Typed::new(nodes::coalesce(self.as_json(value)?, text("null")), SqlType::Text);
-                refuse_distinct(name, gathering)?;
-                let elements = call("array_joined", [gathering.array(&json)?, text(", ")]);
-                self.json_array_around(name, Typed::new(elements, SqlType::Text))?
-            }
+
             ("string_agg", [delimiter]) if sql_type.is_text() => {
                 let delimiter =
                     nodes::coalesce(self.coerce(delimiter.clone(), SqlType::Text)?.expr, text(""));
@@ -305,7 +340,7 @@ impl Planner<'_> {
         if name == "avg" { self.call("divide", &[total, count]) } else { Ok(total) }
     }
 
-    fn sum(&mut self, value: Typed, gathering: &Gathering) -> Result<Typed> {
+    pub(super) fn sum(&mut self, value: Typed, gathering: &Gathering) -> Result<Typed> {
         let plain = |value: Typed| gathering.of(sum::sum_udaf(), vec![value.expr]);
         Ok(match (value.sql_type, digits(value.sql_type)) {
             (SqlType::Int2 | SqlType::Int4, _) => {
@@ -325,7 +360,7 @@ impl Planner<'_> {
                 return Err(SqlError::unsupported("a sum of distinct intervals"));
             }
             _ if gathering.distinct => {
-                let distinct = gathering.without_nulls(&value.expr).of(array_agg_udaf(), vec![key(&value)?]);
+                let distinct = gathering.without_nulls(&value.expr).of(GATHER.clone(), vec![key(&value)?]);
                 let total = Typed::new(call("array_total", [distinct]), SqlType::Numeric);
                 // Keys have lost their scale, which a sum takes from its widest term.
                 let scale = self.call("scale", &[value])?;
@@ -364,64 +399,8 @@ impl Planner<'_> {
             sql_type => Typed::new(extreme(value.expr), sql_type),
         })
     }
-
-    /// A variance, or its `root`.
-    fn variance(&mut self, value: Typed, sample: bool, root: bool, gathering: &Gathering) -> Result<Typed> {
-        refuse_distinct("a variance", gathering)?;
-        if value.sql_type.is_float() {
-            let name =
-                format!("{}_{}", if root { "stddev" } else { "var" }, if sample { "samp" } else { "pop" });
-            let spread = gathering.of(built_in(&name), vec![self.coerce(value, SqlType::Float8)?.expr]);
-            return Ok(Typed::new(call("float_result_float8", [spread]), SqlType::Float8));
-        }
-        let exact = digits(value.sql_type).map_or(SqlType::Numeric, |(whole, scale)| decimal(whole, scale));
-        let value = self.coerce(value, exact)?;
-        let fits = digits(exact).is_some_and(|(whole, scale)| whole + scale < 18);
-        let operands = vec![value.clone(), value.clone()];
-        let square =
-            if fits { self.operator("multiply", "*", operands)? } else { self.call("multiply", &operands)? };
-        let totals = [gathering.count(&value)?, self.sum(value, gathering)?, self.sum(square, gathering)?];
-        self.call(
-            "variance_of",
-            &[totals.as_slice(), &[Typed::boolean(lit(sample)), Typed::boolean(lit(root))]].concat(),
-        )
-    }
-
-    fn ordered_set(
-        &mut self,
-        name: &str,
-        arguments: &[Typed],
-        order: &ast::OrderByExpr,
-        gathering: Gathering,
-    ) -> Result<Option<Typed>> {
-        refuse_distinct(name, &gathering)?;
-        let mut value = self.bind_known(&order.expr)?;
-        if name == "percentile_cont" && value.sql_type != SqlType::Interval {
-            let Ok(float) = self.coerce(value, SqlType::Float8) else { return Ok(None) };
-            value = float;
-        }
-        let order = vec![super::select::sort_by(&value, order)?];
-        let sorted = Gathering { order, ..gathering.without_nulls(&value.expr) }
-            .of(array_agg_udaf(), vec![value.expr]);
-        let finished = match (name, arguments) {
-            ("mode", []) if value.sql_type.can_be_key() => call("commonest", [sorted]),
-            ("mode", []) => {
-                return Err(SqlError::unsupported(format!("the mode of values of type {}", value.sql_type)));
-            }
-            (_, [Typed { sql_type: SqlType::Array(_), .. }]) => {
-                return Err(SqlError::unsupported("an array of percentiles"));
-            }
-            ("percentile_cont" | "percentile_disc", [fraction]) => {
-                let function =
-                    if name == "percentile_cont" { "continuous_percentile" } else { "discrete_percentile" };
-                call(function, [sorted, self.coerce(fraction.clone(), SqlType::Float8)?.expr])
-            }
-            _ => return Ok(None),
-        };
-        Ok(Some(Typed::new(finished, value.sql_type)))
-    }
 }
 
-fn refuse_distinct(what: &str, gathering: &Gathering) -> Result<()> {
+pub fn refuse_distinct(what: &str, gathering: &Gathering) -> Result<()> {
     if gathering.distinct { Err(SqlError::unsupported(format!("DISTINCT in {what}"))) } else { Ok(()) }
 }

@@ -1,12 +1,12 @@
 //! Function calls: sorting out which kind of function a name means, and the calls that are spelled with keywords.
 
-use datafusion::logical_expr::{Expr, lit};
+use datafusion::logical_expr::lit;
 
 use super::nodes::text;
 use super::overloads::no_function;
 use super::{Planner, Typed};
 use crate::ast::{self, FunctionArg, FunctionArgExpr, FunctionArguments};
-use crate::functions::{self, call};
+use crate::functions;
 use crate::{Result, SqlError, SqlState, SqlType};
 
 /// Functions that are called without parentheses.
@@ -21,9 +21,9 @@ pub fn unnamed(argument: &FunctionArg) -> Result<&ast::Expr> {
 }
 
 /// The arguments of a call that is no aggregate, and so may have none of an aggregate's clauses.
-pub fn plain_arguments(function: &ast::Function) -> Result<Vec<&ast::Expr>> {
+fn plain_call(function: &ast::Function) -> Result<&[FunctionArg]> {
     match &function.args {
-        FunctionArguments::None => Ok(Vec::new()),
+        FunctionArguments::None => Ok(&[]),
         FunctionArguments::List(list)
             if list.duplicate_treatment.is_none()
                 && list.clauses.is_empty()
@@ -31,11 +31,15 @@ pub fn plain_arguments(function: &ast::Function) -> Result<Vec<&ast::Expr>> {
                 && function.over.is_none()
                 && function.within_group.is_empty() =>
         {
-            list.args.iter().map(unnamed).collect()
+            Ok(&list.args)
         }
         _ => Err(SqlState::WRONG_OBJECT_TYPE
             .error(format!("{} is not an aggregate or window function", function.name))),
     }
+}
+
+pub fn plain_arguments(function: &ast::Function) -> Result<Vec<&ast::Expr>> {
+    plain_call(function)?.iter().map(unnamed).collect()
 }
 
 /// The name without its schema, if that is the system's.
@@ -69,6 +73,10 @@ impl Planner<'_> {
         }
         if matches!(name.as_str(), "nextval" | "currval" | "setval") {
             return self.sequence_call(&name, &plain_arguments(function)?);
+        }
+        if super::json::takes_records(&name) {
+            let (arguments, _) = self.json_arguments(plain_call(function)?)?;
+            return self.scalar_call(&name, arguments);
         }
         let keeps_scale = matches!(name.as_str(), "coalesce" | "nullif" | "greatest" | "least" | "abs");
         let arguments = self.padding_scale(self.may_pad_scale && keeps_scale, |planner| {
@@ -181,34 +189,10 @@ impl Planner<'_> {
             self.padding_scale(false, |planner| planner.bind_all(operands.into_iter().flatten()))?;
         self.scalar_call(name, arguments)
     }
-
-    /// `array[index]`. The parser gives a qualified column's names as the first links of the chain.
-    fn subscript(&mut self, root: &ast::Expr, chain: &[ast::AccessExpr]) -> Result<Typed> {
-        use ast::AccessExpr::{Dot, Subscript};
-        let (array, index) = match (root, chain) {
-            (ast::Expr::Nested(record), [Dot(ast::Expr::Identifier(field))]) => {
-                return self.field_of(record, &crate::identifier(field));
-            }
-            (_, [Subscript(ast::Subscript::Index { index })]) => (self.bind(root)?, index),
-            (
-                ast::Expr::Identifier(table),
-                [Dot(ast::Expr::Identifier(name)), Subscript(ast::Subscript::Index { index })],
-            ) => (self.column(&[table.clone(), name.clone()])?, index),
-            _ => return Err(SqlError::unsupported("a slice of an array or a field of a record")),
-        };
-        let not_an_array =
-            || SqlState::DATATYPE_MISMATCH.error(format!("cannot subscript type {}", array.sql_type));
-        let (element, index) = (array.sql_type.element().ok_or_else(not_an_array)?, self.bind(index)?);
-        let mut index: Expr = self.cast(index, SqlType::Int4, super::Coercion::Assignment)?.expr;
-        if array.sql_type == SqlType::Int2Vector {
-            index = call("add_int4_int4", [index, lit(1)]);
-        }
-        Ok(Typed::new(call("array_at", [array.expr, index]), element))
-    }
 }
 
 /// PostgreSQL has these; "does not exist" would mislead.
 fn is_left_out(name: &str) -> bool {
-    const FAMILIES: &str = "json to_json row array_ regexp_ xml to_ts ts_ nextval currval setval lastval pg_ current_time rollup cube setseed sha convert normalize txid_ timeofday";
+    const FAMILIES: &str = "json to_json row array_ regexp_ xml to_ts ts_ nextval currval setval lastval pg_ current_time rollup cube setseed sha convert normalize txid_ timeofday inet_ hash daterange tsrange tstzrange int4range int8range numrange trim_array get_b set_b";
     functions::overloads(name).is_empty() && FAMILIES.split(' ').any(|family| name.starts_with(family))
 }

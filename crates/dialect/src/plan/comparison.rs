@@ -6,6 +6,7 @@
 
 use arrow::array::Array;
 use datafusion::common::ScalarValue;
+use datafusion::functions::core::{greatest, least};
 use datafusion::logical_expr::{Expr, Operator, binary_expr, lit};
 
 use super::casts::{Coercion, can_cast, decimal, digits};
@@ -35,10 +36,12 @@ pub fn operator(symbol: &str) -> Option<Operator> {
 /// What to compare, hash or sort in place of the value, so that equal values are identical.
 pub fn key(value: &Typed) -> Result<Expr> {
     Ok(match value.sql_type {
-        json @ (SqlType::Json | SqlType::Jsonb) => {
-            return Err(SqlError::unsupported(format!("comparing values of type {json}")));
+        SqlType::Json => {
+            return Err(
+                SqlState::UNDEFINED_FUNCTION.error("could not identify an equality operator for type json")
+            );
         }
-        SqlType::Numeric | SqlType::Interval => {
+        SqlType::Numeric | SqlType::Interval | SqlType::Jsonb => {
             call(&format!("key_{}", value.sql_type.name()), [value.expr.clone()])
         }
         SqlType::Char(None) => call("rtrim_text", [value.expr.clone()]),
@@ -116,6 +119,35 @@ impl Planner<'_> {
         let (value, low, high) = (self.fields(value)?, self.fields(low)?, self.fields(high)?);
         let above = self.compare_rows(value.clone(), Operator::GtEq, low)?;
         Ok(negated_if(negated, above.and(self.compare_rows(value, Operator::LtEq, high)?)))
+    }
+
+    /// Periods are open at their ends. One whose start alone is null is taken the other way round.
+    pub(super) fn overlaps(&mut self, left: &ast::Expr, right: &ast::Expr) -> Result<Typed> {
+        let mut ends = Vec::new();
+        for period in [left, right] {
+            let Ok([start, mut end]) = <[Typed; 2]>::try_from(self.fields(period)?) else {
+                return Err(SqlError::syntax("wrong number of parameters in OVERLAPS"));
+            };
+            if end.sql_type == SqlType::Interval {
+                end = self.operator("add", "+", vec![start.clone(), end])?;
+            }
+            ends.extend([start, end]);
+        }
+        let (ends, sql_type) = self.unify(ends, "OVERLAPS")?;
+        let period = |ends: &[Expr]| {
+            let is_whole = ends[0].clone().is_not_null().and(ends[1].clone().is_not_null());
+            let end = nodes::case(vec![(is_whole, greatest().call(ends.to_vec()))], lit(sql_type.null()));
+            (least().call(ends.to_vec()), end)
+        };
+        let ((start, end), (other_start, other_end)) = (period(&ends[..2]), period(&ends[2..]));
+        let ends_first = end.clone().lt(other_end.clone());
+        let ends_last = other_end.clone().lt(end.clone());
+        let branches = vec![
+            (start.clone().gt(other_start.clone()), start.clone().lt(other_end.clone()).or(ends_first)),
+            (start.clone().lt(other_start.clone()), other_start.lt(end.clone()).or(ends_last)),
+            (end.is_not_null().and(other_end.is_not_null()), lit(true)),
+        ];
+        Ok(Typed::boolean(super::logic::lazy_case(branches, lit(SqlType::Bool.null()))))
     }
 
     pub(super) fn compare_rows(
@@ -288,6 +320,11 @@ impl Planner<'_> {
         let operator = if all { operator.negate().expect("comparisons have opposites") } else { operator };
         let any = match unparenthesized(right) {
             ast::Expr::Subquery(query) => self.any_row(left, operator, query)?,
+            ast::Expr::Function(ast::Function {
+                name,
+                args: ast::FunctionArguments::Subquery(query),
+                ..
+            }) if crate::name_parts(name) == ["array"] => self.any_row(left, operator, query)?,
             array => {
                 let (value, array) = (self.bind(left)?, self.bind(array)?);
                 self.any_element(value, operator, array)?
@@ -314,6 +351,7 @@ impl Planner<'_> {
             ));
         }
         self.compare(value.clone(), operator, Typed::null(element))?;
+        super::query::refuse(&[(element == SqlType::Jsonb, "searching an array of such a type")])?;
         let common = self.common_type(&[&value, &Typed::null(element)], "ANY")?.unconstrained();
         let common = if common.is_text() { SqlType::Text } else { common };
         let signs = if operator == Operator::NotEq { "<>".to_owned() } else { operator.to_string() };
@@ -332,7 +370,7 @@ fn compared_as(other: SqlType) -> SqlType {
     if let SqlType::Varchar(_) = other { SqlType::Text } else { other.unconstrained() }
 }
 
-fn literal_elements(array: &Typed) -> Result<Option<Vec<Typed>>> {
+pub fn literal_elements(array: &Typed) -> Result<Option<Vec<Typed>>> {
     let (Some(ScalarValue::List(list)), Some(element)) = (array.expr.as_literal(), array.sql_type.element())
     else {
         return Ok(None);

@@ -122,6 +122,20 @@ impl Planner<'_> {
             Form::AllOp { left, compare_op, right } => self.quantified(left, compare_op, right, true),
             Form::Exists { subquery, negated } => Ok(negated_if(*negated, self.exists(subquery)?)),
             Form::Subquery(query) => self.scalar_subquery(query),
+            // The parser takes the `ALL` for a function.
+            Form::Like { negated, expr: operand, pattern, escape_char: None, any: false }
+            | Form::ILike { negated, expr: operand, pattern, escape_char: None, any: false }
+                if let Form::Function(all) = &**pattern
+                    && crate::name_parts(&all.name) == ["all"]
+                    && let [patterns] = super::calls::plain_arguments(all)?[..] =>
+            {
+                let symbol = format!(
+                    "{}~~{}",
+                    if *negated { "!" } else { "" },
+                    if matches!(expr, Form::ILike { .. }) { "*" } else { "" }
+                );
+                self.quantified(operand, &BinaryOperator::Custom(symbol), patterns, true)
+            }
             Form::Like { negated, any: false, expr: operand, pattern, escape_char }
             | Form::ILike { negated, any: false, expr: operand, pattern, escape_char }
             | Form::SimilarTo { negated, expr: operand, pattern, escape_char } => {
@@ -152,7 +166,11 @@ impl Planner<'_> {
     }
 
     fn every_field(&mut self, row: &ast::Expr, test: fn(Expr) -> Expr) -> Result<Typed> {
-        let fields = self.fields(row)?.into_iter().map(|field| Ok(test(self.known(field)?.expr)));
+        let fields = match self.record(row)? {
+            Some(record) => record.fields.into_iter().map(|(_, value)| value).collect(),
+            None => vec![self.bind(row)?],
+        };
+        let fields = fields.into_iter().map(|field| Ok(test(self.known(field)?.expr)));
         Ok(Typed::boolean(nodes::all(fields.collect::<Result<_>>()?)))
     }
 
@@ -180,6 +198,7 @@ impl Planner<'_> {
         let symbol = match operator {
             BinaryOperator::And => return self.logical(left, Operator::And, right),
             BinaryOperator::Or => return self.logical(left, Operator::Or, right),
+            BinaryOperator::Overlaps => return self.overlaps(left, right),
             BinaryOperator::PGCustomBinaryOperator(parts) => parts.last().cloned().unwrap_or_default(),
             other => other.to_string(),
         };
@@ -212,18 +231,21 @@ impl Planner<'_> {
             "@>" => "jsonb_contains",
             "<@" => "jsonb_contained",
             "?" => "jsonb_exists",
+            "?|" => "jsonb_exists_any",
+            "?&" => "jsonb_exists_all",
+            "#-" => "jsonb_delete_path",
+            "&&" => "",
             "^@" => "starts_with",
             _ => return Err(SqlError::unsupported(format!("the operator {symbol}"))),
         };
         let operands = self.bind_all([left, right])?;
-        if (name.starts_with("jsonb") && operands[0].sql_type.element().is_some())
-            || operands[0].sql_type == SqlType::Jsonb && symbol == "-"
-        {
-            return Err(SqlError::unsupported(format!(
-                "the operator {symbol} on type {}",
-                operands[0].sql_type
-            )));
-        }
+        let is_array = |operand: &Typed| operand.sql_type.element().is_some();
+        let name = match symbol.as_str() {
+            "@>" | "<@" | "&&" if operands.iter().any(is_array) => return self.array_test(&symbol, operands),
+            "-" if operands[0].sql_type == SqlType::Jsonb && is_array(&operands[1]) => "jsonb_delete_all",
+            "-" if operands[0].sql_type == SqlType::Jsonb => "jsonb_delete",
+            _ => name,
+        };
         self.operator(name, &symbol, operands)
     }
 

@@ -93,11 +93,9 @@ impl Planner<'_> {
                 sample,
                 ..
             } => {
-                refuse(&[
-                    (sample.is_some(), "TABLESAMPLE"),
-                    (!with_hints.is_empty() || !partitions.is_empty(), "a hint on a table"),
-                ])?;
-                (self.named_table(&crate::name_parts(name))?, alias)
+                refuse(&[(!with_hints.is_empty() || !partitions.is_empty(), "a hint on a table")])?;
+                let (plan, scope) = self.named_table(&crate::name_parts(name))?;
+                ((sample.iter().try_fold(plan, |plan, sample| self.sample(plan, sample))?, scope), alias)
             }
             TableFactor::Derived { lateral, subquery, alias, sample: None } => {
                 let visible = if *lateral { earlier.clone() } else { Scope::default() };
@@ -110,6 +108,11 @@ impl Planner<'_> {
             }
             other => return Err(SqlError::unsupported(format!("{other} in FROM"))),
         };
+        let makes_records = matches!(factor, TableFactor::Table { name, .. } | TableFactor::Function { name, .. }
+            if super::json::makes_records(&super::calls::function_name(name)));
+        let has_types =
+            alias.iter().flat_map(|alias| &alias.columns).any(|column| column.data_type.is_some());
+        refuse(&[(has_types && !makes_records, "a column definition list")])?;
         alias
             .as_ref()
             .map_or(Ok(source.1.clone()), |alias| aliased(source.1, alias))
@@ -176,8 +179,8 @@ impl Planner<'_> {
 
     fn join(
         &mut self,
-        (left, ours): Source,
-        (right, theirs): Source,
+        (left, mut ours): Source,
+        (right, mut theirs): Source,
         kind: JoinType,
         constraint: &JoinConstraint,
     ) -> Result<Source> {
@@ -216,6 +219,12 @@ impl Planner<'_> {
             });
             let declared = first.declared && first.sql_type == second.sql_type;
             merged.push(ScopeColumn { table: None, column, sql_type, declared, ..first.clone() });
+        }
+        if matches!(kind, JoinType::Right | JoinType::Full) {
+            ours.pad();
+        }
+        if matches!(kind, JoinType::Left | JoinType::Full) {
+            theirs.pad();
         }
         let mut scope = ours.beside(theirs)?;
         scope.columns.iter_mut().for_each(|known| known.merged |= shared.contains(&known.name));
@@ -275,10 +284,11 @@ fn using_column<'s>(scope: &'s Scope, name: &str, side: &str) -> Result<&'s Scop
 }
 
 fn aliased(mut scope: Scope, alias: &ast::TableAlias) -> Result<Scope> {
-    refuse(&[(
-        alias.columns.iter().any(|column| column.data_type.is_some()) || alias.at.is_some(),
-        "a column definition list",
-    )])?;
+    refuse(&[(alias.at.is_some(), "AT in an alias")])?;
+    // A join's row is always there, and no hidden key of one of its tables speaks for it.
+    if !std::mem::take(&mut scope.padded).is_empty() {
+        scope.columns.retain(|known| !known.hidden);
+    }
     let table = identifier(&alias.name);
     scope.columns.retain(|known| !known.merged);
     scope.columns.iter_mut().for_each(|known| known.table = Some(table.clone()));

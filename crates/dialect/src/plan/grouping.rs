@@ -50,6 +50,28 @@ fn has_many_forms(sql_type: SqlType) -> bool {
     !sql_type.can_be_key() && sql_type.element().is_none()
 }
 
+fn rollup(lists: &[Vec<usize>]) -> Vec<Vec<usize>> {
+    (0..=lists.len()).rev().map(|kept| lists[..kept].concat()).collect()
+}
+
+fn cube(lists: &[Vec<usize>]) -> Vec<Vec<usize>> {
+    lists.iter().fold(vec![Vec::new()], |subsets, list| {
+        subsets.into_iter().flat_map(|subset| [[subset.clone(), list.clone()].concat(), subset]).collect()
+    })
+}
+
+/// Within `GROUPING SETS`, the parser takes `ROLLUP` and `CUBE` for functions. Whether it is a cube, and its lists.
+fn nested_sets(set: &[ast::Expr]) -> Result<Option<(bool, Vec<Vec<ast::Expr>>)>> {
+    let [ast::Expr::Function(function)] = set else { return Ok(None) };
+    let name = super::calls::function_name(&function.name);
+    if name != "rollup" && name != "cube" {
+        return Ok(None);
+    }
+    let list =
+        |item: &ast::Expr| if let ast::Expr::Tuple(list) = item { list.clone() } else { vec![item.clone()] };
+    Ok(Some((name == "cube", super::calls::plain_arguments(function)?.into_iter().map(list).collect())))
+}
+
 fn is_aggregate(expr: &Expr) -> bool {
     matches!(expr, Expr::AggregateFunction(_))
 }
@@ -75,16 +97,23 @@ impl Planner<'_> {
                 lists.iter().map(|list| list.iter().map(&mut position).collect()).collect()
             };
             let choices: Vec<Vec<usize>> = match item {
-                ast::Expr::GroupingSets(lists) => positions(lists)?,
-                ast::Expr::Rollup(lists) => positions(lists)
-                    .map(|lists| (0..=lists.len()).rev().map(|kept| lists[..kept].concat()).collect())?,
+                ast::Expr::GroupingSets(lists) => {
+                    let mut choices = Vec::new();
+                    for list in lists {
+                        match nested_sets(list)? {
+                            Some((true, lists)) if lists.len() > MAX_SETS.ilog2() as usize => {
+                                return Err(too_many());
+                            }
+                            Some((true, lists)) => choices.extend(cube(&positions(&lists)?)),
+                            Some((false, lists)) => choices.extend(rollup(&positions(&lists)?)),
+                            None => choices.extend(positions(std::slice::from_ref(list))?),
+                        }
+                    }
+                    choices
+                }
+                ast::Expr::Rollup(lists) => rollup(&positions(lists)?),
                 ast::Expr::Cube(lists) if lists.len() > MAX_SETS.ilog2() as usize => return Err(too_many()),
-                ast::Expr::Cube(lists) => positions(lists)?.iter().fold(vec![Vec::new()], |subsets, list| {
-                    subsets
-                        .into_iter()
-                        .flat_map(|subset| [[subset.clone(), list.clone()].concat(), subset])
-                        .collect()
-                }),
+                ast::Expr::Cube(lists) => cube(&positions(lists)?),
                 ast::Expr::Tuple(list) => positions(std::slice::from_ref(list))?,
                 single => positions(&[vec![single.clone()]])?,
             };
@@ -150,6 +179,7 @@ impl Planner<'_> {
 
         let mut inputs = [grouping.keys.iter().map(key).collect::<Result<_>>()?, written.clone()].concat();
         let input = self.join_subqueries(input, &mut inputs)?;
+        let input = self.expand_sets(input, &mut inputs)?;
         let mut aggregates = inputs.split_off(grouping.keys.len());
         let (mut computed, mut keys) = (Vec::new(), Vec::new());
         for expr in &inputs {
@@ -254,7 +284,11 @@ impl Planner<'_> {
             })
         };
         let dependent = scope.columns.iter().filter(|known| {
-            loose.contains(&Expr::Column(known.column.clone())) && is_determined(&known.column)
+            let is_used = || {
+                loose.contains(&Expr::Column(known.column.clone()))
+                    || self.subqueries_use(exprs, &known.column)
+            };
+            is_determined(&known.column) && is_used()
         });
         dependent
             .map(|known| known.value())

@@ -92,7 +92,20 @@ impl Planner<'_> {
             let operand = self.bind(operand)?;
             return self.convert_name("regproc", "in", operand);
         }
+        if let Some(shape) = wide_decimal(data_type) {
+            return self.as_wide_decimal(operand, shape);
+        }
         let (target, precision) = SqlType::with_precision(data_type)?;
+        if target.is_integer()
+            && let Some(whole) = self.through_bits(operand, target)?
+        {
+            return Ok(whole);
+        } else if target.is_text()
+            && let Some(record) = self.record(operand)?
+        {
+            let written = self.record_as_text(&record)?;
+            return self.cast(written, target, Coercion::Explicit);
+        }
         if let (ast::Expr::Array(array), Some(element)) = (operand, target.element()) {
             let elements = array.elem.iter().map(|item| {
                 let item = self.bind(item)?;
@@ -103,6 +116,33 @@ impl Planner<'_> {
         let operand = self.padding_scale(false, |planner| planner.bind(operand))?;
         let value = self.cast(operand, target, Coercion::Explicit)?;
         Ok(Typed::new(precision.into_iter().fold(value.expr, crate::rounded), target))
+    }
+
+    /// Too wide to be held with a fixed scale, so it is held as a plain `numeric` that has been rounded and checked.
+    fn as_wide_decimal(&mut self, operand: &ast::Expr, (precision, scale): (i32, i32)) -> Result<Typed> {
+        let value = self.padding_scale(false, |planner| planner.bind(operand))?;
+        let value = self.cast(value, SqlType::Numeric, Coercion::Explicit)?.expr;
+        Ok(Typed::new(
+            call("fit_numeric_numeric_int4_int4", [value, lit(precision), lit(scale)]),
+            SqlType::Numeric,
+        ))
+    }
+
+    /// `('x' || md5(..))::bit(64)::bigint`, by which tools make a number of a hash. There is no other use of `bit`.
+    fn through_bits(&mut self, operand: &ast::Expr, target: SqlType) -> Result<Option<Typed>> {
+        let ast::Expr::Cast { expr, data_type: ast::DataType::Bit(Some(count)), .. } =
+            super::expression::unparenthesized(operand)
+        else {
+            return Ok(None);
+        };
+        let digits = self.bind_known(expr)?;
+        if !digits.sql_type.is_text()
+            || !matches!((target, count), (SqlType::Int4, 1..=32) | (SqlType::Int8, 1..=64))
+        {
+            return Ok(None);
+        }
+        let bits = self.call("leading_bits", &[digits, Typed::new(lit(*count as i32), SqlType::Int4)])?;
+        if target == SqlType::Int4 { self.call("low_bits", &[bits]).map(Some) } else { Ok(Some(bits)) }
     }
 
     pub(super) fn array(&mut self, items: &[ast::Expr]) -> Result<Typed> {
@@ -126,6 +166,18 @@ impl Planner<'_> {
         }
         let held = value.sql_type.unconstrained();
         self.coerce(value, held)
+    }
+}
+
+/// The precision and scale of a `numeric` of more digits than a column can have.
+pub fn wide_decimal(data_type: &ast::DataType) -> Option<(i32, i32)> {
+    let (ast::DataType::Numeric(shape) | ast::DataType::Decimal(shape)) = data_type else { return None };
+    match *shape {
+        ast::ExactNumberInfo::Precision(precision @ 39..=1000) => Some((precision as i32, 0)),
+        ast::ExactNumberInfo::PrecisionAndScale(precision @ 39..=1000, scale @ 0..=1000) => {
+            Some((precision as i32, scale as i32))
+        }
+        _ => None,
     }
 }
 

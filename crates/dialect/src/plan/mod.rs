@@ -12,6 +12,7 @@
 
 mod aggregates;
 mod arithmetic;
+mod arrays;
 mod calls;
 mod casts;
 mod catalog;
@@ -23,23 +24,27 @@ mod foreign;
 mod from;
 mod grouping;
 mod json;
+mod limits;
 mod literals;
 mod logic;
 mod nodes;
 mod overloads;
 mod padding;
 mod query;
+mod records;
 mod scales;
 mod scope;
 mod select;
 mod set_operations;
 mod special_forms;
 mod spread;
+mod statistics;
 mod subquery;
 mod table_functions;
 mod windows;
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use datafusion::common::{Column, ScalarValue, TableReference};
 use datafusion::logical_expr::{Expr, LogicalPlan};
@@ -108,6 +113,7 @@ pub struct Planner<'a> {
     parameter_types: Vec<Option<SqlType>>,
     parameter_values: Option<&'a [ScalarValue]>,
     momentary: bool,
+    pause: Duration,
     /// The queries that enclose what is being bound, outermost first.
     scopes: Vec<Scope>,
     common_tables: Vec<common_tables::CommonTable>,
@@ -138,6 +144,7 @@ impl<'a> Planner<'a> {
             parameter_types: parameter_types.to_vec(),
             parameter_values: None,
             momentary: false,
+            pause: Duration::ZERO,
             scopes: Vec::new(),
             common_tables: Vec::new(),
             subqueries: Vec::new(),
@@ -250,6 +257,11 @@ impl<'a> Planner<'a> {
     /// again for another statement. Otherwise it is good for as long as the catalog and the time zone stand.
     pub fn is_momentary(&self) -> bool {
         self.momentary
+    }
+
+    /// The sum of the calls of `pg_sleep`, each counted once. The caller does the waiting, and so holds no thread.
+    pub fn pause(&self) -> Duration {
+        self.pause
     }
 
     fn assign(&mut self, value: Typed, target: &ResultColumn) -> Result<Typed> {

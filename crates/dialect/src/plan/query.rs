@@ -2,14 +2,12 @@
 
 use std::sync::Arc;
 
-use datafusion::common::ScalarValue;
-use datafusion::logical_expr::{Expr, Limit, LogicalPlan, Sort, SortExpr, Values, lit};
+use datafusion::logical_expr::{Expr, LogicalPlan, Sort, SortExpr, Values};
 
-use super::casts::Coercion;
 use super::nodes::{self, named};
 use super::scope::{Clause, Scope, ScopeColumn};
 use super::{Planner, ResultColumn, Typed};
-use crate::{Result, SqlError, SqlState, SqlType, ast};
+use crate::{Result, SqlError, SqlState, ast};
 
 /// A common table is bound afresh wherever it is named, so a chain of them can double the work at each link.
 const MAX_QUERIES: usize = 5_000;
@@ -164,47 +162,6 @@ impl Planner<'_> {
                 .collect()
         })?;
         Ok(Rows { plan: sorted(rows.plan, keys)?, ..rows })
-    }
-
-    fn limit(&mut self, input: LogicalPlan, query: &ast::Query) -> Result<LogicalPlan> {
-        let (limit, offset) = match &query.limit_clause {
-            None => (None, None),
-            Some(ast::LimitClause::LimitOffset { limit, offset, limit_by }) if limit_by.is_empty() => {
-                (limit.as_ref(), offset.as_ref())
-            }
-            Some(other) => return Err(SqlError::unsupported(other.to_string().trim())),
-        };
-        let fetch = match (&query.fetch, limit) {
-            (Some(_), Some(_)) => return Err(SqlError::syntax("multiple LIMIT clauses not allowed")),
-            (Some(fetch), _) if fetch.with_ties || fetch.percent => {
-                return Err(SqlError::unsupported("FETCH with TIES or PERCENT"));
-            }
-            (Some(ast::Fetch { quantity: None, .. }), _) => Some(Box::new(lit(1i64))),
-            (Some(ast::Fetch { quantity: count, .. }), _) => self.row_count(count.as_ref(), "LIMIT")?,
-            (None, count) => self.row_count(count, "LIMIT")?,
-        };
-        let skip = self.row_count(offset.map(|offset| &offset.value), "OFFSET")?;
-        Ok(if skip.is_none() && fetch.is_none() {
-            input
-        } else {
-            LogicalPlan::Limit(Limit { skip, fetch, input: Arc::new(input) })
-        })
-    }
-
-    fn row_count(&mut self, count: Option<&ast::Expr>, clause: &str) -> Result<Option<Box<Expr>>> {
-        let Some(count) = count else { return Ok(None) };
-        let (count, _) = self.within(Scope::default(), Clause::SingleRow, |planner| planner.bind(count))?;
-        let count = self.cast(count, SqlType::Int8, Coercion::Assignment)?.expr;
-        let state = if clause == "LIMIT" {
-            SqlState::INVALID_ROW_COUNT_IN_LIMIT_CLAUSE
-        } else {
-            SqlState::INVALID_ROW_COUNT_IN_OFFSET_CLAUSE
-        };
-        match crate::functions::evaluate(&count).transpose()? {
-            Some(ScalarValue::Int64(None)) => Ok(None),
-            Some(ScalarValue::Int64(Some(..0))) => Err(state.error(format!("{clause} must not be negative"))),
-            _ => Ok(Some(Box::new(count))),
-        }
     }
 
     fn values(&mut self, values: &ast::Values, targets: &[Option<ResultColumn>]) -> Result<Rows> {

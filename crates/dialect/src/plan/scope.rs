@@ -14,6 +14,10 @@ pub struct Scope {
     pub columns: Vec<ScopeColumn>,
     /// For each table with a primary key: the key's columns, and all of its columns.
     pub keys: Vec<(Vec<Column>, Vec<Column>)>,
+    /// The tables that an outer join may fill with nulls.
+    pub padded: Vec<String>,
+    /// In a query that groups, its scalar subqueries so far: one that is written twice is one value.
+    pub subqueries: Option<Vec<(ast::Query, Typed)>>,
     pub windows: Vec<ast::NamedWindowDefinition>,
     pub clause: Clause,
 }
@@ -72,6 +76,15 @@ impl ScopeColumn {
     pub fn value(&self) -> Typed {
         Typed::new(Expr::Column(self.column.clone()), self.sql_type)
     }
+
+    /// From within so many subqueries.
+    pub fn seen_from(&self, distance: usize) -> Typed {
+        if distance == 0 {
+            return self.value();
+        }
+        let field = Arc::new(Field::new("", self.sql_type.arrow(), true));
+        Typed::new(Expr::OuterReferenceColumn(field, self.column.clone()), self.sql_type)
+    }
 }
 
 impl Scope {
@@ -104,6 +117,7 @@ impl Scope {
         }
         self.columns.extend(other.columns);
         self.keys.extend(other.keys);
+        self.padded.extend(other.padded);
         Ok(self)
     }
 }
@@ -160,14 +174,7 @@ impl Planner<'_> {
         let (name, table) = (names.next().unwrap_or_default(), names.next());
         for (distance, scope) in self.scopes.iter().rev().enumerate() {
             match (scope.find(table.as_deref(), &name)?, &table) {
-                (Some(found), _) if distance == 0 => return Ok(found.value()),
-                (Some(found), _) => {
-                    let field = Arc::new(Field::new("", found.sql_type.arrow(), true));
-                    return Ok(Typed::new(
-                        Expr::OuterReferenceColumn(field, found.column.clone()),
-                        found.sql_type,
-                    ));
-                }
+                (Some(found), _) => return Ok(found.seen_from(distance)),
                 (None, Some(table)) if scope.has_table(table) => {
                     return Err(
                         SqlState::UNDEFINED_COLUMN.error(format!("column {table}.{name} does not exist"))

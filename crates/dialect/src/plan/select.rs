@@ -28,8 +28,16 @@ pub fn column_name(expr: &ast::Expr) -> String {
 fn own_name(expr: &ast::Expr) -> Option<(String, bool)> {
     use ast::Expr as Form;
     let type_name = |data_type: &ast::DataType| {
-        SqlType::with_precision(data_type)
-            .map_or_else(|_| data_type.to_string().to_lowercase(), |(known, _)| known.name().to_owned())
+        SqlType::with_precision(data_type).map_or_else(
+            |_| {
+                if super::literals::wide_decimal(data_type).is_some() {
+                    "numeric".to_owned()
+                } else {
+                    data_type.to_string().to_lowercase()
+                }
+            },
+            |(known, _)| known.name().to_owned(),
+        )
     };
     let firm = |inner: &ast::Expr| own_name(inner).filter(|(_, firm)| *firm);
     let name = match expr {
@@ -67,6 +75,7 @@ fn own_name(expr: &ast::Expr) -> Option<(String, bool)> {
         }
         Form::Exists { negated: false, .. } => "exists",
         Form::Array(_) => "array",
+        Form::BinaryOp { op: ast::BinaryOperator::Overlaps, .. } => "overlaps",
         Form::Extract { .. } => "extract",
         Form::Ceil { .. } => "ceil",
         Form::Floor { .. } => "floor",
@@ -109,6 +118,8 @@ impl Planner<'_> {
         ])?;
         let (plan, mut scope) = self.from(&select.from)?;
         scope.windows = select.named_window.clone();
+        let is_plain = matches!(&select.group_by, ast::GroupByExpr::Expressions(keys, _) if keys.is_empty());
+        scope.subqueries = (!is_plain).then(Vec::new);
         Ok(self.within(scope, Clause::Results, |planner| planner.select_from(plan, select, order))?.0)
     }
 

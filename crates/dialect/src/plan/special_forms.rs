@@ -1,11 +1,13 @@
 //! The functions whose types no fixed signature describes: conditionals, the clock, and those that take any
 //! type or any array.
 
+use std::time::Duration;
+
 use datafusion::common::ScalarValue;
 use datafusion::logical_expr::{Expr, Operator, lit};
 
 use super::casts::{Coercion, can_cast};
-use super::literals::array_of;
+
 use super::nodes::{self, case, text, witness};
 use super::overloads::{no_function, no_operator};
 use super::{Planner, Typed};
@@ -76,21 +78,9 @@ impl Planner<'_> {
         let types: Vec<SqlType> =
             operands.iter().map(|operand| self.refreshed(operand.clone()).sql_type).collect();
         if types.contains(&SqlType::Jsonb) && !types.iter().any(|sql_type| sql_type.is_text()) {
-            return Err(SqlError::unsupported("the operator || on type jsonb"));
-        }
-        if let Some(&array) = types.iter().find(|sql_type| sql_type.element().is_some()) {
-            let as_array = |operand: Typed| match operand.sql_type {
-                SqlType::Unknown | SqlType::Array(_) => {
-                    self.coerce(operand, array).map(|operand| operand.expr)
-                }
-                _ => self
-                    .coerce(operand, array.element().unwrap_or(array))
-                    .map(|item| array_of(vec![item.expr], item.sql_type).expr),
-            };
-            return Ok(Typed::new(
-                call("array_followed_by", operands.into_iter().map(as_array).collect::<Result<Vec<_>>>()?),
-                array,
-            ));
+            return self.call("jsonb_concat", &operands);
+        } else if types.iter().any(|sql_type| sql_type.element().is_some()) {
+            return self.joined_arrays(operands, &types);
         }
         if let Some(result) = self.overloaded("concatenate", &operands)? {
             return Ok(result);
@@ -135,6 +125,38 @@ impl Planner<'_> {
 
             ("now" | "current_timestamp" | "transaction_timestamp", []) => self.now(SqlType::TimestampTz)?,
             ("localtimestamp", []) => self.now(SqlType::Timestamp)?,
+            ("current_timestamp" | "localtimestamp" | "localtime", [precision])
+                if let Some(&ScalarValue::Int32(Some(precision @ 0..))) = precision.expr.as_literal() =>
+            {
+                let now = self.scalar_call(name, Vec::new())?;
+                Typed::new(crate::rounded(now.expr, precision.min(6) as u8), now.sql_type)
+            }
+            ("pg_sleep", [seconds]) => self.sleep(seconds)?,
+            ("timezone", [offset @ Typed { sql_type: SqlType::Interval, .. }, moment]) => {
+                self.at_offset(offset, moment)?
+            }
+            ("quote_nullable", [value]) => {
+                let written = self.cast(value.clone(), SqlType::Text, Coercion::Explicit)?;
+                Typed::new(
+                    nodes::coalesce(self.call("quote_literal", &[written])?.expr, text("NULL")),
+                    SqlType::Text,
+                )
+            }
+            ("string_to_array", [whole, delimiter]) if delimiter.is_null() => {
+                self.call("characters_of", std::slice::from_ref(whole))?
+            }
+            ("array_prepend", [item, array]) if let Some(element) = array.sql_type.element() => {
+                let item = if item.sql_type == SqlType::Unknown {
+                    self.coerce(item.clone(), element)?
+                } else {
+                    item.clone()
+                };
+                self.concatenation(vec![item, array.clone()])?
+            }
+            ("pg_size_pretty", [size]) if size.sql_type.unconstrained() == SqlType::Numeric => {
+                let whole = self.cast(size.clone(), SqlType::Int8, Coercion::Explicit)?;
+                self.scalar_call(name, vec![whole])?
+            }
             ("current_date", []) => self.now(SqlType::Date)?,
             ("localtime", []) => self.now(SqlType::Time)?,
             ("statement_timestamp", []) => {
@@ -174,7 +196,9 @@ impl Planner<'_> {
                 Typed::new(call("octet_length_text", [self.padded(value.clone())?]), SqlType::Int4)
             }
             ("pg_typeof", [value]) => {
-                Typed::new(text(value.sql_type.unconstrained().to_string()), SqlType::Text)
+                // An aggregate within it still makes the query one of groups.
+                let name = text(value.sql_type.unconstrained().to_string());
+                Typed::new(case(vec![(value.expr.clone().is_null(), name.clone())], name), SqlType::Text)
             }
             ("num_nulls" | "num_nonnulls", [_, ..]) => {
                 let mut counts = Vec::new();
@@ -194,10 +218,11 @@ impl Planner<'_> {
                 | "generate_subscripts"
                 | "unnest"
                 | "regexp_split_to_table"
-                | "string_to_table",
+                | "string_to_table"
+                | "regexp_matches",
                 _,
             ) => self.set_in_select_list(name, arguments)?,
-            _ if super::json::makes_rows(name) => self.set_in_select_list(name, arguments)?,
+            _ if super::json::columns_made(name).is_some() => self.set_in_select_list(name, arguments)?,
             _ if name.contains("json") => return self.json_form(name, arguments),
             ("grouping", [_, ..]) => self.grouping(arguments)?,
             (_, [array, rest @ ..]) if array.sql_type.element().is_some() => {
@@ -205,6 +230,29 @@ impl Planner<'_> {
             }
             _ => return Ok(None),
         }))
+    }
+
+    fn sleep(&mut self, seconds: &Typed) -> Result<Typed> {
+        let seconds = self.coerce(seconds.clone(), SqlType::Float8)?.expr;
+        match crate::functions::evaluate(&seconds).transpose()? {
+            Some(ScalarValue::Float64(Some(seconds @ 0.0..))) => {
+                self.pause += Duration::from_secs_f64(seconds.min(u32::MAX.into()));
+            }
+            None if !nodes::contains(&seconds, |part| matches!(part, Expr::Placeholder(_))) => {
+                return Err(SqlError::unsupported("pg_sleep for a time that is not a constant"));
+            }
+            _ => {}
+        }
+        Ok(Typed::new(text(""), SqlType::Text))
+    }
+
+    /// `AT TIME ZONE INTERVAL`, which counts east.
+    fn at_offset(&mut self, offset: &Typed, moment: &Typed) -> Result<Typed> {
+        let in_utc = self.call("timezone", &[Typed::new(text("UTC"), SqlType::Text), moment.clone()])?;
+        self.call(
+            if in_utc.sql_type == SqlType::Timestamp { "add" } else { "subtract" },
+            &[in_utc, offset.clone()],
+        )
     }
 
     /// The result has the first argument's type, after any promotion that the comparison needed.
@@ -273,46 +321,5 @@ impl Planner<'_> {
             ),
             sql_type,
         ))
-    }
-
-    fn array_function(&mut self, name: &str, array: &Typed, rest: &[Typed]) -> Result<Option<Typed>> {
-        let size = || call("array_size", [array.expr.clone()]);
-        Ok(Some(match (name, rest) {
-            ("cardinality", []) => Typed::new(size(), SqlType::Int4),
-            ("array_length" | "array_upper" | "array_lower", [dimension]) => {
-                let exists =
-                    self.coerce(dimension.clone(), SqlType::Int4)?.expr.eq(lit(1)).and(size().gt(lit(0)));
-                let first = lit(i32::from(array.sql_type != SqlType::Int2Vector));
-                let bound = match name {
-                    "array_lower" => first,
-                    "array_upper" => size() + first - lit(1),
-                    _ => size(),
-                };
-                Typed::new(case(vec![(exists, bound)], lit(SqlType::Int4.null())), SqlType::Int4)
-            }
-            ("array_position" | "array_remove", [sought]) => {
-                let element = array.sql_type.element().unwrap_or(SqlType::Text);
-                super::query::refuse(&[(!element.can_be_key(), "searching an array of such a type")])?;
-                let arguments = [array.expr.clone(), self.coerce(sought.clone(), element)?.expr];
-                if name == "array_remove" {
-                    return Ok(Some(Typed::new(call("array_without", arguments), element.array())));
-                }
-                let position = call("array_place_of", arguments);
-                Typed::new(position - lit(i32::from(array.sql_type == SqlType::Int2Vector)), SqlType::Int4)
-            }
-            ("array_cat", [other]) => self.concatenation(vec![array.clone(), other.clone()])?,
-            ("array_append", [item]) => {
-                let item = self.coerce(item.clone(), array.sql_type.element().unwrap_or(SqlType::Text))?;
-                self.concatenation(vec![array.clone(), item])?
-            }
-            ("array_to_string", [delimiter]) => {
-                let texts = self.cast(array.clone(), SqlType::TEXT_ARRAY, Coercion::Explicit)?.expr;
-                Typed::new(
-                    call("array_joined", [texts, self.coerce(delimiter.clone(), SqlType::Text)?.expr]),
-                    SqlType::Text,
-                )
-            }
-            _ => return Ok(None),
-        }))
     }
 }

@@ -13,8 +13,7 @@
 use std::sync::Arc;
 
 use datafusion::common::tree_node::{Transformed, TreeNode};
-use datafusion::common::{DFSchema, ScalarValue};
-use datafusion::functions_aggregate::array_agg::array_agg_udaf;
+use datafusion::common::{Column, DFSchema, ScalarValue};
 use datafusion::logical_expr::expr::AggregateFunction;
 use datafusion::logical_expr::utils::split_conjunction_owned;
 use datafusion::logical_expr::{Aggregate, Expr, ExprSchemable, JoinType, Limit, LogicalPlan, Operator, lit};
@@ -72,11 +71,19 @@ impl Planner<'_> {
     }
 
     pub(super) fn scalar_subquery(&mut self, query: &ast::Query) -> Result<Typed> {
-        let mut values = self.row_subquery(query)?;
-        values
-            .pop()
-            .filter(|_| values.is_empty())
-            .ok_or_else(|| SqlError::syntax("subquery must return only one column"))
+        if let Some((_, value)) = self.scope().subqueries.iter().flatten().find(|(known, _)| known == query) {
+            return Ok(value.clone());
+        }
+        let Ok([value]) = <[Typed; 1]>::try_from(self.row_subquery(query)?) else {
+            return Err(SqlError::syntax("subquery must return only one column"));
+        };
+        let rows = &self.subqueries[self.subqueries.len() - 1];
+        if !nodes::plan_contains(&rows.plan, super::padding::is_unrepeatable)
+            && !rows.columns[0].value.expr.is_volatile()
+        {
+            self.scope().subqueries.iter_mut().for_each(|known| known.push((query.clone(), value.clone())));
+        }
+        Ok(value)
     }
 
     pub(super) fn row_subquery(&mut self, query: &ast::Query) -> Result<Vec<Typed>> {
@@ -114,8 +121,14 @@ impl Planner<'_> {
             return Err(SqlError::syntax("subquery must return only one column"));
         };
         let (element, order) = (self.element(output.value)?, super::decorrelate::order_of(&plan));
-        let gathered =
-            AggregateFunction::new_udf(array_agg_udaf(), vec![element.expr], false, None, order, None);
+        let gathered = AggregateFunction::new_udf(
+            functions::GATHER.clone(),
+            vec![element.expr],
+            false,
+            None,
+            order,
+            None,
+        );
         let (plan, mut results) =
             self.aggregate_node(plan, Vec::new(), vec![Expr::AggregateFunction(gathered)])?;
         let sql_type = element.sql_type.array();
@@ -205,6 +218,20 @@ impl Planner<'_> {
             }
             _ => false,
         })
+    }
+
+    /// Whether a subquery that `exprs` mark refers to this column of the query around it.
+    pub(super) fn subqueries_use(&self, exprs: &[Expr], column: &Column) -> bool {
+        let is_use = |part: &Expr| matches!(part, Expr::OuterReferenceColumn(_, named) if named == column);
+        let uses = |part: &Expr| {
+            as_marker(part).map(|(_, number, _)| &self.subqueries[number]).is_some_and(
+                |Rows { plan, columns }| {
+                    nodes::plan_contains(plan, is_use)
+                        || columns.iter().any(|output| nodes::contains(&output.value.expr, is_use))
+                },
+            )
+        };
+        exprs.iter().any(|expr| nodes::contains(expr, uses))
     }
 
     /// The subquery's rows that pass a test, which may name the columns of `outer`.
@@ -301,11 +328,31 @@ impl Planner<'_> {
             } else {
                 (LogicalPlan::Aggregate(aggregate), Vec::new(), JoinType::Inner)
             };
+        let right = self.finish_arrays(right, &mut value)?;
         exprs.push(value);
         let right = self.isolated(right, &mut exprs)?;
         let value = localized(exprs.pop().expect("added above"), outer.schema())?;
         *outer = nodes::join(outer.clone(), right, kind, exprs)?;
         Ok(value)
+    }
+
+    /// Takes a percentile, or the like, of a gathered array before a join gives a copy of that array to every row.
+    fn finish_arrays(&mut self, plan: LogicalPlan, value: &mut Expr) -> Result<LogicalPlan> {
+        const FINISHERS: [&str; 5] =
+            ["array_joined", "array_total", "commonest", "continuous_percentile", "discrete_percentile"];
+        let is_finisher = |part: &Expr| {
+            matches!(part, Expr::ScalarFunction(call) if FINISHERS.contains(&call.name())
+                && call.args[0].try_as_col().is_some_and(|array| plan.schema().has_column(array))
+                && call.args[1..].iter().all(|argument| argument.as_literal().is_some()))
+        };
+        let (mut added, mut pairs) = (Vec::new(), Vec::new());
+        for finished in nodes::find_all([&*value], is_finisher) {
+            let column = self.fresh("finished");
+            added.push(named(finished.clone(), &column));
+            pairs.push((finished, Expr::Column(column)));
+        }
+        *value = nodes::substitute(std::mem::take(value), &pairs)?;
+        nodes::extend(plan, added)
     }
 
     /// After grouping, a subquery may refer only to the columns that were grouped by.

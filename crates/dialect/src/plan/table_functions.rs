@@ -38,15 +38,29 @@ impl Planner<'_> {
                 arguments.iter().map(|array| of_array(self.refreshed(array.clone()))).collect()
             }
             ("regexp_split_to_table" | "string_to_table", _) => {
-                Ok(vec![of_array(self.call(&name.replace("table", "array"), arguments)?)?])
+                Ok(vec![of_array(self.scalar_call(&name.replace("table", "array"), arguments.to_vec())?)?])
             }
-            _ if super::json::makes_rows(name) => {
-                let element = if name.ends_with("text") { SqlType::Text } else { super::json::type_in(name) };
-                Ok(vec![Set {
-                    array: self.call(&format!("{name} "), arguments)?.expr,
-                    held: element,
-                    given: element,
-                }])
+            ("regexp_matches", [_, _] | [_, _, _]) => {
+                let mut arguments = arguments.to_vec();
+                arguments.resize(3, Typed::new(text(""), SqlType::Text));
+                let array = self.call("regexp_matches ", &arguments)?.expr;
+                Ok(vec![Set { array, held: SqlType::Text, given: SqlType::TEXT_ARRAY }])
+            }
+            (_, [json]) if super::json::columns_made(name).is_some() => {
+                let json = [self.coerce(json.clone(), super::json::type_in(name))?];
+                let value = if name.ends_with("text") { SqlType::Text } else { json[0].sql_type };
+                let parts = match name.split('_').nth(1) {
+                    Some("each") if value == SqlType::Text => {
+                        vec![("json_names", SqlType::Text), ("json_values_text", value)]
+                    }
+                    Some("each") => vec![("json_names", SqlType::Text), ("json_values", value)],
+                    Some("object") => vec![("json_names", SqlType::Text)],
+                    _ => vec![(name, value)],
+                };
+                let set = |(part, held)| {
+                    Ok(Set { array: self.call(&format!("{part} "), &json)?.expr, held, given: held })
+                };
+                parts.into_iter().map(set).collect()
             }
             ("generate_series", [_, _] | [_, _, _]) => {
                 let (function, held, given, bounds) = self.series(arguments)?;
@@ -57,7 +71,7 @@ impl Planner<'_> {
                     .map(|bound| self.scalar_call(bound, vec![array.clone(), dimension.clone()]));
                 self.sets("generate_series", &bounds.into_iter().collect::<Result<Vec<_>>>()?)
             }
-            ("generate_series" | "unnest", _) => Err(no_function(name, arguments)),
+            ("generate_series" | "unnest" | "regexp_matches", _) => Err(no_function(name, arguments)),
             _ => Ok(Vec::new()),
         }
     }
@@ -103,6 +117,10 @@ impl Planner<'_> {
         let bind = |planner: &mut Self| planner.bind_all(arguments.iter().copied());
         let (arguments, _) = self.within(Scope::default(), Clause::Plain("functions in FROM"), bind)?;
         let function = name.last().map_or("", String::as_str);
+        if super::json::makes_records(function) {
+            super::query::refuse(&[(with_ordinality, "WITH ORDINALITY here")])?;
+            return self.json_records(function, &arguments, alias.map_or(&[], |alias| &alias.columns));
+        }
         let sets = self.sets(function, &arguments)?;
         // A parameter has no value while its statement is only being described, and null serves for that.
         let constant = |argument: &Typed| match &argument.expr {
@@ -146,13 +164,37 @@ impl Planner<'_> {
         let columns =
             names.zip(values).map(|(name, value)| Output { name, value, declared: false }).collect();
         let (plan, mut scope) = self.derived(Rows { plan, columns }, Some(function))?;
-        // These name their column, and the alias still stands for it.
-        if super::json::makes_rows(function) && alias.is_none_or(|alias| alias.columns.is_empty()) {
-            let by_alias = ScopeColumn { hidden: true, ..scope.columns[0].clone() };
-            scope.columns[0].name = "value".to_owned();
-            scope.columns.extend(Some(by_alias).filter(|column| column.name != "value"));
+        // These name their columns, and the alias still stands for a single one.
+        let own_names = super::json::columns_made(function)
+            .filter(|_| alias.is_none_or(|alias| alias.columns.len() < count));
+        for (position, &name) in own_names.into_iter().flatten().enumerate() {
+            let by_alias = ScopeColumn { hidden: true, ..scope.columns[position].clone() };
+            scope.columns[position].name = name.to_owned();
+            scope.columns.extend(Some(by_alias).filter(|column| count == 1 && column.name != name));
         }
         Ok((plan, scope))
+    }
+
+    /// `json_to_record` and `json_to_recordset`.
+    fn json_records(
+        &mut self,
+        function: &str,
+        arguments: &[Typed],
+        columns: &[ast::TableAliasColumnDef],
+    ) -> Result<Source> {
+        let [json] = arguments else { return Err(no_function(function, arguments)) };
+        let mut object = self.coerce(json.clone(), super::json::type_in(function))?;
+        let plan = if function.ends_with("set") {
+            let sets = self.sets(&function.replace("to_recordset", "array_elements"), &[object])?;
+            let (plan, mut elements) = self.unnested(sets, false)?;
+            object = elements.remove(0);
+            plan
+        } else {
+            self.join_subqueries(nodes::one_row(), std::slice::from_mut(&mut object.expr))?
+        };
+        let output = |value| Output { name: function.to_owned(), value, declared: true };
+        let columns = self.json_fields(&object, columns)?.into_iter().map(output).collect();
+        self.derived(Rows { plan, columns }, Some(function))
     }
 
     fn streamed_series(
@@ -216,11 +258,15 @@ impl Planner<'_> {
 
     pub(super) fn set_in_select_list(&mut self, name: &str, arguments: &[Typed]) -> Result<Typed> {
         let clause = self.scope().clause;
-        if clause != Clause::Results {
+        if clause != Clause::Results && clause != Clause::Plain("GROUP BY") {
             return Err(SqlError::unsupported(format!("a set-returning function in {}", clause.name())));
         }
         let Ok([set]) = <[Set; 1]>::try_from(self.sets(name, arguments)?) else {
-            return Err(no_function(name, arguments));
+            return Err(if name.contains("_each") {
+                SqlError::unsupported(format!("{name} outside FROM"))
+            } else {
+                no_function(name, arguments)
+            });
         };
         self.cast(Typed::new(element_of(set.array), set.held), set.given, Coercion::Explicit)
     }
@@ -241,7 +287,11 @@ impl Planner<'_> {
                 let name = format!("{}.{field}", crate::identifier(&parts[1]));
                 self.column(&[parts[0].clone(), ast::Ident::with_quote('"', name)])
             }
-            _ => Err(SqlError::unsupported("a field of a record")),
+            _ => {
+                let fields = self.record(record)?.into_iter().flat_map(|record| record.fields);
+                let found = fields.into_iter().find(|(name, _)| name == field);
+                found.map(|(_, value)| value).ok_or_else(|| SqlError::unsupported("a field of a record"))
+            }
         }
     }
 

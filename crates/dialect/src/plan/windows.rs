@@ -277,6 +277,18 @@ impl Planner<'_> {
         let call = window.over(row_number_udwf().into(), Vec::new());
         Ok((window_node(plan, vec![nodes::named(call, &column)])?, column))
     }
+
+    /// Adds each row's rank among all, as [`numbered`](Self::numbered) does its position.
+    pub(super) fn ranked(
+        &mut self,
+        plan: LogicalPlan,
+        order: Vec<SortExpr>,
+    ) -> Result<(LogicalPlan, Column)> {
+        let frame = WindowFrame::new(None);
+        let (window, column) = (Window { partition: Vec::new(), order, frame }, self.fresh("rank"));
+        let call = window.over(datafusion::functions_window::rank::rank_udwf().into(), Vec::new());
+        Ok((window_node(plan, vec![nodes::named(call, &column)])?, column))
+    }
 }
 
 pub fn window_node(input: LogicalPlan, calls: Vec<Expr>) -> Result<LogicalPlan> {

@@ -150,7 +150,8 @@ impl Interval {
         };
         let lower = text.trim_ascii().trim_start_matches('@').to_ascii_lowercase();
         let iso = lower.strip_prefix('p');
-        let mut tokens = tokens(iso.unwrap_or(&lower)).peekable();
+        let signed = iso.unwrap_or(&lower).replace("- ", "-").replace("+ ", "+");
+        let mut tokens = tokens(&signed).peekable();
         let (mut total, mut past_date) = (None::<Interval>, false);
         while let Some(token) = tokens.next() {
             let so_far = total.unwrap_or(Interval::ZERO);

@@ -3,6 +3,7 @@
 
 use std::collections::BTreeMap;
 
+use serde::de::{Deserializer, MapAccess, Visitor};
 use serde_json::value::RawValue;
 
 use crate::{Numeric, Result, SqlState};
@@ -35,6 +36,25 @@ pub fn kind(json: &str) -> &'static str {
 pub fn members(json: &str) -> Option<BTreeMap<String, &str>> {
     let members: BTreeMap<String, &RawValue> = serde_json::from_str(json).ok()?;
     Some(members.into_iter().map(|(name, value)| (name, value.get())).collect())
+}
+
+/// The members as they were written: in order, and with any that share a name.
+pub fn pairs(json: &str) -> Option<Vec<(String, &str)>> {
+    struct Pairs;
+
+    impl<'j> Visitor<'j> for Pairs {
+        type Value = Vec<(String, &'j str)>;
+
+        fn expecting(&self, formatter: &mut std::fmt::Formatter) -> std::fmt::Result {
+            formatter.write_str("an object")
+        }
+
+        fn visit_map<M: MapAccess<'j>>(self, mut map: M) -> Result<Self::Value, M::Error> {
+            let entries = std::iter::from_fn(|| map.next_entry::<String, &RawValue>().transpose());
+            entries.map(|entry| entry.map(|(name, value)| (name, value.get()))).collect()
+        }
+    }
+    serde_json::Deserializer::from_str(json).deserialize_map(Pairs).ok()
 }
 
 pub fn elements(json: &str) -> Option<Vec<&str>> {

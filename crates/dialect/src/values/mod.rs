@@ -5,6 +5,7 @@ pub mod calendar_text;
 pub mod decimal;
 pub mod interval;
 pub mod json;
+pub mod json_edits;
 pub mod numeric;
 mod numeric_bytes;
 mod numeric_math;

@@ -10,6 +10,7 @@ mod confirm;
 mod dense;
 mod edges;
 mod forwarding;
+mod frugal;
 mod given;
 mod key_set;
 mod outline;
@@ -42,7 +43,7 @@ use futures::stream::BoxStream;
 pub(crate) use codec::Codec;
 pub(crate) use concat::Concat;
 pub(crate) use confirm::{Confirm, Premise};
-pub(crate) use dense::with_dense_aggregates;
+
 pub(crate) use edges::{Dealing, Exchange, Fragment, Gather, Load, Relayed};
 pub(crate) use forwarding::{Forwarded, Ring};
 use given::Given;
@@ -143,7 +144,12 @@ impl<T: Operation> ExecutionPlan for Operator<T> {
 
 /// The last changes to a plan that is about to be run, and shares no state with any other.
 fn for_this_worker(plan: Plan) -> Result<Plan> {
-    with_dense_aggregates(&parallel::with_threads(plan)?)
+    for_running(&parallel::with_threads(plan)?)
+}
+
+/// Those of them that a gateway makes too.
+pub(crate) fn for_running(plan: &Plan) -> Result<Plan> {
+    frugal::within_memory(&dense::with_dense_aggregates(plan)?)
 }
 
 /// The same columns under the names that `schema` gives them.

@@ -14,7 +14,7 @@ use futures::future::try_join_all;
 use futures::{StreamExt, TryFutureExt};
 use serde::{Deserialize, Serialize};
 use understudy_placement::SliceId;
-use understudy_rows::{ColumnType, Filter, TableShape, Test, Value, array_of};
+use understudy_rows::{ColumnId, ColumnType, Filter, TableShape, Test, Value, array_of};
 use understudy_storage::{PartView, TableView};
 
 use super::{Batches, Operation, Plan, relabel};
@@ -28,6 +28,8 @@ pub(crate) struct Scan {
     pub table: Arc<TableShape>,
     pub projection: Vec<usize>,
     pub filter: Filter,
+    /// The columns that have secondary indexes.
+    pub indexed: Vec<ColumnId>,
     /// Whether it is expected to give enough rows to keep several threads busy.
     pub is_large: bool,
     /// The table's name and schema, for `EXPLAIN`. Workers have no use for them.
@@ -80,7 +82,10 @@ impl Operation for Scan {
             };
             let batches = parts.into_iter().flat_map(move |(slice, parts)| {
                 let scan = PartView::scan_all(parts, &self.projection, &self.filter);
-                scan.into_iter().flatten().map(move |batch| (slice, batch))
+                scan.map(|scan| scan.indexed_by(&self.indexed))
+                    .into_iter()
+                    .flatten()
+                    .map(move |batch| (slice, batch))
             });
             Result::<_>::Ok(futures::stream::iter(batches).map(move |(slice, batch)| {
                 let worker = &running.worker;
@@ -104,6 +109,9 @@ impl fmt::Display for Scan {
             let position = self.table.position_of(condition.column).ok_or(fmt::Error)?;
             let test = describe(&condition.test, self.table.columns[position].column_type);
             write!(formatter, " {} {} {test}", if nth == 0 { "where" } else { "and" }, name(position))?;
+            if matches!(condition.test, Test::OneOf(_)) && self.indexed.contains(&condition.column) {
+                formatter.write_str(" by index")?;
+            }
         }
         Ok(())
     }

@@ -10,7 +10,7 @@ use datafusion::common::tree_node::TreeNodeRecursion;
 use datafusion::datasource::DefaultTableSource;
 use datafusion::logical_expr::{Expr, LogicalPlan, TableProviderFilterPushDown, TableScan, TableType};
 use datafusion::physical_plan::ExecutionPlan;
-use understudy_rows::{Column, Filter, TableShape};
+use understudy_rows::{Column, ColumnId, Filter, TableShape};
 
 use super::conditions::{filter_of, translate};
 use crate::operators::{Operation, Scan};
@@ -21,6 +21,7 @@ pub struct StoredTable {
     name: String,
     shape: Arc<TableShape>,
     schema: SchemaRef,
+    indexed: Vec<ColumnId>,
 }
 
 impl StoredTable {
@@ -29,7 +30,12 @@ impl StoredTable {
     pub fn new(name: impl Into<String>, shape: Arc<TableShape>, schema: SchemaRef) -> StoredTable {
         let stored = shape.columns.iter().map(|column| column.column_type.arrow());
         assert!(stored.eq(schema.fields().iter().map(|field| field.data_type().clone())));
-        StoredTable { name: name.into(), shape, schema }
+        StoredTable { name: name.into(), shape, schema, indexed: Vec::new() }
+    }
+
+    /// Scans look up values of these columns in secondary indexes.
+    pub fn indexed_by(self, indexed: Vec<ColumnId>) -> StoredTable {
+        StoredTable { indexed, ..self }
     }
 
     pub fn name(&self) -> &str {
@@ -83,6 +89,7 @@ impl TableProvider for StoredTable {
             table: self.shape.clone(),
             projection,
             filter: filter_of(self, conditions),
+            indexed: self.indexed.clone(),
             is_large: false,
             names,
         };

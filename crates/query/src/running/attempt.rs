@@ -17,7 +17,7 @@ use super::{Kept, Relay, Setbacks, direct, staged};
 use crate::engine::{Gateway, Reuse, Tuning};
 use crate::lanes::Lane;
 use crate::node::Node;
-use crate::operators::{Batches, Fragment, Gather, Operation, Plan, nodes_of, with_dense_aggregates};
+use crate::operators::{Batches, Fragment, Gather, Operation, Plan, for_running, nodes_of};
 use crate::transport::{FragmentId, Line, QueryId};
 
 /// Rows for each worker to join, sort or group, from which a query counts as steady or as heavy.
@@ -176,9 +176,8 @@ impl Attempt {
             self.progress.lock().admitted = Some((lane, place));
         }
         let node = self.node();
-        let batches = with_dense_aggregates(plan)?
-            .execute(0, node.context(node.config().with_extension(self.clone())))?
-            .boxed();
+        let batches =
+            for_running(plan)?.execute(0, node.context(node.config().with_extension(self.clone())))?.boxed();
         Ok(if self.premises.are_confirmed() { batches } else { self.clone().once_confirmed(batches) })
     }
 

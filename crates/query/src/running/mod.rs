@@ -38,3 +38,4 @@ pub(crate) use query::Query;
 pub(crate) use recall::Recall;
 pub(crate) use redo::Restarts;
 pub(crate) use routing::Setbacks;
+pub use spool::Spool;

@@ -17,7 +17,7 @@ use crate::operators::Batches;
 
 const MOST_BYTES_IN_MEMORY: usize = 16 << 20;
 
-pub(super) struct Spool {
+pub struct Spool {
     runtime: Arc<RuntimeEnv>,
     reservation: MemoryReservation,
     first: Vec<RecordBatch>,

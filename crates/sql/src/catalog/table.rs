@@ -12,7 +12,7 @@ use understudy_query::StoredTable;
 use understudy_rows::{Column, ColumnId, TableShape, Value};
 use understudy_transaction::TransactionError;
 
-use super::{Body, Check, ColumnDefinition, Index, Oid, Relation, TableDefinition};
+use super::{Body, Check, ColumnDefinition, Index, IndexKey, Oid, Relation, TableDefinition};
 use crate::syntax::{Kind, build};
 
 /// `definition.columns`, `shape.columns` and `columns` list the same columns in the same order.
@@ -68,7 +68,9 @@ impl Table {
         let field =
             |column: &RelationColumn| Field::new(&column.name, column.sql_type.packed().arrow(), true);
         let schema = Arc::new(Schema::new(self.columns.iter().map(field).collect::<Vec<_>>()));
-        provider_as_source(Arc::new(StoredTable::new(&self.name, self.shape.clone(), schema)))
+        let keys = self.definition.indexes.iter().flat_map(|index| &index.keys);
+        let table = StoredTable::new(&self.name, self.shape.clone(), schema);
+        provider_as_source(Arc::new(table.indexed_by(keys.filter_map(IndexKey::column).collect())))
     }
 
     /// The position of the hidden column, in a table without a primary key.

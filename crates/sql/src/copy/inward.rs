@@ -17,6 +17,7 @@ use crate::Database;
 use crate::access::Privileges;
 use crate::catalog::{ColumnDefinition, Scope, Table};
 use crate::error::failed;
+use crate::integrity::Touch;
 use crate::keyed::{Arguments, Compiler, Formula, Inputs, Rules};
 use crate::response::Response;
 use crate::syntax::{CopyOptions, Name};
@@ -80,6 +81,7 @@ impl CopyIn {
         let table = &decoder.rules.table;
         work.may_write("COPY FROM", Some(table))?;
         scope.notes.lock().dependencies.declare_private(work.transaction);
+        work.prepare_for(Some(Touch::loading(table.clone()))).await?;
         let grant = work.transaction.bulk_grant(&table.shape).await.map_err(failed)?;
         let database = work.database.clone();
         // A worker holds each batch several times over while it decodes, sorts and encodes it.

@@ -28,10 +28,7 @@ impl Work<'_> {
             return self.client.excuse(taken, if_not_exists);
         }
         self.lock_table(&*Table::new(relation.clone())?, LockMode::Exclusive).await?;
-        if spec.kind == IndexKind::Plain {
-            let reason = "every column already has the least and greatest value of each block, by which scans skip data";
-            self.client.notice(format!("the index is recorded, and nothing is built: {reason}"));
-        }
+
         self.add_index(&mut relation, spec, true).await
     }
 
@@ -100,6 +97,11 @@ impl Work<'_> {
             invented_name(&stem, |name| self.ensure_no_index(&table.schema, name).is_err())
         });
         self.ensure_no_index(&table.schema, &name)?;
+        if spec.kind == IndexKind::Plain && keys.iter().any(|key| key.column().is_none()) {
+            self.client.notice(format!(
+                "index \"{name}\" will find rows only by those of its keys that are plain columns"
+            ));
+        }
         let predicate = spec.predicate.as_deref().map(unqualified).transpose()?;
         let index = Index {
             name,

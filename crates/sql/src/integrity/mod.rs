@@ -13,6 +13,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use understudy_dialect::{Result, SqlError, SqlState};
+use understudy_transaction::LockMode;
 
 pub use touch::{Touch, TouchedRows};
 
@@ -34,9 +35,17 @@ pub struct Doubt {
 }
 
 impl Work<'_> {
+    /// Before a bulk write. The search after it locks the whole table, so two that both wrote first would deadlock.
+    pub async fn prepare_for(&mut self, touch: Option<Touch>) -> Result<()> {
+        match touch.filter(Touch::adds_doubt) {
+            Some(touch) => self.lock_table(&touch.table, LockMode::Exclusive).await,
+            None => Ok(()),
+        }
+    }
+
     /// Carries a statement's changes on to the rows that refer to them, and fails if any constraint is then broken.
     pub async fn uphold(&mut self, touches: impl IntoIterator<Item = Touch>) -> Result<()> {
-        let (mut touches, mut doubts) = (VecDeque::from_iter(touches), Vec::new());
+        let (mut touches, mut doubts) = (VecDeque::from_iter(touches), Vec::<(Doubt, bool)>::new());
         while let Some(touch) = touches.pop_front() {
             let table = &touch.table;
             for index in table.definition.indexes.iter().filter(|index| index.is_unique()) {
@@ -57,6 +66,19 @@ impl Work<'_> {
                 let Some(bounds) = touch.lost_referents(&key) else { continue };
                 let reaction = touch.reaction(&key)?;
                 if !matches!(reaction, Reaction::NoAction | Reaction::Restrict) {
+                    // Rows that have never had a parent would be taken for rows that have just lost theirs.
+                    let mut open =
+                        self.client.at_commit.doubts.iter().chain(doubts.iter().map(|(doubt, _)| doubt));
+                    let may_have_strays = open
+                        .any(|it| it.child == child.oid && it.constraint == key.name && !it.blames_parent)
+                        || touches.iter().any(|it| it.table.oid == child.oid && it.inserts);
+                    if may_have_strays && !bounds.are_exact(key.columns.len()) {
+                        let words = reaction.words();
+                        return Err(SqlError::unsupported(format!(
+                            "{words} from many rows while \"{}\" is yet to be checked",
+                            key.name
+                        )));
+                    }
                     touches.extend(self.react(&touch, &child, &key, &bounds, reaction).await?);
                 }
                 if reaction != Reaction::Cascade && reaction != Reaction::SetNull {

@@ -25,6 +25,13 @@ pub(super) struct Bound {
     pub values: Vec<Value>,
 }
 
+impl Bounds {
+    /// Whether they pass just the values that they were made from, in so many columns, and no other pairing of them.
+    pub(super) fn are_exact(&self, columns: usize) -> bool {
+        self.0.len() == columns && self.0.iter().filter(|bound| bound.values.len() > 1).count() <= 1
+    }
+}
+
 #[derive(Default)]
 pub(super) struct Statement {
     text: String,

@@ -14,7 +14,7 @@ const MOST_VALUES: usize = 2000;
 
 pub struct Touch {
     pub table: Arc<Table>,
-    inserts: bool,
+    pub(super) inserts: bool,
     deletes: bool,
     assigned: Vec<ColumnId>,
     rows: Option<TouchedRows>,
@@ -51,6 +51,13 @@ impl Touch {
             }
         }
         touch
+    }
+
+    /// Whether its table must afterwards be searched for what it wrote.
+    pub(super) fn adds_doubt(&self) -> bool {
+        let definition = &self.table.definition;
+        definition.indexes.iter().any(|index| index.is_unique() && self.new_in_index(index).is_some())
+            || definition.foreign_keys.iter().any(|key| self.new_references(key).is_some())
     }
 
     pub(super) fn assigns(&self, columns: &[ColumnId]) -> bool {

@@ -8,6 +8,7 @@ mod cache;
 pub mod targets;
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use datafusion::common::ScalarValue;
 use datafusion::logical_expr::LogicalPlan;
@@ -30,6 +31,8 @@ pub struct Plan {
     /// `None` if it gives no rows.
     pub columns: Option<Arc<[ResultColumn]>>,
     pub route: Route,
+    /// How long it waits before it runs, for `pg_sleep`.
+    pub pause: Duration,
 }
 
 #[derive(Debug)]
@@ -62,7 +65,7 @@ impl Plan {
         scope.notes.lock().locks_rows = lock_of(command).is_some();
         let mut compiler = Compiler::new(scope, declared);
         let keyed = scope.waiting(false, || Keyed::compile(&mut compiler, command)).ok()??;
-        if keyed.table().has_arrays() {
+        if keyed.table().has_arrays() || !compiler.planner.pause().is_zero() {
             return None;
         }
         let columns = keyed.shown().map(|list| list.columns.clone());
@@ -114,6 +117,7 @@ impl Plan {
             parameter_types,
             columns,
             route,
+            pause: compiler.planner.pause(),
         })
     }
 

@@ -1,4 +1,5 @@
 //! Cursors: a running query that its client reads a piece at a time, forwards only, until its transaction ends.
+//! One that is `WITH HOLD` is run to its end at once, and read from a spool.
 
 use std::sync::Arc;
 
@@ -6,6 +7,8 @@ use arrow::array::RecordBatch;
 use futures::StreamExt;
 use tokio::sync::Mutex;
 use understudy_dialect::{Result, ResultColumn, SqlError, SqlState};
+
+use understudy_query::Spool;
 
 use super::Session;
 use crate::response::{Batches, Response, Rows, Tag};
@@ -17,6 +20,7 @@ pub(super) struct Cursor {
     name: String,
     /// How many savepoints there were when it was declared.
     pub depth: usize,
+    pub is_held: bool,
     columns: Arc<[ResultColumn]>,
     /// Shared with the answers to `FETCH`, which are read after the statement has returned.
     unread: Arc<Mutex<Unread>>,
@@ -45,16 +49,24 @@ impl Session {
         self.cursor(name).ok().map(|cursor| cursor.columns.clone())
     }
 
-    pub(super) fn declare(&mut self, name: &str, rows: Rows) -> Result<()> {
-        let open = self.block("DECLARE CURSOR")?;
-        if open.cursors.iter().any(|cursor| cursor.name == name) {
+    pub(super) async fn declare(&mut self, name: &str, mut rows: Rows, is_held: bool) -> Result<()> {
+        if self.cursor(name).is_ok() {
             return Err(SqlState::DUPLICATE_CURSOR.error(format!("cursor \"{name}\" already exists")));
-        } else if open.cursors.len() >= MOST_CURSORS {
-            let message = format!("a transaction can have at most {MOST_CURSORS} cursors open");
+        } else if self.open()?.cursors.len() + self.held_cursors.len() >= MOST_CURSORS {
+            let message = format!("a session can have at most {MOST_CURSORS} cursors open");
             return Err(SqlState::PROGRAM_LIMIT_EXCEEDED.error(message));
         }
+        if is_held {
+            let mut spool = Spool::new(self.database.engine().state().runtime_env());
+            while let Some(batch) = rows.batches.next().await.transpose()? {
+                spool = self.database.plan_aside(move || Ok(spool.push(batch).map(|()| spool)?)).await?;
+            }
+            rows.batches = futures::stream::iter(spool.drain()?).map(|batch| Ok(batch?)).boxed();
+        }
         let unread = Arc::new(Mutex::new(Unread { remainder: None, batches: rows.batches.fuse().boxed() }));
+        let open = self.open()?;
         open.cursors.push(Cursor {
+            is_held,
             name: name.to_owned(),
             depth: open.depth(),
             columns: rows.columns,
@@ -78,12 +90,19 @@ impl Session {
     /// `None` closes them all.
     pub(super) fn close(&mut self, name: Option<&str>) -> Result<()> {
         name.map(|name| self.cursor(name)).transpose()?;
-        self.open()?.cursors.retain(|cursor| name.is_some_and(|name| cursor.name != name));
+        let stays = |cursor: &Cursor| name.is_some_and(|name| cursor.name != name);
+        self.open()?.cursors.retain(stays);
+        self.held_cursors.retain(stays);
         Ok(())
     }
 
     fn cursor(&self, name: &str) -> Result<&Cursor> {
-        (self.open.iter().flat_map(|open| &open.cursors).find(|cursor| cursor.name == name))
-            .ok_or_else(|| SqlState::INVALID_CURSOR_NAME.error(format!("cursor \"{name}\" does not exist")))
+        (self
+            .open
+            .iter()
+            .flat_map(|open| &open.cursors)
+            .chain(&self.held_cursors)
+            .find(|cursor| cursor.name == name))
+        .ok_or_else(|| SqlState::INVALID_CURSOR_NAME.error(format!("cursor \"{name}\" does not exist")))
     }
 }

@@ -87,7 +87,13 @@ impl Session {
                 let time_zone = self.client.variables.time_zone;
                 return CopyOut::new(self.database.clone(), rows, options, time_zone).map(Response::CopyOut);
             }
-            Command::Explain { statement, analyze } => {
+            Command::Explain { statement, analyze, asks_for_detail } => {
+                if *asks_for_detail {
+                    self.client.notice(
+                        "EXPLAIN has one level of detail, which counts rows and no costs or buffers"
+                            .to_owned(),
+                    );
+                }
                 let mut work = self.work().await?;
                 let plan = current_plan(&mut work, statement, plan).await?;
                 return work.explain(statement, &plan, values, *analyze).await;
@@ -105,10 +111,12 @@ impl Session {
             Command::Fetch { name, count, .. } => {
                 return self.fetch(name, *count, "MOVE")?.drain().await.map(Response::Done);
             }
-            Command::Declare { name, query } => {
-                self.block("DECLARE CURSOR")?;
+            Command::Declare { name, query, is_held } => {
+                if !is_held {
+                    self.block("DECLARE CURSOR")?;
+                }
                 let rows = self.rows_of(query, plan, values).await?;
-                self.declare(name, rows).map(|()| "DECLARE CURSOR")?
+                self.declare(name, rows, *is_held).await.map(|()| "DECLARE CURSOR")?
             }
             Command::Close(name) => {
                 self.close(name.as_deref())?;
@@ -207,6 +215,7 @@ impl Session {
             }
             self.statements.retain(|name, _| name.is_empty());
             self.reset_all()?;
+            self.held_cursors.clear();
         }
         if what != Discard::Plans && self.client.has_temporary_schema {
             self.work().await?.drop_temporary_relations()?;

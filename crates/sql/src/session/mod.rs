@@ -46,6 +46,8 @@ pub struct Session {
     statements: HashMap<String, Prepared>,
     copy: Option<CopyIn>,
     open: Option<Open>,
+    /// Those that have outlived their transactions.
+    held_cursors: Vec<cursors::Cursor>,
 }
 
 /// A statement whose parameters and results are known. Cheap to clone; planned again when the catalog changes.
@@ -87,6 +89,7 @@ impl Session {
             statements: HashMap::default(),
             copy: None,
             open: None,
+            held_cursors: Vec::new(),
         })
     }
 
@@ -103,6 +106,11 @@ impl Session {
     pub fn rest(&self) {
         self.activity().end_statement(self.database.waits());
         self.activity().rest(self.status(), &self.client.variables);
+    }
+
+    /// How long the client may now be silent before the session is ended.
+    pub fn patience(&self) -> Option<std::time::Duration> {
+        self.client.variables.idle_in_transaction_timeout.filter(|_| self.status() != TransactionStatus::Idle)
     }
 
     pub(crate) fn activity(&self) -> &Arc<Activity> {

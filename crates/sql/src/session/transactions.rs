@@ -251,13 +251,14 @@ impl Session {
         else {
             return Ok(());
         };
-        drop(cursors);
+        let held = Vec::from_iter(cursors.into_iter().filter(|cursor| cursor.is_held));
         self.activity().end_statement(self.database.waits());
         let began = Instant::now();
         let outcome = transaction.commit().await;
         if outcome.as_ref().is_ok_and(Option::is_some) {
             self.database.waits().commits.record(began.elapsed());
         }
+        self.held_cursors.extend(held.into_iter().filter(|_| outcome.is_ok()));
         self.client.variables = if outcome.is_ok() { variables_to_keep } else { variables_before };
         outcome.map(drop).map_err(failed)
     }
@@ -302,6 +303,11 @@ impl Session {
             return self.set_read_only(
                 read_only.ok_or_else(|| SqlError::syntax(format!("{name} requires a Boolean value")))?,
             );
+        }
+        if value.is_some() && crate::variables::has_no_effect(name) {
+            self.client.notice(format!(
+                "{name} has no effect, since plans and memory are managed for all sessions together"
+            ));
         }
         let initial = self.initial_variables.clone();
         self.change_variables(local, |variables| match value {

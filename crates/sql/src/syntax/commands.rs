@@ -157,21 +157,23 @@ impl Reader<'_> {
 
     fn explain(&mut self) -> Result<Command> {
         let mut analyze = self.take_any(&["ANALYZE", "ANALYSE"]).is_some();
-        self.refuse(&["VERBOSE"], "EXPLAIN")?;
+        let mut asks_for_detail = self.take("VERBOSE");
         if !self.sees_ahead(1, "SELECT") {
             self.optional_list(|reader| {
                 match reader.identifier()?.as_str() {
                     "analyze" | "analyse" => analyze = reader.switch("analyze")?,
                     "format" if reader.value()? == "text" => {}
-                    // Nothing else is ever shown, so only turning it off can be honoured.
-                    other if other != "format" && !reader.switch(other)? => {}
+                    detail
+                    @ ("verbose" | "costs" | "buffers" | "timing" | "summary" | "settings" | "wal") => {
+                        asks_for_detail |= reader.switch(detail)?;
+                    }
                     other => return Err(SqlError::unsupported(format!("EXPLAIN option \"{other}\""))),
                 }
                 Ok(())
             })?;
         }
         self.refuse(&["CREATE", "DECLARE", "EXECUTE"], "EXPLAIN")?;
-        Ok(Command::Explain { statement: self.parsed(Self::data_command)?, analyze })
+        Ok(Command::Explain { statement: self.parsed(Self::data_command)?, analyze, asks_for_detail })
     }
 
     /// Readers are never blocked, so each mode comes down to what it denies to writers.
@@ -208,10 +210,8 @@ impl Reader<'_> {
         self.take("ANALYZE");
         let table = |reader: &mut Self| {
             let name = reader.name()?;
-            match reader.token() {
-                Token::LParen => Err(SqlError::unsupported(format!("a list of columns in {tag}"))),
-                _ => Ok(name),
-            }
+            // Statistics are forgotten for a whole table, which covers any of its columns.
+            reader.optional_list(Self::identifier).map(|_| name)
         };
         Ok(Command::Maintain { tag, tables: if self.is_at_end() { Vec::new() } else { self.list(table)? } })
     }
@@ -247,12 +247,11 @@ impl Reader<'_> {
         while self.take_any(&["INSENSITIVE", "ASENSITIVE", "NO SCROLL"]).is_some() {}
         self.refuse(&["BINARY", "SCROLL"], "DECLARE")?;
         self.expect("CURSOR")?;
-        self.refuse(&["WITH HOLD"], "DECLARE")?;
-        self.take("WITHOUT HOLD");
+        let is_held = self.take_any(&["WITH HOLD", "WITHOUT HOLD"]) == Some("WITH HOLD");
         self.expect("FOR")?;
         let query = self.parsed(Self::data_command)?;
         match *query.command {
-            Command::Select { .. } => Ok(Command::Declare { name, query }),
+            Command::Select { .. } => Ok(Command::Declare { name, query, is_held }),
             _ => Err(SqlError::syntax("a cursor must be declared for a query")),
         }
     }

@@ -41,14 +41,14 @@ pub struct SequenceOptions {
 }
 
 impl Reader<'_> {
-    /// An index is never built, so how it would be ordered, or built beside writers, changes nothing.
+    /// An index finds equal values and is built as scans need it, so neither its order nor `CONCURRENTLY` changes anything.
     pub(super) fn create_index(&mut self, kind: IndexKind) -> Result<Definition> {
         self.take("CONCURRENTLY");
         let if_not_exists = self.take("IF NOT EXISTS");
         let name = (!self.sees("ON")).then(|| self.identifier()).transpose()?;
         self.expect("ON")?;
         let table = self.table_name()?;
-        if self.take("USING") && !self.take("BTREE") {
+        if self.take("USING") && self.take_any(&["BTREE", "HASH"]).is_none() {
             return Err(self.unsupported("CREATE INDEX .. USING"));
         }
         let key = |reader: &mut Self| {

@@ -63,6 +63,7 @@ pub enum Command {
     Explain {
         statement: Parsed,
         analyze: bool,
+        asks_for_detail: bool,
     },
     Lock {
         tables: Vec<Name>,
@@ -95,6 +96,7 @@ pub enum Command {
     Discard(Discard),
     Declare {
         name: String,
+        is_held: bool,
         query: Parsed,
     },
     /// `MOVE` is a fetch that does not `send`.

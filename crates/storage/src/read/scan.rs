@@ -1,6 +1,6 @@
 //! Filtered, projected scans, which do as little as they can at each step.
 //!
-//! A segment is skipped by its summary, or narrowed by its key index. A block is skipped by its extents,
+//! A segment is skipped by its summary, or narrowed by its key index or a secondary one. A block is skipped by its extents,
 //! narrowed by binary search on any ascending column, and only then tested row by row. The projected columns
 //! are read last, and only for a block in which something passed. If that was one unbroken range, they are
 //! slices of the cached arrays, and nothing is copied.
@@ -14,7 +14,7 @@ use arrow::compute::concat_batches;
 use arrow::datatypes::{Schema, SchemaRef};
 use roaring::RoaringBitmap;
 use smallvec::SmallVec;
-use understudy_rows::{Column, Filter, TableShape, Test};
+use understudy_rows::{Column, ColumnId, Filter, TableShape, Test};
 
 use super::block::{Block, Blocks};
 use super::visible::{Chosen, Visible};
@@ -23,6 +23,7 @@ use crate::column::{missing_values, take};
 use crate::extent::Passing;
 use crate::key::{self, Keys};
 use crate::part::Part;
+use crate::segment::Segment;
 use crate::store::ToDisk;
 use crate::{Result, Store};
 
@@ -42,6 +43,8 @@ pub(crate) struct Query {
     tests: Vec<(Column, Test)>,
     /// The starts of the only index keys that can pass, and how many of their columns the key filter knows.
     prefixes: Option<(Keys, usize)>,
+    /// The values that the filter lists for each column that has a secondary index.
+    sought: Vec<(Column, Keys)>,
 }
 
 impl Query {
@@ -55,6 +58,7 @@ impl Query {
             schema: shape.schema_of(projection.iter().copied()),
             tests: tests.collect(),
             prefixes: listed_prefixes(shape, filter),
+            sought: Vec::new(),
         }
     }
 
@@ -66,6 +70,7 @@ impl Query {
             schema,
             tests: vec![(column, test)],
             prefixes: None,
+            sought: Vec::new(),
         }
     }
 
@@ -112,18 +117,34 @@ impl Query {
     }
 
     fn open(&self, view: &PartView) -> Result<Option<Cursor>> {
-        let candidates = match (view.part().segment(), &self.prefixes) {
+        let candidates = match view.part().segment() {
             _ if !self.may_match(view.part()) => return Ok(None),
-            (Some(segment), Some((prefixes, columns))) => {
-                segment.find_prefixes::<ToDisk>(&self.store, prefixes, *columns)?
-            }
-            _ => None,
+            Some(segment) => self.candidates(segment)?,
+            None => None,
         };
-        if candidates.as_ref().is_some_and(Vec::is_empty) {
+        if candidates.as_ref().is_some_and(RoaringBitmap::is_empty) {
             return Ok(None);
         }
-        let visible = view.visible(candidates.map(RoaringBitmap::from_iter))?;
+        let visible = view.visible(candidates)?;
         Cursor::new(&self.store, view.part(), visible).map(Some)
+    }
+
+    /// The only positions that can pass, if an index knows.
+    fn candidates(&self, segment: &Segment) -> Result<Option<RoaringBitmap>> {
+        if let Some((prefixes, columns)) = &self.prefixes {
+            let found = segment.find_prefixes::<ToDisk>(&self.store, prefixes, *columns)?;
+            return Ok(found.map(RoaringBitmap::from_iter));
+        }
+        for (column, values) in &self.sought {
+            // A column that is in order is searched as it lies.
+            let stored = segment.columns.iter().position(|stored| stored == column);
+            if let Some(index) = stored.filter(|&index| !segment.extents[index].ascending)
+                && let Some(found) = segment.find_values(&self.store, index, values)?
+            {
+                return Ok(Some(found));
+            }
+        }
+        Ok(None)
     }
 
     pub fn examines_at_least(&self, part: &Arc<Part>, enough: usize) -> Result<bool> {
@@ -241,6 +262,18 @@ pub struct Scan {
 impl Scan {
     pub(super) fn new(query: Query, parts: Vec<PartView>) -> Scan {
         Scan { query, parts: parts.into_iter(), cursor: None, small: Vec::new(), small_rows: 0 }
+    }
+
+    /// Finds the listed values of these columns through secondary indexes. The rows are the same.
+    pub fn indexed_by(mut self, columns: &[ColumnId]) -> Scan {
+        for (column, test) in self.query.tests.iter().filter(|(column, _)| columns.contains(&column.id)) {
+            if let Test::OneOf(listed) = test {
+                let mut values = Keys::default();
+                listed.iter().for_each(|value| values.push_values([value]));
+                self.query.sought.push((column.clone(), values));
+            }
+        }
+        self
     }
 
     fn next_of_one_block(&mut self) -> Result<Option<RecordBatch>> {

@@ -16,6 +16,7 @@ mod filter;
 pub mod fuzzing;
 mod index;
 mod parquet;
+mod secondary;
 
 use std::sync::Arc;
 

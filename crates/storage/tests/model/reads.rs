@@ -73,6 +73,13 @@ impl History {
         assert_eq!(sorted(view.rows(&filter).unwrap()), expected, "{filter:?}");
         let counted: usize = view.scan(&[], &filter).map(|batch| batch.unwrap().num_rows()).sum();
         assert_eq!(counted, expected.len());
+        let (columns, every) =
+            (Vec::from_iter(shape.columns.iter().map(|it| it.id)), Vec::from_iter(0..shape.columns.len()));
+        let found = view
+            .scan(&every, &filter)
+            .indexed_by(&columns)
+            .flat_map(|batch| rows_of(&batch.unwrap()).unwrap());
+        assert_eq!(sorted(found.collect()), expected, "{filter:?}, through secondary indexes");
 
         self.check_identities(&view).unwrap();
         if self.random.random_bool(0.1)

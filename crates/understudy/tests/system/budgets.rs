@@ -82,3 +82,23 @@ async fn a_batch_joins_tables_that_are_larger_than_memory() {
     let counts = rows(&client, "SELECT v, count(*) FROM t GROUP BY v ORDER BY v").await;
     assert_eq!(counts, ["0 10".to_owned(), format!("2 {}", MANY - 10), "5 10".to_owned()]);
 }
+
+#[tokio::test]
+async fn gathered_texts_and_windows_are_charged_to_memory() {
+    let memory = ["--set", "worker_memory=64MiB", "--set", "gateway_memory=64MiB"];
+    let system = System::start(&[&["--workers", "2"], &memory[..]].concat());
+    let client = system.connect().await;
+    let texts = "(SELECT n, repeat('x', 200) || n AS s FROM generate_series(1, 1000000) n) texts";
+    for result in
+        ["length(string_agg(s, ','))", "s, count(*) OVER ()", "array_agg(n) OVER (PARTITION BY n / 50000)"]
+    {
+        assert_eq!(refusal(&client, &format!("SELECT {result} FROM {texts}")).await.0, "53200", "{result}");
+    }
+    // Only one partition need be held, and a percentile is not copied for each row that it is compared with.
+    let sql = "SELECT min(size) FROM (SELECT count(*) OVER (PARTITION BY (n - 1) / 1000) AS size \
+        FROM generate_series(1, 3000000) n) sizes";
+    assert_eq!(rows(&client, sql).await, ["1000"]);
+    let sql = "WITH numbers AS (SELECT n FROM generate_series(1, 50000) n) \
+        SELECT count(*) FROM numbers WHERE n > (SELECT percentile_disc(0.9) WITHIN GROUP (ORDER BY n) FROM numbers)";
+    assert_eq!(rows(&client, sql).await, ["5000"]);
+}

@@ -6,6 +6,7 @@ mod batch;
 mod budgets;
 mod clients;
 mod commands;
+mod constraints;
 mod copy;
 mod faults;
 mod lending;

@@ -158,3 +158,17 @@ async fn altering_a_table_waits_for_its_writers() {
     tokio::join!(run(&owner, "ALTER TABLE t ADD m int DEFAULT 5"), run(&writer, "COMMIT"));
     assert_eq!(rows(&owner, "SELECT n + m FROM t").await, ["7"]);
 }
+
+#[tokio::test]
+async fn an_idle_transaction_is_ended_if_its_session_asks_and_frees_its_rows() {
+    let system = System::start(&["--workers", "2"]);
+    let (idler, other) = (system.connect().await, system.connect().await);
+    run(&idler, "CREATE TABLE counter (id int PRIMARY KEY, n int); INSERT INTO counter VALUES (1, 0)").await;
+    run(
+        &idler,
+        "BEGIN; UPDATE counter SET n = 5 WHERE id = 1; SET idle_in_transaction_session_timeout = 100",
+    )
+    .await;
+    assert_eq!(rows(&other, "UPDATE counter SET n = n + 1 WHERE id = 1 RETURNING n").await, ["1"]);
+    assert!(idler.batch_execute("COMMIT").await.is_err());
+}

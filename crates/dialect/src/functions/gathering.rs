@@ -1,0 +1,183 @@
+//! DataFusion's `array_agg`, made to own up to its memory.
+//!
+//! It counts 16 bytes for a text of any length, so a `string_agg` could grow without the pool's knowing. As a window
+//! function it is counted by nobody, and gives every row a copy of its frame.
+
+use std::sync::{Arc, LazyLock};
+
+use arrow::array::{Array, ArrayRef, AsArray, BooleanArray};
+use arrow::datatypes::{DataType, FieldRef};
+use datafusion::common::{Result, ScalarValue, resources_err};
+use datafusion::functions_aggregate::array_agg::ArrayAgg;
+use datafusion::logical_expr::function::{AccumulatorArgs, StateFieldsArgs};
+use datafusion::logical_expr::utils::AggregateOrderSensitivity;
+use datafusion::logical_expr::{
+    Accumulator, AggregateUDF, AggregateUDFImpl, EmitTo, GroupsAccumulator, Signature,
+};
+
+pub static GATHER: LazyLock<Arc<AggregateUDF>> = LazyLock::new(|| Gather::function(false));
+pub static GATHER_FRAME: LazyLock<Arc<AggregateUDF>> = LazyLock::new(|| Gather::function(true));
+
+/// For the arrays of all the rows that share a frame.
+const MOST_FRAME_COPIES_BYTES: usize = 512 << 20;
+const VIEW_BYTES: usize = size_of::<u128>();
+
+/// The bytes of an array's own values, whatever larger buffers it shares.
+pub fn held_bytes(array: &dyn Array) -> usize {
+    let Some(lists) = array.as_list_opt::<i32>() else {
+        return array.len() * array.data_type().primitive_width().unwrap_or(VIEW_BYTES)
+            + outlying_bytes(array);
+    };
+    let (start, end) = (lists.offsets()[0] as usize, lists.offsets()[lists.len()] as usize);
+    held_bytes(&lists.values().slice(start, end - start))
+}
+
+/// Of the values that are too long for their views.
+fn outlying_bytes(array: &dyn Array) -> usize {
+    match array.data_type() {
+        DataType::Utf8View => array.as_string_view().total_buffer_bytes_used(),
+        DataType::BinaryView => array.as_binary_view().total_buffer_bytes_used(),
+        _ => 0,
+    }
+}
+
+#[derive(Debug, PartialEq, Eq, Hash)]
+struct Gather {
+    inner: ArrayAgg,
+    is_window: bool,
+}
+
+impl Gather {
+    fn function(is_window: bool) -> Arc<AggregateUDF> {
+        Arc::new(AggregateUDF::new_from_impl(Gather { inner: ArrayAgg::default(), is_window }))
+    }
+}
+
+impl AggregateUDFImpl for Gather {
+    fn name(&self) -> &str {
+        if self.is_window { "gather_frame" } else { "gather" }
+    }
+
+    fn signature(&self) -> &Signature {
+        self.inner.signature()
+    }
+
+    fn return_type(&self, types: &[DataType]) -> Result<DataType> {
+        self.inner.return_type(types)
+    }
+
+    fn state_fields(&self, arguments: StateFieldsArgs) -> Result<Vec<FieldRef>> {
+        self.inner.state_fields(arguments)
+    }
+
+    fn order_sensitivity(&self) -> AggregateOrderSensitivity {
+        self.inner.order_sensitivity()
+    }
+
+    fn accumulator(&self, arguments: AccumulatorArgs) -> Result<Box<dyn Accumulator>> {
+        // The accumulators that sort, or drop duplicates, copy their values and count them.
+        let counts_itself = arguments.is_distinct || !arguments.order_bys.is_empty();
+        let inner = self.inner.accumulator(arguments)?;
+        let is_window = self.is_window;
+        Ok(if counts_itself { inner } else { Box::new(OneGroup { inner, is_window, rows: 0, bytes: 0 }) })
+    }
+
+    fn groups_accumulator_supported(&self, arguments: AccumulatorArgs) -> bool {
+        self.inner.groups_accumulator_supported(arguments)
+    }
+
+    fn create_groups_accumulator(&self, arguments: AccumulatorArgs) -> Result<Box<dyn GroupsAccumulator>> {
+        let inner = self.inner.create_groups_accumulator(arguments)?;
+        Ok(Box::new(Groups { inner, groups: 0, bytes: 0 }))
+    }
+}
+
+#[derive(Debug)]
+struct OneGroup {
+    inner: Box<dyn Accumulator>,
+    is_window: bool,
+    rows: usize,
+    bytes: usize,
+}
+
+impl Accumulator for OneGroup {
+    fn update_batch(&mut self, values: &[ArrayRef]) -> Result<()> {
+        self.rows += values[0].len();
+        self.bytes += held_bytes(&values[0]);
+        self.inner.update_batch(values)
+    }
+
+    fn retract_batch(&mut self, values: &[ArrayRef]) -> Result<()> {
+        self.rows = self.rows.saturating_sub(values[0].len());
+        self.bytes = self.bytes.saturating_sub(held_bytes(&values[0]));
+        self.inner.retract_batch(values)
+    }
+
+    fn supports_retract_batch(&self) -> bool {
+        self.inner.supports_retract_batch()
+    }
+
+    fn merge_batch(&mut self, states: &[ArrayRef]) -> Result<()> {
+        self.bytes += held_bytes(&states[0]);
+        self.inner.merge_batch(states)
+    }
+
+    fn evaluate(&mut self) -> Result<ScalarValue> {
+        if self.is_window && self.rows.saturating_mul(self.bytes) > MOST_FRAME_COPIES_BYTES {
+            return resources_err!("a frame of {} rows is too large to gather for each of them", self.rows);
+        }
+        self.inner.evaluate()
+    }
+
+    fn state(&mut self) -> Result<Vec<ScalarValue>> {
+        self.inner.state()
+    }
+
+    /// The inner count is of the views, and stands here for the copy that is made of them at the end.
+    fn size(&self) -> usize {
+        self.inner.size() + self.bytes
+    }
+}
+
+struct Groups {
+    inner: Box<dyn GroupsAccumulator>,
+    groups: usize,
+    bytes: usize,
+}
+
+impl GroupsAccumulator for Groups {
+    fn update_batch(
+        &mut self,
+        values: &[ArrayRef],
+        groups: &[usize],
+        filter: Option<&BooleanArray>,
+        count: usize,
+    ) -> Result<()> {
+        (self.groups, self.bytes) = (count, self.bytes + held_bytes(&values[0]));
+        self.inner.update_batch(values, groups, filter, count)
+    }
+
+    fn merge_batch(&mut self, states: &[ArrayRef], groups: &[usize], count: usize) -> Result<()> {
+        (self.groups, self.bytes) = (count, self.bytes + held_bytes(&states[0]));
+        self.inner.merge_batch(states, groups, count)
+    }
+
+    fn evaluate(&mut self, emit_to: EmitTo) -> Result<ArrayRef> {
+        let emitted = self.inner.evaluate(emit_to)?;
+        self.groups = self.groups.saturating_sub(emitted.len());
+        self.bytes = if self.groups == 0 { 0 } else { self.bytes.saturating_sub(held_bytes(&emitted)) };
+        Ok(emitted)
+    }
+
+    fn state(&mut self, emit_to: EmitTo) -> Result<Vec<ArrayRef>> {
+        Ok(vec![self.evaluate(emit_to)?])
+    }
+
+    fn convert_to_state(&self, values: &[ArrayRef], filter: Option<&BooleanArray>) -> Result<Vec<ArrayRef>> {
+        self.inner.convert_to_state(values, filter)
+    }
+
+    fn size(&self) -> usize {
+        self.inner.size() + self.bytes
+    }
+}

@@ -1,0 +1,117 @@
+//! `LIMIT`, `OFFSET` and `FETCH`, and `TABLESAMPLE`.
+
+use std::sync::Arc;
+
+use datafusion::common::ScalarValue;
+use datafusion::logical_expr::{Expr, Limit, LogicalPlan, cast, lit};
+
+use super::casts::Coercion;
+use super::decorrelate::order_of;
+use super::query::{refuse, sorted};
+use super::scope::{Clause, Scope};
+use super::subquery::has_subquery;
+use super::{Planner, nodes};
+use crate::functions::{call, evaluate};
+use crate::{Result, SqlError, SqlState, SqlType, ast};
+
+impl Planner<'_> {
+    pub(super) fn limit(&mut self, input: LogicalPlan, query: &ast::Query) -> Result<LogicalPlan> {
+        let (limit, offset) = match &query.limit_clause {
+            None => (None, None),
+            Some(ast::LimitClause::LimitOffset { limit, offset, limit_by }) if limit_by.is_empty() => {
+                (limit.as_ref(), offset.as_ref())
+            }
+            Some(other) => return Err(SqlError::unsupported(other.to_string().trim())),
+        };
+        let fetch = match (&query.fetch, limit) {
+            (Some(_), Some(_)) => return Err(SqlError::syntax("multiple LIMIT clauses not allowed")),
+            (Some(fetch), _) if fetch.percent => {
+                return Err(SqlError::syntax("syntax error at or near \"PERCENT\""));
+            }
+            (Some(ast::Fetch { quantity: None, .. }), _) => Some(lit(1i64)),
+            (Some(ast::Fetch { quantity: count, .. }), _) => self.row_count(count.as_ref(), "LIMIT")?,
+            (None, count) => self.row_count(count, "LIMIT")?,
+        };
+        let skip = self.row_count(offset.map(|offset| &offset.value), "OFFSET")?;
+        let with_ties = query.fetch.as_ref().is_some_and(|fetch| fetch.with_ties);
+        if with_ties && query.order_by.is_none() {
+            return Err(SqlError::syntax("WITH TIES cannot be specified without ORDER BY clause"));
+        } else if with_ties || fetch.iter().chain(&skip).any(has_subquery) {
+            return self.limit_by_numbering(input, skip, fetch, with_ties);
+        } else if skip.is_none() && fetch.is_none() {
+            return Ok(input);
+        }
+        Ok(LogicalPlan::Limit(Limit {
+            skip: skip.map(Box::new),
+            fetch: fetch.map(Box::new),
+            input: Arc::new(input),
+        }))
+    }
+
+    /// For a number of rows that is not known beforehand.
+    fn limit_by_numbering(
+        &mut self,
+        input: LogicalPlan,
+        skip: Option<Expr>,
+        fetch: Option<Expr>,
+        with_ties: bool,
+    ) -> Result<LogicalPlan> {
+        let order = order_of(&input);
+        let count = |given: Option<Expr>, clause, otherwise: i64| {
+            let checked = |given| {
+                nodes::coalesce(call("row_count_int8_text", [given, nodes::text(clause)]), lit(otherwise))
+            };
+            given.map_or(lit(otherwise), checked)
+        };
+        let (skip, fetch) = (count(skip, "OFFSET", 0), count(fetch, "LIMIT", i64::MAX));
+        let (mut plan, position) = self.numbered(input, Vec::new(), order.clone())?;
+        let mut place = position.clone();
+        if with_ties {
+            (plan, place) = self.ranked(plan, order.clone())?;
+        }
+        let past_skipped = |column| cast(Expr::Column(column), SqlType::Int8.arrow()) - skip.clone();
+        let tests = [
+            past_skipped(position).gt(lit(0i64)),
+            past_skipped(place).lt_eq(fetch.clone()),
+            fetch.gt(lit(0i64)),
+        ];
+        let (kept, _) = self.within(Scope::default(), Clause::Results, |planner| {
+            planner.restrict(plan, nodes::all(tests.into()))
+        })?;
+        sorted(kept, order)
+    }
+
+    fn row_count(&mut self, count: Option<&ast::Expr>, clause: &'static str) -> Result<Option<Expr>> {
+        let Some(count) = count else { return Ok(None) };
+        let (count, _) =
+            self.within(Scope::default(), Clause::Plain(clause), |planner| planner.bind(count))?;
+        let count = self.cast(count, SqlType::Int8, Coercion::Assignment)?.expr;
+        if has_subquery(&count) {
+            return Ok(Some(count));
+        }
+        evaluate(&call("row_count_int8_text", [count.clone(), nodes::text(clause)])).transpose()?;
+        Ok((!matches!(evaluate(&count), Some(Ok(ScalarValue::Int64(None))))).then_some(count))
+    }
+
+    /// `SYSTEM` may choose whole pages, and so may as well choose single rows.
+    pub(super) fn sample(&mut self, plan: LogicalPlan, sample: &ast::TableSampleKind) -> Result<LogicalPlan> {
+        use ast::TableSampleMethod::{Bernoulli, System};
+        let ast::TableSampleKind::AfterTableAlias(sample) = sample else {
+            return Err(SqlError::syntax("syntax error at or near \"TABLESAMPLE\""));
+        };
+        refuse(&[(sample.seed.is_some(), "REPEATABLE in TABLESAMPLE")])?;
+        let (Some(Bernoulli | System), Some(ast::TableSampleQuantity { value, unit: None, .. })) =
+            (&sample.name, &sample.quantity)
+        else {
+            return Err(SqlError::unsupported(sample));
+        };
+        let (percent, _) = self.within(Scope::default(), Clause::SingleRow, |planner| planner.bind(value))?;
+        let percent = self.coerce(percent, SqlType::Float8)?.expr;
+        if let Some(Ok(ScalarValue::Float64(known))) = evaluate(&percent)
+            && !known.is_some_and(|percent| (0.0..=100.0).contains(&percent))
+        {
+            return Err(SqlState::new("2202H").error("sample percentage must be between 0 and 100"));
+        }
+        nodes::filter(plan, vec![(self.call("random", &[])?.expr * lit(100.0)).lt(percent)])
+    }
+}

@@ -1,0 +1,113 @@
+//! Rows as values. There is no record type, so a row is taken apart wherever that will do: to count it, to test it
+//! for null, and to write it as text or JSON.
+
+use datafusion::logical_expr::{Expr, lit};
+
+use super::expression::unparenthesized;
+use super::nodes::{self, text};
+use super::scope::{Scope, ScopeColumn};
+use super::{Planner, Typed};
+use crate::ast::{self, FunctionArg, FunctionArgExpr};
+use crate::functions::call;
+use crate::{Result, SqlError, SqlType};
+
+pub struct Record {
+    pub fields: Vec<(String, Typed)>,
+    /// False where an outer join has found no row. `None` if that cannot be told from a row of nulls.
+    exists: Option<Expr>,
+}
+
+impl Record {
+    /// `value` where there is a row, and otherwise null.
+    pub fn guarding(&self, value: Expr, sql_type: SqlType) -> Result<Typed> {
+        let unknown = || SqlError::unsupported("a whole row of a subquery that an outer join may not find");
+        let exists = self.exists.clone().ok_or_else(unknown)?;
+        let guarded = if exists == lit(true) {
+            value
+        } else {
+            nodes::case(vec![(exists, value)], lit(sql_type.null()))
+        };
+        Ok(Typed::new(guarded, sql_type))
+    }
+}
+
+impl Scope {
+    fn columns_of<'s>(&'s self, table: &'s str) -> impl Iterator<Item = &'s ScopeColumn> {
+        self.columns.iter().filter(move |column| column.table.as_deref() == Some(table))
+    }
+
+    /// Notes that an outer join may fill these tables with nulls.
+    pub(super) fn pad(&mut self) {
+        self.padded = self.columns.iter().filter_map(|column| column.table.clone()).collect();
+        self.padded.dedup();
+    }
+
+    /// A column that is null in none of a stored table's rows.
+    fn witness<'s>(&'s self, table: &'s str) -> Option<&'s ScopeColumn> {
+        let columns = || self.columns_of(table);
+        let key = self.keys.iter().find(|(_, all)| all.iter().eq(columns().map(|known| &known.column)));
+        columns().find(|known| key.map_or(known.hidden && known.declared, |(key, _)| key[0] == known.column))
+    }
+}
+
+impl Planner<'_> {
+    /// A row constructor or a table's name, if the expression is either.
+    pub(super) fn record(&mut self, expr: &ast::Expr) -> Result<Option<Record>> {
+        let is_constructor = match unparenthesized(expr) {
+            ast::Expr::Identifier(name) => {
+                let name = crate::identifier(name);
+                let is_column = self.scopes.iter().any(|scope| !matches!(scope.find(None, &name), Ok(None)));
+                return Ok(self.row_of_table(&name).filter(|_| !is_column));
+            }
+            ast::Expr::QualifiedWildcard(table, _) => return Ok(self.row_of_table(&last_part(table))),
+            ast::Expr::Function(row) => crate::name_parts(&row.name) == ["row"],
+            other => matches!(other, ast::Expr::Tuple(_)),
+        };
+        let named = |(value, number)| (format!("f{number}"), value);
+        let fields = is_constructor.then(|| self.fields(expr)).transpose()?;
+        Ok(fields.map(|fields| Record {
+            fields: fields.into_iter().zip(1..).map(named).collect(),
+            exists: Some(lit(true)),
+        }))
+    }
+
+    pub(super) fn record_argument(&mut self, argument: &FunctionArg) -> Result<Option<Record>> {
+        match argument {
+            FunctionArg::Unnamed(FunctionArgExpr::Expr(expr)) => self.record(expr),
+            FunctionArg::Unnamed(FunctionArgExpr::QualifiedWildcard(table)) => {
+                Ok(self.row_of_table(&last_part(table)))
+            }
+            _ => Ok(None),
+        }
+    }
+
+    fn row_of_table(&self, table: &str) -> Option<Record> {
+        let (distance, scope) =
+            self.scopes.iter().rev().enumerate().find(|(_, scope)| scope.has_table(table))?;
+        let visible = scope.columns_of(table).filter(|column| !column.hidden);
+        Some(Record {
+            fields: visible.map(|column| (column.name.clone(), column.seen_from(distance))).collect(),
+            exists: match scope.padded.iter().any(|padded| padded == table) {
+                true => scope.witness(table).map(|column| column.seen_from(distance).expr.is_not_null()),
+                false => Some(lit(true)),
+            },
+        })
+    }
+
+    pub(super) fn record_as_json(&mut self, record: &Record) -> Result<Typed> {
+        let mut parts = Vec::new();
+        for (name, value) in &record.fields {
+            parts.extend([text(crate::values::json::quoted(name)), self.as_json(value.clone())?]);
+        }
+        record.guarding(call("json_of_record", parts), SqlType::Json)
+    }
+
+    pub(super) fn record_as_text(&mut self, record: &Record) -> Result<Typed> {
+        let texts = record.fields.iter().map(|(_, value)| self.padded(value.clone()));
+        record.guarding(call("text_of_record", texts.collect::<Result<Vec<_>>>()?), SqlType::Text)
+    }
+}
+
+fn last_part(name: &ast::ObjectName) -> String {
+    crate::name_parts(name).pop().unwrap_or_default()
+}

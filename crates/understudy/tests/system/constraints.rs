@@ -1,0 +1,77 @@
+//! `UNIQUE`, foreign keys and sequences, between transactions.
+
+use futures::future::join_all;
+use tokio_postgres::Client;
+
+use crate::support::{System, connect, rows};
+
+const TABLES: &str = "
+    CREATE TABLE parent (id int PRIMARY KEY, code int UNIQUE, name text);
+    CREATE UNIQUE INDEX ON parent (lower(name));
+    CREATE TABLE child (id serial PRIMARY KEY, parent int REFERENCES parent);
+    CREATE TABLE follower (parent int REFERENCES parent ON DELETE CASCADE ON UPDATE CASCADE);
+    CREATE TABLE late (code int REFERENCES parent (code) DEFERRABLE INITIALLY DEFERRED)";
+
+const VIOLATIONS: &str = "
+    SELECT count(code) - count(DISTINCT code) + count(name) - count(DISTINCT lower(name))
+        + (SELECT count(*) FROM child WHERE parent NOT IN (SELECT id FROM parent))
+        + (SELECT count(*) FROM follower WHERE parent NOT IN (SELECT id FROM parent))
+        + (SELECT count(*) FROM late WHERE NOT EXISTS (SELECT FROM parent WHERE code = late.code))
+    FROM parent";
+
+/// Each is harmless alone.
+const RIVALS: [[&str; 2]; 9] = [
+    ["INSERT INTO parent VALUES (2, 2)", "INSERT INTO parent VALUES (3, 2)"],
+    ["INSERT INTO parent SELECT 2, 2", "UPDATE parent SET code = 2 WHERE id = 1"],
+    ["INSERT INTO parent VALUES (2, 2, 'a')", "INSERT INTO parent VALUES (3, 3, 'A')"],
+    ["INSERT INTO parent VALUES (2, 2) ON CONFLICT (code) DO NOTHING", "INSERT INTO parent VALUES (3, 2)"],
+    ["INSERT INTO child (parent) VALUES (1)", "DELETE FROM parent WHERE id = 1"],
+    ["INSERT INTO child (parent) SELECT 1", "DELETE FROM parent WHERE code < 5"],
+    ["INSERT INTO follower VALUES (1)", "DELETE FROM parent WHERE id = 1"],
+    ["INSERT INTO follower VALUES (1)", "UPDATE parent SET id = 2 WHERE id = 1"],
+    ["INSERT INTO late VALUES (1)", "UPDATE parent SET code = 2 WHERE id = 1"],
+];
+
+async fn on_two_gateways(system: &System) -> [Client; 2] {
+    let urls = system.status()["sql"].clone();
+    [connect(urls[0].as_str().unwrap()).await, connect(urls[1].as_str().unwrap()).await]
+}
+
+#[tokio::test]
+async fn two_transactions_cannot_together_break_a_constraint() {
+    let system = System::start(&["--workers", "3", "--gateways", "2"]);
+    let [one, other] = &on_two_gateways(&system).await;
+    one.batch_execute(TABLES).await.unwrap();
+    for [first, second] in RIVALS.into_iter().flat_map(|[one, other]| [[one, other], [other, one]]) {
+        one.batch_execute("TRUNCATE parent, child, follower, late; INSERT INTO parent VALUES (1, 1)")
+            .await
+            .unwrap();
+        // The second has its snapshot before the first commits, and may have to wait for it.
+        other.batch_execute("BEGIN; SELECT 1").await.unwrap();
+        one.batch_execute(&format!("BEGIN; {first}")).await.unwrap();
+        let rest = format!("{second}; COMMIT");
+        let outcomes = join_all([other.batch_execute(&rest), one.batch_execute("COMMIT")]).await;
+        for error in outcomes.into_iter().filter_map(Result::err) {
+            let code = error.code().unwrap().code();
+            assert!(["40001", "40P01", "23505", "23503"].contains(&code), "{first} and {second}: {error:?}");
+        }
+        other.batch_execute("ROLLBACK").await.unwrap();
+        assert_eq!(rows(one, VIOLATIONS).await, ["0"], "{first} and {second}");
+    }
+}
+
+#[tokio::test]
+async fn gateways_never_draw_the_same_number() {
+    let system = System::start(&["--workers", "2", "--gateways", "2"]);
+    let clients = on_two_gateways(&system).await;
+    clients[0].batch_execute("CREATE TABLE ticket (id serial, n int)").await.unwrap();
+    let draw = async |client: &Client| {
+        for _ in 0..10 {
+            let sql =
+                "INSERT INTO ticket (n) VALUES (1); INSERT INTO ticket (n) SELECT generate_series(1, 99)";
+            client.batch_execute(sql).await.unwrap();
+        }
+    };
+    join_all(clients.iter().map(draw)).await;
+    assert_eq!(rows(&clients[0], "SELECT count(DISTINCT id) FROM ticket").await, ["2000"]);
+}
