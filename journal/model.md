@@ -6,8 +6,8 @@ promotion that lands late, a restarted copy that asks the witness a moment too s
 
 ## What is in it
 
-One slice with two copies and a witness, the council's epochs, and two transactions: a writer with a second
-participant, and either a reader or a rival in a write skew. A copy may accuse its peer at any time, and crash with
+One slice with two copies and a witness, the council's epochs and its record of outcomes, and two transactions: a writer,
+and either a reader or a rival in a write skew. The reader's writer is stamped and decided in one step; rivals take timestamps, check their reads, and are then decided. A copy may accuse its peer at any time, and crash with
 any part of its unsynced log. One disk may be old, empty, or an earlier diverged log.
 
 A call is one step at its receiver, and the reply is used in a later step or never. That gives delay, loss and
@@ -18,22 +18,22 @@ witness and the council with the peer dead, and demands that an open transaction
 
 ## Results
 
-No promise is broken within these bounds. The first four are in the tests, and take 8 s side by side, on four threads
-each. The others took 2 minutes (`cargo test -p understudy-model -- --ignored`).
+No promise is broken within these bounds. The first four are in the tests, and take 12 s side by side, on four threads
+each. The others took 42 s (`cargo test -p understudy-model -- --ignored`).
 
 | second transaction | changes of roles | crashes | witnesses lost | states |
 | --- | --- | --- | --- | --- |
-| reader | 3 | 1 | 0 | 2,731,110 |
-| reader | 2 | 2 | 0 | 1,677,663 |
-| reader | 2 | 1 | 1 | 2,085,820 |
-| rival | 1 | 1 | 0 | 2,884,281 |
-| reader | 3 | 2 | 0 | 14,432,749 |
-| reader | 4 | 1 | 0 | 12,616,980 |
-| reader | 3 | 1 | 1 | 14,551,764 |
-| reader | 2 | 2 | 1 | 8,111,461 |
-| rival | 2 | 1 | 0 | 16,377,066 |
+| reader | 3 | 1 | 0 | 1,177,855 |
+| reader | 2 | 2 | 0 | 828,913 |
+| reader | 2 | 1 | 1 | 920,488 |
+| rival | 1 | 1 | 0 | 1,547,663 |
+| reader | 3 | 2 | 0 | 6,013,847 |
+| reader | 4 | 1 | 0 | 4,885,669 |
+| reader | 3 | 1 | 1 | 5,866,587 |
+| reader | 2 | 2 | 1 | 3,662,791 |
+| rival | 2 | 1 | 0 | 8,966,399 |
 
-`rules.rs` lists 21 rules. Without any one of them the checker finds a broken promise, in 5 to 16 steps, and the test
+`rules.rs` lists 23 rules. Without any one of them the checker finds a broken promise, in 5 to 14 steps, and the test
 prints them. For example, unless asking the witness also ends the epoch there:
 
 1. The standby acknowledges an entry, and restarts on an empty disk.
@@ -48,8 +48,11 @@ prints them. For example, unless asking the witness also ends the epoch there:
 - The council first discarded the position that it had witnessed at each change of epoch, trusting the new floor. That is
   right only if nothing counts while the change is on its way. It now keeps the position.
 - The blank entry that opens a tenure is in the model, but no race within 3 changes of roles and 2 crashes needs it.
+- When one of a transaction's slices decided it, the same bounds had about twice the states, since a decision had to survive failovers too.
+  With the council deciding, the race that is left is in forgetting: a deposed copy still has the transaction prepared, finds
+  no commit on record, and must not take that for an abort.
 
 ## What it leaves out
 
-Locks, the horizon, files and compaction, the missed-change record's budget, the council as a witness or as a home, and
-Raft itself. It is a model of the design, written by hand: that the code does the same is for the simulator to show.
+Locks and loans, the catalog, the horizon, files and compaction, the missed-change record's budget, the council as a witness, and
+Raft itself. Of timestamps it keeps only their order. It is a model of the design, written by hand: that the code does the same is for the simulator to show.

@@ -1,8 +1,10 @@
-//! Transactions: prepare, take a timestamp, check, decide, resolve, forget. A gateway that dies is one that
-//! takes no further step.
+//! Transactions: prepare, propose, decide, resolve, forget. A gateway that dies is one that takes no further step.
+//!
+//! A writer with no reads to check is stamped and decided in one step at the council. One with reads, as each of two
+//! rivals is, takes its timestamp first, checks them there, and then asks the council to decide.
 
-use crate::log::Record::{Aborted, Committed, Forgotten, Prepared};
-use crate::state::{Gate, Phase, Role, Side, SliceCopy, State, Writer};
+use crate::log::Record::{Aborted, Blank, Committed, Prepared};
+use crate::state::{Decision, Gate, Phase, Role, Side, SliceCopy, State, Writer};
 use crate::{Design, Rule, Second, Taken, require};
 
 /// The copy, if it believes that it may write the log.
@@ -16,25 +18,49 @@ impl Design {
         writer == Writer::First || self.bounds.second == Second::Rival
     }
 
+    fn is_prepared(&self, state: &State, writer: Writer) -> bool {
+        let counts = state.counted.holds(Prepared(writer)) || !self.keeps(Rule::PrepareBeforeTimestamp);
+        self.writes(writer) && state[writer].phase == Phase::Preparing && counts
+    }
+
     pub(crate) fn prepare(&self, state: &mut State, writer: Writer, side: Side) -> Taken {
         let copy = acting(state, side)?;
-        require(self.writes(writer) && !copy.log.holds(Prepared(writer)) && !copy.log.has_decided(writer))?;
+        require(self.writes(writer) && !copy.log.holds(Prepared(writer)) && !copy.log.has_resolved(writer))?;
         copy.append(Prepared(writer));
         Some(())
     }
 
     pub(crate) fn take_timestamp(&self, state: &mut State, writer: Writer) -> Taken {
-        let prepared = state.counted.holds(Prepared(writer)) || !self.keeps(Rule::PrepareBeforeTimestamp);
-        require(self.writes(writer) && state[writer].phase == Phase::Preparing && prepared)?;
-        let stamped = Phase::Stamped { epoch: state.roles.epoch };
-        if self.writes(writer.other()) {
-            state[writer].phase = if self.keeps(Rule::CheckReads) { stamped } else { Phase::Deciding };
-        } else {
-            // The reader takes the very next timestamp. An earlier one has nothing to see, and a later one
-            // comes with a newer map, so it may only ask fewer copies.
-            (state[writer].phase, state[writer.other()].phase) = (Phase::Deciding, stamped);
+        require(self.is_prepared(state, writer))?;
+        match self.bounds.second {
+            Second::Rival => {
+                let stamped = Phase::Stamped { epoch: state.roles.epoch };
+                state[writer].phase = if self.keeps(Rule::CheckReads) { stamped } else { Phase::Checked };
+                state.lower_timestamp.get_or_insert(writer);
+            }
+            Second::Reader => {
+                require(!self.keeps(Rule::StampInTheLog))?;
+                state[writer].phase = Phase::Proposed;
+                state.stamp_before_the_reader();
+            }
         }
-        state.lower_timestamp.get_or_insert(writer);
+        Some(())
+    }
+
+    /// The council applies the gateway's proposal, however long ago that was sent.
+    pub(crate) fn decide(&self, state: &mut State, writer: Writer) -> Taken {
+        let is_unstamped = self.bounds.second == Second::Reader && self.is_prepared(state, writer);
+        require(is_unstamped || matches!(state[writer].phase, Phase::Checked | Phase::Proposed))?;
+        match state[writer].decision {
+            Decision::Undecided => {}
+            Decision::Aborted if !self.keeps(Rule::FirstOutcomeStands) => {}
+            _ => return None,
+        }
+        (state[writer].decision, state[writer].seen_committed) = (Decision::Committed, true);
+        if is_unstamped {
+            state[writer].phase = Phase::Proposed;
+            state.stamp_before_the_reader();
+        }
         Some(())
     }
 
@@ -45,54 +71,88 @@ impl Design {
         require(copy.is_current() && (copy.roles.epoch >= epoch || !self.keeps(Rule::ReadInTheStampsEpoch)))?;
         let mut seen = false;
         if state.lower_timestamp == Some(writer) {
-            // What is not prepared is skipped. For what is, the reader waits for the home's answer.
-            if copy.log.holds(Prepared(writer)) {
-                let home = if self.keeps(Rule::DecisionsShowOnceCounted) { state.counted } else { copy.log };
-                require(home.has_decided(writer))?;
-                seen = home.holds(Committed(writer));
-            }
+            let is_in_doubt = copy.log.holds(Prepared(writer)) && !copy.log.has_resolved(writer);
+            seen = if is_in_doubt {
+                self.ask_gateway(state, writer)?
+            } else {
+                copy.log.holds(Committed(writer))
+            };
             state[writer].seen_committed |= seen;
             state[writer].seen_aborted |= !seen;
         }
         if self.writes(reader) {
-            state[reader].phase = if seen { Phase::Failed } else { Phase::Deciding };
+            state[reader].phase = if seen { Phase::Failed } else { Phase::Checked };
         }
         Some(())
     }
 
-    pub(crate) fn commit(&self, state: &mut State, writer: Writer, side: Side) -> Taken {
-        require(state[writer].phase == Phase::Deciding)?;
-        let copy = acting(state, side)?;
-        require(copy.log.holds(Prepared(writer)) && !copy.log.holds(Committed(writer)))?;
-        require(!copy.log.holds(Aborted(writer)) || !self.keeps(Rule::CommitByCompareAndSwap))?;
-        copy.append(Committed(writer));
-        Some(())
-    }
-
-    pub(crate) fn abort(&self, state: &mut State, side: Side) -> Taken {
-        let (writer, still_prepared_elsewhere) = (Writer::First, !state.resolved_elsewhere);
-        let copy = acting(state, side)?;
-        let unheard_of = !copy.log.holds(Prepared(writer)) && !self.keeps(Rule::LogEveryAbort);
-        if unheard_of || copy.log.holds(Forgotten) {
-            // The home knows no commit, and a participant that is still prepared takes that for an abort.
-            state[writer].seen_aborted |= still_prepared_elsewhere;
-        } else if !copy.log.has_decided(writer) {
-            copy.append(Aborted(writer));
+    /// Whether the writer committed, or `None` if the reader must wait, or have it settled. Of a proposal, its gateway
+    /// knows what came with its latest timestamp, and what is not listed there lies after that timestamp.
+    fn ask_gateway(&self, state: &State, writer: Writer) -> Option<bool> {
+        match (state[writer].phase, state[writer].decision) {
+            (_, Decision::Forgotten) => None,
+            (Phase::Proposed, decision) => {
+                Some(decision == Decision::Committed && self.keeps(Rule::TimestampsBringCommits))
+            }
+            (Phase::Failed, _) | (_, Decision::Aborted) => Some(false),
+            (_, Decision::Committed) => Some(true),
+            (_, Decision::Undecided) => None,
         }
+    }
+
+    /// A copy logs the first transaction's outcome, because the gateway told it or because it asked the council.
+    pub(crate) fn resolve(&self, state: &mut State, side: Side) -> Taken {
+        let writer = Writer::First;
+        let log = acting(state, side)?.log;
+        require(!log.has_resolved(writer))?;
+        let outcome = match state[writer].decision {
+            // It can now never be prepared here, and so never be proposed.
+            _ if !log.holds(Prepared(writer)) => Aborted,
+            Decision::Undecided => {
+                if self.keeps(Rule::LogEveryAbort) {
+                    state[writer].decision = Decision::Aborted;
+                }
+                Aborted
+            }
+            Decision::Aborted => Aborted,
+            Decision::Committed => Committed,
+            Decision::Forgotten => {
+                require(self.still_acts(*state, side) || !self.keeps(Rule::ConfirmBeforeAborting))?;
+                Aborted
+            }
+        };
+        state[side].append(outcome(writer));
         Some(())
     }
 
-    /// A rival adds nothing to the races of collecting a decision, so they are searched without one.
-    pub(crate) fn resolve_elsewhere(&self, state: &mut State) -> Taken {
-        require(self.bounds.second == Second::Reader && state.counted.holds(Committed(Writer::First)))?;
-        state.resolved_elsewhere = true;
-        Some(())
+    /// Whether a blank entry that the copy appended now would come to count.
+    fn still_acts(&self, mut state: State, side: Side) -> bool {
+        state[side].append(Blank);
+        while self.ship(&mut state, side).is_some() {}
+        self.collect_acknowledgement(&mut state, side);
+        self.count(&mut state, side);
+        state.counted == state[side].log
     }
 
-    pub(crate) fn forget(&self, state: &mut State, side: Side) -> Taken {
-        require(state.counted.holds(Committed(Writer::First)))?;
-        require(state.resolved_elsewhere || !self.keeps(Rule::ForgetLast))?;
-        acting(state, side).filter(|copy| !copy.log.holds(Forgotten))?.append(Forgotten);
+    /// A rival adds nothing to the races of forgetting a commit, so they are searched without one.
+    pub(crate) fn forget(&self, state: &mut State) -> Taken {
+        let writer = Writer::First;
+        require(self.bounds.second == Second::Reader && state[writer].decision == Decision::Committed)?;
+        let is_logged = |copy: &SliceCopy| copy.log.holds(Committed(writer));
+        require(match self.keeps(Rule::ForgetLast) {
+            true => state.counted.holds(Committed(writer)),
+            false => state.copies.iter().any(is_logged),
+        })?;
+        state[writer].decision = Decision::Forgotten;
         Some(())
+    }
+}
+
+impl State {
+    /// The reader takes the very next timestamp. An earlier one has nothing to see, and a later one comes with a newer
+    /// map, so it may only ask fewer copies.
+    fn stamp_before_the_reader(&mut self) {
+        self.lower_timestamp = Some(Writer::First);
+        self[Writer::Second].phase = Phase::Stamped { epoch: self.roles.epoch };
     }
 }

@@ -1,7 +1,7 @@
 //! A model of commit, failover and rejoin together, small enough to check exhaustively.
 //!
 //! There is one slice with two copies, its witness, the council, and two transactions. The first writes to the
-//! slice, which is its home, and to a second participant. The other either reads the first one's row at a
+//! slice, and the council decides it. The other either reads the first one's row at a
 //! snapshot, or is its rival in a write skew. [`Bounds`] limit the faults. Within them every order of every
 //! [`Step`] is tried, and the four promises are checked in every state. Each [`Rule`] can be left out, to show
 //! that the checker then finds the race that the rule is for.
@@ -12,7 +12,7 @@
 //! a queue, because they outlive both their sender's intent and its process. Nothing here knows who is alive:
 //! any copy may accuse its peer whenever it likes.
 //!
-//! Left out: locks, the horizon, files and compaction, and the council's own replication. The simulator has them.
+//! Left out: locks and loans, the horizon, files and compaction, and the council's own replication. The simulator has them.
 
 mod commit;
 mod failover;
@@ -59,11 +59,11 @@ pub enum Step {
     TakeTimestamp(Writer),
     /// A snapshot read, or the check of a read at commit: they ask the same question.
     Read(Writer, Side),
-    Commit(Writer, Side),
-    /// From anyone who takes the first transaction for an orphan.
-    Abort(Side),
-    ResolveElsewhere,
-    Forget(Side),
+    /// At the council.
+    Decide(Writer),
+    /// For the first transaction's gateway, or for anyone who takes that transaction for an orphan.
+    Resolve(Side),
+    Forget,
 
     Ship(Side),
     CollectAcknowledgement(Side),
@@ -105,10 +105,9 @@ impl Design {
             Step::Prepare(writer, side) => self.prepare(state, writer, side),
             Step::TakeTimestamp(writer) => self.take_timestamp(state, writer),
             Step::Read(writer, side) => self.read(state, writer, side),
-            Step::Commit(writer, side) => self.commit(state, writer, side),
-            Step::Abort(side) => self.abort(state, side),
-            Step::ResolveElsewhere => self.resolve_elsewhere(state),
-            Step::Forget(side) => self.forget(state, side),
+            Step::Decide(writer) => self.decide(state, writer),
+            Step::Resolve(side) => self.resolve(state, side),
+            Step::Forget => self.forget(state),
             Step::Ship(side) => self.ship(state, side),
             Step::CollectAcknowledgement(side) => self.collect_acknowledgement(state, side),
             Step::TellWitnessEarly(side) => self.tell_witness_early(state, side),
@@ -141,10 +140,10 @@ impl Model for Design {
         use Step::*;
         for side in Side::BOTH {
             for writer in Writer::BOTH {
-                steps.extend([Prepare, Read, Commit].map(|step| step(writer, side)));
+                steps.extend([Prepare, Read].map(|step| step(writer, side)));
             }
             steps.extend(
-                [Abort, Forget, Ship, CollectAcknowledgement, TellWitnessEarly, Count].map(|step| step(side)),
+                [Resolve, Ship, CollectAcknowledgement, TellWitnessEarly, Count].map(|step| step(side)),
             );
             steps.extend(
                 [AskToServeAlone, AskToHandBack, AskForNewWitness, HearFromCouncil].map(|step| step(side)),
@@ -154,8 +153,9 @@ impl Model for Design {
             steps.push(RestoreDivergedDisk(side));
         }
         steps.extend(Writer::BOTH.map(TakeTimestamp));
+        steps.extend(Writer::BOTH.map(Decide));
         steps.extend((0..state.requests.len()).map(Swap));
-        steps.extend([ResolveElsewhere, LoseWitness]);
+        steps.extend([Forget, LoseWitness]);
     }
 
     fn next_state(&self, state: &State, step: Step) -> Option<State> {

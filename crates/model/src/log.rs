@@ -48,8 +48,6 @@ pub enum Record {
     Prepared(Writer),
     Committed(Writer),
     Aborted(Writer),
-    /// The first transaction's decision is collected. Its rows stay.
-    Forgotten,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -71,7 +69,7 @@ impl Log {
         self.iter().any(|entry| entry.record == record)
     }
 
-    pub fn has_decided(&self, writer: Writer) -> bool {
+    pub fn has_resolved(&self, writer: Writer) -> bool {
         self.holds(Record::Committed(writer)) || self.holds(Record::Aborted(writer))
     }
 

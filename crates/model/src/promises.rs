@@ -3,7 +3,7 @@
 use stateright::Property;
 
 use crate::log::Record;
-use crate::state::{Role, Side, State, Writer};
+use crate::state::{Decision, Role, Side, State, Writer};
 use crate::{Bounds, Design, Step};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -47,9 +47,11 @@ fn is_durable(state: &State) -> bool {
     let on_disk = |side: Side, record| state[side].log.first(state[side].synced).holds(record);
     let everywhere =
         |record| Side::BOTH.into_iter().all(|side| !state.is_named(side) || on_disk(side, record));
-    let mut acknowledged =
-        Writer::BOTH.into_iter().filter(|&writer| state.counted.holds(Record::Committed(writer)));
-    acknowledged.all(|writer| everywhere(Record::Prepared(writer)) && everywhere(Record::Committed(writer)))
+    Writer::BOTH.into_iter().all(|writer| match state[writer].decision {
+        Decision::Undecided | Decision::Aborted => true,
+        Decision::Committed => everywhere(Record::Prepared(writer)),
+        Decision::Forgotten => everywhere(Record::Prepared(writer)) && everywhere(Record::Committed(writer)),
+    })
 }
 
 /// A read that misses a transaction with a lower timestamp has seen it aborted.
@@ -76,7 +78,7 @@ fn carries_on_alone(design: &Design, mut state: State, side: Side) -> bool {
     use Step::*;
     let design =
         Design { bounds: Bounds { witness_losses: state.witness.number, ..design.bounds }, ..*design };
-    let round = [HearFromCouncil(side), Abort(side), Count(side)];
+    let round = [HearFromCouncil(side), Resolve(side), Count(side)];
     let appeals = [AskToServeAlone(side), ReclaimByWitness(side), AskForNewWitness(side)];
     for _ in 0..4 {
         round.into_iter().for_each(|step| _ = design.take(&mut state, step));
@@ -84,7 +86,7 @@ fn carries_on_alone(design: &Design, mut state: State, side: Side) -> bool {
         if copy.role == Role::Acting
             && copy.roles == state.roles
             && state.counted == copy.log
-            && copy.log.has_decided(Writer::First)
+            && copy.log.has_resolved(Writer::First)
             && state.roles.standby.is_none()
         {
             return true;

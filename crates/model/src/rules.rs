@@ -8,20 +8,24 @@ pub enum Rule {
     RejectOldEpochs,
     /// A copy writes alone only after the council has recorded its peer's removal.
     RemovalComesFirst,
-    /// The timestamp is taken only after the prepare counts on both copies.
+    /// A transaction is stamped only after the prepare counts on both copies.
     PrepareBeforeTimestamp,
     /// Reads are checked at the commit timestamp.
     CheckReads,
     /// A read or a check is served only by a copy that has heard of the timestamp's epoch.
     ReadInTheStampsEpoch,
-    /// A decision shows only once it is known to count.
-    DecisionsShowOnceCounted,
-    /// A commit is a compare-and-swap on the home's prepared record.
-    CommitByCompareAndSwap,
-    /// A home that answers "abort" for a transaction that it has not heard of logs that first.
+    /// A proposal is stamped when the council's log applies it, and not when it arrives.
+    StampInTheLog,
+    /// A gateway that says that a proposal lies after a snapshot has heard of all its commits below it.
+    TimestampsBringCommits,
+    /// The council does not commit what it has aborted.
+    FirstOutcomeStands,
+    /// The council records an abort before it tells anybody of it.
     LogEveryAbort,
-    /// A decision is kept until every participant has logged it.
+    /// A commit is kept on record until its entry counts on every participant.
     ForgetLast,
+    /// A copy takes "no commit on record" for an abort only once it has proved that it still acts.
+    ConfirmBeforeAborting,
     /// Being current belongs to an incarnation, so a restarted copy has no role.
     RestartsAreStale,
     /// A restarted copy with no peer to ask is compared with the witness.

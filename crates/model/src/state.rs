@@ -155,13 +155,27 @@ pub enum Phase {
     Stamped {
         epoch: u8,
     },
-    Deciding,
+    Checked,
     Failed,
+    /// It had nothing to check, and asked the council for a timestamp and a decision at once.
+    Proposed,
+}
+
+/// What the council has on record.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub enum Decision {
+    #[default]
+    Undecided,
+    Committed,
+    Aborted,
+    /// It had committed, but the council can no longer tell that from an abort.
+    Forgotten,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Transaction {
     pub phase: Phase,
+    pub decision: Decision,
     /// Whether anyone has acted on its being committed, or aborted. Never both.
     pub seen_committed: bool,
     pub seen_aborted: bool,
@@ -177,8 +191,6 @@ pub struct State {
     pub transactions: [Transaction; 2],
     /// Only the order of the timestamps matters.
     pub lower_timestamp: Option<Writer>,
-    /// Whether the first transaction's other participant has logged its outcome.
-    pub resolved_elsewhere: bool,
     /// The longest log that has counted. Replies that say so may arrive at any later time.
     pub counted: Log,
     pub crashes: u8,
