@@ -65,8 +65,12 @@ impl Rig {
                 let worker =
                     Worker::start(open(node).await, settings.clone()).await.expect("a worker starts");
                 let spill_directory = spill_directory.join(node.to_string());
-                let queries =
-                    understudy_query::Settings { memory_bytes: MEMORY_BYTES, spill_directory, threads: 1 };
+                let queries = understudy_query::Settings {
+                    memory_bytes: MEMORY_BYTES,
+                    spill_directory,
+                    threads: 1,
+                    patient: false,
+                };
                 understudy_query::serve(worker.clone(), queries);
                 workers.push(worker);
             }

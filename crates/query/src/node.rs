@@ -30,6 +30,8 @@ pub struct Settings {
     pub spill_directory: PathBuf,
     /// Threads for each of the three lanes. None starts before it is needed.
     pub threads: usize,
+    /// Waits for a worker that is merely late. Tests of plans need that, whose shapes would else depend on the load.
+    pub patient: bool,
 }
 
 pub(crate) struct Node {

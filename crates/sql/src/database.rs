@@ -89,7 +89,7 @@ impl Database {
             engine: Engine::new(
                 host.clone(),
                 council,
-                understudy_query::Settings { memory_bytes, spill_directory, threads },
+                understudy_query::Settings { memory_bytes, spill_directory, threads, patient: false },
             ),
             plans: PlanCache::new(),
             all_workers_bytes,

@@ -114,6 +114,7 @@ async fn start_worker(system: &System, seat: &Seat<'_>, host: &Host) -> Result<W
         memory_bytes: (memory_bytes * 2 / 5) as usize,
         spill_directory: system.directory_of(seat).join("spill"),
         threads: (2 * cores()).div_ceil(system.machine.workers as usize).min(cores()).min(affordable_threads),
+        patient: false,
     };
     let worker = Worker::start(host.clone(), settings).await?;
     understudy_query::serve(worker.clone(), queries);

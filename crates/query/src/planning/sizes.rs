@@ -109,6 +109,7 @@ async fn measure(node: Arc<Node>, table: Arc<TableShape>, view: ReadView) -> Opt
     let slices = map.layout.slices();
     let wanted = slices.iter().take_while(|slice| (slice.primary.0 as usize) < WORKERS_COUNTED);
     let shares = Setbacks::default().share_out(&node, &map, wanted.map(|slice| slice.id));
+    let wait = if node.settings.patient { Duration::MAX } else { SAMPLE_WAIT };
     let asked = shares.into_iter().enumerate().map(|(nth, (worker, slices))| {
         let request = Request::Sample {
             table: table.clone(),
@@ -116,7 +117,7 @@ async fn measure(node: Arc<Node>, table: Arc<TableShape>, view: ReadView) -> Opt
             slices,
             with_columns: nth < WORKERS_SAMPLED,
         };
-        timeout(SAMPLE_WAIT, node.peers.call(worker, &request))
+        timeout(wait, node.peers.call(worker, &request))
     });
     let samples: Vec<_> = (join_all(asked).await.into_iter())
         .filter_map(|answer| if let Ok(Ok(Reply::Sample(sample))) = answer { Some(sample) } else { None })

@@ -143,7 +143,7 @@ impl Fan {
             let outcome = tokio::select! {
                 biased;
                 outcome = &mut original => outcome,
-                elsewhere = self.hedge_when_due(worker, &slices, &setbacks) => {
+                elsewhere = self.hedge_when_due(worker, &slices, &setbacks), if !node.settings.patient => {
                     select_ok([original, self.open(elsewhere)]).await.map(|(streams, _)| streams)
                 }
             };

@@ -75,7 +75,10 @@ impl Setbacks {
     }
 
     fn standing(&self, node: &Node, worker: WorkerId) -> (usize, bool) {
-        (self.failures.get(&worker).copied().unwrap_or(0), node.peers.is_suspect(worker))
+        (
+            self.failures.get(&worker).copied().unwrap_or(0),
+            !node.settings.patient && node.peers.is_suspect(worker),
+        )
     }
 
     pub fn has_any(&self) -> bool {

@@ -64,6 +64,28 @@ async fn a_forwarded_shuffle_survives_after_rows_were_sent() {
     survives_midway(Fault::Pause, forwarding(), SHUFFLED).await;
 }
 
+/// From the second loss on, the gateway holds each task's rows until the task has ended.
+#[tokio::test]
+async fn a_result_survives_one_worker_after_another() {
+    for (tuning, sql) in [(Tuning::default(), REPEATED_ROWS), (exchanging(), SHUFFLED)] {
+        let mut system = System::start(6, 2).await;
+        shop::stock(&mut system, 400_000).await;
+        let (mut rows, _transaction) = system.open(&system.engine.tuned(tuning), sql).await;
+        let mut found = Vec::new();
+        for (victim, rows_before) in [(0, 1), (3, 20_000), (4, 40_000)] {
+            while found.len() < rows_before {
+                found.extend(text_of(&[rows.next().await.unwrap().unwrap()]));
+            }
+            system.kill(WorkerId(victim));
+        }
+        found.extend(text_of(&rows.try_collect::<Vec<_>>().await.unwrap()));
+        let mut expected = system.expected(sql).await;
+        found.sort();
+        expected.sort();
+        assert!(found == expected, "{} rows for {}", found.len(), expected.len());
+    }
+}
+
 #[tokio::test]
 async fn rows_that_would_differ_are_not_sent_early() {
     let mut system = System::start(3, 3).await;

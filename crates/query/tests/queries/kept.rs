@@ -11,7 +11,7 @@ use crate::system::{System, delegating, text_of};
 const LABELLED: &str = "SELECT count(*), count(DISTINCT region) FROM line JOIN store USING (store)";
 
 async fn shop() -> System {
-    let mut system = System::start(4, 4).await;
+    let mut system = System::patient(4, 4).await;
     shop::stock(&mut system, 9_200).await;
     system
 }

@@ -15,7 +15,7 @@ fn moved(plan: &str, edge: &str) -> Vec<u64> {
 
 #[tokio::test]
 async fn few_rows_move() {
-    let mut system = System::start(4, 4).await;
+    let mut system = System::patient(4, 4).await;
     shop::stock(&mut system, 8_000).await;
     let (usual, exchanging) = (&system.engine, &system.engine.tuned(exchanging()));
 
@@ -39,7 +39,7 @@ async fn few_rows_move() {
 
 #[tokio::test]
 async fn the_keys_of_a_small_side_sift_the_large_one() {
-    let mut system = System::start(4, 4).await;
+    let mut system = System::patient(4, 4).await;
     shop::stock(&mut system, 8_000).await;
     let engine =
         &system.engine.tuned(Tuning { gather_rows: 0.0, ..Tuning::sifting() }).with_reuse(Reuse::Forbidden);
@@ -59,7 +59,7 @@ async fn the_keys_of_a_small_side_sift_the_large_one() {
 /// Shuffled by DataFusion's hash, the receipts would miss most of the lines that are stored by ours.
 #[tokio::test]
 async fn a_shuffle_meets_stored_rows_by_the_storage_hash() {
-    let mut system = System::start(6, 3).await;
+    let mut system = System::patient(6, 3).await;
     shop::stock(&mut system, 8_000).await;
     let engine = &system.engine.tuned(exchanging());
     let sql = "SELECT count(*) FROM line a JOIN line b ON a.store = b.receipt % 23 AND a.receipt = b.receipt AND a.number = b.number";
@@ -71,7 +71,7 @@ async fn a_shuffle_meets_stored_rows_by_the_storage_hash() {
 /// Left to itself, the library would run these in one task, or give each branch only some of the workers.
 #[tokio::test]
 async fn every_scan_visits_all_of_its_slices() {
-    let mut system = System::start(4, 2).await;
+    let mut system = System::patient(4, 2).await;
     shop::stock(&mut system, 2_000).await;
     let engine = &system.engine.tuned(exchanging());
     for sql in [
@@ -90,7 +90,7 @@ async fn every_scan_visits_all_of_its_slices() {
 
 #[tokio::test]
 async fn an_error_keeps_its_code_from_any_stage() {
-    let mut system = System::start(3, 3).await;
+    let mut system = System::patient(3, 3).await;
     shop::stock(&mut system, 2_000).await;
     let engine = &system.engine.tuned(exchanging());
     for (sql, code) in [

@@ -82,7 +82,16 @@ impl System {
         System::with_memory(workers, cluster_size, 1 << 30).await
     }
 
+    /// For tests of the shape of a plan.
+    pub async fn patient(workers: usize, cluster_size: usize) -> System {
+        System::launch(workers, cluster_size, 1 << 30, true).await
+    }
+
     pub async fn with_memory(workers: usize, cluster_size: usize, memory_bytes: usize) -> System {
+        System::launch(workers, cluster_size, memory_bytes, false).await
+    }
+
+    async fn launch(workers: usize, cluster_size: usize, memory_bytes: usize, patient: bool) -> System {
         let directory = tempfile::tempdir().unwrap();
         let layout = Arc::new(Layout::even(workers, cluster_size).unwrap());
         let config = Config { members: 1, layout: layout.clone() };
@@ -101,7 +110,8 @@ impl System {
             let process = Process::start();
             let (path, peers, config) =
                 (directory.path().join(node.to_string()), peers.clone(), config.clone());
-            let settings = Settings { memory_bytes, spill_directory: path.join("spill"), threads: 2 };
+            let settings =
+                Settings { memory_bytes, spill_directory: path.join("spill"), threads: 2, patient };
             starting.push(process.runtime.spawn(async move {
                 std::fs::create_dir_all(&path).unwrap();
                 let host = real::open(node, &path, &peers.addresses[&node].clone(), peers).await.unwrap();
