@@ -234,6 +234,12 @@ struct FaultOptions {
     /// A node's name, `leader`, or `each-cluster` for a worker in each. May be repeated [default: a worker]
     #[arg(long, value_name = "NODE", requires = "fault")]
     victim: Vec<String>,
+    /// A shell command that cuts the victim off the network.
+    #[arg(long, value_name = "COMMAND", required_if_eq("fault", "cut-off"), requires_all = ["heal", "victim"])]
+    cut: Option<String>,
+    /// One that undoes that. It may be run more than once.
+    #[arg(long, value_name = "COMMAND", requires = "cut")]
+    heal: Option<String>,
 }
 
 #[derive(Debug, clap::Args)]
@@ -272,6 +278,9 @@ impl Workload {
         let invalid = |why: &str| Err(BenchError::Options(why.into()));
         if duration.is_zero() {
             return invalid("--duration must be more than nothing");
+        }
+        if options.fault.cut.is_some() && options.fault.fault != Some(FaultKind::CutOff) {
+            return invalid("--cut goes with --fault cut-off");
         }
         if !is_night && options.fault.fault_at >= Some(duration) {
             return invalid("--fault-at must be within --duration");
@@ -327,6 +336,7 @@ impl Workload {
                 at: fault.fault_at,
                 length: fault.fault_for.unwrap_or(if is_night { duration } else { duration / 3 }),
                 victims: fault.victim.clone(),
+                commands: fault.cut.clone().zip(fault.heal.clone()),
             }),
         })
     }
@@ -426,6 +436,8 @@ mod tests {
             "day --postgres --dir system",
             "day --dir system --workers 4",
             "day --fault-at 5s",
+            "day --fault cut-off --victim worker-1",
+            "day --fault kill --victim worker-1 --cut true --heal true",
             "day --fault kill --fault-at 2m",
             "day --seed 1 --reuse",
             "stampede --queries-per-second 5",

@@ -92,6 +92,7 @@ impl Demo {
             crashes: false,
             fault: Some(FaultPlan {
                 kind: FaultKind::Kill,
+                commands: None,
                 at: None,
                 length: duration / 3,
                 victims: Vec::new(),

@@ -1,8 +1,9 @@
-//! Killing or pausing nodes during a run, bringing them back, and marking the phases in between.
+//! Killing, pausing or cutting off nodes during a run, bringing them back, and marking the phases in between.
 //!
 //! Only the commands that an operator has are used: `status` for process ids and progress, and `start`.
 
 use std::collections::BTreeMap;
+use std::process::Command;
 use std::time::Duration;
 
 use nix::sys::signal::{Signal, kill};
@@ -14,7 +15,7 @@ use super::plan::{FaultKind, FaultPlan, Plan};
 use super::run::Run;
 use crate::error::BenchError;
 use crate::record::Phase;
-use crate::target::{Node, System};
+use crate::target::{Node, System, output};
 
 /// How much of an outage counts as the failure itself: enough for detection, failover and their backlog.
 const FAILURE: Duration = Duration::from_secs(5);
@@ -22,7 +23,7 @@ const FAILURE: Duration = Duration::from_secs(5);
 pub struct Fault<'a> {
     plan: &'a FaultPlan,
     system: &'a System,
-    victims: Vec<(Node, Pid)>,
+    victims: Vec<Node>,
 }
 
 impl<'a> Fault<'a> {
@@ -36,9 +37,9 @@ impl<'a> Fault<'a> {
         let system =
             system.ok_or_else(|| BenchError::Options("a fault needs an Understudy system".into()))?;
         let nodes = system.status().await?.nodes;
-        let victim = |node: &Node| match node.pid {
-            Some(pid) if pid > 0 && node.is_serving() => Ok((node.clone(), Pid::from_raw(pid))),
-            _ => Err(BenchError::Fault(format!("{} was not serving to begin with", node.name))),
+        let victim = |node: &Node| match node.is_serving() {
+            true => Ok(node.clone()),
+            false => Err(BenchError::Fault(format!("{} was not serving to begin with", node.name))),
         };
         let victims: Vec<_> =
             choose(&nodes, &plan.victims, seed)?.into_iter().map(victim).collect::<Result<_, _>>()?;
@@ -51,24 +52,47 @@ impl<'a> Fault<'a> {
     }
 
     fn signal(&self, signal: Signal) -> Result<(), BenchError> {
-        let send = |(node, pid): &(Node, Pid)| {
-            kill(*pid, signal).map_err(BenchError::io(format!("signal {}", node.name)))
+        let send = |node: &Node| match node.pid {
+            Some(pid) if pid > 0 => {
+                kill(Pid::from_raw(pid), signal).map_err(BenchError::io(format!("signal {}", node.name)))
+            }
+            _ => Err(BenchError::Fault(format!("{} does not run on this machine", node.name))),
         };
         self.victims.iter().try_for_each(send)
     }
 
+    /// Says what it did.
+    fn inflict(&self) -> Result<&'static str, BenchError> {
+        match (&self.plan.commands, self.plan.kind) {
+            (Some((cut, _)), _) => shell(cut).map(|()| "Cut off"),
+            (None, FaultKind::Pause) => self.signal(Signal::SIGSTOP).map(|()| "Paused"),
+            (None, _) => self.signal(Signal::SIGKILL).map(|()| "Killed"),
+        }
+    }
+
+    /// Undoes a fault that left the victims' processes alive, if this was one.
+    fn release(&self) -> Option<Result<&'static str, BenchError>> {
+        match (&self.plan.commands, self.plan.kind) {
+            (Some((_, heal)), _) => Some(shell(heal).map(|()| "Connected")),
+            (None, FaultKind::Pause) => Some(self.signal(Signal::SIGCONT).map(|()| "Resumed")),
+            (None, _) => None,
+        }
+    }
+
     fn names(&self) -> Vec<&str> {
-        self.victims.iter().map(|(node, _)| node.name.as_str()).collect()
+        self.victims.iter().map(|node| node.name.as_str()).collect()
     }
 }
 
-/// An interrupted run must not leave a node frozen.
+/// An interrupted run must not leave a node frozen or cut off.
 impl Drop for Fault<'_> {
     fn drop(&mut self) {
-        if self.plan.kind == FaultKind::Pause {
-            self.signal(Signal::SIGCONT).ok();
-        }
+        self.release();
     }
+}
+
+fn shell(command: &str) -> Result<(), BenchError> {
+    output(Command::new("sh").args(["-c", command])).map(drop)
 }
 
 /// Carries out the fault, if there is one, during something expected to take `span`. Returns once every node
@@ -76,13 +100,9 @@ impl Drop for Fault<'_> {
 pub async fn strike(fault: Option<Fault<'_>>, run: &Run, span: Duration) -> Result<(), BenchError> {
     let Some(fault) = fault else { return Ok(()) };
     let (plan, names) = (fault.plan, fault.names().join(", "));
-    let (signal, struck, returned) = match plan.kind {
-        FaultKind::Kill | FaultKind::EmptyDisk => (Signal::SIGKILL, "Killed", "Started"),
-        FaultKind::Pause => (Signal::SIGSTOP, "Paused", "Resumed"),
-    };
     sleep(plan.at.unwrap_or(span / 3)).await;
     run.enter(Phase::Failure);
-    fault.signal(signal)?;
+    let struck = fault.inflict()?;
     run.say(&format!(">>> {struck} {names}"));
 
     let failure = FAILURE.min(plan.length / 2);
@@ -91,15 +111,15 @@ pub async fn strike(fault: Option<Fault<'_>>, run: &Run, span: Duration) -> Resu
     sleep(plan.length - failure).await;
     let mut catch_up = CatchUp::before(&fault.system.status().await?.nodes);
     if plan.kind == FaultKind::EmptyDisk {
-        fault.victims.iter().try_for_each(|(node, _)| node.erase())?;
+        fault.victims.iter().try_for_each(Node::erase)?;
     }
 
     let back_at = run.now();
     run.enter(Phase::CatchingUp);
-    match plan.kind {
-        FaultKind::Kill | FaultKind::EmptyDisk => fault.system.start(&fault.names()).await?,
-        FaultKind::Pause => fault.signal(Signal::SIGCONT)?,
-    }
+    let returned = match fault.release() {
+        Some(released) => released?,
+        None => fault.system.start(&fault.names()).await.map(|()| "Started")?,
+    };
     run.say(&format!(">>> {returned} {names} again"));
     catch_up.watch(fault.system, run, &fault.names(), back_at).await?;
     run.enter(Phase::Recovered);

@@ -63,6 +63,8 @@ pub struct FaultPlan {
     #[serde(rename = "seconds", serialize_with = "seconds")]
     pub length: Duration,
     pub victims: Vec<String>,
+    /// For [`FaultKind::CutOff`]: the shell commands that cut the network and heal it.
+    pub commands: Option<(String, String)>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, clap::ValueEnum)]
@@ -74,6 +76,8 @@ pub enum FaultKind {
     Pause,
     /// SIGKILL, and later `understudy start` with the node's directory erased.
     EmptyDisk,
+    /// The command given as --cut, and later the one given as --heal.
+    CutOff,
 }
 
 impl Plan {
