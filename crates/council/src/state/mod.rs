@@ -217,24 +217,22 @@ impl State {
         match self.decisions.of(transaction) {
             Decision::Decided(Outcome::Committed(timestamp)) => return Ruling::Committed(timestamp),
             Decision::Decided(Outcome::Aborted) => {
-                return Ruling::Refused(CouncilError::Aborted(transaction));
+                // The first ruling may have been lost with its leader, and its reason is the one to give.
+                let reason = self.check_catalog(transaction, &when).err();
+                return Ruling::Refused(reason.unwrap_or(CouncilError::Aborted(transaction)));
             }
             Decision::Forgotten => return Ruling::Forgotten,
             Decision::Undecided => {}
         }
         let timestamp = match when {
             When::At(timestamp) => timestamp,
-            When::Now { snapshot, catalog_keys, lenders } => {
+            When::Now { ref lenders, .. } => {
                 let has_committed =
-                    |lender| matches!(self.decisions.of(lender), Decision::Decided(Outcome::Committed(_)));
-                if !lenders.into_iter().all(has_committed) {
+                    |&lender| matches!(self.decisions.of(lender), Decision::Decided(Outcome::Committed(_)));
+                if !lenders.iter().all(has_committed) {
                     return Ruling::Deferred;
                 }
-                let checked = match &catalog_keys[..] {
-                    [] => Ok(Some(())),
-                    keys => self.catalog.check(transaction, keys, snapshot, Timestamp(u64::MAX)),
-                };
-                match checked {
+                match self.check_catalog(transaction, &when) {
                     Ok(Some(())) => self.timestamps.stamp(),
                     Ok(None) => return Ruling::Deferred,
                     Err(error) => {
@@ -247,6 +245,16 @@ impl State {
         self.decisions.decide(transaction, Some(Commit { timestamp, participants }));
         self.catalog.resolve(transaction, Outcome::Committed(timestamp));
         Ruling::Committed(timestamp)
+    }
+
+    /// `None` while the answer hangs on a prepared change. A proposal that has a timestamp has been checked at it.
+    fn check_catalog(&self, transaction: TransactionId, when: &When) -> Result<Option<()>, CouncilError> {
+        match when {
+            When::Now { snapshot, catalog_keys, .. } if !catalog_keys.is_empty() => {
+                self.catalog.check(transaction, catalog_keys, *snapshot, Timestamp(u64::MAX))
+            }
+            _ => Ok(Some(())),
+        }
     }
 }
 

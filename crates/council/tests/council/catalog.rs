@@ -43,6 +43,20 @@ async fn keys(client: &Client, snapshot: Timestamp) -> Vec<String> {
 }
 
 #[test]
+fn a_proposal_that_is_repeated_is_refused_for_the_same_reason() {
+    simulate(1, 3, |system| async move {
+        let (client, transaction) = system.gateway(0).await;
+        let snapshot = now(&client).await;
+        commit(&client, transaction(2), vec![put("table/a", 1)]).await;
+        for _ in 0..2 {
+            let when = When::Now { snapshot, catalog_keys: vec!["table/a".to_owned()], lenders: Vec::new() };
+            let conflict = CouncilError::Conflict { key: "table/a".to_owned() };
+            assert_eq!(propose(&client, transaction(1), when).await, Ruling::Refused(conflict));
+        }
+    });
+}
+
+#[test]
 fn a_reader_waits_for_a_change_that_may_commit_below_it() {
     simulate(1, 3, |system| async move {
         let ((writer, transaction), (reader, other)) = (system.gateway(0).await, system.gateway(1).await);
