@@ -60,7 +60,7 @@ pub struct Record {
     pub number: usize,
     pub kind: Kind,
     pub gateway: NodeId,
-    /// Known once it has asked to commit.
+    /// Known once its statements are over.
     pub id: Option<TransactionId>,
     pub began: Moment,
     pub ended: Option<Moment>,
@@ -121,10 +121,13 @@ impl History {
         self.0.lock().0[number].steps.push(step);
     }
 
-    pub fn ask_to_commit(&self, number: usize, id: Option<TransactionId>) {
-        tracing::debug!(number, id = id.map(tracing::field::display), "committing");
-        let record = &mut self.0.lock().0[number];
-        (record.id, record.ending) = (id, Ending::InDoubt);
+    pub fn identify(&self, number: usize, id: Option<TransactionId>) {
+        tracing::debug!(number, id = id.map(tracing::field::display), "finishing");
+        self.0.lock().0[number].id = id;
+    }
+
+    pub fn ask_to_commit(&self, number: usize) {
+        self.0.lock().0[number].ending = Ending::InDoubt;
     }
 
     pub fn end(&self, number: usize, ending: Ending) {

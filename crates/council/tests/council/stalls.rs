@@ -55,6 +55,23 @@ fn a_partial_partition_is_hardly_noticed() {
     );
 }
 
+/// Every commit passes through the log, so the writes here come fast enough to fill any queue in front of the disk.
+#[test]
+fn one_stalled_disk_stalls_clients_for_under_three_seconds() {
+    for rank in 0..2 {
+        simulate(rank as u64, 3, |system| async move {
+            let (gateway, _) = system.gateway(0).await;
+            let stalled = DiskFaults { sync_ms: 30_000..=30_000, ..DiskFaults::default() };
+            system.world.disk(system.ranks::<3>().await[rank]).set_faults(stalled);
+            for _ in 0..5_000 {
+                let asked = Instant::now();
+                gateway.allocate_ids(1).await.unwrap();
+                assert!(asked.elapsed() < seconds(3), "{:?}", asked.elapsed());
+            }
+        });
+    }
+}
+
 fn slow_down(system: &System) {
     system.world.set_latency_ms(0..=100);
     for member in system.members() {

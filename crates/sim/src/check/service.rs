@@ -6,15 +6,13 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 use understudy_council::CouncilError;
-use understudy_rows::TableId;
 use understudy_transaction::TransactionError;
 
 use super::Violation;
-use crate::history::{Ending, Kind, Record, Step, Wait};
+use crate::history::{Ending, Kind, Record, Wait};
 use crate::observer;
 use crate::plan::{Plan, Regime};
 use crate::system::System;
-use crate::tables::Selection;
 
 /// What a small request may take when nothing is wrong.
 const HEALTHY_LIMIT: Duration = Duration::from_secs(1);
@@ -49,49 +47,41 @@ pub fn service(history: &[Record], system: &System) -> Result<(), Violation> {
     Ok(())
 }
 
-/// The transactions that may have fallen with a lender: each borrowed a key of a commit that, at the time and on its
-/// own gateway, failed for a fair reason or for this one.
+/// The transactions that fell with a lender: a slice lent each of them rows of a commit that then failed, for a fair
+/// reason or for this one.
 fn fallen_borrowers(history: &[Record], plan: &Plan) -> BTreeSet<usize> {
-    let failed_fairly = |record: &&Record| match (&record.ending, record.id) {
-        (Ending::Failed(error), Some(_)) => is_fair(error, record.kind, plan),
+    let failed_with = |record: &Record, state: &str| {
+        record.id.and_then(observer::failure_of).is_some_and(|failure| failure == state)
+    };
+    let failed_fairly = |record: &&Record| match &record.ending {
+        Ending::Failed(error) => is_fair(error, record.kind, plan) && failed_with(record, error.sqlstate()),
         // Its client did not stay to hear why.
-        (Ending::InDoubt, Some(id)) => record.kind == Kind::Contended && observer::commit_of(id).is_none(),
+        Ending::InDoubt => {
+            record.kind == Kind::Contended && failed_with(record, TransactionError::Deadlock.sqlstate())
+        }
         _ => false,
     };
+    let may_have_fallen = |record: &&Record| match &record.ending {
+        Ending::Failed(error) => *error == TransactionError::LenderAborted,
+        Ending::InDoubt => failed_with(record, TransactionError::LenderAborted.sqlstate()),
+        _ => false,
+    };
+    let borrowers = Vec::from_iter(history.iter().filter(may_have_fallen));
     let (mut lenders, mut fallen) = (Vec::from_iter(history.iter().filter(failed_fairly)), BTreeSet::new());
     while let Some(lender) = lenders.pop() {
-        for borrower in history {
-            if borrower.ending == Ending::Failed(TransactionError::LenderAborted)
+        for &borrower in &borrowers {
+            let has_borrowed =
+                lender.id.zip(borrower.id).is_some_and(|(from, to)| observer::has_lent(from, to));
+            if has_borrowed
                 && (borrower.kind, borrower.gateway) == (Kind::Contended, lender.gateway)
-                && Some(lender.began) < borrower.ended
-                && lender.ended.is_none_or(|ended| ended > borrower.began)
-                && could_borrow(borrower, lender)
                 && fallen.insert(borrower.number)
             {
-                lenders.extend(borrower.id.map(|_| borrower));
+                observer::count("transactions: fell with a lender");
+                lenders.push(borrower);
             }
         }
     }
     fallen
-}
-
-/// A lender lends every key that it has locked, whether or not it changed the row.
-fn could_borrow(borrower: &Record, lender: &Record) -> bool {
-    let was_locked = |table: &TableId, key: &i64| {
-        lender.steps.iter().any(|step| match step {
-            Step::Read { table: theirs, selection: Selection::Keys(keys), .. }
-            | Step::Borrowed { table: theirs, keys: Selection::Keys(keys), .. } => {
-                theirs == table && keys.contains(key)
-            }
-            _ => false,
-        })
-    };
-    borrower.steps.iter().any(|step| match step {
-        Step::Borrowed { table, keys: Selection::Keys(keys), .. } => {
-            keys.iter().any(|key| was_locked(table, key))
-        }
-        _ => false,
-    })
 }
 
 fn is_fair(error: &TransactionError, kind: Kind, plan: &Plan) -> bool {

@@ -208,9 +208,10 @@ impl Session {
     /// Commits if the statements succeeded, and otherwise rolls back.
     pub async fn finish<T>(self, statements: Result<T>) -> Result<()> {
         let Session { system, transaction, number, .. } = self;
+        system.history.identify(number, transaction.id());
         let outcome = match statements {
             Ok(_) => {
-                system.history.ask_to_commit(number, transaction.id());
+                system.history.ask_to_commit(number);
                 transaction.commit().await
             }
             Err(error) => Err(error),

@@ -85,11 +85,12 @@ impl Faults {
             members.sort_by_key(|&member| Some(member) != leader);
         }
         for &member in &members[..self.dice.roll(1..=members.len() as u64 / 2) as usize] {
-            match self.dice.roll(0..=5) {
+            match self.dice.roll(0..=6) {
                 0 | 1 => self.crash(member),
                 2 => self.swap_disk(member),
                 3 => self.pause(member),
                 4 => self.cut_off(member, &self.system.nodes()),
+                5 => self.slow_disk(member, self.dice.pick(&[150, 10_000])),
                 _ => self.cut_off(member, &self.system.council_nodes()),
             }
         }

@@ -55,6 +55,9 @@ impl Transaction {
         let id = self.identify();
         let mut prepared_catalog = false;
         let result = self.reach_outcome(id, &mut prepared_catalog).await;
+        if let Err(error) = &result {
+            tracing::debug!(transaction = %id, failed_with = error.sqlstate(), "a commit fails");
+        }
         let outcome = match &result {
             Ok(Some(timestamp)) => Some(Outcome::Committed(*timestamp)),
             Err(TransactionError::OutcomeUnknown(_)) => None,

@@ -50,6 +50,11 @@ impl SliceState {
     }
 }
 
+/// The simulator goes by this to tell a borrower that had to fail from one that did not.
+pub(super) fn note_loans(lenders: &[TransactionId], borrower: TransactionId) {
+    lenders.iter().for_each(|lender| tracing::trace!(%lender, %borrower, "rows are lent"));
+}
+
 impl Visit<'_> {
     /// Fails unless each borrowed row is the newest, counting the lenders' changes.
     pub fn check_loan(

@@ -12,7 +12,7 @@ use understudy_rows::{Filter, Key, TableShape};
 use understudy_storage::{Attempt, Current, Lookup, TableView};
 
 use super::SliceState;
-use super::lending::Ahead;
+use super::lending::{Ahead, note_loans};
 use super::locks::{Place, covers};
 use super::state::{END_OF_TIME, Step};
 use super::visit::{Blocked, FEW_KEYS, Tried, Visit};
@@ -135,12 +135,13 @@ impl Visit<'_> {
             };
             // The client is told how many rows were found, so that must not hang on the lenders.
             if !found.iter().zip(committed).all(|(new, old)| new.row.is_some() == old.row.is_some()) {
-                writers.extend(lenders);
+                writers.extend(&lenders);
             }
         }
         if let Some(blocked) = Blocked::by(&mut state, writers.into_iter().map(Blocker::holder).collect()) {
             return Ok(Tried::Blocked(blocked));
         }
+        note_loans(&lenders, transaction);
         let forgotten = Some(since).filter(|since| *since > request.snapshot);
         let changed_by = found.iter().filter_map(|current| current.changed_at).max().or(forgotten);
         let rows = found.into_iter().map(|current| current.row).collect();

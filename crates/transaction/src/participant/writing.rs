@@ -13,6 +13,7 @@ use understudy_rows::{TableId, TableShape};
 use understudy_storage::{Attempt, Edit, Lookup, StorageError, Write};
 
 use super::SliceState;
+use super::lending::note_loans;
 use super::locks::Place;
 use super::state::Step;
 use super::visit::{Blocked, FEW_KEYS, Tried, Visit};
@@ -136,6 +137,7 @@ impl Visit<'_> {
         if !lenders.is_empty() {
             probe!("transaction: a borrower prepares behind its lenders");
         }
+        note_loans(&lenders, caller.transaction);
         let step = Step::Write { number: caller.number, changes, unclaimed, prepare, lenders };
         Ok(Tried::Done(state.append(step.of(caller.transaction))))
     }
