@@ -147,13 +147,9 @@ impl SliceRows {
     }
 
     fn retire(&mut self, table: TableId, removed: Removed) {
-        let mut files = Vec::new();
         for (id, part) in removed {
             self.run_indexes.remove(&(table, id));
-            files.extend(part.segment().map(|segment| segment.file));
-        }
-        if !files.is_empty() {
-            self.store.evict(files);
+            self.store.note_dropped(part.segment().map(|segment| segment.file).into_iter());
         }
     }
 

@@ -118,6 +118,7 @@ pub struct Store {
     cache: Cache<CacheKey, Cached, ByBytes, FixedState>,
     /// Whoever can read a file holds its [`Segment`], so a file is in use while one of these is alive.
     users: Mutex<BTreeMap<SliceId, Vec<Weak<Segment>>>>,
+    dropped: Mutex<Vec<FileId>>,
 }
 
 impl Store {
@@ -137,8 +138,8 @@ impl Store {
             .build()
             .expect("both capacities are given");
         let cache = Cache::with_options(options, ByBytes, FixedState::default(), DefaultLifecycle::default());
-        let (files_named, users) = Default::default();
-        Arc::new(Store { settings, disk, worker, incarnation, files_named, cache, users })
+        let (files_named, users, dropped) = Default::default();
+        Arc::new(Store { settings, disk, worker, incarnation, files_named, cache, users, dropped })
     }
 
     /// The files of a slice that some state, snapshot, view, write or job in this process still needs. A new
@@ -164,8 +165,18 @@ impl Store {
         self.users.lock().entry(segment.file.slice).or_default().push(Arc::downgrade(segment));
     }
 
-    /// Frees the cache of files that the state has dropped, which would otherwise linger as if hot.
-    pub(crate) fn evict(&self, mut files: Vec<FileId>) {
+    pub(crate) fn note_dropped(&self, files: impl Iterator<Item = FileId>) {
+        self.dropped.lock().extend(files);
+    }
+
+    pub fn has_dropped_files(&self) -> bool {
+        !self.dropped.lock().is_empty()
+    }
+
+    /// Frees the cache of files that states have dropped, which would otherwise linger as if hot. It looks at
+    /// everything that is cached, so it is not for a thread that holds a slice's lock.
+    pub fn evict_dropped_files(&self) {
+        let mut files = std::mem::take(&mut *self.dropped.lock());
         files.sort_unstable();
         self.cache.retain(|(file, _), _| files.binary_search(file).is_err());
     }

@@ -6,12 +6,13 @@
 //! queries do not pay for a long one.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::time::{Instant, sleep};
 use understudy_host::probe;
 use understudy_placement::{Epoch, Timestamp};
-use understudy_storage::Change;
+use understudy_storage::{Change, Store};
 use understudy_transaction::Entry;
 
 use crate::Worker;
@@ -40,12 +41,16 @@ impl Marks {
 }
 
 impl Worker {
-    pub(crate) async fn trim_history(self, undo_budget: u64) {
+    pub(crate) async fn trim_history(self, store: Arc<Store>, undo_budget: u64) {
         let (mut marks, mut horizon) = (Marks::default(), Timestamp::default());
         loop {
             sleep(LOOK_EVERY).await;
             horizon = horizon.max(self.council.horizon());
             self.advance_horizon(horizon);
+            if store.has_dropped_files() {
+                let store = store.clone();
+                self.host.compute(move || store.evict_dropped_files()).await;
+            }
             let used = self.participant.undo_usage().total_bytes;
             if used > undo_budget
                 && self.participant.enforce_undo_budget().is_none()

@@ -70,7 +70,7 @@ impl Worker {
             council.clone(),
             member,
             fallback.clone(),
-            store,
+            store.clone(),
             settings.undo_budget,
         );
 
@@ -78,7 +78,7 @@ impl Worker {
         for copy in worker.fallback.copies() {
             worker.host.spawn(worker.clone().maintain(copy.clone()));
         }
-        worker.host.spawn(worker.clone().trim_history(settings.undo_budget));
+        worker.host.spawn(worker.clone().trim_history(store, settings.undo_budget));
         Ok(worker)
     }
 

@@ -8,6 +8,7 @@ use understudy_rows::{Key, Row, TableShape};
 
 use super::Attempt;
 use super::search::Search;
+use super::spans::Spans;
 use crate::key::{self, Keys};
 use crate::part::Body;
 use crate::segment::Segment;
@@ -44,9 +45,11 @@ impl Lookup {
             encoded.push_values(columns.iter().filter_map(|&position| shape.key_value(key, position)));
         }
         let (distinct, asked) = encoded.distinct();
+        let table = &*shape;
+        let spans = Spans::of_values(table, |at| keys.iter().filter_map(move |key| table.key_value(key, at)));
         Lookup {
             shape,
-            search: Search::new(distinct),
+            search: Search::new(distinct, spans),
             asked,
             fetched: BTreeMap::new(),
             cold_rows: Vec::new(),

@@ -7,6 +7,7 @@ mod lookup;
 mod plan;
 mod request;
 mod search;
+mod spans;
 
 pub use lookup::{Current, Lookup};
 pub use plan::Planned;

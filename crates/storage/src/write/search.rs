@@ -11,6 +11,7 @@ use roaring::RoaringBitmap;
 use understudy_placement::{Timestamp, TransactionId};
 use understudy_rows::TableId;
 
+use super::spans::Spans;
 use crate::journal::common;
 use crate::key::Keys;
 use crate::part::{Part, PartId};
@@ -28,6 +29,7 @@ const SEARCH_COST: usize = 8;
 pub(super) struct Search {
     /// Sorted and distinct. Findings refer to them by index.
     pub keys: Keys,
+    spans: Spans,
     hits: BTreeMap<FileId, Option<Arc<Hits>>>,
     /// The segments that the last attempt could not search.
     pub cold: Vec<(Arc<Store>, Arc<Part>)>,
@@ -61,8 +63,8 @@ pub(super) struct Findings {
 }
 
 impl Search {
-    pub fn new(keys: Keys) -> Search {
-        Search { keys, hits: BTreeMap::new(), cold: Vec::new(), built_on: Vec::new() }
+    pub fn new(keys: Keys, spans: Spans) -> Search {
+        Search { keys, spans, hits: BTreeMap::new(), cold: Vec::new(), built_on: Vec::new() }
     }
 
     /// `None` if some segments must be fetched first.
@@ -110,6 +112,9 @@ impl Search {
 
     /// Returns whether the segment's hits are now known.
     fn search_cached(&mut self, store: &Store, segment: &Segment) -> bool {
+        if !self.spans.may_meet(segment) {
+            return true;
+        }
         let possible = segment.within_range(&self.keys).len();
         if possible == 0 || self.hits.contains_key(&segment.file) {
             return true;
