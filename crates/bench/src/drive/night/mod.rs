@@ -53,9 +53,12 @@ pub struct RolledBack {
     pub batch: Batch,
     /// From sending `ROLLBACK` until a write to rows that the batch had changed has committed.
     pub writable_after_seconds: f64,
+    /// Two scans are made on each side of the batch, since the second of any two finds the processors' caches warm.
+    pub first_scan_before_seconds: f64,
     pub scan_before_seconds: f64,
     pub scan_after_seconds: f64,
-    /// Until nine tenths of what it wrote had left the disks, if that was within the quiet stretch.
+    pub second_scan_after_seconds: f64,
+    /// Until nine tenths of what it wrote had left the disks, if that was within half a minute.
     pub space_back_after_seconds: Option<f64>,
 }
 
@@ -121,23 +124,26 @@ fn median(values: &[f64]) -> Option<f64> {
 /// Also gives the time at which `ROLLBACK` returned.
 async fn roll_back(run: &Run, memory: &Memory) -> Result<(RolledBack, Duration), BenchError> {
     let (mut reader, mut writer) = (run.server.connect().await?, run.server.connect().await?);
-    // Both scans must do all their work, and the earlier must not be the one that warms the cache.
+    // Every scan must do all its work.
     if run.server.engine == Engine::Understudy {
         reader.set_up("SET forbid_result_reuse = on").await?;
     }
-    analysts::request(run, &mut reader, Query::AllStock, run.now()).await;
-    let scan_before = analysts::request(run, &mut reader, Query::AllStock, run.now()).await;
+    let mut scan =
+        async || analysts::request(run, &mut reader, Query::AllStock, run.now()).await.as_secs_f64();
+    let (first_scan_before_seconds, scan_before_seconds) = (scan().await, scan().await);
     let batch = memory.watch(batch(run, &mut writer, Phase::RolledBackBatch)).await?;
     let ended = run.now();
     write_again(run, &mut writer).await?;
     let writable_after_seconds = batch.end_seconds + (run.now() - ended).as_secs_f64();
-    let scan_after = analysts::request(run, &mut reader, Query::AllStock, run.now()).await;
+    let (scan_after_seconds, second_scan_after_seconds) = (scan().await, scan().await);
     run.enter(Phase::Healthy);
     let rolled_back = RolledBack {
         batch,
         writable_after_seconds,
-        scan_before_seconds: scan_before.as_secs_f64(),
-        scan_after_seconds: scan_after.as_secs_f64(),
+        first_scan_before_seconds,
+        scan_before_seconds,
+        scan_after_seconds,
+        second_scan_after_seconds,
         space_back_after_seconds: None,
     };
     Ok((rolled_back, ended))

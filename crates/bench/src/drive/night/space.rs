@@ -14,6 +14,7 @@ use crate::target::System;
 const MEMORY_INTERVAL: Duration = Duration::from_millis(10);
 /// Seldom, because asking troubles every worker during what should be a quiet stretch.
 const CLEANUP_INTERVAL: Duration = Duration::from_millis(500);
+const CLEANUP_PATIENCE: Duration = Duration::from_secs(30);
 
 /// Summed over all workers, so every row counts on both of its copies. The feed's share is included.
 #[derive(Clone, Copy, Debug, Serialize)]
@@ -49,7 +50,7 @@ pub async fn returned(run: &Run, used: Option<Space>) -> Option<Duration> {
             }
         }
     };
-    timeout(run.plan.duration, waiting).await.ok()
+    timeout(CLEANUP_PATIENCE, waiting).await.ok()
 }
 
 async fn numbers<const N: usize>(connection: &mut Connection, sql: &str) -> Result<[u64; N], Failure> {
