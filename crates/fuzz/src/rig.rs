@@ -68,6 +68,7 @@ impl Rig {
                 let queries = understudy_query::Settings {
                     memory_bytes: MEMORY_BYTES,
                     spill_directory,
+                    disk_reserve: 0,
                     threads: 1,
                     patient: false,
                 };
@@ -78,8 +79,12 @@ impl Rig {
                 tokio::time::sleep(Duration::from_millis(10)).await;
             }
             let all_workers_bytes = 2 * MEMORY_BYTES as u64;
-            let settings =
-                understudy_sql::Settings { memory_bytes: MEMORY_BYTES, spill_directory, all_workers_bytes };
+            let settings = understudy_sql::Settings {
+                memory_bytes: MEMORY_BYTES,
+                spill_directory,
+                disk_reserve: 0,
+                all_workers_bytes,
+            };
             let host = open(nodes[3]).await;
             Database::start(&host, Client::new(&host, council), settings).await.expect("the gateway starts")
         });

@@ -40,6 +40,14 @@ pub trait Tasks: Send + Sync {
     /// Runs `work` where it cannot delay the tasks.
     fn compute(&self, work: Box<dyn FnOnce() + Send>);
 
+    fn compute_in_bulk(&self, work: Box<dyn FnOnce() + Send>) {
+        self.compute(work);
+    }
+
+    fn note_short_request(&self) {}
+
+    fn make_way(&self) {}
+
     /// Ends the node, as a crash would.
     fn halt(&self);
 }
@@ -80,8 +88,32 @@ impl Host {
 
     /// Runs work that takes more than a fraction of a millisecond, such as building a segment.
     pub async fn compute<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> T {
+        self.result_of(work, |work| self.tasks.compute(work)).await
+    }
+
+    /// Like [`compute`](Self::compute), for a step of a large write, which [makes way](Self::make_way).
+    pub async fn compute_in_bulk<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> T {
+        self.result_of(work, |work| self.tasks.compute_in_bulk(work)).await
+    }
+
+    /// Tells large writes that somebody is waiting for a quick answer, and that more such will probably follow.
+    pub fn note_short_request(&self) {
+        self.tasks.note_short_request();
+    }
+
+    /// Keeps the calling thread to a few of the machine's cores while short requests are arriving. Only for a thread
+    /// that does nothing but large writes, which calls it before each step.
+    pub fn make_way(&self) {
+        self.tasks.make_way();
+    }
+
+    async fn result_of<T: Send + 'static>(
+        &self,
+        work: impl FnOnce() -> T + Send + 'static,
+        start: impl FnOnce(Box<dyn FnOnce() + Send>),
+    ) -> T {
         let (sender, receiver) = oneshot::channel();
-        self.tasks.compute(Box::new(move || drop(sender.send(work()))));
+        start(Box::new(move || drop(sender.send(work()))));
         match receiver.await {
             Ok(result) => result,
             Err(_) => self.halt("background work panicked").await,

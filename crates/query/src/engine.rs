@@ -12,7 +12,7 @@ use futures::stream::BoxStream;
 use futures::{FutureExt, Stream, StreamExt};
 use parking_lot::Mutex;
 use understudy_council::Client;
-use understudy_dialect::{SqlError, SqlState};
+use understudy_dialect::SqlError;
 use understudy_host::{Host, Service};
 use understudy_rows::TableId;
 use understudy_transaction::{BulkGrant, ReadView, Transaction, TransactionError};
@@ -22,7 +22,7 @@ use crate::lanes::Lane;
 use crate::node::{Node, Settings};
 use crate::operators::{Output, Sink};
 use crate::planning::Sizes;
-use crate::running::{Admission, Kept, Query, Queueing, Recall, Restarts, Setbacks};
+use crate::running::{Admission, Kept, Query, Queueing, Recall, Restarts, Room, Setbacks};
 use crate::transport::{QueryId, WhichEnded};
 
 /// Small tables are kept between queries in up to this fraction more than a gateway's memory for queries.
@@ -172,6 +172,13 @@ impl Engine {
         Engine(Arc::new(Gateway { tuning, ..Gateway::clone(&self.0) }), self.1.clone(), self.2)
     }
 
+    /// The same engine, which admits no more large queries at once than workers with this much memory in all can hold.
+    pub fn for_workers_with(&self, all_workers_bytes: u64) -> Engine {
+        let workers = self.0.node.council.map().layout.worker_count() as u64;
+        let admission = Arc::new(Admission::for_worker_with(all_workers_bytes / workers));
+        Engine(Arc::new(Gateway { admission, ..Gateway::clone(&self.0) }), self.1.clone(), self.2)
+    }
+
     /// The same engine, which tells `queueing` when its queries must wait for room to run.
     pub fn watched(&self, queueing: &Queueing) -> Engine {
         Engine(self.0.clone(), queueing.clone(), self.2)
@@ -217,13 +224,12 @@ impl Engine {
         view: ReadView,
     ) -> Result<u64, WriteError> {
         let (mut query, mut setbacks) = (self.query(plan, view), Setbacks::default());
-        let mut spills_joins = false;
         loop {
             let (restarts, serving) = Restarts::serve(transaction, &grant);
             let sink = Sink {
                 grant: grant.clone(),
                 outputs: outputs.clone(),
-                spills_joins,
+                spills_joins: setbacks.room > Room::Ample,
                 restarts: Some(restarts),
             };
             let writing = self.0.node.lanes.run(Lane::Quick, query.clone().write(sink, setbacks.clone()));
@@ -235,9 +241,6 @@ impl Engine {
                 Ok(written) => {
                     self.forget_size(grant.table.id);
                     return Ok(written);
-                }
-                Err(Failure::Sql(error)) if error.state == SqlState::OUT_OF_MEMORY && !spills_joins => {
-                    (spills_joins, setbacks.cramped) = (true, true);
                 }
                 Err(failure) => query.recover(&mut setbacks, failure).await?,
             }

@@ -25,6 +25,7 @@ mod planning;
 mod row_functions;
 mod running;
 mod serving;
+mod spill;
 mod transport;
 
 pub use engine::{Engine, Reuse, Rows, Tuning, WriteError};

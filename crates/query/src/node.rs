@@ -4,7 +4,7 @@ use std::path::PathBuf;
 use std::sync::{Arc, OnceLock};
 
 use datafusion::common::{Result, internal_datafusion_err};
-use datafusion::execution::disk_manager::{DiskManagerBuilder, DiskManagerMode};
+use datafusion::execution::disk_manager::DiskManagerBuilder;
 use datafusion::execution::runtime_env::RuntimeEnvBuilder;
 use datafusion::execution::{SessionState, SessionStateBuilder, TaskContext};
 use datafusion::prelude::SessionConfig;
@@ -16,6 +16,7 @@ use crate::lanes::{Lanes, QUICK_FOR_A_QUERY, QUICK_FOR_A_TASK};
 use crate::memory::Pool;
 use crate::planning::OnePartition;
 use crate::running::Hedges;
+use crate::spill::Spills;
 use crate::transport::{Parcels, Peers};
 
 /// Relayed rows are kept in up to this fraction more than a node's memory for queries.
@@ -28,7 +29,9 @@ pub struct Settings {
     pub memory_bytes: usize,
     /// Where queries that outgrow it spill. Emptied at each start.
     pub spill_directory: PathBuf,
-    /// Threads for each of the three lanes. None starts before it is needed.
+    /// The free space that commits must be left.
+    pub disk_reserve: u64,
+    /// Threads for each lane. None starts before it is needed.
     pub threads: usize,
     /// Waits for a worker that is merely late. Tests of plans need that, whose shapes would else depend on the load.
     pub patient: bool,
@@ -42,14 +45,14 @@ pub(crate) struct Node {
     pub peers: Arc<Peers>,
     pub hedges: Hedges,
     pub parcels: Parcels,
+    spills: Spills,
     /// Built by the first query, so that an idle worker stays small.
     session: OnceLock<(SessionState, Arc<TaskContext>)>,
 }
 
 impl Node {
     pub fn new(host: Host, council: Client, settings: Settings) -> Arc<Node> {
-        // Usually there is no such directory, and if it cannot be emptied only space is lost.
-        let _ = std::fs::remove_dir_all(&settings.spill_directory);
+        let spills = Spills::new(host.clone(), settings.spill_directory.clone(), settings.disk_reserve);
         let quick = if matches!(host.node, NodeId::Worker(_)) { QUICK_FOR_A_TASK } else { QUICK_FOR_A_QUERY };
         let (lanes, peers) = (Lanes::new(settings.threads, quick), Peers::new(host.clone()));
         Arc::new(Node {
@@ -59,6 +62,7 @@ impl Node {
             settings,
             lanes,
             peers,
+            spills,
             hedges: Hedges::default(),
             session: OnceLock::new(),
         })
@@ -101,17 +105,13 @@ impl Node {
 
     fn session(&self) -> &(SessionState, Arc<TaskContext>) {
         self.session.get_or_init(|| {
-            let Settings { memory_bytes, spill_directory, .. } = &self.settings;
-            let runtime = |mode| {
-                RuntimeEnvBuilder::new()
-                    .with_memory_pool(Arc::new(Pool::new(self.host.node, *memory_bytes)))
-                    .with_disk_manager_builder(DiskManagerBuilder::default().with_mode(mode))
-                    .build_arc()
-            };
-            let runtime = runtime(DiskManagerMode::Directories(vec![spill_directory.clone()]))
-                .inspect_err(|error| tracing::warn!(%error, "queries cannot spill to disk"))
-                .or_else(|_| runtime(DiskManagerMode::Disabled))
-                .expect("without a disk nothing can fail");
+            let memory_bytes = self.settings.memory_bytes;
+            let disk = DiskManagerBuilder::default().with_temp_file_factory(Arc::new(self.spills.clone()));
+            let runtime = RuntimeEnvBuilder::new()
+                .with_memory_pool(Arc::new(Pool::new(self.host.node, memory_bytes)))
+                .with_disk_manager_builder(disk)
+                .build_arc()
+                .expect("it touches no disk yet");
 
             let mut config = SessionConfig::new().with_target_partitions(1);
             let options = config.options_mut();

@@ -33,7 +33,10 @@ pub struct Settings {
     pub memory_bytes: usize,
     /// Where those parts spill.
     pub spill_directory: PathBuf,
-    /// The memory of the workers together, which bounds how much a `COPY` sends them at once.
+    /// The free space that they must leave.
+    pub disk_reserve: u64,
+    /// The memory of the workers together, which bounds how much a `COPY` sends them at once, and how many large
+    /// queries they are given.
     pub all_workers_bytes: u64,
 }
 
@@ -79,7 +82,7 @@ impl Database {
     pub async fn start(host: &Host, council: Client, settings: Settings) -> Result<Database> {
         let incarnation: Incarnation = council.register().await.map_err(failed)?;
         let threads = std::thread::available_parallelism().map_or(2, usize::from);
-        let Settings { memory_bytes, spill_directory, all_workers_bytes } = settings;
+        let Settings { memory_bytes, spill_directory, disk_reserve, all_workers_bytes } = settings;
         let of_gateway = format!("{TEMPORARY_PREFIX}{}_", host.node).replace('-', "_");
         let of_process = format!("{of_gateway}{incarnation}_");
         let coordinator = Coordinator::start(host.clone(), council.clone(), incarnation);
@@ -89,8 +92,15 @@ impl Database {
             engine: Engine::new(
                 host.clone(),
                 council,
-                understudy_query::Settings { memory_bytes, spill_directory, threads, patient: false },
-            ),
+                understudy_query::Settings {
+                    memory_bytes,
+                    spill_directory,
+                    disk_reserve,
+                    threads,
+                    patient: false,
+                },
+            )
+            .for_workers_with(all_workers_bytes),
             plans: PlanCache::new(),
             all_workers_bytes,
             planners: Arc::new(Semaphore::new(threads.div_ceil(2))),

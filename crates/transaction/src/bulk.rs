@@ -223,7 +223,7 @@ impl Courier {
             let send = |(slice, places): (SliceId, Vec<(u32, u32)>)| {
                 let batches = batches.clone();
                 async move {
-                    let rows = self.router.host.compute(move || encode(&batches, &places)).await?;
+                    let rows = self.router.host.compute_in_bulk(move || encode(&batches, &places)).await?;
                     self.send(slice, batch, action, snapshot, rows).await
                 }
             };

@@ -113,6 +113,7 @@ async fn start_worker(system: &System, seat: &Seat<'_>, host: &Host) -> Result<W
     let queries = understudy_query::Settings {
         memory_bytes: (memory_bytes * 2 / 5) as usize,
         spill_directory: system.directory_of(seat).join("spill"),
+        disk_reserve: chosen.disk_reserve_bytes(),
         threads: (2 * cores()).div_ceil(system.machine.workers as usize).min(cores()).min(affordable_threads),
         patient: false,
     };
@@ -142,6 +143,7 @@ async fn start_gateway(system: &System, seat: &Seat<'_>, host: &Host) -> Result<
             * system.topology.settings.worker_memory_bytes(system.machine.workers.max(1)),
         memory_bytes: system.topology.settings.gateway_memory_bytes(system.machine.gateways) as usize,
         spill_directory: system.directory_of(seat).join("spill"),
+        disk_reserve: system.topology.settings.disk_reserve_bytes(),
     };
     let council = understudy_council::Client::new(host, system.council_config()?);
     let database = loop {

@@ -1,6 +1,7 @@
 //! The host on a real machine: files, TCP and threads.
 
 mod connection;
+mod corner;
 mod detour;
 mod directory;
 mod frame;

@@ -4,6 +4,7 @@
 //! microseconds is still run promptly, so a busy node is not taken for a dead one.
 
 use std::panic::AssertUnwindSafe;
+use std::sync::Arc;
 
 use futures::FutureExt;
 use futures::future::BoxFuture;
@@ -11,6 +12,7 @@ use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::task::AbortHandle;
 use understudy_placement::NodeId;
 
+use super::corner::Corner;
 use super::{OpenError, Priority};
 use crate::Tasks;
 
@@ -18,21 +20,37 @@ pub struct Threads {
     protocol: Handle,
     /// Only its pool of blocking threads is used, which starts them on demand and lets them go when idle.
     compute: Option<Runtime>,
+    /// Likewise. Its threads are apart because they may be kept to the corner.
+    bulk: Option<Runtime>,
+    corner: Arc<Corner>,
     heartbeats: Option<Runtime>,
 }
 
 impl Threads {
     pub fn start(node: NodeId) -> Result<Threads, OpenError> {
-        let compute = Builder::new_current_thread()
-            .max_blocking_threads(std::thread::available_parallelism().map_or(2, |cores| cores.get().max(2)))
-            .thread_name("compute")
-            .on_thread_start(|| Priority::Compute.adopt())
-            .build()
-            .map_err(OpenError::Threads)?;
+        let pool = |name: &str| {
+            let threads = std::thread::available_parallelism().map_or(2, |cores| cores.get().max(2));
+            Builder::new_current_thread()
+                .max_blocking_threads(threads)
+                .thread_name(name)
+                .on_thread_start(|| Priority::Compute.adopt())
+                .build()
+                .map(Some)
+                .map_err(OpenError::Threads)
+        };
+        let (compute, bulk, corner) = (pool("compute")?, pool("bulk")?, Arc::new(Corner::new()));
         let apart =
             || Builder::new_multi_thread().worker_threads(1).thread_name("heartbeats").enable_all().build();
         let heartbeats = (node != NodeId::Operator).then(apart).transpose().map_err(OpenError::Threads)?;
-        Ok(Threads { protocol: Handle::current(), compute: Some(compute), heartbeats })
+        Ok(Threads { protocol: Handle::current(), compute, bulk, corner, heartbeats })
+    }
+
+    fn run_in(&self, pool: &Option<Runtime>, work: impl FnOnce() + Send + 'static) {
+        let protocol = self.protocol.clone();
+        pool.as_ref().expect("taken only when dropped").spawn_blocking(move || {
+            let _timers_and_tasks = protocol.enter();
+            work();
+        });
     }
 
     pub fn heartbeats(&self) -> Handle {
@@ -50,11 +68,20 @@ impl Tasks for Threads {
     }
 
     fn compute(&self, work: Box<dyn FnOnce() + Send>) {
-        let protocol = self.protocol.clone();
-        self.compute.as_ref().expect("taken only when dropped").spawn_blocking(move || {
-            let _timers_and_tasks = protocol.enter();
-            work();
-        });
+        self.run_in(&self.compute, work);
+    }
+
+    fn compute_in_bulk(&self, work: Box<dyn FnOnce() + Send>) {
+        let corner = self.corner.clone();
+        self.run_in(&self.bulk, move || corner.run(work));
+    }
+
+    fn note_short_request(&self) {
+        self.corner.note_short_request();
+    }
+
+    fn make_way(&self) {
+        self.corner.make_way();
     }
 
     fn halt(&self) {
@@ -76,6 +103,7 @@ pub fn halt() -> ! {
 
 impl Drop for Threads {
     fn drop(&mut self) {
-        self.compute.take().into_iter().chain(self.heartbeats.take()).for_each(Runtime::shutdown_background);
+        let runtimes = [&mut self.compute, &mut self.bulk, &mut self.heartbeats];
+        runtimes.into_iter().filter_map(Option::take).for_each(Runtime::shutdown_background);
     }
 }

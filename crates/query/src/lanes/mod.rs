@@ -4,6 +4,8 @@
 //! allowance of processor time there it moves down to threads of lower priority. The operating system does the
 //! rest, also between the workers of one machine: a lower lane gets only the cores that higher ones leave.
 //!
+//! A fourth is for large writes alone, whose threads [make way](understudy_host::Host::make_way) for short requests.
+//!
 //! A lane starts its threads when it is first used, so an idle worker has none.
 
 mod solo;
@@ -43,6 +45,7 @@ pub(crate) enum Lane {
     Quick,
     Steady,
     Heavy,
+    Bulk,
 }
 
 impl Lane {
@@ -51,7 +54,7 @@ impl Lane {
         CURRENT.set(Some(self));
         match self {
             Lane::Quick => Priority::Quick.adopt(),
-            Lane::Steady => Priority::Steady.adopt(),
+            Lane::Steady | Lane::Bulk => Priority::Steady.adopt(),
             Lane::Heavy => Priority::Spare.adopt(),
         }
     }
@@ -65,8 +68,8 @@ pub(crate) struct Lanes {
     threads: usize,
     quick_allowance: Duration,
     quick: Solo,
-    /// The steady and the heavy lane. Their threads share work, since the library spawns tasks of its own there.
-    runtimes: [OnceLock<Runtime>; 2],
+    /// The other lanes. Their threads share work, since the library spawns tasks of its own there.
+    runtimes: [OnceLock<Runtime>; 3],
 }
 
 /// Stops the work when dropped.
@@ -140,7 +143,7 @@ impl Lanes {
         let (allowance, lower) = match lane {
             Lane::Quick => (self.quick_allowance, Lane::Steady),
             Lane::Steady => (STEADY_ALLOWANCE, Lane::Heavy),
-            Lane::Heavy => return drop(self.runtime(lane).spawn(work)),
+            Lane::Heavy | Lane::Bulk => return drop(self.runtime(lane).spawn(work)),
         };
         let lanes = Arc::downgrade(self);
         let metered = async move {
@@ -163,7 +166,7 @@ impl Lanes {
     }
 
     fn runtime(&self, lane: Lane) -> &Runtime {
-        self.runtimes[usize::from(lane == Lane::Heavy)].get_or_init(|| {
+        self.runtimes[lane as usize - Lane::Steady as usize].get_or_init(|| {
             Builder::new_multi_thread()
                 .worker_threads(self.threads)
                 .thread_name(format!("{lane:?}-lane").to_lowercase())

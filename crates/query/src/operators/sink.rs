@@ -9,6 +9,7 @@ use datafusion::arrow::datatypes::{DataType, Field, Schema, SchemaRef};
 use datafusion::common::Result;
 use datafusion::execution::TaskContext;
 use datafusion::execution::memory_pool::MemoryConsumer;
+use futures::future::poll_fn;
 use futures::{FutureExt, StreamExt, TryStreamExt};
 use serde::{Deserialize, Serialize};
 use understudy_rows::{ColumnType, TableShape};
@@ -19,10 +20,13 @@ use super::ranged_join::with_ranged_joins;
 use super::spilled_join::with_spilled_joins;
 use super::{Batches, Operation, Plan};
 use crate::failure::Failure;
+use crate::lanes::Lane;
 use crate::node::{Node, provided};
 use crate::running::Restarts;
 use crate::serving::Running;
 
+/// A task that writes more than this goes on in the bulk lane.
+const SMALL_WRITE_ROWS: usize = 4096;
 const MOST_BUFFERED_BYTES: usize = 64 << 20;
 /// A small share, because the slice holds each row several times over while it sorts, encodes and looks for it.
 const BUFFER_SHARE: usize = 16;
@@ -89,7 +93,7 @@ impl Operation for Sink {
         let in_pieces = if self.spills_joins { with_spilled_joins } else { with_ranged_joins };
         let (computation, input) = Computation::split(in_pieces(inputs[0].clone())?);
         let key = self.naming_columns();
-        let mut batches = input.execute(0, context.clone())?;
+        let batches = input.execute(0, context.clone())?.fuse().boxed();
         let written = async move {
             // With less memory the rows go in smaller batches, which is slower but as right.
             let reservation = MemoryConsumer::new(Self::NAME).register(context.memory_pool());
@@ -98,26 +102,57 @@ impl Operation for Sink {
                 buffer_bytes /= 2;
             }
             let grant = self.grant.clone();
-            let mut writer = match provided::<Running>(&context) {
+            let writer = match provided::<Running>(&context) {
                 Ok(task) => task.worker.bulk_writer(grant, buffer_bytes),
                 Err(_) => BulkWriter::new(node.host.clone(), node.council.clone(), grant, buffer_bytes),
             };
-            while let Some(batch) = batches.try_next().await? {
-                let batch = computation.run(&batch, &key)?;
-                for output in &self.outputs {
-                    let mut rows = batch.project(&output.columns)?;
-                    if let Some(when) = output.when {
-                        rows = filter_record_batch(&rows, batch.column(when).as_boolean())?;
-                    }
-                    if rows.num_rows() > 0 {
-                        writer.write(output.action, rows).await.map_err(Failure::Transaction)?;
-                    }
-                }
-            }
-            let written = writer.finish().await.map_err(Failure::Transaction)?;
+            let mut pouring = Pouring { sink: self, batches, computation, key, writer };
+            let written = if pouring.pour(SMALL_WRITE_ROWS).await? {
+                pouring.finish().await?
+            } else {
+                let (host, mut rest) = (node.host.clone(), pouring.finish().boxed());
+                let making_way = poll_fn(move |context| {
+                    host.make_way();
+                    rest.poll_unpin(context)
+                });
+                node.lanes.run(Lane::Bulk, making_way).await?
+            };
             Ok(RecordBatch::try_new(schema, vec![Arc::new(UInt64Array::from(vec![written]))])?)
         };
         Ok(written.into_stream().boxed())
+    }
+}
+
+/// A sink at work.
+struct Pouring {
+    sink: Arc<Sink>,
+    batches: Batches,
+    computation: Computation,
+    key: Vec<usize>,
+    writer: BulkWriter,
+}
+
+impl Pouring {
+    /// Takes in about so many rows, and says whether there were no more.
+    async fn pour(&mut self, mut rows_left: usize) -> Result<bool> {
+        while rows_left > 0 {
+            let Some(batch) = self.batches.try_next().await? else { return Ok(true) };
+            rows_left = rows_left.saturating_sub(batch.num_rows());
+            let batch = self.computation.run(&batch, &self.key)?;
+            for output in &self.sink.outputs {
+                let mut rows = batch.project(&output.columns)?;
+                if let Some(when) = output.when {
+                    rows = filter_record_batch(&rows, batch.column(when).as_boolean())?;
+                }
+                self.writer.write(output.action, rows).await.map_err(Failure::Transaction)?;
+            }
+        }
+        Ok(false)
+    }
+
+    async fn finish(mut self) -> Result<u64, Failure> {
+        self.pour(usize::MAX).await?;
+        self.writer.finish().await.map_err(Failure::Transaction)
     }
 }
 

@@ -1,14 +1,17 @@
 //! A hash join done in pieces, for a query whose hash tables have not fitted in memory.
 //!
-//! Both sides are dealt to files by the hash of their keys, so rows that match are in files of one number. The files
-//! are then joined a few at a time. This is put into a plan on the worker, by a sink or by [`Spilling`].
+//! If the hashed side proves small after all, nothing changes. Otherwise both sides are dealt to files by the hash of
+//! their keys, so rows that match are in files of one number. The files are then joined a few at a time. This is put
+//! into a plan on the worker, by a sink or by [`Spilling`].
 
 use std::fmt;
 use std::sync::Arc;
 
 use datafusion::arrow::datatypes::SchemaRef;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
+use datafusion::common::utils::memory::get_record_batch_memory_size;
 use datafusion::common::{DataFusionError, Result};
+use datafusion::datasource::memory::MemorySourceConfig;
 use datafusion::execution::{SpillFile, TaskContext};
 use datafusion::physical_plan::joins::HashJoinExec;
 use datafusion::physical_plan::metrics::{ExecutionPlanMetricsSet, SpillMetrics, Time};
@@ -19,7 +22,6 @@ use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use super::{Batches, Expression, Operation, Plan, with_inputs};
 use crate::node::{Node, provided};
 
-/// A side's files are all open at once, in each of a worker's tasks.
 const FILES: usize = 64;
 
 /// A piece's left side is kept to this fraction of the memory for queries, as far as single files allow. Its hash
@@ -80,28 +82,46 @@ impl Operation for SpilledJoin {
         let joined = async move {
             let join = self.0.downcast_ref::<HashJoinExec>().expect("only a hash join is spilled");
             let (left_keys, right_keys) = join.on().iter().cloned().unzip();
-            let dealt = deal(&left, left_keys, &context)
-                .await?
-                .into_iter()
-                .zip(deal(&right, right_keys, &context).await?);
+            let (mut hashed, mut held, mut bytes) = (left.execute(0, context.clone())?.fuse(), Vec::new(), 0);
+            while bytes <= most_bytes {
+                let Some(batch) = hashed.try_next().await? else {
+                    let held = MemorySourceConfig::try_new_exec(&[held], left.schema(), None)?;
+                    return Ok(with_inputs(&self.0, vec![held, right])?
+                        .reset_state()?
+                        .execute(0, context)?
+                        .boxed());
+                };
+                bytes += get_record_batch_memory_size(&batch);
+                held.push(batch);
+            }
+            let hashed = stream::iter(held).map(Ok).chain(hashed).boxed();
+            let ours = deal(hashed, left.schema(), left_keys, &context).await?;
+            let streamed = right.execute(0, context.clone())?.boxed();
+            let dealt = ours.into_iter().zip(deal(streamed, right.schema(), right_keys, &context).await?);
             let join_piece = move |(ours, theirs): (Spilled, Spilled)| {
                 let sides =
                     vec![ours.plan(left.schema(), Vec::new()), theirs.plan(right.schema(), Vec::new())];
                 with_inputs(&self.0, sides)?.reset_state()?.execute(0, context.clone())
             };
-            Ok::<_, DataFusionError>(stream::iter(pieces(dealt, most_bytes)).map(join_piece).try_flatten())
+            Ok::<_, DataFusionError>(
+                stream::iter(pieces(dealt, most_bytes)).map(join_piece).try_flatten().boxed(),
+            )
         };
         Ok(joined.try_flatten_stream().boxed())
     }
 }
 
-async fn deal(side: &Plan, keys: Vec<Expression>, context: &Arc<TaskContext>) -> Result<Vec<Spilled>> {
-    let spills = spill_manager(context, side.schema());
+async fn deal(
+    mut batches: Batches,
+    schema: SchemaRef,
+    keys: Vec<Expression>,
+    context: &Arc<TaskContext>,
+) -> Result<Vec<Spilled>> {
+    let spills = spill_manager(context, schema);
     let mut files = (0..FILES)
         .map(|_| Ok((spills.create_in_progress_file(SpilledJoin::NAME)?, 0)))
         .collect::<Result<Vec<_>>>()?;
     let mut dealer = BatchPartitioner::new_hash_partitioner(keys, FILES, Time::new())?;
-    let mut batches = side.execute(0, context.clone())?;
     while let Some(batch) = batches.try_next().await? {
         dealer.partition(batch, |number, rows| {
             let (file, bytes) = &mut files[number];

@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use understudy_placement::{Layout, Timestamp};
 use understudy_transaction::ReadView;
 
-use super::admission::{Place, Queueing};
+use super::admission::{Place, Queueing, Room};
 use super::premises::Premises;
 use super::routing::Share;
 use super::spool::Spool;
@@ -105,7 +105,7 @@ impl Attempt {
     }
 
     pub fn spills_joins(&self) -> bool {
-        self.setbacks.cramped
+        self.setbacks.room > Room::Ample
     }
 
     pub fn may_reuse(&self) -> bool {
@@ -172,7 +172,11 @@ impl Attempt {
         let lane = self.expected_lane();
         if self.progress.lock().admitted.as_ref().is_none_or(|(admitted, _)| *admitted < lane) {
             self.leave_admission();
-            let place = self.gateway.admission.enter(&self.node().host, lane, &self.queueing).await;
+            let place = self
+                .gateway
+                .admission
+                .enter(&self.node().host, lane, self.setbacks.room, &self.queueing)
+                .await;
             self.progress.lock().admitted = Some((lane, place));
         }
         let node = self.node();

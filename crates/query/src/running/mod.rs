@@ -28,8 +28,8 @@ mod spool;
 mod staged;
 mod wide;
 
-pub(crate) use admission::Admission;
 pub use admission::Queueing;
+pub(crate) use admission::{Admission, Room};
 pub(crate) use attempt::Attempt;
 pub(crate) use direct::Delegated;
 pub(crate) use fan::Hedges;

@@ -18,9 +18,10 @@ use understudy_placement::SliceId;
 use understudy_transaction::ReadView;
 
 use super::delivery::Delivery;
-use super::{Attempt, Queueing, Setbacks, explain};
+use super::{Attempt, Queueing, Room, Setbacks, explain};
 use crate::engine::{Gateway, Reuse};
 use crate::failure::Failure;
+use crate::memory::was_crowded_out;
 use crate::operators::{Plan, Sink};
 use crate::planning::{
     Estimator, arrange, distribute, first_subquery, push_down_conditions, replace_subquery,
@@ -93,12 +94,16 @@ impl Query {
             setbacks.wary = true;
             return Ok(());
         }
-        let has_join = || self.plan.exists(|node| Ok(matches!(node, LogicalPlan::Join(_)))).unwrap_or(false);
-        if matches!(&failure, Failure::Sql(error) if error.state == SqlState::OUT_OF_MEMORY)
-            && !setbacks.cramped
-            && has_join()
+        if let Failure::Sql(error) = &failure
+            && error.state == SqlState::OUT_OF_MEMORY
         {
-            setbacks.cramped = true;
+            tracing::debug!(%error, room = ?setbacks.room, "a query is short of memory");
+            let has_join = self.plan.exists(|node| Ok(matches!(node, LogicalPlan::Join(_))))?;
+            setbacks.room = match setbacks.room {
+                Room::Ample if has_join || was_crowded_out(error) => Room::Cramped,
+                Room::Cramped if was_crowded_out(error) => Room::Alone,
+                _ => return Err(failure),
+            };
             return Ok(());
         }
         let layout = self.gateway.node.council.map().layout.clone();

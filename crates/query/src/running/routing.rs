@@ -8,6 +8,7 @@ use understudy_host::{DOWN_AFTER, HUNG_AFTER};
 use understudy_placement::{Epoch, Map, Roles, SliceId, WorkerId};
 use understudy_transaction::TransactionError;
 
+use super::Room;
 use crate::failure::Failure;
 use crate::node::Node;
 
@@ -38,8 +39,7 @@ pub(crate) struct Setbacks {
     streaks: usize,
     /// Whether to do without kept rows.
     pub wary: bool,
-    /// Whether memory has run out, so that joins must now go through the disk.
-    pub cramped: bool,
+    pub room: Room,
 }
 
 impl Setbacks {

@@ -155,6 +155,9 @@ impl Server {
         page_bytes: usize,
     ) -> BoxFuture<'static, Answer> {
         let (held, fragment, lane) = (self.ledger.hold(ticket), task.fragment, task.lane);
+        if lane == Lane::Quick {
+            self.node.host.note_short_request();
+        }
         let (server, claimed) = (self.clone(), held.clone());
         let batches = async move {
             let node = &server.node;

@@ -110,8 +110,13 @@ impl System {
             let process = Process::start();
             let (path, peers, config) =
                 (directory.path().join(node.to_string()), peers.clone(), config.clone());
-            let settings =
-                Settings { memory_bytes, spill_directory: path.join("spill"), threads: 2, patient };
+            let settings = Settings {
+                memory_bytes,
+                spill_directory: path.join("spill"),
+                disk_reserve: 0,
+                threads: 2,
+                patient,
+            };
             starting.push(process.runtime.spawn(async move {
                 std::fs::create_dir_all(&path).unwrap();
                 let host = real::open(node, &path, &peers.addresses[&node].clone(), peers).await.unwrap();

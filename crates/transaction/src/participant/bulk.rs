@@ -91,7 +91,7 @@ impl Visit<'_> {
             Ok((Write::bulk(&store, slice, table, statement, action, &[batch])?, footprint))
         };
         let began = Instant::now();
-        let built = self.host().compute(build).await;
+        let built = self.host().compute_in_bulk(build).await;
         let (mut write, mut footprint) = built.map_err(|error| self.explain_bulk(request, error))?;
         let _pinned = self.copy.pin(write.files());
         self.ship(&write.files()).await?;
@@ -106,7 +106,8 @@ impl Visit<'_> {
                         footprint.test_ranges();
                         write.fetch().map(|()| (write, footprint))
                     };
-                    (write, footprint) = self.read(false, fetch).await?;
+                    let fetched = self.host().compute_in_bulk(fetch).await;
+                    (write, footprint) = fetched.map_err(|error| self.explain(error))?;
                 }
                 Tried::Blocked(blocked) => {
                     if let Some(waiting) = blocked.wait(until).await {

@@ -214,6 +214,9 @@ impl Participant {
 
     async fn answer(&self, slice: SliceId, epoch: Epoch, request: Request) -> Result<Answer> {
         let visit = self.visit(slice, epoch).await?;
+        if matches!(request, Request::LockKeys(_) | Request::Get { .. } | Request::Scan { .. }) {
+            self.host().note_short_request();
+        }
         match request {
             Request::LockKeys(request) => visit.lock_keys(&request).await,
             Request::AwaitKeys(request) => Box::pin(visit.await_keys(&request)).await,

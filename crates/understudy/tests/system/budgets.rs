@@ -1,11 +1,19 @@
 //! The disk and the memory that a batch may use: how they are shown, what fails when they run out, and their return.
 
 use std::path::Path;
+use std::process::Command;
 
+use futures::future::join_all;
 use nix::sys::statvfs::statvfs;
 
 use crate::batch::{ROWS, load};
-use crate::support::{System, eventually, refusal, rows};
+use crate::support::{System, eventually, refusal, rows, succeed};
+
+/// A setting by which more than the reserve is free, and less than twice it.
+fn two_thirds_reserved() -> String {
+    let disk = statvfs(&std::env::temp_dir()).unwrap();
+    format!("disk_reserve={}", disk.blocks_available() * disk.fragment_size() / 3 * 2)
+}
 
 impl System {
     fn segment_files(&self) -> usize {
@@ -50,10 +58,7 @@ async fn the_space_of_a_batch_is_shown_and_comes_back() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_filling_disk_fails_the_batch_and_no_bystander() {
-    // More than the reserve is free, and less than twice it.
-    let disk = statvfs(&std::env::temp_dir()).unwrap();
-    let reserve = format!("disk_reserve={}", disk.blocks_available() * disk.fragment_size() / 3 * 2);
-    let system = System::start(&["--workers", "2", "--set", &reserve]);
+    let system = System::start(&["--workers", "2", "--set", &two_thirds_reserved()]);
     let (batch, bystander) = (system.connect().await, system.connect().await);
     rows(&bystander, "CREATE TABLE t (k int PRIMARY KEY, v int)").await;
     rows(&bystander, "BEGIN; INSERT INTO t SELECT -n, 0 FROM generate_series(1, 100) n").await;
@@ -101,4 +106,45 @@ async fn gathered_texts_and_windows_are_charged_to_memory() {
     let sql = "WITH numbers AS (SELECT n FROM generate_series(1, 50000) n) \
         SELECT count(*) FROM numbers WHERE n > (SELECT percentile_disc(0.9) WITHIN GROUP (ORDER BY n) FROM numbers)";
     assert_eq!(rows(&client, sql).await, ["5000"]);
+}
+
+const SELF_JOIN: &str = "SELECT count(*), max(a.note || b.note) FROM t a JOIN t b USING (k)";
+
+async fn load_notes(system: &System, count: u64) {
+    let client = system.connect().await;
+    rows(&client, "CREATE TABLE t (k bigint PRIMARY KEY, note text)").await;
+    rows(&client, &format!("INSERT INTO t SELECT n, md5(n::text) FROM generate_series(1, {count}) AS n"))
+        .await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_crowd_of_large_joins_queues_and_spills_with_few_descriptors() {
+    const MANY: u64 = 10 * ROWS;
+    let system = System::start(&["--workers", "2", "--set", "worker_memory=48MiB"]);
+    load_notes(&system, MANY).await;
+    for worker in ["worker-0", "worker-1"] {
+        let pid = system.node(worker)["pid"].to_string();
+        succeed(Command::new("prlimit").args(["--nofile=128", "--pid", &pid]));
+    }
+    let ask = async |_| rows(&system.connect().await, SELF_JOIN).await;
+    for answer in join_all((0..12).map(ask)).await {
+        assert!(answer[0].starts_with(&format!("{MANY} ffff")), "{answer:?}");
+    }
+    eventually("the spilled rows are gone", || {
+        std::fs::read_dir(system.directory.path().join("worker-0/spill")).unwrap().next().is_none()
+    });
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_query_that_would_spill_into_the_reserve_is_refused_and_no_bystander() {
+    let system = System::start(&["--workers", "2", "--set", "worker_memory=48MiB"]);
+    load_notes(&system, 10 * ROWS).await;
+    succeed(&mut system.command("down"));
+    let port = system.port.to_string();
+    succeed(system.command("up").args(["--detach", "--port", &port, "--set", &two_thirds_reserved()]));
+
+    let client = system.connect().await;
+    let (state, message) = refusal(&client, SELF_JOIN).await;
+    assert!(state == "53100" && message.contains("disk_reserve") && message.contains("worker-"), "{message}");
+    rows(&client, "INSERT INTO t VALUES (0, 'there is room for this')").await;
 }

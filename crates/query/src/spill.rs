@@ -1,0 +1,146 @@
+//! Where queries put the rows that do not fit in memory.
+//!
+//! A join deals its rows to many files, and a worker may be running dozens of such joins. So a file is open only for
+//! the moment of a read or a write: descriptors are few, and commits and scans need them too. They need the disk as
+//! well, so a query that would eat into its reserve is refused first.
+
+use std::fs::{File, OpenOptions};
+use std::io::{self, BufWriter, Write};
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::pin::Pin;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use bytes::Bytes;
+use datafusion::common::Result;
+use datafusion::execution::{SpillFile, SpillWriter, TempFileFactory};
+use futures::{Stream, StreamExt, stream};
+use understudy_dialect::SqlState;
+use understudy_host::Host;
+
+const WRITE_BYTES: usize = 16 << 10;
+const READ_BYTES: u64 = 128 << 10;
+
+#[derive(Clone)]
+pub(crate) struct Spills(Arc<Directory>);
+
+struct Directory {
+    host: Host,
+    path: PathBuf,
+    least_free_bytes: u64,
+    files_named: AtomicU64,
+}
+
+impl Spills {
+    /// Clears away what an earlier process left. Like a large write, a spill must leave twice the reserve.
+    pub fn new(host: Host, path: PathBuf, disk_reserve: u64) -> Spills {
+        // Usually there is no such directory, and if it cannot be emptied only space is lost.
+        let _ = std::fs::remove_dir_all(&path);
+        let least_free_bytes = disk_reserve.saturating_mul(2);
+        Spills(Arc::new(Directory { host, path, least_free_bytes, files_named: AtomicU64::new(0) }))
+    }
+}
+
+impl TempFileFactory for Spills {
+    fn create_temp_file(&self, _: &str) -> Result<Arc<dyn SpillFile>> {
+        let path = self.0.path.join(self.0.files_named.fetch_add(1, Relaxed).to_string());
+        Ok(Arc::new(Spill(Arc::new(Written { directory: self.0.clone(), path, bytes: AtomicU64::new(0) }))))
+    }
+}
+
+impl Directory {
+    fn full(&self) -> io::Error {
+        let node = self.host.node;
+        let advice = "free some space, lower disk_reserve, or raise worker_memory";
+        let message = format!("the disk of {node} is too full for this query's temporary files: {advice}");
+        io::Error::other(SqlState::DISK_FULL.error(message))
+    }
+}
+
+/// A file is created by its first write, and removed with the last clone.
+#[derive(Clone)]
+struct Spill(Arc<Written>);
+
+struct Written {
+    directory: Arc<Directory>,
+    path: PathBuf,
+    bytes: AtomicU64,
+}
+
+impl Drop for Written {
+    fn drop(&mut self) {
+        // What cannot be removed now goes at the next start.
+        let _ = std::fs::remove_file(&self.path);
+    }
+}
+
+impl Write for Spill {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        let Written { directory, path, bytes: written } = &*self.0;
+        if directory.host.disk.free_bytes().is_ok_and(|free| free < directory.least_free_bytes) {
+            return Err(directory.full());
+        }
+        let append = || {
+            if written.load(Relaxed) == 0 {
+                std::fs::create_dir_all(&directory.path)?;
+            }
+            OpenOptions::new().create(true).append(true).open(path)?.write_all(bytes)
+        };
+        append().map_err(|error| match error.kind() {
+            io::ErrorKind::StorageFull => directory.full(),
+            _ => error,
+        })?;
+        written.fetch_add(bytes.len() as u64, Relaxed);
+        Ok(bytes.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+impl SpillFile for Spill {
+    fn path(&self) -> Option<&Path> {
+        Some(&self.0.path)
+    }
+
+    fn size(&self) -> Option<u64> {
+        Some(self.0.bytes.load(Relaxed))
+    }
+
+    fn read_stream(&self) -> Result<Pin<Box<dyn Stream<Item = Result<Bytes>> + Send>>> {
+        let (file, mut offset) = (self.0.clone(), 0);
+        let mut read = move || {
+            let mut bytes = vec![0; (file.bytes.load(Relaxed) - offset).min(READ_BYTES) as usize];
+            if !bytes.is_empty() {
+                File::open(&file.path)?.read_exact_at(&mut bytes, offset)?;
+            }
+            offset += bytes.len() as u64;
+            Ok(Some(Bytes::from(bytes)).filter(|bytes| !bytes.is_empty()))
+        };
+        Ok(stream::iter(std::iter::from_fn(move || read().transpose())).boxed())
+    }
+
+    fn open_writer(&self) -> Result<Box<dyn SpillWriter>> {
+        Ok(Box::new(Buffered(BufWriter::with_capacity(WRITE_BYTES, self.clone()))))
+    }
+}
+
+struct Buffered(BufWriter<Spill>);
+
+impl Write for Buffered {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.0.write(bytes)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        self.0.flush()
+    }
+}
+
+impl SpillWriter for Buffered {
+    fn finish(&mut self) -> Result<()> {
+        Ok(self.0.flush()?)
+    }
+}
