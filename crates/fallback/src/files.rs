@@ -4,7 +4,7 @@
 //! as it stood at the first is by then durable here and received by the other copy, so that neither a restart
 //! nor a lagging peer can want it back. A copy that might have an old disk deletes nothing.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -19,6 +19,8 @@ use crate::{FilePath, Machine, Role, SliceCopy, directory_of};
 const LEASE: Duration = Duration::from_secs(120);
 /// A slice whose log stands still is swept this often, for the files that readers have let go.
 const IDLE_SWEEP: Duration = Duration::from_secs(20);
+/// A sweep lists every file, so between two there is a second's rest for each this many.
+const FILES_PER_SECOND_OF_REST: usize = 2000;
 
 #[derive(Default)]
 pub struct Files {
@@ -98,28 +100,36 @@ impl<M: Machine> SliceCopy<M> {
 
     /// The sizes of the files that nothing wants any more, and that sweeps have yet to delete.
     pub fn unswept_files(&self) -> Vec<u64> {
-        let in_use: BTreeSet<_> = self.state.lock().machine.files_in_use().into_iter().collect();
-        let unwanted: Vec<FilePath> = {
-            let files = self.files.lock();
-            files
-                .whole
-                .iter()
-                .filter(|file| !in_use.contains(*file) && !files.is_held(file))
-                .cloned()
-                .collect()
-        };
+        let snapshot = self.state.lock().machine.snapshot();
+        let whole = self.files.lock().whole.iter().cloned().collect();
+        let unnamed = without(whole, || M::files_of_snapshot(&snapshot));
+        let mut unwanted = without(unnamed, || self.state.lock().machine.files_in_use());
+        unwanted.retain(|file| !self.files.lock().is_held(file));
         let size = |file: &FilePath| self.node.host.disk.open(file).and_then(|file| file.size()).ok();
         unwanted.iter().filter_map(size).collect()
+    }
+
+    pub fn file_count(&self) -> usize {
+        self.files.lock().whole.len()
     }
 
     pub(crate) async fn sweep(&self) {
         if !self.is_due_for_sweep() {
             return;
         }
-        let directory = directory_of(self.slice.id);
-        // Listed first: a file that is created after this is not considered at all.
-        let Ok(names) = self.node.host.disk.list(&directory) else { return };
-        let condemned = self.condemn(names.iter().map(|name| format!("{directory}/{name}")));
+        let (disk, directory) = (self.node.host.disk.clone(), directory_of(self.slice.id));
+        let snapshot = self.state.lock().machine.snapshot();
+        // Listed first: a file that is created after this is not considered at all. Nor is one that the state names,
+        // so that usually there is nothing to look for under the lock.
+        let list = move || {
+            let listed =
+                disk.list(&directory).ok()?.iter().map(|name| format!("{directory}/{name}")).collect();
+            Some(without(listed, || M::files_of_snapshot(&snapshot)))
+        };
+        let listed = self.node.host.compute_over(self.file_count(), list).await;
+        // The copy's role may have changed meanwhile.
+        let Some(unnamed) = listed.filter(|_| self.is_due_for_sweep()) else { return };
+        let condemned = self.condemn(unnamed);
         if condemned.is_empty() {
             return;
         }
@@ -140,7 +150,9 @@ impl<M: Machine> SliceCopy<M> {
         let state = self.state.lock();
         let files = self.files.lock();
         let released = state.tenure.as_ref().map_or(state.durable.index, |tenure| tenure.released());
+        let rest = Duration::from_secs((files.whole.len() / FILES_PER_SECOND_OF_REST) as u64);
         let is_due = |(position, when): (Position, Instant)| match files.doomed.is_empty() {
+            _ if when.elapsed() < rest => false,
             true => position != state.last || when.elapsed() > IDLE_SWEEP,
             false => released >= position.index,
         };
@@ -148,13 +160,13 @@ impl<M: Machine> SliceCopy<M> {
     }
 
     /// Gives the files that were doomed and are still unwanted, and dooms those that are newly so.
-    fn condemn(&self, listed: impl Iterator<Item = FilePath>) -> Vec<FilePath> {
+    fn condemn(&self, listed: Vec<FilePath>) -> Vec<FilePath> {
         let state = self.state.lock();
-        let in_use: BTreeSet<_> = state.machine.files_in_use().into_iter().collect();
+        let unused = without(listed, || state.machine.files_in_use());
         let files = &mut *self.files.lock();
         let now = Instant::now();
         files.leases.retain(|_, expiry| *expiry > now);
-        let unwanted = listed.filter(|file| !in_use.contains(file) && !files.is_held(file));
+        let unwanted = unused.into_iter().filter(|file| !files.is_held(file));
         let (condemned, doomed): (Vec<_>, Vec<_>) = unwanted.partition(|file| files.doomed.contains(file));
         (files.doomed, files.swept) = (doomed.into_iter().collect(), Some((state.last, now)));
         for file in &condemned {
@@ -163,4 +175,12 @@ impl<M: Machine> SliceCopy<M> {
         }
         condemned
     }
+}
+
+fn without(mut files: Vec<FilePath>, others: impl FnOnce() -> Vec<FilePath>) -> Vec<FilePath> {
+    if !files.is_empty() {
+        let others: HashSet<_> = others().into_iter().collect();
+        files.retain(|file| !others.contains(file));
+    }
+    files
 }

@@ -91,6 +91,16 @@ impl Host {
         self.result_of(work, |work| self.tasks.compute(work)).await
     }
 
+    /// For work that goes once through so many items, and is not worth another thread if they are few.
+    pub async fn compute_over<T: Send + 'static>(
+        &self,
+        items: usize,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> T {
+        const FEW: usize = 500;
+        if items <= FEW { work() } else { self.compute(work).await }
+    }
+
     /// Like [`compute`](Self::compute), for a step of a large write, which [makes way](Self::make_way).
     pub async fn compute_in_bulk<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> T {
         self.result_of(work, |work| self.tasks.compute_in_bulk(work)).await

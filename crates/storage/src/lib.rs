@@ -24,6 +24,7 @@ mod journal;
 mod key;
 mod maintenance;
 mod part;
+mod parts;
 mod read;
 mod recent;
 mod segment;

@@ -156,6 +156,14 @@ impl Part {
         self.segment().is_some_and(|segment| segment.newest_stamp > snapshot)
     }
 
+    /// Whether it is a segment that costs the undo budget nothing, and that no horizon will alter or remove.
+    pub fn is_at_rest(&self, horizon: Timestamp) -> bool {
+        self.segment().is_some()
+            && self.history.len() == 0
+            && self.retained_before_images(horizon) == 0
+            && self.hidden.len() < u64::from(self.rows())
+    }
+
     /// How many replaced versions it may still have to show to some snapshot.
     pub fn retained_before_images(&self, horizon: Timestamp) -> u64 {
         let stamped = self.segment().filter(|_| self.has_stamps_after(horizon));

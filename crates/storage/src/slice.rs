@@ -80,7 +80,7 @@ impl SliceRows {
     pub(crate) fn from_state(store: Arc<Store>, slice: SliceId, state: State) -> SliceRows {
         let (mut run_indexes, mut written) = (BTreeMap::new(), BTreeMap::<_, BTreeSet<_>>::new());
         for (table, tablet) in &state.tablets {
-            for (id, part) in &tablet.parts {
+            for (id, part) in tablet.parts.iter() {
                 match &part.body {
                     Body::Recent(run) => {
                         drop(run_indexes.insert((*table, *id), RunIndex::of(&tablet.shape, run)))
@@ -123,7 +123,7 @@ impl SliceRows {
             Change::AdvanceHorizon(_) => {}
             Change::DropTable(table) => {
                 if let Some(tablet) = self.state.tablets.remove(&table) {
-                    self.retire(table, tablet.parts.into_iter().collect());
+                    self.retire(table, tablet.parts.iter().map(|(id, part)| (*id, part.clone())).collect());
                 }
             }
         }
@@ -188,8 +188,8 @@ impl SliceRows {
 
     /// The bytes of journal and retained before-images, for all transactions and snapshots.
     pub fn undo_bytes(&self) -> u64 {
-        let parts = self.state.tablets.values().flat_map(|tablet| tablet.parts.values());
-        let committed = parts.map(|part| {
+        let parts = self.state.tablets.values().flat_map(|tablet| tablet.parts.restless());
+        let committed = parts.map(|(_, part)| {
             part.history.memory_bytes + part.bytes_of(part.retained_before_images(self.horizon()))
         });
         committed.chain(self.written.keys().map(|transaction| self.undo_bytes_of(*transaction))).sum()
@@ -199,7 +199,7 @@ impl SliceRows {
     pub fn undo_space(&self) -> UndoSpace {
         let mut space = UndoSpace::default();
         for tablet in self.state.tablets.values() {
-            for (&id, part) in &tablet.parts {
+            for (&id, part) in tablet.parts.iter() {
                 let retained = part.retained_before_images(self.horizon());
                 let mut dead_rows = part.hidden.len().saturating_sub(retained);
                 space.journal_bytes += part.history.memory_bytes;

@@ -19,8 +19,9 @@ use crate::{Result, SliceRows, Store, TableView, key};
 /// Cheap to take; encode it off the lock.
 #[derive(Clone)]
 pub struct Snapshot {
-    store: Arc<Store>,
-    state: State,
+    pub(crate) store: Arc<Store>,
+    pub(crate) slice: SliceId,
+    pub(crate) state: State,
 }
 
 /// Equal for equal rows, however they are laid out.
@@ -32,7 +33,7 @@ pub struct Digest {
 
 impl SliceRows {
     pub fn snapshot(&self) -> Snapshot {
-        Snapshot { store: self.store.clone(), state: self.state.clone() }
+        Snapshot { store: self.store.clone(), slice: self.slice, state: self.state.clone() }
     }
 
     /// The inverse of [`Snapshot::encode`]. Reads no segment.
@@ -44,6 +45,11 @@ impl SliceRows {
 impl Snapshot {
     pub fn encode(&self) -> Vec<u8> {
         postcard::to_stdvec(&self.state).expect("every list in the state has a known length")
+    }
+
+    /// How many segments and runs it has.
+    pub fn parts(&self) -> usize {
+        self.state.tablets.values().map(|tablet| tablet.parts.len()).sum()
     }
 
     pub fn files(&self) -> Vec<String> {
@@ -99,7 +105,7 @@ mod tests {
         let (id, columns) = (TableId(1), vec![column(0), column(1)]);
         let shape = TableShape { id, columns, key: vec![0], distribution: vec![0], order: vec![1] };
         let mut tablet = Tablet { next_part: PartId(1), ..Tablet::new(Arc::new(shape)) };
-        tablet.parts.insert(PartId(0), Arc::new(Part::new(Body::Recent(Default::default()))));
+        tablet.parts.add(PartId(0), Arc::new(Part::new(Body::Recent(Default::default()))));
         spoil(&mut tablet);
         let state = State { tablets: [(id, tablet)].into(), horizon: Timestamp(0) };
         postcard::from_bytes::<State>(&postcard::to_stdvec(&state).unwrap()).is_err()
@@ -116,7 +122,7 @@ mod tests {
         assert!(is_refused(|tablet| tablet.open_run = Some(PartId(1))));
         assert!(is_refused(|tablet| tablet.next_part = PartId(0)));
         assert!(is_refused(|tablet| {
-            Arc::make_mut(&mut Arc::make_mut(&mut tablet.parts[&PartId(0)]).hidden).insert(0);
+            Arc::make_mut(&mut tablet.parts.change(PartId(0)).hidden).insert(0);
         }));
     }
 }

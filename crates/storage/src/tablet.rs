@@ -7,7 +7,6 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 use understudy_placement::{Statement, Timestamp, TransactionId};
 use understudy_rows::TableShape;
@@ -15,9 +14,8 @@ use understudy_rows::TableShape;
 use crate::change::{Rewritten, Written};
 use crate::journal::{Entries, UndoJournal, insert_all};
 use crate::part::{Body, Part, PartId};
+use crate::parts::Parts;
 use crate::recent::Run;
-
-pub(crate) type Parts = OrdMap<PartId, Arc<Part>>;
 
 /// The parts that a change took out of a tablet.
 pub(crate) type Removed = Vec<(PartId, Arc<Part>)>;
@@ -27,7 +25,6 @@ pub(crate) type Removed = Vec<(PartId, Arc<Part>)>;
 pub(crate) struct Tablet {
     /// The shape of the latest write, from which maintenance learns the key and the order.
     pub shape: Arc<TableShape>,
-    #[serde(deserialize_with = "understudy_host::codec::untrusting_map")]
     pub parts: Parts,
     pub journals: BTreeMap<TransactionId, Arc<UndoJournal>>,
     pub next_part: PartId,
@@ -84,7 +81,7 @@ impl Tablet {
             if self.open_run.replace(*id) != Some(*id) {
                 self.add(*id, Part::new(Body::Recent(Run::default())));
             }
-            let Body::Recent(run) = &mut self.part_mut(*id).body else { panic!("{id:?} is not a run") };
+            let Body::Recent(run) = &mut self.parts.change(*id).body else { panic!("{id:?} is not a run") };
             run.append(&written.shape.columns, rows);
         }
         for (id, segment) in &written.segments {
@@ -92,7 +89,7 @@ impl Tablet {
         }
         for (id, statement, effect) in &written.entries {
             if !effect.created.is_empty() {
-                insert_all(Arc::make_mut(&mut self.part_mut(*id).hidden), &effect.created);
+                insert_all(Arc::make_mut(&mut self.parts.change(*id).hidden), &effect.created);
             }
             self.journal_mut(written.transaction).record(*id, *statement, effect);
         }
@@ -102,7 +99,7 @@ impl Tablet {
         self.latest_commit = self.latest_commit.max(at);
         let journal = self.journals.remove(&transaction).unwrap_or_default();
         for (id, entries) in &journal.parts {
-            let (part, effect) = (self.part_mut(*id), entries.total.net());
+            let (part, effect) = (self.parts.change(*id), entries.total.net());
             effect.redo(Arc::make_mut(&mut part.hidden));
             part.history.record(at, effect);
         }
@@ -122,12 +119,13 @@ impl Tablet {
     }
 
     pub fn trim_history(&mut self, horizon: Timestamp) -> Removed {
-        let ids: Vec<PartId> = self.parts.keys().copied().collect();
+        let ids: Vec<PartId> = self.parts.restless().map(|(id, _)| id).collect();
         for id in &ids {
             if self.parts[id].history.reaches_back_to(horizon) {
-                self.part_mut(*id).history.trim(horizon);
+                self.parts.change(*id).history.trim(horizon);
             }
         }
+        self.parts.forget_those_at_rest(horizon);
         self.remove_spent(ids, horizon)
     }
 
@@ -180,16 +178,12 @@ impl Tablet {
     fn add(&mut self, id: PartId, part: Part) {
         assert!(id >= self.next_part, "a change was applied to a state that it was not planned on");
         self.next_part = PartId(id.0 + 1);
-        self.parts.insert(id, Arc::new(part));
+        self.parts.add(id, Arc::new(part));
     }
 
     fn remove(&mut self, id: PartId) -> (PartId, Arc<Part>) {
         self.open_run.take_if(|open| *open == id);
-        (id, self.parts.remove(&id).expect("a change names only parts that exist"))
-    }
-
-    fn part_mut(&mut self, id: PartId) -> &mut Part {
-        Arc::make_mut(self.parts.get_mut(&id).expect("a change names only parts that exist"))
+        (id, self.parts.remove(id))
     }
 
     fn journal_mut(&mut self, transaction: TransactionId) -> &mut UndoJournal {

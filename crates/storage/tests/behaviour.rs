@@ -80,7 +80,7 @@ impl Sales {
     }
 
     fn maintain(&mut self, seconds: u64) {
-        while let Some(job) = self.maintenance.next_job(&self.rows, Duration::from_secs(seconds)) {
+        while let Some(job) = self.maintenance.next_job(&self.rows.snapshot(), Duration::from_secs(seconds)) {
             let finished = job.run().unwrap();
             self.rows.apply(&self.rows.finish(&finished).unwrap());
         }
@@ -167,6 +167,47 @@ fn a_load_in_no_order_ends_up_in_order() {
     };
     let most = (0..730).map(segments_with).max().unwrap();
     assert!(most <= 5, "one day is spread over {most} of {SEGMENTS} segments");
+}
+
+#[test]
+fn among_hundreds_of_segments_every_row_is_found_through_changes_and_a_restart() {
+    const ROWS: i64 = 400 * 64;
+    let mut sales = Sales::new();
+    for batch in 0..ROWS / 64 {
+        sales.bulk(BulkAction::Insert, (batch * 64..(batch + 1) * 64).map(|n| [n, n / 100, 0])).unwrap();
+        // Leaves runs among the segments, whose rows belong with none of their neighbours'.
+        if batch % 9 == 0 {
+            sales.put([batch * 31, 1000 + batch, 1]);
+        }
+        sales.commit();
+    }
+    for step in 0..3 {
+        let everything = sales.all(sales.now).unwrap();
+        assert_eq!(everything.len() as i64, ROWS);
+        let view = sales.view(sales.now).unwrap();
+        for row in everything.iter().filter(|row| row[2] == Integer(1)).chain(everything.iter().step_by(499))
+        {
+            let is = |at: u32| Condition {
+                column: ColumnId(at),
+                test: Test::OneOf(vec![row[at as usize].clone()].into()),
+            };
+            assert_eq!(
+                view.rows(&Filter { conditions: vec![is(0), is(1)] }).unwrap(),
+                std::slice::from_ref(row)
+            );
+        }
+        for receipt in (0..ROWS).step_by(31 * 9) {
+            let again = sales.bulk(BulkAction::Insert, [[receipt, 5000, 0]]);
+            assert!(matches!(again, Err(StorageError::DuplicateKey { .. })), "{receipt}");
+        }
+        if step == 0 {
+            sales.forget_the_past();
+            sales.maintain(0);
+        } else {
+            sales.rows =
+                SliceRows::restore(sales.store.clone(), SLICE, &sales.rows.snapshot().encode()).unwrap();
+        }
+    }
 }
 
 #[test]

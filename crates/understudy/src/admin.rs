@@ -157,7 +157,7 @@ pub fn serve_worker(host: &Host, upkeep: Arc<Upkeep>, worker: Worker) {
         let (worker, files) = (worker.clone(), files.clone());
         async move {
             match request {
-                Request::Status => Reply::Worker(worker.status()),
+                Request::Status => Reply::Worker(worker.status_aside().await),
                 Request::Depart(_) => Reply::Done(worker.drain().await.map_err(words)),
                 Request::VouchForDisk => {
                     worker.vouch_for_disk();

@@ -10,7 +10,7 @@ use tokio::time::{Instant, sleep};
 use understudy_fallback::{FileError, NotPrimary, Role, SliceCopy};
 use understudy_host::probe;
 use understudy_placement::Epoch;
-use understudy_storage::{Job, Maintenance};
+use understudy_storage::{Job, Maintenance, Snapshot};
 use understudy_transaction::{Entry, SliceState, TransactionError};
 
 use crate::Worker;
@@ -36,10 +36,12 @@ impl Worker {
         let (started, mut role) = (Instant::now(), copy.role());
         let mut maintenance = Maintenance::default();
         while role.wait_for(|role| *role == Role::Acting).await.is_ok() {
-            let job = copy
-                .primary(Epoch::default())
-                .ok()
-                .and_then(|state| maintenance.next_job(state.rows(), started.elapsed()));
+            let (rows, now) =
+                (copy.primary(Epoch::default()).ok().map(|state| state.rows().snapshot()), started.elapsed());
+            let parts = rows.as_ref().map_or(0, Snapshot::parts);
+            let choose = move || (rows.and_then(|rows| maintenance.next_job(&rows, now)), maintenance);
+            let job;
+            (job, maintenance) = self.host.compute_over(parts, choose).await;
             let Some(job) = job else {
                 let is_idle = maintenance.quiet_for(started.elapsed()) > IDLE_AFTER;
                 sleep(if is_idle { IDLE_LOOK_EVERY } else { LOOK_EVERY }).await;

@@ -28,6 +28,12 @@ pub struct Status {
 }
 
 impl Worker {
+    /// [`status`](Self::status) looks at every segment, and where they are many this keeps it from delaying commits.
+    pub async fn status_aside(self) -> Status {
+        let files = self.fallback.copies().map(|copy| copy.file_count()).max().unwrap_or(0);
+        self.host.clone().compute_over(files, move || self.status()).await
+    }
+
     pub fn status(&self) -> Status {
         let mut status = Status { fallback: self.fallback.status(), ..Status::default() };
         let mut open = BTreeSet::new();

@@ -25,7 +25,7 @@ use crate::part::{Body, Part, PartId};
 use crate::read::{Query, Visible};
 use crate::segment::{self, CREATED, REPLACED, Segment, Stamps, Unsorted};
 use crate::tablet::Tablet;
-use crate::{Change, Result, Rewritten, SliceRows, Store};
+use crate::{Change, Result, Rewritten, SliceRows, Snapshot, Store};
 
 const DROPPED: u32 = u32::MAX;
 
@@ -62,7 +62,7 @@ struct Moves {
 }
 
 impl Job {
-    pub(super) fn new(rows: &SliceRows, tablet: &Tablet, ids: &[PartId]) -> Job {
+    pub(super) fn new(rows: &Snapshot, tablet: &Tablet, ids: &[PartId]) -> Job {
         let input = |&id: &PartId| {
             let mut uncommitted = RoaringBitmap::new();
             tablet.entries_of(id).for_each(|(_, entries)| uncommitted |= &entries.total.created);
@@ -73,7 +73,7 @@ impl Job {
             slice: rows.slice,
             lineage: tablet.lineage.clone(),
             shape: tablet.shape_covering(ids.iter().map(|id| &tablet.parts[id])),
-            horizon: rows.horizon(),
+            horizon: rows.state.horizon,
             inputs: ids.iter().map(input).collect(),
         }
     }

@@ -21,19 +21,22 @@ use super::Job;
 use crate::key::Keys;
 use crate::part::PartId;
 use crate::tablet::Tablet;
-use crate::{Settings, SliceRows};
+use crate::{Settings, Snapshot};
 
 const FAN_IN: usize = 4;
 const QUIET_AFTER: Duration = Duration::from_secs(2);
 /// How many segments a typical row's range must be spread over for sorting them together to pay.
 const BUSY_DEPTH: f64 = 3.0;
 const QUIET_DEPTH: f64 = 1.3;
+/// A table that needed nothing is only flushed, for a second for each this many parts.
+const PARTS_PER_SECOND_OF_REST: usize = 1000;
 
 /// Chooses one slice's flushes and compactions. Only the acting primary needs one, and runs one job at a time.
 #[derive(Default)]
 pub struct Maintenance {
     /// Each table's count of writes, and when it was first seen to be that.
     last_written: BTreeMap<TableId, (u64, Duration)>,
+    resting_until: BTreeMap<TableId, Duration>,
 }
 
 impl Maintenance {
@@ -43,8 +46,9 @@ impl Maintenance {
     }
 
     /// `now` counts from any fixed moment; it only tells which tables have gone quiet.
-    pub fn next_job(&mut self, rows: &SliceRows, now: Duration) -> Option<Job> {
-        self.last_written.retain(|table, _| rows.tablet(*table).is_some());
+    pub fn next_job(&mut self, rows: &Snapshot, now: Duration) -> Option<Job> {
+        self.last_written.retain(|table, _| rows.state.tablets.contains_key(table));
+        self.resting_until.retain(|_, until| *until > now);
         let mut surveys = Vec::new();
         for (table, tablet) in &rows.state.tablets {
             let seen = self.last_written.entry(*table).or_insert((tablet.writes, now));
@@ -52,12 +56,22 @@ impl Maintenance {
                 *seen = (tablet.writes, now);
             }
             let quiet = now.saturating_sub(seen.1) >= QUIET_AFTER;
-            surveys.push(Survey::of(tablet, &rows.store.settings, rows.horizon(), quiet));
+            let classes = match self.resting_until.contains_key(table) {
+                true => Default::default(),
+                false => Survey::classes_of(tablet, &rows.store.settings, rows.state.horizon),
+            };
+            surveys.push(Survey { tablet, settings: &rows.store.settings, quiet, classes });
         }
         let rules = [Survey::flush, Survey::merge, Survey::clean, Survey::order];
-        let (survey, inputs) =
-            rules.iter().find_map(|rule| surveys.iter().find_map(|survey| Some((survey, rule(survey)?))))?;
-        Some(Job::new(rows, survey.tablet, &inputs))
+        let chosen =
+            rules.iter().find_map(|rule| surveys.iter().find_map(|survey| Some((survey, rule(survey)?))));
+        if chosen.is_none() {
+            for (table, tablet) in &rows.state.tablets {
+                let rest = Duration::from_secs((tablet.parts.len() / PARTS_PER_SECOND_OF_REST) as u64);
+                self.resting_until.entry(*table).or_insert(now + rest);
+            }
+        }
+        chosen.map(|(survey, inputs)| Job::new(rows, survey.tablet, &inputs))
     }
 }
 
@@ -78,9 +92,9 @@ struct Candidate<'a> {
 }
 
 impl<'a> Survey<'a> {
-    fn of(tablet: &'a Tablet, settings: &'a Settings, horizon: Timestamp, quiet: bool) -> Survey<'a> {
+    fn classes_of(tablet: &'a Tablet, settings: &Settings, horizon: Timestamp) -> [Vec<Candidate<'a>>; 2] {
         let mut classes = [Vec::new(), Vec::new()];
-        for (&id, part) in &tablet.parts {
+        for (&id, part) in tablet.parts.iter() {
             let Some(segment) = part.segment() else { continue };
             let rows = u64::from(segment.rows);
             let (uncommitted, doomed) =
@@ -108,14 +122,14 @@ impl<'a> Survey<'a> {
         for class in &mut classes {
             class.sort_by_key(|candidate| candidate.landmarks.get(candidate.landmarks.len() / 2));
         }
-        Survey { tablet, settings, quiet, classes }
+        classes
     }
 
     fn flush(&self) -> Option<Vec<PartId>> {
         let enough = if self.quiet { self.settings.flush_rows / 16 } else { self.settings.flush_rows };
-        let runs = self.tablet.parts.iter().filter(|(_, part)| part.segment().is_none());
-        let ready = runs.filter(|(id, run)| self.tablet.open_run != Some(**id) || run.weight() >= enough);
-        Some(self.within_budget(ready.map(|(id, run)| (*id, run.weight())))).filter(|runs| !runs.is_empty())
+        let runs = self.tablet.parts.restless().filter(|(_, part)| part.segment().is_none());
+        let ready = runs.filter(|(id, run)| self.tablet.open_run != Some(*id) || run.weight() >= enough);
+        Some(self.within_budget(ready.map(|(id, run)| (id, run.weight())))).filter(|runs| !runs.is_empty())
     }
 
     fn merge(&self) -> Option<Vec<PartId>> {

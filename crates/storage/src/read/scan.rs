@@ -22,7 +22,8 @@ use super::{PartView, select};
 use crate::column::{missing_values, take};
 use crate::extent::Passing;
 use crate::key::{self, Keys};
-use crate::part::Part;
+use crate::part::{Part, PartId};
+use crate::parts::{Parts, Shelf};
 use crate::segment::Segment;
 use crate::store::ToDisk;
 use crate::{Result, Store};
@@ -74,14 +75,22 @@ impl Query {
         }
     }
 
+    /// The parts that [may match](Self::may_match).
+    pub fn possible_among<'p>(&self, parts: &'p Parts) -> impl Iterator<Item = (&'p PartId, &'p Arc<Part>)> {
+        let may_pass = |shelf: &Shelf| {
+            let passing = |(column, test): &(Column, Test)| Some(shelf.extent_of(column)?.passing(test));
+            self.tests.iter().all(|test| passing(test) != Some(Passing::None))
+        };
+        parts.on_shelves(may_pass).filter(|(_, part)| self.may_match(part))
+    }
+
     /// Judges by what is always in memory.
     pub fn may_match(&self, part: &Part) -> bool {
         let Some(segment) = part.segment() else { return true };
-        let may_pass =
-            |(column, test): &(Column, Test)| match segment.columns.iter().position(|c| c == column) {
-                Some(index) => segment.extents[index].passing(test) != Passing::None,
-                None => test.passes(&column.missing),
-            };
+        let may_pass = |(column, test): &(Column, Test)| match segment.extent_of(column) {
+            Some(extent) => extent.passing(test) != Passing::None,
+            None => test.passes(&column.missing),
+        };
         self.tests.iter().all(may_pass)
             && self.prefixes.as_ref().is_none_or(|(prefixes, _)| !segment.within_range(prefixes).is_empty())
     }

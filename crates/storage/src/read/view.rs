@@ -14,10 +14,10 @@ use understudy_rows::{Column, ColumnId, Filter, Row, TableShape, Test, Value, ro
 use super::{Query, Scan, Visible};
 use crate::journal::{Effect, UndoJournal, common};
 use crate::part::{Part, PartId};
+use crate::parts::Parts;
 use crate::segment::{CREATED, REPLACED};
 use crate::slice::{State, check_horizon};
 use crate::store::FileId;
-use crate::tablet::Parts;
 use crate::{Result, SliceRows, Store};
 
 /// Immutable, cheap to clone, and used off the lock.
@@ -137,7 +137,7 @@ impl TableView {
                 return Ok(true);
             }
         }
-        for part in self.parts.values().filter(|part| query.may_match(part)) {
+        for (_, part) in query.possible_among(&self.parts) {
             if query.matches_any(part, commits_between(store, part, after, *snapshot)?.touched())? {
                 return Ok(true);
             }
@@ -181,7 +181,7 @@ impl TableView {
     }
 
     fn parts_for(&self, query: &Query) -> Vec<PartView> {
-        let possible = self.parts.iter().filter(|(_, part)| query.may_match(part));
+        let possible = query.possible_among(&self.parts);
         possible.map(|(&id, part)| PartView { reader: self.reader.clone(), id, part: part.clone() }).collect()
     }
 

@@ -114,6 +114,10 @@ impl Segment {
         OpenSegment { store, segment: self, directory }
     }
 
+    pub fn extent_of(&self, column: &Column) -> Option<&Extent> {
+        self.extents.get(self.columns.iter().position(|stored| stored == column)?)
+    }
+
     pub fn rows_in_block(&self, block: usize) -> usize {
         (self.rows as usize - block * self.block_rows as usize).min(self.block_rows as usize)
     }

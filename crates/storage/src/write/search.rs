@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use roaring::RoaringBitmap;
+use smallvec::SmallVec;
 use understudy_placement::{Timestamp, TransactionId};
 use understudy_rows::TableId;
 
@@ -78,7 +79,10 @@ impl Search {
         let mut findings = Findings::default();
         let Some(tablet) = rows.tablet(table) else { return Some(findings) };
         self.cold.clear();
-        for part in tablet.parts.values() {
+        let on_shelves =
+            tablet.parts.on_shelves(|shelf| self.spans.may_meet(|column| shelf.extent_of(column)));
+        let possible: SmallVec<[_; 32]> = on_shelves.collect();
+        for &(_, part) in &possible {
             if part.segment().is_some_and(|segment| !self.search_cached(&rows.store, segment)) {
                 self.cold.push((rows.store.clone(), part.clone()));
             }
@@ -86,7 +90,7 @@ impl Search {
         if !self.cold.is_empty() {
             return None;
         }
-        for (&id, part) in &tablet.parts {
+        for (&id, part) in possible {
             let hits = match part.segment() {
                 Some(segment) => self.hits.get(&segment.file).cloned().flatten(),
                 None => Hits::of(self.search_run(part, &rows.run_indexes[&(table, id)])),
@@ -112,7 +116,7 @@ impl Search {
 
     /// Returns whether the segment's hits are now known.
     fn search_cached(&mut self, store: &Store, segment: &Segment) -> bool {
-        if !self.spans.may_meet(segment) {
+        if !self.spans.may_meet(|column| segment.extent_of(column)) {
             return true;
         }
         let possible = segment.within_range(&self.keys).len();

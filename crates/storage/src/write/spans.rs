@@ -1,4 +1,4 @@
-//! Passing over segments by the later columns of a key.
+//! Passing over segments, and shelves of them, by each column of a key.
 //!
 //! Where a table is stored by date and keyed by store and receipt, every segment's range of keys covers every new
 //! key, and each one's filter would have to be read. But receipts are numbered as they come, so the extent of that
@@ -11,9 +11,8 @@ use understudy_rows::{Column, TableShape, Value};
 
 use crate::extent::Extent;
 use crate::key;
-use crate::segment::Segment;
 
-/// The least and the greatest value that some keys have in each column but the first.
+/// The least and the greatest value that some keys have in each column.
 pub(super) struct Spans(Vec<(Column, Value, Value)>);
 
 impl Spans {
@@ -40,14 +39,12 @@ impl Spans {
             let (least, greatest) = ends(position)?;
             Some((shape.columns[position].clone(), least, greatest))
         };
-        Spans(key::index_columns(shape).into_iter().skip(1).filter_map(span).collect())
+        Spans(key::index_columns(shape).into_iter().filter_map(span).collect())
     }
 
-    pub fn may_meet(&self, segment: &Segment) -> bool {
+    pub fn may_meet<'e>(&self, extent_of: impl Fn(&Column) -> Option<&'e Extent>) -> bool {
         self.0.iter().all(|(column, least, greatest)| {
-            let stored = segment.columns.iter().position(|stored| stored == column);
-            let extent = stored.map(|index| &segment.extents[index]);
-            let Some((first, last)) = extent.and_then(Extent::bounds) else { return true };
+            let Some((first, last)) = extent_of(column).and_then(Extent::bounds) else { return true };
             // Values of different kinds, null among them, do not compare as their keys do.
             let is_alike = |value| discriminant(value) == discriminant(first);
             !is_alike(least) || !is_alike(greatest) || (least <= last && first <= greatest)
