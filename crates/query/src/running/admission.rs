@@ -1,11 +1,13 @@
 //! How many queries that need much memory may run at once.
 //!
-//! Lanes share out the processors, so only joins, sorts and large groupings wait here, and each only behind others
-//! of about its size. A place is given up when rows start to flow, so that a slow client holds none, and lapses
-//! after a while, so that a few endless queries cannot shut out the rest.
+//! Lanes share out the processors, so as a rule only joins, sorts and large groupings wait here, and each only behind
+//! others of about its size. But every running task holds some decoded blocks, so where workers have little memory all
+//! queries need a place. It is given up when rows start to flow, so that a slow client holds none, and lapses after a
+//! while, so that a few endless queries cannot shut out the rest.
 //!
 //! A query that runs out of memory is not refused for that. It runs again with less, and at last by itself.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
@@ -14,13 +16,8 @@ use tokio::sync::oneshot::{self, Sender};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use understudy_host::Host;
 
-use crate::lanes::Lane;
-
-const MOST_STEADY_PLACES: u64 = 24;
-const MOST_HEAVY_PLACES: u64 = 3;
-/// Of a worker's whole memory.
-const BYTES_PER_STEADY_PLACE: u64 = 12 << 20;
-const BYTES_PER_HEAVY_PLACE: u64 = 128 << 20;
+/// Where workers have this much memory, only joins, sorts and large groupings wait.
+const AMPLE_BYTES: u64 = 1 << 30;
 const LAPSE: Duration = Duration::from_secs(20);
 
 /// What a query has found of the workers' memory.
@@ -30,13 +27,22 @@ pub(crate) enum Room {
     Ample,
     /// It has run out, so large joins go through the disk, and the query waits with the heavy ones.
     Cramped,
-    /// It has run out again, so the query takes every place.
+    /// It has run out again, so the query takes every place but those of short queries.
     Alone,
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Demand {
+    Slight,
+    /// It reads many rows, and keeps few.
+    Scanning,
+    Steady,
+    Heavy,
+}
+
 pub(crate) struct Admission {
-    steady: Places,
-    heavy: Places,
+    /// For each demand that has to wait.
+    places: BTreeMap<Demand, Places>,
 }
 
 struct Places {
@@ -88,20 +94,32 @@ impl Default for Admission {
 
 impl Admission {
     pub fn for_worker_with(memory_bytes: u64) -> Admission {
-        Admission {
-            steady: Places::new((memory_bytes / BYTES_PER_STEADY_PLACE).clamp(2, MOST_STEADY_PLACES)),
-            heavy: Places::new((memory_bytes / BYTES_PER_HEAVY_PLACE).clamp(1, MOST_HEAVY_PLACES)),
+        let one_for_each = |mebibytes: u64| (memory_bytes >> 20) / mebibytes;
+        let mut counts = vec![
+            (Demand::Steady, one_for_each(32).clamp(2, 24)),
+            (Demand::Heavy, one_for_each(128).clamp(1, 3)),
+        ];
+        if memory_bytes < AMPLE_BYTES {
+            counts.extend([
+                (Demand::Slight, one_for_each(2).max(8)),
+                (Demand::Scanning, one_for_each(16).max(2)),
+            ]);
         }
+        Admission { places: counts.into_iter().map(|(demand, count)| (demand, Places::new(count))).collect() }
+    }
+
+    pub fn limits(&self, demand: Demand) -> bool {
+        self.places.contains_key(&demand)
     }
 
     /// Waits in order of arrival. The queue is bounded by the gateway's connections.
-    pub async fn enter(&self, host: &Host, lane: Lane, room: Room, queueing: &Queueing) -> Option<Place> {
-        let Admission { steady, heavy } = self;
-        let wanted = match (room, lane) {
-            (Room::Alone, _) => vec![(heavy, heavy.count), (steady, steady.count)],
-            (_, Lane::Quick) => return None,
-            (Room::Ample, Lane::Steady) => vec![(steady, 1)],
-            _ => vec![(heavy, 1)],
+    pub async fn enter(&self, host: &Host, demand: Demand, room: Room, queueing: &Queueing) -> Option<Place> {
+        let wanted = match (room, demand) {
+            (Room::Alone, _) => {
+                self.places.range(Demand::Scanning..).rev().map(|(_, all)| (all, all.count)).collect()
+            }
+            (Room::Cramped, Demand::Steady) => vec![(self.places.get(&Demand::Heavy)?, 1)],
+            _ => vec![(self.places.get(&demand)?, 1)],
         };
         let (_in_queue, mut permits) = (queueing.join(), Vec::new());
         for (places, count) in wanted {

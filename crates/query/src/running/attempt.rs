@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use understudy_placement::{Layout, Timestamp};
 use understudy_transaction::ReadView;
 
-use super::admission::{Place, Queueing, Room};
+use super::admission::{Demand, Place, Queueing, Room};
 use super::premises::Premises;
 use super::routing::Share;
 use super::spool::Spool;
@@ -53,7 +53,7 @@ struct Progress {
     fragments: FragmentId,
     work: f64,
     gathered: Vec<Fragment>,
-    admitted: Option<(Lane, Option<Place>)>,
+    admitted: Option<(Demand, Option<Place>)>,
 }
 
 impl Attempt {
@@ -160,6 +160,20 @@ impl Attempt {
         }
     }
 
+    fn demand_of(&self, plan: &Plan) -> Demand {
+        let workers = self.layout.worker_count() as f64;
+        let scans = |gather: &Gather| {
+            self.gateway.recall.rows_of(&gather.fragment) / workers >= ROWS_TO_OUTLAST_QUICK
+        };
+        let any_scans = || nodes_of(plan).filter_map(Gather::of).any(scans);
+        match self.expected_lane() {
+            Lane::Quick if self.gateway.admission.limits(Demand::Scanning) && any_scans() => Demand::Scanning,
+            Lane::Quick => Demand::Slight,
+            Lane::Steady => Demand::Steady,
+            Lane::Heavy | Lane::Bulk => Demand::Heavy,
+        }
+    }
+
     /// Starts a plan whose top runs at the gateway, once there is room for the work expected so far.
     pub async fn execute(self: &Arc<Self>, plan: &Plan) -> Result<Batches> {
         if !self.executes {
@@ -169,15 +183,15 @@ impl Attempt {
         if !self.premises.are_confirmed() && !nodes_of(plan).filter_map(Gather::of).any(carries) {
             self.confirm().await?;
         }
-        let lane = self.expected_lane();
-        if self.progress.lock().admitted.as_ref().is_none_or(|(admitted, _)| *admitted < lane) {
+        let demand = self.demand_of(plan);
+        if self.progress.lock().admitted.as_ref().is_none_or(|(admitted, _)| *admitted < demand) {
             self.leave_admission();
             let place = self
                 .gateway
                 .admission
-                .enter(&self.node().host, lane, self.setbacks.room, &self.queueing)
+                .enter(&self.node().host, demand, self.setbacks.room, &self.queueing)
                 .await;
-            self.progress.lock().admitted = Some((lane, place));
+            self.progress.lock().admitted = Some((demand, place));
         }
         let node = self.node();
         let batches =
