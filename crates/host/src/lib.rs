@@ -19,7 +19,7 @@ use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use rand::{RngCore, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use tokio::sync::oneshot;
+use tokio::sync::{Semaphore, oneshot};
 use tokio::task::AbortHandle;
 use understudy_placement::NodeId;
 
@@ -61,6 +61,7 @@ pub struct Host {
     tasks: Arc<dyn Tasks>,
     random: Arc<Mutex<ChaCha8Rng>>,
     watches: liveness::Watches,
+    bulk_steps: Arc<Semaphore>,
     planted: Option<Bug>,
 }
 
@@ -73,7 +74,8 @@ impl Host {
         seed: u64,
     ) -> Host {
         let random = Arc::new(Mutex::new(ChaCha8Rng::seed_from_u64(seed)));
-        Host { node, disk, network, tasks, random, watches: Default::default(), planted: None }
+        let bulk_steps = Arc::new(Semaphore::new(Semaphore::MAX_PERMITS));
+        Host { node, disk, network, tasks, random, watches: Default::default(), bulk_steps, planted: None }
     }
 
     /// Starts a task that lives until it ends, is aborted, or the node dies.
@@ -103,7 +105,13 @@ impl Host {
 
     /// Like [`compute`](Self::compute), for a step of a large write, which [makes way](Self::make_way).
     pub async fn compute_in_bulk<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> T {
-        self.result_of(work, |work| self.tasks.compute_in_bulk(work)).await
+        let turn = self.bulk_steps.clone().acquire_owned().await;
+        self.result_of(move || (work(), turn).0, |work| self.tasks.compute_in_bulk(work)).await
+    }
+
+    /// How many such steps may run at once, since each holds its rows several times over. Call it before the first.
+    pub fn limit_bulk_steps(&self, most: usize) {
+        self.bulk_steps.forget_permits(self.bulk_steps.available_permits().saturating_sub(most));
     }
 
     /// Tells large writes that somebody is waiting for a quick answer, and that more such will probably follow.

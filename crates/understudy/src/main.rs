@@ -1,6 +1,7 @@
 //! The one binary: the commands that an operator types, and the nodes that they start.
 
 mod admin;
+mod allocator;
 mod backup;
 mod cli;
 mod commands;
@@ -21,7 +22,7 @@ use std::process::ExitCode;
 use clap::Parser;
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: allocator::Chosen = allocator::Chosen;
 
 fn main() -> ExitCode {
     match cli::Cli::parse().run() {

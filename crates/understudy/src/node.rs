@@ -110,6 +110,7 @@ async fn start_worker(system: &System, seat: &Seat<'_>, host: &Host) -> Result<W
     // The last tenth is for recent rows, locks and buffers.
     settings.storage.fit_to(memory_bytes);
     let affordable_threads = (memory_bytes / BYTES_PER_LANE_THREAD).max(1) as usize;
+    host.limit_bulk_steps(affordable_threads);
     let queries = understudy_query::Settings {
         memory_bytes: (memory_bytes * 2 / 5) as usize,
         spill_directory: system.directory_of(seat).join("spill"),

@@ -24,6 +24,7 @@ use understudy_host::Host;
 use understudy_host::real::{self, Peers};
 use understudy_placement::NodeId;
 
+use crate::allocator;
 use crate::credentials::Credentials;
 use crate::error::{Context, Error, Result};
 use crate::topology::{Machine, Seat, Topology};
@@ -182,8 +183,7 @@ impl System {
             command.process_group(0);
         }
         if matches!(node, NodeId::Worker(_)) && self.topology.settings.has_little_memory() {
-            // The allocator would otherwise keep several times that much for reuse. It reads this as it starts.
-            command.env("MIMALLOC_PURGE_DELAY", "0").env("MIMALLOC_ALLOW_THP", "0");
+            allocator::make_frugal(&mut command);
         } else {
             // Memory that one large query gives back is soon wanted by the next, and the kernel would clear it again.
             command.env("MIMALLOC_PURGE_DELAY", "10000");

@@ -1,9 +1,9 @@
 //! How many queries that need much memory may run at once.
 //!
 //! Lanes share out the processors, so as a rule only joins, sorts and large groupings wait here, and each only behind
-//! others of about its size. But every running task holds some decoded blocks, so where workers have little memory all
-//! queries need a place. It is given up when rows start to flow, so that a slow client holds none, and lapses after a
-//! while, so that a few endless queries cannot shut out the rest.
+//! others of about its size. But every running task holds some decoded blocks, so where workers have little memory any
+//! query of more than one slice needs a place. It is given up when rows start to flow, so that a slow client holds
+//! none, and lapses after a while, so that a few endless queries cannot shut out the rest.
 //!
 //! A query that runs out of memory is not refused for that. It runs again with less, and at last by itself.
 
@@ -33,6 +33,8 @@ pub(crate) enum Room {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Demand {
+    /// It never waits.
+    Negligible,
     Slight,
     /// It reads many rows, and keeps few.
     Scanning,

@@ -161,14 +161,22 @@ impl Attempt {
     }
 
     fn demand_of(&self, plan: &Plan) -> Demand {
-        let workers = self.layout.worker_count() as f64;
-        let scans = |gather: &Gather| {
-            self.gateway.recall.rows_of(&gather.fragment) / workers >= ROWS_TO_OUTLAST_QUICK
+        let of_reading = |Gather { fragment, .. }: &Gather| {
+            if self.gateway.recall.rows_of(fragment) / self.layout.worker_count() as f64
+                >= ROWS_TO_OUTLAST_QUICK
+            {
+                Demand::Scanning
+            } else if fragment.slices(&self.layout).len() == 1 {
+                Demand::Negligible
+            } else {
+                Demand::Slight
+            }
         };
-        let any_scans = || nodes_of(plan).filter_map(Gather::of).any(scans);
         match self.expected_lane() {
-            Lane::Quick if self.gateway.admission.limits(Demand::Scanning) && any_scans() => Demand::Scanning,
-            Lane::Quick => Demand::Slight,
+            Lane::Quick if self.gateway.admission.limits(Demand::Slight) => {
+                nodes_of(plan).filter_map(Gather::of).map(of_reading).max().unwrap_or(Demand::Negligible)
+            }
+            Lane::Quick => Demand::Negligible,
             Lane::Steady => Demand::Steady,
             Lane::Heavy | Lane::Bulk => Demand::Heavy,
         }

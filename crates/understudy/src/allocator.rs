@@ -1,0 +1,56 @@
+//! The allocator, chosen as the process starts.
+//!
+//! mimalloc is the faster, but it keeps pages for each size in each thread. For a worker with little memory that is
+//! most of what it has, so such a worker uses the C library's, with all of its threads sharing a few heaps.
+
+#![allow(unsafe_code)]
+
+use std::alloc::{GlobalAlloc, Layout, System};
+use std::ffi::{CStr, OsStr};
+use std::os::unix::ffi::OsStrExt;
+use std::process::Command;
+use std::sync::OnceLock;
+
+use mimalloc::MiMalloc;
+
+/// If this is in the environment, the C library's allocator is used.
+const FRUGAL: &CStr = c"UNDERSTUDY_FRUGAL";
+
+pub fn make_frugal(command: &mut Command) {
+    command.env(OsStr::from_bytes(FRUGAL.to_bytes()), "1").env("MALLOC_ARENA_MAX", "2");
+}
+
+pub struct Chosen;
+
+/// The answer never changes, so every block goes back to the allocator that it came from.
+#[inline]
+fn is_frugal() -> bool {
+    static IS_FRUGAL: OnceLock<bool> = OnceLock::new();
+    // SAFETY: the name ends in a nul, and nothing here changes the environment. Rust's own way to ask would allocate.
+    *IS_FRUGAL.get_or_init(|| !unsafe { nix::libc::getenv(FRUGAL.as_ptr()) }.is_null())
+}
+
+// SAFETY: each call is passed on unchanged, and always to the same allocator.
+unsafe impl GlobalAlloc for Chosen {
+    unsafe fn alloc(&self, layout: Layout) -> *mut u8 {
+        unsafe { if is_frugal() { System.alloc(layout) } else { MiMalloc.alloc(layout) } }
+    }
+
+    unsafe fn alloc_zeroed(&self, layout: Layout) -> *mut u8 {
+        unsafe { if is_frugal() { System.alloc_zeroed(layout) } else { MiMalloc.alloc_zeroed(layout) } }
+    }
+
+    unsafe fn realloc(&self, block: *mut u8, layout: Layout, size: usize) -> *mut u8 {
+        unsafe {
+            if is_frugal() {
+                System.realloc(block, layout, size)
+            } else {
+                MiMalloc.realloc(block, layout, size)
+            }
+        }
+    }
+
+    unsafe fn dealloc(&self, block: *mut u8, layout: Layout) {
+        unsafe { if is_frugal() { System.dealloc(block, layout) } else { MiMalloc.dealloc(block, layout) } }
+    }
+}
