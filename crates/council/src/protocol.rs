@@ -11,6 +11,7 @@ use understudy_placement::{
     CouncilId, Epoch, GatewayId, Incarnation, MapVersion, Member, Outcome, Roles, SliceId, Timestamp,
     TransactionId, WorkerId,
 };
+use understudy_rows::TableId;
 
 use crate::member::Vote;
 use crate::news::{Cursor, Interest, News};
@@ -19,6 +20,9 @@ use crate::{CatalogChange, CatalogVersion, CouncilError};
 
 /// How long the leader keeps a [`Question::Watch`] that it has no news for.
 pub(crate) const WATCH_HOLD: Duration = Duration::from_millis(1_500);
+
+/// Thousands of idle workers are kept for longer, so that together they cost the council little.
+pub(crate) const HOLD_PER_WATCHER: Duration = Duration::from_millis(1);
 
 /// How often a gateway sends a [`Question::Report`].
 pub(crate) const REPORT_PERIOD: Duration = Duration::from_millis(500);
@@ -53,10 +57,12 @@ pub(crate) enum Reply {
 pub(crate) enum Question {
     /// Gives [`StampsIssued`].
     Timestamps(StampsWanted),
+    /// Gives a `Timestamp` for each table, above which none has been given to a commit to it.
+    LastChanged(Vec<TableId>),
     /// Gives the `News`.
     News { interest: Interest, known: Cursor },
-    /// Gives the `News`, once there is some or [`WATCH_HOLD`] has passed.
-    Watch { interest: Interest, known: Cursor },
+    /// Gives the `News`, once there is some or `hold` has passed.
+    Watch { interest: Interest, known: Cursor, hold: Duration },
     /// The gateway is alive, and will read nothing below `oldest`.
     Report { gateway: GatewayId, incarnation: Incarnation, oldest: Timestamp },
     /// Gives a [`Verdict`] for each change.
@@ -73,10 +79,12 @@ pub(crate) enum Question {
     Propose(Command),
 }
 
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct StampsWanted {
     pub count: u32,
     pub known: Cursor,
+    /// Commits to these tables may use them.
+    pub changing: Vec<TableId>,
     /// A gateway also asks for its own commits after this timestamp.
     pub commits: Option<(Run, Timestamp)>,
 }
@@ -94,7 +102,7 @@ impl Question {
     /// How long a healthy council may take before it even starts on the answer.
     pub fn delay(&self) -> Duration {
         match self {
-            Question::Watch { .. } => WATCH_HOLD,
+            Question::Watch { hold, .. } => *hold,
             Question::Reconfigure { accusation: Some(_), .. } => PROBE_TIMEOUT,
             _ => Duration::ZERO,
         }
@@ -169,6 +177,8 @@ pub enum When {
         catalog_keys: Vec<String>,
         /// It has built on their rows, and commits only after them.
         lenders: Vec<TransactionId>,
+        /// Every table that it has written to.
+        written: Vec<TableId>,
     },
     /// It has checked its reads at this timestamp.
     At(Timestamp),

@@ -3,6 +3,8 @@
 //! It keeps one heartbeat outstanding to each, which the other holds for a while before it answers. So a
 //! killed process is noticed as soon as its connection breaks, at the cost of three messages a second.
 //! Silence takes longer to notice. Either is only a suspicion: the council decides.
+//!
+//! A worker that [dozes](crate::rhythm) lets its heartbeats linger longer, and so may notice silence that much later.
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -12,7 +14,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::FutureExt;
 use tokio::sync::watch;
-use tokio::time::{sleep, timeout};
+use tokio::time::timeout;
 use understudy_council::Accusation;
 use understudy_host::{NetworkError, Service, codec};
 use understudy_placement::{Incarnation, Member, WorkerId};
@@ -24,6 +26,7 @@ use crate::node::Node;
 /// own is not taken for it. The first outlasts a lingering answer, and so costs an idle worker no wake-up.
 const WAIT_FRACTIONS: [u32; 3] = [2, 4, 4];
 const LINGER_FRACTION: u32 = 3;
+const DOZING_LINGER_QUARTERS: u32 = 3;
 
 /// Why a member cannot be relied on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -150,7 +153,8 @@ impl Node {
     async fn send_heartbeats(self: Arc<Node>, worker: WorkerId) {
         let mut health = self.health.subscribe();
         let mut failures = 0;
-        let mut linger = false;
+        let mut has_answered = false;
+        let usual = self.settings.silence / LINGER_FRACTION;
         loop {
             let called = health.borrow().0[&worker].incarnation;
             // What befalls a call to one incarnation says nothing of its successor.
@@ -158,12 +162,18 @@ impl Node {
                 let blamed = |known| Condition { trouble: Some(trouble), ..known };
                 self.revise(worker, |known| if known.incarnation == called { blamed(known) } else { known });
             };
+            let linger = match has_answered {
+                true if self.is_dozing() => self.settings.silence * DOZING_LINGER_QUARTERS / 4,
+                true => usual,
+                false => Duration::ZERO,
+            };
             let heartbeat = Heartbeat { from: self.me, linger };
             let mut call = Box::pin(self.host.call::<_, Pulse>(worker.into(), Service::Ping, &heartbeat));
             let mut waits = 0;
             let answer = loop {
                 let wait = self.settings.silence / WAIT_FRACTIONS[waits % WAIT_FRACTIONS.len()];
-                match timeout(wait, &mut call).await {
+                let grace = if waits == 0 { linger.saturating_sub(usual) } else { Duration::ZERO };
+                match timeout(wait + grace, &mut call).await {
                     Ok(answer) => break answer,
                     Err(_) => waits += 1,
                 }
@@ -174,7 +184,7 @@ impl Node {
                     }
                 }
             };
-            linger = answer.is_ok();
+            has_answered = answer.is_ok();
             match answer {
                 Ok(pulse) => {
                     failures = 0;
@@ -228,8 +238,9 @@ impl Node {
                 }
                 let Heartbeat { from, linger } = codec::decode(&request).ok()?;
                 node.heard_of(from);
-                if linger {
-                    sleep(node.settings.silence / LINGER_FRACTION).await;
+                if !linger.is_zero() {
+                    // All its peers are answered in one waking.
+                    node.rhythm.beat(linger.min(node.settings.silence), Duration::ZERO).await;
                 }
                 let (slowness, disk_full) = (node.log.slowness_to_report(), node.is_disk_full());
                 let (incarnation, leaving) = (node.me.incarnation, node.is_leaving());

@@ -23,7 +23,7 @@ fn bytes(files: &[LogFile]) -> u64 {
 impl<M: Machine> Fallback<M> {
     pub(crate) async fn sweep_files(self) {
         loop {
-            sleep(self.node.settings.silence * 2).await;
+            self.rest(self.node.settings.silence * 2).await;
             for copy in self.copies() {
                 copy.forget_old_comparisons();
                 copy.sweep().await;
@@ -34,7 +34,9 @@ impl<M: Machine> Fallback<M> {
     /// If recovery found damage, everything is written afresh once the copies are current again.
     pub(crate) async fn trim_log(self, mut damaged: bool) {
         loop {
-            sleep(self.node.settings.silence).await;
+            // While it is written to, a whole period passes between rounds, however long the last one took.
+            let period = self.node.settings.silence;
+            if self.node.is_dozing() { self.rest(period) } else { sleep(period) }.await;
             let sealed = self.node.log.files.sealed();
             let rewrite = damaged && self.status().serving;
             if sealed.is_empty() && !rewrite {

@@ -38,6 +38,7 @@ mod node;
 mod receiving;
 mod recovery;
 mod requests;
+mod rhythm;
 mod scrub;
 mod sending;
 mod settings;

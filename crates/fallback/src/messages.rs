@@ -14,8 +14,8 @@ use crate::witness::{Note, Page};
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Heartbeat {
     pub from: Member,
-    /// Hold the answer for a while.
-    pub linger: bool,
+    /// Hold the answer for up to this long.
+    pub linger: std::time::Duration,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

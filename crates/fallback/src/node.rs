@@ -2,11 +2,12 @@
 
 use std::collections::BTreeSet;
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
 
 use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use tokio::sync::{Notify, watch};
-use tokio::time::Instant;
+use tokio::time::{Instant, Sleep};
 use understudy_council::Client;
 use understudy_host::codec::FORMAT_VERSION;
 use understudy_host::{Host, NetworkError, Service};
@@ -18,6 +19,7 @@ use crate::lateness::Lateness;
 use crate::log::{Log, Record, Summary};
 use crate::messages::Request;
 use crate::missed_changes::Budget;
+use crate::rhythm::Rhythm;
 use crate::witness::Book;
 
 /// Locks are taken in this order: a copy, its files or the book, the log.
@@ -32,6 +34,7 @@ pub struct Node {
     pub missed_change_budget: Budget,
     pub started: Instant,
     pub lateness: Lateness,
+    pub rhythm: Rhythm,
     /// The slices that have something to send.
     pub outbox: Mutex<BTreeSet<SliceId>>,
     pub outbox_filled: Notify,
@@ -58,6 +61,15 @@ impl Node {
             () = health::unreachable(&self.health, worker) => Err(NetworkError::Broken(worker.into())),
             reply = async { self.host.call(worker.into(), Service::Transfer, &(slice, request)).await } => reply,
         }
+    }
+
+    pub fn is_dozing(&self) -> bool {
+        self.rhythm.is_dozing(self.log.next_serial().number)
+    }
+
+    /// The wait between two rounds of a periodic task.
+    pub fn rest(&self, period: Duration) -> Sleep {
+        self.rhythm.beat(period, period / 2)
     }
 
     pub fn is_disk_full(&self) -> bool {

@@ -2,9 +2,10 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
+use std::time::Duration;
 
 use parking_lot::Mutex;
-use tokio::time::Instant;
+use tokio::time::{Instant, Sleep};
 use understudy_council::Client;
 use understudy_host::Host;
 use understudy_placement::{Incarnation, Layout, Member, NodeId, SliceId};
@@ -15,6 +16,7 @@ use crate::log::{Log, LogFiles};
 use crate::missed_changes::Budget;
 use crate::node::Node;
 use crate::recovery::{Recovered, recover};
+use crate::rhythm::Rhythm;
 use crate::{Machine, Settings, SliceCopy, StartError};
 
 /// One worker's copies of its slices. Clones share everything.
@@ -54,6 +56,7 @@ impl<M: Machine> Fallback<M> {
             missed_change_budget: Budget::new(settings.missed_change_budget, missed),
             started: Instant::now(),
             lateness: Lateness::of_ticks_every(settings.tick()),
+            rhythm: Rhythm::starting_now(),
             host,
             me,
             settings,
@@ -110,6 +113,16 @@ impl<M: Machine> Fallback<M> {
         host.spawn(self.clone().trim_log(damaged));
         host.spawn(self.clone().sweep_files());
         host.spawn(self.clone().scrub_files());
+    }
+
+    /// The wait between two rounds of a periodic task. It ends when the worker's other tasks wake.
+    pub fn rest(&self, period: Duration) -> Sleep {
+        self.node.rest(period)
+    }
+
+    /// The same, but longer while nothing is being written.
+    pub fn doze(&self, period: Duration) -> Sleep {
+        self.rest(if self.node.is_dozing() { period.max(self.node.settings.silence) } else { period })
     }
 
     /// `None` if the layout gives this worker no copy of the slice.

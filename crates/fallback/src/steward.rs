@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use tokio::time::{MissedTickBehavior, interval, sleep};
+use tokio::time::sleep;
 use understudy_council::{Accusation, Change};
 use understudy_host::probe;
 use understudy_placement::{SliceId, WorkerId};
@@ -34,8 +34,7 @@ impl<M: Machine> Fallback<M> {
 
     pub(crate) async fn review_roles(self) {
         let mut health = self.node.health.subscribe();
-        let mut ticks = interval(self.node.settings.tick());
-        ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let mut tick = std::pin::pin!(sleep(Duration::ZERO));
         let mut requests = FuturesUnordered::new();
         let mut asking = BTreeSet::new();
         loop {
@@ -43,7 +42,8 @@ impl<M: Machine> Fallback<M> {
                 biased;
                 Some(answered) = requests.next() => asking = &asking - &answered,
                 _ = health.changed() => {}
-                _ = ticks.tick() => {
+                () = &mut tick => {
+                    tick.set(self.rest(self.node.settings.tick()));
                     self.node.lateness.tick();
                     self.node.measure_disk();
                     self.copies().for_each(|copy| copy.tick());

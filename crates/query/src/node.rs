@@ -54,7 +54,7 @@ impl Node {
     pub fn new(host: Host, council: Client, settings: Settings) -> Arc<Node> {
         let spills = Spills::new(host.clone(), settings.spill_directory.clone(), settings.disk_reserve);
         let quick = if matches!(host.node, NodeId::Worker(_)) { QUICK_FOR_A_TASK } else { QUICK_FOR_A_QUERY };
-        let (lanes, peers) = (Lanes::new(settings.threads, quick), Peers::new(host.clone()));
+        let (lanes, peers) = (Lanes::new(settings.threads, quick), Peers::new(host.clone(), council.clone()));
         Arc::new(Node {
             host,
             council,

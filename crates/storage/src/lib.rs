@@ -38,7 +38,7 @@ mod write;
 pub use change::{Change, Rewritten, Written};
 pub use error::{Result, StorageError};
 pub use maintenance::{FinishedJob, Job, Maintenance};
-pub use read::{PartIdentity, PartView, Scan, TableView};
+pub use read::{PartIdentity, PartView, Scan, TableView, passing};
 pub use segment::fuzzing;
 pub use settings::Settings;
 pub use slice::{SliceRows, TableSize, UndoSpace};

@@ -27,6 +27,9 @@ const GATEWAY_STACK_BYTES: usize = 32 << 20;
 /// The allocator keeps pages for each thread, so a worker with little memory cannot have many.
 const BYTES_PER_LANE_THREAD: u64 = 32 << 20;
 
+/// Linux may allow only 32,768 threads in all.
+const DISK_THREADS_ON_A_MACHINE: usize = 4096;
+
 const TASKS_BETWEEN_POLLS: u32 = 7;
 
 pub fn run(system: &System, node: NodeId) -> Result<()> {
@@ -84,6 +87,9 @@ fn runtime_of(system: &System, node: NodeId) -> Builder {
     };
     let mut runtime = if threads == 1 { Builder::new_current_thread() } else { Builder::new_multi_thread() };
     runtime.worker_threads(threads);
+    if let NodeId::Worker(_) = node {
+        runtime.max_blocking_threads((DISK_THREADS_ON_A_MACHINE / system.machine.workers as usize).max(2));
+    }
     match node {
         NodeId::Gateway(_) => _ = runtime.thread_stack_size(GATEWAY_STACK_BYTES),
         // By default a busy thread runs 61 tasks between looks at its sockets. With bulk rows to move and a small share

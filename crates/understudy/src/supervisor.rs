@@ -17,6 +17,8 @@ use crate::system::{SUPERVISOR, System};
 const FIRST_DELAY: Duration = Duration::from_millis(250);
 const LONGEST_DELAY: Duration = Duration::from_secs(10);
 const ROUND: Duration = Duration::from_millis(200);
+/// Deaths and requests come as signals, so this is only a backstop.
+const IDLE_ROUND: Duration = Duration::from_secs(5);
 
 struct Ward {
     node: NodeId,
@@ -52,12 +54,13 @@ pub async fn run(system: &System, restart: bool) -> Result<()> {
         if !restart && wards.iter().all(|ward| ward.child.is_none()) {
             return Ok(());
         }
+        let is_any_due = wards.iter().any(|ward| ward.due.is_some());
         tokio::select! {
             _ = interrupt.recv() => break,
             _ = terminate.recv() => break,
             _ = asked.recv() => {}
             _ = child_died.recv() => {}
-            () = tokio::time::sleep(ROUND) => {}
+            () = tokio::time::sleep(if is_any_due { ROUND } else { IDLE_ROUND }) => {}
         }
     }
     for child in wards.iter_mut().filter_map(|ward| ward.child.as_mut()) {

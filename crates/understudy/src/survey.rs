@@ -1,10 +1,11 @@
-//! The state of every node, found by asking them all at once.
+//! The state of every node, found by asking them.
 
+use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use futures::future::join_all;
+use futures::{StreamExt, stream};
 use serde::Serialize;
 use tokio::time::timeout;
 use understudy_council::{Client, MemberState};
@@ -18,6 +19,9 @@ use crate::topology::Seat;
 
 /// A node that is silent for this long is shown as down.
 pub const ANSWER_LIMIT: Duration = Duration::from_millis(1_500);
+
+/// So that a node's time to answer is not spent waiting for this process to shake hands with thousands of others.
+const ASKED_AT_ONCE: usize = 128;
 
 /// How long nodes are waited for while none of them changes state or catches up any further.
 const STALL_LIMIT: Duration = Duration::from_secs(180);
@@ -121,11 +125,12 @@ impl Surveyor {
     }
 
     pub async fn nodes(&self, seats: &[Seat<'_>]) -> Vec<Node> {
-        let ask = async |node| match node {
-            NodeId::Council(_) => None,
-            _ => admin::ask(&self.host, node, Request::Status, ANSWER_LIMIT).await,
+        let ask = async |nth: usize, node| match node {
+            NodeId::Council(_) => (nth, None),
+            _ => (nth, admin::ask(&self.host, node, Request::Status, ANSWER_LIMIT).await),
         };
-        let replies = join_all(seats.iter().map(|seat| ask(seat.node)));
+        let asking: Vec<_> = seats.iter().enumerate().map(|(nth, seat)| ask(nth, seat.node)).collect();
+        let replies = stream::iter(asking).buffer_unordered(ASKED_AT_ONCE).collect::<BTreeMap<_, _>>();
         let (replies, members) = tokio::join!(replies, self.council.status());
         // A worker that was paused or cut off may believe that it is current long after the council has
         // removed it, so the council is asked last and has the last word.
@@ -157,7 +162,7 @@ impl Surveyor {
                 (seat.node.to_string(), seat.machine.host.clone(), self.system.directory_of(seat));
             Node { name, role, host, pid: self.pid_of(seat), dir, state, leader, worker }
         };
-        seats.iter().zip(replies).map(node).collect()
+        seats.iter().zip(replies.into_values()).map(node).collect()
     }
 
     /// Gives up if `check` fails, or if nothing has changed for a long time.

@@ -9,7 +9,7 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
-use tokio::time::{Instant, sleep};
+use tokio::time::Instant;
 use understudy_host::probe;
 use understudy_placement::{Epoch, Timestamp};
 use understudy_storage::{Change, Store};
@@ -44,7 +44,7 @@ impl Worker {
     pub(crate) async fn trim_history(self, store: Arc<Store>, undo_budget: u64) {
         let (mut marks, mut horizon) = (Marks::default(), Timestamp::default());
         loop {
-            sleep(LOOK_EVERY).await;
+            self.fallback.doze(LOOK_EVERY).await;
             horizon = horizon.max(self.council.horizon());
             self.advance_horizon(horizon);
             if store.has_dropped_files() {

@@ -16,9 +16,6 @@ use understudy_transaction::{Entry, SliceState, TransactionError};
 use crate::Worker;
 
 const LOOK_EVERY: Duration = Duration::from_millis(100);
-/// Waking is most of what an idle worker costs.
-const IDLE_LOOK_EVERY: Duration = Duration::from_secs(1);
-const IDLE_AFTER: Duration = Duration::from_secs(30);
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_secs(1);
 
 #[derive(Debug, thiserror::Error)]
@@ -43,8 +40,7 @@ impl Worker {
             let job;
             (job, maintenance) = self.host.compute_over(parts, choose).await;
             let Some(job) = job else {
-                let is_idle = maintenance.quiet_for(started.elapsed()) > IDLE_AFTER;
-                sleep(if is_idle { IDLE_LOOK_EVERY } else { LOOK_EVERY }).await;
+                self.fallback.doze(LOOK_EVERY).await;
                 continue;
             };
             if let Err(error) = self.run_job(&copy, job).await {

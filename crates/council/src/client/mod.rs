@@ -35,7 +35,9 @@ use self::shortcut::Shortcut;
 use crate::batcher::Batcher;
 use crate::catalog::Catalog;
 use crate::news::Interest;
-use crate::protocol::{Question, REPORT_PERIOD, Request, StampsIssued, StampsWanted};
+use crate::protocol::{
+    HOLD_PER_WATCHER, Question, REPORT_PERIOD, Request, StampsIssued, StampsWanted, WATCH_HOLD,
+};
 use crate::state::{Command, Registration, fingerprint};
 use crate::{
     Accusation, CatalogChange, CatalogView, Change, Config, CouncilError, Decision, MemberStatus, Stamp,
@@ -51,7 +53,7 @@ pub struct Client {
     holds: Holds,
     /// Tells this process's registration from another's, however often it is sent.
     process: u64,
-    stamps: Arc<Batcher<(), Stamp>>,
+    stamps: Arc<Batcher<Vec<TableId>, Stamp>>,
     commits: Arc<Commits>,
     positions: Arc<Batcher<(SliceId, Epoch, Position), bool>>,
 }
@@ -65,14 +67,8 @@ impl Client {
         let stamps = Batcher::start(host, {
             let (link, knowledge, commits) = (link.clone(), knowledge.clone(), commits.clone());
             let shortcut = Arc::new(Shortcut::new(host, config.members));
-            move |callers: Vec<()>| {
-                fetch_stamps(
-                    link.clone(),
-                    shortcut.clone(),
-                    knowledge.clone(),
-                    commits.clone(),
-                    callers.len() as u32,
-                )
+            move |callers| {
+                fetch_stamps(link.clone(), shortcut.clone(), knowledge.clone(), commits.clone(), callers)
             }
         });
         let positions = Batcher::start(host, {
@@ -123,7 +119,17 @@ impl Client {
     /// A timestamp above every one issued before this call began. On return the map and the catalog are at
     /// least as new as the stamp says.
     pub async fn timestamp(&self) -> Result<Stamp, CouncilError> {
-        self.link.bounded(self.stamps.call(())).await
+        self.timestamp_for_changes(Vec::new()).await
+    }
+
+    /// The same, for a commit that is to be proposed [`At`](crate::When::At) it. It must name every table that it has written to.
+    pub async fn timestamp_for_changes(&self, tables: Vec<TableId>) -> Result<Stamp, CouncilError> {
+        self.link.bounded(self.stamps.call(tables)).await
+    }
+
+    /// For each table, a timestamp at or above those of all commits to it that had theirs before this call began.
+    pub async fn last_changed(&self, tables: Vec<TableId>) -> Result<Vec<Timestamp>, CouncilError> {
+        self.ask(Question::LastChanged(tables)).await
     }
 
     /// Call this as soon as [`Client::timestamp`] returns, or while holding an older snapshot.
@@ -329,9 +335,11 @@ impl Client {
 
     async fn follow_news(self) {
         let interest = self.interest();
+        let watchers = if let Interest::Worker(_) = interest { self.map().layout.worker_count() } else { 1 };
+        let hold = WATCH_HOLD.max(HOLD_PER_WATCHER * watchers as u32);
         loop {
-            let news =
-                self.link.ask(Question::Watch { interest, known: self.knowledge.cursor(interest) }).await;
+            let known = self.knowledge.cursor(interest);
+            let news = self.link.ask(Question::Watch { interest, known, hold }).await;
             self.knowledge.learn(interest, news);
         }
     }
@@ -340,7 +348,7 @@ impl Client {
     /// had two whole periods in which to hold it, however long the process was paused.
     async fn keep_reporting(self, gateway: GatewayId, incarnation: Incarnation) {
         let mut taken = [Timestamp::default(); 2];
-        while let Some(stamp) = self.stamps.call(()).await {
+        while let Some(stamp) = self.stamps.call(Vec::new()).await {
             let oldest = self.holds.oldest().map_or(taken[0], |held| held.min(taken[0]));
             self.link.ask::<()>(Question::Report { gateway, incarnation, oldest }).await;
             taken = [taken[1], stamp.timestamp];
@@ -356,14 +364,18 @@ async fn fetch_stamps(
     shortcut: Arc<Shortcut>,
     knowledge: Arc<Knowledge>,
     commits: Arc<Commits>,
-    count: u32,
+    callers: Vec<Vec<TableId>>,
 ) -> Vec<Stamp> {
-    let wanted =
-        StampsWanted { count, known: knowledge.cursor(Interest::MapAndCatalog), commits: commits.wanted() };
-    let StampsIssued { first, news, commits: committed, under } = match shortcut.timestamps(wanted).await {
-        Some(issued) => issued,
-        None => link.ask(Question::Timestamps(wanted)).await,
-    };
+    let (count, mut changing) = (callers.len() as u32, callers.concat());
+    changing.sort_unstable();
+    changing.dedup();
+    let known = knowledge.cursor(Interest::MapAndCatalog);
+    let wanted = StampsWanted { count, known, changing, commits: commits.wanted() };
+    let StampsIssued { first, news, commits: committed, under } =
+        match shortcut.timestamps(wanted.clone()).await {
+            Some(issued) => issued,
+            None => link.ask(Question::Timestamps(wanted)).await,
+        };
     shortcut.learn(under);
     commits.learn(committed, Timestamp(first.0 + u64::from(count) - 1));
     let (map_version, catalog_version) = (news.cursor.map, news.cursor.catalog);

@@ -207,7 +207,7 @@ impl Seat {
             Request::Timestamps { under, wanted } => {
                 if let Leader::This(tenure) = &*self.leader.borrow()
                     && tenure.vote == under
-                    && let Some(answer) = tenure.timestamps(wanted)
+                    && let Some(answer) = tenure.timestamps(&wanted)
                 {
                     return Reply::Answer { leader: self.id, answer };
                 }

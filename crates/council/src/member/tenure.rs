@@ -29,8 +29,8 @@ use super::runtime::{Commands, Raft, Vote, on_host};
 use super::{Leader, RETRY_PAUSE, Seat};
 use crate::batcher::Batcher;
 use crate::news::{Cursor, Interest};
-use crate::protocol::{PROBE_TIMEOUT, Question, REPORT_PERIOD, StampsIssued, StampsWanted, WATCH_HOLD};
-use crate::state::{Command, SPAN, State};
+use crate::protocol::{PROBE_TIMEOUT, Question, REPORT_PERIOD, StampsIssued, StampsWanted};
+use crate::state::{Changes, Command, SPAN, State};
 use crate::{Accusation, Change, Refusal, Verdict};
 
 const CONFIRM_TIMEOUT: Duration = Duration::from_secs(2);
@@ -45,6 +45,8 @@ pub(super) struct Tenure {
     pub vote: Vote,
     last_issued: AtomicU64,
     running_low: Notify,
+    /// The commits that took their timestamps from memory, and all before this tenure.
+    changes: Mutex<Changes>,
     confirmations: Batcher<(), ()>,
     proposals: Batcher<Command, Bytes>,
     accusations: Mutex<Accusations>,
@@ -99,6 +101,7 @@ impl Tenure {
             vote,
             last_issued: AtomicU64::default(),
             running_low: Notify::new(),
+            changes: Mutex::new(Changes::after(Timestamp(seat.machine.state().timestamps.floor))),
             confirmations,
             proposals,
             accusations: Mutex::default(),
@@ -110,13 +113,19 @@ impl Tenure {
     pub async fn answer(&self, question: &Question) -> Option<Bytes> {
         let machine = &self.seat.machine;
         match *question {
-            Question::Timestamps(wanted) => {
+            Question::Timestamps(ref wanted) => {
                 self.confirmations.call(()).await?;
                 self.timestamps(wanted)
             }
-            Question::News { interest, known } | Question::Watch { interest, known } => {
-                if let Question::Watch { .. } = question {
-                    let _ = timeout(WATCH_HOLD, self.await_news(interest, known)).await;
+            Question::LastChanged(ref tables) => {
+                self.confirmations.call(()).await?;
+                let (state, issued) = (machine.state(), self.changes.lock());
+                let latest = |&table| state.changes.latest(table).max(issued.latest(table));
+                Some(encode(&tables.iter().map(latest).collect::<Vec<_>>()))
+            }
+            Question::News { interest, known } | Question::Watch { interest, known, .. } => {
+                if let Question::Watch { hold, .. } = *question {
+                    let _ = timeout(hold, self.await_news(interest, known)).await;
                 }
                 self.confirmations.call(()).await?;
                 Some(encode(&machine.state().news(interest, known)))
@@ -151,7 +160,7 @@ impl Tenure {
     }
 
     /// They are good only with a confirmation.
-    pub fn timestamps(&self, wanted: StampsWanted) -> Option<Bytes> {
+    pub fn timestamps(&self, wanted: &StampsWanted) -> Option<Bytes> {
         // One state gives the timestamps and the news, which thus holds all that was prepared or stamped below them.
         let state = self.seat.machine.state();
         let commits_after = |((gateway, incarnation), since)| {
@@ -160,8 +169,13 @@ impl Tenure {
                 commits.filter(|(id, commit)| id.incarnation == incarnation && commit.timestamp > since);
             new.map(|(id, commit)| (id.sequence, commit.timestamp)).collect()
         };
+        // Under one lock, so that whoever has a later timestamp and then asks finds these noted.
+        let mut changes = self.changes.lock();
+        let first = self.issue(&state, wanted.count.into())?;
+        changes.note(&wanted.changing, self.last_issued(&state));
+        drop(changes);
         let issued = StampsIssued {
-            first: self.issue(&state, wanted.count.into())?,
+            first,
             news: state.news(Interest::MapAndCatalog, wanted.known),
             commits: wanted.commits.map_or_else(Vec::new, commits_after),
             under: self.vote,

@@ -3,6 +3,7 @@
 //! [`State::apply_all`] is deterministic and never fails: a command that is out of date, repeated or nonsense
 //! changes nothing and says so in its answer.
 
+mod changes;
 mod decisions;
 mod nodes;
 mod slices;
@@ -19,6 +20,7 @@ use understudy_placement::{
 };
 use understudy_rows::TableId;
 
+pub(crate) use self::changes::Changes;
 use self::decisions::Decisions;
 pub(crate) use self::decisions::Run;
 use self::nodes::Nodes;
@@ -82,6 +84,7 @@ pub(crate) struct State {
     pub nodes: Nodes,
     pub catalog: Catalog,
     pub decisions: Decisions,
+    pub changes: Changes,
     pub horizon: Timestamp,
     pub timestamps: Span,
     last_id: u64,
@@ -96,6 +99,7 @@ impl State {
             nodes: Nodes::default(),
             catalog: Catalog::default(),
             decisions: Decisions::default(),
+            changes: Changes::default(),
             horizon: Timestamp::default(),
             timestamps: Span::default(),
             last_id: 0,
@@ -226,14 +230,18 @@ impl State {
         }
         let timestamp = match when {
             When::At(timestamp) => timestamp,
-            When::Now { ref lenders, .. } => {
+            When::Now { ref lenders, ref written, .. } => {
                 let has_committed =
                     |&lender| matches!(self.decisions.of(lender), Decision::Decided(Outcome::Committed(_)));
                 if !lenders.iter().all(has_committed) {
                     return Ruling::Deferred;
                 }
                 match self.check_catalog(transaction, &when) {
-                    Ok(Some(())) => self.timestamps.stamp(),
+                    Ok(Some(())) => {
+                        let timestamp = self.timestamps.stamp();
+                        self.changes.note(written, timestamp);
+                        timestamp
+                    }
                     Ok(None) => return Ruling::Deferred,
                     Err(error) => {
                         self.decisions.decide(transaction, None);

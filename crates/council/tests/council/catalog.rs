@@ -35,7 +35,12 @@ async fn propose(client: &Client, transaction: TransactionId, when: When) -> Rul
 }
 
 fn after_lenders(lenders: &[TransactionId]) -> When {
-    When::Now { snapshot: Timestamp::default(), catalog_keys: Vec::new(), lenders: lenders.to_vec() }
+    When::Now {
+        written: Vec::new(),
+        snapshot: Timestamp::default(),
+        catalog_keys: Vec::new(),
+        lenders: lenders.to_vec(),
+    }
 }
 
 async fn keys(client: &Client, snapshot: Timestamp) -> Vec<String> {
@@ -49,7 +54,12 @@ fn a_proposal_that_is_repeated_is_refused_for_the_same_reason() {
         let snapshot = now(&client).await;
         commit(&client, transaction(2), vec![put("table/a", 1)]).await;
         for _ in 0..2 {
-            let when = When::Now { snapshot, catalog_keys: vec!["table/a".to_owned()], lenders: Vec::new() };
+            let when = When::Now {
+                written: Vec::new(),
+                snapshot,
+                catalog_keys: vec!["table/a".to_owned()],
+                lenders: Vec::new(),
+            };
             let conflict = CouncilError::Conflict { key: "table/a".to_owned() };
             assert_eq!(propose(&client, transaction(1), when).await, Ruling::Refused(conflict));
         }

@@ -8,9 +8,12 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::time::sleep;
-use understudy_council::{Change, Client, MemberState};
+use understudy_council::{Change, Client, MemberState, Proposal, Ruling, When};
 use understudy_host::simulated::DiskImage;
-use understudy_placement::{CouncilId, Epoch, GatewayId, Member, Position, Roles, SliceId, Timestamp};
+use understudy_placement::{
+    CouncilId, Epoch, GatewayId, Member, Position, Roles, SliceId, Timestamp, TransactionId,
+};
+use understudy_rows::TableId;
 
 use crate::{System, seconds, simulate};
 
@@ -169,4 +172,30 @@ fn timestamps_never_repeat_or_go_back_and_changes_are_never_forgotten() {
 #[test]
 fn a_seed_replays() {
     assert!(run(1_000) == run(1_000) && run(1_001) == run(1_001));
+}
+
+#[test]
+fn a_new_leader_does_not_call_a_table_unchanged() {
+    simulate(1, 3, async |system| {
+        let ((writer, incarnation), (reader, _)) = (system.gateway(0).await, system.gateway(1).await);
+        let tables = vec![TableId(1), TableId(2)];
+        let kept = reader.timestamp().await.unwrap().timestamp;
+        let commit = writer.timestamp_for_changes(vec![TableId(1)]).await.unwrap().timestamp;
+        let changes = reader.last_changed(tables.clone()).await.unwrap();
+        assert!(changes[0] >= commit && changes[1] <= kept, "{changes:?}");
+
+        let transaction = TransactionId { gateway: GatewayId(0), incarnation, sequence: 1 };
+        let when = When::Now {
+            snapshot: kept,
+            catalog_keys: Vec::new(),
+            lenders: Vec::new(),
+            written: vec![TableId(2)],
+        };
+        let ruling = writer.commit(Proposal { transaction, participants: Vec::new(), when }).await.unwrap();
+        let Ruling::Committed(stamped) = ruling else { panic!("{ruling:?}") };
+        assert_eq!(reader.last_changed(tables.clone()).await.unwrap(), [changes[0], stamped]);
+
+        system.world.kill(system.leader().await);
+        assert!(reader.last_changed(tables).await.unwrap()[0] >= commit);
+    });
 }

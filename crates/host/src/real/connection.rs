@@ -10,7 +10,7 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio::sync::{Notify, mpsc, oneshot};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 use understudy_placement::NodeId;
 
 use super::AddressBook;
@@ -20,6 +20,8 @@ use crate::{NetworkError, Service};
 
 const MAX_QUEUED_CALLS: usize = 32_768;
 const TEST_AFTER: Duration = Duration::from_millis(500);
+/// Longer than any heartbeat lingers.
+const TEST_HEARTBEAT_AFTER: Duration = Duration::from_millis(900);
 
 type Reply = Result<Bytes, NetworkError>;
 
@@ -65,11 +67,24 @@ impl Connection {
                 let (source, sink) = tokio::io::split(stream);
                 // Calls to the council wait long by design, and are sent again if they wait longer.
                 let is_tested = greeting.service != Service::Council;
+                let testing = async {
+                    match greeting.service {
+                        Service::Ping => test_after_last_call(tests, &calls, &called).await,
+                        _ => test_while_waiting(tests, &calls, &called).await,
+                    }
+                };
+                let detour_ends = async {
+                    detour::direct_way_reopens(&peers, to).await;
+                    // One broken call may cost a long query all its work.
+                    while greeting.service == Service::Query && !calls.lock().waiting.is_empty() {
+                        sleep(TEST_AFTER).await;
+                    }
+                };
                 let ended = tokio::select! {
                     ended = frame::write_all(sink, &mut queued) => ended,
                     ended = read_replies(FrameReader::new(source), to, &calls) => ended,
-                    () = test_while_waiting(tests, &calls, &called), if is_tested => Ok(()),
-                    () = detour::direct_way_reopens(&peers, to), if is_detour => Ok(()),
+                    () = testing, if is_tested => Ok(()),
+                    () = detour_ends, if is_detour => Ok(()),
                     () = book.moved(to, &peers) => Ok(()),
                     () = cut_off.notified(), if !is_detour => Ok(()),
                 };
@@ -135,6 +150,20 @@ async fn test_while_waiting(queue: mpsc::WeakSender<Frame>, calls: &Mutex<Calls>
         sleep(TEST_AFTER).await;
         let is_quiet = |calls: &Calls| calls.latest == latest && !calls.waiting.is_empty();
         if let Some(queue) = queue.upgrade().filter(|_| is_quiet(&calls.lock())) {
+            _ = queue.try_send(Frame { call: NO_CALL, status: Status::Ok, body: Bytes::new() });
+        }
+    }
+}
+
+/// The same for heartbeats, which are always waiting. Each puts the test off, so that it wakes nobody.
+async fn test_after_last_call(queue: mpsc::WeakSender<Frame>, calls: &Mutex<Calls>, called: &Notify) {
+    loop {
+        if timeout(TEST_HEARTBEAT_AFTER, called.notified()).await.is_ok() {
+            continue;
+        }
+        if calls.lock().waiting.is_empty() {
+            called.notified().await;
+        } else if let Some(queue) = queue.upgrade() {
             _ = queue.try_send(Frame { call: NO_CALL, status: Status::Ok, body: Bytes::new() });
         }
     }

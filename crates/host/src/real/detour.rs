@@ -19,8 +19,10 @@ use understudy_placement::NodeId;
 
 use super::frame::{self, Greeting, Stream};
 use super::{Peers, Tls};
+use crate::Service;
 
 const CONNECT_LIMIT: Duration = Duration::from_secs(3);
+const HANDSHAKE_LIMIT: Duration = Duration::from_secs(10);
 const DETOUR_AFTER: Duration = Duration::from_millis(250);
 const RELAYS_TRIED: usize = 3;
 const DIRECT_RETRY: Duration = Duration::from_secs(5);
@@ -31,27 +33,33 @@ pub struct Opened {
 }
 
 /// The greeting has been sent. A refusal is believed only from the node's own machine.
+///
+/// Once that machine has accepted the socket the way is open, and a slow handshake means only a busy process.
+/// Detours would then multiply the handshakes just when there are too many.
 pub async fn open(peers: &Peers, greeting: &Greeting) -> io::Result<Opened> {
     let direct = async {
-        match greet(peers, greeting.to, greeting).await {
+        match connect(peers, greeting.to).await {
             Err(error) if is_unreachable(&error) => std::future::pending().await,
             opened => opened,
         }
     };
     let detour = async {
         sleep(DETOUR_AFTER).await;
-        let relays = relays(peers, greeting).into_iter().map(|relay| through(relay, peers, greeting).boxed());
+        let relays = (0..).zip(relays(peers, greeting)).map(|(nth, relay)| {
+            sleep(DETOUR_AFTER * nth).then(move |()| through(relay, peers, greeting)).boxed()
+        });
         let relays: Vec<_> = relays.chain([std::future::pending().boxed()]).collect();
         select_ok(relays).await
     };
-    let either = async {
-        tokio::select! {
-            biased;
-            stream = direct => Ok(Opened { stream: stream?, is_detour: false }),
-            Ok((stream, _)) = detour => Ok(Opened { stream, is_detour: true }),
-        }
+    let socket = tokio::select! {
+        biased;
+        socket = direct => socket?,
+        Ok((stream, _)) = detour => return Ok(Opened { stream, is_detour: true }),
+        () = sleep(CONNECT_LIMIT) => return Err(io::ErrorKind::TimedOut.into()),
     };
-    timeout(CONNECT_LIMIT, either).await?
+    let limit = if greeting.service == Service::Ping { CONNECT_LIMIT } else { HANDSHAKE_LIMIT };
+    let stream = timeout(limit, shake_hands(socket, peers, greeting.to, greeting)).await??;
+    Ok(Opened { stream, is_detour: false })
 }
 
 /// Ends when a detour to `node` is no longer needed.
@@ -84,7 +92,7 @@ async fn through(relay: NodeId, peers: &Peers, greeting: &Greeting) -> io::Resul
 
 /// Nodes on neither end's machine. On a single machine there are none.
 fn relays(peers: &Peers, greeting: &Greeting) -> Vec<NodeId> {
-    let machine = |node| Some(peers.addresses.get(node)?.rsplit_once(':')?.0);
+    let machine = |node: &NodeId| peers.machine_of(*node);
     let ends = [machine(&greeting.from), machine(&greeting.to)];
     let elsewhere = peers.addresses.keys().filter(|node| !ends.contains(&machine(node)));
     elsewhere.copied().choose_multiple(&mut rand::rng(), RELAYS_TRIED)
@@ -96,16 +104,27 @@ fn is_unreachable(error: &io::Error) -> bool {
 }
 
 async fn greet(peers: &Peers, node: NodeId, greeting: &Greeting) -> io::Result<Box<dyn Stream>> {
-    let mut stream = connect(peers, node).await?;
-    frame::write_one(&mut stream, greeting.frame(node != greeting.to)).await?;
-    Ok(stream)
+    shake_hands(connect(peers, node).await?, peers, node, greeting).await
 }
 
-async fn connect(peers: &Peers, node: NodeId) -> io::Result<Box<dyn Stream>> {
+async fn connect(peers: &Peers, node: NodeId) -> io::Result<TcpStream> {
     let address = peers.addresses.get(&node).ok_or(io::ErrorKind::ConnectionRefused)?;
     let socket = TcpStream::connect(address).await?;
     frame::tune(&socket)?;
-    let Some(tls) = &peers.tls else { return Ok(Box::new(socket)) };
+    Ok(socket)
+}
+
+async fn shake_hands(
+    socket: TcpStream,
+    peers: &Peers,
+    node: NodeId,
+    greeting: &Greeting,
+) -> io::Result<Box<dyn Stream>> {
     let name = ServerName::try_from(Tls::NAME).expect("a valid name");
-    Ok(Box::new(TlsConnector::from(tls.client.clone()).connect(name, socket).await?))
+    let mut stream: Box<dyn Stream> = match &peers.tls {
+        Some(tls) => Box::new(TlsConnector::from(tls.client.clone()).connect(name, socket).await?),
+        None => Box::new(socket),
+    };
+    frame::write_one(&mut stream, greeting.frame(node != greeting.to)).await?;
+    Ok(stream)
 }

@@ -54,8 +54,9 @@ pub async fn open(
     let socket = TcpListener::bind(address).await.and_then(TcpListener::into_std);
     let cannot_listen = |source| OpenError::Listen { node, address: address.to_owned(), source };
     let socket = socket.map_err(cannot_listen)?;
-    let threads = Threads::start(node)?;
-    let network = TcpNetwork::new(node, peers.into(), threads.heartbeats());
+    let book: AddressBook = peers.into();
+    let threads = Threads::start(node, book.peers().nodes_beside(node))?;
+    let network = TcpNetwork::new(node, book, threads.heartbeats());
     // The first ping to a worker often comes just when it is busy. The others have too many callers for one thread.
     let acceptor = if matches!(node, NodeId::Worker(_)) { threads.heartbeats() } else { Handle::current() };
     let socket = {
@@ -69,7 +70,7 @@ pub async fn open(
 /// The host of a command that calls nodes from outside. It listens nowhere and claims no directory.
 pub fn operator(directory: &Path, peers: Peers) -> Result<Host, OpenError> {
     let (node, disk) = (NodeId::Operator, Arc::new(Directory::unclaimed(directory)));
-    let threads = Threads::start(node)?;
+    let threads = Threads::start(node, 1)?;
     let network = TcpNetwork::new(node, peers.into(), threads.heartbeats());
     Ok(Host::new(node, disk, network, Arc::new(threads), rand::random()))
 }

@@ -29,6 +29,16 @@ impl Peers {
     pub(super) fn seat_of(&self, node: NodeId) -> u32 {
         self.addresses.get(&node).map_or(0, |address| crc32fast::hash(address.as_bytes()))
     }
+
+    pub(super) fn machine_of(&self, node: NodeId) -> Option<&str> {
+        Some(self.addresses.get(&node)?.rsplit_once(':')?.0)
+    }
+
+    /// How many nodes its machine has.
+    pub(super) fn nodes_beside(&self, node: NodeId) -> usize {
+        let machine = self.machine_of(node);
+        self.addresses.keys().filter(|other| self.machine_of(**other) == machine).count()
+    }
 }
 
 /// A running node's [`Peers`], which change when a machine is replaced. Clones share everything.

@@ -16,6 +16,9 @@ use super::corner::Corner;
 use super::{OpenError, Priority};
 use crate::Tasks;
 
+/// Linux may allow only 32,768 threads in all.
+const COMPUTE_THREADS_ON_A_MACHINE: usize = 1024;
+
 pub struct Threads {
     protocol: Handle,
     /// Only its pool of blocking threads is used, which starts them on demand and lets them go when idle.
@@ -27,9 +30,11 @@ pub struct Threads {
 }
 
 impl Threads {
-    pub fn start(node: NodeId) -> Result<Threads, OpenError> {
+    pub fn start(node: NodeId, nodes_on_machine: usize) -> Result<Threads, OpenError> {
+        let cores = std::thread::available_parallelism().map_or(2, |cores| cores.get().max(2));
+        let sharers = if matches!(node, NodeId::Worker(_)) { nodes_on_machine.max(1) } else { 1 };
+        let threads = (COMPUTE_THREADS_ON_A_MACHINE / sharers).clamp(1, cores);
         let pool = |name: &str| {
-            let threads = std::thread::available_parallelism().map_or(2, |cores| cores.get().max(2));
             Builder::new_current_thread()
                 .max_blocking_threads(threads)
                 .thread_name(name)

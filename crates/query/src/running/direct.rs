@@ -32,6 +32,9 @@ use crate::transport::PAGE_BYTES;
 /// About how much of a large result waits at the gateway, in a page from each task.
 const BYTES_IN_FLIGHT: usize = 8 << 20;
 
+/// Each keeps a connection to every worker of its group.
+const DELEGATES_PER_GROUP: usize = 8;
+
 /// Whether a first page from each of the fragment's tasks is word from every slice.
 pub(super) fn can_confirm(attempt: &Attempt, fragment: &Fragment) -> bool {
     let layout = attempt.layout();
@@ -111,14 +114,15 @@ pub(super) fn gather(attempt: &Arc<Attempt>, gather: &Gather, context: &Arc<Task
     Ok(merging.try_flatten_stream().boxed())
 }
 
-/// The group's workers take turns to stand for it, since that is more work than a task is.
+/// Some of the group's workers take turns to stand for it, since that is more work than a task is.
 fn delegate(attempt: &Attempt, plan: &Plan, job: &Job, group: &[Share]) -> Result<Errand> {
     let map = attempt.node().council.map();
     let slices: Vec<_> = group.iter().flat_map(|(_, slices)| slices).copied().collect();
     let copies = slices.iter().map(|&(slice, _)| (slice, *map.roles(slice))).collect();
     let delegated = Delegated { job: job.clone(), copies, shares: (!job.repeatable).then(|| group.to_vec()) }
         .plan(plan.schema(), Vec::new());
-    let (worker, _) = group[attempt.line.query.number as usize % group.len()];
+    let turn = attempt.line.query.number as usize % DELEGATES_PER_GROUP;
+    let (worker, _) = group[turn * group.len() / DELEGATES_PER_GROUP];
     Ok(Errand { share: (worker, slices), delegation: Some(pack(&merge_again(plan, delegated)?)?) })
 }
 

@@ -2,7 +2,7 @@
 //!
 //! The invariant: no row, no end of rows and no SQL error leaves a plan while a premise is unconfirmed. A fragment that
 //! is sent straight to every slice takes the premises along, which costs no message. Failing that they get a round
-//! of their own.
+//! of their own, or in a wide system a question to the council.
 
 use std::sync::Arc;
 
@@ -54,12 +54,27 @@ impl Attempt {
     /// Confirms in a round of its own whatever has not been confirmed yet.
     pub(super) async fn confirm(self: &Arc<Self>) -> Result<()> {
         let Some((confirm, upto)) = self.premises.unconfirmed() else { return Ok(()) };
+        if self.is_wide() {
+            self.confirm_with_council(&confirm.premises).await?;
+            self.premises.note_confirmed(upto);
+            return Ok(());
+        }
         let plan = confirm.plan(Arc::new(Schema::empty()), Vec::new());
         let gather = Gather { fragment: Fragment { id: self.next_fragment(), plan, rows: 0.0 }, order: None };
         let context = self.node().context(self.node().config());
         direct::gather(self, &gather, &context)?.try_collect::<Vec<_>>().await?;
         self.premises.note_confirmed(upto);
         Ok(())
+    }
+
+    async fn confirm_with_council(&self, premises: &[Premise]) -> Result<(), Failure> {
+        let tables = premises.iter().map(|premise| premise.table.id).collect();
+        let changes = self.node().council.last_changed(tables).await;
+        let changes = changes.map_err(|error| Failure::Transaction(error.into()))?;
+        match premises.iter().zip(changes).find(|(premise, changed)| *changed > premise.since) {
+            Some((premise, _)) => Err(Failure::Outdated(premise.table.id)),
+            None => Ok(()),
+        }
     }
 
     /// The failure to report in place of one that outdated rows may have caused.

@@ -1,5 +1,7 @@
 //! A fragment with exchanges below it, as one plan that every worker of a wide system runs: see [`Ring`].
 
+use std::collections::BTreeMap;
+
 use datafusion::common::Result;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
 
@@ -11,15 +13,16 @@ use crate::operators::{Dealing, Exchange, Forwarded, Gather, Operation, Plan, Ri
 
 /// The plan, and its tasks.
 pub(super) fn lower(attempt: &Attempt, gather: &Gather) -> Result<(Plan, Vec<Share>)> {
-    let shares = attempt.setbacks.share_out_all(&attempt.node().council.map());
-    let mut tasks_by_slice = vec![0; attempt.layout().slices().len()];
-    for (task, (_, slices)) in (0..).zip(&shares) {
-        slices.iter().for_each(|(slice, _)| tasks_by_slice[slice.0 as usize] = task);
-    }
+    let (shares, layout) = (attempt.setbacks.share_out_all(&attempt.node().council.map()), attempt.layout());
+    let owners = shares.iter().flat_map(|(worker, slices)| slices.iter().map(|(slice, _)| (*slice, *worker)));
+    let moved: BTreeMap<_, _> =
+        owners.filter(|&(slice, worker)| layout.slice(slice).primary != worker).collect();
+    let has_task = |worker| shares.binary_search_by_key(&worker, |(worker, _)| *worker).is_ok();
+    let heirs = moved.iter().map(|(&slice, &heir)| (layout.slice(slice).primary, heir));
     let ring = Ring {
         run: attempt.node().host.random(),
-        workers: shares.iter().map(|(worker, _)| *worker).collect(),
-        tasks_by_slice,
+        stand_ins: heirs.filter(|&(primary, _)| !has_task(primary)).collect(),
+        moved,
         most_peers: attempt.tuning().most_peers,
         lane: attempt.expected_lane().max(Lane::Steady),
         is_merged: gather.order.is_some(),

@@ -13,7 +13,7 @@ use futures::stream::BoxStream;
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
-use understudy_host::{Host, Service};
+use understudy_host::{Host, NetworkError, Service};
 use understudy_placement::{NodeId, WorkerId};
 
 use crate::failure::Failure;
@@ -24,10 +24,15 @@ const INQUIRY_INTERVAL: Duration = Duration::from_millis(250);
 /// A dead gateway refuses the inquiry at once. This is for one that is paused or cut off.
 const SILENCE_LIMIT: Duration = Duration::from_secs(3);
 
+/// Every worker asks one gateway about the same query, so in a large system they ask less often and wait longer.
+const INTERVAL_PER_WORKER: Duration = Duration::from_micros(600);
+const SILENCE_PER_WORKER: Duration = Duration::from_millis(5);
+
 type Pages = BoxStream<'static, Result<Page, Failure>>;
 
 pub(super) struct Ledger {
     host: Host,
+    workers: u32,
     /// A gateway is listed for exactly as long as a task is watching it.
     gateways: Mutex<HashMap<NodeId, HashMap<QueryId, Query>>>,
 }
@@ -56,8 +61,8 @@ pub(super) struct Held {
 }
 
 impl Ledger {
-    pub fn new(host: Host) -> Arc<Ledger> {
-        Arc::new(Ledger { host, gateways: Mutex::default() })
+    pub fn new(host: Host, workers: u32) -> Arc<Ledger> {
+        Arc::new(Ledger { host, workers, gateways: Mutex::default() })
     }
 
     pub fn hold(self: &Arc<Self>, ticket: Ticket) -> Held {
@@ -112,18 +117,26 @@ impl Ledger {
 
     async fn watch(self: Arc<Self>, gateway: NodeId) {
         loop {
-            sleep(INQUIRY_INTERVAL).await;
+            sleep(INQUIRY_INTERVAL.max(INTERVAL_PER_WORKER * self.workers)).await;
             let Some(doubtful) = self.doubtful(gateway) else { return };
             if doubtful.0.is_empty() {
                 continue;
             }
-            let ended: Vec<QueryId> =
-                match timeout(SILENCE_LIMIT, self.host.call(gateway, Service::Query, &doubtful)).await {
-                    Ok(Ok(ended)) => ended,
-                    Ok(Err(_)) | Err(_) => doubtful.0,
-                };
+            let silence = SILENCE_LIMIT.max(SILENCE_PER_WORKER * self.workers);
+            let ended = timeout(silence, self.inquire(gateway, &doubtful)).await;
+            let ended = ended.ok().flatten().unwrap_or(doubtful.0);
             if let Some(queries) = self.gateways.lock().get_mut(&gateway) {
                 ended.iter().for_each(|query| drop(queries.remove(query)));
+            }
+        }
+    }
+
+    /// A broken connection proves nothing.
+    async fn inquire(&self, gateway: NodeId, doubtful: &WhichEnded) -> Option<Vec<QueryId>> {
+        loop {
+            match self.host.call(gateway, Service::Query, doubtful).await {
+                Err(NetworkError::Broken(_)) => sleep(INQUIRY_INTERVAL).await,
+                ended => return ended.ok(),
             }
         }
     }

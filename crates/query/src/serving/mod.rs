@@ -34,7 +34,7 @@ pub fn serve(worker: Worker, mut settings: Settings) -> Serving {
     let cache_bytes = settings.memory_bytes / CACHE_SHARE;
     settings.memory_bytes -= cache_bytes;
     let server = Arc::new(Server {
-        ledger: Ledger::new(host.clone()),
+        ledger: Ledger::new(host.clone(), worker.council().map().layout.worker_count() as u32),
         node: Node::new(host.clone(), worker.council().clone(), settings),
         mailboxes: Mailboxes::new(worker.id()),
         worker,
@@ -113,8 +113,8 @@ impl Server {
                     Err(lacking) => futures::future::err(lacking).boxed(),
                 }
             }
-            Request::Post { address, batches, last } => {
-                self.mailboxes.clone().deliver(address, batches, last).map_ok(|()| Reply::Done).boxed()
+            Request::Post { address, postmark, batches } => {
+                self.mailboxes.clone().deliver(address, postmark, batches).map_ok(|()| Reply::Done).boxed()
             }
             Request::HasParcel(name) => {
                 std::future::ready(self.node.parcels.get(name).map(|_| Reply::Done)).boxed()

@@ -3,7 +3,7 @@
 //! A full mailbox holds its senders back, but only for a while. Tasks need not read their exchanges in one order, so a
 //! firm limit could deadlock. What comes in beyond it is charged to the memory pool like the rest.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -11,6 +11,7 @@ use bytes::Bytes;
 use datafusion::common::Result;
 use datafusion::execution::memory_pool::MemoryReservation;
 use futures::{StreamExt, TryStreamExt, stream};
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc, watch};
 use tokio::time::timeout;
@@ -21,6 +22,7 @@ use crate::failure::Failure;
 use crate::operators::Batches;
 
 const ROOM_IN_LETTERS: usize = 64;
+const COMPLETED_REMEMBERED: usize = 256;
 const HOLD_BACK: Duration = Duration::from_secs(1);
 
 /// How long a letter waits for its task to start. It may also have come after the task was stopped.
@@ -32,12 +34,25 @@ pub(crate) struct Address {
     pub run: u64,
     pub fragment: FragmentId,
     pub hop: usize,
+    pub seat: u32,
+}
+
+/// Tells a letter from a copy of it. A sender waits for each to be delivered before it sends the next.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Postmark {
+    /// Among the mailbox's senders.
+    pub sender: usize,
+    /// Rises with each letter, and is never zero.
+    pub number: u64,
+    pub last: bool,
 }
 
 /// One worker's open mailboxes.
 pub(crate) struct Mailboxes {
     me: WorkerId,
     open: watch::Sender<HashMap<Address, Arc<Mailbox>>>,
+    /// The latest to have got all their letters. Anything more for them is a copy.
+    completed: Mutex<VecDeque<Address>>,
 }
 
 struct Mailbox {
@@ -45,6 +60,8 @@ struct Mailbox {
     room: Arc<Semaphore>,
     memory: MemoryReservation,
     unfinished_senders: watch::Sender<usize>,
+    /// The number of each sender's latest letter.
+    latest: Mutex<Vec<u64>>,
 }
 
 struct Letter {
@@ -62,7 +79,7 @@ pub(crate) struct Opened {
 
 impl Mailboxes {
     pub fn new(me: WorkerId) -> Arc<Mailboxes> {
-        Arc::new(Mailboxes { me, open: watch::Sender::default() })
+        Arc::new(Mailboxes { me, open: watch::Sender::default(), completed: Mutex::default() })
     }
 
     /// The rows end only when every sender has said that it has finished. Once they are dropped, letters are discarded.
@@ -75,7 +92,8 @@ impl Mailboxes {
         let ((letters, received), (unfinished_senders, watched)) =
             (mpsc::unbounded_channel(), watch::channel(senders));
         let room = Arc::new(Semaphore::new(ROOM_IN_LETTERS));
-        let mailbox = Arc::new(Mailbox { letters, room, memory, unfinished_senders });
+        let latest = Mutex::new(vec![0; senders]);
+        let mailbox = Arc::new(Mailbox { letters, room, memory, unfinished_senders, latest });
         self.open.send_modify(|open| drop(open.insert(address, mailbox)));
         let me = self.me;
         let letters = stream::try_unfold((received, senders), move |(mut received, senders)| async move {
@@ -95,16 +113,33 @@ impl Mailboxes {
     pub async fn deliver(
         self: Arc<Self>,
         address: Address,
+        Postmark { sender, number, last }: Postmark,
         batches: Bytes,
-        last: bool,
     ) -> Result<(), Failure> {
-        let mailbox = self.find(address).await.ok_or(Failure::Lost(self.me))?;
+        let is_complete = || last && self.completed.lock().contains(&address);
+        if is_complete() {
+            return Ok(());
+        }
+        let Some(mailbox) = self.find(address).await else {
+            return if is_complete() { Ok(()) } else { Err(Failure::Lost(self.me)) };
+        };
         let place = timeout(HOLD_BACK, mailbox.room.clone().acquire_owned()).await.ok().and_then(Result::ok);
         let memory = mailbox.memory.new_empty();
         memory.try_grow(batches.len())?;
+        let mut latest = mailbox.latest.lock();
+        let latest = latest.get_mut(sender).ok_or_else(|| Failure::internal("a letter from a stranger"))?;
+        if number <= *latest {
+            return Ok(());
+        }
+        *latest = number;
         drop(mailbox.letters.send(Letter { batches, last, _charges: (place, memory) }));
         if last {
-            mailbox.unfinished_senders.send_modify(|senders| *senders -= 1);
+            if *mailbox.unfinished_senders.borrow() == 1 {
+                let mut completed = self.completed.lock();
+                completed.truncate(COMPLETED_REMEMBERED - 1);
+                completed.push_front(address);
+            }
+            mailbox.unfinished_senders.send_modify(|senders| *senders = senders.saturating_sub(1));
         }
         Ok(())
     }
@@ -129,5 +164,39 @@ impl Drop for Opened {
             open.remove(&self.address);
             false
         });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use datafusion::arrow::array::{ArrayRef, Int32Array, RecordBatch};
+    use datafusion::execution::memory_pool::MemoryConsumer;
+    use datafusion::execution::runtime_env::RuntimeEnv;
+
+    use super::*;
+    use crate::transport::encode_compressed;
+
+    #[tokio::test]
+    async fn a_letter_that_is_sent_again_counts_once_even_after_its_mailbox_has_closed() -> Result<(), Failure>
+    {
+        let mailboxes = Mailboxes::new(WorkerId(0));
+        let address = Address { run: 1, fragment: 1, hop: 0, seat: 0 };
+        let memory = MemoryConsumer::new("letters").register(&RuntimeEnv::default().memory_pool);
+        let (opened, rows) = mailboxes.open(address, 2, memory);
+        let column: ArrayRef = Arc::new(Int32Array::from(vec![1]));
+        let row = encode_compressed(&RecordBatch::try_from_iter([("a", column)]).unwrap())?;
+        let post = |sender, number, last| {
+            mailboxes.clone().deliver(address, Postmark { sender, number, last }, row.clone())
+        };
+        for (sender, number, last) in
+            [(0, 1, false), (0, 1, false), (0, 3, true), (0, 3, true), (0, 1, false)]
+        {
+            post(sender, number, last).await?;
+        }
+        post(1, 1, true).await?;
+        opened.close_when_senders_finish().await;
+        post(1, 1, true).await?;
+        assert_eq!(rows.try_collect::<Vec<_>>().await?.len(), 3);
+        Ok(())
     }
 }

@@ -13,7 +13,7 @@ mod protocol;
 
 pub(crate) use channel::{Channels, StageTasks, url_of};
 pub(crate) use cursor::{Cursor, Line};
-pub(crate) use mailbox::{Address, Mailboxes};
+pub(crate) use mailbox::{Address, Mailboxes, Postmark};
 pub(crate) use pages::{PAGE_BYTES, compact, decode_batches, encode_batches, encode_compressed, paginate};
 pub(crate) use parcels::{Parcel, ParcelName, Parcels};
 pub(crate) use peers::Peers;

@@ -3,6 +3,9 @@
 //! A page may rightly take minutes, so a call has no deadline. Instead a worker that keeps us waiting is probed,
 //! and given up on when even that goes unanswered. One probe serves all callers. While it is overdue the worker
 //! is *suspect*, and new tasks go to other copies without waiting for the council to notice anything.
+//!
+//! Among thousands of workers one is always a second late, and losing it may cost the work of all. So the larger the
+//! system, the longer a silent worker is waited for, unless the council has given it up too.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -12,21 +15,33 @@ use futures::FutureExt;
 use futures::future::{BoxFuture, Shared};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
-use understudy_host::{Host, Service};
-use understudy_placement::WorkerId;
+use understudy_council::Client;
+use understudy_host::{Host, NetworkError, Service};
+use understudy_placement::{NodeId, WorkerId};
 
 use super::{Answer, Request};
 use crate::failure::Failure;
 
-pub(crate) const PROBE_INTERVAL: Duration = Duration::from_millis(200);
+const PROBE_INTERVAL: Duration = Duration::from_millis(200);
+/// Keeps a node that waits for thousands of calls from spending itself on probes.
+const PROBE_INTERVAL_PER_CALL: Duration = Duration::from_micros(200);
 const SUSPECT_AFTER: Duration = Duration::from_millis(10);
 const LOST_AFTER: Duration = Duration::from_secs(1);
+/// For every so many workers in the system, silence is borne that long again, up to a limit.
+const WORKERS_PER_REPRIEVE: usize = 256;
+const MOST_REPRIEVES: usize = 6;
 
 /// By now the council has taken a dead worker off the map, so nothing is routed to it anyway.
 const PROBE_LIMIT: Duration = Duration::from_secs(10);
 
+const MOST_RESENDS: usize = 4;
+const RESEND_PAUSE: Duration = Duration::from_millis(50);
+
 pub(crate) struct Peers {
     host: Host,
+    council: Client,
+    /// Has a holder for each call that has kept us waiting.
+    waiting: Arc<()>,
     probes: Mutex<HashMap<WorkerId, Probe>>,
 }
 
@@ -36,8 +51,8 @@ struct Probe {
 }
 
 impl Peers {
-    pub fn new(host: Host) -> Arc<Peers> {
-        Arc::new(Peers { host, probes: Mutex::default() })
+    pub fn new(host: Host, council: Client) -> Arc<Peers> {
+        Arc::new(Peers { host, council, waiting: Arc::default(), probes: Mutex::default() })
     }
 
     /// Sends the request before returning.
@@ -45,20 +60,54 @@ impl Peers {
         let answer = self.host.call::<_, Answer>(worker.into(), Service::Query, request);
         let peers = self.clone();
         Box::pin(async move {
-            let silence = async {
-                sleep(PROBE_INTERVAL).await;
-                while peers.answers_within(worker, LOST_AFTER).await {
-                    sleep(PROBE_INTERVAL).await;
-                }
-            };
             tokio::select! {
                 biased;
                 answer = answer => if let Ok(answer) = answer { return answer },
-                () = silence => {}
+                () = peers.until_lost(worker) => {}
             }
             drop(peers.probe(worker, Duration::ZERO));
             Err(Failure::Lost(worker))
         })
+    }
+
+    /// For a request that may arrive twice, to a worker that somebody else is watching.
+    pub async fn insist(&self, worker: WorkerId, request: &Request) -> Answer {
+        for _ in 0..MOST_RESENDS {
+            match self.host.call(worker.into(), Service::Query, request).await {
+                Ok(answer) => return answer,
+                Err(NetworkError::Broken(_) | NetworkError::Congested(_)) => sleep(RESEND_PAUSE).await,
+                Err(_) => break,
+            }
+        }
+        Err(Failure::Lost(worker))
+    }
+
+    async fn until_lost(self: &Arc<Self>, worker: WorkerId) {
+        sleep(PROBE_INTERVAL).await;
+        let waiting = self.waiting.clone();
+        let reprieves = (self.council.map().layout.worker_count() / WORKERS_PER_REPRIEVE).min(MOST_REPRIEVES);
+        let mut silences = 0;
+        loop {
+            if self.answers_within(worker, LOST_AFTER).await {
+                silences = 0;
+                sleep(PROBE_INTERVAL.max(PROBE_INTERVAL_PER_CALL * Arc::strong_count(&waiting) as u32)).await;
+            } else if silences < reprieves && !self.is_evicted(worker).await {
+                silences += 1;
+            } else {
+                return;
+            }
+        }
+    }
+
+    async fn is_evicted(&self, worker: WorkerId) -> bool {
+        // Only a gateway is told of every change to the map.
+        if matches!(self.host.node, NodeId::Worker(_)) {
+            _ = timeout(PROBE_INTERVAL, self.council.refresh_map()).await;
+        }
+        let map = self.council.map();
+        map.layout
+            .slices_on(worker)
+            .any(|slice| map.roles(slice.id).copies().all(|copy| copy.worker != worker))
     }
 
     /// Sends a request whose loss does no harm.

@@ -10,7 +10,7 @@ use understudy_placement::{Epoch, NodeId, SliceId, WorkerId};
 use understudy_rows::TableShape;
 use understudy_transaction::ReadView;
 
-use super::{Address, ParcelName};
+use super::{Address, ParcelName, Postmark};
 use crate::failure::Failure;
 use crate::lanes::Lane;
 use crate::planning::Sample;
@@ -87,11 +87,11 @@ pub(crate) enum Request {
         lane: Lane,
         page_bytes: usize,
     },
-    /// Rows for a running task, and whether they are the sender's last.
+    /// Rows for a running task. They may be sent again.
     Post {
         address: Address,
+        postmark: Postmark,
         batches: Bytes,
-        last: bool,
     },
     HasParcel(ParcelName),
     KeepParcel(Bytes),

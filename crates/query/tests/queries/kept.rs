@@ -87,3 +87,17 @@ async fn the_other_copy_confirms_for_a_dead_worker() {
     add_store(&system, 21).await;
     assert_eq!(system.ask(&unaware, LABELLED).await.unwrap(), ["8800|5"]);
 }
+
+#[tokio::test]
+async fn a_wide_system_answers_for_a_small_table_without_its_workers_and_sees_each_commit() {
+    let system = shop().await;
+    let engine = system.engine.tuned(delegating());
+    let some = "SELECT count(*), max(store) FROM store WHERE store > 3 AND region <> ''";
+    warm(&system, &engine, "SELECT region FROM store").await;
+    let before = system.expected(some).await;
+    let paused: Vec<_> = (0..4).map(|worker| system.pause(WorkerId(worker))).collect();
+    assert_eq!(system.ask(&engine, some).await.unwrap(), before);
+    drop(paused);
+    add_store(&system, 21).await;
+    assert_eq!(system.ask(&engine, some).await.unwrap(), ["18|21"]);
+}

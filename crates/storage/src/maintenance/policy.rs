@@ -40,11 +40,6 @@ pub struct Maintenance {
 }
 
 impl Maintenance {
-    /// How long no table had been written to, when it was last looked at.
-    pub fn quiet_for(&self, now: Duration) -> Duration {
-        now.saturating_sub(self.last_written.values().map(|(_, at)| *at).max().unwrap_or_default())
-    }
-
     /// `now` counts from any fixed moment; it only tells which tables have gone quiet.
     pub fn next_job(&mut self, rows: &Snapshot, now: Duration) -> Option<Job> {
         self.last_written.retain(|table, _| rows.state.tablets.contains_key(table));

@@ -9,5 +9,6 @@ mod visible;
 
 pub(crate) use scan::Query;
 pub use scan::Scan;
+pub use select::passing;
 pub use view::{PartIdentity, PartView, TableView};
 pub(crate) use visible::Visible;

@@ -12,7 +12,7 @@ use crate::column::{Native, stored_value};
 const SHORT_LIST: usize = 8;
 
 /// Which of the array's values pass.
-pub(super) fn passing(array: &dyn Array, test: &Test) -> BooleanBuffer {
+pub fn passing(array: &dyn Array, test: &Test) -> BooleanBuffer {
     let specialised = match Native::of(array) {
         Native::I16(values) => passing_integers(values, test, i16::MIN, i16::MAX),
         Native::I32(values) => passing_integers(values, test, i32::MIN, i32::MAX),

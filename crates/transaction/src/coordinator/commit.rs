@@ -119,6 +119,7 @@ impl Transaction {
                 catalog_keys: if self.wrote_shared { self.catalog.used() } else { Vec::new() },
                 // An earlier proposal that is still about cannot commit without them either.
                 lenders: lenders.uncommitted()?,
+                written: self.written.iter().copied().collect(),
             };
             // Readers must know before the council does, and borrowers only once it is ahead of them in line.
             let ruling = {
@@ -154,7 +155,8 @@ impl Transaction {
             self.coordinator.council().prepare_catalog(id, self.snapshot, changes).await?;
         }
         self.coordinator.registry().set_stage(id, Stage::Stamping);
-        let timestamp = self.coordinator.timestamp().await?;
+        let timestamp =
+            self.coordinator.timestamp_for_changes(self.written.iter().copied().collect()).await?;
         self.coordinator.registry().set_stage(id, Stage::Stamped(timestamp));
 
         if self.wrote_shared && !self.coordinator.host().planted(Bug::SkipReadCheck) {

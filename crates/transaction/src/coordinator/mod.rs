@@ -28,6 +28,7 @@ use tokio::time::timeout;
 use understudy_council::Client;
 use understudy_host::{Host, Service, codec};
 use understudy_placement::{Incarnation, NodeId, Timestamp, TransactionId};
+use understudy_rows::TableId;
 
 pub use catalog::Catalog;
 pub use registry::OpenTransaction;
@@ -149,7 +150,11 @@ impl Coordinator {
     }
 
     async fn timestamp(&self) -> Result<Timestamp> {
-        let timestamp = self.council().timestamp().await?.timestamp;
+        self.timestamp_for_changes(Vec::new()).await
+    }
+
+    async fn timestamp_for_changes(&self, tables: Vec<TableId>) -> Result<Timestamp> {
+        let timestamp = self.council().timestamp_for_changes(tables).await?.timestamp;
         self.0.newest_timestamp.fetch_max(timestamp.0, Ordering::Relaxed);
         self.0.last_turn.fetch_max(timestamp.0, Ordering::Relaxed);
         Ok(timestamp)

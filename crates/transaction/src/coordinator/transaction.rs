@@ -65,6 +65,7 @@ pub struct Transaction {
     pub(super) wrote_in_bulk: bool,
     /// It has changed something that others may have read since its snapshot.
     pub(super) wrote_shared: bool,
+    pub(super) written: BTreeSet<TableId>,
 
     pub(super) catalog: Catalog,
     pub(super) catalog_changed: bool,
@@ -107,6 +108,7 @@ impl Transaction {
             granted_bulk: false,
             wrote_in_bulk: false,
             wrote_shared: false,
+            written: BTreeSet::new(),
             catalog: Catalog::default(),
             catalog_changed: false,
             private: BTreeSet::new(),

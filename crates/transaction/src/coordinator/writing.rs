@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use understudy_placement::{SliceId, Statement};
-use understudy_rows::{Key, Row, TableShape};
+use understudy_rows::{Key, Row, TableId, TableShape};
 
 use super::Transaction;
 use super::buffer::Buffer;
@@ -27,13 +27,13 @@ pub struct Savepoint {
 impl Transaction {
     /// Inserts or replaces a row that is locked, by key or by an exclusive `lock_where`. It is only buffered.
     pub fn put(&mut self, table: &Arc<TableShape>, row: Row) {
-        self.wrote_shared |= !self.private.contains(&table.id);
+        self.note_write(table.id);
         self.buffer.set(table, self.statement, table.key_of(&row), Some(row));
     }
 
     /// Deletes the row, if any, whose key is locked. It is only buffered.
     pub fn delete(&mut self, table: &Arc<TableShape>, key: Key) {
-        self.wrote_shared |= !self.private.contains(&table.id);
+        self.note_write(table.id);
         self.buffer.set(table, self.statement, key, None);
     }
 
@@ -42,13 +42,18 @@ impl Transaction {
     pub async fn bulk_grant(&mut self, table: &Arc<TableShape>) -> Result<BulkGrant> {
         self.require_snapshot()?;
         self.flush().await?;
-        self.wrote_shared |= !self.private.contains(&table.id);
+        self.note_write(table.id);
         self.reads_lock |= self.wrote_shared;
         if self.snapshot_is_behind {
             self.catch_up().await?;
         }
         self.coordinator.forget_size(table.id);
         Ok(self.open_grant(table.clone(), false))
+    }
+
+    fn note_write(&mut self, table: TableId) {
+        self.wrote_shared |= !self.private.contains(&table);
+        self.written.insert(table);
     }
 
     fn open_grant(&mut self, table: Arc<TableShape>, once_only: bool) -> BulkGrant {

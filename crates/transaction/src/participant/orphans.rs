@@ -24,6 +24,9 @@ const ASK_OTHERS_AFTER: Duration = Duration::from_millis(200);
 /// A transaction that holds nobody up is asked after only on every so many sweeps.
 const SWEEPS_BETWEEN_ROLL_CALLS: u64 = 25;
 
+/// Every worker may be asking one gateway about one transaction, and must not keep it from finishing.
+const ROLL_CALL_GAP_PER_WORKER: Duration = Duration::from_micros(500);
+
 /// A gateway that answers nothing, not even pings, for this long loses the transactions that others are waiting for.
 const GATEWAY_SILENCE: Duration = Duration::from_secs(2);
 
@@ -38,8 +41,11 @@ struct Lingering {
 impl Participant {
     pub(super) async fn settle_orphans(self) {
         let mut seen = BTreeSet::new();
+        let workers = self.0.router.council.map().layout.worker_count() as u32;
+        let roll_call_gap = (ROLL_CALL_GAP_PER_WORKER * workers).saturating_sub(SWEEP_EVERY);
         for sweep in 0_u64.. {
-            sleep(SWEEP_EVERY).await;
+            let fallback = &self.0.fallback;
+            if seen.is_empty() { fallback.doze(SWEEP_EVERY) } else { fallback.rest(SWEEP_EVERY) }.await;
             let seen_before = std::mem::take(&mut seen);
             let mut by_gateway = BTreeMap::<GatewayId, Vec<Lingering>>::new();
             for copy in self.0.fallback.copies() {
@@ -63,6 +69,7 @@ impl Participant {
             for (gateway, lingering) in by_gateway {
                 self.once_at_a_time(Chore::RollCall(gateway), |participant| async move {
                     participant.roll_call(gateway, lingering).await;
+                    sleep(roll_call_gap).await;
                 });
             }
         }

@@ -15,7 +15,7 @@ use understudy_placement::WorkerId;
 use super::ring::Hop;
 use crate::failure::Failure;
 use crate::operators::Batches;
-use crate::transport::{Address, Peers, Request, encode_compressed};
+use crate::transport::{Address, Peers, Postmark, Request, encode_compressed};
 
 /// About how much is sent to each peer at once.
 const LETTER_BYTES: usize = 128 << 10;
@@ -29,16 +29,15 @@ const VARYING_BYTES: usize = 64;
 
 pub(super) struct Carrier {
     pub network: Arc<Peers>,
-    pub address: Address,
     pub hop: Hop,
-    pub peers: Vec<WorkerId>,
+    pub peers: Vec<(WorkerId, Address)>,
     pub broadcasts: bool,
 }
 
 impl Carrier {
     pub async fn carry(self, mut rows: Batches) -> Result<(), Failure> {
         let lot_bytes = LETTER_BYTES * if self.broadcasts { 1 } else { self.peers.len() };
-        let (mut lot, mut bytes) = (Vec::new(), 0);
+        let (mut lot, mut bytes, mut number) = (Vec::new(), 0, 1);
         while let Some(batch) = rows.try_next().await? {
             let widths = batch
                 .columns()
@@ -47,24 +46,21 @@ impl Carrier {
             bytes += batch.num_rows() * widths.sum::<usize>();
             lot.push(batch);
             if bytes >= lot_bytes {
-                self.send(std::mem::take(&mut lot), false).await?;
-                bytes = 0;
+                self.send(std::mem::take(&mut lot), number, false).await?;
+                (bytes, number) = (0, number + 1);
             }
         }
         drop(rows);
-        self.send(lot, true).await
+        self.send(lot, number, true).await
     }
 
-    async fn send(&self, lot: Vec<RecordBatch>, last: bool) -> Result<(), Failure> {
-        let letters = self
-            .peers
-            .iter()
-            .copied()
-            .zip(self.sort(lot)?)
-            .filter(|(_, batches)| last || !batches.is_empty());
-        let letters: Vec<_> = letters.collect();
-        let post = |(peer, batches)| {
-            self.network.call(peer, &Request::Post { address: self.address, batches, last })
+    async fn send(&self, lot: Vec<RecordBatch>, number: u64, last: bool) -> Result<(), Failure> {
+        let letters = self.sort(lot)?.into_iter().enumerate();
+        let letters: Vec<_> = letters.filter(|(_, batches)| last || !batches.is_empty()).collect();
+        // The sender is as far behind its nth peer as that is ahead, so each of a mailbox's senders has another n.
+        let post = |(sender, batches): (usize, Bytes)| async move {
+            let ((peer, address), postmark) = (self.peers[sender], Postmark { sender, number, last });
+            self.network.insist(peer, &Request::Post { address, postmark, batches }).await
         };
         let bytes: usize = letters.iter().map(|(_, batches)| batches.len()).sum();
         let at_once = (letters.len() * BYTES_IN_FLIGHT / bytes.max(1)).max(1);

@@ -7,7 +7,7 @@
 mod carrier;
 mod ring;
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::fmt;
 use std::sync::Arc;
 
@@ -20,7 +20,7 @@ use futures::future::{BoxFuture, try_join_all};
 use futures::{FutureExt, StreamExt, TryFutureExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use understudy_placement::{WorkerId, buckets_of};
+use understudy_placement::{SliceId, WorkerId, buckets_of};
 
 use super::{Batches, Operation, Plan, nodes_of, relabel};
 use crate::failure::Failure;
@@ -35,10 +35,11 @@ use carrier::Carrier;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Ring {
     pub run: u64,
-    /// In order. A task is known by its place here.
-    pub workers: Vec<WorkerId>,
-    /// The task that has each slice.
-    pub tasks_by_slice: Vec<u32>,
+    /// Each worker has the seat of its number. One without a task has a stand-in, which only passes rows on, so that
+    /// all others keep their peers and their connections.
+    pub stand_ins: BTreeMap<WorkerId, WorkerId>,
+    /// The slices that are not in their primary's task.
+    pub moved: BTreeMap<SliceId, WorkerId>,
     pub most_peers: u32,
     pub lane: Lane,
     /// If the gateway merges the tasks' rows, it may not read this one's for a long time, and would miss its failure.
@@ -89,7 +90,7 @@ impl Operation for Ring {
 }
 
 impl Ring {
-    /// Opens this task's mailbox for each hop, adds the work that goes with it to `duties`, and gives what arrives.
+    /// Adds this task's work for one exchange to `duties`, and gives what arrives.
     fn start(
         self: &Arc<Self>,
         exchange: &Forwarded,
@@ -98,17 +99,34 @@ impl Ring {
         duties: &mut Vec<Duty>,
     ) -> Result<Batches> {
         let running = Arc::new(provided::<Running>(context)?.counting_as(exchange.fragment));
-        let me = self.workers.binary_search(&running.worker.id());
-        let me = me.map_err(|_| internal_datafusion_err!("a task runs outside its ring"))?;
-        let mut rows = self.departures(exchange, node, me, &running, context);
-        for (nth, hop) in ring::hops(self.workers.len() as u32, self.most_peers).into_iter().enumerate() {
-            let address = Address { run: self.run, fragment: exchange.fragment, hop: nth };
+        let me = running.worker.id();
+        let mut sit = |seat, rows| self.sit(seat, rows, exchange, (&running, context), duties);
+        for (&absent, _) in self.stand_ins.iter().filter(|(_, stand_in)| **stand_in == me) {
+            drop(sit(absent, stream::empty().boxed()));
+        }
+        Ok(sit(me, self.departures(exchange, node, &running, context)))
+    }
+
+    /// Opens a seat's mailbox for each hop, and sends `rows` on their way from there.
+    fn sit(
+        &self,
+        WorkerId(seat): WorkerId,
+        mut rows: Batches,
+        exchange: &Forwarded,
+        (running, context): (&Running, &TaskContext),
+        duties: &mut Vec<Duty>,
+    ) -> Batches {
+        let seats = running.line.node.council.map().layout.worker_count() as u32;
+        for (nth, hop) in ring::hops(seats, self.most_peers).into_iter().enumerate() {
+            let address = Address { run: self.run, fragment: exchange.fragment, hop: nth, seat };
             let memory = MemoryConsumer::new(Forwarded::NAME).register(context.memory_pool());
             let (opened, arriving) = running.mailboxes.open(address, hop.peers as usize, memory);
-            let ahead = |peer| self.workers[(me + (peer * hop.stride) as usize) % self.workers.len()];
+            let ahead = |peer| {
+                let owner = WorkerId((seat + peer * hop.stride) % seats);
+                (*self.stand_ins.get(&owner).unwrap_or(&owner), Address { seat: owner.0, ..address })
+            };
             let carrier = Carrier {
                 network: running.line.node.peers.clone(),
-                address,
                 hop,
                 peers: (0..hop.peers).map(ahead).collect(),
                 broadcasts: exchange.keys.is_none(),
@@ -118,7 +136,7 @@ impl Ring {
             duties.push(async move { lanes.run(lane, carrying).await }.boxed());
             duties.push(opened.close_when_senders_finish().map(Ok).boxed());
         }
-        Ok(rows)
+        rows
     }
 
     /// The exchange's input, with how far each row has to go.
@@ -126,31 +144,29 @@ impl Ring {
         self: &Arc<Self>,
         exchange: &Forwarded,
         node: &Plan,
-        me: usize,
         running: &Arc<Running>,
         context: &TaskContext,
     ) -> Batches {
         let (ring, running, keys) = (self.clone(), running.clone(), exchange.keys.clone());
         let context =
             running.line.node.context(context.session_config().clone().with_extension(running.clone()));
-        let (layout, tasks) = (running.line.node.council.map().layout.clone(), self.workers.len() as u32);
+        let layout = running.line.node.council.map().layout.clone();
+        let (me, seats) = (running.worker.id(), layout.worker_count() as u32);
         let (input, width) = (node.children()[0].clone(), node.schema().fields().len());
         let to_go = Arc::new(Field::new("to_go", DataType::UInt32, false));
         let schema =
             Arc::new(Schema::new(node.schema().fields().iter().cloned().chain([to_go]).collect::<Vec<_>>()));
         let label = move |batch: RecordBatch| {
             let to_go = match &keys {
-                None => UInt32Array::from_value(tasks, batch.num_rows()),
+                None => UInt32Array::from_value(seats, batch.num_rows()),
                 Some(keys) => {
                     let keys: Vec<_> = keys.iter().map(|&key| batch.column(key).clone()).collect();
                     let slices = buckets_of(&keys)
                         .map_err(Failure::internal)?
                         .into_iter()
                         .map(|it| layout.slice_for(it));
-                    let distance = |task: u32| (task + tasks - me as u32) % tasks;
-                    UInt32Array::from_iter_values(
-                        slices.map(|slice| distance(ring.tasks_by_slice[slice.0 as usize])),
-                    )
+                    let owner = |slice| *ring.moved.get(&slice).unwrap_or(&layout.slice(slice).primary);
+                    UInt32Array::from_iter_values(slices.map(|slice| (owner(slice).0 + seats - me.0) % seats))
                 }
             };
             running.count(Count { rows_sent: batch.num_rows() as u64, ..Count::default() });
@@ -174,7 +190,7 @@ impl Operation for Forwarded {
 
 impl fmt::Display for Ring {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "Ring of {} tasks", self.workers.len())
+        write!(formatter, "Ring with {} stand-ins", self.stand_ins.len())
     }
 }
 

@@ -50,7 +50,9 @@ pub(crate) async fn distribute(
     estimator: &Estimator,
     attempt: &Arc<Attempt>,
 ) -> Result<Plan> {
-    let distributor = Distributor { estimator, attempt, ordered: sink.is_none(), writes: sink.is_some() };
+    let writes = sink.is_some();
+    let mut distributor = Distributor { estimator, attempt, ordered: !writes, writes, stays_home: false };
+    distributor.stays_home = distributor.reads_only_small_tables(plan);
     let mut placed = distributor.place(plan).await?;
     if let Some(mut sink) = sink {
         if !placed.writes_in_place(&sink.grant.table, &sink.outputs) {
@@ -70,13 +72,15 @@ struct Distributor<'d> {
     ordered: bool,
     /// A sink divides its own joins into pieces, for which it must find them as they are.
     writes: bool,
+    /// Whether the gateway scans its own kept copies of the tables.
+    stays_home: bool,
 }
 
 impl Distributor<'_> {
     fn place<'p>(&'p self, node: &'p Plan) -> BoxFuture<'p, Result<Placed>> {
         async move {
             if let Some(scan) = Scan::of(node) {
-                return Ok(self.scan(node, scan));
+                return Ok(self.scan_at_home(node, scan).await?.unwrap_or_else(|| self.scan(node, scan)));
             }
             if self.runs_on_workers(node) {
                 if let Some(join) = Join::of(node) {

@@ -1,6 +1,7 @@
 //! Small inputs that the gateway computes while planning, and sends out inside the next fragment's plan.
 //!
-//! One that only filters and projects a table is [kept](crate::running::Kept) for later queries.
+//! One that only filters and projects a table is [kept](crate::running::Kept) for later queries. In a wide system, a
+//! query that reads nothing but small tables is answered from kept copies of them, and wakes no worker.
 
 use std::sync::Arc;
 
@@ -10,10 +11,12 @@ use datafusion::common::Result;
 use datafusion::physical_plan::execution_plan::reset_plan_states;
 use datafusion::physical_plan::work_table::WorkTableExec;
 use futures::TryStreamExt;
+use understudy_rows::Filter;
 
 use super::Distributor;
 use super::placement::{Place, Placed};
-use crate::operators::{Codec, Load, Operation, Plan, Premise, Relayed, Scan, nodes_of};
+use crate::operators::{Codec, Load, Operation, Picked, Plan, Premise, Relayed, Scan, nodes_of};
+use crate::planning::estimate::Estimate;
 use crate::planning::lineage::{is_steady, scanned_row_by_row};
 use crate::running::Relay;
 use crate::transport::{Parcel, compact, encode_batches};
@@ -27,6 +30,9 @@ const PARCEL_ALLOWANCE: f64 = 4.0;
 /// A relay that turns out this many times as large as any is expected to be is abandoned.
 const RELAY_OVERRUN: f64 = 4.0;
 
+/// The gateway alone gets through this many rows in less time than it takes to ask every worker of a wide system.
+const SMALL_TABLE_ROWS: f64 = 50e3;
+
 /// A relay, and its rows.
 pub(super) type Fetched = (Placed, RecordBatch);
 
@@ -37,6 +43,34 @@ impl Distributor<'_> {
             return Ok(Some(placed.clone()));
         }
         Ok(self.relay(placed, true).await?.map(|(relayed, _)| relayed))
+    }
+
+    /// False also if its scans name their slices, since they then wake few workers anyway.
+    pub(super) fn reads_only_small_tables(&self, plan: &Plan) -> bool {
+        let Some(kept) = self.attempt.kept().filter(|_| self.attempt.is_wide()) else { return false };
+        let (layout, scans) = (self.attempt.layout(), || nodes_of(plan).filter_map(Scan::of));
+        let is_small = |scan: &Scan| {
+            let rows = self.estimator.table_rows(scan.table.id);
+            let whole = Estimate { rows, domains: Vec::new() }.bytes(&scan.table.schema());
+            rows <= SMALL_TABLE_ROWS
+                && whole < self.attempt.tuning().relay_bytes
+                && kept.is_calm(scan.table.id)
+        };
+        let is_everywhere =
+            |scan: &Scan| layout.slices_for_filter(&scan.table, &scan.filter).len() == layout.slices().len();
+        scans().all(is_small) && scans().any(is_everywhere)
+    }
+
+    /// The whole table is kept, so that it serves whatever is asked of it next.
+    pub(super) async fn scan_at_home(&self, node: &Plan, scan: &Scan) -> Result<Option<Placed>> {
+        if !self.stays_home {
+            return Ok(None);
+        }
+        let projection = (0..scan.table.columns.len()).collect();
+        let whole = Scan { projection, filter: Filter::default(), ..scan.clone() };
+        let placed = self.scan(&whole.clone().plan(scan.table.schema(), Vec::new()), &whole);
+        let picked = |(relayed, _): Fetched| Picked(scan.clone()).plan(node.schema(), vec![relayed.plan]);
+        Ok(self.relay(&placed, false).await?.map(picked).map(Placed::at_gateway))
     }
 
     /// Whether workers would keep these rows, so that relaying them again sends nothing.
