@@ -7,6 +7,8 @@
 //! trusted behind their certificates and checksums, so their bytes are only decoded: a node that is given a
 //! well-formed lie halts, and is meant to.
 
+#![recursion_limit = "256"]
+
 mod client;
 mod nodes;
 mod rig;

@@ -79,6 +79,8 @@ pub struct Tuning {
     pub most_direct_tasks: usize,
     /// A system with more workers than this is *wide*: its exchanges are forwarded, and its workers keep relayed tables.
     pub most_narrow_workers: usize,
+    /// Fewer bytes than this cost less inside every task's plan than it does to hand them over as a parcel.
+    pub least_parcel_bytes: usize,
     /// In a wide system, an exchange takes as many hops as keep each task to this many peers in each.
     pub most_peers: u32,
     /// Runs even fragments without exchanges as stages, to measure what sending them straight saves.
@@ -99,6 +101,7 @@ impl Default for Tuning {
             read_twice: 0.8,
             most_direct_tasks: 128,
             most_narrow_workers: 32,
+            least_parcel_bytes: 2048,
             most_peers: 20,
             always_staged: false,
         }

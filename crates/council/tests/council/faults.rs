@@ -10,9 +10,7 @@ use parking_lot::Mutex;
 use tokio::time::sleep;
 use understudy_council::{Change, Client, MemberState, Proposal, Ruling, When};
 use understudy_host::simulated::DiskImage;
-use understudy_placement::{
-    CouncilId, Epoch, GatewayId, Member, Position, Roles, SliceId, Timestamp, TransactionId,
-};
+use understudy_placement::{CouncilId, Epoch, GatewayId, Member, Position, Roles, SliceId, Timestamp};
 use understudy_rows::TableId;
 
 use crate::{System, seconds, simulate};
@@ -177,14 +175,14 @@ fn a_seed_replays() {
 #[test]
 fn a_new_leader_does_not_call_a_table_unchanged() {
     simulate(1, 3, async |system| {
-        let ((writer, incarnation), (reader, _)) = (system.gateway(0).await, system.gateway(1).await);
+        let ((writer, transaction), (reader, _)) = (system.gateway(0).await, system.gateway(1).await);
         let tables = vec![TableId(1), TableId(2)];
         let kept = reader.timestamp().await.unwrap().timestamp;
         let commit = writer.timestamp_for_changes(vec![TableId(1)]).await.unwrap().timestamp;
         let changes = reader.last_changed(tables.clone()).await.unwrap();
         assert!(changes[0] >= commit && changes[1] <= kept, "{changes:?}");
 
-        let transaction = TransactionId { gateway: GatewayId(0), incarnation, sequence: 1 };
+        let transaction = transaction(1);
         let when = When::Now {
             snapshot: kept,
             catalog_keys: Vec::new(),

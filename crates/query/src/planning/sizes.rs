@@ -7,11 +7,13 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::FutureExt;
-use futures::future::{BoxFuture, Shared, join_all};
+use futures::future::{BoxFuture, Shared};
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, timeout};
+use understudy_placement::{Layout, SliceId};
 use understudy_rows::{ColumnId, ColumnType, TableId, TableShape, Value};
 use understudy_transaction::ReadView;
 
@@ -22,6 +24,7 @@ use crate::transport::{Reply, Request};
 const REFRESH_AFTER: Duration = Duration::from_secs(2);
 const DISTRUST_AFTER: Duration = Duration::from_secs(20);
 const SAMPLE_WAIT: Duration = Duration::from_millis(250);
+const COLUMNS_WAIT: Duration = Duration::from_secs(1);
 const WORKERS_COUNTED: usize = 16;
 const WORKERS_SAMPLED: usize = 2;
 const TABLES_KEPT: usize = 4096;
@@ -107,9 +110,7 @@ impl Sizes {
 async fn measure(node: Arc<Node>, table: Arc<TableShape>, view: ReadView) -> Option<Arc<TableSize>> {
     let map = node.council.map();
     let slices = map.layout.slices();
-    let wanted = slices.iter().take_while(|slice| (slice.primary.0 as usize) < WORKERS_COUNTED);
-    let shares = Setbacks::default().share_out(&node, &map, wanted.map(|slice| slice.id));
-    let wait = if node.settings.patient { Duration::MAX } else { SAMPLE_WAIT };
+    let shares = Setbacks::default().share_out(&node, &map, counted_slices(&map.layout));
     let asked = shares.into_iter().enumerate().map(|(nth, (worker, slices))| {
         let request = Request::Sample {
             table: table.clone(),
@@ -117,18 +118,34 @@ async fn measure(node: Arc<Node>, table: Arc<TableShape>, view: ReadView) -> Opt
             slices,
             with_columns: nth < WORKERS_SAMPLED,
         };
-        timeout(wait, node.peers.call(worker, &request))
+        node.peers.call(worker, &request).map(move |answer| (nth < WORKERS_SAMPLED, answer))
     });
-    let samples: Vec<_> = (join_all(asked).await.into_iter())
-        .filter_map(|answer| if let Ok(Ok(Reply::Sample(sample))) = answer { Some(sample) } else { None })
-        .collect();
-    (!samples.is_empty()).then(|| Arc::new(extrapolate(&table, &samples, slices.len())))
+    let (mut asked, began) = (FuturesUnordered::from_iter(asked), Instant::now());
+    // Without columns every condition would seem to leave one row, and the gateway would be sent a large table.
+    let (mut samples, mut has_columns) = (Vec::new(), false);
+    let wait = |has_columns| match has_columns {
+        _ if node.settings.patient => Duration::MAX,
+        true => SAMPLE_WAIT.saturating_sub(began.elapsed()),
+        false => COLUMNS_WAIT.saturating_sub(began.elapsed()),
+    };
+    while let Ok(Some((with_columns, answer))) = timeout(wait(has_columns), asked.next()).await {
+        if let Ok(Reply::Sample(sample)) = answer {
+            has_columns |= with_columns;
+            samples.push(sample);
+        }
+    }
+    has_columns.then(|| Arc::new(extrapolate(&table, &samples, slices.len())))
+}
+
+fn counted_slices(layout: &Layout) -> impl Iterator<Item = SliceId> {
+    let led_by = |worker| layout.slices_on(worker).filter(move |slice| slice.primary == worker);
+    layout.workers().take(WORKERS_COUNTED).flat_map(led_by).map(|slice| slice.id)
 }
 
 fn extrapolate(table: &TableShape, samples: &[Sample], all_slices: usize) -> TableSize {
-    let counted_slices: usize = samples.iter().map(|sample| sample.slices).sum();
+    let counted: usize = samples.iter().map(|sample| sample.slices).sum();
     let counted_rows: u64 = samples.iter().map(|sample| sample.rows).sum();
-    let rows = counted_rows as f64 * all_slices as f64 / counted_slices as f64;
+    let rows = counted_rows as f64 * all_slices as f64 / counted as f64;
     let size = |position: usize| {
         let column = &table.columns[position];
         let found =
@@ -167,5 +184,19 @@ pub(super) fn magnitude(value: &Value) -> Option<f64> {
         Value::Numeric(unscaled) => Some(*unscaled as f64),
         Value::Float(float) => Some(float.0).filter(|float| float.is_finite()),
         _ => None,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use understudy_placement::WorkerId;
+
+    use super::*;
+
+    #[test]
+    fn as_many_slices_are_counted_however_the_clusters_are_numbered() {
+        let clusters = (0..16).rev().map(|first| (0..4).map(|nth| WorkerId(first + 16 * nth)).collect());
+        let layout = Layout::try_from(clusters.collect::<Vec<Vec<_>>>()).unwrap();
+        assert_eq!(counted_slices(&layout).count(), WORKERS_COUNTED * 3);
     }
 }

@@ -69,12 +69,12 @@ pub fn exchanging() -> Tuning {
 }
 
 pub fn delegating() -> Tuning {
-    Tuning { most_direct_tasks: 1, most_narrow_workers: 1, ..Tuning::default() }
+    Tuning { most_direct_tasks: 1, most_narrow_workers: 1, least_parcel_bytes: 0, ..Tuning::default() }
 }
 
 /// As in a wide system: every exchange takes several hops.
 pub fn forwarding() -> Tuning {
-    Tuning { most_narrow_workers: 1, most_peers: 2, ..exchanging() }
+    Tuning { most_narrow_workers: 1, least_parcel_bytes: 0, most_peers: 2, ..exchanging() }
 }
 
 impl System {

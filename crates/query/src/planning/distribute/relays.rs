@@ -111,7 +111,8 @@ impl Distributor<'_> {
         };
         let Some(relay) = relay else { return Ok(None) };
         let (schema, rows) = (source.schema(), relay.rows.num_rows() as f64);
-        let load = match self.goes_as_parcel(placed) {
+        let is_worth_keeping = relay.parcel.encoded().len() > self.attempt.tuning().least_parcel_bytes;
+        let load = match self.goes_as_parcel(placed) && is_worth_keeping {
             true => Load::Parcel(relay.parcel.name, Some(relay.parcel.clone())),
             false => Load::Inline(relay.parcel.encoded().clone()),
         };
