@@ -4,7 +4,7 @@
 use std::collections::HashMap;
 use std::io;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
@@ -36,6 +36,7 @@ pub struct Connection {
 #[derive(Default)]
 struct Calls {
     latest: u64,
+    latest_at: Option<Instant>,
     waiting: HashMap<u64, oneshot::Sender<Reply>>,
     failure: Option<NetworkError>,
 }
@@ -111,6 +112,12 @@ impl Connection {
         self.calls.lock().failure.is_some()
     }
 
+    /// When it was last called, if no call is waiting.
+    pub fn idle_since(&self) -> Option<Instant> {
+        let calls = self.calls.lock();
+        calls.latest_at.filter(|_| calls.waiting.is_empty())
+    }
+
     pub fn call(self, body: Bytes) -> impl Future<Output = Reply> {
         let queued = self.enqueue(body);
         async move {
@@ -128,6 +135,7 @@ impl Connection {
             return Err(failure.clone());
         }
         calls.latest += 1;
+        calls.latest_at = Some(Instant::now());
         let call = calls.latest;
         self.queue
             .try_send(Frame { call, status: Status::Ok, body })

@@ -1,10 +1,13 @@
 //! The [`Network`] over TCP: one connection for each node and service called, opened on first use.
+//!
+//! A gateway of thousands of workers could use up its file descriptors, so past half of them idle connections are closed.
 
 use std::collections::HashMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
+use nix::sys::resource::{Resource::RLIMIT_NOFILE, getrlimit};
 use parking_lot::{Mutex, RwLock};
 use tokio::runtime::Handle;
 use tokio::sync::{Notify, watch};
@@ -13,6 +16,8 @@ use understudy_placement::NodeId;
 use super::connection::Connection;
 use super::frame::Greeting;
 use crate::{Handler, Network, NetworkError, Service};
+
+const OPENED_BETWEEN_CLOSINGS: usize = 16;
 
 /// How to reach the other nodes of one system.
 #[derive(Clone)]
@@ -78,13 +83,16 @@ impl Tls {
     pub const NAME: &str = "node.understudy";
 }
 
+type Connections = HashMap<(NodeId, Service), Connection>;
+
 pub struct TcpNetwork {
     pub node: NodeId,
     pub book: AddressBook,
     /// Connections live on the node's own runtime, whichever thread first called.
     runtime: Handle,
     heartbeats: Handle,
-    connections: Mutex<HashMap<(NodeId, Service), Connection>>,
+    connections: Mutex<Connections>,
+    most_connections: usize,
     cut_off: Mutex<HashMap<NodeId, Arc<Notify>>>,
     handlers: RwLock<HashMap<Service, Handler>>,
 }
@@ -98,6 +106,7 @@ impl TcpNetwork {
             runtime: Handle::current(),
             heartbeats,
             connections,
+            most_connections: getrlimit(RLIMIT_NOFILE).map_or(usize::MAX, |(soft, _)| (soft / 2) as usize),
             cut_off,
             handlers,
         })
@@ -127,6 +136,13 @@ impl Network for TcpNetwork {
         };
         let connection = {
             let mut connections = self.connections.lock();
+            // Only now and then, in case all are busy.
+            if connections.len() >= self.most_connections
+                && connections.len().is_multiple_of(OPENED_BETWEEN_CLOSINGS)
+                && !connections.contains_key(&(to, service))
+            {
+                close_idlest(&mut connections, self.most_connections - self.most_connections / 8);
+            }
             let connection = connections.entry((to, service)).or_insert_with(open);
             if connection.has_failed() {
                 *connection = open();
@@ -138,5 +154,14 @@ impl Network for TcpNetwork {
 
     fn serve(&self, service: Service, handler: Handler) {
         self.handlers.write().insert(service, handler);
+    }
+}
+
+fn close_idlest(connections: &mut Connections, keep: usize) {
+    let mut idle: Vec<_> =
+        connections.iter().filter_map(|(key, it)| Some((it.idle_since()?, *key))).collect();
+    idle.sort_unstable();
+    for (_, key) in idle.iter().take(connections.len().saturating_sub(keep)) {
+        connections.remove(key);
     }
 }
