@@ -43,6 +43,10 @@ pub async fn inject(system: &Arc<System>) -> Result<(), Violation> {
         }
         faults.mend().await?;
     }
+    if matches!(system.plan.regime, Regime::Wild) && faults.dice.percent(25) {
+        faults.commits_held_up().await;
+        faults.mend().await?;
+    }
     Ok(())
 }
 

@@ -62,6 +62,15 @@ impl Faults {
         self.demand_service().await
     }
 
+    /// Lenders are slow to prepare, and then the council stops with proposals on their way to it.
+    pub(super) async fn commits_held_up(&self) {
+        self.slow_disk(self.some_cluster()[0], 400);
+        self.work(800..=1_500).await;
+        self.work(0..=50).await;
+        self.system.council_nodes().into_iter().for_each(|member| self.pause(member));
+        self.wait(8_000..=12_000).await;
+    }
+
     async fn demand_service(&self) -> Result<(), Violation> {
         eventually(async || {
             let touches =
