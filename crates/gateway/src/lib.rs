@@ -26,6 +26,8 @@ use understudy_sql::Database;
 pub use access::Access;
 
 const MAX_CONNECTIONS: usize = 10_000;
+/// How the SQLSTATEs of refused logins begin.
+const AUTHORIZATION_CLASS: &str = "28";
 
 pub trait Socket: AsyncRead + AsyncWrite + Send + Sync + Unpin + 'static {}
 impl<T: AsyncRead + AsyncWrite + Send + Sync + Unpin + 'static> Socket for T {}
@@ -65,8 +67,14 @@ pub async fn serve(listener: TcpListener, gateway: Gateway) {
                 let (gateway, place) = (gateway.clone(), places.clone().try_acquire_owned().ok());
                 tokio::spawn(async move {
                     _ = socket.set_nodelay(true);
-                    if let Err(reason) = connection::converse(socket, &gateway, place.is_some()).await {
-                        tracing::debug!(%client, %reason, "a connection ended");
+                    match connection::converse(socket, &gateway, place.is_some()).await {
+                        Err(Interruption::Fatal(error))
+                            if error.state.code().starts_with(AUTHORIZATION_CLASS) =>
+                        {
+                            tracing::warn!(%client, reason = error.message, "a login was refused")
+                        }
+                        Err(reason) => tracing::debug!(%client, %reason, "a connection ended"),
+                        Ok(()) => {}
                     }
                 });
             }

@@ -11,7 +11,7 @@ use crate::commands::{backup, check, demo, down, plan, replace, restart, start, 
 use crate::credentials::Credentials;
 use crate::error::{Context, Result};
 use crate::system::System;
-use crate::{node, supervisor};
+use crate::{logging, node, supervisor};
 
 /// A shared-nothing SQL warehouse that is serializable, never blocks readers, and outlives its workers.
 #[derive(Parser)]
@@ -141,6 +141,10 @@ impl Cli {
     pub fn run(self) -> Result<()> {
         raise_open_file_limit()?;
         match self.command {
+            Command::Node { .. } | Command::Supervise { .. } => logging::for_a_server(),
+            _ => logging::for_a_command(),
+        }
+        match self.command {
             Command::Demo(options) => block_on(demo::run(options)),
             Command::Up(options) => block_on(up::run(options)),
             Command::Status { directory, json } => block_on(status::run(&directory.open()?, json)),
@@ -172,13 +176,6 @@ fn absolute(path: &str) -> std::io::Result<PathBuf> {
 }
 
 fn block_on(command: impl Future<Output = Result<()>>) -> Result<()> {
-    // A node that turns a command away says why, as when it is of another version.
-    tracing_subscriber::fmt()
-        .with_env_filter("understudy_host=warn")
-        .with_writer(std::io::stderr)
-        .without_time()
-        .with_target(false)
-        .init();
     tokio::runtime::Runtime::new().doing("start threads")?.block_on(command)
 }
 

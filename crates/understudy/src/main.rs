@@ -8,6 +8,7 @@ mod commands;
 mod console;
 mod credentials;
 mod error;
+mod logging;
 mod lookout;
 mod node;
 mod settings;

@@ -5,7 +5,6 @@ use std::sync::{Arc, OnceLock};
 use nix::sys::socket::{Backlog, listen, setsockopt, sockopt};
 use tokio::net::TcpListener;
 use tokio::runtime::Builder;
-use tracing_subscriber::EnvFilter;
 use understudy_gateway::{Access, Gateway};
 use understudy_host::Host;
 use understudy_host::real::{self, Priority};
@@ -16,7 +15,6 @@ use understudy_worker::Worker;
 use crate::console::Console;
 use crate::error::{Context, Error, Result};
 use crate::lookout::Lookout;
-
 use crate::system::System;
 use crate::topology::Seat;
 use crate::upkeep::Upkeep;
@@ -35,16 +33,6 @@ const TASKS_BETWEEN_POLLS: u32 = 7;
 pub fn run(system: &System, node: NodeId) -> Result<()> {
     let seat = system.local_seat(node)?;
     let _claim = system.claim(&node.to_string())?;
-    let filter = EnvFilter::try_from_env("UNDERSTUDY_LOG")
-        .unwrap_or_else(|_| "warn,understudy=info,openraft=off".into());
-    // The parser logs the text that it reads, passwords and all.
-    let filter = filter.add_directive("sqlparser=off".parse().expect("the directive is valid"));
-    tracing_subscriber::fmt()
-        .json()
-        .flatten_event(true)
-        .with_env_filter(filter)
-        .with_writer(std::io::stderr)
-        .init();
 
     if system.has_own_session(node) {
         // This fails for a node that was started by hand, which only leaves it less of the processors.

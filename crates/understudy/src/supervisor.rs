@@ -76,7 +76,7 @@ impl Ward {
     fn tend(&mut self, system: &System, restart: bool) {
         if let Some(child) = &mut self.child {
             let Ok(Some(exit)) = child.try_wait() else { return };
-            eprintln!("{} ended with {exit}", self.node);
+            tracing::warn!("{} ended with {exit}", self.node);
             self.child = None;
             // Only a node that was drained ends with success.
             self.failed(restart && !exit.success());
@@ -88,7 +88,7 @@ impl Ward {
             match system.node_command(self.node).and_then(|mut command| command.spawn().doing("launch it")) {
                 Ok(child) => (self.child, self.due) = (Some(child), None),
                 Err(error) => {
-                    eprintln!("{}: {error}", self.node);
+                    tracing::error!("{}: {error}", self.node);
                     self.failed(restart);
                 }
             }

@@ -4,6 +4,7 @@
 //! which a restore makes anew. Parquet's interval is too coarse, so one is stored as its three parts.
 
 use std::fs::File;
+use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -124,7 +125,8 @@ fn write(
     let properties = WriterProperties::builder().set_compression(Compression::ZSTD(ZstdLevel::default()));
     let options =
         ArrowWriterOptions::new().with_properties(properties.build()).with_skip_arrow_metadata(true);
-    let (file, schema) = (File::create_new(path).at(path)?, columns.schema());
+    let file = File::options().write(true).create_new(true).mode(0o600).open(path).at(path)?;
+    let schema = columns.schema();
     let mut writer = ArrowWriter::try_new_with_options(&file, schema.clone(), options).at(path)?;
     let mut rows = 0;
     for batch in batches {

@@ -5,7 +5,7 @@ use std::process::Command;
 use tempfile::TempDir;
 
 use crate::roles::url_for;
-use crate::support::{System, fail, succeed, understudy};
+use crate::support::{System, eventually, fail, succeed, understudy};
 
 pub fn credentials() -> TempDir {
     let directory = TempDir::new().unwrap();
@@ -31,6 +31,10 @@ fn with_credentials_clients_need_tls_and_the_password() {
         fail(&mut psql(&stranger, password.trim(), "require")).contains("password authentication failed")
     );
     assert!(fail(&mut psql(&system.url(), password.trim(), "disable")).contains("TLS"));
+    let log = system.directory.path().join("logs/gateway-0.log");
+    eventually("the refusals are logged", || {
+        std::fs::read_to_string(&log).unwrap().matches("a login was refused").count() == 3
+    });
 
     let create = ["-c", "CREATE USER ann PASSWORD 'own'; CREATE USER bob"];
     succeed(psql(&system.url(), password.trim(), "require").args(create));

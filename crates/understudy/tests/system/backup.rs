@@ -1,5 +1,6 @@
 //! Backup and restore.
 
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::process::Command;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -105,6 +106,7 @@ async fn an_incomplete_or_damaged_backup_leaves_nothing() {
         Some(bytes)
     };
     let file = "tables/shop.account/slice-7.parquet";
+    assert_eq!(saved.path().join(file).metadata().unwrap().mode() & 0o077, 0, "others can read it");
     let harms: [(&str, Harm, &str); 6] = [
         (file, flip, "does not match its checksum"),
         (file, |bytes| Some(bytes[1..].to_vec()), "has the wrong size"),
