@@ -11,6 +11,7 @@ mod error;
 mod logging;
 mod lookout;
 mod node;
+mod predecessor;
 mod settings;
 mod supervisor;
 mod survey;

@@ -15,6 +15,7 @@ use understudy_worker::Worker;
 use crate::console::Console;
 use crate::error::{Context, Error, Result};
 use crate::lookout::Lookout;
+use crate::predecessor::{self, outwait};
 use crate::system::System;
 use crate::topology::Seat;
 use crate::upkeep::Upkeep;
@@ -43,10 +44,10 @@ pub fn run(system: &System, node: NodeId) -> Result<()> {
     runtime_of(system, node).thread_name("protocol").enable_all().build().doing("start threads")?.block_on(
         async {
             let upkeep = Upkeep::new(system, node)?;
-            let host =
-                real::open(node, &system.directory_of(&seat), &seat.address(), upkeep.addresses.clone())
-                    .await?;
-            tracing::info!(%node, address = seat.address(), version = env!("CARGO_PKG_VERSION"), "starting");
+            let (directory, address) = (system.directory_of(&seat), seat.address());
+            let open = async || Ok(real::open(node, &directory, &address, upkeep.addresses.clone()).await?);
+            let host = outwait(open).await?;
+            tracing::info!(%node, address, version = env!("CARGO_PKG_VERSION"), "starting");
             admin::serve_starting(&host, upkeep.clone());
             match node {
                 NodeId::Council(_) => understudy_council::serve(&host, system.council_config()?),
@@ -119,9 +120,6 @@ async fn start_worker(system: &System, seat: &Seat<'_>, host: &Host) -> Result<W
 
 async fn start_gateway(system: &System, seat: &Seat<'_>, host: &Host) -> Result<Database> {
     let (sql_address, console_address) = seat.client_addresses().ok_or(Error::UnknownNode(seat.node))?;
-    let listen = async |address: String| {
-        TcpListener::bind(&address).await.map_err(|source| Error::PortTaken { address, source })
-    };
     let access = match system.credentials()? {
         Some(credentials) => Some(Access::new(credentials.for_clients()?, &credentials.password()?)),
         None => None,
@@ -130,7 +128,7 @@ async fn start_gateway(system: &System, seat: &Seat<'_>, host: &Host) -> Result<
     let lookout = Lookout::new(system, host)?;
     let console =
         Arc::new(Console { lookout: lookout.clone(), access: access.clone(), database: OnceLock::new() });
-    tokio::spawn(console::serve(listen(console_address).await?, console.clone()));
+    tokio::spawn(console::serve(outwait(|| predecessor::listen(&console_address)).await?, console.clone()));
 
     let workers: u64 = system.topology.machines.iter().map(|machine| u64::from(machine.workers)).sum();
     let settings = understudy_sql::Settings {
@@ -159,15 +157,15 @@ async fn start_gateway(system: &System, seat: &Seat<'_>, host: &Host) -> Result<
 
 /// With a longer queue than the default, since every analyst may reconnect at once.
 async fn listen_for_clients(address: &str) -> Result<TcpListener> {
-    let listening = async {
-        let listener = TcpListener::bind(address).await?;
+    let listener = outwait(|| predecessor::listen(address)).await?;
+    let tune = || {
         listen(&listener, Backlog::MAXCONN)?;
         // Connections inherit these. A client whose machine vanishes loses its locks after half a minute.
         setsockopt(&listener, sockopt::KeepAlive, &true)?;
         setsockopt(&listener, sockopt::TcpKeepIdle, &15)?;
         setsockopt(&listener, sockopt::TcpKeepInterval, &3)?;
-        setsockopt(&listener, sockopt::TcpKeepCount, &5)?;
-        Ok(listener)
+        setsockopt(&listener, sockopt::TcpKeepCount, &5)
     };
-    listening.await.map_err(|source| Error::PortTaken { address: address.to_owned(), source })
+    tune().doing(format!("listen on {address}"))?;
+    Ok(listener)
 }

@@ -9,10 +9,10 @@ use understudy_bench::demo::{Demo, QUERIES_TO_TRY};
 use super::{down, within};
 use crate::cli::Directory;
 use crate::error::{Context, Error, Result};
-use crate::supervisor;
 use crate::survey::{Surveyor, sql_url};
 use crate::system::{SUPERVISOR, System};
 use crate::topology::{DEFAULT_CONSOLE_PORT, DEFAULT_SQL_PORT, Machine, Topology};
+use crate::{predecessor, supervisor};
 
 const LOOPBACK: &str = "127.0.0.1";
 
@@ -127,13 +127,19 @@ pub async fn prepare(options: &Options) -> Result<System> {
     }
     let system = System::new(&directory, topology, &host)?;
     system.peers()?;
-    if let Some(existing) = open_idle(&directory).await? {
-        require_same_layout(&existing, &system.topology)?;
+    let existing = open_idle(&directory).await?;
+    if let Some(existing) = &existing {
+        require_same_layout(existing, &system.topology)?;
     }
     for seat in system.local_seats() {
         let (sql, console) = seat.client_addresses().unzip();
         for address in [sql, console, Some(seat.address())].into_iter().flatten() {
-            TcpListener::bind(&address).map_err(|source| Error::PortTaken { address, source })?;
+            let listen = || predecessor::listen(&address);
+            if existing.is_some() {
+                predecessor::outwait(listen).await?
+            } else {
+                listen().await?
+            };
         }
     }
     system.save()?;

@@ -1,6 +1,7 @@
 //! `up`, `status`, `start`, `down` and `check`, and what they say when misused.
 
-use std::net::TcpListener;
+use std::net::{TcpListener, TcpStream};
+use std::time::Duration;
 
 use nix::sys::signal::Signal;
 use tempfile::TempDir;
@@ -44,6 +45,24 @@ fn a_node_that_dies_is_restarted() {
         });
         system.wait_until_serving();
     }
+}
+
+#[test]
+fn a_node_waits_for_what_its_dying_predecessor_still_holds() {
+    let system = System::start(&["--workers", "2"]);
+    system.kill("gateway-0");
+    let mut port = None;
+    eventually("the port is free", || {
+        port = TcpListener::bind(("127.0.0.1", system.port)).ok();
+        port.is_some()
+    });
+    system.launch("gateway-0");
+    // Its console is the last thing that it starts before it wants the port.
+    let console = system.status()["console"].as_str().unwrap().replace("http://", "");
+    eventually("it has come that far", || TcpStream::connect(&console).is_ok());
+    std::thread::sleep(Duration::from_secs(1));
+    drop(port);
+    system.wait_until_serving();
 }
 
 #[tokio::test]
