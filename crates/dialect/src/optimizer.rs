@@ -7,6 +7,7 @@ use datafusion::common::{FunctionalDependencies, NullEquality, Result};
 use datafusion::execution::SessionStateBuilder;
 use datafusion::logical_expr::utils::{conjunction, split_conjunction, split_conjunction_owned};
 use datafusion::logical_expr::{Expr, JoinType, LogicalPlan, Operator, binary_expr, lit};
+use datafusion::optimizer::common_subexpr_eliminate::CommonSubexprEliminate;
 use datafusion::optimizer::eliminate_cross_join::EliminateCrossJoin;
 use datafusion::optimizer::push_down_filter::PushDownFilter;
 use datafusion::optimizer::simplify_expressions::SimplifyExpressions;
@@ -25,9 +26,10 @@ pub fn install(mut builder: SessionStateBuilder) -> SessionStateBuilder {
     // The check fails where the logical plan knows, and the physical one does not, that `x IS FALSE` is never null.
     builder.config().get_or_insert_default().options_mut().execution.skip_physical_aggregate_schema_check =
         true;
-    let corrected: [Arc<dyn OptimizerRule + Send + Sync>; 3] = [
+    let corrected: [Arc<dyn OptimizerRule + Send + Sync>; 4] = [
         Arc::new(KeepScanConditions(SimplifyExpressions::new())),
         Arc::new(KeepFiltersAboveTotals(PushDownFilter::new())),
+        Arc::new(KeepRepeatedWindows(CommonSubexprEliminate::new())),
         Arc::new(KeepWideJoinKeys(EliminateCrossJoin::new())),
     ];
     for rule in &mut builder.optimizer().get_or_insert_default().rules {
@@ -137,6 +139,29 @@ fn plain_comparison(test: &Expr) -> Option<Expr> {
             Some(binary_expr(*test.right.clone(), test.op.swap()?, *test.left.clone()))
         }
         _ => None,
+    }
+}
+
+/// Shares common expressions as DataFusion does, unless one window repeats a call of the window beneath it. That call
+/// would be replaced by a column, which a window cannot hold.
+#[derive(Debug)]
+struct KeepRepeatedWindows(CommonSubexprEliminate);
+
+impl OptimizerRule for KeepRepeatedWindows {
+    fn name(&self) -> &str {
+        self.0.name()
+    }
+
+    fn rewrite(&self, plan: LogicalPlan, config: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
+        let repeats = |mut node: &LogicalPlan| {
+            let mut calls = Vec::new();
+            while let LogicalPlan::Window(window) = node {
+                calls.extend(window.window_expr.iter().map(|call| call.clone().unalias()));
+                node = &window.input;
+            }
+            Ok((0..calls.len()).any(|at| calls[..at].contains(&calls[at])))
+        };
+        if plan.exists(repeats)? { Ok(Transformed::no(plan)) } else { self.0.rewrite(plan, config) }
     }
 }
 

@@ -90,6 +90,7 @@ impl Planner<'_> {
             (Date | TimestampTz | SqlType::Text, 3) if is_temporal => {
                 ("time_series", TimestampTz, TimestampTz)
             }
+            _ if is_temporal => return Err(no_function("generate_series", arguments)),
             (Int2 | Int4, _) => ("integer_series", Int8, Int4),
             (Int8, _) => ("integer_series", Int8, Int8),
             (Numeric, _) => ("numeric_series", Numeric, Numeric),

@@ -7,7 +7,7 @@ use datafusion::common::ScalarValue;
 use datafusion::datasource::{MemTable, provider_as_source};
 use datafusion::logical_expr::Volatility::{Stable, Volatile};
 use understudy_dialect::{
-    self as dialect, ForeignFunction, Format, RelationColumn, Result, SqlState, SqlType,
+    self as dialect, ForeignFunction, Format, RelationColumn, Result, SqlError, SqlState, SqlType,
 };
 use understudy_introspection::function;
 use understudy_placement::{Slice, bucket_of};
@@ -114,6 +114,7 @@ impl Scope {
             Some(text) => {
                 dialect::decode_value(text.map(str::as_bytes), column.sql_type, Format::Text, self.context)
             }
+            None if from.element().is_some() => Err(SqlError::unsupported("an array in understudy.locate")),
             None => dialect::assign_value(stored_value(value)?, *from, column.sql_type, self.context),
         };
         let values: Vec<Value> = columns.iter().zip(values).map(stored).collect::<Result<_>>()?;
