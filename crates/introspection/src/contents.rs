@@ -69,6 +69,8 @@ pub struct Relation {
     pub comment: Option<String>,
     /// The privileges that the user has on it, such as `SELECT`.
     pub privileges: Vec<&'static str>,
+    /// An estimate, if there is one.
+    pub rows: Option<f64>,
 }
 
 pub enum Kind {

@@ -121,6 +121,7 @@ impl Inventory {
         let known = WELL_KNOWN_TABLES.iter().find(|known| known.1 == name);
         let oid = known.map_or_else(|| self.hashed_oid(&format!("{schema}.{name}")), |known| known.0);
         self.add(Relation {
+            rows: None,
             oid,
             schema: schema.to_owned(),
             name: name.to_owned(),
@@ -271,6 +272,7 @@ fn index(table: &Relation, key: &Index, oid: Oid) -> Relation {
     let computed = Column::new("expr", dialect::SqlType::Text);
     let columns = key.columns.iter().map(|&number| table.column(number).unwrap_or(&computed));
     Relation {
+        rows: None,
         oid,
         schema: table.schema.clone(),
         name: key.name.clone(),

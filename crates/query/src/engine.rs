@@ -11,6 +11,7 @@ use datafusion::logical_expr::LogicalPlan;
 use futures::stream::BoxStream;
 use futures::{FutureExt, Stream, StreamExt};
 use parking_lot::Mutex;
+use tokio::sync::Notify;
 use understudy_council::Client;
 use understudy_dialect::SqlError;
 use understudy_host::{Host, Service};
@@ -51,6 +52,8 @@ pub(crate) struct Gateway {
 
     /// The attempts under way. A worker that asks is told that all others have ended.
     pub live: Arc<Mutex<HashSet<QueryId>>>,
+    /// Wakes whoever waits, each time that a worker says that it is short of memory.
+    pub crowding: Arc<Notify>,
 }
 
 /// The sizes at which plans change their shape. They decide only speed, and tests lower them to reach every shape
@@ -161,13 +164,17 @@ impl Engine {
     /// Serves [`Service::Query`], on which workers ask whether queries still run.
     pub fn new(host: Host, council: Client, settings: Settings) -> Engine {
         let live = Arc::new(Mutex::new(HashSet::new()));
-        let running = live.clone();
-        host.serve(Service::Query, move |_, WhichEnded(mut queries)| {
+        let crowding = Arc::new(Notify::new());
+        let (running, crowded) = (live.clone(), crowding.clone());
+        host.serve(Service::Query, move |_, WhichEnded { mut queries, is_crowded }| {
+            if is_crowded {
+                crowded.notify_waiters();
+            }
             let running = running.lock();
             queries.retain(|query| !running.contains(query));
             std::future::ready(queries)
         });
-        Engine::assemble(Node::new(host, council, settings), live)
+        Engine::assemble(Node::new(host, council, settings), live, crowding)
     }
 
     /// The same engine, which plans by other sizes.
@@ -187,11 +194,11 @@ impl Engine {
         Engine(self.0.clone(), queueing.clone(), self.2)
     }
 
-    fn assemble(node: Arc<Node>, live: Arc<Mutex<HashSet<QueryId>>>) -> Engine {
+    fn assemble(node: Arc<Node>, live: Arc<Mutex<HashSet<QueryId>>>, crowding: Arc<Notify>) -> Engine {
         let (tuning, sizes, admission, recall) = Default::default();
         let kept = Arc::new(Kept::new(node.settings.memory_bytes / KEPT_SHARE));
         Engine(
-            Arc::new(Gateway { node, tuning, sizes, admission, kept, recall, live }),
+            Arc::new(Gateway { node, tuning, sizes, admission, kept, recall, live, crowding }),
             Queueing::default(),
             Reuse::Allowed,
         )
@@ -210,10 +217,9 @@ impl Engine {
     /// Starts an optimized plan. Hold the view's snapshot until the rows are dropped.
     pub fn run(&self, plan: LogicalPlan, view: ReadView) -> Rows {
         let (sender, batches) = futures::channel::mpsc::channel(0);
-        let failure = self.query(plan, view).run(sender).into_stream().filter_map(async |ended| ended.err());
-        Rows(
-            self.0.node.lanes.stream(Lane::Quick, futures::stream::select(batches.map(Ok), failure.map(Err))),
-        )
+        // It runs whether or not its rows are read, so that it can tell when its client has stalled.
+        let outcome = self.0.node.lanes.stream(Lane::Quick, self.query(plan, view).run(sender).into_stream());
+        Rows(batches.map(Ok).chain(outcome.filter_map(async |ended| ended.err().map(Err))).fuse().boxed())
     }
 
     /// Writes the rows of an optimized plan from the nodes that produce them, and counts the rows written.
@@ -264,6 +270,17 @@ impl Engine {
     /// Forgets the table's cached size, as after `COPY` or `ANALYZE`.
     pub fn forget_size(&self, table: TableId) {
         self.0.sizes.forget(table);
+    }
+
+    /// Samples a table afresh.
+    pub async fn measure(&self, table: &Arc<understudy_rows::TableShape>, view: ReadView) {
+        self.forget_size(table.id);
+        self.0.sizes.of(&self.0.node, table, view).await;
+    }
+
+    /// About how many rows the table had when this gateway last sampled it.
+    pub fn estimated_rows(&self, table: TableId) -> Option<f64> {
+        self.0.sizes.known(table).map(|size| size.live_rows)
     }
 
     fn query(&self, plan: LogicalPlan, view: ReadView) -> Query {

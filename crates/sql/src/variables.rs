@@ -72,6 +72,7 @@ const VARIABLES: &[Variable] = &[
     Variable("max_identifier_length", "63", false, Rule::Fixed),
     Variable("max_index_keys", "32", false, Rule::Fixed),
     Variable("password_encryption", "scram-sha-256", false, Rule::SatisfiedBy(&["scram-sha-256"])),
+    Variable("role", "none", false, Rule::SatisfiedBy(&["none"])),
     Variable("search_path", "\"$user\", public", false, Rule::Any),
     Variable("server_encoding", "UTF8", true, Rule::Fixed),
     Variable("server_version", SERVER_VERSION, true, Rule::Fixed),

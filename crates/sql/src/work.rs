@@ -218,16 +218,15 @@ impl Work<'_> {
 
     /// `ANALYZE` and `VACUUM`. Workers compact by themselves, and statistics are asked of them when a query
     /// needs them, so all that can be stale is what this gateway remembers.
-    pub fn maintain(&self, names: &[Name]) -> Result<()> {
+    pub async fn maintain(&mut self, names: &[Name]) -> Result<()> {
         let scope = self.scope();
         let relations = match names {
             [] => crate::catalog::relations(&scope.catalog)?,
             _ => names.iter().map(|name| scope.require(name)).collect::<Result<_>>()?,
         };
-        for relation in relations {
-            if let Body::Table(table) = relation.body {
-                self.database.engine().forget_size(table.id);
-            }
+        let view = self.transaction.view(&[]).await.map_err(failed)?;
+        for relation in relations.into_iter().filter(|relation| matches!(relation.body, Body::Table(_))) {
+            self.database.engine().measure(&Table::new(relation)?.shape, view.clone()).await;
         }
         Ok(())
     }

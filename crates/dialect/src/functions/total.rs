@@ -3,7 +3,7 @@
 //! DataFusion's own sum wraps around, so the planner uses it only where the result's type leaves ten digits
 //! to spare. This one fails instead. A partial sum has the type of its inputs, so merging is adding.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::fmt::Debug;
 use std::sync::{Arc, LazyLock};
 
@@ -61,9 +61,9 @@ impl AggregateUDFImpl for ExactSum {
     fn create_sliding_accumulator(&self, arguments: AccumulatorArgs) -> EngineResult<Box<dyn Accumulator>> {
         let data_type = arguments.return_type().clone();
         Ok(match data_type {
-            DataType::Decimal128(..) => Box::new(Frame::<i128> { data_type, values: VecDeque::new() }),
-            DataType::Interval(_) => Box::new(Frame::<Interval> { data_type, values: VecDeque::new() }),
-            _ => Box::new(Frame::<Numeric> { data_type, values: VecDeque::new() }),
+            DataType::Decimal128(..) => Box::new(Frame::<i128>::new(data_type)),
+            DataType::Interval(_) => Box::new(Frame::<Interval>::new(data_type)),
+            _ => Box::new(Frame::<Numeric>::new(data_type)),
         })
     }
 
@@ -86,21 +86,49 @@ impl AggregateUDFImpl for ExactSum {
 
 trait Summand: for<'a> Input<'a> + Output + Clone + Debug + Send + Sync + 'static {
     fn add(&mut self, other: Self) -> Result<()>;
+
+    /// `None` for a value that adding cannot take away again.
+    fn opposite(self) -> Option<Self>;
+
+    fn scale(&self) -> u32 {
+        0
+    }
+
+    fn with_scale(self, _: u32) -> Self {
+        self
+    }
 }
 
 impl Summand for i128 {
+    fn opposite(self) -> Option<i128> {
+        self.checked_neg()
+    }
     fn add(&mut self, other: i128) -> Result<()> {
         Shape { precision: 38, scale: 0 }.check(self.checked_add(other)).map(|sum| *self = sum)
     }
 }
 
 impl Summand for Numeric {
+    fn opposite(self) -> Option<Numeric> {
+        self.is_finite().then(|| self.negate())
+    }
+
+    fn scale(&self) -> u32 {
+        Numeric::scale(self)
+    }
+
+    fn with_scale(self, scale: u32) -> Numeric {
+        if Numeric::scale(&self) == scale { self } else { self.round(scale as i32) }
+    }
     fn add(&mut self, other: Numeric) -> Result<()> {
         self.plus(&other).map(|sum| *self = sum)
     }
 }
 
 impl Summand for Interval {
+    fn opposite(self) -> Option<Interval> {
+        self.negate().ok()
+    }
     fn add(&mut self, other: Interval) -> Result<()> {
         self.plus(other).map(|sum| *self = sum)
     }
@@ -200,18 +228,31 @@ impl<T: Summand> Accumulator for Totals<T> {
     }
 }
 
-/// The values in a moving window frame. They are added afresh for each row, because a sum's scale is that of
-/// the values now in the frame, which subtracting would not give.
+/// The values in a moving window frame, and their sum.
 #[derive(Debug)]
 struct Frame<T> {
     data_type: DataType,
     values: VecDeque<T>,
+    /// Of the first `counted` values. It starts again where one that leaves cannot be subtracted.
+    total: Option<T>,
+    counted: usize,
+    /// How many values have each scale. The sum's is the greatest of those now in the frame.
+    scales: BTreeMap<u32, usize>,
+}
+
+impl<T> Frame<T> {
+    fn new(data_type: DataType) -> Frame<T> {
+        Frame { data_type, values: VecDeque::new(), total: None, counted: 0, scales: BTreeMap::new() }
+    }
 }
 
 impl<T: Summand> Accumulator for Frame<T> {
     fn update_batch(&mut self, values: &[ArrayRef]) -> EngineResult<()> {
         let present = (0..values[0].len()).filter(|&row| values[0].is_valid(row));
-        self.values.extend(present.map(T::reader(&values[0])?));
+        for value in present.map(T::reader(&values[0])?) {
+            *self.scales.entry(value.scale()).or_default() += 1;
+            self.values.push_back(value);
+        }
         Ok(())
     }
 
@@ -220,16 +261,33 @@ impl<T: Summand> Accumulator for Frame<T> {
     }
 
     fn retract_batch(&mut self, values: &[ArrayRef]) -> EngineResult<()> {
-        self.values.drain(..values[0].len() - values[0].null_count());
+        for value in self.values.drain(..values[0].len() - values[0].null_count()) {
+            self.scales.entry(value.scale()).and_modify(|count| *count -= 1);
+            let is_subtracted = self.counted > 1
+                && value
+                    .opposite()
+                    .zip(self.total.as_mut())
+                    .is_some_and(|(opposite, total)| total.add(opposite).is_ok());
+            (self.total, self.counted) =
+                if is_subtracted { (self.total.take(), self.counted - 1) } else { (None, 0) };
+        }
         Ok(())
     }
 
     fn evaluate(&mut self) -> EngineResult<ScalarValue> {
-        let mut values = self.values.iter().cloned();
-        let mut total = values.next();
-        if let Some(total) = &mut total {
-            values.try_for_each(|value| total.add(value))?;
+        for value in self.values.range(self.counted..).cloned() {
+            match &mut self.total {
+                Some(total) => total.add(value)?,
+                none => *none = Some(value),
+            }
         }
+        self.counted = self.values.len();
+        self.scales.retain(|_, count| *count > 0);
+        let mut total = self
+            .total
+            .clone()
+            .zip(self.scales.keys().next_back())
+            .map(|(total, &scale)| total.with_scale(scale));
         ScalarValue::try_from_array(&T::collect(1, &self.data_type, |_| Ok(total.take()))?, 0)
     }
 

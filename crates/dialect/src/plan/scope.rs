@@ -188,6 +188,9 @@ impl Planner<'_> {
             None if self.scopes.iter().any(|scope| scope.has_table(&name)) => {
                 SqlError::unsupported("a whole row as a value")
             }
+            None if matches!(name.as_str(), "ctid" | "xmin" | "xmax" | "tableoid") => {
+                SqlError::unsupported(format!("the system column {name}"))
+            }
             None => SqlState::UNDEFINED_COLUMN.error(format!("column \"{name}\" does not exist")),
         })
     }

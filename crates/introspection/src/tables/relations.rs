@@ -64,8 +64,8 @@ fn classes() -> Arc<dyn SystemTable> {
             !matches!(class.kind, Kind::MaterializedView { is_populated: false, .. })
         })
         .column("relreplident", Letter, |class| if class.is_table() { "d" } else { "n" })
-        // PostgreSQL's way of saying that it does not know.
-        .fixed("reltuples", Float4, -1)
+        // Minus one is PostgreSQL's way of saying that it does not know.
+        .column("reltuples", Float4, |class| class.rows.map_or(-1, |rows| rows as i64))
         .fixed("relpages relallvisible", Int4, 0)
         .fixed("reltype reloftype relfilenode reltablespace reltoastrelid relrewrite", Oid, 0)
         .fixed("relisshared relhassubclass relrowsecurity relforcerowsecurity relispartition", Bool, false)

@@ -64,14 +64,16 @@ fn indexes() -> Arc<dyn SystemTable> {
     .finish()
 }
 
-/// Tools join it to find row counts. None of its counters is kept, so each is null.
+/// Tools join it to find row counts. None of its other counters is kept, so each is null.
 fn table_statistics() -> Arc<dyn SystemTable> {
     let is_users = |class: &Class| class.is_table() && !SYSTEM_SCHEMAS.contains(&class.schema.as_str());
     Table::new("pg_stat_user_tables", move |all| all.classes_where(is_users))
         .column("relid", Oid, |table| table.oid)
         .column("schemaname", Name, |table| table.schema.clone())
         .column("relname", Name, |table| table.name.clone())
-        .null("seq_scan idx_scan n_tup_ins n_tup_upd n_tup_del n_live_tup n_dead_tup", Int8)
+        .null("seq_scan idx_scan n_tup_ins n_tup_upd n_tup_del", Int8)
+        .column("n_live_tup", Int8, |table| table.rows.map(|rows| rows as i64))
+        .null("n_dead_tup", Int8)
         .null("last_vacuum last_autovacuum last_analyze last_autoanalyze", TimestampTz)
         .finish()
 }

@@ -7,7 +7,7 @@ use datafusion::arrow::datatypes::Schema;
 use datafusion::common::{DataFusionError, Result, internal_datafusion_err, not_impl_err};
 use datafusion::execution::TaskContext;
 use datafusion_proto::bytes::{
-    physical_plan_from_bytes_with_extension_codec, physical_plan_to_bytes_with_extension_codec,
+    physical_plan_from_bytes_with_proto_converter, physical_plan_to_bytes_with_proto_converter,
 };
 use datafusion_proto::physical_plan::{PhysicalExtensionCodec, PhysicalProtoConverterExtension};
 use datafusion_proto::protobuf;
@@ -17,6 +17,7 @@ use understudy_host::codec;
 
 use xxhash_rust::xxh3::xxh3_128;
 
+use super::nesting::{Nester, Sealed, Socket};
 use super::outline::Blank;
 use super::{
     Concat, Confirm, Forwarded, NoteKeys, Operation, PerPart, Plan, Relayed, Ring, Scan, Sift, Sink,
@@ -47,6 +48,8 @@ pub(super) enum Shipped {
     Sink(Sink),
     Spilling,
     StageHead(StageHead),
+    Sealed(Sealed),
+    Socket,
 }
 
 impl Shipped {
@@ -60,6 +63,8 @@ impl Shipped {
             .or_else(|| Relayed::of(plan).cloned().map(Shipped::Relayed))
             .or_else(|| Ring::of(plan).cloned().map(Shipped::Ring))
             .or_else(|| Scan::of(plan).cloned().map(Shipped::Scan))
+            .or_else(|| Sealed::of(plan).cloned().map(Shipped::Sealed))
+            .or_else(|| Socket::of(plan).map(|_| Shipped::Socket))
             .or_else(|| Sift::of(plan).cloned().map(Shipped::Sift))
             .or_else(|| Sink::of(plan).cloned().map(Shipped::Sink))
             .or_else(|| Spilling::of(plan).map(|_| Shipped::Spilling))
@@ -77,6 +82,8 @@ impl Shipped {
             Shipped::Relayed(operation) => operation.in_place_of(blank, inputs),
             Shipped::Ring(operation) => operation.in_place_of(blank, inputs),
             Shipped::Scan(operation) => operation.in_place_of(blank, inputs),
+            Shipped::Sealed(operation) => operation.in_place_of(blank, inputs),
+            Shipped::Socket => Socket.in_place_of(blank, inputs),
             Shipped::Sift(operation) => operation.in_place_of(blank, inputs),
             Shipped::Sink(operation) => operation.in_place_of(blank, inputs),
             Shipped::Spilling => Spilling.in_place_of(blank, inputs),
@@ -87,11 +94,11 @@ impl Shipped {
 
 impl Codec {
     pub fn write(&self, plan: &Plan) -> Result<Bytes> {
-        physical_plan_to_bytes_with_extension_codec(plan.clone(), self)
+        physical_plan_to_bytes_with_proto_converter(plan.clone(), self, &Nester::default())
     }
 
     pub fn read(&self, encoded: &[u8], functions: &TaskContext) -> Result<Plan> {
-        physical_plan_from_bytes_with_extension_codec(encoded, functions, self)
+        physical_plan_from_bytes_with_proto_converter(encoded, functions, self, &Nester::default())
     }
 
     /// Equal only for plans that do the same to the same tables.

@@ -37,6 +37,8 @@ const LEAST_COMMON: usize = 16;
 pub(crate) struct Sample {
     pub slices: usize,
     pub rows: u64,
+    /// Without those that are deleted or not yet committed.
+    pub live_rows: u64,
     pub columns: Vec<ColumnSample>,
 }
 
@@ -54,6 +56,7 @@ pub(crate) struct ColumnSample {
 #[derive(Debug, Default)]
 pub(crate) struct TableSize {
     pub rows: f64,
+    pub live_rows: f64,
     pub columns: HashMap<ColumnId, ColumnSize>,
 }
 
@@ -100,6 +103,13 @@ impl Sizes {
             (entries[&table.id].latest.clone(), entries[&table.id].before.clone())
         };
         if before.is_some() { latest.peek().cloned().flatten().or(before) } else { latest.await }
+    }
+
+    /// What was last measured, however long ago.
+    pub fn known(&self, table: TableId) -> Option<Arc<TableSize>> {
+        let entries = self.0.lock();
+        let entry = entries.get(&table)?;
+        entry.latest.peek().cloned().flatten().or_else(|| entry.before.clone())
     }
 
     pub fn forget(&self, table: TableId) {
@@ -174,7 +184,9 @@ fn extrapolate(table: &TableShape, samples: &[Sample], all_slices: usize) -> Tab
         let commonest = skewed.map_or(0.0, |found| found.commonest as f64 / found.sampled as f64);
         (column.id, ColumnSize { distinct: distinct.min(rows).max(1.0), commonest, range })
     };
-    TableSize { rows, columns: (0..table.columns.len()).map(size).collect() }
+    let live_rows = samples.iter().map(|sample| sample.live_rows).sum::<u64>() as f64 * all_slices as f64
+        / counted as f64;
+    TableSize { rows, live_rows, columns: (0..table.columns.len()).map(size).collect() }
 }
 
 /// Where a value lies on a line, if its type has one.

@@ -7,8 +7,12 @@
 //! That needs the rows to be the same each time. They are not if the plan has a `LIMIT` among ties, a sum of floats
 //! or `random()`, so such a result is held in a [`Spool`] until it is complete. So is whatever remains of a result
 //! whose receipts no longer fit in memory, and so are the first rows of any, which spares a short one all of this.
+//!
+//! A client that stops reading would keep its query's hash tables and sorted rows on the workers for ever. Once a worker
+//! is short of memory, such an attempt is *suspended*: dropped, and run again into the spool if the client reads on.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use datafusion::arrow::array::{BooleanArray, RecordBatch};
 use datafusion::arrow::compute::filter_record_batch;
@@ -21,16 +25,19 @@ use datafusion::logical_expr::LogicalPlan;
 use futures::SinkExt;
 use futures::TryStreamExt;
 use futures::channel::mpsc::Sender;
+use tokio::sync::Notify;
 use xxhash_rust::xxh3::xxh3_128;
 
 use super::Attempt;
 use super::spool::Spool;
 use crate::StoredTable;
+use crate::engine::Gateway;
 use crate::failure::Failure;
 use crate::operators::Batches;
 
 const ROWS_HELD_FIRST: usize = 4096;
 const MOST_RECEIPTS: usize = 16 << 20;
+const STALLED_AFTER: Duration = Duration::from_secs(1);
 
 /// The hash, and the count that goes with it after a failure.
 const RECEIPT_BYTES: usize = size_of::<u128>() + size_of::<u32>();
@@ -41,6 +48,14 @@ pub(super) struct Delivery {
     policy: Policy,
     receipts: Vec<u128>,
     reservation: MemoryReservation,
+    /// Present if the plan holds rows on the workers.
+    crowding: Option<Arc<Notify>>,
+    was_suspended: bool,
+}
+
+pub(super) enum Progress {
+    Complete,
+    Suspended,
 }
 
 enum Policy {
@@ -51,7 +66,8 @@ enum Policy {
 }
 
 impl Delivery {
-    pub fn new(plan: &LogicalPlan, client: Sender<RecordBatch>, runtime: Arc<RuntimeEnv>) -> Delivery {
+    pub fn new(plan: &LogicalPlan, client: Sender<RecordBatch>, gateway: &Gateway) -> Delivery {
+        let runtime = gateway.node.state().runtime_env().clone();
         let fields: Vec<_> =
             plan.schema().fields().iter().map(|field| SortField::new(field.data_type().clone())).collect();
         let policy = match RowConverter::new(fields) {
@@ -60,16 +76,31 @@ impl Delivery {
             _ => Policy::Hold,
         };
         let reservation = MemoryConsumer::new("Receipts").with_can_spill(true).register(&runtime.memory_pool);
-        Delivery { client, runtime, policy, receipts: Vec::new(), reservation }
+        let holds_rows = plan.exists(|node| Ok(matches!(node, LogicalPlan::Join(_) | LogicalPlan::Sort(_))));
+        let may_suspend = matches!((&policy, holds_rows), (Policy::StreamWithReceipts(_), Ok(true)));
+        let crowding = may_suspend.then(|| gateway.crowding.clone());
+        Delivery {
+            client,
+            runtime,
+            policy,
+            receipts: Vec::new(),
+            reservation,
+            crowding,
+            was_suspended: false,
+        }
     }
 
     /// Sends on those of one attempt's rows that no earlier attempt has.
-    pub async fn deliver(&mut self, attempt: Arc<Attempt>, mut batches: Batches) -> Result<(), Failure> {
+    pub async fn deliver(
+        &mut self,
+        attempt: Arc<Attempt>,
+        mut batches: Batches,
+    ) -> Result<Progress, Failure> {
         self.receipts.sort_unstable();
         let mut sent_before =
             SentBefore { redeemed: vec![0; self.receipts.len()], outstanding: self.receipts.len() };
         let mut held = Spool::new(&self.runtime);
-        let mut streaming = !matches!(self.policy, Policy::Hold);
+        let mut streaming = !matches!(self.policy, Policy::Hold) && !self.was_suspended;
         let mut unreserved_rows = 0;
         while let Some(mut batch) = batches.try_next().await? {
             if sent_before.outstanding > 0 {
@@ -85,6 +116,10 @@ impl Delivery {
                 if streaming {
                     attempt.leave_admission();
                     for batch in std::mem::replace(&mut held, Spool::new(&self.runtime)).drain()? {
+                        if !self.wait_unless_crowded().await? {
+                            self.was_suspended = true;
+                            return Ok(Progress::Suspended);
+                        }
                         let batch = batch?;
                         self.receipts.extend(self.hashes(&batch)?);
                         self.send(batch).await?;
@@ -101,7 +136,25 @@ impl Delivery {
         for batch in held.drain()? {
             self.send(batch?).await?;
         }
-        Ok(())
+        Ok(Progress::Complete)
+    }
+
+    pub async fn client_is_ready(&mut self) -> Result<(), Failure> {
+        std::future::poll_fn(|context| self.client.poll_ready(context)).await.map_err(Failure::internal)
+    }
+
+    /// Whether the client will take more. If not, it has kept the query waiting while others need the memory.
+    async fn wait_unless_crowded(&mut self) -> Result<bool, Failure> {
+        let Some(crowding) = self.crowding.clone() else { return Ok(true) };
+        let is_in_the_way = async {
+            tokio::time::sleep(STALLED_AFTER).await;
+            crowding.notified().await;
+        };
+        tokio::select! {
+            biased;
+            ready = self.client_is_ready() => ready.map(|()| true),
+            () = is_in_the_way => Ok(false),
+        }
     }
 
     fn make_room(&self, rows: usize) -> bool {

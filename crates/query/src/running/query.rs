@@ -17,7 +17,7 @@ use understudy_dialect::SqlState;
 use understudy_placement::SliceId;
 use understudy_transaction::ReadView;
 
-use super::delivery::Delivery;
+use super::delivery::{Delivery, Progress};
 use super::{Attempt, Queueing, Room, Setbacks, explain};
 use crate::engine::{Gateway, Reuse};
 use crate::failure::Failure;
@@ -40,7 +40,7 @@ pub(crate) struct Query {
 impl Query {
     pub async fn run(mut self, client: Sender<RecordBatch>) -> Result<(), Failure> {
         self.run_subqueries(true).await?;
-        let mut delivery = Delivery::new(&self.plan, client, self.gateway.node.state().runtime_env().clone());
+        let mut delivery = Delivery::new(&self.plan, client, &self.gateway);
         let mut setbacks = Setbacks::default();
         loop {
             let outcome = async {
@@ -50,7 +50,8 @@ impl Query {
                 delivery.deliver(attempt, batches).await
             };
             match outcome.await {
-                Ok(()) => return Ok(()),
+                Ok(Progress::Complete) => return Ok(()),
+                Ok(Progress::Suspended) => delivery.client_is_ready().await?,
                 Err(failure) => self.recover(&mut setbacks, failure).await?,
             }
         }

@@ -29,8 +29,8 @@ use super::routing::Share;
 use crate::failure::Failure;
 use crate::lanes::Lane;
 use crate::operators::{
-    Batches, Codec, Dealing, Exchange, Expression, Fragment, Gather, Operation, Plan, Routes, StageHead,
-    nodes_of,
+    Batches, Codec, Dealing, Exchange, Expression, Fragment, Gather, Operation, Plan, Routes, Sealed,
+    StageHead, nodes_of,
 };
 use crate::transport::{Channels, StageTasks, Task, url_of};
 
@@ -85,16 +85,15 @@ impl Lowering<'_> {
         routes: Option<Routes>,
     ) -> Result<(Plan, usize)> {
         let shares = self.attempt.route(fragment, true);
+        let width = fragment.plan.schema().fields().len();
+        let (plan, keys) = with_key_columns(fragment.plan.clone(), keys)?;
         let lower = |node: Plan| match Exchange::of(&node) {
             Some(exchange) => self.boundary(exchange, &shares).map(Transformed::yes),
             None => Ok(Transformed::no(node)),
         };
-        let plan = fragment.plan.clone().transform_up(lower).data()?;
+        let plan = Sealed::if_deep(&plan)?.transform_up(lower).data()?;
 
         assert!(nodes_of(&plan).all(|node| node.output_partitioning().partition_count() == 1));
-
-        let width = plan.schema().fields().len();
-        let (plan, keys) = with_key_columns(plan, keys)?;
 
         let count = shares.len();
         let (view, lane) = (&self.attempt.view, self.lane);

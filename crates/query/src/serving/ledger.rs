@@ -13,10 +13,11 @@ use futures::stream::BoxStream;
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
-use understudy_host::{Host, NetworkError, Service};
+use understudy_host::{NetworkError, Service};
 use understudy_placement::{NodeId, WorkerId};
 
 use crate::failure::Failure;
+use crate::node::Node;
 use crate::transport::{Answer, Page, QueryId, Reply, Tally, Ticket, WhichEnded};
 
 const INQUIRY_INTERVAL: Duration = Duration::from_millis(250);
@@ -31,7 +32,7 @@ const SILENCE_PER_WORKER: Duration = Duration::from_millis(5);
 type Pages = BoxStream<'static, Result<Page, Failure>>;
 
 pub(super) struct Ledger {
-    host: Host,
+    node: Arc<Node>,
     workers: u32,
     /// A gateway is listed for exactly as long as a task is watching it.
     gateways: Mutex<HashMap<NodeId, HashMap<QueryId, Query>>>,
@@ -61,14 +62,14 @@ pub(super) struct Held {
 }
 
 impl Ledger {
-    pub fn new(host: Host, workers: u32) -> Arc<Ledger> {
-        Arc::new(Ledger { host, workers, gateways: Mutex::default() })
+    pub fn new(node: Arc<Node>, workers: u32) -> Arc<Ledger> {
+        Arc::new(Ledger { node, workers, gateways: Mutex::default() })
     }
 
     pub fn hold(self: &Arc<Self>, ticket: Ticket) -> Held {
         let mut gateways = self.gateways.lock();
         let queries = gateways.entry(ticket.query.gateway).or_insert_with(|| {
-            self.host.spawn(self.clone().watch(ticket.query.gateway));
+            self.node.host.spawn(self.clone().watch(ticket.query.gateway));
             HashMap::new()
         });
         let query = queries.entry(ticket.query).or_default();
@@ -119,12 +120,12 @@ impl Ledger {
         loop {
             sleep(INQUIRY_INTERVAL.max(INTERVAL_PER_WORKER * self.workers)).await;
             let Some(doubtful) = self.doubtful(gateway) else { return };
-            if doubtful.0.is_empty() {
+            if doubtful.queries.is_empty() {
                 continue;
             }
             let silence = SILENCE_LIMIT.max(SILENCE_PER_WORKER * self.workers);
             let ended = timeout(silence, self.inquire(gateway, &doubtful)).await;
-            let ended = ended.ok().flatten().unwrap_or(doubtful.0);
+            let ended = ended.ok().flatten().unwrap_or(doubtful.queries);
             if let Some(queries) = self.gateways.lock().get_mut(&gateway) {
                 ended.iter().for_each(|query| drop(queries.remove(query)));
             }
@@ -134,7 +135,7 @@ impl Ledger {
     /// A broken connection proves nothing.
     async fn inquire(&self, gateway: NodeId, doubtful: &WhichEnded) -> Option<Vec<QueryId>> {
         loop {
-            match self.host.call(gateway, Service::Query, doubtful).await {
+            match self.node.host.call(gateway, Service::Query, doubtful).await {
                 Err(NetworkError::Broken(_)) => sleep(INQUIRY_INTERVAL).await,
                 ended => return ended.ok(),
             }
@@ -152,6 +153,9 @@ impl Ledger {
         let old = queries.iter_mut().filter_map(|(id, query)| {
             std::mem::replace(&mut query.outlived_an_interval, true).then_some(*id)
         });
-        Some(WhichEnded(old.collect()))
+        Some(WhichEnded {
+            queries: old.collect(),
+            is_crowded: self.node.memory_in_use() > self.node.settings.memory_bytes / 2,
+        })
     }
 }

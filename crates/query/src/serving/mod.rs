@@ -33,9 +33,10 @@ pub fn serve(worker: Worker, mut settings: Settings) -> Serving {
     let host = worker.host().clone();
     let cache_bytes = settings.memory_bytes / CACHE_SHARE;
     settings.memory_bytes -= cache_bytes;
+    let node = Node::new(host.clone(), worker.council().clone(), settings);
     let server = Arc::new(Server {
-        ledger: Ledger::new(host.clone(), worker.council().map().layout.worker_count() as u32),
-        node: Node::new(host.clone(), worker.council().clone(), settings),
+        ledger: Ledger::new(node.clone(), worker.council().map().layout.worker_count() as u32),
+        node,
         mailboxes: Mailboxes::new(worker.id()),
         worker,
         cache_bytes,

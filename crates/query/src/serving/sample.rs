@@ -32,7 +32,8 @@ pub(super) async fn take(
     }
     let rows = parts.iter().map(|part| part.stored_rows() as u64).sum();
     let columns = if with_columns { columns(&table, &parts).await } else { Vec::new() };
-    Ok(Sample { slices: slices.len(), rows, columns })
+    let live_rows = parts.iter().map(|part| part.live_rows() as u64).sum();
+    Ok(Sample { slices: slices.len(), rows, live_rows, columns })
 }
 
 async fn columns(table: &TableShape, parts: &[PartView]) -> Vec<ColumnSample> {

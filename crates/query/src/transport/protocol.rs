@@ -117,7 +117,11 @@ pub(crate) type Answer = Result<Reply, Failure>;
 
 /// From a worker to a gateway, which answers with those of the queries that have ended.
 #[derive(Debug, Serialize, Deserialize)]
-pub(crate) struct WhichEnded(pub Vec<QueryId>);
+pub(crate) struct WhichEnded {
+    pub queries: Vec<QueryId>,
+    /// Whether queries hold more than half of the worker's memory for them.
+    pub is_crowded: bool,
+}
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Page {

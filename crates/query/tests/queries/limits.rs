@@ -1,10 +1,11 @@
 //! Memory is bounded, and work that nobody wants any more stops and gives it back.
 
+use futures::TryStreamExt;
 use understudy_placement::GatewayId;
 use understudy_query::Tuning;
 
 use crate::shop;
-use crate::system::{System, eventually, exchanging};
+use crate::system::{System, eventually, exchanging, text_of};
 
 const ENDLESS: &str = "SELECT a.note, max(a.sku + b.sku + c.sku) FROM line a, line b, product c GROUP BY 1";
 
@@ -52,4 +53,25 @@ async fn the_death_of_the_gateway_stops_the_workers() {
     eventually("the query starts", async || system.memory_in_use() > 500_000).await;
     system.kill(GatewayId(0));
     eventually("the query stops", async || system.memory_in_use() == 0).await;
+}
+
+#[tokio::test]
+async fn stalled_readers_give_back_their_memory_and_still_get_every_row() {
+    const MEMORY: usize = 32 << 20;
+    let mut system = System::with_memory(2, 2, MEMORY).await;
+    shop::stock(&mut system, 200_000).await;
+    let sql = "SELECT note, receipt FROM line ORDER BY note, receipt";
+    let mut stalled = Vec::new();
+    // Together they would hold more than both workers have.
+    for _ in 0..8 {
+        let (mut rows, transaction) = system.open(&system.engine, sql).await;
+        let first = rows.try_next().await.unwrap().unwrap();
+        stalled.push((first, rows, transaction));
+        eventually("half of the memory is free", async || system.memory_in_use() <= MEMORY).await;
+    }
+    let expected = system.expected(sql).await;
+    for (first, rows, _transaction) in stalled {
+        let rest: Vec<_> = rows.try_collect().await.unwrap();
+        assert!(text_of(&[vec![first], rest].concat()) == expected);
+    }
 }

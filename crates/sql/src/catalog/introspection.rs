@@ -88,6 +88,11 @@ impl Scope {
             ..shown::Column::new(name, sql_type)
         };
         let indexes = if let Body::Table(table) = &body { indexes(table) } else { Vec::new() };
+        let rows = if let Body::Table(table) = &body {
+            self.database.engine().estimated_rows(table.id)
+        } else {
+            None
+        };
         let (kind, columns, constraints) = match body {
             Body::Sequence(it) => {
                 let owner = it
@@ -129,7 +134,18 @@ impl Scope {
         };
         let comment = super::comment(&self.catalog, Subject::Object(oid));
         let privileges = access.relations.get(&oid.0).map(|it| it.privileges.clone()).unwrap_or_default();
-        shown::Relation { oid: oid.0, schema, name, kind, columns, constraints, indexes, comment, privileges }
+        shown::Relation {
+            rows,
+            oid: oid.0,
+            schema,
+            name,
+            kind,
+            columns,
+            constraints,
+            indexes,
+            comment,
+            privileges,
+        }
     }
 
     /// A stored default, with the names of the sequences that it calls.

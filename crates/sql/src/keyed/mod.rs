@@ -49,7 +49,7 @@ pub struct Effected {
 impl Keyed {
     pub fn compile(compiler: &mut Compiler, command: &Command) -> Result<Option<Keyed>> {
         Ok(match command {
-            Command::Select { query, lock } => {
+            Command::Select { query, lock, .. } => {
                 select::Select::compile(compiler, query, *lock)?.map(Keyed::Select)
             }
             Command::Change(change) if change.with.is_none() => match change.action {

@@ -1,6 +1,7 @@
 //! Describing each kind of statement, and handing it to what runs it.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use datafusion::common::ScalarValue;
 use understudy_dialect::{Result, ResultColumn, SqlError, SqlState, SqlType, ast};
@@ -57,6 +58,9 @@ impl Session {
                 let mut work = self.work().await?;
                 let plan = current_plan(&mut work, parsed, plan).await?;
                 work.client.activity.follow(&plan);
+                if let Command::Select { never_waits: true, .. } = *parsed.command {
+                    work.transaction.set_lock_timeout(Some(Duration::ZERO));
+                }
                 work.follow(parsed, &plan, values).await
             }
             // Boxed, so that the futures of the common statements stay small.
@@ -122,11 +126,15 @@ impl Session {
                 self.close(name.as_deref())?;
                 if name.is_some() { "CLOSE CURSOR" } else { "CLOSE CURSOR ALL" }
             }
-            Command::Lock { tables, mode } => {
+            Command::Lock { tables, mode, never_waits } => {
                 self.block("LOCK TABLE")?;
-                self.work().await?.lock_tables(tables, *mode).await.map(|()| "LOCK TABLE")?
+                let mut work = self.work().await?;
+                if *never_waits {
+                    work.transaction.set_lock_timeout(Some(Duration::ZERO));
+                }
+                work.lock_tables(tables, *mode).await.map(|()| "LOCK TABLE")?
             }
-            Command::Maintain { tag, tables } => self.work().await?.maintain(tables).map(|()| *tag)?,
+            Command::Maintain { tag, tables } => self.work().await?.maintain(tables).await.map(|()| *tag)?,
             Command::Set { name, value, local } => {
                 self.set(name, value.as_deref(), *local).map(|()| "SET")?
             }

@@ -138,7 +138,7 @@ impl Reader<'_> {
     }
 
     fn set(&mut self) -> Result<Command> {
-        self.refuse(&["ROLE", "SESSION AUTHORIZATION", "CONSTRAINTS", "TRANSACTION SNAPSHOT"], "SET")?;
+        self.refuse(&["SESSION AUTHORIZATION", "CONSTRAINTS", "TRANSACTION SNAPSHOT"], "SET")?;
         let for_session = self.take("SESSION CHARACTERISTICS AS");
         let local = self.take_any(&["SESSION", "LOCAL"]) == Some("LOCAL");
         if self.take("TRANSACTION") {
@@ -195,8 +195,11 @@ impl Reader<'_> {
             let (_, mode) = found.ok_or_else(|| reader.unexpected())?;
             reader.expect("MODE").map(|()| mode)
         })?;
-        self.refuse(&["NOWAIT"], "LOCK TABLE")?;
-        Ok(Command::Lock { tables, mode: mode.unwrap_or(Some(LockMode::Exclusive)) })
+        Ok(Command::Lock {
+            tables,
+            never_waits: self.take("NOWAIT"),
+            mode: mode.unwrap_or(Some(LockMode::Exclusive)),
+        })
     }
 
     fn maintain(&mut self, tag: &'static str) -> Result<Command> {

@@ -50,7 +50,8 @@ impl Reader<'_> {
             return Ok(Command::CopyFrom { table, columns, options: self.copy_options(true)? });
         }
         self.expect("TO")?;
-        let command = Command::Select { query: build::select_from(&table, &columns), lock: None };
+        let command =
+            Command::Select { query: build::select_from(&table, &columns), lock: None, never_waits: false };
         let source = Parsed { text: format!("COPY {text}").into(), command: command.into() };
         Ok(Command::CopyTo { source, options: self.copy_options(false)? })
     }

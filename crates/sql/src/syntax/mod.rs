@@ -44,6 +44,7 @@ pub enum Command {
     Select {
         query: Box<ast::Query>,
         lock: Option<LockMode>,
+        never_waits: bool,
     },
     Change(Box<Change>),
     /// The changes in a `WITH`, and last the statement that it belongs to. Each part finds what an earlier one
@@ -68,6 +69,7 @@ pub enum Command {
     Lock {
         tables: Vec<Name>,
         mode: Option<LockMode>,
+        never_waits: bool,
     },
     /// `ANALYZE` or `VACUUM`, by its tag. No tables means all.
     Maintain {

@@ -67,12 +67,13 @@ impl Reader<'_> {
         }
         // `OF` would let fewer rows be locked; locking the others too is never wrong.
         let locks = std::mem::take(&mut query.locks);
-        if let Some(nonblock) = locks.iter().find_map(|lock| lock.nonblock) {
-            return Err(SqlError::unsupported(nonblock));
+        if locks.iter().any(|lock| lock.nonblock == Some(ast::NonBlock::SkipLocked)) {
+            return Err(SqlError::unsupported("SKIP LOCKED"));
         }
+        let never_waits = locks.iter().any(|lock| lock.nonblock.is_some());
         let exclusive = locks.iter().any(|lock| lock.lock_type == ast::LockType::Update);
         let lock =
             (!locks.is_empty()).then_some(if exclusive { LockMode::Exclusive } else { LockMode::Shared });
-        Ok(Command::Select { query, lock })
+        Ok(Command::Select { query, lock, never_waits })
     }
 }

@@ -205,6 +205,11 @@ impl PartView {
         Some(PartIdentity(segment.file, self.part.history.fingerprint_at(snapshot)))
     }
 
+    /// How many of its rows the newest committed state shows.
+    pub fn live_rows(&self) -> usize {
+        self.stored_rows().saturating_sub(self.part.hidden.len() as usize)
+    }
+
     /// An upper bound on the visible rows.
     pub fn stored_rows(&self) -> usize {
         self.part.rows() as usize

@@ -172,3 +172,31 @@ async fn an_idle_transaction_is_ended_if_its_session_asks_and_frees_its_rows() {
     assert_eq!(rows(&other, "UPDATE counter SET n = n + 1 WHERE id = 1 RETURNING n").await, ["1"]);
     assert!(idler.batch_execute("COMMIT").await.is_err());
 }
+
+#[tokio::test]
+async fn nowait_is_refused_only_what_another_holds() {
+    let system = System::start(&["--workers", "2"]);
+    let (holder, other) = (system.connect().await, system.connect().await);
+    run(&holder, "CREATE TABLE seat (id int PRIMARY KEY); INSERT INTO seat VALUES (1), (2)").await;
+    run(&holder, "BEGIN; SELECT * FROM seat WHERE id = 1 FOR UPDATE").await;
+    assert_eq!(refusal(&other, "SELECT * FROM seat WHERE id = 1 FOR UPDATE NOWAIT").await.0, "55P03");
+    assert_eq!(refusal(&other, "BEGIN; LOCK TABLE seat NOWAIT").await.0, "55P03");
+    run(&other, "ROLLBACK").await;
+    assert_eq!(rows(&other, "SELECT * FROM seat WHERE id = 2 FOR UPDATE NOWAIT").await, ["2"]);
+}
+
+#[tokio::test]
+async fn deep_plans_and_expressions_reach_the_workers() {
+    let system = System::start(&["--workers", "3"]);
+    let client = system.connect().await;
+    run(&client, "CREATE TABLE link AS SELECT n AS id, n % 10 + 1 AS next FROM generate_series(1, 10) n")
+        .await;
+    let joins = (0..30).map(|n| format!("LEFT JOIN link l{} ON l{0}.id = l{n}.next ", n + 1));
+    let chain = format!("SELECT sum(l0.id * l30.id) FROM link l0 {}", String::from_iter(joins));
+    let key = format!("SELECT max(length({})) FROM link GROUP BY next % 1", ["id::text"; 70].join(" || "));
+    for shape in ["none", "exchanging"] {
+        run(&client, &format!("SET force_plan_shape = {shape}")).await;
+        assert_eq!(rows(&client, &chain).await, ["385"]);
+        assert_eq!(rows(&client, &key).await, ["140"]);
+    }
+}
