@@ -189,7 +189,7 @@ fn among_hundreds_of_segments_every_row_is_found_through_changes_and_a_restart()
         {
             let is = |at: u32| Condition {
                 column: ColumnId(at),
-                test: Test::OneOf(vec![row[at as usize].clone()].into()),
+                test: Test::OneOf(vec![row[at as usize].clone()]),
             };
             assert_eq!(
                 view.rows(&Filter { conditions: vec![is(0), is(1)] }).unwrap(),

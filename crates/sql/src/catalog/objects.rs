@@ -34,6 +34,7 @@ pub struct Relation {
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
+#[expect(clippy::large_enum_variant, reason = "most relations are tables")]
 pub enum Body {
     Table(TableDefinition),
     View(ViewDefinition),

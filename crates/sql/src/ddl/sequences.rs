@@ -143,7 +143,10 @@ pub(super) fn with_oids(scope: &Scope, default: &str) -> Result<String> {
         has_changed = true;
         match scope.sequence_named(&name).and_then(|sequence| parse_expression(&next_value_of(sequence.oid)))
         {
-            Ok(call) => ControlFlow::Continue(*part = call),
+            Ok(call) => {
+                *part = call;
+                ControlFlow::Continue(())
+            }
             Err(error) => ControlFlow::Break(error),
         }
     });
