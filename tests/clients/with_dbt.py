@@ -33,6 +33,7 @@ with psycopg.connect(sys.argv[1], autocommit=True) as connection, tempfile.Tempo
     assert amounts("product_total") == [10, 35]
     assert amounts("daily_total") == [5, 10, 20]
     assert amounts("product_history") == [5, 7.5, 10, 35]
+    assert amounts("units_sold") == [4, 28]
 
     dbt("docs", "generate")
     model = json.loads(Path(scratch, "catalog.json").read_text())["nodes"]["model.grocery.daily_total"]

@@ -5,7 +5,9 @@ from decimal import Decimal
 
 import pandas
 import sqlalchemy
-from sqlalchemy import CheckConstraint, Column, Date, Integer, MetaData, Numeric, String, Table, func, select, text
+from sqlalchemy import CheckConstraint, Column, Date, ForeignKey, Integer, MetaData, Numeric, String, Table, func, orm
+from sqlalchemy import select, text
+from sqlalchemy.dialects.postgresql import ARRAY, JSONB
 
 
 def reflection(engine):
@@ -57,6 +59,43 @@ def reflection(engine):
     declared.drop_all(engine)
 
 
+def models(engine):
+    class Model(orm.DeclarativeBase):
+        pass
+
+    class Supplier(Model):
+        __tablename__ = "supplier"
+        id = Column(Integer, primary_key=True)
+        email = Column(String, unique=True)
+        terms = Column(JSONB)
+        offers = orm.relationship("Offer", passive_deletes=True)
+
+    class Offer(Model):
+        __tablename__ = "offer"
+        id = Column(Integer, primary_key=True)
+        supplier_id = Column(ForeignKey("supplier.id", ondelete="CASCADE"), index=True)
+        tags = Column(ARRAY(String))
+
+    Model.metadata.create_all(engine)
+    inspector = sqlalchemy.inspect(engine)
+    assert [key["column_names"] for key in inspector.get_unique_constraints("supplier")] == [["email"]]
+    assert [index["column_names"] for index in inspector.get_indexes("offer")] == [["supplier_id"]]
+    assert [(key["referred_table"], key["options"]) for key in inspector.get_foreign_keys("offer")] == [
+        ("supplier", {"ondelete": "CASCADE"})
+    ]
+    with orm.Session(engine) as session:
+        offers = [Offer(tags=["tea"]), Offer(tags=["tea", "green"])]
+        session.add_all([Supplier(email="a@example.com", terms={"days": 30}, offers=offers), Supplier(email="b@example.com")])
+        session.commit()
+        green = select(Supplier).join(Offer).where(Offer.tags.contains(["green"]), Supplier.terms["days"].as_integer() == 30)
+        supplier = session.scalars(green).one()
+        assert (supplier.id, supplier.email) == (1, "a@example.com")
+        session.delete(supplier)
+        session.commit()
+        assert session.scalar(select(func.count(Offer.id))) == 0
+    Model.metadata.drop_all(engine)
+
+
 def frames(engine):
     frame = pandas.DataFrame({
         "sku": range(3_000),
@@ -82,4 +121,5 @@ def frames(engine):
 for driver in ("psycopg", "psycopg2"):
     engine = sqlalchemy.create_engine(sys.argv[1].replace("postgresql:", f"postgresql+{driver}:"))
     reflection(engine)
+    models(engine)
     frames(engine)
