@@ -81,8 +81,8 @@ impl Output for Texts {
 pub(super) fn declare(library: &mut Library) {
     functions! { library;
         "string_to_array"(text: &str, delimiter: &str) -> Texts { split(text, delimiter)? }
-        "string_to_array"(text: &str, delimiter: &str, null: &str) -> Texts {
-            Texts(split(text, delimiter)?.0.into_iter().map(|part| part.filter(|part| part != null)).collect())
+        "nulls_made"(texts: Texts, null: &str) -> Texts {
+            Texts(texts.0.into_iter().map(|part| part.filter(|part| part != null)).collect())
         }
         "characters_of"(text: &str) -> Texts { Texts::of(text.split_inclusive(|_| true))? }
         "nulls_filled"(texts: Texts, filling: &str) -> Texts {

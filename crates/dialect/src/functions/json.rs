@@ -51,6 +51,7 @@ macro_rules! for_either {
             $length(json: $type<&str>) -> i32 { array(json.0)?.len() as i32 }
             $elements(json: $type<&str>) -> Texts { Texts(array(json.0)?.into_iter().map(|json| Some(json.to_owned())).collect()) }
             $texts(json: $type<&str>) -> Texts { Texts(array(json.0)?.into_iter().map(as_text).collect()) }
+            "json_as_object "(json: $type<&str>) -> $type<&str> { object(json.0).map(|_| json)? }
             "json_names "(json: $type<&str>) -> Texts { Texts(object(json.0)?.into_iter().map(|(name, _)| Some(name)).collect()) }
             "json_values "(json: $type<&str>) -> Texts { Texts::of(object(json.0)?.into_iter().map(|(_, value)| value))? }
             "json_values_text "(json: $type<&str>) -> Texts { Texts(object(json.0)?.into_iter().map(|(_, value)| as_text(value)).collect()) }

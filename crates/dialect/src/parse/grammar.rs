@@ -15,7 +15,10 @@ use crate::ast::Expr;
 const POSTGRESQL: PostgreSqlDialect = PostgreSqlDialect {};
 
 #[derive(Debug)]
-pub struct Grammar;
+pub struct Grammar {
+    /// Whether `a JOIN b JOIN c ON .. ON ..` can be read. If so, the join after a `NATURAL` one is misread as such.
+    pub nests_joins: bool,
+}
 
 macro_rules! as_in_postgresql {
     ($($option:ident)*) => {$(
@@ -68,7 +71,7 @@ impl Dialect for Grammar {
     }
 
     fn supports_left_associative_joins_without_parens(&self) -> bool {
-        false
+        !self.nests_joins
     }
 
     fn prec_value(&self, prec: Precedence) -> u8 {

@@ -5,6 +5,7 @@ use datafusion::sql::sqlparser::parser::{Parser, ParserError};
 use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan, Tokenizer};
 
 use super::effort::Effort;
+use super::grammar::Grammar;
 use super::{depth, precedence, with_position};
 use crate::{Result, SqlError, SqlState, ast};
 
@@ -20,7 +21,7 @@ pub struct Tokens<'t> {
 
 impl<'t> Tokens<'t> {
     pub fn new(text: &'t str) -> Result<Tokens<'t>> {
-        let tokens = Tokenizer::new(&super::grammar::Grammar, text).tokenize_with_location();
+        let tokens = Tokenizer::new(&Grammar { nests_joins: true }, text).tokenize_with_location();
         let mut tokens = tokens.map_err(|error| with_position(error.into(), text))?;
         tokens.retain(|token| !matches!(token.token, Token::Whitespace(_)));
         precedence::disguise_listed_subqueries(&mut tokens);
@@ -35,7 +36,13 @@ impl<'t> Tokens<'t> {
         }
         let may_be_misread = precedence::may_be_misread(&tokens);
         let effort = Effort::for_tokens(tokens.len());
-        let parser = Parser::new(&super::grammar::Grammar).with_recursion_limit(depth::MAX_TREE_DEPTH);
+        let is_natural = |token: &TokenWithSpan| matches!(&token.token, Token::Word(word) if word.keyword == Keyword::NATURAL);
+        let grammar = if tokens.iter().any(is_natural) {
+            &Grammar { nests_joins: false }
+        } else {
+            &Grammar { nests_joins: true }
+        };
+        let parser = Parser::new(grammar).with_recursion_limit(depth::MAX_TREE_DEPTH);
         Ok(Tokens {
             parser: parser.with_tokens_with_locations(tokens),
             text,

@@ -67,6 +67,21 @@ impl Planner<'_> {
         }))
     }
 
+    /// `string_to_array`, to which a null delimiter means each character.
+    pub(super) fn split(&mut self, whole: &Typed, delimiter: &Typed, null: Option<&Typed>) -> Result<Typed> {
+        let mut parts = self.call("string_to_array", &[whole.clone(), delimiter.clone()])?;
+        if delimiter.text().is_none() {
+            let is_null = self.coerce(delimiter.clone(), SqlType::Text)?.expr.is_null();
+            let characters = self.call("characters_of", std::slice::from_ref(whole))?;
+            parts.expr = case(vec![(is_null, characters.expr)], parts.expr);
+        }
+        if let Some(null) = null {
+            parts.expr =
+                nodes::coalesce(self.call("nulls_made", &[parts.clone(), null.clone()])?.expr, parts.expr);
+        }
+        Ok(parts)
+    }
+
     /// `@>`, `<@` and `&&`.
     pub(super) fn array_test(&mut self, symbol: &str, mut operands: Vec<Typed>) -> Result<Typed> {
         if symbol == "<@" {

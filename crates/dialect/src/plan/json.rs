@@ -119,6 +119,7 @@ impl Planner<'_> {
         if columns.is_empty() {
             return Err(unlisted());
         }
+        let object = self.call("json_as_object ", std::slice::from_ref(object))?;
         let field = |column: &ast::TableAliasColumnDef| {
             let sql_type = SqlType::from_ast(column.data_type.as_ref().ok_or_else(unlisted)?)?;
             super::query::refuse(&[(sql_type.element().is_some(), "an array in a column definition list")])?;

@@ -84,9 +84,13 @@ impl Planner<'_> {
     fn row_of_table(&self, table: &str) -> Option<Record> {
         let (distance, scope) =
             self.scopes.iter().rev().enumerate().find(|(_, scope)| scope.has_table(table))?;
-        let visible = scope.columns_of(table).filter(|column| !column.hidden);
+        let visible = || scope.columns_of(table).filter(|column| !column.hidden);
+        // It may be a function's one value, which is no row.
+        if visible().count() == 1 && scope.columns_of(table).any(|column| column.name == table) {
+            return None;
+        }
         Some(Record {
-            fields: visible.map(|column| (column.name.clone(), column.seen_from(distance))).collect(),
+            fields: visible().map(|column| (column.name.clone(), column.seen_from(distance))).collect(),
             exists: match scope.padded.iter().any(|padded| padded == table) {
                 true => scope.witness(table).map(|column| column.seen_from(distance).expr.is_not_null()),
                 false => Some(lit(true)),

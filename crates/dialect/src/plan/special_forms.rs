@@ -142,8 +142,8 @@ impl Planner<'_> {
                     SqlType::Text,
                 )
             }
-            ("string_to_array", [whole, delimiter]) if delimiter.is_null() => {
-                self.call("characters_of", std::slice::from_ref(whole))?
+            ("string_to_array", [whole, delimiter, null @ ..]) if null.len() <= 1 => {
+                self.split(whole, delimiter, null.first())?
             }
             ("array_prepend", [item, array]) if let Some(element) = array.sql_type.element() => {
                 let item = if item.sql_type == SqlType::Unknown {
