@@ -13,7 +13,7 @@ use futures::stream::BoxStream;
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
-use understudy_host::{NetworkError, Service};
+use understudy_host::{HUNG_AFTER, NetworkError, Service};
 use understudy_placement::{NodeId, WorkerId};
 
 use crate::failure::Failure;
@@ -22,8 +22,9 @@ use crate::transport::{Answer, Page, QueryId, Reply, Tally, Ticket, WhichEnded};
 
 const INQUIRY_INTERVAL: Duration = Duration::from_millis(250);
 
-/// A dead gateway refuses the inquiry at once. This is for one that is paused or cut off.
+/// A dead gateway refuses the inquiry at once. This is for one that is paused or cut off, and so has no heartbeat.
 const SILENCE_LIMIT: Duration = Duration::from_secs(3);
+const WATCH_AFTER: Duration = Duration::from_secs(1);
 
 /// Every worker asks one gateway about the same query, so in a large system they ask less often and wait longer.
 const INTERVAL_PER_WORKER: Duration = Duration::from_micros(600);
@@ -124,8 +125,17 @@ impl Ledger {
                 continue;
             }
             let silence = SILENCE_LIMIT.max(SILENCE_PER_WORKER * self.workers);
-            let ended = timeout(silence, self.inquire(gateway, &doubtful)).await;
-            let ended = ended.ok().flatten().unwrap_or(doubtful.queries);
+            // Dropping the work of a gateway that is only busy would have it start all of that again.
+            let gone = async {
+                sleep(WATCH_AFTER.max(silence / 3)).await;
+                _ = timeout(HUNG_AFTER, self.node.host.until_silent(gateway, silence)).await;
+            };
+            let ended = tokio::select! {
+                biased;
+                ended = self.inquire(gateway, &doubtful) => ended,
+                () = gone => None,
+            };
+            let ended = ended.unwrap_or(doubtful.queries);
             if let Some(queries) = self.gateways.lock().get_mut(&gateway) {
                 ended.iter().for_each(|query| drop(queries.remove(query)));
             }

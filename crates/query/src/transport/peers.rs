@@ -1,19 +1,19 @@
 //! Calls to workers that end even if the worker has been paused or cut off.
 //!
-//! A page may rightly take minutes, so a call has no deadline. Instead a worker that keeps us waiting is probed,
-//! and given up on when even that goes unanswered. One probe serves all callers. While it is overdue the worker
-//! is *suspect*, and new tasks go to other copies without waiting for the council to notice anything.
+//! A page may rightly take minutes, so a call has no deadline. Instead a worker that keeps us waiting is probed.
+//! One probe serves all callers. While it is overdue the worker is *suspect*, and new tasks go to other copies
+//! without waiting for the council to notice anything.
 //!
-//! Among thousands of workers one is always a second late, and losing it may cost the work of all. So the larger the
-//! system, the longer a silent worker is waited for, unless the council has given it up too.
+//! It is *lost* only once the council has given it up, or it has no heartbeat either. Until then it may merely be busy,
+//! and running its tasks again would make everybody busier.
 
 use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::FutureExt;
-use futures::future::{BoxFuture, Shared};
+use futures::future::BoxFuture;
 use parking_lot::Mutex;
+use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 use understudy_council::Client;
 use understudy_host::{Host, NetworkError, Service};
@@ -26,10 +26,12 @@ const PROBE_INTERVAL: Duration = Duration::from_millis(200);
 /// Keeps a node that waits for thousands of calls from spending itself on probes.
 const PROBE_INTERVAL_PER_CALL: Duration = Duration::from_micros(200);
 const SUSPECT_AFTER: Duration = Duration::from_millis(10);
-const LOST_AFTER: Duration = Duration::from_secs(1);
-/// For every so many workers in the system, silence is borne that long again, up to a limit.
-const WORKERS_PER_REPRIEVE: usize = 256;
-const MOST_REPRIEVES: usize = 6;
+const JUDGED_EVERY: Duration = Duration::from_millis(300);
+/// The council is usually quicker. This is for a last copy, and for a worker that only this node cannot hear.
+const LOST_AFTER: Duration = Duration::from_secs(2);
+/// Among thousands of workers one is always late, and losing it may cost the work of all.
+const PATIENCE_PER_WORKER: Duration = Duration::from_millis(4);
+const LONGEST_PATIENCE: Duration = Duration::from_secs(7);
 
 /// By now the council has taken a dead worker off the map, so nothing is routed to it anyway.
 const PROBE_LIMIT: Duration = Duration::from_secs(10);
@@ -47,7 +49,8 @@ pub(crate) struct Peers {
 
 struct Probe {
     suspect_from: Instant,
-    ended: Shared<BoxFuture<'static, ()>>,
+    /// Whether the worker is lost. Closed when the probe ends.
+    is_lost: watch::Receiver<bool>,
 }
 
 impl Peers {
@@ -85,15 +88,18 @@ impl Peers {
     async fn until_lost(self: &Arc<Self>, worker: WorkerId) {
         sleep(PROBE_INTERVAL).await;
         let waiting = self.waiting.clone();
-        let reprieves = (self.council.map().layout.worker_count() / WORKERS_PER_REPRIEVE).min(MOST_REPRIEVES);
-        let mut silences = 0;
+        while self.probe(worker, SUSPECT_AFTER).wait_for(|is_lost| *is_lost).await.is_err() {
+            sleep(PROBE_INTERVAL.max(PROBE_INTERVAL_PER_CALL * Arc::strong_count(&waiting) as u32)).await;
+        }
+    }
+
+    /// For a worker that is leaving a probe unanswered.
+    async fn until_given_up(&self, worker: WorkerId) {
+        let workers = self.council.map().layout.worker_count() as u32;
+        let patience = (PATIENCE_PER_WORKER * workers).clamp(LOST_AFTER, LONGEST_PATIENCE);
         loop {
-            if self.answers_within(worker, LOST_AFTER).await {
-                silences = 0;
-                sleep(PROBE_INTERVAL.max(PROBE_INTERVAL_PER_CALL * Arc::strong_count(&waiting) as u32)).await;
-            } else if silences < reprieves && !self.is_evicted(worker).await {
-                silences += 1;
-            } else {
+            sleep(JUDGED_EVERY.max(patience / 8)).await;
+            if self.host.silence_of(worker.into()) >= patience || self.is_evicted(worker).await {
                 return;
             }
         }
@@ -120,12 +126,12 @@ impl Peers {
     }
 
     pub async fn answers_within(self: &Arc<Self>, worker: WorkerId, limit: Duration) -> bool {
-        timeout(limit, self.probe(worker, SUSPECT_AFTER)).await.is_ok()
+        timeout(limit, self.probe(worker, SUSPECT_AFTER).wait_for(|_| false)).await.is_ok()
     }
 
-    fn probe(self: &Arc<Self>, worker: WorkerId, grace: Duration) -> Shared<BoxFuture<'static, ()>> {
+    fn probe(self: &Arc<Self>, worker: WorkerId, grace: Duration) -> watch::Receiver<bool> {
         let start = || {
-            let (end, ended) = tokio::sync::oneshot::channel::<()>();
+            let (verdict, is_lost) = watch::channel(false);
             let peers = self.clone();
             self.host.spawn(async move {
                 let ping = || peers.host.call::<_, Answer>(worker.into(), Service::Query, &Request::Ping);
@@ -134,12 +140,20 @@ impl Peers {
                         sleep(PROBE_INTERVAL).await;
                     }
                 };
-                let _ = timeout(PROBE_LIMIT, answered).await;
+                let judged = async {
+                    peers.until_given_up(worker).await;
+                    verdict.send_replace(true);
+                    std::future::pending().await
+                };
+                tokio::select! {
+                    biased;
+                    _ = timeout(PROBE_LIMIT, answered) => {}
+                    () = judged => {}
+                }
                 peers.probes.lock().remove(&worker);
-                drop(end);
             });
-            Probe { suspect_from: Instant::now() + grace, ended: ended.map(drop).boxed().shared() }
+            Probe { suspect_from: Instant::now() + grace, is_lost }
         };
-        self.probes.lock().entry(worker).or_insert_with(start).ended.clone()
+        self.probes.lock().entry(worker).or_insert_with(start).is_lost.clone()
     }
 }
