@@ -79,6 +79,14 @@ pub enum Kind {
 }
 
 impl Record {
+    /// If it committed writes. `commit_of` tells the outcomes that clients did not hear.
+    pub fn timestamp(&self, commit_of: impl Fn(TransactionId) -> Option<Timestamp>) -> Option<Timestamp> {
+        match self.ending {
+            Ending::Committed(timestamp) => timestamp,
+            _ => self.id.filter(|_| self.is_in_doubt()).and_then(commit_of),
+        }
+    }
+
     pub fn is_in_doubt(&self) -> bool {
         matches!(self.ending, Ending::InDoubt | Ending::Failed(TransactionError::OutcomeUnknown(_)))
     }

@@ -65,7 +65,11 @@ pub fn simulate(seed: u64, bug: Option<Bug>) -> Report {
             let history = system.history.finish();
             format!("{history:?}").hash(&mut trace);
             // A wrong answer matters more than the stall or the disorder that may have come with it.
-            check::answers(&history, lived.is_ok()).and(lived).and(check::service(&history, &system))
+            let kept_rows = check::unchanged(&history, &system.unchanged.lock());
+            check::answers(&history, lived.is_ok())
+                .and(kept_rows)
+                .and(lived)
+                .and(check::service(&history, &system))
         })
     }));
     let observed = observer::end();

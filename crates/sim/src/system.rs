@@ -17,7 +17,7 @@ use understudy_placement::{CouncilId, Epoch, GatewayId, Layout, Map, NodeId, Rol
 use understudy_transaction::Coordinator;
 use understudy_worker::Worker;
 
-use crate::check::{Stalls, Violation};
+use crate::check::{Stalls, Unchanged, Violation};
 use crate::clients::{self, Tempo};
 use crate::dice::Dice;
 use crate::history::History;
@@ -35,6 +35,7 @@ pub struct System {
     pub history: History,
     pub tempo: Tempo,
     pub stalls: Mutex<Stalls>,
+    pub unchanged: Mutex<Vec<Unchanged>>,
     /// An operator's line to the council.
     pub operator: Client,
     workers: Mutex<BTreeMap<WorkerId, Worker>>,
@@ -52,6 +53,7 @@ impl System {
             history: History::default(),
             tempo: Tempo::default(),
             stalls: Mutex::default(),
+            unchanged: Mutex::default(),
             operator: Client::new(&world.boot(NodeId::Operator), plan.council()),
             workers: Mutex::default(),
             gateways: Mutex::default(),

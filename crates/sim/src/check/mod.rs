@@ -6,9 +6,11 @@ mod serial;
 mod service;
 #[cfg(test)]
 mod tests;
+mod unchanged;
 
 pub use convergence::{convergence, copies_agree};
 pub use service::{Stalls, service};
+pub use unchanged::{Unchanged, unchanged};
 
 use crate::history::{Record, Step};
 use crate::observer;

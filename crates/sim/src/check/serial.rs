@@ -14,7 +14,7 @@ use understudy_placement::{Timestamp, TransactionId};
 use understudy_rows::TableId;
 
 use super::Violation;
-use crate::history::{Ending, Kind, Moment, Record, Step};
+use crate::history::{Kind, Moment, Record, Step};
 use crate::tables::{Item, Selection};
 
 type State = OrdMap<(TableId, i64), Item>;
@@ -24,10 +24,7 @@ pub fn check(
     history: &[Record],
     commit_of: impl Fn(TransactionId) -> Option<Timestamp>,
 ) -> Result<(), Violation> {
-    let timestamp = |record: &Record| match record.ending {
-        Ending::Committed(timestamp) => timestamp,
-        _ => record.id.filter(|_| record.is_in_doubt()).and_then(&commit_of),
-    };
+    let timestamp = |record: &Record| record.timestamp(&commit_of);
     let mut commits: Vec<_> = history.iter().filter(|record| timestamp(record).is_some()).collect();
     commits.sort_by_key(|record| timestamp(record));
 

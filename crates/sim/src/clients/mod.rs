@@ -16,7 +16,7 @@ use understudy_placement::SliceId;
 use understudy_rows::{TableId, Value};
 use understudy_transaction::{Coordinator, Result};
 
-use crate::check::Violation;
+use crate::check::{Unchanged, Violation};
 use crate::history::{Kind, Wait};
 use crate::query::Copies;
 use crate::system::{PATIENCE, System, eventually, run_on};
@@ -58,6 +58,7 @@ pub fn start(system: &Arc<System>, gateway: &Coordinator) {
         gateway.host().spawn(work(system.clone(), gateway.clone()));
     }
     gateway.host().spawn(time_small_requests(system.clone(), gateway.clone()));
+    gateway.host().spawn(ask_what_has_changed(system.clone(), gateway.clone()));
 }
 
 async fn work(system: Arc<System>, gateway: Coordinator) {
@@ -82,6 +83,17 @@ async fn time_small_requests(system: Arc<System>, gateway: Coordinator) {
         };
         _ = session.finish(statements).await;
         system.stalls.lock().waits.push(Wait { from, to: Instant::now() });
+    }
+}
+
+/// As a query does before it trusts the rows that its gateway has kept.
+async fn ask_what_has_changed(system: Arc<System>, gateway: Coordinator) {
+    let (mut pace, council) = (system.tempo.0.subscribe(), gateway.council());
+    while next_turn(&system, &mut pace, 6_000).await {
+        let Ok(snapshot) = council.timestamp().await else { continue };
+        let changed = council.last_changed(FIXED.to_vec()).await.into_iter().flatten();
+        let claim = |(table, after)| Unchanged { table, after, upto: snapshot.timestamp };
+        system.unchanged.lock().extend(FIXED.into_iter().zip(changed).map(claim));
     }
 }
 
