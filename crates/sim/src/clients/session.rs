@@ -15,7 +15,7 @@ use crate::history::{Ending, Kind, Step};
 use crate::observer;
 use crate::query::{self, Batch, Copies, Scan};
 use crate::system::System;
-use crate::tables::{CATALOG, Item, Selection, shape};
+use crate::tables::{CANARIES, CATALOG, Item, Selection, shape};
 
 pub struct Session {
     pub system: Arc<System>,
@@ -88,6 +88,10 @@ impl Session {
     pub async fn lock_to_change(&mut self, table: TableId, keys: &[i64]) -> Result<Vec<Option<Item>>> {
         if self.number.is_multiple_of(3) {
             return self.lock(table, keys).await;
+        }
+        if self.number.is_multiple_of(5) {
+            // With a plain read to check, a borrower cannot follow its lenders to the council.
+            self.get(CANARIES, &[self.system.unique()]).await?;
         }
         self.transaction.next_statement().await?;
         let rows = self.transaction.borrow(&shape(table), &keys_of(keys)).await?;
