@@ -248,13 +248,20 @@ async fn use_table(session: &mut Session) -> Result<()> {
     let name = session.dice.below(TABLE_NAMES);
     let Some(table) = session.look_up(name).await? else { return Ok(()) };
     session.dice.sleep_ms(0..=session.dice.pick(&[0, 30, 1_000])).await;
-    match session.dice.roll(0..=5) {
+    match session.dice.roll(0..=7) {
         0 => {
             session.drop_table(name);
             // The checker learns the outcome of a commit in doubt from the slices that it wrote to.
             write_canaries(session, vec![session.system.unique()]).await
         }
         1 | 2 => correction(session, table).await,
+        6 | 7 => {
+            // It has no reads to check, so only the council can find that the table is gone.
+            let item = Item::new(session.system.unique(), 0, 0);
+            session.lock(table, &[item.key]).await?;
+            session.put(table, item);
+            Ok(())
+        }
         _ => session.select(table, Selection::All).await.map(drop),
     }
 }

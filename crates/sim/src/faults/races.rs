@@ -66,7 +66,9 @@ impl Faults {
     pub(super) async fn commits_held_up(&self) {
         self.slow_disk(self.some_cluster()[0], 400);
         self.work(800..=1_500).await;
-        self.work(0..=50).await;
+        // Changes to the catalog now stay prepared for long enough to be in the way of other commits.
+        self.system.council_nodes().into_iter().for_each(|member| self.slow_disk(member, 60));
+        self.work(1_000..=2_000).await;
         self.system.council_nodes().into_iter().for_each(|member| self.pause(member));
         self.wait(8_000..=12_000).await;
     }
