@@ -1,0 +1,205 @@
+//! From the options that were given, and the profile's for the rest, to what a run will do.
+
+use std::time::{Duration, SystemTime};
+
+use super::{FeedShape, NightOptions, Options, ProfileName, Workload};
+use crate::drive::plan::{Arrivals, Batches, FaultKind, FaultPlan, Plan, Script};
+use crate::error::BenchError;
+use crate::feed::Stream;
+use crate::grocery::load::Loading;
+use crate::grocery::schema::Table;
+use crate::grocery::{REGIONS, Size};
+use crate::profile::Profile;
+
+impl Workload {
+    pub fn options(&self) -> &Options {
+        match self {
+            Self::Day(options) | Self::Stampede(options) | Self::Night { options, .. } => options,
+        }
+    }
+
+    pub fn extras(&self) -> Option<&NightOptions> {
+        match self {
+            Self::Night { extras, .. } => Some(extras),
+            Self::Day(_) | Self::Stampede(_) => None,
+        }
+    }
+
+    pub fn plan(&self) -> Result<Plan, BenchError> {
+        let options = self.options();
+        let (profile, load) = (options.profile(), &options.load);
+        let is_night = matches!(self, Self::Night { .. });
+        let duration = options.duration.unwrap_or(Duration::from_secs(if is_night { 10 } else { 60 }));
+        let invalid = |why: &str| Err(BenchError::Options(why.into()));
+        if duration.is_zero() {
+            return invalid("--duration must be more than nothing");
+        }
+        if options.fault.cut.is_some() && options.fault.fault != Some(FaultKind::CutOff) {
+            return invalid("--cut goes with --fault cut-off");
+        }
+        if !is_night && options.fault.fault_at >= Some(duration) {
+            return invalid("--fault-at must be within --duration");
+        }
+        if !(0.0..=1.0).contains(&load.heavy_share) {
+            return invalid("--heavy-share must be from 0 to 1");
+        }
+        if let Self::Night {
+            batch: Batches::Commit, extras: NightOptions { rollbacks: Some(_), .. }, ..
+        } = self
+        {
+            return invalid("--batch commit rolls nothing back: leave out --rollbacks");
+        }
+        let arrivals = match (self, load.queries_per_second) {
+            (Self::Stampede(_), Some(_)) => {
+                return invalid("a stampede has no rate: leave out --queries-per-second");
+            }
+            (Self::Stampede(_), None) => Arrivals::BackToBack,
+            (_, rate) => Arrivals::PerSecond(rate.unwrap_or(profile.queries_per_second)),
+        };
+
+        let usual_changes = profile.changes_per_second / if is_night { 10 } else { 1 };
+        let changes = f64::from(load.changes_per_second.unwrap_or(usual_changes));
+        let mut streams =
+            match load.feed.unwrap_or(if is_night { FeedShape::Basket } else { FeedShape::Mixed }) {
+                FeedShape::Basket => vec![Stream::Basket],
+                FeedShape::Upload => vec![Stream::Upload],
+                FeedShape::Mixed => vec![Stream::Basket, Stream::Upload],
+            };
+        streams.extend(is_night.then_some(Stream::LinesOnly));
+        let each = changes / streams.len() as f64;
+
+        let fault = &options.fault;
+        Ok(Plan {
+            script: match self {
+                Self::Night { batch, .. } => Script::Night(*batch),
+                _ => Script::Day,
+            },
+            warm_up: options.warm_up,
+            duration,
+            analysts: load.analysts.unwrap_or(profile.analysts),
+            arrivals,
+            heavy_share: load.heavy_share,
+            feed: streams.into_iter().filter(|_| each > 0.0).map(|stream| (stream, each)).collect(),
+            feeders: load.feeders.unwrap_or(profile.feeders),
+            tills: load.tills,
+            neighbours: load.neighbours.clone(),
+            patience: load.patience.unwrap_or(Duration::from_secs(if is_night { 7200 } else { 300 })),
+            rollbacks: self.extras().map_or(0, |extras| extras.rollbacks.unwrap_or(1)),
+            crashes: self.extras().is_some_and(|extras| extras.crash),
+            fault: fault.fault.map(|kind| FaultPlan {
+                kind,
+                at: fault.fault_at,
+                length: fault.fault_for.unwrap_or(if is_night { duration } else { duration / 3 }),
+                victims: fault.victim.clone(),
+                commands: fault.cut.clone().zip(fault.heal.clone()),
+            }),
+        })
+    }
+}
+
+impl Options {
+    pub fn profile(&self) -> Profile {
+        match self.profile {
+            ProfileName::Small => Profile::SMALL,
+            ProfileName::Box => Profile::BOX,
+            ProfileName::Full => Profile::FULL,
+        }
+    }
+
+    pub fn seed(&self) -> u64 {
+        self.seed
+            .unwrap_or_else(|| SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().subsec_micros().into())
+    }
+
+    pub fn size(&self) -> Result<Size, BenchError> {
+        let usual = self.profile().size;
+        let skew = self.data.skew.unwrap_or(usual.skew);
+        if !(0.0..=4.0).contains(&skew) {
+            return Err(BenchError::Options("--skew must be from 0 to 4".into()));
+        }
+        let districts = self.data.districts.unwrap_or(usual.districts);
+        let size = Size {
+            stores: self.data.stores.unwrap_or(usual.district_stores() * districts),
+            products: self.data.products.unwrap_or(usual.products),
+            sale_lines: self.data.sale_lines.unwrap_or(usual.district_lines() * districts as u64),
+            skew,
+            districts,
+        };
+        let is_even = size.stores % (districts * REGIONS.len() as i32) == 0
+            && size.sale_lines.is_multiple_of(districts as u64);
+        if districts > 1 && !is_even {
+            return Err(BenchError::Options(
+                "districts must share the sale lines equally, and the stores in tens".into(),
+            ));
+        }
+        Ok(size)
+    }
+
+    pub fn loaders(&self) -> u32 {
+        self.data.loaders.unwrap_or(self.profile().loaders)
+    }
+
+    pub fn loading(&self, tables: &'static [Table]) -> Loading {
+        Loading {
+            tables,
+            streams: self.loaders() as usize,
+            reuse: self.data.reuse,
+            stock_by_store: self.data.stock_by_store,
+            quiet: self.output.quiet,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use clap::Parser;
+
+    use crate::args::{Args, Command};
+
+    #[derive(Parser)]
+    struct Bench {
+        #[command(flatten)]
+        args: Args,
+    }
+
+    fn is_accepted(line: &str) -> bool {
+        let words = ["bench"].into_iter().chain(line.split(' '));
+        let command = Bench::try_parse_from(words).map(|bench| bench.args.command);
+        matches!(command, Ok(Command::Workload(workload)) if workload.plan().is_ok())
+    }
+
+    #[test]
+    fn published_command_lines_keep_working() {
+        for line in [
+            "day",
+            "day --profile box --seed 1 --duration 2m --feed basket --json --plot day.svg",
+            "day --dir system --fault kill --fault-at 10s --fault-for 20s --victim worker-3",
+            "day --url postgresql://localhost/grocery --seed 1 --reuse",
+            "day --postgres --postgres-isolation read-committed",
+            "stampede --postgres --analysts 100 --set work_mem=1GB",
+            "night --workers 16 --batch commit --fault pause --victim each-cluster",
+            "night --profile box --rollbacks 5 --crash --copy-rows 5000000 --duckdb python",
+        ] {
+            assert!(is_accepted(line), "{line}");
+        }
+    }
+
+    #[test]
+    fn an_option_that_would_have_no_effect_is_refused() {
+        for line in [
+            "day --postgres --fault kill",
+            "day --postgres --dir system",
+            "day --dir system --workers 4",
+            "day --fault-at 5s",
+            "day --fault cut-off --victim worker-1",
+            "day --fault kill --victim worker-1 --cut true --heal true",
+            "day --fault kill --fault-at 2m",
+            "day --seed 1 --reuse",
+            "stampede --queries-per-second 5",
+            "night --postgres --crash",
+            "night --batch commit --rollbacks 2",
+        ] {
+            assert!(!is_accepted(line), "{line}");
+        }
+    }
+}
