@@ -182,6 +182,9 @@ fn of_values(call: &Call) -> Result<ArrayRef> {
 fn concatenate(call: &Call) -> Result<ArrayRef> {
     let ((firsts, first), (seconds, second)) = (elements(call, 0), elements(call, 1));
     let places = |row| first(row).map(|index| (0, index)).chain(second(row).map(|index| (1, index)));
+    check_batch(
+        (0..call.length).map(|row| first(row).len() + second(row).len()).sum::<usize>() * size_of::<i128>(),
+    )?;
     let values = interleave(&[firsts, seconds], &(0..call.length).flat_map(places).collect::<Vec<_>>())?;
     let present = (0..call.length).map(|row| call.arguments.iter().any(|argument| !argument.is_null(row)));
     Ok(list(values, (0..call.length).map(|row| places(row).count()).collect(), Some(present.collect())))

@@ -1,6 +1,7 @@
 //! `json` is held as it was written, and `jsonb` as the one text that PostgreSQL prints for it. Any part of such a
 //! text is again one, so the same functions look into both. They take valid text.
 
+use std::cell::Cell;
 use std::collections::BTreeMap;
 
 use serde::de::{Deserializer, MapAccess, Visitor};
@@ -9,6 +10,10 @@ use serde_json::value::RawValue;
 use crate::{Numeric, Result, SqlState};
 
 const MAX_DEPTH: usize = 200;
+/// As in PostgreSQL. A number can grow ten thousand times when its exponent is written out.
+const MAX_BYTES: usize = 256 << 20;
+/// What a value takes in memory while its container is put together, besides its text.
+const BYTES_PER_VALUE: usize = 32;
 
 fn invalid(error: impl std::fmt::Display) -> crate::SqlError {
     SqlState::INVALID_TEXT_REPRESENTATION
@@ -90,14 +95,17 @@ pub fn quoted(text: &str) -> String {
 
 /// The text of the `jsonb` value, from text that need not be valid.
 pub fn normalized(text: &str) -> Result<String> {
-    normalized_within(checked(text)?, 0)
+    normalized_within(checked(text)?, 0, &Cell::new(0))
 }
 
-fn normalized_within(json: &str, depth: usize) -> Result<String> {
+fn normalized_within(json: &str, depth: usize, spent: &Cell<usize>) -> Result<String> {
     if depth > MAX_DEPTH {
         return Err(crate::parse::too_deep());
     }
-    let inner = |json| normalized_within(json, depth + 1);
+    if spent.replace(spent.get() + BYTES_PER_VALUE) > MAX_BYTES {
+        return Err(SqlState::PROGRAM_LIMIT_EXCEEDED.error("the jsonb value is too large"));
+    }
+    let inner = |json| normalized_within(json, depth + 1, spent);
     let string = |text: &str| match text.contains('\0') {
         true => Err(SqlState::new("22P05").error("unsupported Unicode escape sequence")),
         false => Ok(quoted(text)),
@@ -116,7 +124,11 @@ fn normalized_within(json: &str, depth: usize) -> Result<String> {
             format!("[{}]", elements.collect::<Result<Vec<_>>>()?.join(", "))
         }
         "string" => string(&serde_json::from_str::<String>(json).map_err(invalid)?)?,
-        "number" => Numeric::parse(json)?.to_string(),
+        "number" => {
+            let digits = Numeric::parse(json)?.to_string();
+            spent.set(spent.get() + digits.len());
+            digits
+        }
         _ => json.to_owned(),
     })
 }
