@@ -279,10 +279,19 @@ impl Planner<'_> {
     pub(super) fn in_list(&mut self, value: &ast::Expr, list: &[ast::Expr]) -> Result<Expr> {
         let value = self.fields(value)?;
         let mut items = list.iter().map(|item| self.fields(item)).collect::<Result<Vec<_>>>()?;
-        // Several constants take the value's type, so that trailing spaces do not count. One alone would not.
-        let mut constants: Vec<_> = items.iter_mut().flatten().filter(|item| is_constant(item)).collect();
-        if matches!(value[..], [Typed { sql_type: SqlType::Char(_), .. }]) && constants.len() > 1 {
-            for constant in constants.iter_mut().filter(|constant| constant.sql_type == SqlType::Text) {
+        // Several constants take the value's type, so that trailing spaces do not count. One alone would not. Here a
+        // constant is whatever uses no column of this very query.
+        if matches!(value[..], [Typed { sql_type: SqlType::Char(_), .. }]) {
+            let own = self.scope().columns.clone();
+            let varies = |expr: &Expr| {
+                expr.any_column_refs()
+                    || own.iter().any(|known| self.subqueries_use(std::slice::from_ref(expr), &known.column))
+            };
+            let constants: Vec<_> = items.iter_mut().flatten().filter(|item| !varies(&item.expr)).collect();
+            let are_several = constants.len() > 1;
+            for constant in
+                constants.into_iter().filter(|constant| are_several && constant.sql_type == SqlType::Text)
+            {
                 constant.sql_type = SqlType::Char(None);
             }
         }
