@@ -78,14 +78,22 @@ async fn an_old_snapshot_does_not_see_newer_kept_rows() {
 
 #[tokio::test]
 async fn the_other_copy_confirms_for_a_dead_worker() {
-    let mut system = shop().await;
-    warm(&system, &system.engine, LABELLED).await;
-    let unaware = system.engine.tuned(Tuning::default());
-    warm(&system, &unaware, LABELLED).await;
-    system.kill(WorkerId(1));
-    assert_eq!(system.ask(&system.engine, LABELLED).await.unwrap(), ["8400|4"]);
-    add_store(&system, 21).await;
-    assert_eq!(system.ask(&unaware, LABELLED).await.unwrap(), ["8800|5"]);
+    // Only a patient system is sure to have kept the rows, and only the other hedges.
+    for patient in [true, false] {
+        let mut system = if patient { System::patient(4, 4).await } else { System::start(4, 4).await };
+        shop::stock(&mut system, 9_200).await;
+        let unaware = system.engine.tuned(Tuning::default());
+        for engine in [&system.engine, &unaware] {
+            match patient {
+                true => warm(&system, engine, LABELLED).await,
+                false => system.check(engine, LABELLED).await,
+            }
+        }
+        system.kill(WorkerId(1));
+        assert_eq!(system.ask(&system.engine, LABELLED).await.unwrap(), ["8400|4"]);
+        add_store(&system, 21).await;
+        assert_eq!(system.ask(&unaware, LABELLED).await.unwrap(), ["8800|5"]);
+    }
 }
 
 #[tokio::test]

@@ -162,6 +162,7 @@ impl Visit<'_> {
         if let Some(timestamp) = committed {
             self.resolve_if_acting(transaction, Outcome::Committed(timestamp));
         } else {
+            probe!("transaction: a prepared orphan is aborted");
             // Had it committed and been forgotten, a copy that is still acting would have logged that.
             self.replicated(self.copy.confirm()).await?;
             self.resolve_if_acting(transaction, Outcome::Aborted);

@@ -141,13 +141,16 @@ impl System {
         }
         sleep(Duration::from_secs(20)).await;
         self.await_serving().await;
+        let mut compared = 0;
         for worker in self.workers() {
             let status = worker.status();
             assert_eq!(status.open_transactions, 0, "on {}", worker.id());
             for (slice, comparison) in worker.compare_copies().await {
                 assert!(comparison.unwrap().agrees(), "the copies of {slice} differ");
+                compared += 1;
             }
         }
+        assert_eq!(compared, self.settings.council.layout.slices().len());
         for member in self.gateway(0).council().status().await {
             assert_eq!(member.expect("every member answers").kept_commits, 0);
         }
