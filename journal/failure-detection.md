@@ -51,7 +51,35 @@ a backlog of 9.6 million transactions at the end.
 
     taskset -c 0-2 understudy bench stampede --duration 30m --analysts 500 --changes-per-second 200000 --feeders 64 --patience 1h
 
-**What is still wrong.** That run's clients saw 151 refusals with `58000` although no worker was down, and 185 aborts with `40001`, some
+## Slow is not down
+
+**Problem.** That run's clients saw 151 refusals with `58000` although no worker was down, and 185 aborts with `40001`, some
 for a gateway that was only slow. All succeeded when retried. And two runs at `box`, on a machine that other programs had at a load of
 120 to 220 on 32 cores, had 40 and 48 needless failovers. The second run's were all for silence, so even the heartbeats' thread can go
 without the processor, or wait on something, for 1.75 s. That run did not recover: queries piled up, and after 200 s in which almost none finished it was stopped.
+
+**Cause.** Heartbeats protected a busy worker from the council, but three other timers still took lateness for death. A request gave up
+after 8 s. A query gave up a worker whose protocol thread was a second late. And a worker dropped *all* the tasks of a gateway that
+was 3 s late, which started them all again. The busier the system, the more work it made for itself.
+
+**Decision.** Whoever is kept waiting asks [one shared watch](../crates/host/src/liveness.rs), which pings from heartbeats' thread to
+heartbeats' thread, and gives up only on its word or the council's. Since that word is surer, it can come sooner: two workers down are
+now refused after 4 s, not 8. Longer timers were not tried, because the refusal is promised within 10 s.
+
+One minute of `stampede`, with a feed of 200,000 changes a second and six busy loops on each core, on a shared machine:
+
+| | cores, workers, analysts | `58000` | `40001` | times that a query gave up a worker |
+| --- | --- | --- | --- | --- |
+| requests and roll calls use the watch; a query also gives up after 0.5 s without a heartbeat | 3, 8, 500 | 0 | 6 | 590 |
+| | 6, 16, 1,500 | 0 | 0 | 22,434 |
+| queries wait for the council or for 2 s; workers keep a late gateway's tasks | 3, 8, 500 | 0 | 11 | 0 |
+| | 6, 16, 1,500 | 0 | 4 | 2 |
+
+No slice failed over in any of them, though the larger system replaced four witnesses in each run. The guess that half a second without a
+heartbeat is enough proof was wrong, or at least not the whole cause. The last two changes were made together, so their shares are not known.
+
+**The long run, a third time**, with the same command on three cores that builds wanted too: no failover in 30 minutes, no `58000`, and
+one `40001` in 10.2 million requests.
+
+**What is still wrong.** Those `40001`s were all for `CREATE TABLE AS`. Every new snapshot waits for a prepared change to the catalog, so
+the council aborts one after 4 s even if its gateway lives. The collapse at `box` was not reproduced at that size, so that these timers caused it is an inference.

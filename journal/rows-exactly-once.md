@@ -19,4 +19,10 @@ short results are never hashed.
 
 If a later attempt ends without having met every hash, the client gets an internal error, not a short result.
 
+**Failure after failure.** With a worker killed every second or two, a result of 6 s never ended: each attempt had to pass all the rows
+already sent, at the client's pace, before the next failure. So after two failures the gateway takes each task's rows as fast as they come,
+into a spool, and uses none before it has them all. A further failure then costs only the task that it struck. Under the same faults
+(`bench faults --seed 25 --faults rolling-replace --duration 150s --batch-rows 2000000`) 14 such results were read to their end in 150 s.
+A plan whose workers exchange rows is spooled too, but still starts again as a whole.
+
 Writes are another matter: see [the batch](batch-beside-the-feed.md).

@@ -43,6 +43,8 @@ The seeds of 14 and 18 passed with only their fix added. 16 to 19 have no test b
 | 17 | 318604 | Replacing a paused leader took 3.03 s. | A member had been fenced at start-up. Its term was asked for only when it next spoke, as the new leader, so the fence deposed it. | The term is asked for as soon as it answers. |
 | 18 | 419771 | After two power cuts and a lost disk, a slice waited for the lost worker. | [Levelling](witness.md#after-a-power-cut) asked the peer for a file that a compaction had dropped, and gave up. | It uses the one on its own disk. |
 | 19 | 54520 | **A dropped table read as empty** under a lock, by a gateway that had been paused for 35 s. The transaction then failed. | Locks give the newest rows whatever the snapshot, so the fix of 2 did not cover them. | A lock on newer rows checks the catalog. |
+| 20 | 86001 | With two down, `58000` took 10.1 s. | As in 10 and 12, a wait for a catalog change came before the request's own 8 s. | A request is refused after [4 s without heartbeats](failure-detection.md#slow-is-not-down). |
+| 21 | 1000184, 1002498 | `40001` blamed a silent gateway for what was a conflict. | The council's ruling was lost with its leader, and the repeated proposal found only an abort. | The reason is worked out again. |
 
 The very first seed also hung, on a lock that a worker took twice, which had been fixed by the time it was traced.
 
@@ -66,8 +68,9 @@ always has, so the common case sends nothing.
   for slow syncs and messages to end.
 - **Seeds 7, 14, 17.** Replacing a table that others can read may conflict. The client had wrongly expected it never to.
 - **Seed 4490.** A transaction got `40001` because the one from which it had [borrowed a row](lending-hot-rows.md) lost a deadlock in its commit.
-  Contended writers could always get `40001`, so this one is now excused if such a commit failed on its gateway and on one of its keys. That
-  is a weaker check than before, and [an independent review](fault-tests.md) made it narrower.
+  It cannot commit a row computed from one that never was, so the test was wrong to allow no such failure. The first excuses, by overlap in time and keys,
+  were [too loose](fault-tests.md#changes-to-fault-tests-1). Now a slice must have lent to this very transaction, from one whose commit did fail,
+  for a reason that is itself allowed. That happened to 21 transactions in 20,000 seeds.
 
 ## Does it notice?
 
