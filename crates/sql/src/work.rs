@@ -58,7 +58,8 @@ impl Work<'_> {
             Some("exchanging") => &self.database.engine().tuned(Tuning::exchanging()),
             _ => self.database.engine(),
         };
-        engine.watched(&self.client.activity.queueing).with_reuse(reuse)
+        let queueing = self.client.activity.queueing.holding_locks(self.transaction.may_hold_locks());
+        engine.watched(&queueing).with_reuse(reuse)
     }
 
     pub fn can_use(&self, plan: &Plan) -> bool {

@@ -18,6 +18,8 @@ const FRUGAL: &CStr = c"UNDERSTUDY_FRUGAL";
 
 pub fn make_frugal(command: &mut Command) {
     command.env(OsStr::from_bytes(FRUGAL.to_bytes()), "1").env("MALLOC_ARENA_MAX", "2");
+    // Left to itself the library raises both, until large buffers lie among small ones and are never given back.
+    command.env("MALLOC_MMAP_THRESHOLD_", "262144").env("MALLOC_TRIM_THRESHOLD_", "1048576");
 }
 
 pub struct Chosen;

@@ -5,6 +5,8 @@
 //! query of more than one slice needs a place. It is given up when rows start to flow, so that a slow client holds
 //! none, and lapses after a while, so that a few endless queries cannot shut out the rest.
 //!
+//! A transaction that holds locks has places apart, or everybody who wants its rows would be waiting for the readers too.
+//!
 //! A query that runs out of memory is not refused for that. It runs again with less, and at last by itself.
 
 use std::collections::BTreeMap;
@@ -44,7 +46,8 @@ pub(crate) enum Demand {
 
 pub(crate) struct Admission {
     /// For each demand that has to wait.
-    places: BTreeMap<Demand, Places>,
+    for_readers: BTreeMap<Demand, Places>,
+    for_lock_holders: BTreeMap<Demand, Places>,
 }
 
 struct Places {
@@ -67,24 +70,31 @@ pub(crate) struct Place(#[expect(dead_code)] Sender<()>);
 
 /// Tells whoever started a query whether it is waiting here. Clones share the answer.
 #[derive(Clone, Default)]
-pub struct Queueing(Arc<AtomicUsize>);
+pub struct Queueing {
+    waiting: Arc<AtomicUsize>,
+    holds_locks: bool,
+}
 
 struct InQueue<'q>(&'q Queueing);
 
 impl Queueing {
+    pub fn holding_locks(&self, holds_locks: bool) -> Queueing {
+        Queueing { holds_locks, ..self.clone() }
+    }
+
     pub fn is_waiting(&self) -> bool {
-        self.0.load(Ordering::Relaxed) > 0
+        self.waiting.load(Ordering::Relaxed) > 0
     }
 
     fn join(&self) -> InQueue<'_> {
-        self.0.fetch_add(1, Ordering::Relaxed);
+        self.waiting.fetch_add(1, Ordering::Relaxed);
         InQueue(self)
     }
 }
 
 impl Drop for InQueue<'_> {
     fn drop(&mut self) {
-        self.0.0.fetch_sub(1, Ordering::Relaxed);
+        self.0.waiting.fetch_sub(1, Ordering::Relaxed);
     }
 }
 
@@ -107,21 +117,25 @@ impl Admission {
                 (Demand::Scanning, one_for_each(16).max(2)),
             ]);
         }
-        Admission { places: counts.into_iter().map(|(demand, count)| (demand, Places::new(count))).collect() }
+        let places = || counts.iter().map(|&(demand, count)| (demand, Places::new(count))).collect();
+        Admission { for_readers: places(), for_lock_holders: places() }
     }
 
     pub fn limits(&self, demand: Demand) -> bool {
-        self.places.contains_key(&demand)
+        self.for_readers.contains_key(&demand)
     }
 
     /// Waits in order of arrival. The queue is bounded by the gateway's connections.
     pub async fn enter(&self, host: &Host, demand: Demand, room: Room, queueing: &Queueing) -> Option<Place> {
+        let places = if queueing.holds_locks { &self.for_lock_holders } else { &self.for_readers };
         let wanted = match (room, demand) {
             (Room::Alone, _) => {
-                self.places.range(Demand::Scanning..).rev().map(|(_, all)| (all, all.count)).collect()
+                let large = [&self.for_readers, &self.for_lock_holders]
+                    .map(|all| all.range(Demand::Scanning..).rev());
+                large.into_iter().flatten().map(|(_, all)| (all, all.count)).collect()
             }
-            (Room::Cramped, Demand::Steady) => vec![(self.places.get(&Demand::Heavy)?, 1)],
-            _ => vec![(self.places.get(&demand)?, 1)],
+            (Room::Cramped, Demand::Steady) => vec![(places.get(&Demand::Heavy)?, 1)],
+            _ => vec![(places.get(&demand)?, 1)],
         };
         let (_in_queue, mut permits) = (queueing.join(), Vec::new());
         for (places, count) in wanted {
@@ -133,5 +147,30 @@ impl Admission {
             drop(permits);
         });
         Some(Place(place))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+    use understudy_host::real::{self, Peers};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn long_readers_hold_up_neither_short_ones_nor_a_holder_of_locks() {
+        let peers = Peers { system: 1, addresses: Arc::default(), tls: None };
+        let host = real::operator(&std::env::temp_dir(), peers).unwrap();
+        let admission = Admission::for_worker_with(64 << 20);
+        let try_to_enter = |demand, room, holds_locks| {
+            admission
+                .enter(&host, demand, room, &Queueing::default().holding_locks(holds_locks))
+                .now_or_never()
+        };
+        let scans = Vec::from_iter(std::iter::from_fn(|| try_to_enter(Demand::Scanning, Room::Ample, false)));
+        assert_eq!(scans.len(), 4);
+        assert!(try_to_enter(Demand::Slight, Room::Ample, false).is_some());
+        assert!(try_to_enter(Demand::Scanning, Room::Ample, true).is_some());
+        assert!(try_to_enter(Demand::Heavy, Room::Alone, false).is_none());
     }
 }

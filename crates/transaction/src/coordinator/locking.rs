@@ -234,4 +234,8 @@ impl Transaction {
         };
         self.private.contains(&table) || self.ranges.iter().any(covers)
     }
+
+    pub fn may_hold_locks(&self) -> bool {
+        self.id.is_some()
+    }
 }
