@@ -31,5 +31,7 @@ the allocator changed that by less than 6%. It is now taken out of the cache's h
 | 64 MiB, by ranges | 280 MB | 104 MiB | 9 and 10 s |
 | 64 MiB, with the smaller cache | 280 MB | 78 MiB, which is still too much | 25 and 35 s, on a busier machine |
 
+[Another allocator](little-memory.md) later brought that to 49 MiB.
+
 **Disk.** The reserve was measured twice a second, and when a batch had used it everybody's writes were refused. Now each large batch
 asks both of its disks first, and must leave twice the reserve, so it is refused while the feed still has room.

@@ -1,0 +1,20 @@
+# The batch keeps to half of the cores
+
+**The problem.** While the night's batch ran, the dashboards' p99 was 2 to 6 times the quiet one. The batch already ran on threads of low
+priority. But it filled every core, so a short request never found an idle one, and shared caches and memory with it wherever it ran.
+
+| way | the batch | dashboards' p99, during and quiet | baskets that leave stock alone |
+| --- | --- | --- | --- |
+| low priority alone | 0.7 to 1.3 s | 26 and 15 ms | 132 and 23 ms |
+| a quarter of the cores, two runs | 3.2 to 5.2 s | 35 and 13; 15 and 13 | 20 and 26; 22 and 17 |
+| **half of the cores** | 1.5 to 1.8 s | 11 and 10 | 17 and 17 |
+
+These are `bench night` at `box` on a shared machine, with five batches a run. [Quiet runs](../docs/benchmarks.md#the-night-at-box) followed.
+
+Sleeping between steps was not built. A worker cannot see what its neighbours on the machine are doing, so their bursts would coincide. Instead
+every worker [confines its bulk threads](../crates/host/src/real/corner.rs) to the same cores, and the kernel does the pacing. It does so only
+while short requests are arriving, so a load on an idle system has the whole machine. In the corner a worker's steps also take turns, or their
+files would all reach the disk at once.
+
+**The price** is that the batch takes about twice as long, and baskets that need its rows wait that much longer. A quarter of the cores bought
+nothing more, and would have left the batch barely ten times as fast as PostgreSQL's.
