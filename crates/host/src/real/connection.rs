@@ -82,7 +82,7 @@ impl Connection {
                     }
                 };
                 let ended = tokio::select! {
-                    ended = frame::write_all(sink, &mut queued) => ended,
+                    ended = frame::write_all(sink, &mut queued, 1) => ended,
                     ended = read_replies(FrameReader::new(source), to, &calls) => ended,
                     () = testing, if is_tested => Ok(()),
                     () = detour_ends, if is_detour => Ok(()),
@@ -118,15 +118,19 @@ impl Connection {
         calls.latest_at.filter(|_| calls.waiting.is_empty())
     }
 
-    pub fn call(self, body: Bytes) -> impl Future<Output = Reply> {
-        let queued = self.enqueue(body);
+    pub fn call(self, body: Bytes, status: Status) -> impl Future<Output = Reply> {
+        let queued = self.enqueue(body, status);
         async move {
             let (_waiting, reply) = queued?;
             reply.await.unwrap_or(Err(NetworkError::Broken(self.to)))
         }
     }
 
-    fn enqueue(&self, body: Bytes) -> Result<(Waiting, oneshot::Receiver<Reply>), NetworkError> {
+    fn enqueue(
+        &self,
+        body: Bytes,
+        status: Status,
+    ) -> Result<(Waiting, oneshot::Receiver<Reply>), NetworkError> {
         if body.len() > MAX_BODY_BYTES {
             return Err(NetworkError::Garbled(self.to));
         }
@@ -137,9 +141,7 @@ impl Connection {
         calls.latest += 1;
         calls.latest_at = Some(Instant::now());
         let call = calls.latest;
-        self.queue
-            .try_send(Frame { call, status: Status::Ok, body })
-            .map_err(|_| NetworkError::Congested(self.to))?;
+        self.queue.try_send(Frame { call, status, body }).map_err(|_| NetworkError::Congested(self.to))?;
         let (caller, reply) = oneshot::channel();
         calls.waiting.insert(call, caller);
         self.called.notify_one();
@@ -185,7 +187,7 @@ async fn read_replies(
     loop {
         let Frame { call, status, body } = replies.frame().await?;
         let reply = match status {
-            Status::Ok => Ok(body),
+            Status::Ok | Status::Unhurried => Ok(body),
             Status::Starting => Err(NetworkError::Starting(from)),
             Status::Garbled => Err(NetworkError::Garbled(from)),
             Status::Unwelcome => {

@@ -109,6 +109,11 @@ async fn greet(peers: &Peers, node: NodeId, greeting: &Greeting) -> io::Result<B
 
 async fn connect(peers: &Peers, node: NodeId) -> io::Result<TcpStream> {
     let address = peers.addresses.get(&node).ok_or(io::ErrorKind::ConnectionRefused)?;
+    if crate::trial!("UNIX") > 0
+        && let Ok(socket) = tokio::net::UnixStream::connect(format!("\0understudy/{address}")).await
+    {
+        return TcpStream::from_std(std::os::fd::OwnedFd::from(socket.into_std()?).into());
+    }
     let socket = TcpStream::connect(address).await?;
     frame::tune(&socket)?;
     Ok(socket)

@@ -77,12 +77,12 @@ impl Disk for Directory {
             return Err(error);
         }
         let file = OpenOptions::new().read(true).write(true).create_new(true).open(path)?;
-        Ok(Arc::new(OpenFile(Arc::new(file))))
+        Ok(Arc::new(OpenFile(Arc::new(file), Arc::default())))
     }
 
     fn open(&self, path: &str) -> io::Result<Arc<dyn File>> {
         let file = OpenOptions::new().read(true).write(true).open(self.root.join(path))?;
-        Ok(Arc::new(OpenFile(Arc::new(file))))
+        Ok(Arc::new(OpenFile(Arc::new(file), Arc::default())))
     }
 
     fn list(&self, directory: &str) -> io::Result<Vec<String>> {
@@ -121,7 +121,7 @@ impl Disk for Directory {
     }
 }
 
-struct OpenFile(Arc<fs::File>);
+struct OpenFile(Arc<fs::File>, Arc<parking_lot::Mutex<Option<Option<super::log_file::DirectWriter>>>>);
 
 #[async_trait]
 impl File for OpenFile {
@@ -151,5 +151,19 @@ impl File for OpenFile {
     async fn write_and_sync(&self, offset: u64, bytes: Bytes) -> io::Result<()> {
         let file = self.0.clone();
         waiting(move || file.write_all_at(&bytes, offset).and_then(|()| file.sync_data())).await
+    }
+
+    async fn append_and_sync(&self, offset: u64, bytes: Bytes) -> io::Result<()> {
+        if crate::trial!("DIRECT") == 0 {
+            return self.write_and_sync(offset, bytes).await;
+        }
+        let (file, direct) = (self.0.clone(), self.1.clone());
+        waiting(move || {
+            match direct.lock().get_or_insert_with(|| super::log_file::DirectWriter::reopen(&file).ok()) {
+                Some(direct) => direct.write(&file, offset, &bytes),
+                None => file.write_all_at(&bytes, offset).and_then(|()| file.sync_data()),
+            }
+        })
+        .await
     }
 }

@@ -53,6 +53,7 @@ pub enum Status {
     Garbled = 2,
     /// The answer to a greeting that is refused. Its body says why, in words, and so must stay as it is in every format.
     Unwelcome = 3,
+    Unhurried = 4,
 }
 
 pub struct Frame {
@@ -109,6 +110,7 @@ impl<R: AsyncRead + Unpin> FrameReader<R> {
             0 if length <= limit => Status::Ok,
             1 if length == 0 => Status::Starting,
             2 if length == 0 => Status::Garbled,
+            4 if length <= limit => Status::Unhurried,
             3 if length <= limit => Status::Unwelcome,
             _ => return Err(io::Error::new(io::ErrorKind::InvalidData, "not a message from a node")),
         };
@@ -162,11 +164,14 @@ pub async fn write_one(mut sink: impl AsyncWrite + Unpin, frame: Frame) -> io::R
 pub async fn write_all(
     mut sink: impl AsyncWrite + Unpin,
     queue: &mut mpsc::Receiver<Frame>,
+    linger: u64,
 ) -> io::Result<()> {
     while let Some(first) = queue.recv().await {
         let mut gathered = Vec::with_capacity(HEADER_BYTES + first.body.len().min(GATHER_BYTES));
         let mut next = Some(first);
+        let mut can_wait = linger > 1 || crate::trial!("CORK") > 1;
         while let Some(Frame { call, status, body }) = next {
+            can_wait &= status == Status::Unhurried;
             put_header(&mut gathered, call, status, &body);
             if gathered.len() + body.len() <= GATHER_BYTES {
                 gathered.extend_from_slice(&body);
@@ -176,6 +181,9 @@ pub async fn write_all(
                 gathered.clear();
             }
             next = queue.try_recv().ok();
+            if next.is_none() && std::mem::take(&mut can_wait) {
+                next = tokio::time::timeout(Duration::from_millis(linger), queue.recv()).await.ok().flatten();
+            }
         }
         sink.write_all(&gathered).await?;
         sink.flush().await?;

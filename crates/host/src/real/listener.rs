@@ -47,8 +47,8 @@ pub async fn accept_all(listener: TcpListener, network: Arc<TcpNetwork>) {
     }
 }
 
-async fn answer(socket: TcpStream, network: Arc<TcpNetwork>) -> io::Result<()> {
-    frame::tune(&socket)?;
+pub async fn answer(socket: TcpStream, network: Arc<TcpNetwork>) -> io::Result<()> {
+    _ = frame::tune(&socket);
     let (socket, peers) = (Movable::new(socket), network.book.peers());
     let stream: Box<dyn Stream> = match &peers.tls {
         Some(tls) => {
@@ -81,7 +81,7 @@ async fn answer(socket: TcpStream, network: Arc<TcpNetwork>) -> io::Result<()> {
         let (replies, mut queued) = mpsc::channel(MAX_UNANSWERED);
         tokio::select! {
             ended = dispatch(requests, &greeting, &network, replies) => ended,
-            ended = frame::write_all(sink, &mut queued) => ended,
+            ended = frame::write_all(sink, &mut queued, 10) => ended,
             () = network.book.moved(from, &peers) => Ok(()),
         }
     };
@@ -103,7 +103,7 @@ async fn dispatch(
 ) -> io::Result<()> {
     loop {
         let slot = replies.clone().reserve_owned().await.map_err(io::Error::other)?;
-        let Frame { call, body, .. } = requests.frame().await?;
+        let Frame { call, status, body } = requests.frame().await?;
         if call == NO_CALL {
             continue;
         }
@@ -118,7 +118,7 @@ async fn dispatch(
         let replying = replying.unwrap_or_else(|_| Box::pin(async move { panicked() }));
         let mut answering = AssertUnwindSafe(replying).catch_unwind().map(move |reply| {
             slot.send(match reply.unwrap_or_else(|_| panicked()) {
-                Some(body) if body.len() <= MAX_BODY_BYTES => Frame { call, status: Status::Ok, body },
+                Some(body) if body.len() <= MAX_BODY_BYTES => Frame { call, status, body },
                 _ => Frame { call, status: Status::Garbled, body: Bytes::new() },
             });
         });

@@ -6,6 +6,7 @@ mod detour;
 mod directory;
 mod frame;
 mod listener;
+mod log_file;
 mod movable;
 mod network;
 mod priority;
@@ -64,6 +65,21 @@ pub async fn open(
         TcpListener::from_std(socket).map_err(cannot_listen)?
     };
     acceptor.spawn(listener::accept_all(socket, network.clone()));
+    if crate::trial!("UNIX") > 0 {
+        let _registers_there = acceptor.enter();
+        let socket =
+            tokio::net::UnixListener::bind(format!("\0understudy/{address}")).map_err(cannot_listen)?;
+        let network = network.clone();
+        acceptor.spawn(async move {
+            loop {
+                let socket = std::os::fd::OwnedFd::from(socket.accept().await.unwrap().0.into_std().unwrap());
+                tokio::spawn(listener::answer(
+                    tokio::net::TcpStream::from_std(socket.into()).unwrap(),
+                    network.clone(),
+                ));
+            }
+        });
+    }
     Ok(Host::new(node, Arc::new(disk), network, Arc::new(threads), rand::random()))
 }
 
@@ -78,4 +94,15 @@ pub fn operator(directory: &Path, peers: Peers) -> Result<Host, OpenError> {
 /// A directory by itself, for tests and benchmarks of code that needs nothing else from a host.
 pub fn disk(directory: &Path) -> Arc<dyn crate::Disk> {
     Arc::new(Directory::unclaimed(directory))
+}
+
+/// A setting of an experiment, from the environment.
+#[macro_export]
+macro_rules! trial {
+    ($name:literal) => {{
+        static VALUE: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| {
+            std::env::var(concat!("K_", $name)).map_or(0, |it| it.parse().unwrap())
+        });
+        *VALUE
+    }};
 }

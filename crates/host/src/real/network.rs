@@ -91,6 +91,7 @@ pub struct TcpNetwork {
     /// Connections live on the node's own runtime, whichever thread first called.
     runtime: Handle,
     heartbeats: Handle,
+    side: Handle,
     connections: Mutex<Connections>,
     most_connections: usize,
     cut_off: Mutex<HashMap<NodeId, Arc<Notify>>>,
@@ -105,6 +106,26 @@ impl TcpNetwork {
             book,
             runtime: Handle::current(),
             heartbeats,
+            side: if crate::trial!("SIDE")
+                & (if matches!(node, NodeId::Worker(_)) {
+                    1
+                } else if matches!(node, NodeId::Gateway(_)) {
+                    2
+                } else {
+                    0
+                })
+                != 0
+            {
+                let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+                let handle = runtime.handle().clone();
+                std::thread::Builder::new()
+                    .name("side".into())
+                    .spawn(move || runtime.block_on(std::future::pending::<()>()))
+                    .unwrap();
+                handle
+            } else {
+                Handle::current()
+            },
             connections,
             most_connections: getrlimit(RLIMIT_NOFILE).map_or(usize::MAX, |(soft, _)| (soft / 2) as usize),
             cut_off,
@@ -113,7 +134,11 @@ impl TcpNetwork {
     }
 
     pub fn runtime_of(&self, service: Service) -> &Handle {
-        if service == Service::Ping { &self.heartbeats } else { &self.runtime }
+        match service {
+            Service::Ping => &self.heartbeats,
+            Service::Query | Service::Bulk | Service::Transfer | Service::Admin => &self.side,
+            _ => &self.runtime,
+        }
     }
 
     pub fn handler(&self, service: Service) -> Option<Handler> {
@@ -121,12 +146,13 @@ impl TcpNetwork {
     }
 }
 
-impl Network for TcpNetwork {
-    fn call(
+impl TcpNetwork {
+    fn call_with(
         &self,
         to: NodeId,
         service: Service,
         request: Bytes,
+        status: super::frame::Status,
     ) -> BoxFuture<'static, Result<Bytes, NetworkError>> {
         let open = || {
             let (peers, from) = (self.book.peers(), self.node);
@@ -149,7 +175,36 @@ impl Network for TcpNetwork {
             }
             connection.clone()
         };
-        Box::pin(connection.call(request))
+        Box::pin(connection.call(request, status))
+    }
+}
+
+impl Network for TcpNetwork {
+    fn call(
+        &self,
+        to: NodeId,
+        service: Service,
+        request: Bytes,
+    ) -> BoxFuture<'static, Result<Bytes, NetworkError>> {
+        self.call_with(to, service, request, super::frame::Status::Ok)
+    }
+
+    fn call_unhurried(
+        &self,
+        to: NodeId,
+        service: Service,
+        request: Bytes,
+    ) -> BoxFuture<'static, Result<Bytes, NetworkError>> {
+        self.call_with(
+            to,
+            service,
+            request,
+            if crate::trial!("CORK") > 0 {
+                super::frame::Status::Unhurried
+            } else {
+                super::frame::Status::Ok
+            },
+        )
     }
 
     fn serve(&self, service: Service, handler: Handler) {
