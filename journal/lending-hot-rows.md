@@ -18,7 +18,7 @@ a timestamp and a durable decision, to the resolve: 5 to 9 ms on a loaded machin
 
 **How it works.** A prepared transaction with no reads left to check *lends* its new rows. The next in line computes from them and
 prepares behind it, so the two wait for their clients and disks at the same time. The borrower's prepare is answered only when
-the lender has committed. So the coordinator's commit is unchanged, and the borrower's timestamp is the later one.
+the lender has committed. So the coordinator's commit is unchanged, and the borrower's timestamp is the later one. ([Later](deciding-commits.md) that wait went too.)
 
 Three choices kept it small.
 

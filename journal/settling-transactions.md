@@ -1,5 +1,7 @@
 # Who learns an outcome, and from whom
 
+This was written when a *home* slice decided each commit. [The council does now](deciding-commits.md), and a reader seldom needs to ask.
+
 **Problem.** Under the feed nearly every scan meets a prepared transaction. It must not show one that commits later than its
 snapshot, nor miss one that commits earlier, and it should hardly wait. A gateway may also vanish with transactions in any state.
 
@@ -17,9 +19,8 @@ baskets a second, a filtered read of all 48 slices took 2.7 ms at the median and
 **Orphans.** Leases would make idle transactions cost messages, and would kill those of a gateway that is merely slow. Instead a slice
 asks the gateway about transactions that linger, and acts only if it is disowned, refused, or unanswered while others wait.
 
-The home keeps commits and not aborts. A commit is kept until its coordinator lets it go or disowns it, and not just until the
-participants have it: a paused gateway that wakes and repeats its proposal must be told the truth. So a coordinator never tries
-for long. It gives up after 8 s, forgets the transaction, and the slices finish the work.
+A commit is kept until its coordinator lets it go, and not just until the participants have it: a paused gateway that wakes and
+repeats its proposal must be told the truth.
 
 **The undo budget.** Failing whoever writes last would fail bystanders, and dropping history first would fail readers for a
 batch's sake. A transaction is rolled back only when open transactions alone exceed the budget, or it holds more than half of what

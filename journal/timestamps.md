@@ -1,6 +1,6 @@
 # Timestamps come from one leader, confirmed for each batch
 
-Every query takes a timestamp, and every commit takes another while it holds its locks. A timestamp must be above all
+Every transaction takes a timestamp, and one that has plain reads to check takes another at its commit. A timestamp must be above all
 that were issued before it was asked for, even if the leader has been deposed and does not know.
 
 ## Options
@@ -12,8 +12,8 @@ that were issued before it was asked for, even if the leader has been deposed an
 | OpenRaft's read barrier | a round | it passes through each member's Raft task, which also waits for votes to be synced |
 | **our own round** | a round | |
 
-In our round a member compares the leader's vote with its own, in memory, and answers. The log is needed once per
-leader, to reserve 2³² timestamps above all earlier ones. Both the gateway and the leader batch without timers: whoever
+In our round a member compares the leader's vote with its own, in memory, and answers. The log is needed only
+to reserve [a span](deciding-commits.md) of timestamps above all earlier ones. Both the gateway and the leader batch without timers: whoever
 arrives while a request is out goes in the next. With the round taken out, seed 1 of the fault test fails.
 
 ## One round trip
