@@ -70,16 +70,6 @@ pub trait Network: Send + Sync {
         request: Bytes,
     ) -> BoxFuture<'static, Result<Bytes, NetworkError>>;
 
-    /// Like [`call`](Self::call), but the request and its reply may each wait a moment to travel with others.
-    fn call_unhurried(
-        &self,
-        to: NodeId,
-        service: Service,
-        request: Bytes,
-    ) -> BoxFuture<'static, Result<Bytes, NetworkError>> {
-        self.call(to, service, request)
-    }
-
     fn serve(&self, service: Service, handler: Handler);
 }
 

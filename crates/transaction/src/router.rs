@@ -124,11 +124,8 @@ impl Router {
     fn post(&self, map: &Map, route: Route, requests: &[(SliceId, &Request)]) -> Vec<Attempt> {
         let addressed = requests.iter().map(|&(slice, request)| (slice, map.roles(slice).epoch, request));
         let envelope = Envelope { to: route.to, requests: addressed.collect() };
-        let (to, first, bytes) = (route.through.into(), requests[0].1, codec::encode(&envelope));
-        let reply = match first {
-            Request::Resolve { .. } => self.host.network.call_unhurried(to, first.service(), bytes),
-            _ => self.host.network.call(to, first.service(), bytes),
-        };
+        let reply =
+            self.host.network.call(route.through.into(), requests[0].1.service(), codec::encode(&envelope));
         let reply = reply.map(|reply| -> Vec<Result<Answer>> {
             reply.ok().and_then(|bytes| codec::decode(&bytes).ok()).unwrap_or_default()
         });

@@ -69,37 +69,26 @@ fn cores() -> usize {
 }
 
 fn runtime_of(system: &System, node: NodeId) -> Builder {
-    use understudy_host::trial;
     let threads = match node {
-        NodeId::Gateway(_) if trial!("GW") > 0 => trial!("GW") as usize,
-        NodeId::Worker(_) if trial!("SINGLE") > 0 => 1,
-        NodeId::Council(_) if trial!("COUNCIL") > 0 => 1,
+        NodeId::Gateway(_) if understudy_host::trial!("GW") > 0 => understudy_host::trial!("GW") as usize,
         NodeId::Gateway(_) => (cores() / 2).clamp(2, 16),
         NodeId::Council(_) if system.has_own_session(node) => cores().min(4),
-        _ => (cores() / system.machine.workers.max(1) as usize).clamp(1, 2),
+        // Two threads would spend more in waking each other than they saved.
+        _ => 1,
     };
     let mut runtime = if threads == 1 { Builder::new_current_thread() } else { Builder::new_multi_thread() };
     runtime.worker_threads(threads);
-    if let NodeId::Worker(_) = node {
-        runtime.max_blocking_threads((DISK_THREADS_ON_A_MACHINE / system.machine.workers as usize).max(2));
-    }
-    if matches!(node, NodeId::Worker(_)) && trial!("NAP") > 0 {
-        let (last, period) = (
-            parking_lot::Mutex::new(std::time::Instant::now()),
-            std::time::Duration::from_micros(trial!("NAP")),
-        );
-        runtime.on_thread_park(move || {
-            let mut last = last.lock();
-            std::thread::sleep(period.saturating_sub(last.elapsed()));
-            *last = std::time::Instant::now();
-        });
-    }
     match node {
         NodeId::Gateway(_) => _ = runtime.thread_stack_size(GATEWAY_STACK_BYTES),
-        // By default a busy thread runs 61 tasks between looks at its sockets. With bulk rows to move and a small share
-        // of a core, that leaves small requests waiting for seconds.
-        NodeId::Worker(_) if threads == 1 && trial!("SINGLE") < 2 => {
-            _ = runtime.event_interval(TASKS_BETWEEN_POLLS).global_queue_interval(TASKS_BETWEEN_POLLS)
+        NodeId::Worker(_) => {
+            let workers = system.machine.workers as usize;
+            runtime.max_blocking_threads((DISK_THREADS_ON_A_MACHINE / workers).max(2));
+            real::keep_a_beat(&mut runtime);
+            // By default a busy thread runs 61 tasks between looks at its sockets. With bulk rows to move and a small share
+            // of a core, that leaves small requests waiting for seconds.
+            if workers > cores() {
+                runtime.event_interval(TASKS_BETWEEN_POLLS).global_queue_interval(TASKS_BETWEEN_POLLS);
+            }
         }
         _ => {}
     }

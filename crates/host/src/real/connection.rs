@@ -75,14 +75,14 @@ impl Connection {
                     }
                 };
                 let detour_ends = async {
-                    detour::direct_way_reopens(&peers, to).await;
+                    detour::direct_way_reopens(&peers, &greeting).await;
                     // One broken call may cost a long query all its work.
                     while greeting.service == Service::Query && !calls.lock().waiting.is_empty() {
                         sleep(TEST_AFTER).await;
                     }
                 };
                 let ended = tokio::select! {
-                    ended = frame::write_all(sink, &mut queued, 1) => ended,
+                    ended = frame::write_all(sink, &mut queued) => ended,
                     ended = read_replies(FrameReader::new(source), to, &calls) => ended,
                     () = testing, if is_tested => Ok(()),
                     () = detour_ends, if is_detour => Ok(()),
@@ -118,19 +118,15 @@ impl Connection {
         calls.latest_at.filter(|_| calls.waiting.is_empty())
     }
 
-    pub fn call(self, body: Bytes, status: Status) -> impl Future<Output = Reply> {
-        let queued = self.enqueue(body, status);
+    pub fn call(self, body: Bytes) -> impl Future<Output = Reply> {
+        let queued = self.enqueue(body);
         async move {
             let (_waiting, reply) = queued?;
             reply.await.unwrap_or(Err(NetworkError::Broken(self.to)))
         }
     }
 
-    fn enqueue(
-        &self,
-        body: Bytes,
-        status: Status,
-    ) -> Result<(Waiting, oneshot::Receiver<Reply>), NetworkError> {
+    fn enqueue(&self, body: Bytes) -> Result<(Waiting, oneshot::Receiver<Reply>), NetworkError> {
         if body.len() > MAX_BODY_BYTES {
             return Err(NetworkError::Garbled(self.to));
         }
@@ -141,7 +137,9 @@ impl Connection {
         calls.latest += 1;
         calls.latest_at = Some(Instant::now());
         let call = calls.latest;
-        self.queue.try_send(Frame { call, status, body }).map_err(|_| NetworkError::Congested(self.to))?;
+        self.queue
+            .try_send(Frame { call, status: Status::Ok, body })
+            .map_err(|_| NetworkError::Congested(self.to))?;
         let (caller, reply) = oneshot::channel();
         calls.waiting.insert(call, caller);
         self.called.notify_one();
@@ -187,7 +185,7 @@ async fn read_replies(
     loop {
         let Frame { call, status, body } = replies.frame().await?;
         let reply = match status {
-            Status::Ok | Status::Unhurried => Ok(body),
+            Status::Ok => Ok(body),
             Status::Starting => Err(NetworkError::Starting(from)),
             Status::Garbled => Err(NetworkError::Garbled(from)),
             Status::Unwelcome => {

@@ -8,8 +8,10 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use bytes::Bytes;
+use parking_lot::Mutex;
 
 use super::OpenError;
+use super::log_file::Appender;
 use crate::codec::{DecodeError, FORMAT_VERSION};
 use crate::{Disk, File};
 
@@ -77,12 +79,12 @@ impl Disk for Directory {
             return Err(error);
         }
         let file = OpenOptions::new().read(true).write(true).create_new(true).open(path)?;
-        Ok(Arc::new(OpenFile(Arc::new(file), Arc::default())))
+        Ok(Arc::new(OpenFile::new(file)))
     }
 
     fn open(&self, path: &str) -> io::Result<Arc<dyn File>> {
         let file = OpenOptions::new().read(true).write(true).open(self.root.join(path))?;
-        Ok(Arc::new(OpenFile(Arc::new(file), Arc::default())))
+        Ok(Arc::new(OpenFile::new(file)))
     }
 
     fn list(&self, directory: &str) -> io::Result<Vec<String>> {
@@ -121,49 +123,49 @@ impl Disk for Directory {
     }
 }
 
-struct OpenFile(Arc<fs::File>, Arc<parking_lot::Mutex<Option<Option<super::log_file::DirectWriter>>>>);
+struct OpenFile {
+    file: Arc<fs::File>,
+    appender: Arc<Mutex<Appender>>,
+}
+
+impl OpenFile {
+    fn new(file: fs::File) -> OpenFile {
+        OpenFile { file: Arc::new(file), appender: Arc::default() }
+    }
+}
 
 #[async_trait]
 impl File for OpenFile {
     fn size(&self) -> io::Result<u64> {
-        Ok(self.0.metadata()?.len())
+        Ok(self.file.metadata()?.len())
     }
 
     fn read_at(&self, offset: u64, length: usize) -> io::Result<Bytes> {
         let mut bytes = vec![0; length];
-        self.0.read_exact_at(&mut bytes, offset)?;
+        self.file.read_exact_at(&mut bytes, offset)?;
         Ok(bytes.into())
     }
 
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
-        self.0.write_all_at(bytes, offset)
+        self.file.write_all_at(bytes, offset)
     }
 
     fn truncate(&self, size: u64) -> io::Result<()> {
-        self.0.set_len(size)
+        self.file.set_len(size)
     }
 
     async fn sync(&self) -> io::Result<()> {
-        let file = self.0.clone();
+        let file = self.file.clone();
         waiting(move || file.sync_data()).await
     }
 
     async fn write_and_sync(&self, offset: u64, bytes: Bytes) -> io::Result<()> {
-        let file = self.0.clone();
+        let file = self.file.clone();
         waiting(move || file.write_all_at(&bytes, offset).and_then(|()| file.sync_data())).await
     }
 
     async fn append_and_sync(&self, offset: u64, bytes: Bytes) -> io::Result<()> {
-        if crate::trial!("DIRECT") == 0 {
-            return self.write_and_sync(offset, bytes).await;
-        }
-        let (file, direct) = (self.0.clone(), self.1.clone());
-        waiting(move || {
-            match direct.lock().get_or_insert_with(|| super::log_file::DirectWriter::reopen(&file).ok()) {
-                Some(direct) => direct.write(&file, offset, &bytes),
-                None => file.write_all_at(&bytes, offset).and_then(|()| file.sync_data()),
-            }
-        })
-        .await
+        let (file, appender) = (self.file.clone(), self.appender.clone());
+        waiting(move || appender.lock().append(&file, offset, &bytes)).await
     }
 }

@@ -4,13 +4,10 @@
 //! may come in any order.
 
 use std::io;
-use std::time::Duration;
 
 use bytes::{Buf, Bytes, BytesMut};
-use nix::sys::socket::{setsockopt, sockopt};
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
-use tokio::net::TcpStream;
 use tokio::sync::mpsc;
 use understudy_placement::NodeId;
 
@@ -27,10 +24,6 @@ pub const NO_CALL: u64 = 0;
 /// Frames are gathered into one write up to this size, and larger bodies are written in place.
 const GATHER_BYTES: usize = 64 << 10;
 const IDLE_BUFFER_BYTES: usize = 4 << 10;
-
-/// How long sent bytes may go unacknowledged. Without a limit TCP backs off during a partition, and then
-/// stays silent long after it has healed. It is also how long a partial partition lasts before a detour.
-const UNACKNOWLEDGED_LIMIT: Duration = Duration::from_secs(2);
 
 pub trait Stream: AsyncRead + AsyncWrite + Send + Unpin {}
 impl<T: AsyncRead + AsyncWrite + Send + Unpin> Stream for T {}
@@ -53,7 +46,6 @@ pub enum Status {
     Garbled = 2,
     /// The answer to a greeting that is refused. Its body says why, in words, and so must stay as it is in every format.
     Unwelcome = 3,
-    Unhurried = 4,
 }
 
 pub struct Frame {
@@ -67,16 +59,6 @@ impl Greeting {
     pub fn frame(&self, to_relay: bool) -> Frame {
         Frame { call: to_relay.into(), status: Status::Ok, body: codec::seal(self) }
     }
-}
-
-pub fn tune(socket: &TcpStream) -> io::Result<()> {
-    socket.set_nodelay(true)?;
-    setsockopt(socket, sockopt::TcpUserTimeout, &(UNACKNOWLEDGED_LIMIT.as_millis() as u32))?;
-    // Probes notice a peer that lost power while the connection was idle.
-    setsockopt(socket, sockopt::KeepAlive, &true)?;
-    setsockopt(socket, sockopt::TcpKeepIdle, &30)?;
-    setsockopt(socket, sockopt::TcpKeepInterval, &5)?;
-    Ok(())
 }
 
 pub struct FrameReader<R> {
@@ -110,7 +92,6 @@ impl<R: AsyncRead + Unpin> FrameReader<R> {
             0 if length <= limit => Status::Ok,
             1 if length == 0 => Status::Starting,
             2 if length == 0 => Status::Garbled,
-            4 if length <= limit => Status::Unhurried,
             3 if length <= limit => Status::Unwelcome,
             _ => return Err(io::Error::new(io::ErrorKind::InvalidData, "not a message from a node")),
         };
@@ -164,14 +145,11 @@ pub async fn write_one(mut sink: impl AsyncWrite + Unpin, frame: Frame) -> io::R
 pub async fn write_all(
     mut sink: impl AsyncWrite + Unpin,
     queue: &mut mpsc::Receiver<Frame>,
-    linger: u64,
 ) -> io::Result<()> {
     while let Some(first) = queue.recv().await {
         let mut gathered = Vec::with_capacity(HEADER_BYTES + first.body.len().min(GATHER_BYTES));
         let mut next = Some(first);
-        let mut can_wait = linger > 1 || crate::trial!("CORK") > 1;
         while let Some(Frame { call, status, body }) = next {
-            can_wait &= status == Status::Unhurried;
             put_header(&mut gathered, call, status, &body);
             if gathered.len() + body.len() <= GATHER_BYTES {
                 gathered.extend_from_slice(&body);
@@ -181,9 +159,6 @@ pub async fn write_all(
                 gathered.clear();
             }
             next = queue.try_recv().ok();
-            if next.is_none() && std::mem::take(&mut can_wait) {
-                next = tokio::time::timeout(Duration::from_millis(linger), queue.recv()).await.ok().flatten();
-            }
         }
         sink.write_all(&gathered).await?;
         sink.flush().await?;

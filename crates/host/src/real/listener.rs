@@ -8,15 +8,14 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::FutureExt;
 use tokio::io::{AsyncRead, AsyncWrite};
-use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::mpsc;
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 
 use super::detour;
 use super::frame::{self, Frame, FrameReader, Greeting, MAX_BODY_BYTES, NO_CALL, Status, Stream};
-use super::movable::Movable;
 use super::network::TcpNetwork;
+use super::socket::{Listener, Socket};
 use super::threads::halt;
 use crate::Service;
 
@@ -26,7 +25,7 @@ const GREETING_LIMIT: Duration = Duration::from_secs(10);
 /// A caller that is turned away calls again as soon as the connection ends, and would fill both logs.
 const REFUSAL_PAUSE: Duration = Duration::from_secs(1);
 
-pub async fn accept_all(listener: TcpListener, network: Arc<TcpNetwork>) {
+pub async fn accept_all(listener: Listener, network: Arc<TcpNetwork>) {
     loop {
         match listener.accept().await {
             Ok((socket, address)) => {
@@ -47,9 +46,8 @@ pub async fn accept_all(listener: TcpListener, network: Arc<TcpNetwork>) {
     }
 }
 
-pub async fn answer(socket: TcpStream, network: Arc<TcpNetwork>) -> io::Result<()> {
-    _ = frame::tune(&socket);
-    let (socket, peers) = (Movable::new(socket), network.book.peers());
+async fn answer(socket: Socket, network: Arc<TcpNetwork>) -> io::Result<()> {
+    let peers = network.book.peers();
     let stream: Box<dyn Stream> = match &peers.tls {
         Some(tls) => {
             Box::new(timeout(GREETING_LIMIT, TlsAcceptor::from(tls.server.clone()).accept(socket)).await??)
@@ -72,7 +70,7 @@ pub async fn answer(socket: TcpStream, network: Arc<TcpNetwork>) -> io::Result<(
         // Were a machine that has been replaced to come back, the council would have two members with one vote.
         return turn_away(sink, format!("the topology has {from} at another address")).await;
     }
-    let runtime = network.runtime_of(greeting.service).clone();
+    let runtime = network.runtimes.of(greeting.service).clone();
     if to_relay {
         let caller = requests.into_source().unsplit(sink);
         return runtime.spawn(async move { detour::relay(caller, &peers, &greeting).await }).await?;
@@ -81,7 +79,7 @@ pub async fn answer(socket: TcpStream, network: Arc<TcpNetwork>) -> io::Result<(
         let (replies, mut queued) = mpsc::channel(MAX_UNANSWERED);
         tokio::select! {
             ended = dispatch(requests, &greeting, &network, replies) => ended,
-            ended = frame::write_all(sink, &mut queued, 10) => ended,
+            ended = frame::write_all(sink, &mut queued) => ended,
             () = network.book.moved(from, &peers) => Ok(()),
         }
     };
@@ -103,7 +101,7 @@ async fn dispatch(
 ) -> io::Result<()> {
     loop {
         let slot = replies.clone().reserve_owned().await.map_err(io::Error::other)?;
-        let Frame { call, status, body } = requests.frame().await?;
+        let Frame { call, body, .. } = requests.frame().await?;
         if call == NO_CALL {
             continue;
         }
@@ -118,7 +116,7 @@ async fn dispatch(
         let replying = replying.unwrap_or_else(|_| Box::pin(async move { panicked() }));
         let mut answering = AssertUnwindSafe(replying).catch_unwind().map(move |reply| {
             slot.send(match reply.unwrap_or_else(|_| panicked()) {
-                Some(body) if body.len() <= MAX_BODY_BYTES => Frame { call, status, body },
+                Some(body) if body.len() <= MAX_BODY_BYTES => Frame { call, status: Status::Ok, body },
                 _ => Frame { call, status: Status::Garbled, body: Bytes::new() },
             });
         });

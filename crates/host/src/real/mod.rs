@@ -1,5 +1,6 @@
 //! The host on a real machine: files, TCP and threads.
 
+mod beat;
 mod connection;
 mod corner;
 mod detour;
@@ -7,27 +8,27 @@ mod directory;
 mod frame;
 mod listener;
 mod log_file;
-mod movable;
 mod network;
 mod priority;
+mod socket;
 mod threads;
 
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use tokio::net::TcpListener;
-use tokio::runtime::Handle;
 use understudy_placement::NodeId;
 
+pub use beat::keep_a_beat;
 pub use frame::exercise_frames;
 pub use network::{AddressBook, Peers, Tls};
 pub use priority::Priority;
 
-use crate::Host;
 use crate::codec::DecodeError;
+use crate::{Host, Service};
 use directory::Directory;
 use network::TcpNetwork;
+use socket::Listener;
 use threads::Threads;
 
 #[derive(Debug, thiserror::Error)]
@@ -52,34 +53,19 @@ pub async fn open(
     peers: impl Into<AddressBook>,
 ) -> Result<Host, OpenError> {
     let disk = Directory::claim(directory)?;
-    let socket = TcpListener::bind(address).await.and_then(TcpListener::into_std);
-    let cannot_listen = |source| OpenError::Listen { node, address: address.to_owned(), source };
-    let socket = socket.map_err(cannot_listen)?;
     let book: AddressBook = peers.into();
     let threads = Threads::start(node, book.peers().nodes_beside(node))?;
-    let network = TcpNetwork::new(node, book, threads.heartbeats());
+    let network = TcpNetwork::new(node, book, threads.runtimes());
     // The first ping to a worker often comes just when it is busy. The others have too many callers for one thread.
-    let acceptor = if matches!(node, NodeId::Worker(_)) { threads.heartbeats() } else { Handle::current() };
-    let socket = {
-        let _registers_there = acceptor.enter();
-        TcpListener::from_std(socket).map_err(cannot_listen)?
-    };
-    acceptor.spawn(listener::accept_all(socket, network.clone()));
-    if crate::trial!("UNIX") > 0 {
-        let _registers_there = acceptor.enter();
-        let socket =
-            tokio::net::UnixListener::bind(format!("\0understudy/{address}")).map_err(cannot_listen)?;
-        let network = network.clone();
-        acceptor.spawn(async move {
-            loop {
-                let socket = std::os::fd::OwnedFd::from(socket.accept().await.unwrap().0.into_std().unwrap());
-                tokio::spawn(listener::answer(
-                    tokio::net::TcpStream::from_std(socket.into()).unwrap(),
-                    network.clone(),
-                ));
-            }
-        });
-    }
+    let acceptor =
+        network.runtimes.of(if matches!(node, NodeId::Worker(_)) { Service::Ping } else { Service::Admin });
+    let binding = acceptor.spawn({
+        let address = address.to_owned();
+        async move { Listener::bind(&address).await }
+    });
+    let bound = binding.await.unwrap_or_else(|error| Err(io::Error::other(error)));
+    let listener = bound.map_err(|source| OpenError::Listen { node, address: address.to_owned(), source })?;
+    acceptor.spawn(listener::accept_all(listener, network.clone()));
     Ok(Host::new(node, Arc::new(disk), network, Arc::new(threads), rand::random()))
 }
 
@@ -87,7 +73,7 @@ pub async fn open(
 pub fn operator(directory: &Path, peers: Peers) -> Result<Host, OpenError> {
     let (node, disk) = (NodeId::Operator, Arc::new(Directory::unclaimed(directory)));
     let threads = Threads::start(node, 1)?;
-    let network = TcpNetwork::new(node, peers.into(), threads.heartbeats());
+    let network = TcpNetwork::new(node, peers.into(), threads.runtimes());
     Ok(Host::new(node, disk, network, Arc::new(threads), rand::random()))
 }
 

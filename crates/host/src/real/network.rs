@@ -9,12 +9,12 @@ use bytes::Bytes;
 use futures::future::BoxFuture;
 use nix::sys::resource::{Resource::RLIMIT_NOFILE, getrlimit};
 use parking_lot::{Mutex, RwLock};
-use tokio::runtime::Handle;
 use tokio::sync::{Notify, watch};
 use understudy_placement::NodeId;
 
 use super::connection::Connection;
 use super::frame::Greeting;
+use super::threads::Runtimes;
 use crate::{Handler, Network, NetworkError, Service};
 
 const OPENED_BETWEEN_CLOSINGS: usize = 16;
@@ -88,10 +88,8 @@ type Connections = HashMap<(NodeId, Service), Connection>;
 pub struct TcpNetwork {
     pub node: NodeId,
     pub book: AddressBook,
-    /// Connections live on the node's own runtime, whichever thread first called.
-    runtime: Handle,
-    heartbeats: Handle,
-    side: Handle,
+    /// Connections live on these, whichever thread first called.
+    pub runtimes: Runtimes,
     connections: Mutex<Connections>,
     most_connections: usize,
     cut_off: Mutex<HashMap<NodeId, Arc<Notify>>>,
@@ -99,33 +97,12 @@ pub struct TcpNetwork {
 }
 
 impl TcpNetwork {
-    pub fn new(node: NodeId, book: AddressBook, heartbeats: Handle) -> Arc<TcpNetwork> {
+    pub fn new(node: NodeId, book: AddressBook, runtimes: Runtimes) -> Arc<TcpNetwork> {
         let (connections, cut_off, handlers) = Default::default();
         Arc::new(TcpNetwork {
             node,
             book,
-            runtime: Handle::current(),
-            heartbeats,
-            side: if crate::trial!("SIDE")
-                & (if matches!(node, NodeId::Worker(_)) {
-                    1
-                } else if matches!(node, NodeId::Gateway(_)) {
-                    2
-                } else {
-                    0
-                })
-                != 0
-            {
-                let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
-                let handle = runtime.handle().clone();
-                std::thread::Builder::new()
-                    .name("side".into())
-                    .spawn(move || runtime.block_on(std::future::pending::<()>()))
-                    .unwrap();
-                handle
-            } else {
-                Handle::current()
-            },
+            runtimes,
             connections,
             most_connections: getrlimit(RLIMIT_NOFILE).map_or(usize::MAX, |(soft, _)| (soft / 2) as usize),
             cut_off,
@@ -133,32 +110,23 @@ impl TcpNetwork {
         })
     }
 
-    pub fn runtime_of(&self, service: Service) -> &Handle {
-        match service {
-            Service::Ping => &self.heartbeats,
-            Service::Query | Service::Bulk | Service::Transfer | Service::Admin => &self.side,
-            _ => &self.runtime,
-        }
-    }
-
     pub fn handler(&self, service: Service) -> Option<Handler> {
         self.handlers.read().get(&service).cloned()
     }
 }
 
-impl TcpNetwork {
-    fn call_with(
+impl Network for TcpNetwork {
+    fn call(
         &self,
         to: NodeId,
         service: Service,
         request: Bytes,
-        status: super::frame::Status,
     ) -> BoxFuture<'static, Result<Bytes, NetworkError>> {
         let open = || {
             let (peers, from) = (self.book.peers(), self.node);
             let greeting = Greeting { system: peers.system, from, seat: peers.seat_of(from), to, service };
             let cut_off = self.cut_off.lock().entry(to).or_default().clone();
-            Connection::open(self.runtime_of(service), self.book.clone(), greeting, cut_off)
+            Connection::open(self.runtimes.of(service), self.book.clone(), greeting, cut_off)
         };
         let connection = {
             let mut connections = self.connections.lock();
@@ -175,36 +143,7 @@ impl TcpNetwork {
             }
             connection.clone()
         };
-        Box::pin(connection.call(request, status))
-    }
-}
-
-impl Network for TcpNetwork {
-    fn call(
-        &self,
-        to: NodeId,
-        service: Service,
-        request: Bytes,
-    ) -> BoxFuture<'static, Result<Bytes, NetworkError>> {
-        self.call_with(to, service, request, super::frame::Status::Ok)
-    }
-
-    fn call_unhurried(
-        &self,
-        to: NodeId,
-        service: Service,
-        request: Bytes,
-    ) -> BoxFuture<'static, Result<Bytes, NetworkError>> {
-        self.call_with(
-            to,
-            service,
-            request,
-            if crate::trial!("CORK") > 0 {
-                super::frame::Status::Unhurried
-            } else {
-                super::frame::Status::Ok
-            },
-        )
+        Box::pin(connection.call(request))
     }
 
     fn serve(&self, service: Service, handler: Handler) {

@@ -14,10 +14,12 @@ use understudy_placement::NodeId;
 
 use super::corner::Corner;
 use super::{OpenError, Priority};
-use crate::Tasks;
+use crate::{Service, Tasks};
 
 /// Linux may allow only 32,768 threads in all.
 const COMPUTE_THREADS_ON_A_MACHINE: usize = 1024;
+/// On a machine more crowded than this, another thread for each worker would only cost memory.
+const NODES_PER_CORE: usize = 4;
 
 pub struct Threads {
     protocol: Handle,
@@ -27,6 +29,29 @@ pub struct Threads {
     bulk: Option<Runtime>,
     corner: Arc<Corner>,
     heartbeats: Option<Runtime>,
+    streams: Option<Runtime>,
+}
+
+/// Where connections are served. The same runtime may stand for several.
+pub struct Runtimes {
+    protocol: Handle,
+    heartbeats: Handle,
+    streams: Handle,
+}
+
+impl Runtimes {
+    pub fn of(&self, service: Service) -> &Handle {
+        match service {
+            Service::Ping => &self.heartbeats,
+            // These carry megabytes, which a commit must not wait for, and queries, which must not wait for commits.
+            Service::Query | Service::Bulk | Service::Transfer | Service::Admin => &self.streams,
+            Service::Raft
+            | Service::Council
+            | Service::Replication
+            | Service::Transaction
+            | Service::Coordinator => &self.protocol,
+        }
+    }
 }
 
 impl Threads {
@@ -44,10 +69,17 @@ impl Threads {
                 .map_err(OpenError::Threads)
         };
         let (compute, bulk, corner) = (pool("compute")?, pool("bulk")?, Arc::new(Corner::new()));
-        let apart =
-            || Builder::new_multi_thread().worker_threads(1).thread_name("heartbeats").enable_all().build();
-        let heartbeats = (node != NodeId::Operator).then(apart).transpose().map_err(OpenError::Threads)?;
-        Ok(Threads { protocol: Handle::current(), compute, bulk, corner, heartbeats })
+        let apart = |name: &str, is_wanted: bool| {
+            let build =
+                || Builder::new_multi_thread().worker_threads(1).thread_name(name).enable_all().build();
+            is_wanted.then(build).transpose().map_err(OpenError::Threads)
+        };
+        let heartbeats = apart("heartbeats", node != NodeId::Operator)?;
+        let streams = apart(
+            "streams",
+            matches!(node, NodeId::Worker(_)) && nodes_on_machine <= NODES_PER_CORE * cores,
+        )?;
+        Ok(Threads { protocol: Handle::current(), compute, bulk, corner, heartbeats, streams })
     }
 
     fn run_in(&self, pool: &Option<Runtime>, work: impl FnOnce() + Send + 'static) {
@@ -58,8 +90,13 @@ impl Threads {
         });
     }
 
-    pub fn heartbeats(&self) -> Handle {
-        self.heartbeats.as_ref().map_or(&self.protocol, Runtime::handle).clone()
+    pub fn runtimes(&self) -> Runtimes {
+        let (heartbeats, streams) = (self.handle_of(&self.heartbeats), self.handle_of(&self.streams));
+        Runtimes { protocol: self.protocol.clone(), heartbeats: heartbeats.clone(), streams: streams.clone() }
+    }
+
+    fn handle_of<'t>(&'t self, runtime: &'t Option<Runtime>) -> &'t Handle {
+        runtime.as_ref().map_or(&self.protocol, Runtime::handle)
     }
 }
 
@@ -69,7 +106,7 @@ impl Tasks for Threads {
     }
 
     fn spawn_heartbeats(&self, task: BoxFuture<'static, ()>) -> AbortHandle {
-        spawn_or_halt(&self.heartbeats(), task)
+        spawn_or_halt(self.handle_of(&self.heartbeats), task)
     }
 
     fn compute(&self, work: Box<dyn FnOnce() + Send>) {
@@ -108,7 +145,7 @@ pub fn halt() -> ! {
 
 impl Drop for Threads {
     fn drop(&mut self) {
-        let runtimes = [&mut self.compute, &mut self.bulk, &mut self.heartbeats];
+        let runtimes = [&mut self.compute, &mut self.bulk, &mut self.heartbeats, &mut self.streams];
         runtimes.into_iter().filter_map(Option::take).for_each(Runtime::shutdown_background);
     }
 }
