@@ -12,6 +12,7 @@ mod logging;
 mod lookout;
 mod node;
 mod predecessor;
+mod runtimes;
 mod settings;
 mod supervisor;
 mod survey;

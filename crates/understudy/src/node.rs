@@ -4,7 +4,6 @@ use std::sync::{Arc, OnceLock};
 
 use nix::sys::socket::{Backlog, listen, setsockopt, sockopt};
 use tokio::net::TcpListener;
-use tokio::runtime::Builder;
 use understudy_gateway::{Access, Gateway};
 use understudy_host::Host;
 use understudy_host::real::{self, Priority};
@@ -16,20 +15,14 @@ use crate::console::Console;
 use crate::error::{Context, Error, Result};
 use crate::lookout::Lookout;
 use crate::predecessor::{self, outwait};
+use crate::runtimes::{Runtimes, cores};
 use crate::system::System;
 use crate::topology::Seat;
 use crate::upkeep::Upkeep;
 use crate::{admin, console};
 
-/// Planning and the query engine recurse over statements, whose depth the parser bounds.
-const GATEWAY_STACK_BYTES: usize = 32 << 20;
 /// The allocator keeps pages for each thread, so a worker with little memory cannot have many.
 const BYTES_PER_LANE_THREAD: u64 = 32 << 20;
-
-/// Linux may allow only 32,768 threads in all.
-const DISK_THREADS_ON_A_MACHINE: usize = 4096;
-
-const TASKS_BETWEEN_POLLS: u32 = 7;
 
 pub fn run(system: &System, node: NodeId) -> Result<()> {
     let seat = system.local_seat(node)?;
@@ -41,58 +34,29 @@ pub fn run(system: &System, node: NodeId) -> Result<()> {
     }
     // These threads carry replication and commits. Queries and compaction have their own.
     Priority::Protocol.adopt();
-    runtime_of(system, node).thread_name("protocol").enable_all().build().doing("start threads")?.block_on(
-        async {
-            let upkeep = Upkeep::new(system, node)?;
-            let (directory, address) = (system.directory_of(&seat), seat.address());
-            let open = async || Ok(real::open(node, &directory, &address, upkeep.addresses.clone()).await?);
-            let host = outwait(open).await?;
-            tracing::info!(%node, address, version = env!("CARGO_PKG_VERSION"), "starting");
-            admin::serve_starting(&host, upkeep.clone());
-            match node {
-                NodeId::Council(_) => understudy_council::serve(&host, system.council_config()?),
-                NodeId::Gateway(_) => {
-                    admin::serve_gateway(&host, upkeep, start_gateway(system, &seat, &host).await?)
-                }
-                NodeId::Worker(_) => {
-                    admin::serve_worker(&host, upkeep, start_worker(system, &seat, &host).await?)
-                }
-                NodeId::Operator => return Err(Error::UnknownNode(node)),
+    let runtimes = Runtimes::start(system, node).doing("start threads")?;
+    runtimes.protocol.block_on(async {
+        let upkeep = Upkeep::new(system, node)?;
+        let (directory, address) = (system.directory_of(&seat), seat.address());
+        let open = async || {
+            Ok(real::open_divided(node, &directory, &address, upkeep.addresses.clone(), runtimes.streams())
+                .await?)
+        };
+        let host = outwait(open).await?;
+        tracing::info!(%node, address, version = env!("CARGO_PKG_VERSION"), "starting");
+        admin::serve_starting(&host, upkeep.clone());
+        match node {
+            NodeId::Council(_) => understudy_council::serve(&host, system.council_config()?),
+            NodeId::Gateway(_) => {
+                admin::serve_gateway(&host, upkeep, start_gateway(system, &seat, &host).await?)
             }
-            std::future::pending().await
-        },
-    )
-}
-
-fn cores() -> usize {
-    std::thread::available_parallelism().map_or(1, usize::from)
-}
-
-fn runtime_of(system: &System, node: NodeId) -> Builder {
-    let threads = match node {
-        NodeId::Gateway(_) if understudy_host::trial!("GW") > 0 => understudy_host::trial!("GW") as usize,
-        NodeId::Gateway(_) => (cores() / 2).clamp(2, 16),
-        NodeId::Council(_) if system.has_own_session(node) => cores().min(4),
-        // Two threads would spend more in waking each other than they saved.
-        _ => 1,
-    };
-    let mut runtime = if threads == 1 { Builder::new_current_thread() } else { Builder::new_multi_thread() };
-    runtime.worker_threads(threads);
-    match node {
-        NodeId::Gateway(_) => _ = runtime.thread_stack_size(GATEWAY_STACK_BYTES),
-        NodeId::Worker(_) => {
-            let workers = system.machine.workers as usize;
-            runtime.max_blocking_threads((DISK_THREADS_ON_A_MACHINE / workers).max(2));
-            real::keep_a_beat(&mut runtime);
-            // By default a busy thread runs 61 tasks between looks at its sockets. With bulk rows to move and a small share
-            // of a core, that leaves small requests waiting for seconds.
-            if workers > cores() {
-                runtime.event_interval(TASKS_BETWEEN_POLLS).global_queue_interval(TASKS_BETWEEN_POLLS);
+            NodeId::Worker(_) => {
+                admin::serve_worker(&host, upkeep, start_worker(system, &seat, &host).await?)
             }
+            NodeId::Operator => return Err(Error::UnknownNode(node)),
         }
-        _ => {}
-    }
-    runtime
+        std::future::pending().await
+    })
 }
 
 async fn start_worker(system: &System, seat: &Seat<'_>, host: &Host) -> Result<Worker> {

@@ -17,6 +17,7 @@ use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+use tokio::runtime::Handle;
 use understudy_placement::NodeId;
 
 pub use beat::keep_a_beat;
@@ -52,10 +53,21 @@ pub async fn open(
     address: &str,
     peers: impl Into<AddressBook>,
 ) -> Result<Host, OpenError> {
+    open_divided(node, directory, address, peers, Handle::current()).await
+}
+
+/// Like [`open`], but queries and bulk rows come and go on another runtime.
+pub async fn open_divided(
+    node: NodeId,
+    directory: &Path,
+    address: &str,
+    peers: impl Into<AddressBook>,
+    streams: Handle,
+) -> Result<Host, OpenError> {
     let disk = Directory::claim(directory)?;
     let book: AddressBook = peers.into();
     let threads = Threads::start(node, book.peers().nodes_beside(node))?;
-    let network = TcpNetwork::new(node, book, threads.runtimes());
+    let network = TcpNetwork::new(node, book, threads.runtimes(streams));
     // The first ping to a worker often comes just when it is busy. The others have too many callers for one thread.
     let acceptor =
         network.runtimes.of(if matches!(node, NodeId::Worker(_)) { Service::Ping } else { Service::Admin });
@@ -73,7 +85,7 @@ pub async fn open(
 pub fn operator(directory: &Path, peers: Peers) -> Result<Host, OpenError> {
     let (node, disk) = (NodeId::Operator, Arc::new(Directory::unclaimed(directory)));
     let threads = Threads::start(node, 1)?;
-    let network = TcpNetwork::new(node, peers.into(), threads.runtimes());
+    let network = TcpNetwork::new(node, peers.into(), threads.runtimes(Handle::current()));
     Ok(Host::new(node, disk, network, Arc::new(threads), rand::random()))
 }
 

@@ -18,8 +18,6 @@ use crate::{Service, Tasks};
 
 /// Linux may allow only 32,768 threads in all.
 const COMPUTE_THREADS_ON_A_MACHINE: usize = 1024;
-/// On a machine more crowded than this, another thread for each worker would only cost memory.
-const NODES_PER_CORE: usize = 4;
 
 pub struct Threads {
     protocol: Handle,
@@ -29,7 +27,6 @@ pub struct Threads {
     bulk: Option<Runtime>,
     corner: Arc<Corner>,
     heartbeats: Option<Runtime>,
-    streams: Option<Runtime>,
 }
 
 /// Where connections are served. The same runtime may stand for several.
@@ -69,17 +66,10 @@ impl Threads {
                 .map_err(OpenError::Threads)
         };
         let (compute, bulk, corner) = (pool("compute")?, pool("bulk")?, Arc::new(Corner::new()));
-        let apart = |name: &str, is_wanted: bool| {
-            let build =
-                || Builder::new_multi_thread().worker_threads(1).thread_name(name).enable_all().build();
-            is_wanted.then(build).transpose().map_err(OpenError::Threads)
-        };
-        let heartbeats = apart("heartbeats", node != NodeId::Operator)?;
-        let streams = apart(
-            "streams",
-            matches!(node, NodeId::Worker(_)) && nodes_on_machine <= NODES_PER_CORE * cores,
-        )?;
-        Ok(Threads { protocol: Handle::current(), compute, bulk, corner, heartbeats, streams })
+        let apart =
+            || Builder::new_multi_thread().worker_threads(1).thread_name("heartbeats").enable_all().build();
+        let heartbeats = (node != NodeId::Operator).then(apart).transpose().map_err(OpenError::Threads)?;
+        Ok(Threads { protocol: Handle::current(), compute, bulk, corner, heartbeats })
     }
 
     fn run_in(&self, pool: &Option<Runtime>, work: impl FnOnce() + Send + 'static) {
@@ -90,13 +80,12 @@ impl Threads {
         });
     }
 
-    pub fn runtimes(&self) -> Runtimes {
-        let (heartbeats, streams) = (self.handle_of(&self.heartbeats), self.handle_of(&self.streams));
-        Runtimes { protocol: self.protocol.clone(), heartbeats: heartbeats.clone(), streams: streams.clone() }
+    pub fn runtimes(&self, streams: Handle) -> Runtimes {
+        Runtimes { protocol: self.protocol.clone(), heartbeats: self.heartbeats().clone(), streams }
     }
 
-    fn handle_of<'t>(&'t self, runtime: &'t Option<Runtime>) -> &'t Handle {
-        runtime.as_ref().map_or(&self.protocol, Runtime::handle)
+    fn heartbeats(&self) -> &Handle {
+        self.heartbeats.as_ref().map_or(&self.protocol, Runtime::handle)
     }
 }
 
@@ -106,7 +95,7 @@ impl Tasks for Threads {
     }
 
     fn spawn_heartbeats(&self, task: BoxFuture<'static, ()>) -> AbortHandle {
-        spawn_or_halt(self.handle_of(&self.heartbeats), task)
+        spawn_or_halt(self.heartbeats(), task)
     }
 
     fn compute(&self, work: Box<dyn FnOnce() + Send>) {
@@ -145,7 +134,7 @@ pub fn halt() -> ! {
 
 impl Drop for Threads {
     fn drop(&mut self) {
-        let runtimes = [&mut self.compute, &mut self.bulk, &mut self.heartbeats, &mut self.streams];
+        let runtimes = [&mut self.compute, &mut self.bulk, &mut self.heartbeats];
         runtimes.into_iter().filter_map(Option::take).for_each(Runtime::shutdown_background);
     }
 }
