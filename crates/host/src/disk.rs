@@ -65,10 +65,4 @@ pub trait File: Send + Sync {
 
     /// A write and a sync in one trip to the thread that waits for the device.
     async fn write_and_sync(&self, offset: u64, bytes: Bytes) -> io::Result<()>;
-
-    /// The same, for a file that is filled from front to back by these calls alone. A few kilobytes after the
-    /// bytes may become zeros.
-    async fn append_and_sync(&self, offset: u64, bytes: Bytes) -> io::Result<()> {
-        self.write_and_sync(offset, bytes).await
-    }
 }

@@ -3,7 +3,6 @@
 use std::io;
 
 use tokio::runtime::{Builder, Handle, Runtime};
-use understudy_host::real;
 use understudy_placement::NodeId;
 
 use crate::system::System;
@@ -41,7 +40,6 @@ impl Runtimes {
             NodeId::Worker(_) => {
                 let workers = system.machine.workers as usize;
                 protocol.max_blocking_threads((DISK_THREADS_ON_A_MACHINE / workers).max(2));
-                real::keep_a_beat(&mut protocol);
                 if workers <= WORKERS_PER_CORE * cores() {
                     streams = Some(
                         Builder::new_multi_thread()

@@ -104,7 +104,7 @@ async fn keep_writing(disk: &dyn Disk, mut queue: mpsc::Receiver<Write>) -> io::
             }
             file.as_ref()
                 .expect("the first write replaces the file")
-                .append_and_sync(size, bytes.into())
+                .write_and_sync(size, bytes.into())
                 .await?;
             size += length;
         }

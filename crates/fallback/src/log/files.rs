@@ -211,7 +211,7 @@ async fn prewrite(host: &Host, number: u64, bytes: u64) -> io::Result<Writable> 
     for offset in (0..bytes).step_by(ZEROS_BYTES as usize) {
         let piece = zeros.slice(..zeros.len().min((bytes - offset) as usize));
         // On a full disk the file is merely not prewritten.
-        if host.durably(file.append_and_sync(offset, piece)).await.is_err() {
+        if host.durably(file.write_and_sync(offset, piece)).await.is_err() {
             break;
         }
     }

@@ -75,7 +75,7 @@ impl Connection {
                     }
                 };
                 let detour_ends = async {
-                    detour::direct_way_reopens(&peers, &greeting).await;
+                    detour::direct_way_reopens(&peers, to).await;
                     // One broken call may cost a long query all its work.
                     while greeting.service == Service::Query && !calls.lock().waiting.is_empty() {
                         sleep(TEST_AFTER).await;

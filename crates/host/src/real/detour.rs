@@ -12,12 +12,12 @@ use futures::future::select_ok;
 use rand::seq::IteratorRandom;
 use rustls::pki_types::ServerName;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsConnector;
 use understudy_placement::NodeId;
 
 use super::frame::{self, Greeting, Stream};
-use super::socket::Socket;
 use super::{Peers, Tls};
 use crate::Service;
 
@@ -38,7 +38,7 @@ pub struct Opened {
 /// Detours would then multiply the handshakes just when there are too many.
 pub async fn open(peers: &Peers, greeting: &Greeting) -> io::Result<Opened> {
     let direct = async {
-        match connect(peers, greeting.from, greeting.to).await {
+        match connect(peers, greeting.to).await {
             Err(error) if is_unreachable(&error) => std::future::pending().await,
             opened => opened,
         }
@@ -62,11 +62,11 @@ pub async fn open(peers: &Peers, greeting: &Greeting) -> io::Result<Opened> {
     Ok(Opened { stream, is_detour: false })
 }
 
-/// Ends when a detour is no longer needed.
-pub async fn direct_way_reopens(peers: &Peers, greeting: &Greeting) {
+/// Ends when a detour to `node` is no longer needed.
+pub async fn direct_way_reopens(peers: &Peers, node: NodeId) {
     loop {
         sleep(DIRECT_RETRY).await;
-        if let Ok(Ok(_)) = timeout(CONNECT_LIMIT, connect(peers, greeting.from, greeting.to)).await {
+        if let Ok(Ok(_)) = timeout(CONNECT_LIMIT, connect(peers, node)).await {
             return;
         }
     }
@@ -104,16 +104,18 @@ fn is_unreachable(error: &io::Error) -> bool {
 }
 
 async fn greet(peers: &Peers, node: NodeId, greeting: &Greeting) -> io::Result<Box<dyn Stream>> {
-    shake_hands(connect(peers, greeting.from, node).await?, peers, node, greeting).await
+    shake_hands(connect(peers, node).await?, peers, node, greeting).await
 }
 
-async fn connect(peers: &Peers, from: NodeId, to: NodeId) -> io::Result<Socket> {
-    let address = peers.addresses.get(&to).ok_or(io::ErrorKind::ConnectionRefused)?;
-    Socket::connect(address, peers.machine_of(from) == peers.machine_of(to)).await
+async fn connect(peers: &Peers, node: NodeId) -> io::Result<TcpStream> {
+    let address = peers.addresses.get(&node).ok_or(io::ErrorKind::ConnectionRefused)?;
+    let socket = TcpStream::connect(address).await?;
+    frame::tune(&socket)?;
+    Ok(socket)
 }
 
 async fn shake_hands(
-    socket: Socket,
+    socket: TcpStream,
     peers: &Peers,
     node: NodeId,
     greeting: &Greeting,

@@ -8,10 +8,8 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use parking_lot::Mutex;
 
 use super::OpenError;
-use super::log_file::Appender;
 use crate::codec::{DecodeError, FORMAT_VERSION};
 use crate::{Disk, File};
 
@@ -79,12 +77,12 @@ impl Disk for Directory {
             return Err(error);
         }
         let file = OpenOptions::new().read(true).write(true).create_new(true).open(path)?;
-        Ok(Arc::new(OpenFile::new(file)))
+        Ok(Arc::new(OpenFile(Arc::new(file))))
     }
 
     fn open(&self, path: &str) -> io::Result<Arc<dyn File>> {
         let file = OpenOptions::new().read(true).write(true).open(self.root.join(path))?;
-        Ok(Arc::new(OpenFile::new(file)))
+        Ok(Arc::new(OpenFile(Arc::new(file))))
     }
 
     fn list(&self, directory: &str) -> io::Result<Vec<String>> {
@@ -123,49 +121,35 @@ impl Disk for Directory {
     }
 }
 
-struct OpenFile {
-    file: Arc<fs::File>,
-    appender: Arc<Mutex<Appender>>,
-}
-
-impl OpenFile {
-    fn new(file: fs::File) -> OpenFile {
-        OpenFile { file: Arc::new(file), appender: Arc::default() }
-    }
-}
+struct OpenFile(Arc<fs::File>);
 
 #[async_trait]
 impl File for OpenFile {
     fn size(&self) -> io::Result<u64> {
-        Ok(self.file.metadata()?.len())
+        Ok(self.0.metadata()?.len())
     }
 
     fn read_at(&self, offset: u64, length: usize) -> io::Result<Bytes> {
         let mut bytes = vec![0; length];
-        self.file.read_exact_at(&mut bytes, offset)?;
+        self.0.read_exact_at(&mut bytes, offset)?;
         Ok(bytes.into())
     }
 
     fn write_at(&self, offset: u64, bytes: &[u8]) -> io::Result<()> {
-        self.file.write_all_at(bytes, offset)
+        self.0.write_all_at(bytes, offset)
     }
 
     fn truncate(&self, size: u64) -> io::Result<()> {
-        self.file.set_len(size)
+        self.0.set_len(size)
     }
 
     async fn sync(&self) -> io::Result<()> {
-        let file = self.file.clone();
+        let file = self.0.clone();
         waiting(move || file.sync_data()).await
     }
 
     async fn write_and_sync(&self, offset: u64, bytes: Bytes) -> io::Result<()> {
-        let file = self.file.clone();
+        let file = self.0.clone();
         waiting(move || file.write_all_at(&bytes, offset).and_then(|()| file.sync_data())).await
-    }
-
-    async fn append_and_sync(&self, offset: u64, bytes: Bytes) -> io::Result<()> {
-        let (file, appender) = (self.file.clone(), self.appender.clone());
-        waiting(move || appender.lock().append(&file, offset, &bytes)).await
     }
 }

@@ -4,10 +4,13 @@
 //! may come in any order.
 
 use std::io;
+use std::time::Duration;
 
 use bytes::{Buf, Bytes, BytesMut};
+use nix::sys::socket::{setsockopt, sockopt};
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::net::TcpStream;
 use tokio::sync::mpsc;
 use understudy_placement::NodeId;
 
@@ -24,6 +27,10 @@ pub const NO_CALL: u64 = 0;
 /// Frames are gathered into one write up to this size, and larger bodies are written in place.
 const GATHER_BYTES: usize = 64 << 10;
 const IDLE_BUFFER_BYTES: usize = 4 << 10;
+
+/// How long sent bytes may go unacknowledged. Without a limit TCP backs off during a partition, and then
+/// stays silent long after it has healed. It is also how long a partial partition lasts before a detour.
+const UNACKNOWLEDGED_LIMIT: Duration = Duration::from_secs(2);
 
 pub trait Stream: AsyncRead + AsyncWrite + Send + Unpin {}
 impl<T: AsyncRead + AsyncWrite + Send + Unpin> Stream for T {}
@@ -59,6 +66,16 @@ impl Greeting {
     pub fn frame(&self, to_relay: bool) -> Frame {
         Frame { call: to_relay.into(), status: Status::Ok, body: codec::seal(self) }
     }
+}
+
+pub fn tune(socket: &TcpStream) -> io::Result<()> {
+    socket.set_nodelay(true)?;
+    setsockopt(socket, sockopt::TcpUserTimeout, &(UNACKNOWLEDGED_LIMIT.as_millis() as u32))?;
+    // Probes notice a peer that lost power while the connection was idle.
+    setsockopt(socket, sockopt::KeepAlive, &true)?;
+    setsockopt(socket, sockopt::TcpKeepIdle, &30)?;
+    setsockopt(socket, sockopt::TcpKeepInterval, &5)?;
+    Ok(())
 }
 
 pub struct FrameReader<R> {

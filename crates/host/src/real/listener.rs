@@ -8,14 +8,15 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::FutureExt;
 use tokio::io::{AsyncRead, AsyncWrite};
+use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::mpsc;
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 
 use super::detour;
 use super::frame::{self, Frame, FrameReader, Greeting, MAX_BODY_BYTES, NO_CALL, Status, Stream};
+use super::movable::Movable;
 use super::network::TcpNetwork;
-use super::socket::{Listener, Socket};
 use super::threads::halt;
 use crate::Service;
 
@@ -25,7 +26,7 @@ const GREETING_LIMIT: Duration = Duration::from_secs(10);
 /// A caller that is turned away calls again as soon as the connection ends, and would fill both logs.
 const REFUSAL_PAUSE: Duration = Duration::from_secs(1);
 
-pub async fn accept_all(listener: Listener, network: Arc<TcpNetwork>) {
+pub async fn accept_all(listener: TcpListener, network: Arc<TcpNetwork>) {
     loop {
         match listener.accept().await {
             Ok((socket, address)) => {
@@ -46,8 +47,9 @@ pub async fn accept_all(listener: Listener, network: Arc<TcpNetwork>) {
     }
 }
 
-async fn answer(socket: Socket, network: Arc<TcpNetwork>) -> io::Result<()> {
-    let peers = network.book.peers();
+async fn answer(socket: TcpStream, network: Arc<TcpNetwork>) -> io::Result<()> {
+    frame::tune(&socket)?;
+    let (socket, peers) = (Movable::new(socket), network.book.peers());
     let stream: Box<dyn Stream> = match &peers.tls {
         Some(tls) => {
             Box::new(timeout(GREETING_LIMIT, TlsAcceptor::from(tls.server.clone()).accept(socket)).await??)

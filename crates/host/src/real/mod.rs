@@ -1,35 +1,32 @@
 //! The host on a real machine: files, TCP and threads.
 
-mod beat;
 mod connection;
 mod corner;
 mod detour;
 mod directory;
 mod frame;
 mod listener;
-mod log_file;
+mod movable;
 mod network;
 mod priority;
-mod socket;
 mod threads;
 
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+use tokio::net::TcpListener;
 use tokio::runtime::Handle;
 use understudy_placement::NodeId;
 
-pub use beat::keep_a_beat;
 pub use frame::exercise_frames;
 pub use network::{AddressBook, Peers, Tls};
 pub use priority::Priority;
 
+use crate::Host;
 use crate::codec::DecodeError;
-use crate::{Host, Service};
 use directory::Directory;
 use network::TcpNetwork;
-use socket::Listener;
 use threads::Threads;
 
 #[derive(Debug, thiserror::Error)]
@@ -65,19 +62,20 @@ pub async fn open_divided(
     streams: Handle,
 ) -> Result<Host, OpenError> {
     let disk = Directory::claim(directory)?;
+    let socket = TcpListener::bind(address).await.and_then(TcpListener::into_std);
+    let cannot_listen = |source| OpenError::Listen { node, address: address.to_owned(), source };
+    let socket = socket.map_err(cannot_listen)?;
     let book: AddressBook = peers.into();
     let threads = Threads::start(node, book.peers().nodes_beside(node))?;
     let network = TcpNetwork::new(node, book, threads.runtimes(streams));
     // The first ping to a worker often comes just when it is busy. The others have too many callers for one thread.
     let acceptor =
-        network.runtimes.of(if matches!(node, NodeId::Worker(_)) { Service::Ping } else { Service::Admin });
-    let binding = acceptor.spawn({
-        let address = address.to_owned();
-        async move { Listener::bind(&address).await }
-    });
-    let bound = binding.await.unwrap_or_else(|error| Err(io::Error::other(error)));
-    let listener = bound.map_err(|source| OpenError::Listen { node, address: address.to_owned(), source })?;
-    acceptor.spawn(listener::accept_all(listener, network.clone()));
+        if matches!(node, NodeId::Worker(_)) { threads.heartbeats().clone() } else { Handle::current() };
+    let socket = {
+        let _registers_there = acceptor.enter();
+        TcpListener::from_std(socket).map_err(cannot_listen)?
+    };
+    acceptor.spawn(listener::accept_all(socket, network.clone()));
     Ok(Host::new(node, Arc::new(disk), network, Arc::new(threads), rand::random()))
 }
 
@@ -92,15 +90,4 @@ pub fn operator(directory: &Path, peers: Peers) -> Result<Host, OpenError> {
 /// A directory by itself, for tests and benchmarks of code that needs nothing else from a host.
 pub fn disk(directory: &Path) -> Arc<dyn crate::Disk> {
     Arc::new(Directory::unclaimed(directory))
-}
-
-/// A setting of an experiment, from the environment.
-#[macro_export]
-macro_rules! trial {
-    ($name:literal) => {{
-        static VALUE: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| {
-            std::env::var(concat!("K_", $name)).map_or(0, |it| it.parse().unwrap())
-        });
-        *VALUE
-    }};
 }

@@ -84,7 +84,7 @@ impl Threads {
         Runtimes { protocol: self.protocol.clone(), heartbeats: self.heartbeats().clone(), streams }
     }
 
-    fn heartbeats(&self) -> &Handle {
+    pub fn heartbeats(&self) -> &Handle {
         self.heartbeats.as_ref().map_or(&self.protocol, Runtime::handle)
     }
 }

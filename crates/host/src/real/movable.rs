@@ -1,0 +1,55 @@
+//! A socket that wakes the runtime which polls it.
+//!
+//! A connection's service is known only after a handshake, and by then a plain socket is tied to the runtime that
+//! accepted it.
+
+use std::io;
+use std::os::fd::AsFd;
+use std::pin::Pin;
+use std::task::{Context, Poll};
+
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
+use tokio::net::TcpStream;
+use tokio::runtime::{self, Handle};
+
+pub struct Movable {
+    socket: TcpStream,
+    runtime: runtime::Id,
+}
+
+impl Movable {
+    pub fn new(socket: TcpStream) -> Movable {
+        Movable { socket, runtime: Handle::current().id() }
+    }
+
+    fn here(&mut self) -> io::Result<Pin<&mut TcpStream>> {
+        if self.runtime != Handle::current().id() {
+            *self = Movable::new(TcpStream::from_std(self.socket.as_fd().try_clone_to_owned()?.into())?);
+        }
+        Ok(Pin::new(&mut self.socket))
+    }
+}
+
+impl AsyncRead for Movable {
+    fn poll_read(
+        self: Pin<&mut Self>,
+        context: &mut Context<'_>,
+        buffer: &mut ReadBuf<'_>,
+    ) -> Poll<io::Result<()>> {
+        self.get_mut().here()?.poll_read(context, buffer)
+    }
+}
+
+impl AsyncWrite for Movable {
+    fn poll_write(self: Pin<&mut Self>, context: &mut Context<'_>, bytes: &[u8]) -> Poll<io::Result<usize>> {
+        self.get_mut().here()?.poll_write(context, bytes)
+    }
+
+    fn poll_flush(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        self.get_mut().here()?.poll_flush(context)
+    }
+
+    fn poll_shutdown(self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<io::Result<()>> {
+        self.get_mut().here()?.poll_shutdown(context)
+    }
+}
