@@ -70,14 +70,52 @@ beat the plain arrangement by more than the noise, so the simplest stays.
 Less than the parts promised. [Alternately with the baseline](../docs/benchmarks.md#alternately-with-the-baseline), `e1a3978` had a dashboard p99 of
 40 to 66 ms against 56 to 78, which is within the noise. It made a little more of the feed, and still not all. Its reports were 2.5 to 4.6 times
 slower at p99, and the machine was just as busy. Reports had lost their first 5 ms in the quick lane, and also gave up their core every half millisecond.
-The yielding has since been removed, because runs without it had a report p99 of 1.1 to 2.0 s, against 1.3 to 3.2 s. The result has not been measured.
+The yielding has since been removed, because runs without it had a report p99 of 1.1 to 2.0 s, against 1.3 to 3.2 s. That was not measured alone.
+
+## A second attempt, after the real cause was found
+
+The dashboards had been [waiting for commits](deciding-commits.md), not for processors. With that gone, the feed's cost still limits baskets. Commit `ab332c0` has six
+ideas behind environment variables, and `216b910` has tidier forms of four. Each row below ran once in each of three rounds, on a machine that ran nothing
+else. The feed is all baskets, which no row could hold, so a basket's p50 measures the backlog as well.
+
+| | cores busy | dashboard p50, ms | its p99 | basket p50 | thousand changes/s |
+| --- | --- | --- | --- | --- | --- |
+| two threads that share | 25.6, 25.3, 25.4 | 14.8, 11.8, 11.2 | 52, 39, 41 | 762, 76, 78 | 39, 42, 42 |
+| and logs written with `O_DIRECT` | 25.1, 25.0, 25.6 | 14.3, 9.9, 11.6 | 47, 39, 44 | 160, 53, 99 | 40, 44, 41 |
+| and Unix sockets | 24.6, 24.7, 25.0 | 10.9, 9.8, 10.8 | 41, 38, 41 | 70, 55, 70 | 43, 44, 43 |
+| and answers to outcomes wait for company (A) | 24.7, 25.1, 24.9 | 10.6, 9.8, 10.1 | 42, 41, 40 | 61, 57, 64 | 43, 44, 43 |
+| A, and the outcomes themselves wait | 25.7, 24.5, 25.1 | 14.1, 8.8, 9.9 | 49, 35, 36 | 150, 46, 54 | 39, 45, 44 |
+| A, and four gateway threads | 25.4, 25.3, 25.4 | 14.0, 11.2, 12.1 | 51, 43, 43 | 211, 68, 99 | 39, 44, 42 |
+| A, and one thread for commits, one for queries (B) | 23.6, 23.7, 23.0 | 8.6, 8.1, 7.9 | 37, 33, 36 | 82, 72, 83 | 42, 43, 42 |
+| B, polling on a beat of 400 µs, and less often while busy | 22.6, 22.2, 23.0 | 7.8, 7.5, 8.4 | 37, 35, 41 | 43, 47, 57 | 45, 44, 44 |
+
+The last looked best, so the next three rounds took it apart, under the mixed feed. That machine's host was short of cores, taking up to 1.3 away on average.
+
+| | dashboard p99, ms | report p99 | basket p50 |
+| --- | --- | --- | --- |
+| all of it | 64, 43, 50 | 1,221, 307, 959 | 88, 41, 50 |
+| without the beat | 41, 42, 46 | 293, 212, 248 | 43, 34, 35 |
+| without Unix sockets | 36, 34, 37 | 326, 273, 330 | 42, 32, 33 |
+| without `O_DIRECT` | 39, 42, 30 | 969, 413, 259 | 49, 39, 27 |
+| long queries kept to half the cores | 43, 59, 33 | 265, 403, 221 | 50, 64, 32 |
+| and everything else to the other half | 75, 103, 101 | 199, 386, 338 | 135, 313, 97 |
+| reports at niceness 19 | 31, 46, 42 | 423, 1,082, 286 | 31, 48, 26 |
+| reports in the idle class | 35, 34, 28 | 3,882, 4,607, 1,718 | 35, 45, 24 |
+
+The first row always ran first, which may count against it. Still, taking any of the three away cost nothing that we could see, and each is code to
+maintain. **Only the division of threads stayed** (`f4fda95` removed the rest): it alone lowered the dashboards' wait and the processor time in every round. It
+differs from the division that failed above in its line: between commits and queries, not between a worker's two roles in one commit.
+
+Two guesses were wrong. Answers to outcomes gained nothing by waiting, since the same sync already releases them with the next prepare's. And a
+Unix socket saves the network stack but wakes the sender whenever its bytes are read.
 
 ## What is left
 
-Only fewer messages and syncs will change the picture. Not logging key locks would save 18 of a basket's 116 messages and a round trip in each
-statement, but a new primary would then have to collect the locks from every gateway before granting any. That has not been tried.
+A basket still makes about 35 hops between threads, one after another, and each takes 0.2 to 1 ms on a busy virtual machine. Only fewer messages will change that. Two ways have not been built:
+
+- **No witness for a prepare.** The council is now on every commit's path, and could record each slice's position in the same entry. That would
+  save a fifth of the messages and a third of the log's writes, at the price of a second way to prove that a disk is current.
+- **Key locks that are not logged** would save a sixth of the messages and a round trip in each statement. But a new primary would have to collect the locks from every gateway before granting any.
 
 A user can do more with one clause. Stock that is `DISTRIBUTED BY (store_id)` puts a basket on two slices instead of ten. In adjacent runs
-on the shared machine (`--stock-by-store`), basket p50 and p99 fell from 35 ms and 9.4 s to 13 and 126 ms, and dashboard p99 from 31 to 24 ms.
-We expected the protocol's processor time to fall fourfold, and it fell only from 13.9 cores to 10.8. Each worker's log still syncs
-back to back, whatever it holds, and that with its wake-ups was then about three tenths of the cost. It is the next thing to try.
+on the shared machine (`--stock-by-store`, before the council decided commits), basket p50 and p99 fell from 35 ms and 9.4 s to 13 and 126 ms.
