@@ -16,5 +16,5 @@ every worker [confines its bulk threads](../crates/host/src/real/corner.rs) to t
 while short requests are arriving, so a load on an idle system has the whole machine. In the corner a worker's steps also take turns, or their
 files would all reach the disk at once.
 
-**The price** is that the batch takes about twice as long, and baskets that need its rows wait that much longer. A quarter of the cores bought
-nothing more, and would have left the batch barely ten times as fast as PostgreSQL's.
+**The price** here was that the batch took about twice as long, and baskets that need its rows waited that much longer. On the quiet machine it took no
+longer than it had before, though other things had changed too. A quarter of the cores bought nothing more.
