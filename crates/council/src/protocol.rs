@@ -69,6 +69,8 @@ pub(crate) enum Question {
     Reconfigure { from: Member, changes: Vec<Change>, accusation: Option<Accusation> },
     /// Gives a `Result<(), CouncilError>`.
     PrepareCatalog { transaction: TransactionId, snapshot: Timestamp, changes: Vec<CatalogChange> },
+    /// Gives each slice with its `Roles`.
+    Roles(Vec<SliceId>),
     /// Gives a `Position`.
     Witnessed(SliceId),
     /// Gives a [`Decision`].

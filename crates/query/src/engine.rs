@@ -185,7 +185,7 @@ impl Engine {
     /// The same engine, which admits no more large queries at once than workers with this much memory in all can hold.
     pub fn for_workers_with(&self, all_workers_bytes: u64) -> Engine {
         let workers = self.0.node.council.map().layout.worker_count() as u64;
-        let admission = Arc::new(Admission::for_worker_with(all_workers_bytes / workers));
+        let admission = Arc::new(Admission::for_workers(workers, all_workers_bytes / workers));
         Engine(Arc::new(Gateway { admission, ..Gateway::clone(&self.0) }), self.1.clone(), self.2)
     }
 

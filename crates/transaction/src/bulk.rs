@@ -15,6 +15,7 @@ use arrow::error::ArrowError;
 use arrow::ipc::writer::StreamWriter;
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
+use parking_lot::Mutex;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
@@ -86,6 +87,8 @@ struct Courier {
     writer: u64,
     /// The worker that the writer runs on, if it has been told.
     here: Option<Participant>,
+    /// The slices whose roles it has asked for since the grant was made.
+    located: Mutex<BTreeSet<SliceId>>,
 }
 
 impl BulkWriter {
@@ -106,7 +109,8 @@ impl BulkWriter {
     }
 
     fn of(router: Router, here: Option<Participant>, grant: BulkGrant, memory_bytes: usize) -> BulkWriter {
-        let courier = Courier { writer: router.host.random(), router, grant, here };
+        let courier =
+            Courier { writer: router.host.random(), router, grant, here, located: Mutex::default() };
         BulkWriter {
             courier: Arc::new(courier),
             lot_bytes: (memory_bytes / 2).min(MAX_LOT_BYTES),
@@ -205,11 +209,15 @@ impl Drop for BulkWriter {
 impl Courier {
     async fn deliver(&self, lot: Lot, number: u64) -> Result<u64> {
         let BulkGrant { transaction, statement, map_version, .. } = self.grant;
-        if self.router.council.map().version < map_version {
-            self.router.council.refresh_map().await?;
-        }
         let slices: BTreeSet<_> =
             lot.actions.iter().flat_map(|gathered| gathered.places.keys().copied()).collect();
+        if self.router.council.map().version < map_version {
+            let unknown: Vec<_> = slices.difference(&self.located.lock()).copied().collect();
+            if !unknown.is_empty() {
+                self.router.council.refresh_slices(unknown.clone()).await?;
+                self.located.lock().extend(unknown);
+            }
+        }
         let rows =
             lot.actions.iter().flat_map(|gathered| &gathered.batches).map(|it| it.num_rows() as u64).sum();
         let enlist = Question::Enlist { transaction, statement, slices: slices.into_iter().collect(), rows };

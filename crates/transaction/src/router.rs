@@ -9,16 +9,16 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
+use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 use understudy_council::Client;
 use understudy_host::{DOWN_AFTER, HUNG_AFTER, Host, codec, probe};
-use understudy_placement::{Map, Member, SliceId, WorkerId};
+use understudy_placement::{Map, Member, NodeId, SliceId, WorkerId};
 
 use crate::protocol::{Answer, Envelope, Request};
 use crate::{Result, TransactionError};
@@ -47,7 +47,8 @@ const REFRESH_GAP: Duration = Duration::from_millis(200);
 pub struct Router {
     pub host: Host,
     pub council: Client,
-    refreshing: Arc<AtomicBool>,
+    /// What the council is being asked for, or lately was. `None` is the whole map.
+    refreshing: Arc<Mutex<BTreeSet<Option<SliceId>>>>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -152,7 +153,7 @@ impl Router {
         let pause = if request.is_read() { SHORT_PAUSE } else { LONG_PAUSE };
         match timeout_at(started + pause + grace, &mut first).await {
             Ok((_, result)) => {
-                if let Some(answered) = self.judge(result, &mut setbacks) {
+                if let Some(answered) = self.judge(slice, result, &mut setbacks) {
                     return answered;
                 }
             }
@@ -175,7 +176,7 @@ impl Router {
             let mut next_look = Instant::now() + LONG_PAUSE.max(grace);
             while let Ok(Some((route, result))) = timeout_at(next_look, attempts.next()).await {
                 under_way.remove(&route);
-                if let Some(answered) = self.judge(result, &mut setbacks) {
+                if let Some(answered) = self.judge(slice, result, &mut setbacks) {
                     return answered;
                 }
                 next_look = next_look.min(Instant::now() + SHORT_PAUSE.max(started.elapsed() / 20));
@@ -185,12 +186,17 @@ impl Router {
     }
 
     /// The result, unless another attempt may do better.
-    fn judge(&self, result: Option<Result<Answer>>, setbacks: &mut Setbacks) -> Option<Result<Answer>> {
+    fn judge(
+        &self,
+        slice: SliceId,
+        result: Option<Result<Answer>>,
+        setbacks: &mut Setbacks,
+    ) -> Option<Result<Answer>> {
         match result {
             Some(Err(error @ TransactionError::Damaged { .. })) => setbacks.damage = Some(error),
             None | Some(Err(TransactionError::TryOtherCopy { .. })) => {
                 setbacks.was_turned_away = true;
-                self.refresh_map();
+                self.refresh(slice);
             }
             answered => return answered,
         }
@@ -232,7 +238,7 @@ impl Router {
         let mut routes = vec![Route::direct(roles.acting)];
         routes.extend(roles.standby.filter(|_| request.is_read()).map(Route::direct));
         if self.is_silent(roles.acting) {
-            self.refresh_map();
+            self.refresh(slice);
             let through = map.layout.slice(slice).peer_of(roles.acting.worker);
             routes.push(Route { to: roles.acting, through });
         }
@@ -240,17 +246,22 @@ impl Router {
     }
 
     /// A gateway is told of changes to the map, but a worker hears only of its own slices.
-    fn refresh_map(&self) {
-        if self.refreshing.swap(true, Ordering::AcqRel) {
+    fn refresh(&self, slice: SliceId) {
+        let wanted = matches!(self.host.node, NodeId::Worker(_)).then_some(slice);
+        if !self.refreshing.lock().insert(wanted) {
             return;
         }
         let router = self.clone();
         self.host.spawn(async move {
-            if let Err(error) = router.council.refresh_map().await {
+            let refreshed = match wanted {
+                Some(slice) => router.council.refresh_slices(vec![slice]).await,
+                None => router.council.refresh_map().await.map(drop),
+            };
+            if let Err(error) = refreshed {
                 tracing::debug!(%error, "routing by an old map");
             }
             sleep(REFRESH_GAP).await;
-            router.refreshing.store(false, Ordering::Release);
+            router.refreshing.lock().remove(&wanted);
         });
     }
 }

@@ -16,7 +16,7 @@ use std::sync::Arc;
 use rand::distr::{Alphanumeric, SampleString};
 use rcgen::{
     BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair,
-    KeyUsagePurpose,
+    KeyUsagePurpose, PKCS_ECDSA_P256_SHA256, SignatureAlgorithm,
 };
 use rustls::crypto::CryptoProvider;
 use rustls::pki_types::pem::PemObject;
@@ -24,6 +24,9 @@ use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use rustls::server::WebPkiClientVerifier;
 use rustls::{ClientConfig, ConfigBuilder, RootCertStore, ServerConfig, WantsVerifier};
 use understudy_host::real::Tls;
+
+/// A large system opens hundreds of thousands of connections, and P-384 makes each handshake many times dearer.
+const KEYS: &SignatureAlgorithm = &PKCS_ECDSA_P256_SHA256;
 
 #[derive(Debug, thiserror::Error)]
 pub enum CredentialsError {
@@ -51,7 +54,7 @@ impl Credentials {
         let mut authority = named("Understudy authority", Vec::new())?;
         authority.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
         authority.key_usages = vec![KeyUsagePurpose::KeyCertSign];
-        let authority_key = KeyPair::generate()?;
+        let authority_key = KeyPair::generate_for(KEYS)?;
         let mut files = vec![("authority.pem".to_owned(), authority.self_signed(&authority_key)?.pem())];
         let issuer = Issuer::new(authority, authority_key);
 
@@ -60,7 +63,8 @@ impl Credentials {
             ("node", vec![Tls::NAME.to_owned()], vec![ServerAuth, ClientAuth]),
             ("gateway", hosts, vec![ServerAuth]),
         ] {
-            let (mut certificate, key) = (named(&format!("Understudy {name}"), hosts)?, KeyPair::generate()?);
+            let (mut certificate, key) =
+                (named(&format!("Understudy {name}"), hosts)?, KeyPair::generate_for(KEYS)?);
             certificate.extended_key_usages = usages;
             certificate.use_authority_key_identifier_extension = true;
             files.push((format!("{name}.pem"), certificate.signed_by(&key, &issuer)?.pem()));

@@ -162,6 +162,13 @@ impl Client {
         self.refresh(Interest::Map).await
     }
 
+    /// The same for these slices alone. Thousands of workers that each asked for the whole map would swamp the council.
+    pub async fn refresh_slices(&self, slices: Vec<SliceId>) -> Result<(), CouncilError> {
+        let roles: Vec<_> = self.ask(Question::Roles(slices)).await?;
+        self.knowledge.learn_roles(&roles, None);
+        Ok(())
+    }
+
     /// Like [`Client::refresh_map`], but a worker gets only the slices that it holds or witnesses.
     pub async fn refresh_own_slices(&self) -> Result<Arc<Map>, CouncilError> {
         self.refresh(self.interest()).await

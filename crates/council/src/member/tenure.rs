@@ -130,6 +130,12 @@ impl Tenure {
                 self.confirmations.call(()).await?;
                 Some(encode(&machine.state().news(interest, known)))
             }
+            Question::Roles(ref slices) => {
+                self.confirmations.call(()).await?;
+                let state = machine.state();
+                let roles = |&slice| Some((slice, state.slices.roles(slice)?));
+                Some(encode(&slices.iter().filter_map(roles).collect::<Vec<_>>()))
+            }
             Question::Witnessed(slice) => {
                 self.confirmations.call(()).await?;
                 Some(encode(&machine.state().slices.witnessed(slice)))

@@ -15,6 +15,7 @@ use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+use nix::sys::socket::{Backlog, listen};
 use tokio::net::TcpListener;
 use tokio::runtime::Handle;
 use understudy_placement::NodeId;
@@ -65,6 +66,8 @@ pub async fn open_divided(
     let socket = TcpListener::bind(address).await.and_then(TcpListener::into_std);
     let cannot_listen = |source| OpenError::Listen { node, address: address.to_owned(), source };
     let socket = socket.map_err(cannot_listen)?;
+    // Every worker may call at the same moment, and one that finds the queue full takes this node to be cut off.
+    listen(&socket, Backlog::MAXALLOWABLE).map_err(|error| cannot_listen(error.into()))?;
     let book: AddressBook = peers.into();
     let threads = Threads::start(node, book.peers().nodes_beside(node))?;
     let network = TcpNetwork::new(node, book, threads.runtimes(streams));

@@ -20,6 +20,9 @@ use understudy_host::Host;
 
 /// Where workers have this much memory, only joins, sorts and large groupings wait.
 const AMPLE_BYTES: u64 = 1 << 30;
+/// With this many, short queries wait too. A waiting task costs timers and probes, so a backlog of them feeds itself.
+const MANY_WORKERS: u64 = 256;
+const MOST_SLIGHT_TASKS: u64 = 1 << 15;
 const LAPSE: Duration = Duration::from_secs(20);
 
 /// What a query has found of the workers' memory.
@@ -100,24 +103,29 @@ impl Drop for InQueue<'_> {
 
 impl Default for Admission {
     fn default() -> Admission {
-        Admission::for_worker_with(u64::MAX)
+        Admission::for_workers(1, u64::MAX)
     }
 }
 
 impl Admission {
-    pub fn for_worker_with(memory_bytes: u64) -> Admission {
+    /// `memory_bytes` is what each has.
+    pub fn for_workers(workers: u64, memory_bytes: u64) -> Admission {
         let one_for_each = |mebibytes: u64| (memory_bytes >> 20) / mebibytes;
-        let mut counts = vec![
+        let mut counts = BTreeMap::from([
             (Demand::Steady, one_for_each(32).clamp(2, 24)),
             (Demand::Heavy, one_for_each(128).clamp(1, 3)),
-        ];
+        ]);
         if memory_bytes < AMPLE_BYTES {
             counts.extend([
                 (Demand::Slight, one_for_each(2).max(8)),
                 (Demand::Scanning, one_for_each(16).max(2)),
             ]);
         }
-        let places = || counts.iter().map(|&(demand, count)| (demand, Places::new(count))).collect();
+        if workers >= MANY_WORKERS {
+            let most = (MOST_SLIGHT_TASKS / workers).max(8);
+            counts.entry(Demand::Slight).and_modify(|count| *count = most.min(*count)).or_insert(most);
+        }
+        let places = || counts.iter().map(|(&demand, &count)| (demand, Places::new(count))).collect();
         Admission { for_readers: places(), for_lock_holders: places() }
     }
 
@@ -161,7 +169,7 @@ mod tests {
     async fn long_readers_hold_up_neither_short_ones_nor_a_holder_of_locks() {
         let peers = Peers { system: 1, addresses: Arc::default(), tls: None };
         let host = real::operator(&std::env::temp_dir(), peers).unwrap();
-        let admission = Admission::for_worker_with(64 << 20);
+        let admission = Admission::for_workers(1, 64 << 20);
         let try_to_enter = |demand, room, holds_locks| {
             admission
                 .enter(&host, demand, room, &Queueing::default().holding_locks(holds_locks))

@@ -108,7 +108,8 @@ impl Peers {
     async fn is_evicted(&self, worker: WorkerId) -> bool {
         // Only a gateway is told of every change to the map.
         if matches!(self.host.node, NodeId::Worker(_)) {
-            _ = timeout(PROBE_INTERVAL, self.council.refresh_map()).await;
+            let slices = self.council.map().layout.slices_on(worker).map(|slice| slice.id).collect();
+            _ = timeout(PROBE_INTERVAL, self.council.refresh_slices(slices)).await;
         }
         let map = self.council.map();
         map.layout
