@@ -32,25 +32,42 @@ fast as they could. The longest that one of them waited meanwhile was 56 ms. The
 
 ## At `box`
 
-Each is one run with the feed and the analysts going. Only the first had a machine to itself, and a slow one; the others shared
-32 cores with a load of 120 to 220, so they are upper bounds. Times run from `understudy start` until `status` calls every node
-serving. In the first three no answer was wrong, and `understudy check` found the copies equal. The commands are in
-[the benchmarks](../docs/benchmarks.md#catch-up-and-stalls).
+Commit `0423641`, on 32 cores that ran nothing else, with the analysts and the feed going: one run each, of
+[these commands](../docs/benchmarks.md#catch-up-and-stalls) with shorter durations. Times run from `understudy start` until `status` calls every node
+serving. In every run no answer was wrong, no client saw an error, and `understudy check` found the copies equal.
 
-| the worker had | copied | serving after |
-| --- | --- | --- |
-| been down for 60 s | 41 MB | 2.2 s |
-| missed the first 40 s of the night's batch, which took 82 s | 66 MB | 1.4 s |
-| an empty disk, with the feed running as fast as it could | 197 MB | 3.7 s |
-| been down for 60 s, with a `missed_change_budget` of 1 MiB | not recorded | about 7 s; the run later [collapsed](failure-detection.md), and was not checked |
+| the worker had | changes a second | copied | serving after |
+| --- | --- | --- | --- |
+| been down for 60 s | 48,000 | 59 MB | 2.6 s |
+| the same, with the feed as fast as the system took it | 161,000 | 103 MB | 7.5 s |
+| missed a batch of 21 million rows | 5,000 | not recorded | 0.3 s |
+| been down for 20 s, past a `missed_change_budget` of 1 MiB | 49,000 | about 4 MB | 0.45 s |
+| an empty disk | 50,000 | 199 MB | 0.44 s: 447 MB/s |
+| the same, with the feed as fast as the system took it | 169,000 | 204 MB | 0.60 s: 340 MB/s |
 
-From the empty disk, `status` reported:
+The disk wrote 1.7 GB/s for `dd`. The senders' files were in their page cache, and a worker's share of `box` is too small to show a steady rate.
+After 60 s down with the feed flat out, `status` showed the backlog falling all the way:
 
-| seconds | 1.4 | 1.6 | 1.9 | 2.4 | 2.9 |
+| seconds | 0.8 | 2.5 | 4.3 | 6.0 | 7.1 |
 | --- | --- | --- | --- | --- | --- |
-| MB copied | 7 | 56 | 85 | 148 | 197 |
-| MB left | 61 | 108 | 81 | 49 | 0.2 |
-| seconds left, by its estimate | | | 0.9 | 0.4 | 0.0 |
+| MB left | 102 | 60 | 33 | 9 | 0.3 |
 
-That is 127 MB/s while it copied, and 55 MB/s over the whole return. A worker's share of `box` is too small to show a steady rate. What
-is left rises at first, because each slice learns its backlog only when it joins; no estimate is given until all have.
+**A surprise:** replaying the missed-change record runs at 15 to 25 MB/s, so after a minute it is slower than copying the whole worker. With
+more data on a worker it would not be, but a snapshot, which copies only the files that have changed, might still win. That was not tried.
+
+Earlier runs, on a machine that other programs had at a load of 120 to 220, took 1.4 to 7 s, and 3.7 s from an empty disk (55 MB/s).
+
+### The stalls
+
+The longest wait, from when a request was due, in the same runs and three more:
+
+| fault | dashboards, in the 5 s after it | baskets, before it | baskets, in the 5 s after it |
+| --- | --- | --- | --- |
+| a worker is killed (three runs) | 44 to 82 ms | 0.3 to 1.5 s | 1.5, 1.7 and 8.3 s |
+| a worker is paused | 70 ms | 2.5 s | 4.6 s |
+| a worker is cut off | 44 ms | 1.5 s | 4.2 s |
+| the council's leader is killed | 1.25 s | 0.9 s | 4.3 s |
+
+Reads keep to the limits of 1 s and 3 s, and **baskets do not**. They were seconds late before any fault, so the likely cause is the queue at the busiest
+store's [four tills](lending-hot-rows.md), which this version barely kept up with: in the run with 8.3 s, whose host was also short of cores, it grew to 36 s while the worker
+was down. The failover's own share was not measured at this size. [One-row writes](fault-tests.md#after-commits-moved-to-the-council) on a small system waited 0.3 s, 1.8 s and 1.2 s.

@@ -4,7 +4,7 @@
 [the promises](../docs/promises.md). There were two audits, by people who wrote none of the system. In the first's 3.0 million transactions
 no acknowledged commit was lost and no answer was wrong, and [two bugs of availability](#what-was-found) were fixed.
 [The second](#the-second-audit) followed the lending of hot rows. Its 2.8 million transactions had no loss or wrong answer either, but cases written by
-hand gave two wrong answers, since fixed. One breach of the third promise is open.
+hand gave two wrong answers, since fixed. So is the one breach of the third promise that it left open.
 
 ## On separate machines
 
@@ -149,7 +149,7 @@ and abort it. Two succeeded on `e1a3978`, and none on either later version.
 | 7 | **An aborted write became durable.** A lender changed a float from `0` to `-0` and aborted. The loan still compared equal, so the borrower committed the `-0`. | Fixed in `2b6136b`: `an_aborted_value_that_equals_the_committed_one_is_not_kept`. |
 | 8 | **An uncommitted value was shown**, by `set_config` in a borrowing `UPDATE`. | Fixed in `2b6136b`: `a_function_with_effects_sees_no_borrowed_row`. |
 | 9 | Long statements got `58000` with one worker down in each cluster. Failures of different workers, one after another, counted as one outage. | Fixed in `2b6136b`. Both seeds pass, though a seed does not fix the timing. |
-| 10 | A streamed `SELECT` of 2 million rows had not ended after the checker's 2 minutes, while a worker in each cluster was killed about every 1.5 s. The next took 39 s; with no worker failing it takes 6 s. The likely cause is that each failure starts it again from its first row. | **Open**, and a stated limit. |
+| 10 | A streamed `SELECT` of 2 million rows had not ended after the checker's 2 minutes, while a worker in each cluster was killed about every 1.5 s. The next took 39 s; with no worker failing it takes 6 s. The likely cause is that each failure starts it again from its first row. | [Fixed](rows-exactly-once.md) in `5de2e2f`, for plans whose workers exchange no rows. The same command passes. |
 | 11 | A driver reported a `COPY` done whose commit had failed. Found [at scale](../docs/scale.md#what-fails), not by this audit, whose clients use neither `COPY` nor the extended protocol. | Fixed in `2b6136b`. The fix was read, but not run under these faults. |
 | 12 | A transaction whose gateway had been paused saw a dropped table as empty, and then failed. Found by the simulator's seed 54520, not by this audit. | Fixed in `0682c48`. The seed was seen to fail before and pass after. |
 
@@ -171,3 +171,16 @@ To see how much, seeds 4,000 to 4,999 were asked which of their 2,822 possible b
 
 The last rule is narrow enough to accept. It is still looser than it need be: a plain read counts as a lock, and a commit whose client
 never heard its end counts as under way for ever, which accounts for 29 of the 123.
+
+## After commits moved to the council
+
+These runs were made by the code's authors, on one machine with a load of 100 to 220 on its 32 cores.
+
+| seed | code | system and faults | transactions | verdict |
+| --- | --- | --- | --- | --- |
+| 25 | `4dcedeb`, just before the move | as in the run that failed (10) | 150,860 | kept |
+| 31 | about `ea1242c` | clusters of 4; all kinds | 98,130 | kept |
+| 4 | the same | clusters of 2; all kinds | 131,850 | kept |
+
+In the last two, a one-row write waited at most 0.3 s for a killed worker and 1.8 s for a paused one. With seed 31 a killed leader cost 1.2 s, and two down
+were refused within 4.4 s. One write there took 2.9 s while another gateway was being killed, which was not explained. With seed 25 one took 1.02 s.

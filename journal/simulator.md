@@ -107,10 +107,12 @@ deposed leader that issues timestamps, which made eleven. These six were not, so
 | after 17, with second crashes in a blackout, from 400,000 | 24,000 | 1 |
 | after 18, with rows lent between commits (`d1b40b9`), from 0 | 30,000 | 1 |
 | with seed 4490 excused (`2b6136b`) | 43,500 | 1 |
-| **after 19 (`0682c48`), seeds 0 to 99,999** | **100,000** | **1** |
+| after 19 (`0682c48`), seeds 0 to 99,999 | 100,000 | 1 |
+| after 20, with commits decided by the council, from 1,000,000 | 10,000 | 3 |
+| after 21, with `unchanged`, from 1,010,000 | 20,000 | 0 |
+| `f4fda95`, from 2,000,000 | 4,000 | 0 |
 
-The first six rows start at seed 0, and the next three at 20,000, 40,000 and 60,000. The last took 12 minutes on 32 cores, for 616 simulated hours.
-It had no wrong answer and no lost write.
-
-**Open: seed 86001**, its one failure. With two workers down, `58000` came after 10.1 s, where 10 are promised. As in 10 and 12, it seems that a wait for a
-catalog change was added to the request's own 8 s.
+The first six rows start at seed 0, and the next three at 20,000, 40,000 and 60,000. The 100,000 took 12 minutes on 32 cores, for 616 simulated hours.
+They had no wrong answer and no lost write; their one failure was 20. The three failures after them all looked like 21. **The present commit protocol has had
+only the last three rows.** One more sweep on it was stopped uncounted, with no failure, when it had grown to 20 GB: the simulator keeps some
+memory from every run, so sweep in batches of a few thousand. The experiment of switching rules off has been repeated only in [the model](model.md).
