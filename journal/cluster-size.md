@@ -31,4 +31,8 @@ load it evenly.
 
 **Measured** on 16 machines ([the table](../docs/scale.md#cluster-size)). Under scans a dead worker's peers spent 98%, 35%, 12% and
 −3% more at sizes 2, 4, 8 and 16, which is the theory within the noise. Under the day's mix it was less, since a fallback already
-does its share of the writing. Only pairs slowed by more than the noise, so 4 stays. Scattering has not been measured.
+does its share of the writing. Only pairs slowed by more than the noise, so 4 stays. With a whole machine down, scattering cut the worst machine's extra
+work from 35 or 38% to 19 or 21%, but scans gained only 4%. That is not worth a risk several times as high.
+
+The first scattered runs stalled for seconds, with every worker up. The planner sampled slices only until it met one whose primary was not
+among the first sixteen workers, which in a scattered layout was at once, and so sent today's sales to the stores instead of the reverse.

@@ -26,22 +26,17 @@ machine: most of the wait is for the gateway's own threads.
 
 ## The ceiling
 
-`cargo run --release -p understudy-council --example timestamp_ceiling`: three members with one thread each, and
-gateways with a connection each, over loopback TCP on a 32-core machine that was doing other work. One run, 3 s a row.
+[`examples/ceiling.rs`](../crates/council/examples/ceiling.rs): three members with one thread each and their logs on one disk, over loopback TCP. Each commit takes a
+timestamp first. One run of a debug build, 3 s a row, on a 32-core machine that other work kept full.
 
-| gateways | callers on each | timestamps/s | median µs | p99 µs |
-| --- | --- | --- | --- | --- |
-| 1 | 1 | 4,720 | 207 | 313 |
-| 1 | 64 | 153,477 | 407 | 623 |
-| 16 | 1 | 63,027 | 247 | 407 |
-| 400 | 1 | 106,047 | 3,439 | 5,727 |
-| 400 | 4 | 220,838 | 6,655 | 10,751 |
-| 400 | 16 | 684,941 | 4,735 | 37,887 |
+| gateways | callers on each | timestamps/s | median, p99 in ms | commits/s | median, p99 in ms |
+| --- | --- | --- | --- | --- | --- |
+| 1 | 1 | 7,757 | 0.1, 0.4 | 352 | 2.2, 10 |
+| 16 | 16 | 571,115 | 0.4, 1.5 | 16,962 | 15, 30 |
+| 400 | 1 | 123,872 | 2.7, 9.6 | 15,131 | 25, 54 |
+| 400 | 4 | 216,046 | 6.2, 27 | 23,447 | 63, 130 |
+| 400 | 16 | 420,539 | 14, 43 | 52,518 | 110, 434 |
 
-The limit is in requests, about 100,000 a second here, and not in timestamps. A busier leader gets larger batches, so
-overload costs milliseconds and not throughput.
-
-At worst, `full` makes each of its 50,000 changes a second a transaction of its own, and needs about 100,000
-timestamps a second. The last row is 6.8 times that. But spread over 400 gateways, that worst case is close to the limit
-in requests, and a timestamp would then take milliseconds. If it comes to that, the next step is to give the leader more
-threads, and after it to combine requests on the way. Neither has been measured, nor has a real network.
+A busier leader gets larger batches, so overload costs milliseconds and not throughput. `full` needs 1,300 commits and 1,600 timestamps a second,
+an eleventh of what 400 gateways got with one caller each. On real machines that load took 0.6 of the leader's cores. If each of its
+50,000 changes were a transaction of its own, one leader would only just do.

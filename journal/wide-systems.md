@@ -36,6 +36,25 @@ the delegates only when one is lacking. Delegates also carry the check that a ke
 - Looking at an idle slice once a second took a worker from 74 wake-ups a second to about 55, and saved no processor time that
   we could measure. The aim of 4 cores for 3,200 idle workers needs fewer heartbeats.
 
-**Still wrong.** The ring makes every task depend on every other, and at 3,200 some worker is nearly always a second late when
-connections are cold or processors are full. A query should believe the council about who is lost, not its own probe. Seats on
-the ring should stay fixed when a worker is absent. A ring also needs every slice to have a copy up, even those that it does not read.
+**Since then** seats on the ring stay fixed when a worker is absent, a letter may be sent twice, and a worker that has a heartbeat is not lost.
+Workers whose logs stand still wake together and seldom, which took 3,200 idle ones from 11.6 cores to 3.8.
+
+**Still wrong.** The ring makes every task depend on every other, so one eviction restarts it. It also needs every slice to have a copy up, even those that it does not read.
+
+## Small tables
+
+A kept table was confirmed by every worker, which is the very round that keeping it should save. Now each commit names its tables to the council at the
+moment that it gets its timestamp, and a gateway asks one question: has this table a commit above the snapshot at which I read it? No snapshot can lie above a
+commit that has not been noted, and a new leader takes every table to have changed. A query on 1,000 rows among 3,200 workers went from 125 ms to 2.3 ms.
+
+## A storm that fed itself
+
+A cold system of 3,200 workers, given 100 dashboards and 25,000 changes a second, did next to nothing for over a minute. It showed four things.
+
+- The council's members spent their time encoding the map, and held up to 3.7 GB. A worker that waited for another asked for all 9,600 slices, to learn about six.
+- Each member's queue of callers had overflowed over 100,000 times in this run and those before it, and a caller that is turned away tries detours.
+- Certificates were P-384, the library's default, whose arithmetic was among the largest entries in a worker's profile.
+- 1,748 queries were running at once, most with a task, a timer and probes for every worker.
+
+All four were changed together, so we cannot say which mattered. The same load, on fewer rows, then ran at about nine tenths of its rate, with waits of
+10 s that did not shrink. So it no longer collapses, and eight workers to a core are still too many.
