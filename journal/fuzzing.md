@@ -5,8 +5,12 @@ decoder: in the parser, the binder and the functions. `cargo fuzz` would need a 
 
 **The choice.** [`scripts/fuzz`](../scripts/fuzz) has Cargo instrument only our own crates, on the stable compiler, and links libFuzzer.
 A [whole system](../crates/fuzz/src/rig.rs) runs inside the fuzzer's process, so a client's bytes are followed to the end. The seeds are
-the SQL tests, and the messages and files that this system really produces. A file's checksum is taken to match, or nothing would get
-past it. The tests replay every finding, and run 1,000 blind mutations of each target.
+the SQL tests, and the messages and files of [simulated runs](../crates/sim/src/specimens.rs). A file's checksum is taken to match, or
+nothing would get past it. The tests replay every finding, and run 1,000 to 50,000 blind mutations of each target.
+
+**A mistake.** The nodes' seeds were first taken from a live system, so the test's inputs differed from run to run, and it failed one day on
+a bug that every earlier run had missed. Seeds kept as files would go stale with each change of format. The simulator's follow the formats,
+are the same every time, and include failovers and catch-up. The query engine does not run there, so its messages are invented.
 
 ## What was found
 
@@ -16,7 +20,9 @@ past it. The tests replay every finding, and run 1,000 blind mutations of each t
 | messages, log, journal | a map's claimed length sized an allocation, of up to exabytes | such maps are read as lists |
 | log, journal | a saved row of the wrong width or type panicked | rows are checked as they are read |
 | segment | a position in the key index overflowed | it wraps, as it did in a release build |
-| by hand | `array_to_string`, or a batch of long results of `repeat`, asked for more memory than there is | `54000` beyond 256 MiB a value or 1 GiB a batch |
+| journal, blindly | a saved table's key named a column that it lacked | shapes, tablets, segments and lists of keys are [checked as they are decoded](../crates/rows/src/checked.rs) |
+| 730,000 of the SQL tests' statements and calls of functions, mutated word by word | a series of integers with an interval for its step, and a window that repeats the one beneath it, panicked the planner | `42883`; such a plan shares no expressions |
+| by hand | `array_to_string`, a batch of long results of `repeat`, an array joined to itself, or exponents written out in `jsonb`, could ask for more memory than there is | `54000` or `53200` beyond 256 MiB a value or a batch |
 | reading | `pgwire` panics on a short message, and we measured messages only after login | all are measured, and nothing catches a panic |
 
 The worst finding was not the fuzzer's. Mutation hardly ever repeats one construct twenty times, so nesting is a table of its own in
@@ -27,7 +33,10 @@ The worst finding was not the fuzzer's. Mutation hardly ever repeats one constru
 Three runs of just over ten minutes each, with one corpus, on a busy machine. The last found nothing, nor did a fourth, of the
 first four targets, after `json` and `uuid` had been added.
 
-| target | what it is given | inputs in the last run | in all |
+After the commit protocol and much of SQL had changed, each target had ten more minutes. That found nothing, but the
+machine was far busier, and they got through 11,000 (`sql`), 21,000 (`copy`), 61,000 (`protocol`) and 390,000 to 670,000 inputs (the rest).
+
+| target | what it is given | inputs in the third run | in all |
 | --- | --- | --- | --- |
 | `protocol` | a whole connection, from its first byte | 69,000 | 291,000 |
 | `sql` | one statement | 33,000 | 100,000 |
@@ -44,8 +53,8 @@ first four targets, after `json` and `uuid` had been added.
   its decoding. A well-formed lie, such as a slice that does not exist, may halt the node that hears it.
 - The libraries' own decoders are not fuzzed: Parquet's column chunks, Arrow's batches and DataFusion's plans. No client's bytes reach them.
   Nor are the operator's requests, the topology or a backup's manifest.
-- A user who has logged in can still exhaust a node's memory, because DataFusion does not count what an expression holds.
-  `string_agg(repeat('x', 1000000), '')` over 100,000 rows ends the process, which is then restarted.
+- A user who has logged in can still use more memory than the settings allow, because [not everything is counted](memory-of-queries.md).
+- The findings that are kept as files lose their point when a format changes, since they then fail to decode at all.
 
 ## The cost of TLS
 
