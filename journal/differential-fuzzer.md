@@ -24,7 +24,7 @@ Without it, 100,000 statements showed four differences. With it, the next 150,00
 Reading the rule behind the third showed that DataFusion also mistakes the strictest of two comparisons when a constant is null or on the left.
 [The dialect's note](../docs/design/dialect.md) says how each is avoided.
 
-**The runs.** 1.33 million statements were compared on two late versions, on systems of 2 to 4 workers. No single version has had a million.
+**The runs.** 1.33 million statements were compared on two late versions, on systems of 2 to 4 workers.
 
 | version | seeds | statements | differences |
 | --- | --- | --- | --- |
@@ -38,4 +38,15 @@ trailing zeros or padding, and 29 in an error that one plan did not reach. The r
 seed 303 round 1024, and by its shape round 377). Made to plan the first two otherwise, it gives our answer. It also leaves a column that `WHERE` has fixed out of an `ORDER BY`,
 although `CUBE` has put nulls in it (seed 302 round 713).
 
-**Still open.** Seed 203 round 319, a valid query, gets `42701` from DataFusion's planning of a join. It is an error and not a wrong answer, and came once.
+**One version.** Seeds 501 and 502 were then given 500,000 statements each on `cfb28eb`, with four workers in one cluster and in two.
+In the first 940,000 there were nine differences:
+
+| seed and round | what | whose |
+| --- | --- | --- |
+| 501 326 | `char(n) IN (..)` counted the trailing spaces of an outer query's column, which PostgreSQL takes for a constant | ours; corrected since |
+| 501 400, 501 790, 502 1106 | the window that is stopped early. With `+ 0` on its column, PostgreSQL gives our answer | PostgreSQL |
+| 502 2164 | the fixed column under `ROLLUP`, which its plan leaves out of a `DISTINCT` | PostgreSQL |
+| 502 906 | the last two digits of a sum of floats | neither |
+| 501 2131, 501 2180, 502 2346 | no reply in two minutes, at idle priority on a machine that had no idle time. Run again, the rounds agreed | probably neither |
+
+The `42701` of seed 203 round 319 came from a join with a constant for a key, and is corrected.

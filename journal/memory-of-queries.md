@@ -23,3 +23,7 @@ punish a cursor that is merely slow, and spooling them at once would let an endl
 repeating a row, so one that has waited a second for its client is dropped when a worker's pool is half full, and run again, to a spool, only if the client reads on.
 Other joins then took 52 to 68 ms, against 26 to 65 with no such clients (a development build, on a shared machine). The first try did nothing, because a query whose
 rows were not being read was not being polled either.
+
+**A snapshot held for an hour,** beside the `small` day with a slow reader and an idle transaction, gave the same sums at each of seven readings. No request
+failed and no answer was wrong. The fullest undo journal reached 46 MiB, and the largest worker 1 GB, as the lines grew from 1.1 to 4.4 million. That was a development
+build at idle priority on an overloaded machine: it fell behind the feed, and its waits say nothing.
