@@ -110,7 +110,7 @@ deposed leader that issues timestamps, which made eleven. These six were not, so
 | after 19 (`0682c48`), seeds 0 to 99,999 | 100,000 | 1 |
 | after 20, with commits decided by the council, from 1,000,000 | 10,000 | 3 |
 | after 21, with `unchanged`, from 1,010,000 | 20,000 | 0 |
-| `f4fda95`, from 2,000,000 | 4,000 | 0 |
+| `f4fda95`, from 2,000,000 | 12,000 | 0 |
 
 The first six rows start at seed 0, and the next three at 20,000, 40,000 and 60,000. The 100,000 took 12 minutes on 32 cores, for 616 simulated hours.
 They had no wrong answer and no lost write; their one failure was 20. The three failures after them all looked like 21. **The present commit protocol has had
