@@ -1,10 +1,11 @@
 # Real clients under real faults
 
 `understudy bench faults` records what SQL clients send and get back, and judges that record against
-[the promises](../docs/promises.md). There were two audits, by people who wrote none of the system. In the first's 3.0 million transactions
+[the promises](../docs/promises.md). There were three audits, by people who wrote none of the system. In the first's 3.0 million transactions
 no acknowledged commit was lost and no answer was wrong, and [two bugs of availability](#what-was-found) were fixed.
 [The second](#the-second-audit) followed the lending of hot rows. Its 2.8 million transactions had no loss or wrong answer either, but cases written by
 hand gave two wrong answers, since fixed. So is the one breach of the third promise that it left open.
+[The third](#the-third-audit) followed the move of commits to the council, and found no loss or wrong answer in 3.8 million.
 
 ## On separate machines
 
@@ -184,3 +185,44 @@ These runs were made by the code's authors, on one machine with a load of 100 to
 
 In the last two, a one-row write waited at most 0.3 s for a killed worker and 1.8 s for a paused one. With seed 31 a killed leader cost 1.2 s, and two down
 were refused within 4.4 s. One write there took 2.9 s while another gateway was being killed, which was not explained. With seed 25 one took 1.02 s.
+
+## The third audit
+
+It ran on `fe84dc5`, with the same rounds on machines of 8 cores. Beside the bench and the clients of hot rows, new clients drew from
+sequences, raced on `UNIQUE` and foreign keys, and read small tables that another gateway was changing. They also had a third
+system to themselves, of 36 workers, which is wide enough for gateways to take the council's word that a table is unchanged.
+
+| round | transactions | on hot rows | of the new clients | verdict |
+| --- | --- | --- | --- | --- |
+| power | 552,243 | 80,016 | 162,942 | kept |
+| leader | 260,489 | 50,455 | 111,720 | kept |
+| network | 519,681 | 100,870 | 223,234 | kept; one stall of 3.1 s |
+| overlapping | 460,750 | 71,276 | 157,412 | kept |
+| disks | 649,462 | 146,787 | 264,956 | kept; a stalled disk and a full one cost what the limits say |
+
+Each round was run once, and the copies agreed after it. With `fsync` doing nothing, one power cut gave 60 and 1,093 breaches of the
+first promise. In the one system that could then be read back, the other two kinds of client reported losses too.
+
+| fault | longest wait of a one-row read | of a write |
+| --- | --- | --- |
+| a machine loses power | 1.1 s | **1.2 s**, or 2.7 s if it had fallen silent first |
+| the council's leader is paused | 1.2 s | 1.2 s |
+| a machine is paused | 2.0 s | 2.7 s |
+| full, one-way or partial partition | 2.0 s | **3.1 s**, once, when a machine could send but not hear |
+| a disk does 10 operations a second | 0.5 s | 4.5 s |
+| two down in a cluster, until `58000` | 4.3 s | 4.3 s; both took 8.0 s when the gateway was cut off too |
+
+The two in bold are over the 1 s and 3 s that are promised for a worker, though a whole machine was struck each time.
+So readers can wait for a failover. On one starved machine, all 22 kinds of fault were kept through 13,088 transactions (seed 41),
+with waits of up to 10.4 s, and of 6 s with no fault. None of 28 borrowers, 7 of them new, learned or kept an aborted value.
+Reading the new commit protocol found no wrong answer.
+
+### Changes to fault tests since the second audit
+
+| change | verdict |
+| --- | --- |
+| No commit may be left on record: asked of every council member, instead of every worker; the council's tests of decisions | As strict. |
+| The simulator excuses a borrower only if its own lender failed (`decf993`) | Stricter. |
+| New faults, workloads and checks in the simulator | Stricter. But they change what a seed does, so the seeds that once failed need no longer meet their bugs. |
+| The model (`657d037`) | The same bounds, and 23 rules for 21. **Narrower** in that the second participant is gone, which leaves commits across slices to the simulator. |
+| A test of kept rows and a dead worker ran without hedging (`e405dce`); a comparison could skip a slice; no orphan had to be aborted | Each was **weaker**, and is as strict again since `f5b84f8`. |
