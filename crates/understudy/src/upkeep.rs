@@ -6,6 +6,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use tokio::sync::Notify;
 use understudy_host::real::AddressBook;
 use understudy_placement::NodeId;
 
@@ -13,8 +14,8 @@ use crate::error::{Context, Result};
 use crate::system::System;
 use crate::topology::Machine;
 
-/// Time for the reply to be sent.
-const LAST_WORDS: Duration = Duration::from_millis(100);
+/// How long a node that has agreed to leave waits for a sign that the operator heard it agree.
+const FAREWELL_LIMIT: Duration = Duration::from_secs(10);
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub enum Departure {
@@ -29,23 +30,29 @@ pub struct Upkeep {
     node: NodeId,
     pub addresses: AddressBook,
     departing: AtomicBool,
+    farewell: Notify,
 }
 
 impl Upkeep {
     pub fn new(system: &System, node: NodeId) -> Result<Arc<Upkeep>> {
         let (addresses, departing) = (system.peers()?.into(), AtomicBool::new(false));
-        Ok(Arc::new(Upkeep { system: system.clone(), node, addresses, departing }))
+        Ok(Arc::new(Upkeep { system: system.clone(), node, addresses, departing, farewell: Notify::new() }))
     }
 
+    /// The operator asks only after hearing the node agree, so this is the sign that lets it go.
     pub fn is_departing(&self) -> bool {
-        self.departing.load(Relaxed)
+        let departing = self.departing.load(Relaxed);
+        if departing {
+            self.farewell.notify_one();
+        }
+        departing
     }
 
     pub fn depart_soon(self: Arc<Self>, departure: Departure) {
         tracing::info!(?departure, "leaving, as an operator asked");
         self.departing.store(true, Relaxed);
         tokio::spawn(async move {
-            tokio::time::sleep(LAST_WORDS).await;
+            _ = tokio::time::timeout(FAREWELL_LIMIT, self.farewell.notified()).await;
             if departure == Departure::Stop {
                 std::process::exit(0);
             }
