@@ -40,7 +40,7 @@ of its rows wait for it as before.
 
 ## Measured
 
-`bench day --profile box`, 12 to 25 s, on the shared machine, an hour apart. [Benchmarks](../docs/benchmarks.md) has alternated runs on a quiet one.
+`bench day --profile box`, 12 to 25 s, on the shared machine, an hour apart. [Benchmarks](../docs/benchmarks.md) has alternated runs on another, where the dashboards' p99 fell by a third and not by half.
 
 | p50 / p99, ms | dashboard | report | basket | dashboards' p99 as a worker is paused |
 | --- | --- | --- | --- | --- |

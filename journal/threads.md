@@ -67,7 +67,7 @@ beat the plain arrangement by more than the noise, so the simplest stays.
 
 ## What it all came to
 
-Less than the parts promised. [Alternately with the baseline](../docs/benchmarks.md#alternately-with-the-baseline), `e1a3978` had a dashboard p99 of
+Less than the parts promised. [Alternately with the baseline](earlier-days.md#alternately-with-the-baseline), `e1a3978` had a dashboard p99 of
 40 to 66 ms against 56 to 78, which is within the noise. It made a little more of the feed, and still not all. Its reports were 2.5 to 4.6 times
 slower at p99, and the machine was just as busy. Reports had lost their first 5 ms in the quick lane, and also gave up their core every half millisecond.
 The yielding has since been removed, because runs without it had a report p99 of 1.1 to 2.0 s, against 1.3 to 3.2 s. That was not measured alone.
@@ -105,6 +105,9 @@ The last looked best, so the next three rounds took it apart, under the mixed fe
 The first row always ran first, which may count against it. Still, taking any of the three away cost nothing that we could see, and each is code to
 maintain. **Only the division of threads stayed** (`f4fda95` removed the rest): it alone lowered the dashboards' wait and the processor time in every round. It
 differs from the division that failed above in its line: between commits and queries, not between a worker's two roles in one commit.
+
+Neither trial included an overload, and that was a mistake. In [a later stampede](../docs/benchmarks.md#other-loads) the feed made 25,000 changes a second, where it had made 46,000.
+The division is the first suspect, and should be run against two shared threads under that load.
 
 Two guesses were wrong. Answers to outcomes gained nothing by waiting, since the same sync already releases them with the next prepare's. And a
 Unix socket saves the network stack but wakes the sender whenever its bytes are read.
