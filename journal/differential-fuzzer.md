@@ -39,7 +39,7 @@ seed 303 round 1024, and by its shape round 377). Made to plan the first two oth
 although `CUBE` has put nulls in it (seed 302 round 713).
 
 **One version.** Seeds 501 and 502 were then given 500,000 statements each on `cfb28eb`, with four workers in one cluster and in two.
-In the first 940,000 there were nine differences:
+They sent 999,744, and seed 503 another 1,000. PostgreSQL did not support 3.5% of them, and we did not support 1.1%. There were nine differences:
 
 | seed and round | what | whose |
 | --- | --- | --- |
