@@ -62,7 +62,6 @@ pub struct Transaction {
     /// A flush or an undo was cut short, so the slices' statements from this one on are in doubt.
     pub(super) doubtful_from: Option<Statement>,
     pub(super) granted_bulk: bool,
-    pub(super) wrote_in_bulk: bool,
     /// It has changed something that others may have read since its snapshot.
     pub(super) wrote_shared: bool,
     pub(super) written: BTreeSet<TableId>,
@@ -106,7 +105,6 @@ impl Transaction {
             open_call: None,
             doubtful_from: None,
             granted_bulk: false,
-            wrote_in_bulk: false,
             wrote_shared: false,
             written: BTreeSet::new(),
             catalog: Catalog::default(),

@@ -84,7 +84,6 @@ impl Transaction {
         });
         for (slice, statement) in bulk.flatten().into_iter().flat_map(|bulk| bulk.enlisted) {
             self.note_rows_sent(slice, statement);
-            self.wrote_in_bulk = true;
         }
     }
 
