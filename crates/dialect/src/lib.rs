@@ -21,10 +21,13 @@ pub use error::{Result, SqlError, SqlState};
 pub use functions::{LIKE_PIECES, held_bytes, quote_identifier};
 pub use optimizer::install;
 pub use packing::{pack_column, packed, round_column, round_microseconds, rounded, unpacked};
-pub use parse::{Tokens, identifier, name_parts, parse_expression, parse_name, parse_query, reserved_words};
+pub use parse::{
+    SqlText, Tokens, hidden_identifier, identifier, name_parts, parse_expression, parse_name, parse_query,
+    reserved_words,
+};
 pub use plan::{
-    Catalog, ForeignFunction, PlannedQuery, Planner, Relation, RelationColumn, ResultColumn, Typed,
-    assign_value, assignment_cast, check_collation, column_name,
+    Catalog, ForeignFunction, PlannedQuery, Planner, Relation, RelationColumn, ResultColumn, SessionLiteral,
+    Typed, assign_value, assignment_cast, check_collation, column_name,
 };
 pub use types::{Element, SqlType};
 pub use values::numeric::Numeric;

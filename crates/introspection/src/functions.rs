@@ -118,7 +118,7 @@ fn nothing(_: &Inventory, _: &Arguments) -> Result<Option<String>> {
     Ok(None)
 }
 
-/// An alias of `oid` may be written as its number.
+/// An alias of `oid` may be written as its number, which no object named by those digits can hide.
 fn required(name: &Arguments, kind: &str, found: Option<Oid>) -> Result<Option<String>> {
     let state = match kind {
         "relation" => SqlState::UNDEFINED_TABLE,
@@ -126,7 +126,7 @@ fn required(name: &Arguments, kind: &str, found: Option<Oid>) -> Result<Option<S
         _ => SqlState::UNDEFINED_OBJECT,
     };
     let missing = || state.error(format!("{kind} \"{}\" does not exist", name.text(0)));
-    answer(found.or(name.text(0).parse().ok()).ok_or_else(missing)?)
+    answer(name.text(0).parse().ok().or(found).ok_or_else(missing)?)
 }
 
 fn or_number(oid: &Arguments, name: Option<String>) -> Result<Option<String>> {
@@ -140,6 +140,11 @@ impl Inventory {
 
     fn role_name(&self, oid: &Arguments) -> Option<&str> {
         self.access.roles.iter().find(|role| role.oid == oid.oid(0)).map(|role| role.name.as_str())
+    }
+
+    /// Whether the name finds a relation of any kind, an index included.
+    pub fn has_relation(&self, name: &[String]) -> bool {
+        self.find(name).is_some()
     }
 
     fn relation_named(&self, text: &str) -> Result<Option<Oid>> {

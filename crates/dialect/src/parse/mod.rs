@@ -8,6 +8,7 @@ mod effort;
 mod grammar;
 mod left_out;
 mod precedence;
+mod text;
 mod tokens;
 
 use datafusion::sql::sqlparser::parser::{Parser, ParserError};
@@ -16,6 +17,7 @@ use datafusion::sql::sqlparser::tokenizer::{Token, TokenizerError};
 use crate::{Result, SqlError, ast};
 
 pub(crate) use depth::too_deep;
+pub use text::SqlText;
 pub use tokens::Tokens;
 
 /// The whole of `sql` as one expression, such as a stored default or check.
@@ -59,6 +61,18 @@ pub fn reserved_words() -> impl Iterator<Item = &'static str> {
 /// An identifier as the catalog knows it: in lower case unless quoted.
 pub fn identifier(ident: &ast::Ident) -> String {
     if ident.quote_style.is_some() { ident.value.clone() } else { ident.value.to_ascii_lowercase() }
+}
+
+/// A quote that no statement can contain, since the tokenizer knows only `"`.
+const HIDDEN_QUOTE: char = '\0';
+
+/// The only way to name a [hidden](crate::RelationColumn::hidden) column. It has no spelling in SQL.
+pub fn hidden_identifier(name: &str) -> ast::Ident {
+    ast::Ident { quote_style: Some(HIDDEN_QUOTE), ..ast::Ident::new(name) }
+}
+
+pub(crate) fn is_hidden_identifier(ident: &ast::Ident) -> bool {
+    ident.quote_style == Some(HIDDEN_QUOTE)
 }
 
 /// The parts of a qualified name, each as [`identifier`] gives it.

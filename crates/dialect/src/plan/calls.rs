@@ -114,6 +114,7 @@ impl Planner<'_> {
         }
         let mut arguments = self.bind_all(written)?;
         if let Some(first) = arguments.first_mut() {
+            self.note_literal(first, SqlType::RegClass);
             *first = self.cast(first.clone(), SqlType::Text, super::Coercion::Explicit)?;
         }
         self.scalar_call(name, arguments)

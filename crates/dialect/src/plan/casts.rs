@@ -118,7 +118,8 @@ impl Planner<'_> {
     }
 
     pub(super) fn cast(&mut self, value: Typed, to: SqlType, coercion: Coercion) -> Result<Typed> {
-        let value = self.refreshed(value);
+        let mut value = self.refreshed(value);
+        self.note_literal(&mut value, to);
         let from = value.sql_type;
         if from == to {
             return Ok(value);
@@ -191,13 +192,13 @@ impl Planner<'_> {
                 self.convert(scalar, held, to, true)?
             }
             (Bool, Text) => call("cast_bool_text", [expr]),
-            (_, Text) => call("text_of", textual(self.zone(), expr, from)),
+            (_, Text) => call("text_of", textual(self.zone_for(from), expr, from)),
             _ if to.is_text() => via(Text, expr)?,
             (SqlType::Array(_) | SqlType::Int2Vector, _) if from.arrow() == to.arrow() => expr,
             (SqlType::Int2Vector, _) => via(SqlType::Int2.array(), expr)?,
             (SqlType::Array(_), _) => via(Text, expr)?,
             _ if from.is_text() => {
-                call("value_of_text", [textual(self.zone(), expr, to), vec![witness(to)]].concat())
+                call("value_of_text", [textual(self.zone_for(to), expr, to), vec![witness(to)]].concat())
             }
             (_, Decimal { .. }) if always_fits => widen(expr, to)?,
             (Decimal { .. }, Decimal { .. }) => call("decimal_from_decimal", [expr, witness(to)]),

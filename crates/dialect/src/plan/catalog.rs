@@ -59,6 +59,6 @@ pub enum Relation {
 pub struct RelationColumn {
     pub name: String,
     pub sql_type: SqlType,
-    /// Left out of `*`, but can be named.
+    /// Left out of `*`, and named only by a [`hidden_identifier`](crate::hidden_identifier).
     pub hidden: bool,
 }

@@ -92,7 +92,9 @@ impl Planner<'_> {
             Form::Identifier(name) => self.bare_name(name),
             Form::CompoundIdentifier(parts) => self.column(parts),
             Form::Nested(inner) => self.bind(inner),
-            Form::Value(value) => self.literal(&value.value),
+            Form::Value(value) => {
+                self.literal(&value.value).map(|bound| self.label_literal(bound, value.span))
+            }
             Form::TypedString(typed) => {
                 self.written_cast(&Form::Value(typed.value.clone()), &typed.data_type)
             }
@@ -322,7 +324,7 @@ impl Planner<'_> {
         Ok(match value.sql_type {
             SqlType::Char(Some(width)) => call("rpad_text_int4", [value.expr, lit(width as i32)]),
             SqlType::Char(None) => value.expr,
-            SqlType::Bool => call("text_of", [value.expr, text("bool"), self.zone()]),
+            SqlType::Bool => call("text_of", [value.expr, text("bool"), self.zone_for(SqlType::Bool)]),
             _ => self.cast(value, SqlType::Text, super::Coercion::Explicit)?.expr,
         })
     }

@@ -35,6 +35,7 @@ mod records;
 mod scales;
 mod scope;
 mod select;
+mod session_literals;
 mod set_operations;
 mod special_forms;
 mod spread;
@@ -53,6 +54,7 @@ use understudy_rows::Value;
 pub use catalog::{Catalog, ForeignFunction, Relation, RelationColumn};
 pub use expression::check_collation;
 pub use select::column_name;
+pub use session_literals::SessionLiteral;
 
 use crate::{Context, Result, SqlError, SqlState, SqlType, ast};
 use casts::Coercion;
@@ -113,6 +115,7 @@ pub struct Planner<'a> {
     parameter_types: Vec<Option<SqlType>>,
     parameter_values: Option<&'a [ScalarValue]>,
     momentary: bool,
+    literal_notes: Option<session_literals::LiteralNotes>,
     pause: Duration,
     /// The queries that enclose what is being bound, outermost first.
     scopes: Vec<Scope>,
@@ -144,6 +147,7 @@ impl<'a> Planner<'a> {
             parameter_types: parameter_types.to_vec(),
             parameter_values: None,
             momentary: false,
+            literal_notes: None,
             pause: Duration::ZERO,
             scopes: Vec::new(),
             common_tables: Vec::new(),
@@ -286,6 +290,16 @@ impl<'a> Planner<'a> {
     /// The session's zone, as functions take it.
     fn zone(&self) -> Expr {
         nodes::text(self.context.time_zone.to_string())
+    }
+
+    /// The zone for a function that takes values of any type. Only an expression whose value depends
+    /// on the session's zone may hold it, since an index must refuse such an expression.
+    fn zone_for(&self, sql_type: SqlType) -> Expr {
+        if sql_type.element().unwrap_or(sql_type) == SqlType::TimestampTz {
+            self.zone()
+        } else {
+            nodes::text("UTC")
+        }
     }
 }
 

@@ -93,8 +93,14 @@ impl Scope {
     }
 
     pub fn find(&self, table: Option<&str>, name: &str) -> Result<Option<&ScopeColumn>> {
+        self.find_among(table, name, false)
+    }
+
+    /// Looks either among the hidden columns of stored tables, or among all the others.
+    fn find_among(&self, table: Option<&str>, name: &str, hidden: bool) -> Result<Option<&ScopeColumn>> {
         let reached = |column: &ScopeColumn| {
-            if table.is_some() { column.table.as_deref() == table } else { !column.merged }
+            (column.hidden && column.declared) == hidden
+                && if table.is_some() { column.table.as_deref() == table } else { !column.merged }
         };
         let mut matches = self.columns.iter().filter(|column| column.name == name && reached(column));
         match (matches.next(), matches.next()) {
@@ -172,8 +178,9 @@ impl Planner<'_> {
     pub(super) fn column(&self, parts: &[ast::Ident]) -> Result<Typed> {
         let mut names = parts.iter().rev().map(crate::identifier);
         let (name, table) = (names.next().unwrap_or_default(), names.next());
+        let hidden = parts.last().is_some_and(crate::parse::is_hidden_identifier);
         for (distance, scope) in self.scopes.iter().rev().enumerate() {
-            match (scope.find(table.as_deref(), &name)?, &table) {
+            match (scope.find_among(table.as_deref(), &name, hidden)?, &table) {
                 (Some(found), _) => return Ok(found.seen_from(distance)),
                 (None, Some(table)) if scope.has_table(table) => {
                     return Err(

@@ -317,7 +317,12 @@ impl Planner<'_> {
         Ok(Typed::new(
             call(
                 "extract_field",
-                [text(name.to_ascii_lowercase()), source.expr, self.zone(), witness(sql_type)],
+                [
+                    text(name.to_ascii_lowercase()),
+                    source.expr,
+                    self.zone_for(source.sql_type),
+                    witness(sql_type),
+                ],
             ),
             sql_type,
         ))

@@ -1,9 +1,9 @@
-//! What each statement needs. A temporary relation needs nothing: only its own session can name it.
+//! What each statement needs. A temporary relation needs nothing, but only its own session may use it.
 
-use understudy_dialect::{Result, SqlState};
+use understudy_dialect::{Result, SqlError, SqlState};
 
-use super::{Actor, Object, Privileges, denied};
-use crate::catalog::{Body, Relation, Scope, TEMPORARY_PREFIX};
+use super::{Actor, Object, Privileges, RoleId, denied};
+use crate::catalog::{Body, Oid, Relation, Scope, TEMPORARY_PREFIX};
 use crate::syntax::{Action, Change, Definition, Effect, Kind};
 
 impl Scope {
@@ -13,14 +13,35 @@ impl Scope {
 
     /// The user, unless nothing can be refused to it.
     fn limited_actor(&self) -> Result<Option<Actor>> {
-        if self.notes.lock().is_privileged {
-            return Ok(None);
-        }
         Ok(Some(self.actor()?).filter(|actor| !actor.is_superuser))
+    }
+
+    /// A scope that acts as the relation's owner.
+    pub fn as_owner_of(&self, relation: &Relation) -> Result<Scope> {
+        Ok(self.as_role(self.owner_of(relation)?))
+    }
+
+    fn owner_of(&self, relation: &Relation) -> Result<RoleId> {
+        match relation.is_temporary() {
+            true => self.ensure_reachable(relation).map(|()| self.identity.role.clone()),
+            false => Ok(Object::Relation(relation.oid).rights(self)?.owner),
+        }
+    }
+
+    /// A scope with exactly these privileges on tables and views, whatever its role may do.
+    pub fn confined_to(self, privileges: Vec<(Oid, Privileges)>) -> Scope {
+        self.notes.lock().confinement = Some(privileges);
+        self
     }
 
     /// A view must have been bound first, which shows that its nesting ends.
     pub fn may_use(&self, relation: &Relation, needed: Privileges) -> Result<()> {
+        self.ensure_reachable(relation)?;
+        if let Some(held) = &self.notes.lock().confinement {
+            let is_held =
+                held.iter().any(|(oid, privileges)| *oid == relation.oid && privileges.include(needed));
+            return if is_held { Ok(()) } else { Err(denied_for(relation)) };
+        }
         let Some(actor) = self.limited_actor()? else { return Ok(()) };
         self.may_in_schema(&relation.schema, Privileges::USAGE)?;
         self.may_use_as(&actor, relation, needed)
@@ -34,16 +55,21 @@ impl Scope {
         )
     }
 
+    /// As in PostgreSQL, a schema's `USAGE` is needed to look a name up, and a view has done that.
+    pub fn may_read_through_view(&self, relation: &Relation) -> Result<()> {
+        self.may_use_as(&self.actor()?, relation, Privileges::SELECT)
+    }
+
     /// A view reads what is under it with its owner's privileges.
     fn may_use_as(&self, actor: &Actor, relation: &Relation, needed: Privileges) -> Result<()> {
         let rights =
             (!relation.is_temporary()).then(|| Object::Relation(relation.oid).rights(self)).transpose()?;
         if rights.as_ref().is_some_and(|rights| !actor.holds(rights).include(needed)) {
-            return Err(denied(format_args!("for {} {}", relation.kind(), relation.name)));
+            return Err(denied_for(relation));
         }
         let Body::View(view) = &relation.body else { return Ok(()) };
         let owner = Actor::of(self, rights.as_ref().map_or(&self.identity.role, |rights| &rights.owner))?;
-        for binding in &view.bindings {
+        for binding in view.bindings.iter().filter(|binding| binding.is_read()) {
             self.find_oid(binding.oid)?.map_or(Ok(()), |under| self.may_use_as(&owner, &under, needed))?;
         }
         Ok(())
@@ -83,7 +109,7 @@ impl Scope {
 
     pub fn must_own_relation(&self, relation: &Relation) -> Result<()> {
         match relation.is_temporary() {
-            true => Ok(()),
+            true => self.ensure_reachable(relation),
             false => self
                 .must_own(Object::Relation(relation.oid), &format!("{} {}", relation.kind(), relation.name)),
         }
@@ -125,6 +151,10 @@ impl Scope {
             Definition::Comment { kind, name, .. } => must_own(*kind, name),
         }
     }
+}
+
+fn denied_for(relation: &Relation) -> SqlError {
+    denied(format_args!("for {} {}", relation.kind(), relation.name))
 }
 
 impl Change {

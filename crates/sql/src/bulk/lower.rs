@@ -24,8 +24,7 @@ const CARRIED: &str = "carried columns";
 
 pub fn lower(compiler: &mut Compiler, change: &Change) -> Result<Lowered> {
     let table = compiler.scope.writable_table(&change.table, change.privileges())?;
-    // By its full name, which no query in `WITH` can hide.
-    let target = build::table(&[table.schema.clone(), table.name.clone()], Some(&change.alias));
+    let target = table.reference(&change.alias);
     let lowering = |from, condition, arms, twice| Lowering {
         change,
         table: table.clone(),
@@ -48,13 +47,12 @@ pub fn lower(compiler: &mut Compiler, change: &Change) -> Result<Lowered> {
             // As in PostgreSQL, a proposed row must be valid even if it is never inserted.
             let rows = checked(compiler, &table, rows, &Vec::from_iter(0..table.columns.len()))?;
             compiler.scope.provide("excluded", rows, table.columns.clone());
-            let excluded = |column: &RelationColumn| build::column("excluded", &column.name);
+            let excluded = |position| table.column_at("excluded", position);
             let same = |&position: &usize| {
-                let column = &table.columns[position];
                 build::binary(
-                    excluded(column),
+                    excluded(position),
                     BinaryOperator::Eq,
-                    build::column(&change.alias, &column.name),
+                    table.column_at(&change.alias, position),
                 )
             };
             let conflicts = arbiters.iter().filter_map(|key| build::all(key.iter().map(same)));
@@ -62,8 +60,8 @@ pub fn lower(compiler: &mut Compiler, change: &Change) -> Result<Lowered> {
                 .reduce(|one, other| build::binary(one, BinaryOperator::Or, other))
                 .expect("there is an arbiter");
             let from = build::join(build::table(&Scope::provided("excluded"), None), target, on, true);
-            let effect =
-                Effect::Insert { columns: Vec::new(), values: table.columns.iter().map(excluded).collect() };
+            let values = table.positions(&[])?.into_iter().map(excluded).collect();
+            let effect = Effect::Insert { columns: Vec::new(), values };
             let twice =
                 if matches!(arm.effect, Effect::Nothing) { Twice::InsertOne } else { Twice::Fail(UPSERT) };
             Lowering {
@@ -181,8 +179,8 @@ impl List {
 impl Lowering<'_> {
     fn finish(self, compiler: &mut Compiler) -> Result<Lowered> {
         let (table, alias, mut list) = (&self.table, &self.change.alias, List::default());
-        for column in &table.columns {
-            list.push(build::column(alias, &column.name), None);
+        for position in 0..table.columns.len() {
+            list.push(table.column_at(alias, position), None);
         }
         let arm_number = self.arm_number();
         let arms = (self.arms.iter().enumerate())
@@ -221,7 +219,7 @@ impl Lowering<'_> {
             return None;
         }
         let never_null = *self.table.shape.key.last().expect("a key has columns");
-        let witness = Box::new(build::column(&self.change.alias, &self.table.columns[never_null].name));
+        let witness = Box::new(self.table.column_at(&self.change.alias, never_null));
         let branch = |(number, arm): (usize, &Arm)| {
             let side =
                 if arm.matched { Expr::IsNotNull(witness.clone()) } else { Expr::IsNull(witness.clone()) };
@@ -290,7 +288,7 @@ impl Lowering<'_> {
                 None if self.table.find(name).is_none() => Expr::Identifier(build::ident(name)),
                 _ => return None,
             };
-            Some(build::column(CARRIED, &(list.push(other, None) - first_carried).to_string()))
+            Some(build::hidden_column(CARRIED, &(list.push(other, None) - first_carried).to_string()))
         });
         Ok(SelectItem::ExprWithAlias { expr, alias })
     }

@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use understudy_dialect::{self as dialect, ForeignFunction, Result, ast, quote_identifier};
+use understudy_dialect::{self as dialect, ForeignFunction, Result, SqlText, ast};
 use understudy_introspection::{self as shown, Contents, Inventory, Rule, SYSTEM_SCHEMAS};
 use understudy_rows::ColumnId;
 
@@ -14,6 +14,14 @@ use super::{Body, Generated, IndexKind, Relation, Scope, SequenceDefinition, Sub
 impl Scope {
     /// The system table that a name means, unless a relation of the user's comes first.
     pub(super) fn system_table(&self, name: &[String]) -> Result<Option<dialect::Relation>> {
+        match (self.system_schema_of(name)?, name.last()) {
+            (Some(schema), Some(name)) => Ok(self.inventory()?.table(schema, name)),
+            _ => Ok(None),
+        }
+    }
+
+    /// The schema of the system table that a name means.
+    pub(super) fn system_schema_of<'n>(&'n self, name: &'n [String]) -> Result<Option<&'n str>> {
         let (schema, name) = self.split(name)?;
         let implicit = name.starts_with("pg_").then_some("pg_catalog");
         let searched =
@@ -23,7 +31,7 @@ impl Scope {
         }
         for schema in searched {
             if SYSTEM_SCHEMAS.contains(&schema) && self.is_system_table(schema, name) {
-                return Ok(self.inventory()?.table(schema, name));
+                return Ok(Some(schema));
             } else if self.find_in(schema, name)?.is_some() {
                 break;
             }
@@ -87,7 +95,7 @@ impl Scope {
             comment: super::comment(&self.catalog, Subject::Column(oid, id)),
             ..shown::Column::new(name, sql_type)
         };
-        let indexes = if let Body::Table(table) = &body { indexes(table) } else { Vec::new() };
+        let indexes = if let Body::Table(table) = &body { self.indexes(table) } else { Vec::new() };
         let rows = if let Body::Table(table) = &body {
             self.database.engine().estimated_rows(table.id)
         } else {
@@ -110,23 +118,23 @@ impl Scope {
                         .default
                         .as_ref()
                         .filter(|_| it.identity.is_none())
-                        .map(|default| self.with_names(default, all)),
+                        .map(|default| self.shown(default)),
                     is_always_generated: it.identity.map(|generated| generated == Generated::Always),
                     precision: it.precision,
                     ..column(it.id, &it.name, it.sql_type)
                 });
                 let kind =
                     table.query.as_ref().map_or(shown::Kind::Table, |view| shown::Kind::MaterializedView {
-                        query: view.query.clone(),
+                        query: self.shown_query(view),
                         uses: uses(view),
                         is_populated: table.is_populated,
                     });
-                (kind, columns.collect(), constraints(&table, all))
+                (kind, columns.collect(), self.constraints(&table, all))
             }
             Body::View(view) => {
                 let columns = (0..).zip(&view.columns).map(|(id, it)| column(ColumnId(id), &it.0, it.1));
                 (
-                    shown::Kind::View { query: view.query.clone(), uses: uses(&view) },
+                    shown::Kind::View { query: self.shown_query(&view), uses: uses(&view) },
                     columns.collect(),
                     Vec::new(),
                 )
@@ -148,23 +156,13 @@ impl Scope {
         }
     }
 
-    /// A stored default, with the names of the sequences that it calls.
-    fn with_names(&self, default: &str, all: &[Relation]) -> String {
-        all.iter().filter(|relation| relation.sequence().is_some()).fold(
-            default.to_owned(),
-            |default, sequence| {
-                let is_visible = self.schemas_searched(true).any(|schema| schema == sequence.schema);
-                let schema = if is_visible {
-                    String::new()
-                } else {
-                    format!("{}.", quote_identifier(&sequence.schema))
-                };
-                default.replace(
-                    &super::next_value_of(sequence.oid),
-                    &format!("nextval('{schema}{}'::regclass)", quote_identifier(&sequence.name)),
-                )
-            },
-        )
+    /// An entry whose text can no longer be read is shown as it is, and does not hide the catalog.
+    fn shown(&self, text: &SqlText) -> String {
+        self.with_relation_names(text).as_ref().unwrap_or(text).to_string()
+    }
+
+    fn shown_query(&self, view: &super::ViewDefinition) -> String {
+        self.view_text(view).as_ref().unwrap_or(&view.query).to_string()
     }
 }
 
@@ -185,76 +183,72 @@ fn numbers(table: &TableDefinition, ids: &[ColumnId]) -> Vec<usize> {
         .collect()
 }
 
-fn constraints(table: &TableDefinition, all: &[Relation]) -> Vec<shown::Constraint> {
-    let constraint = |name: &String, rule, ids: &[ColumnId]| shown::Constraint {
-        name: name.clone(),
-        rule,
-        columns: numbers(table, ids),
-    };
-    let key = table.key_name.iter().map(|name| constraint(name, Rule::PrimaryKey, &table.key));
-    let checks = table.checks.iter().map(|check| {
-        constraint(
-            &check.name,
-            Rule::Check(table.current_condition(check)),
-            &Vec::from_iter(check.columns.iter().map(|(id, _)| *id)),
-        )
-    });
-    let unique = table.indexes.iter().filter(|index| index.kind == IndexKind::UniqueConstraint);
-    let unique = unique.map(|index| {
-        constraint(&index.name, Rule::Unique { nulls_are_distinct: index.nulls_are_distinct }, &index.columns)
-    });
-    let foreign = table.foreign_keys.iter().filter_map(|key| {
-        let (on_delete, on_update) = (key.on_delete.words(), key.on_update.words());
-        let columns = numbers(table_in(all, key.parent)?, &key.referenced);
-        let reference = shown::Reference {
-            table: key.parent.0,
-            columns,
-            on_delete,
-            on_update,
-            is_deferred: key.is_deferred,
+impl Scope {
+    fn constraints(&self, table: &TableDefinition, all: &[Relation]) -> Vec<shown::Constraint> {
+        let constraint = |name: &String, rule, ids: &[ColumnId]| shown::Constraint {
+            name: name.clone(),
+            rule,
+            columns: numbers(table, ids),
         };
-        Some(constraint(&key.name, Rule::ForeignKey(reference), &key.columns))
-    });
-    key.chain(checks).chain(unique).chain(foreign).collect()
-}
+        let key = table.key_name.iter().map(|name| constraint(name, Rule::PrimaryKey, &table.key));
+        let checks = table.checks.iter().map(|check| {
+            constraint(
+                &check.name,
+                Rule::Check(self.shown(table.current_condition(check).as_ref().unwrap_or(&check.condition))),
+                &Vec::from_iter(check.columns.iter().map(|(id, _)| *id)),
+            )
+        });
+        let unique = table.indexes.iter().filter(|index| index.kind == IndexKind::UniqueConstraint);
+        let unique = unique.map(|index| {
+            constraint(
+                &index.name,
+                Rule::Unique { nulls_are_distinct: index.nulls_are_distinct },
+                &index.columns,
+            )
+        });
+        let foreign = table.foreign_keys.iter().filter_map(|key| {
+            let (on_delete, on_update) = (key.on_delete.words(), key.on_update.words());
+            let columns = numbers(table_in(all, key.parent)?, &key.referenced);
+            let reference = shown::Reference {
+                table: key.parent.0,
+                columns,
+                on_delete,
+                on_update,
+                is_deferred: key.is_deferred,
+            };
+            Some(constraint(&key.name, Rule::ForeignKey(reference), &key.columns))
+        });
+        key.chain(checks).chain(unique).chain(foreign).collect()
+    }
 
-fn indexes(table: &TableDefinition) -> Vec<shown::Index> {
-    let key = table.key_name.iter().map(|name| shown::Index {
-        name: name.clone(),
-        is_primary: true,
-        is_unique: true,
-        columns: numbers(table, &table.key),
-        keys: table.key.iter().map(|&id| table.list(&[id])).collect(),
-        predicate: None,
-        nulls_are_distinct: true,
-    });
-    let others = table.indexes.iter().map(|index| shown::Index {
-        name: index.name.clone(),
-        is_primary: false,
-        is_unique: index.is_unique(),
-        columns: index.keys.iter().map(|key| key.column().map_or(0, |id| numbers(table, &[id])[0])).collect(),
-        keys: table.keys_of(index),
-        predicate: index.predicate.clone(),
-        nulls_are_distinct: index.nulls_are_distinct,
-    });
-    key.chain(others).collect()
-}
-
-impl TableDefinition {
-    /// A check's condition, with its columns' present names.
-    fn current_condition(&self, check: &super::Check) -> String {
-        let renamed = |known: &str| {
-            let (id, _) = check.columns.iter().find(|(_, name)| name == known)?;
-            Some(&self.columns.iter().find(|column| column.id == *id)?.name).filter(|name| *name != known)
+    fn indexes(&self, table: &TableDefinition) -> Vec<shown::Index> {
+        let key = table.key_name.iter().map(|name| shown::Index {
+            name: name.clone(),
+            is_primary: true,
+            is_unique: true,
+            columns: numbers(table, &table.key),
+            keys: table.key.iter().map(|&id| table.list(&[id])).collect(),
+            predicate: None,
+            nulls_are_distinct: true,
+        });
+        // As a key, any expression but a column or a call needs parentheses.
+        let key_text = |key: &SqlText| match key.expression() {
+            Ok(ast::Expr::Identifier(_) | ast::Expr::Function(_) | ast::Expr::Nested(_)) => key.to_string(),
+            _ => SqlText::of("(").text(key).syntax(")").to_string(),
         };
-        match dialect::parse_expression(&check.condition) {
-            Ok(mut condition) if check.columns.iter().any(|(_, name)| renamed(name).is_some()) => {
-                crate::syntax::build::replace_columns(&mut condition, |_, name| {
-                    renamed(name).map(|name| ast::Expr::Identifier(ast::Ident::new(quote_identifier(name))))
-                });
-                condition.to_string()
-            }
-            _ => check.condition.clone(),
-        }
+        let others = table.indexes.iter().map(|index| shown::Index {
+            name: index.name.clone(),
+            is_primary: false,
+            is_unique: index.is_unique(),
+            columns: index
+                .keys
+                .iter()
+                .map(|key| key.column().and_then(|id| numbers(table, &[id]).pop()).unwrap_or(0))
+                .collect(),
+            keys: table.keys_of(index).iter().map(key_text).collect(),
+            predicate: index.predicate.as_ref().map(SqlText::to_string),
+            nulls_are_distinct: index.nulls_are_distinct,
+        });
+        key.chain(others).collect()
     }
 }

@@ -1,7 +1,7 @@
 //! What the catalog stores of the things that tie a row to others: indexes, foreign keys and sequences.
 
 use serde::{Deserialize, Serialize};
-use understudy_dialect::SqlType;
+use understudy_dialect::{SqlText, SqlType};
 use understudy_rows::ColumnId;
 
 use super::Oid;
@@ -12,7 +12,7 @@ pub struct Index {
     pub name: String,
     pub kind: IndexKind,
     pub keys: Vec<IndexKey>,
-    pub predicate: Option<String>,
+    pub predicate: Option<SqlText>,
     /// Those that the keys and the predicate use. Their texts follow a column's change of name.
     pub columns: Vec<ColumnId>,
     pub nulls_are_distinct: bool,
@@ -28,7 +28,7 @@ pub enum IndexKind {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum IndexKey {
     Column(ColumnId),
-    Expression(String),
+    Expression(SqlText),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -104,9 +104,4 @@ impl Reaction {
             Reaction::SetDefault => "SET DEFAULT",
         }
     }
-}
-
-/// How a stored default calls a sequence: by its oid, which outlasts its name.
-pub fn next_value_of(sequence: Oid) -> String {
-    format!("nextval('{}'::REGCLASS)", sequence.0)
 }

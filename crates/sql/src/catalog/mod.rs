@@ -20,7 +20,9 @@ mod links;
 mod objects;
 mod packing;
 mod scope;
+mod stored_sql;
 mod table;
+mod view_text;
 mod views;
 
 use understudy_dialect::{Result, SqlError, parse_name};
@@ -28,11 +30,10 @@ use understudy_host::codec;
 use understudy_rows::ColumnId;
 use understudy_transaction::{Catalog, CatalogEntry, Transaction};
 
-pub use links::{
-    ForeignKey, Generated, Index, IndexKey, IndexKind, Reaction, SequenceDefinition, next_value_of,
-};
+pub use links::{ForeignKey, Generated, Index, IndexKey, IndexKind, Reaction, SequenceDefinition};
 pub use objects::{Binding, Body, Check, ColumnDefinition, Oid, Relation, TableDefinition, ViewDefinition};
 pub use scope::{Dependencies, Environment, Identity, Scope};
+pub use stored_sql::{next_value_of, oid_literals, rename_columns};
 pub use table::Table;
 
 use understudy_dialect::quote_identifier;

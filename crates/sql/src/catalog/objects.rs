@@ -2,10 +2,10 @@
 //!
 //! Expressions and queries are stored as text, beside the names that their columns and tables had when they
 //! were written. They are bound by those names ever after, so a rename rewrites nothing, and a column added
-//! later never appears in an old view's `*`.
+//! later never appears in an old view's `*`. Their literals are [fixed](super::stored_sql) too.
 
 use serde::{Deserialize, Serialize};
-use understudy_dialect::{Result, SqlError, SqlState, SqlType, quote_identifier};
+use understudy_dialect::{Result, SqlError, SqlState, SqlText, SqlType, quote_identifier};
 use understudy_rows::{ColumnId, TableId, Value};
 
 use super::{ForeignKey, Generated, Index, IndexKey, IndexKind, SequenceDefinition, TEMPORARY_PREFIX};
@@ -67,7 +67,7 @@ pub struct ColumnDefinition {
     pub name: String,
     pub sql_type: SqlType,
     pub not_null: bool,
-    pub default: Option<String>,
+    pub default: Option<SqlText>,
     pub identity: Option<Generated>,
     /// The decimals of a second that a time keeps, if not all.
     pub precision: Option<u8>,
@@ -78,14 +78,14 @@ pub struct ColumnDefinition {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Check {
     pub name: String,
-    pub condition: String,
+    pub condition: SqlText,
     /// The columns that the condition uses, by the names that it uses for them.
     pub columns: Vec<(ColumnId, String)>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ViewDefinition {
-    pub query: String,
+    pub query: SqlText,
     pub columns: Vec<(String, SqlType)>,
     pub bindings: Vec<Binding>,
 }
@@ -93,9 +93,17 @@ pub struct ViewDefinition {
 /// What one name in a view's query meant when the view was made.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Binding {
+    /// Empty for a relation that is named only in a literal, such as a sequence.
     pub written: Name,
     pub oid: Oid,
     pub columns: Vec<(ColumnId, String)>,
+}
+
+impl Binding {
+    /// Whether the view reads the relation's rows.
+    pub fn is_read(&self) -> bool {
+        !self.written.is_empty()
+    }
 }
 
 impl Relation {
@@ -184,12 +192,19 @@ impl TableDefinition {
         ids.iter().map(|&id| quote_identifier(self.name_of(id))).collect::<Vec<_>>().join(", ")
     }
 
-    pub fn keys_of(&self, index: &Index) -> Vec<String> {
+    pub fn keys_of(&self, index: &Index) -> Vec<SqlText> {
         let text = |key: &IndexKey| match key {
-            IndexKey::Column(id) => self.list(&[*id]),
+            IndexKey::Column(id) => SqlText::default().name(self.name_of(*id)),
             IndexKey::Expression(text) => text.clone(),
         };
         index.keys.iter().map(text).collect()
+    }
+
+    /// A check's condition, with its columns' present names.
+    pub fn current_condition(&self, check: &Check) -> Result<SqlText> {
+        super::rename_columns(&check.condition, |known| {
+            check.columns.iter().find(|(_, name)| name == known).map(|&(id, _)| self.name_of(id))
+        })
     }
 
     /// Each set of columns in which no two rows are equal, after the name of what makes it so.

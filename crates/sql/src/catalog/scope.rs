@@ -93,8 +93,8 @@ pub struct Notes {
     provided: HashMap<String, (LogicalPlan, Vec<RelationColumn>)>,
     /// The statement locks the rows that it reads, which takes more than `SELECT`.
     pub locks_rows: bool,
-    /// The statement is the system's own, and is refused nothing.
-    pub is_privileged: bool,
+    /// Of an internal statement: the only relations that it may use, and how.
+    pub confinement: Option<Vec<(Oid, Privileges)>>,
     /// What is being compiled will run on a thread that carries commits, and so must not call a sequence.
     pub cannot_wait: bool,
     pub uses_sequences: bool,
@@ -119,6 +119,33 @@ impl Scope {
             context: self.context,
             notes: Mutex::default(),
         }
+    }
+
+    /// A scope for SQL that `owner` wrote, and that this session merely causes to run. It has the
+    /// owner's privileges and `current_user`, and cannot change this session's settings.
+    pub fn as_role(&self, owner: RoleId) -> Scope {
+        if owner == self.identity.role {
+            return self.fork();
+        }
+        let identity = Identity {
+            user: owner.name.as_str().into(),
+            role: owner,
+            is_superuser: false,
+            database: self.identity.database.clone(),
+            process_id: self.identity.process_id,
+            drawn: Mutex::default(),
+            // No session has this one.
+            temporary_schema: TEMPORARY_PREFIX.into(),
+        };
+        let environment = Environment {
+            user: identity.user.clone(),
+            role: identity.role.oid,
+            // A name that is resolved late, as in `nextval(text)`, is not the caller's to redirect.
+            search_path: ["$user", "public"].map(String::from).into(),
+            temporary_schema: None,
+            ..self.environment.clone()
+        };
+        Scope { identity: Arc::new(identity), environment, requests: Requests::default(), ..self.fork() }
     }
 
     /// Compiles what can, or cannot, [wait](Notes::cannot_wait).
@@ -158,6 +185,14 @@ impl Scope {
             self.notes.lock().dependencies.temporary_tables.push(table.id);
         }
         Ok(relation)
+    }
+
+    /// Fails for another session's temporary relation, which an oid can reach although no name does.
+    pub fn ensure_reachable(&self, relation: &Relation) -> Result<()> {
+        match relation.is_temporary() && relation.schema != *self.identity.temporary_schema {
+            true => Err(others_temporary()),
+            false => Ok(()),
+        }
     }
 
     pub fn require(&self, name: &[String]) -> Result<Relation> {
@@ -267,9 +302,7 @@ impl Scope {
                 self.notes.lock().dependencies.is_momentary |= self.environment.temporary_schema.is_none();
                 Ok((Some(own), name))
             }
-            [schema, _] if schema.starts_with(TEMPORARY_PREFIX) => {
-                Err(SqlError::unsupported("access to the temporary tables of another session"))
-            }
+            [schema, _] if schema.starts_with(TEMPORARY_PREFIX) => Err(others_temporary()),
             [schema, name] => Ok((Some(schema), name)),
             [database, rest @ ..] if rest.len() == 2 && *database == self.identity.database => {
                 self.split(rest)
@@ -286,6 +319,10 @@ impl Scope {
         }
         value
     }
+}
+
+fn others_temporary() -> SqlError {
+    SqlError::unsupported("access to the temporary tables of another session")
 }
 
 /// A relation whose rows a plan computes.

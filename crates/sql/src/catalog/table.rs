@@ -6,14 +6,14 @@ use arrow::datatypes::{Field, Schema};
 use datafusion::datasource::provider_as_source;
 use datafusion::logical_expr::TableSource;
 use understudy_dialect::{
-    RelationColumn, Result, ResultColumn, SqlError, SqlState, TimeZone, ast, display_value,
+    RelationColumn, Result, ResultColumn, SqlError, SqlState, SqlText, TimeZone, ast, display_value,
 };
 use understudy_query::StoredTable;
 use understudy_rows::{Column, ColumnId, TableShape, Value};
 use understudy_transaction::TransactionError;
 
 use super::{Body, Check, ColumnDefinition, Index, IndexKey, Oid, Relation, TableDefinition};
-use crate::syntax::{Kind, build};
+use crate::syntax::{Kind, Name, build};
 
 /// `definition.columns`, `shape.columns` and `columns` list the same columns in the same order.
 #[derive(Debug)]
@@ -118,16 +118,52 @@ impl Table {
         ResultColumn { name: self.columns[position].name.clone(), sql_type: self.columns[position].sql_type }
     }
 
+    /// A name that finds this table whatever the search path, and that no `WITH` query can hide.
+    pub fn full_name(&self) -> Name {
+        vec![self.schema.clone(), self.name.clone()]
+    }
+
+    /// The table as an item of `FROM`.
+    pub fn reference(&self, alias: &str) -> ast::TableWithJoins {
+        build::table(&self.full_name(), Some(alias))
+    }
+
+    /// A reference to a column, hidden or not, where the table is called `alias`.
+    pub fn column_at(&self, alias: &str, position: usize) -> ast::Expr {
+        let RelationColumn { name, hidden, .. } = &self.columns[position];
+        if *hidden { build::hidden_column(alias, name) } else { build::column(alias, name) }
+    }
+
+    pub fn column_with_id(&self, alias: &str, id: ColumnId) -> ast::Expr {
+        self.column_at(alias, self.definition.place_of(id))
+    }
+
+    /// An index's keys and its predicate, where the table is called `alias`.
+    pub fn index_expressions(
+        &self,
+        index: &Index,
+        alias: &str,
+    ) -> Result<(Vec<ast::Expr>, Option<ast::Expr>)> {
+        let qualified = |text: &SqlText| {
+            let mut expr = text.expression()?;
+            build::replace_columns(&mut expr, |_, name| Some(build::column(alias, name)));
+            Ok(ast::Expr::Nested(Box::new(expr)))
+        };
+        let key = |key: &IndexKey| match key {
+            IndexKey::Column(id) => Ok(self.column_with_id(alias, *id)),
+            IndexKey::Expression(text) => qualified(text),
+        };
+        let keys = index.keys.iter().map(key).collect::<Result<_>>()?;
+        Ok((keys, index.predicate.as_ref().map(qualified).transpose()?))
+    }
+
     pub fn default_of(&self, position: usize) -> Result<ast::Expr> {
-        self.definition.columns[position]
-            .default
-            .as_deref()
-            .map_or(Ok(build::null()), understudy_dialect::parse_expression)
+        self.definition.columns[position].default.as_ref().map_or(Ok(build::null()), SqlText::expression)
     }
 
     /// A check's condition, and the table's columns by the names that it knows them by.
     pub fn condition_of(&self, check: &Check) -> Result<(ast::Expr, Vec<RelationColumn>)> {
-        let mut condition = understudy_dialect::parse_expression(&check.condition)?;
+        let mut condition = check.condition.expression()?;
         // The table's own name may have changed too.
         build::replace_columns(&mut condition, |qualifier, name| {
             qualifier.map(|_| ast::Expr::Identifier(build::ident(name)))

@@ -53,7 +53,7 @@ impl Scope {
         }
         let names = ViewScope { scope: self, bindings: &view.bindings, depth };
         let mut planner = Planner::new(&names, self.context, &[]);
-        let planned = planner.query(&*understudy_dialect::parse_query(&view.query)?)?;
+        let planned = planner.query(&*view.query.query()?)?;
         self.notes.lock().dependencies.is_momentary |= planner.is_momentary();
         if !planned
             .columns

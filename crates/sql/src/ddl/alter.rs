@@ -17,7 +17,7 @@ use understudy_transaction::LockMode;
 
 use super::columns::default_formula;
 use super::create::{key_name, second_primary_key};
-use super::sequences::with_oids;
+use super::indexes::{bind_index, index_spec};
 use crate::bulk::checked;
 use crate::catalog::{self, Body, IndexKind, Relation, Table, TableDefinition};
 use crate::error::failed;
@@ -128,17 +128,14 @@ impl Work<'_> {
             }
             Alteration::SetDefault { column, default } => {
                 let column = table.column_mut(column)?;
-                if let Some(default) = default {
-                    default_formula(&self.scope(), &column.name, column.sql_type, default)?;
-                }
                 if column.identity.is_some() {
                     return Err(SqlError::syntax(format!(
                         "column \"{}\" is an identity column",
                         column.name
                     )));
                 }
-                column.default =
-                    default.as_deref().map(|default| with_oids(&self.scope(), default)).transpose()?;
+                let fixed = |default| default_formula(&self.scope(), &column.name, column.sql_type, default);
+                column.default = default.as_ref().map(fixed).transpose()?.map(|(text, _)| text);
             }
             Alteration::SetNotNull { column, not_null } => {
                 let id = table.column_mut(column)?.id;
@@ -217,7 +214,8 @@ impl Work<'_> {
         let formula = default
             .as_ref()
             .map(|text| default_formula(&self.scope(), &column.name, column.sql_type, text))
-            .transpose()?;
+            .transpose()?
+            .map(|(_, formula)| formula);
         let (column, table) = (ColumnSpec { default, ..column.clone() }, relation.table_mut()?);
         let missing = match formula {
             Some(formula) if formula.is_volatile() || column.sql_type.element().is_some() => {
@@ -289,8 +287,21 @@ impl Work<'_> {
         }
         let column = &mut table.columns[position];
         (column.sql_type, column.precision, column.missing) = (sql_type, precision, Value::Null);
-        if let Some(default) = &column.default {
-            default_formula(&scope, name, sql_type, default)?;
+        if let Some(default) = &mut column.default {
+            *default = default_formula(&scope, name, sql_type, default)?.0;
+        }
+        // The literals that are compared with the column may now have another type.
+        let id = column.id;
+        for check in std::mem::take(&mut table.checks) {
+            if check.columns.iter().any(|(used, _)| *used == id) {
+                table.add_check(&scope, &old.name, Some(&check.name), &table.current_condition(&check)?)?;
+            } else {
+                table.checks.push(check);
+            }
+        }
+        let altered = Table::new(Relation { body: Body::Table(table.clone()), ..relation.clone() })?;
+        for index in table.indexes.iter_mut().filter(|index| index.columns.contains(&id)) {
+            *index = bind_index(&scope, &altered, &index_spec(&old.definition, index))?;
         }
 
         // A view uses the column if it would not bind without it.

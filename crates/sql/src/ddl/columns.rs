@@ -1,10 +1,10 @@
 //! Building up a table's definition, a column and a constraint at a time, for `CREATE` and `ALTER` alike.
 
-use understudy_dialect::{RelationColumn, Result, ResultColumn, SqlError, SqlState, SqlType, ast};
+use understudy_dialect::{RelationColumn, Result, ResultColumn, SqlError, SqlState, SqlText, SqlType};
 use understudy_rows::{ColumnId, TableId, Value};
 
 use crate::catalog::{Check, ColumnDefinition, Scope, TableDefinition};
-use crate::keyed::{Compiler, Formula};
+use crate::keyed::{Compiler, Formula, Tables};
 use crate::syntax::ColumnSpec;
 
 const MOST_COLUMNS: usize = 1600;
@@ -119,17 +119,16 @@ impl TableDefinition {
         scope: &Scope,
         table: &str,
         name: Option<&str>,
-        condition: &str,
+        condition: &SqlText,
     ) -> Result<()> {
         let described = |column: &ColumnDefinition| RelationColumn {
             name: column.name.clone(),
             sql_type: column.sql_type,
-            hidden: false,
+            hidden: column.is_hidden(),
         };
         let all: Vec<_> = self.columns.iter().map(described).collect();
-        let formula = scope.waiting(false, || {
-            stored_formula(scope, condition, |compiler, expr| compiler.condition(expr, &[(table, &all)]))
-        })?;
+        let (condition, formula) =
+            scope.waiting(false, || stored_formula(scope, condition, &[(table, &all)], Some(&boolean())))?;
         let used = formula.columns().into_iter().map(|position| &self.columns[position]);
         let columns: Vec<_> = used.map(|column| (column.id, column.name.clone())).collect();
         let stem = match &columns[..] {
@@ -140,29 +139,35 @@ impl TableDefinition {
             Some(name) => self.ensure_no_constraint(name, table).map(|()| name.to_owned())?,
             None => super::indexes::invented_name(&stem, |name| self.has_constraint(name)),
         };
-        self.checks.push(Check { name, condition: condition.to_owned(), columns });
+        self.checks.push(Check { name, condition, columns });
         Ok(())
     }
 }
 
-/// Compiles a column's default, which shows that it can be assigned to the column.
+/// The target to which a condition is assigned.
+pub(super) fn boolean() -> ResultColumn {
+    ResultColumn { name: "condition".to_owned(), sql_type: SqlType::Bool }
+}
+
+/// As [`stored_formula`], for a column's default.
 pub(super) fn default_formula(
     scope: &Scope,
     column: &str,
     sql_type: SqlType,
-    default: &str,
-) -> Result<Formula> {
-    let target = ResultColumn { name: column.to_owned(), sql_type };
-    stored_formula(scope, default, |compiler, expr| compiler.formula(expr, &[], Some(&target)))
+    default: &SqlText,
+) -> Result<(SqlText, Formula)> {
+    stored_formula(scope, default, &[], Some(&ResultColumn { name: column.to_owned(), sql_type }))
 }
 
-/// An expression in the catalog is bound among the parameters of other statements, so it must have none.
+/// Returns an expression as the catalog is to keep it, with its meaning fixed, and compiled.
 pub(super) fn stored_formula(
     scope: &Scope,
-    text: &str,
-    compile: impl FnOnce(&mut Compiler, &ast::Expr) -> Result<Formula>,
-) -> Result<Formula> {
-    let mut compiler = Compiler::new(scope, &[]);
-    let formula = compile(&mut compiler, &understudy_dialect::parse_expression(text)?)?;
-    super::create::without_parameters(&compiler.planner).map(|()| formula)
+    written: &SqlText,
+    tables: &Tables,
+    target: Option<&ResultColumn>,
+) -> Result<(SqlText, Formula)> {
+    let tree = written.expression()?;
+    let text = scope.fix_literals(written, |planner| planner.expression(&tree, tables, target).map(drop))?;
+    let formula = Compiler::new(scope, &[]).formula(&text.expression()?, tables, target)?;
+    Ok((text, formula))
 }

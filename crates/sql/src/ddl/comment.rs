@@ -2,7 +2,7 @@
 
 use understudy_dialect::{Result, SqlError, SqlState};
 
-use crate::catalog::{self, Subject};
+use crate::catalog::{self, ColumnDefinition, Subject};
 use crate::syntax::{Kind, Name};
 use crate::work::Work;
 
@@ -19,7 +19,10 @@ impl Work<'_> {
             }
             (None, [relation @ .., column]) if !relation.is_empty() => {
                 let relation = scope.require(relation)?;
-                let found = relation.column_names().into_iter().find(|(_, name)| name == column);
+                let found = relation
+                    .column_names()
+                    .into_iter()
+                    .find(|(_, name)| name == column && name != ColumnDefinition::ROW_ID);
                 let message =
                     || format!("column \"{column}\" of relation \"{}\" does not exist", relation.name);
                 Subject::Column(

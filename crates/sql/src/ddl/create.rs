@@ -3,13 +3,12 @@
 use std::sync::Arc;
 
 use datafusion::logical_expr::LogicalPlan;
-use understudy_dialect::{PlannedQuery, Planner, Result, SqlError, SqlState, SqlType, ast};
+use understudy_dialect::{PlannedQuery, Planner, Result, SqlError, SqlState, SqlText, SqlType, ast};
 use understudy_rows::Value;
 
-use super::columns::default_formula;
 use crate::access::Object;
 use crate::bulk::{BulkWrite, Lowered, whole_rows};
-use crate::catalog::{self, Body, Oid, Relation, Scope, Table, TableDefinition, ViewDefinition};
+use crate::catalog::{self, Binding, Body, Oid, Relation, Scope, Table, TableDefinition, ViewDefinition};
 use crate::error::{failed, no_parameter};
 use crate::keyed::Compiler;
 use crate::plan::targets::RowPattern;
@@ -34,20 +33,16 @@ impl Work<'_> {
                 SqlState::INVALID_TABLE_DEFINITION.error("ON COMMIT can only be used on temporary tables")
             );
         }
-        let (planned, bindings) = match &new.query {
-            Some(query) => {
-                let (planned, scope) = self.bind_query(query.clone()).await?;
-                (Some(planned), scope.notes.into_inner().bindings)
+        let (planned, remembered) = match (&new.remembered, &new.query) {
+            (Some(text), _) => {
+                let (planned, view) = self.define_view(text, &new.column_names).await?;
+                (Some(planned), Some(view))
             }
-            None => (None, Vec::new()),
+            (None, Some(query)) => (Some(self.bind_query(query.clone()).await?.0), None),
+            (None, None) => (None, None),
         };
         let selected =
             planned.as_ref().map(|planned| result_columns(planned, &new.column_names)).transpose()?;
-        let remembered = new
-            .remembered
-            .clone()
-            .zip(selected.clone())
-            .map(|(query, columns)| ViewDefinition { query, columns, bindings });
         for binding in remembered.iter().flat_map(|view| &view.bindings) {
             if self.scope().relation_of(binding.oid)?.is_temporary() {
                 return Err(SqlError::unsupported("a materialized view of a temporary relation"));
@@ -105,7 +100,7 @@ impl Work<'_> {
     }
 
     /// Also gives the scope, whose notes say what the query named.
-    pub(super) async fn bind_query(&mut self, query: Box<ast::Query>) -> Result<(PlannedQuery, Scope)> {
+    async fn bind_query(&mut self, query: Box<ast::Query>) -> Result<(PlannedQuery, Scope)> {
         let scope = self.scope();
         let (planned, scope) = (self.database.plan_aside(move || {
             let planned = {
@@ -119,19 +114,44 @@ impl Work<'_> {
         Ok((planned, scope))
     }
 
+    /// Binds the query of a view or a materialized view, and fixes its meaning.
+    async fn define_view(
+        &mut self,
+        written: &SqlText,
+        names: &[String],
+    ) -> Result<(PlannedQuery, ViewDefinition)> {
+        let (scope, written) = (self.scope(), written.clone());
+        let fixing = move || {
+            let tree = written.query()?;
+            scope.qualify_system_tables(
+                &scope.fix_literals(&written, |planner| planner.query(&tree).map(drop))?,
+            )
+        };
+        let mut query = self.database.plan_aside(fixing).await?;
+        let (planned, scope) = self.bind_query(query.query()?).await?;
+        let columns = result_columns(&planned, names)?;
+        if planned.columns.iter().zip(names).any(|(column, name)| column.name != *name) {
+            // The text alone must say what the columns are called, since a dump has no more.
+            let names = names.iter().map(|name| SqlText::default().name(name));
+            query = SqlText::of("SELECT * FROM (").text(&query).syntax(") AS query(").list(names).syntax(")");
+        }
+        let mut bindings = std::mem::take(&mut scope.notes.lock().bindings);
+        for (_, oid) in catalog::oid_literals(&query)? {
+            if let Some(relation) = scope.find_oid(oid)? {
+                scope.ensure_reachable(&relation)?;
+                bindings.push(Binding { written: Vec::new(), oid, columns: Vec::new() });
+            }
+        }
+        Ok((planned, ViewDefinition { query, columns, bindings }))
+    }
+
     pub(super) async fn create_view(&mut self, new: &NewView) -> Result<()> {
-        let (planned, scope) = self.bind_query(understudy_dialect::parse_query(&new.query)?).await?;
-        let bindings = std::mem::take(&mut scope.notes.lock().bindings);
-        let mut temporary = new.temporary;
-        for binding in &bindings {
+        let (_, view) = self.define_view(&new.query, &new.column_names).await?;
+        let (scope, mut temporary) = (self.scope(), new.temporary);
+        for binding in &view.bindings {
             temporary |= scope.find_oid(binding.oid)?.is_some_and(|relation| relation.is_temporary());
         }
         let (schema, name) = scope.place(&new.name, temporary)?;
-        let view = ViewDefinition {
-            query: new.query.clone(),
-            columns: result_columns(&planned, &new.column_names)?,
-            bindings,
-        };
         let old = scope.find_in(&schema, &name)?.filter(|_| new.or_replace);
         let oid = match &old {
             Some(old) => {
@@ -182,9 +202,6 @@ fn fill_in(
 ) -> Result<()> {
     for column in columns {
         definition.add_column(column, Value::Null)?;
-        if let Some(default) = &column.default {
-            default_formula(scope, &column.name, column.sql_type, default)?;
-        }
     }
     let mut primary_key = None;
     for constraint in &new.constraints {
@@ -211,7 +228,7 @@ pub(super) fn second_primary_key(table: &str) -> SqlError {
         .error(format!("multiple primary keys for table \"{table}\" are not allowed"))
 }
 
-pub(super) fn without_parameters(planner: &Planner) -> Result<()> {
+fn without_parameters(planner: &Planner) -> Result<()> {
     match planner.parameter_types() {
         Ok(types) if types.is_empty() => Ok(()),
         _ => Err(no_parameter(1)),

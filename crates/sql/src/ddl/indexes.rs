@@ -1,11 +1,16 @@
 //! Indexes and foreign keys: making them, and keeping them true to the columns and tables that they name.
 
-use understudy_dialect::{Result, SqlError, SqlState, ast, parse_expression, quote_identifier};
+use understudy_dialect::ast::BinaryOperator;
+use understudy_dialect::{Context, Planner, Result, ResultColumn, SqlError, SqlState, SqlText, TimeZone};
 use understudy_rows::ColumnId;
 use understudy_transaction::LockMode;
 
-use super::columns::stored_formula;
-use crate::catalog::{self, ForeignKey, Index, IndexKey, IndexKind, Oid, Relation, Table, TableDefinition};
+use super::columns::{boolean, stored_formula};
+use crate::catalog::{
+    self, ForeignKey, Index, IndexKey, IndexKind, Oid, Relation, Scope, Table, TableDefinition,
+    rename_columns,
+};
+use crate::keyed::{Compiler, Tables};
 use crate::syntax::{ForeignKeySpec, IndexSpec, Kind, Name, build};
 use crate::work::Work;
 
@@ -54,37 +59,13 @@ impl Work<'_> {
         spec: &IndexSpec,
         has_rows: bool,
     ) -> Result<()> {
-        let (table, scope) = (Table::new(relation.clone())?, self.scope());
-        let (mut keys, mut columns) = (Vec::new(), Vec::new());
-        for (nth, text) in spec.keys.iter().chain(&spec.predicate).enumerate() {
-            let (is_key, tables) = (nth < spec.keys.len(), [(&*table.name, &*table.columns)]);
-            let formula = stored_formula(&scope, text, |compiler, expr| {
-                let formula = if is_key {
-                    compiler.formula(expr, &tables, None)
-                } else {
-                    compiler.condition(expr, &tables)
-                }?;
-                match formula.is_volatile() || compiler.planner.is_momentary() {
-                    true => {
-                        Err(SqlState::new("42P17").error("functions in an index must be marked IMMUTABLE"))
-                    }
-                    false => Ok(formula),
-                }
-            })?;
-            let id = |position: usize| table.definition.columns[position].id;
-            columns.extend(formula.columns().into_iter().map(id));
-            let key = || {
-                formula.as_column().map_or_else(
-                    || unqualified(text).map(IndexKey::Expression),
-                    |at| Ok(IndexKey::Column(id(at))),
-                )
-            };
-            keys.extend(is_key.then(key).transpose()?);
-        }
+        let table = Table::new(relation.clone())?;
+        let index = bind_index(&self.scope(), &table, spec)?;
+        let keys = &index.keys;
         let word = |key: &IndexKey| match key {
             IndexKey::Column(id) => Ok(table.definition.name_of(*id).to_owned()),
             IndexKey::Expression(text) => {
-                Ok(understudy_dialect::column_name(&parse_expression(text)?).replace("?column?", "expr"))
+                Ok(understudy_dialect::column_name(&text.expression()?).replace("?column?", "expr"))
             }
         };
         let words = keys.iter().map(word).collect::<Result<Vec<_>>>()?.join("_");
@@ -102,15 +83,7 @@ impl Work<'_> {
                 "index \"{name}\" will find rows only by those of its keys that are plain columns"
             ));
         }
-        let predicate = spec.predicate.as_deref().map(unqualified).transpose()?;
-        let index = Index {
-            name,
-            kind: spec.kind,
-            keys,
-            predicate,
-            columns,
-            nulls_are_distinct: spec.nulls_are_distinct,
-        };
+        let index = Index { name, ..index };
         relation.table_mut()?.indexes.push(index.clone());
         self.store(relation);
         if has_rows && index.is_unique() { self.prove_unique(&table, &index).await } else { Ok(()) }
@@ -203,19 +176,19 @@ impl Work<'_> {
             }),
         };
         let equal = |(&id, &other): (_, _)| {
-            format!("child.{} = parent.{}", ours.definition.list(&[id]), theirs.definition.list(&[other]))
+            build::binary(
+                ours.column_with_id("child", id),
+                BinaryOperator::Eq,
+                theirs.column_with_id("parent", other),
+            )
         };
-        let (test, tables) = (
-            Vec::from_iter(columns.iter().zip(&referenced).map(equal)).join(" AND "),
-            [("child", &*ours.columns), ("parent", &*theirs.columns)],
-        );
-        stored_formula(&self.scope(), &test, |compiler, expr| compiler.condition(expr, &tables)).map_err(
-            |error| {
-                SqlState::DATATYPE_MISMATCH
-                    .error(format!("foreign key constraint \"{name}\" cannot be implemented"))
-                    .with_detail(error.message)
-            },
-        )?;
+        let test = build::all(columns.iter().zip(&referenced).map(equal)).expect("a key has columns");
+        let tables = [("child", &*ours.columns), ("parent", &*theirs.columns)];
+        Compiler::new(&self.scope(), &[]).condition(&test, &tables).map_err(|error| {
+            SqlState::DATATYPE_MISMATCH
+                .error(format!("foreign key constraint \"{name}\" cannot be implemented"))
+                .with_detail(error.message)
+        })?;
 
         let ForeignKeySpec { on_delete, on_update, is_deferred, .. } = *spec;
         let key = ForeignKey {
@@ -292,17 +265,63 @@ impl Work<'_> {
     }
 }
 
-/// The table's name may change, so an index's expression must not hold it.
-fn unqualified(text: &str) -> Result<String> {
-    renamed(text, |name| name.to_owned())
+/// Binds an index's keys and predicate. Its name is empty unless `spec` gives one.
+pub(super) fn bind_index(scope: &Scope, table: &Table, spec: &IndexSpec) -> Result<Index> {
+    let (tables, mut columns) = ([(&*table.name, &*table.columns)], Vec::new());
+    let id = |position: usize| table.definition.columns[position].id;
+    let mut bind = |written: &SqlText, target: Option<&ResultColumn>| {
+        let (text, formula) = stored_formula(scope, written, &tables, target)?;
+        if formula.is_volatile() || !is_same_in_all_sessions(scope, &text, &tables, target)? {
+            return Err(SqlState::new("42P17").error("functions in an index must be marked IMMUTABLE"));
+        }
+        columns.extend(formula.columns().into_iter().map(id));
+        Ok((rename_columns(&text, |_| None)?, formula.as_column()))
+    };
+    let mut keys = Vec::new();
+    for key in &spec.keys {
+        let (text, column) = bind(key, None)?;
+        keys.push(column.map_or(IndexKey::Expression(text), |position| IndexKey::Column(id(position))));
+    }
+    let predicate =
+        spec.predicate.as_ref().map(|it| bind(it, Some(&boolean()))).transpose()?.map(|(text, _)| text);
+    let IndexSpec { kind, nulls_are_distinct, .. } = *spec;
+    Ok(Index {
+        name: spec.name.clone().unwrap_or_default(),
+        kind,
+        keys,
+        predicate,
+        columns,
+        nulls_are_distinct,
+    })
 }
 
-fn renamed(text: &str, new_name: impl Fn(&str) -> String) -> Result<String> {
-    let mut expr = build::unnested(&parse_expression(text)?).clone();
-    build::replace_columns(&mut expr, |_, name| {
-        Some(ast::Expr::Identifier(ast::Ident::new(quote_identifier(&new_name(name)))))
-    });
-    Ok(expr.to_string())
+/// If two sessions could disagree on a key, each could add a row that the other finds to be a duplicate.
+fn is_same_in_all_sessions(
+    scope: &Scope,
+    text: &SqlText,
+    tables: &Tables,
+    target: Option<&ResultColumn>,
+) -> Result<bool> {
+    let tree = text.expression()?;
+    let bind_in = |zone| {
+        let mut planner =
+            Planner::new(scope, Context { time_zone: TimeZone::parse(zone)?, ..scope.context }, &[]);
+        let bound = planner.expression(&tree, tables, target)?;
+        Ok::<_, SqlError>(Some(bound).filter(|_| !planner.is_momentary()))
+    };
+    let in_utc = bind_in("UTC")?;
+    Ok(in_utc.is_some() && in_utc == bind_in("Asia/Tokyo")?)
+}
+
+/// What would define the index again.
+pub(super) fn index_spec(table: &TableDefinition, index: &Index) -> IndexSpec {
+    IndexSpec {
+        name: Some(index.name.clone()),
+        kind: index.kind,
+        keys: table.keys_of(index),
+        predicate: index.predicate.clone(),
+        nulls_are_distinct: index.nulls_are_distinct,
+    }
 }
 
 impl TableDefinition {
@@ -327,7 +346,7 @@ impl TableDefinition {
                 .iter_mut()
                 .filter_map(|key| if let IndexKey::Expression(text) = key { Some(text) } else { None });
             for text in expressions.chain(predicate) {
-                *text = renamed(text, |name| if name == old { new } else { name }.to_owned())?;
+                *text = rename_columns(text, |name| (name == old).then_some(new))?;
             }
         }
         Ok(())

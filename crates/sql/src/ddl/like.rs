@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use understudy_dialect::{Result, SqlError};
+use understudy_dialect::Result;
 
 use crate::catalog::{self, Oid, Relation, Scope, Subject, Table, TableDefinition};
 use crate::syntax::{ColumnSpec, Constraint, IndexSpec, Likeness, NewTable, SequenceOptions};
@@ -38,14 +38,8 @@ pub(super) fn written_out(scope: &Scope, new: &NewTable, like: &Likeness) -> Res
         });
     let mut constraints = Vec::new();
     for check in model.definition.checks.iter().filter(|_| like.checks) {
-        let is_current = |(id, name): &(_, String)| {
-            model.definition.columns.iter().any(|it| (it.id, &it.name) == (*id, name))
-        };
-        if !check.columns.iter().all(is_current) {
-            return Err(SqlError::unsupported("copying a check whose columns have been renamed"));
-        }
-        constraints
-            .push(Constraint::Check { name: Some(check.name.clone()), condition: check.condition.clone() });
+        let condition = model.definition.current_condition(check)?;
+        constraints.push(Constraint::Check { name: Some(check.name.clone()), condition });
     }
     let names = |positions: &[usize]| -> Vec<String> {
         let columns = positions
@@ -58,14 +52,7 @@ pub(super) fn written_out(scope: &Scope, new: &NewTable, like: &Likeness) -> Res
         constraints.push(Constraint::PrimaryKey { name: None, columns: names(&model.shape.key) });
     }
     constraints.extend(model.definition.indexes.iter().filter(|_| like.key).map(|index| {
-        let (keys, predicate) = (model.definition.keys_of(index), index.predicate.clone());
-        Constraint::Unique(IndexSpec {
-            name: None,
-            kind: index.kind,
-            keys,
-            predicate,
-            nulls_are_distinct: index.nulls_are_distinct,
-        })
+        Constraint::Unique(IndexSpec { name: None, ..super::indexes::index_spec(&model.definition, index) })
     }));
     let or_like =
         |written: &[String], positions| if written.is_empty() { names(positions) } else { written.to_vec() };

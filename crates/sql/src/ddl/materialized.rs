@@ -1,4 +1,8 @@
 //! A materialized view is a table that remembers its query, and that only `REFRESH` writes.
+//!
+//! The query runs as the view's owner, whoever asks for the refresh. Otherwise an owner could gain
+//! the privileges of an administrator who refreshes the view, and a revoked owner would go on
+//! receiving rows.
 
 use understudy_dialect::Result;
 use understudy_transaction::LockMode;
@@ -11,15 +15,17 @@ use crate::work::Work;
 impl Work<'_> {
     /// Readers go on seeing the old rows until it commits, so it is always what `CONCURRENTLY` asks for.
     pub(super) async fn refresh(&mut self, name: &Name) -> Result<()> {
-        let (scope, mut relation) = (self.scope(), self.scope().require(name)?);
+        let mut relation = self.scope().require(name)?;
         relation.expect_kind(Kind::MaterializedView)?;
         self.lock_table(&*Table::new(relation.clone())?, LockMode::Exclusive).await?;
         let (view, own) = (relation.view().expect("the kind was checked").clone(), relation.name.clone());
+        let scope = self.scope().as_owner_of(&relation)?;
         let binding = self.database.plan_aside(move || {
             let (plan, _) = scope.bind_view(&own, &view, 0)?;
             view.bindings
                 .iter()
-                .try_for_each(|binding| scope.may_read(&scope.relation_of(binding.oid)?))
+                .filter(|binding| binding.is_read())
+                .try_for_each(|binding| scope.may_read_through_view(&scope.relation_of(binding.oid)?))
                 .map(|()| plan)
         });
         let rows = binding.await?;

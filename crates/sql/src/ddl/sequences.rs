@@ -1,13 +1,12 @@
 //! `CREATE SEQUENCE`, its alterations, and the sequences that `serial` and identity columns bring with them.
 
-use std::ops::ControlFlow;
-
-use understudy_dialect::{Result, SqlError, SqlType, ast, name_parts, parse_expression};
+use understudy_dialect::{Result, SqlError, SqlText, SqlType};
 use understudy_rows::ColumnId;
 
+use super::columns::default_formula;
 use super::indexes::invented_name;
-use crate::catalog::{self, Body, Oid, Relation, Scope, SequenceDefinition, Table, next_value_of};
-use crate::syntax::{ColumnSpec, Kind, Name, SequenceOptions, build};
+use crate::catalog::{self, Body, Oid, Relation, SequenceDefinition, Table, next_value_of, oid_literals};
+use crate::syntax::{ColumnSpec, Kind, Name, SequenceOptions};
 use crate::work::Work;
 
 impl Work<'_> {
@@ -87,9 +86,11 @@ impl Work<'_> {
         table: &Relation,
         id: ColumnId,
         column: &ColumnSpec,
-    ) -> Result<Option<String>> {
+    ) -> Result<Option<SqlText>> {
         let Some(options) = &column.sequence else {
-            return column.default.as_deref().map(|default| with_oids(&self.scope(), default)).transpose();
+            let fixed =
+                |default| Ok(default_formula(&self.scope(), &column.name, column.sql_type, default)?.0);
+            return column.default.as_ref().map(fixed).transpose();
         };
         if column.default.is_some() {
             return Err(SqlError::syntax(format!(
@@ -113,9 +114,9 @@ impl Work<'_> {
         doomed: &[Relation],
         cascade: bool,
     ) -> Result<()> {
-        let call = next_value_of(sequence.oid);
-        let calls =
-            |default: &Option<String>| default.as_ref().is_some_and(|default| default.contains(&call));
+        let calls = |default: &Option<SqlText>| {
+            default.iter().flat_map(oid_literals).flatten().any(|(_, oid)| oid == sequence.oid)
+        };
         for mut relation in catalog::relations(self.transaction.catalog())? {
             let is_user = relation
                 .table()
@@ -133,41 +134,4 @@ impl Work<'_> {
         }
         Ok(())
     }
-}
-
-/// The same default, with each sequence that it names as in [`next_value_of`].
-pub(super) fn with_oids(scope: &Scope, default: &str) -> Result<String> {
-    let (mut expr, mut has_changed) = (parse_expression(default)?, false);
-    let outcome = ast::visit_expressions_mut(&mut expr, |part| {
-        let Some(name) = sequence_called(part) else { return ControlFlow::Continue(()) };
-        has_changed = true;
-        match scope.sequence_named(&name).and_then(|sequence| parse_expression(&next_value_of(sequence.oid)))
-        {
-            Ok(call) => {
-                *part = call;
-                ControlFlow::Continue(())
-            }
-            Err(error) => ControlFlow::Break(error),
-        }
-    });
-    outcome
-        .break_value()
-        .map_or_else(|| Ok(if has_changed { expr.to_string() } else { default.to_owned() }), Err)
-}
-
-fn sequence_called(expr: &ast::Expr) -> Option<String> {
-    let ast::Expr::Function(ast::Function { name, args: ast::FunctionArguments::List(list), .. }) = expr
-    else {
-        return None;
-    };
-    let [ast::FunctionArg::Unnamed(ast::FunctionArgExpr::Expr(argument))] = &list.args[..] else {
-        return None;
-    };
-    let argument = if let ast::Expr::Cast { expr, .. } = build::unnested(argument) { expr } else { argument };
-    let ast::Expr::Value(value) = argument else { return None };
-    value
-        .value
-        .clone()
-        .into_string()
-        .filter(|_| name_parts(name).last().is_some_and(|name| name == "nextval"))
 }

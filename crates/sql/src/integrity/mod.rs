@@ -12,12 +12,14 @@ mod touch;
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use understudy_dialect::{Result, SqlError, SqlState};
+use understudy_dialect::{Result, SqlError, SqlState, SqlText};
 use understudy_transaction::LockMode;
 
 pub use touch::{Touch, TouchedRows};
 
+use crate::access::Privileges;
 use crate::catalog::{ForeignKey, Index, Oid, Reaction, Table};
+use crate::syntax::build;
 use crate::work::Work;
 use search::{Bounds, Orphans};
 
@@ -120,14 +122,24 @@ impl Work<'_> {
         let Some(values) = self.first_text(search.select(true)?).await? else { return Ok(()) };
         let (name, ours, theirs) = (&key.name, &child.name, &parent.name);
         let violation = SqlState::new("23503");
-        Err(match doubt.blames_parent {
+        let error = match doubt.blames_parent {
             true => violation
                 .error(format!("update or delete on table \"{theirs}\" violates foreign key constraint \"{name}\" on table \"{ours}\""))
                 .with_detail(format!("Key ({})=({values}) is still referenced from table \"{ours}\".", parent.definition.list(&key.referenced))),
             false => violation
                 .error(format!("insert or update on table \"{ours}\" violates foreign key constraint \"{name}\""))
                 .with_detail(format!("Key ({})=({values}) is not present in table \"{theirs}\".", child.definition.list(&key.columns))),
-        })
+        };
+        Err(self.quoting(if doubt.blames_parent { &parent } else { &child }, error))
+    }
+
+    /// Removes the detail of an error that quotes a row of `table`, unless the user may read the table.
+    fn quoting(&self, table: &Table, error: SqlError) -> SqlError {
+        let scope = self.scope();
+        match scope.relation_of(table.oid).and_then(|table| scope.may_use(&table, Privileges::SELECT)) {
+            Ok(()) => error,
+            Err(_) => SqlError { detail: None, ..error },
+        }
     }
 
     /// Tests a new foreign key on every row.
@@ -144,10 +156,11 @@ impl Work<'_> {
         let Some(values) = self.first_text(search::duplicates(table, index, bounds)?).await? else {
             return Ok(());
         };
-        let keys = table.definition.keys_of(index).join(", ");
-        Err(SqlState::UNIQUE_VIOLATION
+        let keys = SqlText::default().list(table.definition.keys_of(index));
+        let error = SqlState::UNIQUE_VIOLATION
             .error(format!("duplicate key value violates unique constraint \"{}\"", index.name))
-            .with_detail(format!("Key ({keys})=({values}) already exists.")))
+            .with_detail(format!("Key ({keys})=({values}) already exists."));
+        Err(self.quoting(table, error))
     }
 
     /// Changes the rows that have lost what they referred to, if there are any.
@@ -174,9 +187,9 @@ impl Work<'_> {
             }
             (Reaction::Cascade, Some(Some(new))) => search.repoint(&new)?,
             (Reaction::Cascade, None) => search.delete()?,
-            (Reaction::SetNull, _) => search.assign("NULL")?,
-            _ => search.assign("DEFAULT")?,
+            (Reaction::SetNull, _) => search.assign(build::null())?,
+            _ => search.assign(build::default())?,
         };
-        self.change_unchecked(change).await.map(Some)
+        self.run_action(change).await.map(Some)
     }
 }

@@ -1,18 +1,27 @@
-//! The statements that look for violations, and those that mend them. They run whatever the user's privileges are.
+//! The statements that look for violations, and those that carry out a foreign key's action.
+//!
+//! They are built as trees, with values as parameters. A user who may change a table need not be able
+//! to read it, nor the tables that refer to it, so each statement carries the privileges that it
+//! needs on its own one or two tables. It has no others.
 
 use std::sync::Arc;
 
 use arrow::array::AsArray;
 use datafusion::common::ScalarValue;
 use futures::TryStreamExt;
-use understudy_dialect::{Result, SqlError, SqlType, quote_identifier};
+use understudy_dialect::ast::{self, BinaryOperator, Expr};
+use understudy_dialect::{Result, SqlError, SqlType};
 use understudy_rows::{ColumnId, Value, array_of};
 
 use super::Touch;
-use crate::catalog::{ForeignKey, Index, Table};
+use crate::access::Privileges;
+use crate::catalog::{ForeignKey, Index, Oid, Table};
 use crate::plan::{Plan, Route};
-use crate::syntax::{self, Command};
+use crate::syntax::{Action, Assignment, Change, Command, Effect, build};
 use crate::work::Work;
+
+const CHILD: &str = "child";
+const PARENT: &str = "parent";
 
 /// Only the rows that meet all of these need be looked at.
 #[derive(Clone, Default, PartialEq)]
@@ -30,50 +39,76 @@ impl Bounds {
     pub(super) fn are_exact(&self, columns: usize) -> bool {
         self.0.len() == columns && self.0.iter().filter(|bound| bound.values.len() > 1).count() <= 1
     }
+
+    /// The bounds on the columns that the table still has.
+    fn within<'b>(&'b self, table: &'b Table) -> impl Iterator<Item = &'b Bound> {
+        self.0.iter().filter(|bound| table.definition.columns.iter().any(|column| column.id == bound.column))
+    }
+}
+
+/// An internal query or change.
+pub(super) struct Statement {
+    command: Command,
+    parameters: Parameters,
+    /// It runs as the owner of this table, who wrote the defaults and checks that it evaluates.
+    table: Oid,
+    privileges: Vec<(Oid, Privileges)>,
 }
 
 #[derive(Default)]
-pub(super) struct Statement {
-    text: String,
+struct Parameters {
     types: Vec<Option<SqlType>>,
     values: Vec<ScalarValue>,
 }
 
-impl Statement {
-    fn parameter(&mut self, value: &Value, sql_type: SqlType) -> Result<String> {
+impl Parameters {
+    fn add(&mut self, value: &Value, sql_type: SqlType) -> Result<Expr> {
         self.values.push(ScalarValue::try_from_array(&array_of(sql_type.column_type()?, [value])?, 0)?);
         self.types.push(Some(sql_type));
-        Ok(format!("${}", self.values.len()))
+        Ok(build::parameter(self.values.len()))
     }
 
-    fn list(&mut self, bound: &Bound) -> Result<String> {
-        let items = bound.values.iter().map(|value| self.parameter(value, bound.sql_type));
-        Ok(items.collect::<Result<Vec<_>>>()?.join(", "))
+    fn add_all(&mut self, bound: &Bound) -> Result<Vec<Expr>> {
+        bound.values.iter().map(|value| self.add(value, bound.sql_type)).collect()
     }
 }
 
-fn full_name(table: &Table) -> String {
-    format!("{}.{}", quote_identifier(&table.schema), quote_identifier(&table.name))
-}
-
-/// The bounds on the columns that the table still has.
-fn bounds_in<'b>(bounds: &'b Bounds, table: &'b Table) -> impl Iterator<Item = &'b Bound> {
-    bounds.0.iter().filter(|bound| table.definition.columns.iter().any(|column| column.id == bound.column))
+/// Selects the text of `shown` for one row of `table`, or with `duplicated` for one group of several.
+fn first_row(table: &Table, shown: Vec<Expr>, tests: Vec<Expr>, duplicated: bool) -> Command {
+    let separator = Expr::value(ast::Value::SingleQuotedString(", ".to_owned()));
+    let text = build::call("concat_ws", [separator].into_iter().chain(shown.clone()));
+    let mut query = build::select(vec![text], vec![table.reference(CHILD)], build::all(tests));
+    if duplicated && let ast::SetExpr::Select(select) = query.body.as_mut() {
+        // A number in `GROUP BY` would be taken for a position in the select list.
+        let group = |key| {
+            if matches!(build::unnested(&key), Expr::Value(_)) { build::call("concat", [key]) } else { key }
+        };
+        select.group_by = ast::GroupByExpr::Expressions(shown.into_iter().map(group).collect(), Vec::new());
+        let count = build::call("count", [build::number(1)]);
+        select.having = Some(build::binary(count, BinaryOperator::Gt, build::number(1)));
+    }
+    query.limit_clause = Some(ast::LimitClause::LimitOffset {
+        limit: Some(build::number(1)),
+        offset: None,
+        limit_by: Vec::new(),
+    });
+    Command::Select { query, lock: None, never_waits: false }
 }
 
 /// Gives the text of one value that the index would hold twice.
 pub(super) fn duplicates(table: &Table, index: &Index, bounds: &Bounds) -> Result<Statement> {
-    let (mut statement, keys) = (Statement::default(), table.definition.keys_of(index));
-    let mut tests = vec![format!("({})", index.predicate.as_deref().unwrap_or("true"))];
-    tests.extend(keys.iter().filter(|_| index.nulls_are_distinct).map(|key| format!("({key}) IS NOT NULL")));
-    for bound in bounds_in(bounds, table) {
-        tests.push(format!("{} IN ({})", table.definition.list(&[bound.column]), statement.list(bound)?));
+    let (keys, predicate) = table.index_expressions(index, CHILD)?;
+    let (mut parameters, mut tests) = (Parameters::default(), Vec::from_iter(predicate));
+    tests.extend(keys.iter().filter(|_| index.nulls_are_distinct).cloned().map(build::is_not_null));
+    for bound in bounds.within(table) {
+        tests.push(build::is_in(table.column_with_id(CHILD, bound.column), parameters.add_all(bound)?));
     }
-    let (keys, table, tests) = (keys.join(", "), full_name(table), tests.join(" AND "));
-    let text = format!(
-        "SELECT concat_ws(', ', {keys}) FROM {table} WHERE {tests} GROUP BY {keys} HAVING count(*) > 1 LIMIT 1"
-    );
-    Ok(Statement { text, ..statement })
+    Ok(Statement {
+        command: first_row(table, keys, tests, true),
+        parameters,
+        table: table.oid,
+        privileges: vec![(table.oid, Privileges::SELECT)],
+    })
 }
 
 /// The rows of `child`, within `bounds`, that refer to no row of `parent`.
@@ -85,94 +120,91 @@ pub(super) struct Orphans<'o> {
 }
 
 impl Orphans<'_> {
-    fn ours(&self, id: ColumnId) -> String {
-        format!("child.{}", self.child.definition.list(&[id]))
+    /// Unless `only_orphans`, they pass every row that refers to anything within the bounds.
+    fn tests(&self, parameters: &mut Parameters, only_orphans: bool) -> Result<Vec<Expr>> {
+        let ours = |id| self.child.column_with_id(CHILD, id);
+        let theirs = |id| self.parent.column_with_id(PARENT, id);
+        let pairs = || self.key.columns.iter().copied().zip(self.key.referenced.iter().copied());
+        let mut tests: Vec<_> = pairs().map(|(id, _)| build::is_not_null(ours(id))).collect();
+        let mut matches: Vec<_> =
+            pairs().map(|(id, other)| build::binary(theirs(other), BinaryOperator::Eq, ours(id))).collect();
+        for bound in self.bounds.within(self.child) {
+            let list = parameters.add_all(bound)?;
+            let referenced = pairs().filter(|(id, _)| *id == bound.column);
+            matches.extend(referenced.map(|(_, other)| build::is_in(theirs(other), list.clone())));
+            tests.push(build::is_in(ours(bound.column), list));
+        }
+        if only_orphans {
+            let parents = vec![self.parent.reference(PARENT)];
+            let subquery = build::select(vec![build::number(1)], parents, build::all(matches));
+            tests.push(Expr::Exists { subquery, negated: true });
+        }
+        Ok(tests)
     }
 
-    /// Unless `only_orphans`, it passes every row that refers to anything within the bounds.
-    fn condition(&self, statement: &mut Statement, only_orphans: bool) -> Result<String> {
-        let theirs = |id: ColumnId| format!("parent.{}", self.parent.definition.list(&[id]));
-        let pairs = || self.key.columns.iter().copied().zip(self.key.referenced.iter().copied());
-        let mut tests: Vec<_> = pairs().map(|(id, _)| format!("{} IS NOT NULL", self.ours(id))).collect();
-        let mut matches: Vec<_> =
-            pairs().map(|(id, other)| format!("{} = {}", theirs(other), self.ours(id))).collect();
-        for bound in bounds_in(self.bounds, self.child) {
-            let list = statement.list(bound)?;
-            tests.push(format!("{} IN ({list})", self.ours(bound.column)));
-            matches.extend(
-                pairs()
-                    .filter(|(id, _)| *id == bound.column)
-                    .map(|(_, other)| format!("{} IN ({list})", theirs(other))),
-            );
-        }
-        let (parent, matches) = (full_name(self.parent), matches.join(" AND "));
-        tests.extend(
-            only_orphans.then(|| format!("NOT EXISTS (SELECT FROM {parent} AS parent WHERE {matches})")),
-        );
-        Ok(tests.join(" AND "))
+    fn statement(&self, command: Command, parameters: Parameters, on_child: Privileges) -> Statement {
+        let privileges = vec![(self.child.oid, on_child), (self.parent.oid, Privileges::SELECT)];
+        Statement { command, parameters, table: self.child.oid, privileges }
     }
 
     /// Gives the text of one row's reference.
     pub fn select(&self, only_orphans: bool) -> Result<Statement> {
-        let mut statement = Statement::default();
-        let (columns, child) = (self.child.definition.list(&self.key.columns), full_name(self.child));
-        let condition = self.condition(&mut statement, only_orphans)?;
-        let text =
-            format!("SELECT concat_ws(', ', {columns}) FROM {child} AS child WHERE {condition} LIMIT 1");
-        Ok(Statement { text, ..statement })
+        let mut parameters = Parameters::default();
+        let shown = self.key.columns.iter().map(|&id| self.child.column_with_id(CHILD, id)).collect();
+        let command = first_row(self.child, shown, self.tests(&mut parameters, only_orphans)?, false);
+        Ok(self.statement(command, parameters, Privileges::SELECT))
     }
 
     pub fn delete(&self) -> Result<Statement> {
-        let mut statement = Statement::default();
-        let text = format!(
-            "DELETE FROM {} AS child WHERE {}",
-            full_name(self.child),
-            self.condition(&mut statement, true)?
-        );
-        Ok(Statement { text, ..statement })
+        self.change(Parameters::default(), Effect::Delete)
     }
 
-    pub fn assign(&self, value: &str) -> Result<Statement> {
-        self.update(Statement::default(), vec![value.to_owned(); self.key.columns.len()])
+    /// Sets each column of the key to `value`.
+    pub fn assign(&self, value: Expr) -> Result<Statement> {
+        self.update(Parameters::default(), vec![value; self.key.columns.len()])
     }
 
     pub fn repoint(&self, new: &[(Value, SqlType)]) -> Result<Statement> {
-        let mut statement = Statement::default();
-        let values = new
-            .iter()
-            .map(|(value, sql_type)| statement.parameter(value, *sql_type))
-            .collect::<Result<_>>()?;
-        self.update(statement, values)
+        let mut parameters = Parameters::default();
+        let values =
+            new.iter().map(|(value, sql_type)| parameters.add(value, *sql_type)).collect::<Result<_>>()?;
+        self.update(parameters, values)
     }
 
-    fn update(&self, mut statement: Statement, values: Vec<String>) -> Result<Statement> {
-        let (child, columns) = (full_name(self.child), self.child.definition.list(&self.key.columns));
-        let condition = self.condition(&mut statement, true)?;
-        let text =
-            format!("UPDATE {child} AS child SET ({columns}) = ({}) WHERE {condition}", values.join(", "));
-        Ok(Statement { text, ..statement })
+    fn update(&self, parameters: Parameters, values: Vec<Expr>) -> Result<Statement> {
+        let assignment =
+            |(&id, value)| Assignment { column: self.child.definition.name_of(id).to_owned(), value };
+        self.change(parameters, Effect::Update(self.key.columns.iter().zip(values).map(assignment).collect()))
+    }
+
+    fn change(&self, mut parameters: Parameters, effect: Effect) -> Result<Statement> {
+        let condition = build::all(self.tests(&mut parameters, true)?);
+        let change = Change {
+            with: None,
+            table: self.child.full_name(),
+            alias: CHILD.to_owned(),
+            action: Action::Search { effect, from: Vec::new(), condition },
+            returning: Vec::new(),
+        };
+        let needed = change.privileges();
+        Ok(self.statement(Command::Change(Box::new(change)), parameters, needed))
     }
 }
 
 impl Work<'_> {
-    async fn plan_unchecked(
-        &mut self,
-        Statement { text, types, values }: Statement,
-    ) -> Result<(Arc<Command>, Route)> {
+    async fn plan_internal(&mut self, statement: Statement) -> Result<(Command, Route)> {
+        let Statement { command, parameters: Parameters { types, values }, table, privileges } = statement;
         self.next_statement().await?;
         let scope = self.scope();
-        scope.notes.lock().is_privileged = true;
-        let planning = self.database.plan_aside(move || {
-            let command = syntax::parse(&text)?.remove(0).command;
-            Ok((Plan::general(&scope, &command, &types, Some(&values))?, command))
-        });
-        let (plan, command) = planning.await?;
+        let scope = scope.as_owner_of(&scope.relation_of(table)?)?.confined_to(privileges);
+        let planning = move || Ok((Plan::general(&scope, &command, &types, Some(&values))?, command));
+        let (plan, command) = self.database.plan_aside(planning).await?;
         plan.dependencies.declare_private(self.transaction);
         Ok((command, plan.route))
     }
 
     pub(super) async fn first_text(&mut self, statement: Statement) -> Result<Option<String>> {
-        let (_, Route::Query(query)) = self.plan_unchecked(statement).await? else {
+        let (_, Route::Query(query)) = self.plan_internal(statement).await? else {
             return Err(SqlError::internal("a search for violations is not a query"));
         };
         let batches: Vec<_> = self.stream(&query).await?.try_collect().await?;
@@ -180,12 +212,13 @@ impl Work<'_> {
         Ok(found.map(|batch| batch.column(0).as_string_view().value(0).to_owned()))
     }
 
-    pub(super) async fn change_unchecked(&mut self, statement: Statement) -> Result<Touch> {
-        let (command, route) = self.plan_unchecked(statement).await?;
+    pub(super) async fn run_action(&mut self, statement: Statement) -> Result<Touch> {
+        let (command, route) = self.plan_internal(statement).await?;
         let (Some(change), Route::Bulk(write)) = (command.change(), route) else {
             return Err(SqlError::internal("a foreign key's reaction is not a change"));
         };
-        write.run(self).await?;
-        Ok(Touch::of(write.table().clone(), change, None))
+        let table = Arc::clone(write.table());
+        write.run(self).await.map_err(|error| self.quoting(&table, error))?;
+        Ok(Touch::of(table, change, None))
     }
 }

@@ -43,6 +43,7 @@ impl PlanCache {
         }
     }
 
+    #[expect(clippy::disallowed_methods, reason = "this is a client's statement")]
     pub fn parse(&self, sql: &str) -> Result<Vec<Parsed>> {
         if let Some(statements) = self.statements.get(sql) {
             return Ok(statements);

@@ -61,6 +61,7 @@ impl Scope {
     pub fn sequence_named(&self, text: &str) -> Result<Relation> {
         let by_oid = text.parse().ok().map(|oid| self.find_oid(Oid(oid))).transpose()?.flatten();
         let relation = by_oid.map_or_else(|| self.require(&parse_name(text)?), Ok)?;
+        self.ensure_reachable(&relation)?;
         relation.expect_kind(Kind::Sequence).map(|()| relation)
     }
 }

@@ -134,6 +134,7 @@ impl Session {
     }
 
     /// Splits and parses a query string. Gives at least one statement, which may be the empty one.
+    #[expect(clippy::disallowed_methods, reason = "this is a client's statement")]
     pub fn parse(&self, sql: &str) -> Result<Vec<Parsed>> {
         self.database.plans().parse(sql)
     }

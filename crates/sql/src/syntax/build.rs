@@ -5,11 +5,11 @@ use std::sync::LazyLock;
 
 use understudy_dialect::ast::helpers::attached_token::AttachedToken;
 use understudy_dialect::ast::{self, BinaryOperator, Expr, Ident, SelectItem, TableFactor, TableWithJoins};
-use understudy_dialect::identifier;
+use understudy_dialect::{SqlText, hidden_identifier, identifier};
 
 /// `SELECT * FROM t`, whose parts are copied because sqlparser's have dozens of fields and no defaults.
 static TEMPLATE: LazyLock<(ast::Query, ast::Select)> = LazyLock::new(|| {
-    let query = understudy_dialect::parse_query("SELECT * FROM t").expect("the template is valid");
+    let query = SqlText::of("SELECT * FROM t").query().expect("the template is valid");
     let select = query.body.as_select().expect("the template is a SELECT").clone();
     (*query, select)
 });
@@ -20,6 +20,45 @@ pub fn ident(name: &str) -> Ident {
 
 pub fn column(table: &str, name: &str) -> Expr {
     Expr::CompoundIdentifier(vec![ident(table), ident(name)])
+}
+
+/// A column that no statement can name.
+pub fn hidden_column(table: &str, name: &str) -> Expr {
+    Expr::CompoundIdentifier(vec![ident(table), hidden_identifier(name)])
+}
+
+/// The parameter with this number, from one.
+pub fn parameter(number: usize) -> Expr {
+    Expr::value(ast::Value::Placeholder(format!("${number}")))
+}
+
+/// The keyword `DEFAULT`, as the value of an assignment.
+pub fn default() -> Expr {
+    Expr::Identifier(Ident::new("DEFAULT"))
+}
+
+pub fn is_not_null(value: Expr) -> Expr {
+    Expr::IsNotNull(Box::new(value))
+}
+
+pub fn is_in(value: Expr, list: Vec<Expr>) -> Expr {
+    Expr::InList { expr: Box::new(value), list, negated: false }
+}
+
+pub fn call(function: &'static str, arguments: impl IntoIterator<Item = Expr>) -> Expr {
+    let args =
+        arguments.into_iter().map(|it| ast::FunctionArg::Unnamed(ast::FunctionArgExpr::Expr(it))).collect();
+    let list = ast::FunctionArgumentList { duplicate_treatment: None, args, clauses: Vec::new() };
+    Expr::Function(ast::Function {
+        name: vec![Ident::new(function)].into(),
+        uses_odbc_syntax: false,
+        parameters: ast::FunctionArguments::None,
+        args: ast::FunctionArguments::List(list),
+        filter: None,
+        null_treatment: None,
+        over: None,
+        within_group: Vec::new(),
+    })
 }
 
 pub fn null() -> Expr {

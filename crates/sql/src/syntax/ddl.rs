@@ -2,7 +2,7 @@
 
 use datafusion::sql::sqlparser::dialect::{Dialect, PostgreSqlDialect, Precedence};
 use datafusion::sql::sqlparser::tokenizer::Token;
-use understudy_dialect::{Result, SqlError, SqlState, SqlType};
+use understudy_dialect::{Result, SqlError, SqlState, SqlText, SqlType};
 
 use super::{
     AccessChange, Alteration, ColumnSpec, Constraint, Definition, Kind, Likeness, NewTable, NewView, Reader,
@@ -39,7 +39,7 @@ impl Reader<'_> {
             let column_names = self.optional_list(Self::identifier)?;
             self.refuse(&["WITH"], "CREATE VIEW")?;
             self.expect("AS")?;
-            let query = self.with_text(Self::query)?.1.to_owned();
+            let query = self.sql_text(Self::query)?;
             self.refuse(&["WITH"], "CREATE VIEW")?;
             Ok(Definition::CreateView(NewView { name, temporary, or_replace, column_names, query }))
         } else if !or_replace && let Some(words) = self.take_any(&["TABLE", "UNLOGGED TABLE"]) {
@@ -114,11 +114,15 @@ impl Reader<'_> {
         self.layout(&mut table)?;
         if table.columns.is_empty() && table.constraints.is_empty() && table.like.is_none() {
             self.expect("AS")?;
-            let (query, text) = self.with_text(|reader| match !is_view && reader.take("TABLE") {
-                true => Ok(super::build::select_from(&reader.table_name()?, &[])),
-                false => reader.query_before(&["DISTRIBUTED BY", "WITH DATA", "WITH NO DATA"]),
-            })?;
-            (table.query, table.remembered) = (Some(query), is_view.then(|| text.to_owned()));
+            let query =
+                |reader: &mut Self| reader.query_before(&["DISTRIBUTED BY", "WITH DATA", "WITH NO DATA"]);
+            if is_view {
+                table.remembered = Some(self.sql_text(query)?);
+            } else if self.take("TABLE") {
+                table.query = Some(super::build::select_from(&self.table_name()?, &[]));
+            } else {
+                table.query = Some(query(self)?);
+            }
             table.with_no_data = self.take_any(&["WITH DATA", "WITH NO DATA"]) == Some("WITH NO DATA");
             self.layout(&mut table)?;
         }
@@ -256,17 +260,14 @@ impl Reader<'_> {
     }
 
     /// Stops before `NOT NULL`, which elsewhere would continue the expression.
-    fn default_value(&mut self) -> Result<String> {
+    fn default_value(&mut self) -> Result<SqlText> {
         let precedence = PostgreSqlDialect {}.prec_value(Precedence::Like);
-        Ok(self
-            .with_text(|reader| reader.tokens.read(|parser| parser.parse_subexpr(precedence)))?
-            .1
-            .to_owned())
+        self.sql_text(|reader| reader.tokens.read(|parser| parser.parse_subexpr(precedence)))
     }
 
     fn check(&mut self, name: Option<String>) -> Result<Constraint> {
-        let (_, condition) = self.parenthesized(|reader| reader.with_text(Self::expression))?;
-        Ok(Constraint::Check { name, condition: condition.to_owned() })
+        let condition = self.parenthesized(|reader| reader.sql_text(Self::expression))?;
+        Ok(Constraint::Check { name, condition })
     }
 
     fn table_constraint(&mut self) -> Result<Constraint> {

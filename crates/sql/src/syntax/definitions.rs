@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use understudy_dialect::{SqlType, ast};
+use understudy_dialect::{SqlText, SqlType, ast};
 
 use super::{AccessChange, ForeignKeySpec, IndexSpec, Name, SequenceOptions};
 use crate::catalog::Generated;
@@ -80,8 +80,8 @@ pub struct NewTable {
     pub has_fill_factor: bool,
     pub is_unlogged: bool,
     pub drops_on_commit: bool,
-    /// The text of `query`, for a materialized view.
-    pub remembered: Option<String>,
+    /// The query of a materialized view, in place of `query`.
+    pub remembered: Option<SqlText>,
     /// What gives the table its columns and rows, in place of `columns`.
     pub query: Option<Box<ast::Query>>,
     /// Renames the first columns of `query`.
@@ -107,7 +107,7 @@ pub struct NewView {
     pub temporary: bool,
     pub or_replace: bool,
     pub column_names: Vec<String>,
-    pub query: String,
+    pub query: SqlText,
 }
 
 /// Expressions are kept as they were written, since that is how the catalog holds them.
@@ -116,7 +116,7 @@ pub struct ColumnSpec {
     pub name: String,
     pub sql_type: SqlType,
     pub not_null: bool,
-    pub default: Option<String>,
+    pub default: Option<SqlText>,
     pub precision: Option<u8>,
     /// Of a `serial` or an identity column.
     pub sequence: Option<SequenceOptions>,
@@ -140,7 +140,7 @@ impl ColumnSpec {
 #[derive(Clone, Debug)]
 pub enum Constraint {
     PrimaryKey { name: Option<String>, columns: Vec<String> },
-    Check { name: Option<String>, condition: String },
+    Check { name: Option<String>, condition: SqlText },
     Unique(IndexSpec),
     ForeignKey(ForeignKeySpec),
 }
@@ -163,7 +163,7 @@ pub enum Alteration {
     },
     SetDefault {
         column: String,
-        default: Option<String>,
+        default: Option<SqlText>,
     },
     SetType {
         column: String,

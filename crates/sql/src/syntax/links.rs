@@ -1,7 +1,7 @@
 //! The grammar of indexes, `UNIQUE`, foreign keys and sequences.
 
 use datafusion::sql::sqlparser::tokenizer::Token;
-use understudy_dialect::{Result, SqlError, SqlType};
+use understudy_dialect::{Result, SqlError, SqlText, SqlType, ast};
 
 use super::{Alteration, Constraint, Definition, Name, Reader};
 use crate::catalog::{Generated, IndexKind, Reaction};
@@ -11,8 +11,8 @@ pub struct IndexSpec {
     pub name: Option<String>,
     pub kind: IndexKind,
     /// Expressions, of which most only name a column.
-    pub keys: Vec<String>,
-    pub predicate: Option<String>,
+    pub keys: Vec<SqlText>,
+    pub predicate: Option<SqlText>,
     pub nulls_are_distinct: bool,
 }
 
@@ -52,7 +52,11 @@ impl Reader<'_> {
             return Err(self.unsupported("CREATE INDEX .. USING"));
         }
         let key = |reader: &mut Self| {
-            let text = reader.with_text(Self::expression)?.1.to_owned();
+            // The parentheses around an expression are the index's syntax, and no part of the key.
+            let mut text = reader.sql_text(Self::expression)?;
+            if let (ast::Expr::Nested(_), [open, .., close]) = (text.expression()?, &text.tokens()?[..]) {
+                text = text.replace([open, close].map(|it| (it.span, SqlText::default())).into())?;
+            }
             reader.take_any(&["text_pattern_ops", "varchar_pattern_ops", "bpchar_pattern_ops"]);
             reader.take_any(&["ASC", "DESC"]);
             reader.take_any(&["NULLS FIRST", "NULLS LAST"]);
@@ -61,7 +65,7 @@ impl Reader<'_> {
         let keys = self.parenthesized(|reader| reader.list(key))?;
         let nulls_are_distinct = self.nulls_are_distinct();
         self.refuse(&["INCLUDE", "WITH", "TABLESPACE"], "CREATE INDEX")?;
-        let predicate = self.after("WHERE", |reader| Ok(reader.with_text(Self::expression)?.1.to_owned()))?;
+        let predicate = self.after("WHERE", |reader| reader.sql_text(Self::expression))?;
         let index = IndexSpec { name, kind, keys, predicate, nulls_are_distinct };
         Ok(Definition::CreateIndex { table, if_not_exists, index })
     }
@@ -75,7 +79,7 @@ impl Reader<'_> {
         let nulls_are_distinct = self.nulls_are_distinct();
         self.refuse(&["USING"], "UNIQUE")?;
         let columns = column.map_or_else(|| self.columns(), |column| Ok(vec![column.to_owned()]))?;
-        let keys = columns.iter().map(|column| super::build::ident(column).to_string()).collect();
+        let keys = columns.iter().map(|column| SqlText::default().name(column)).collect();
         let kind = IndexKind::UniqueConstraint;
         Ok(Constraint::Unique(IndexSpec { name, kind, keys, predicate: None, nulls_are_distinct }))
     }

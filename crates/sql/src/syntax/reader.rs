@@ -2,7 +2,7 @@
 
 use datafusion::sql::sqlparser::parser::Parser;
 use datafusion::sql::sqlparser::tokenizer::{Location, Token};
-use understudy_dialect::{Result, SqlError, SqlType, Tokens, ast, identifier, parse_query};
+use understudy_dialect::{Result, SqlError, SqlText, SqlType, Tokens, ast, identifier, parse_query};
 
 use super::Name;
 
@@ -16,6 +16,7 @@ pub struct Reader<'t> {
 const START: (Location, usize) = (Location { line: 1, column: 1 }, 0);
 
 impl<'t> Reader<'t> {
+    #[expect(clippy::disallowed_methods, reason = "this is a client's statement")]
     pub fn new(text: &'t str) -> Result<Reader<'t>> {
         Ok(Reader { tokens: Tokens::new(text)?, text, bookmark: START })
     }
@@ -187,6 +188,7 @@ impl<'t> Reader<'t> {
 
     /// A query that one of `phrases` may follow. Where a select list comes just before it, the general parser would take
     /// its first word for an alias, so the query is read from its own text.
+    #[expect(clippy::disallowed_methods, reason = "this is a part of a client's statement")]
     pub fn query_before(&mut self, phrases: &[&str]) -> Result<Box<ast::Query>> {
         if self.sees("VALUES") {
             return self.query();
@@ -221,6 +223,12 @@ impl<'t> Reader<'t> {
         let read = step(self)?;
         let end = self.offset().max(start);
         Ok((read, self.text[start..end].trim_end()))
+    }
+
+    /// The text of what `step` reads, for the catalog to keep.
+    #[expect(clippy::disallowed_methods, reason = "this is a part of a client's statement")]
+    pub fn sql_text<T>(&mut self, step: impl FnOnce(&mut Self) -> Result<T>) -> Result<SqlText> {
+        SqlText::as_written(self.with_text(step)?.1)
     }
 
     /// Where the next token starts, in bytes.

@@ -3,6 +3,7 @@
 mod access;
 mod backup;
 mod batch;
+mod break_in;
 mod budgets;
 mod clients;
 mod commands;
@@ -16,6 +17,7 @@ mod seeing;
 mod sessions;
 mod sql;
 mod standard_queries;
+mod stored_sql;
 mod support;
 mod upkeep;
 mod workloads;

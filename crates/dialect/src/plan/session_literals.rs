@@ -1,0 +1,75 @@
+//! Finding the string literals whose value depends on who reads them, and when.
+//!
+//! `'2024-01-01'` is another instant in each time zone, `'today'` another date each day, and
+//! `'orders'::regclass` another table under each search path. PostgreSQL converts such a literal
+//! once, when a view or a default is defined. Only binding tells which type a literal takes, so the
+//! planner can be asked to note them. It then labels each string with its number, in the metadata of
+//! its expression, until the string is given a type.
+
+use std::collections::BTreeMap;
+
+use datafusion::common::metadata::FieldMetadata;
+use datafusion::logical_expr::Expr;
+use datafusion::sql::sqlparser::tokenizer::Span;
+
+use super::{Planner, Typed};
+use crate::SqlType;
+
+const LABEL: &str = "literal";
+
+/// A string literal that was read as a date, a time, a relation's name, or an array of times.
+#[derive(Clone, Debug)]
+pub struct SessionLiteral {
+    pub span: Span,
+    pub text: String,
+    pub sql_type: SqlType,
+}
+
+#[derive(Default)]
+pub(super) struct LiteralNotes {
+    /// Of every string literal, by its label.
+    spans: Vec<Span>,
+    found: Vec<SessionLiteral>,
+}
+
+impl Planner<'_> {
+    /// Makes the planner collect [`Planner::session_literals`]. Its plans must then not be run.
+    pub fn noting_literals(self) -> Self {
+        Planner { literal_notes: Some(LiteralNotes::default()), ..self }
+    }
+
+    /// A literal that was bound several times, as the operand of `BETWEEN` is, is listed for each.
+    pub fn session_literals(self) -> Vec<SessionLiteral> {
+        self.literal_notes.map(|notes| notes.found).unwrap_or_default()
+    }
+
+    pub(super) fn label_literal(&mut self, mut value: Typed, span: Span) -> Typed {
+        if let (Some(notes), Expr::Literal(constant, metadata)) = (&mut self.literal_notes, &mut value.expr)
+            && value.sql_type == SqlType::Unknown
+            && !constant.is_null()
+        {
+            let label = BTreeMap::from([(LABEL.to_owned(), notes.spans.len().to_string())]);
+            *metadata = Some(FieldMetadata::new(label));
+            notes.spans.push(span);
+        }
+        value
+    }
+
+    /// Call it when `value` is given a type. It removes the label, so that two equal expressions
+    /// compare as equal again, which `GROUP BY` needs.
+    pub(super) fn note_literal(&mut self, value: &mut Typed, sql_type: SqlType) {
+        use SqlType::{Date, RegClass, Time, Timestamp, TimestampTz};
+        let (Some(notes), Expr::Literal(constant, metadata)) = (&mut self.literal_notes, &mut value.expr)
+        else {
+            return;
+        };
+        let label = metadata.take().and_then(|metadata| metadata.inner().get(LABEL)?.parse::<usize>().ok());
+        let is_temporal =
+            matches!(sql_type.element().unwrap_or(sql_type), Date | Time | Timestamp | TimestampTz);
+        if let (Some(label), Some(text)) = (label, constant.try_as_str().flatten())
+            && (is_temporal || sql_type == RegClass)
+        {
+            notes.found.push(SessionLiteral { span: notes.spans[label], text: text.to_owned(), sql_type });
+        }
+    }
+}

@@ -1,0 +1,80 @@
+//! The text shown for a view, a check, a default or an index defines the same thing again, and a backup
+//! keeps its meaning. `tests/sql/stored_meaning.slt` covers the meaning itself.
+
+use tempfile::TempDir;
+use tokio_postgres::Client;
+
+use crate::support::{System, refusal, rows, succeed};
+
+const VIEWS: [&str; 9] = [
+    r"SELECT id, note FROM event WHERE at >= '2024-01-01' AND note <> '\''''' -- the end",
+    "SELECT * FROM event",
+    "SELECT e::text FROM event e",
+    "SELECT count(*), max(id) FROM event",
+    "SELECT * FROM event NATURAL JOIN tag",
+    "SELECT label FROM event, tag",
+    "SELECT b FROM public.event AS e(a, b)",
+    "WITH event AS (SELECT id + 1 AS id FROM event), happening AS (SELECT 0) SELECT id FROM event",
+    "SELECT 'tag'::regclass::oid, - - 1 AS one, (SELECT count(*) FROM tag WHERE tag.id = 1)",
+];
+
+async fn contents(client: &Client, view: &str) -> Vec<String> {
+    rows(client, &format!("SELECT row_to_json(v)::text FROM {view} v ORDER BY 1")).await
+}
+
+async fn definition(client: &Client, sql: &str) -> String {
+    client.query_one(sql, &[]).await.unwrap().get(0)
+}
+
+#[tokio::test]
+async fn definitions_survive_a_dump_and_a_backup() {
+    let (old, new) = (System::start(&["--workers", "2"]), System::start(&["--workers", "2"]));
+    let client = old.connect().await;
+    let setup = r"SET TimeZone = 'UTC'; CREATE SEQUENCE counter; CREATE TABLE tag (id int, label text);
+        CREATE TABLE event (id int, at timestamptz CONSTRAINT recent CHECK (event.at > '2023-12-31' -- why
+            ), note text DEFAULT nextval('counter') || '\''''');
+        CREATE UNIQUE INDEX once ON event ((note || '\''''')) WHERE at >= '2024-01-01';
+        INSERT INTO event VALUES (1, '2023-12-31 22:00', 'a'), (2, '2024-01-01 02:00', 'b');
+        INSERT INTO tag VALUES (1, 'b'); CREATE VIEW v9 (one, two) AS SELECT 1, 1";
+    rows(&client, setup).await;
+    for (number, query) in VIEWS.iter().enumerate() {
+        rows(&client, &format!("CREATE VIEW v{number} AS {query}")).await;
+    }
+    let changes = "ALTER TABLE event RENAME TO happening; CREATE TABLE event (id int);
+        ALTER TABLE happening RENAME note TO \"exists\"; ALTER TABLE happening RENAME at TO note;
+        ALTER TABLE happening ADD label text; CREATE SCHEMA other; ALTER TABLE tag SET SCHEMA other;
+        ALTER SEQUENCE counter RENAME TO \"it's\"; SET TimeZone = 'Asia/Tokyo'";
+    rows(&client, changes).await;
+
+    let saved = TempDir::new().unwrap();
+    succeed(old.command("backup").arg("--to").arg(saved.path()));
+    succeed(new.command("restore").arg("--from").arg(saved.path()));
+    let restored = new.connect().await;
+    rows(&restored, "SET TimeZone = 'Asia/Tokyo'").await;
+    assert_eq!(rows(&restored, "TABLE v0").await, ["2 b"]);
+
+    for view in (0..=VIEWS.len()).map(|number| format!("v{number}")) {
+        let shown = definition(&client, &format!("SELECT pg_get_viewdef('{view}')")).await;
+        rows(&client, &format!("CREATE VIEW again_{view} AS {shown}")).await;
+        let expected = contents(&client, &view).await;
+        assert_eq!(contents(&client, &format!("again_{view}")).await, expected, "{shown}");
+        assert_eq!(contents(&restored, &view).await, expected);
+    }
+
+    let check = "SELECT pg_get_constraintdef(oid) FROM pg_constraint WHERE conname = 'recent'";
+    let default = "SELECT pg_get_expr(adbin, adrelid) FROM pg_attrdef";
+    let (check, default) = (definition(&client, check).await, definition(&client, default).await);
+    let index = definition(&client, "SELECT pg_get_indexdef('once'::regclass)").await;
+    let table =
+        format!("CREATE TABLE happening (note timestamptz {check}, \"exists\" text DEFAULT {default})");
+    rows(&client, &format!("DROP TABLE happening CASCADE; {table}; {index}")).await;
+    let insert =
+        |at| format!("INSERT INTO happening (note, \"exists\") VALUES ('{at}', 'same'), ('{at}', 'same')");
+    for client in [&client, &restored] {
+        assert_eq!(refusal(client, &insert("2023-12-30 22:00Z")).await.0, "23514");
+        assert_eq!(refusal(client, &insert("2024-01-01 00:00Z")).await.0, "23505");
+        rows(client, &insert("2023-12-31 22:00Z")).await;
+        let defaulted = rows(client, "INSERT INTO happening DEFAULT VALUES RETURNING \"exists\"").await;
+        assert_eq!(defaulted, [r"1\''"]);
+    }
+}
