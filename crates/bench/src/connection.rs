@@ -6,6 +6,8 @@ use std::time::Duration;
 
 use foldhash::HashMap;
 use serde::{Deserialize, Serialize};
+use tokio::net::TcpStream;
+use tokio_postgres::config::Host;
 use tokio_postgres::types::ToSql;
 use tokio_postgres::{Client, Config, Row, SimpleQueryMessage, SimpleQueryRow, Statement};
 use tokio_util::task::AbortOnDropHandle;
@@ -77,6 +79,21 @@ impl Server {
         let mut connection = self.connect_later();
         connection.link().await.map_err(BenchError::sql("connect to the server"))?;
         Ok(connection)
+    }
+
+    /// The same server, reached as another user.
+    pub fn as_user(&self, user: &str, password: &str) -> Arc<Server> {
+        let mut addresses = self.addresses.clone();
+        addresses.iter_mut().for_each(|address| _ = address.user(user).password(password));
+        let (version, tls) = (self.version.clone(), self.tls.clone());
+        Arc::new(Server { addresses, version, tls, next_address: AtomicUsize::new(0), ..*self })
+    }
+
+    /// A socket to the first gateway, on which nothing has been sent.
+    pub async fn open_socket(&self) -> Option<TcpStream> {
+        let address = &self.addresses[0];
+        let Host::Tcp(host) = address.get_hosts().first()? else { return None };
+        TcpStream::connect((host.as_str(), *address.get_ports().first()?)).await.ok()
     }
 
     /// A connection that opens at its first request.

@@ -10,6 +10,7 @@ mod attempts;
 pub mod catch_up;
 mod fault;
 mod feeders;
+mod hostile;
 pub mod neighbours;
 pub mod night;
 pub mod plan;

@@ -13,7 +13,6 @@ use serde::Serialize;
 use tokio::time::sleep;
 
 use super::run::Run;
-use crate::connection::Connection;
 use crate::error::Failure;
 
 const PAUSE: Duration = Duration::from_millis(100);
@@ -29,12 +28,14 @@ pub enum Neighbour {
     SlowReader,
     /// Compares every sale of a product with every other.
     RunawayJoin,
+    /// A user who may only read, and tries every known way to stop the others, one after another.
+    Hostile,
 }
 
 pub async fn disturb(run: &Run) -> Infallible {
     let keep_on = async |neighbour: &Neighbour| {
         loop {
-            _ = neighbour.misbehave(&mut run.server.connect_later()).await;
+            _ = neighbour.misbehave(run).await;
             sleep(PAUSE).await;
         }
     };
@@ -43,8 +44,10 @@ pub async fn disturb(run: &Run) -> Infallible {
 }
 
 impl Neighbour {
-    async fn misbehave(self, connection: &mut Connection) -> Result<(), Failure> {
+    async fn misbehave(self, run: &Run) -> Result<(), Failure> {
+        let mut connection = run.server.connect_later();
         let script = match self {
+            Self::Hostile => return super::hostile::attack(run).await,
             Self::HeldSnapshot => "BEGIN; SELECT count(*) FROM store",
             Self::IdleTransaction => {
                 "BEGIN; UPDATE store SET name = name WHERE store_id = 1; \
