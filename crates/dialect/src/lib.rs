@@ -22,8 +22,8 @@ pub use functions::{LIKE_PIECES, held_bytes, quote_identifier};
 pub use optimizer::install;
 pub use packing::{pack_column, packed, round_column, round_microseconds, rounded, unpacked};
 pub use parse::{
-    SqlText, Tokens, hidden_identifier, identifier, name_parts, parse_expression, parse_name, parse_query,
-    reserved_words,
+    MAX_NAME_BYTES, SqlText, Tokens, clip_name, hidden_identifier, identifier, name_parts, parse_expression,
+    parse_name, parse_query, reserved_words,
 };
 pub use plan::{
     Catalog, ForeignFunction, PlannedQuery, Planner, Relation, RelationColumn, ResultColumn, SessionLiteral,

@@ -13,6 +13,29 @@ use crate::{Key, Value};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct TableId(pub u64);
 
+impl TableId {
+    /// The low bits are a number from the council. The rest are zero unless the table is temporary.
+    const NUMBER_BITS: u32 = 36;
+    const OWNERS: u64 = 1 << (u64::BITS - Self::NUMBER_BITS);
+
+    /// The id of a temporary table, which also says whose quota its rows count against. `owner` is
+    /// not zero. Owners that are 2^28 - 1 apart share a quota.
+    pub fn temporary(number: u64, owner: u64) -> TableId {
+        let owner = (owner - 1) % (Self::OWNERS - 1) + 1;
+        TableId(owner << Self::NUMBER_BITS | TableId(number).number())
+    }
+
+    /// The part that the council handed out, which alone is unique.
+    pub fn number(self) -> u64 {
+        self.0 & ((1 << Self::NUMBER_BITS) - 1)
+    }
+
+    /// `None` for a table that is not temporary.
+    pub fn temporary_owner(self) -> Option<u64> {
+        Some(self.0 >> Self::NUMBER_BITS).filter(|&owner| owner != 0)
+    }
+}
+
 impl fmt::Display for TableId {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(formatter, "table-{}", self.0)

@@ -180,6 +180,12 @@ impl SliceRows {
         size
     }
 
+    /// The bytes that the tables with these ids take, before-images included.
+    pub fn stored_bytes_of(&self, tables: std::ops::RangeInclusive<TableId>) -> u64 {
+        let parts = self.state.tablets.range(tables).flat_map(|(_, tablet)| tablet.parts.values());
+        parts.map(|part| part.stored_bytes()).sum()
+    }
+
     /// Whether flushes have fallen so far behind that writers to the table should wait.
     pub fn is_backlogged(&self, table: TableId) -> bool {
         let runs = self.run_indexes.range((table, PartId(0))..=(table, PartId(u64::MAX)));

@@ -39,6 +39,11 @@ pub enum TransactionError {
     UndoBudget(WorkerId),
     #[error("snapshot {snapshot} is too old: {worker} has dropped its before-images to stay in undo_budget")]
     SnapshotTooOld { snapshot: Timestamp, worker: WorkerId },
+    #[error(
+        "this user's temporary tables have filled temporary_quota on {0}: drop some, or raise it. \
+         A dropped table counts until the transactions that were open then have ended"
+    )]
+    TemporaryQuota(WorkerId),
     #[error("the disk of {0} is too full for this write: free some space, or lower disk_reserve")]
     DiskFull(WorkerId),
     #[error("{worker} cannot use its stored rows: {reason}")]
@@ -62,7 +67,7 @@ impl TransactionError {
             Self::ChangedTwice { .. } => "21000",
             Self::Unavailable { .. } | Self::TryOtherCopy { .. } | Self::GatewayUnreachable(_) => "58000",
             Self::OutcomeUnknown(_) => "40003",
-            Self::UndoBudget(_) => "53400",
+            Self::UndoBudget(_) | Self::TemporaryQuota(_) => "53400",
             Self::SnapshotTooOld { .. } => "72000",
             Self::DiskFull(_) => "53100",
             Self::Damaged { .. } => "XX001",

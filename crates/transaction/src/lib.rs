@@ -27,7 +27,7 @@ pub use bulk::{BulkGrant, BulkWriter};
 pub use coordinator::{Catalog, Coordinator, OpenTransaction, Savepoint, Transaction};
 pub use error::{Result, TransactionError};
 pub use outcomes::Outcomes;
-pub use participant::{Entry, Participant, SliceState, UndoUsage};
+pub use participant::{Budgets, Entry, Participant, SliceState, UndoUsage};
 pub use protocol::{LockMode, ReadView};
 pub use understudy_council::{CatalogEntry, CatalogVersion};
 pub use understudy_storage::{BulkAction, TableSize};

@@ -6,6 +6,7 @@ use serde::{Deserialize, Serialize};
 const LEAST_BUDGET: ByteSize = ByteSize::mib(1);
 const LEAST_WORKER_MEMORY: ByteSize = ByteSize::mib(8);
 const DEFAULT_UNDO_BUDGET: ByteSize = ByteSize::gib(16);
+const DEFAULT_TEMPORARY_QUOTA: ByteSize = ByteSize::gib(2);
 const DEFAULT_MISSED_CHANGE_BUDGET: ByteSize = ByteSize::gib(1);
 const DEFAULT_DISK_RESERVE: ByteSize = ByteSize::mib(64);
 
@@ -17,7 +18,7 @@ pub enum SettingError {
     #[error("\"{0}\" is not of the form KEY=VALUE")]
     Malformed(String),
     #[error(
-        "unknown setting \"{0}\"; the settings are undo_budget, missed_change_budget, disk_reserve, worker_memory and gateway_memory"
+        "unknown setting \"{0}\"; the settings are undo_budget, missed_change_budget, temporary_quota, disk_reserve, worker_memory and gateway_memory"
     )]
     Unknown(String),
     #[error("{name} must be a size such as 64MiB, not \"{value}\"")]
@@ -31,6 +32,7 @@ pub enum SettingError {
 pub struct Settings {
     undo_budget: Option<Size>,
     missed_change_budget: Option<Size>,
+    temporary_quota: Option<Size>,
     disk_reserve: Option<Size>,
     worker_memory: Option<Size>,
     gateway_memory: Option<Size>,
@@ -59,6 +61,7 @@ impl Settings {
         let setting = match name {
             "undo_budget" => &mut self.undo_budget,
             "missed_change_budget" => &mut self.missed_change_budget,
+            "temporary_quota" => &mut self.temporary_quota,
             "disk_reserve" => &mut self.disk_reserve,
             "worker_memory" => &mut self.worker_memory,
             "gateway_memory" => &mut self.gateway_memory,
@@ -73,6 +76,7 @@ impl Settings {
         for (name, size, least) in [
             ("undo_budget", self.undo_budget, LEAST_BUDGET),
             ("missed_change_budget", self.missed_change_budget, LEAST_BUDGET),
+            ("temporary_quota", self.temporary_quota, LEAST_BUDGET),
             ("disk_reserve", self.disk_reserve, LEAST_BUDGET),
             ("worker_memory", self.worker_memory, LEAST_WORKER_MEMORY),
             ("gateway_memory", self.gateway_memory, LEAST_WORKER_MEMORY),
@@ -95,6 +99,10 @@ impl Settings {
 
     pub fn missed_change_budget_bytes(&self) -> u64 {
         self.missed_change_budget.map_or(DEFAULT_MISSED_CHANGE_BUDGET, |size| size.0).as_u64()
+    }
+
+    pub fn temporary_quota_bytes(&self) -> u64 {
+        self.temporary_quota.map_or(DEFAULT_TEMPORARY_QUOTA, |size| size.0).as_u64()
     }
 
     pub fn disk_reserve_bytes(&self) -> u64 {

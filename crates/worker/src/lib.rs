@@ -22,7 +22,9 @@ use understudy_host::Host;
 use understudy_placement::{Epoch, Member, NodeId, SliceId, WorkerId};
 use understudy_rows::{Filter, TableShape};
 use understudy_storage::{StorageError, Store, TableView};
-use understudy_transaction::{BulkGrant, BulkWriter, Participant, ReadView, SliceState, TransactionError};
+use understudy_transaction::{
+    Budgets, BulkGrant, BulkWriter, Participant, ReadView, SliceState, TransactionError,
+};
 
 pub use settings::Settings;
 pub use status::Status;
@@ -71,7 +73,7 @@ impl Worker {
             member,
             fallback.clone(),
             store.clone(),
-            settings.undo_budget,
+            Budgets { undo_bytes: settings.undo_budget, temporary_bytes: settings.temporary_quota },
         );
 
         let worker = Worker { id, host, council, fallback, participant };

@@ -5,12 +5,20 @@ pub struct Settings {
     pub council: understudy_council::Config,
     /// The bytes of undo journal and retained before-images that one worker may keep.
     pub undo_budget: u64,
+    /// The bytes that one user's temporary tables may take on one worker.
+    pub temporary_quota: u64,
     pub fallback: understudy_fallback::Settings,
     pub storage: understudy_storage::Settings,
 }
 
 impl Settings {
     pub fn new(council: understudy_council::Config) -> Settings {
-        Settings { council, undo_budget: 16 << 30, fallback: Default::default(), storage: Default::default() }
+        Settings {
+            council,
+            undo_budget: 16 << 30,
+            temporary_quota: 2 << 30,
+            fallback: Default::default(),
+            storage: Default::default(),
+        }
     }
 }

@@ -7,6 +7,7 @@ mod depth;
 mod effort;
 mod grammar;
 mod left_out;
+mod names;
 mod precedence;
 mod text;
 mod tokens;
@@ -17,6 +18,7 @@ use datafusion::sql::sqlparser::tokenizer::{Token, TokenizerError};
 use crate::{Result, SqlError, ast};
 
 pub(crate) use depth::too_deep;
+pub use names::{MAX_NAME_BYTES, clip_name};
 pub use text::SqlText;
 pub use tokens::Tokens;
 

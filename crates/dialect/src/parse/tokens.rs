@@ -13,6 +13,8 @@ use crate::{Result, SqlError, SqlState, ast};
 pub struct Tokens<'t> {
     /// For looking at and stepping over single tokens. Trees must be taken through [`Tokens::read`].
     pub parser: Parser<'static>,
+    /// The identifiers that were too long, as they were written.
+    pub truncated_names: Vec<String>,
     text: &'t str,
     effort: Effort,
     may_be_deep: bool,
@@ -24,6 +26,7 @@ impl<'t> Tokens<'t> {
         let tokens = Tokenizer::new(&Grammar { nests_joins: true }, text).tokenize_with_location();
         let mut tokens = tokens.map_err(|error| with_position(error.into(), text))?;
         tokens.retain(|token| !matches!(token.token, Token::Whitespace(_)));
+        let truncated_names = super::names::truncate_names(&mut tokens);
         precedence::disguise_listed_subqueries(&mut tokens);
         precedence::spell_out_isnull(&mut tokens);
         free_names(&mut tokens);
@@ -45,6 +48,7 @@ impl<'t> Tokens<'t> {
         let parser = Parser::new(grammar).with_recursion_limit(depth::MAX_TREE_DEPTH);
         Ok(Tokens {
             parser: parser.with_tokens_with_locations(tokens),
+            truncated_names,
             text,
             effort,
             may_be_deep,

@@ -5,10 +5,10 @@ use understudy_introspection::{self as shown, Access};
 use understudy_transaction::Catalog;
 
 use super::{Actor, Object, Privileges, Role, RoleId, all_roles};
-use crate::catalog::{self, BUILT_IN_SCHEMAS};
+use crate::catalog::{self, BUILT_IN_SCHEMAS, Relation};
 
 /// What `user` may do, and who owns what.
-pub fn shown_access(catalog: &Catalog, user: &RoleId) -> Result<Access> {
+pub fn shown_access(catalog: &Catalog, user: &RoleId, relations: &[Relation]) -> Result<Access> {
     let actor = Actor::of(catalog, user)?;
     let standing = |object: Object, kind| {
         object.rights(catalog).map(|rights| shown::Standing {
@@ -32,7 +32,7 @@ pub fn shown_access(catalog: &Catalog, user: &RoleId) -> Result<Access> {
     for schema in created.chain(BUILT_IN_SCHEMAS.map(str::to_owned)) {
         access.schemas.insert(schema.clone(), standing(Object::Schema(&schema), Privileges::OF_SCHEMAS)?);
     }
-    for relation in catalog::relations(catalog)? {
+    for relation in relations {
         let standing = match relation.is_temporary() {
             true => shown::Standing {
                 owner: user.oid.0,

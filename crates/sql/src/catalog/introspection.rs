@@ -62,8 +62,9 @@ impl Scope {
 
     fn contents(&self) -> Result<Contents> {
         let user = self.identity.user.to_string();
-        let access = crate::access::shown_access(&self.catalog, &self.identity.role)?;
         let relations = super::relations(&self.catalog)?;
+        let by_oid = relations.iter().map(|relation| (relation.oid, relation)).collect();
+        let access = crate::access::shown_access(&self.catalog, &self.identity.role, &relations)?;
         let schema = |(name, oid): (String, super::Oid)| shown::Schema {
             oid: oid.0,
             comment: super::comment(&self.catalog, Subject::Object(oid)),
@@ -75,7 +76,7 @@ impl Scope {
             schemas: super::schemas(&self.catalog)?.into_iter().map(schema).collect(),
             relations: relations
                 .iter()
-                .map(|relation| self.show(relation.clone(), &relations, &access))
+                .map(|relation| self.show(relation.clone(), &by_oid, &access))
                 .collect(),
             search_path: self.schemas_searched(true).map(str::to_owned).collect(),
             temporary_schema: self.identity.temporary_schema.to_string(),
@@ -88,7 +89,7 @@ impl Scope {
     fn show(
         &self,
         Relation { oid, schema, name, body }: Relation,
-        all: &[Relation],
+        all: &ByOid,
         access: &shown::Access,
     ) -> shown::Relation {
         let column = |id: ColumnId, name: &str, sql_type| shown::Column {
@@ -166,8 +167,10 @@ impl Scope {
     }
 }
 
-fn table_in(all: &[Relation], oid: super::Oid) -> Option<&TableDefinition> {
-    all.iter().find(|relation| relation.oid == oid)?.table()
+type ByOid<'r> = foldhash::HashMap<super::Oid, &'r Relation>;
+
+fn table_in<'r>(all: &ByOid<'r>, oid: super::Oid) -> Option<&'r TableDefinition> {
+    all.get(&oid)?.table()
 }
 
 fn uses(view: &super::ViewDefinition) -> Vec<shown::Oid> {
@@ -184,7 +187,7 @@ fn numbers(table: &TableDefinition, ids: &[ColumnId]) -> Vec<usize> {
 }
 
 impl Scope {
-    fn constraints(&self, table: &TableDefinition, all: &[Relation]) -> Vec<shown::Constraint> {
+    fn constraints(&self, table: &TableDefinition, all: &ByOid) -> Vec<shown::Constraint> {
         let constraint = |name: &String, rule, ids: &[ColumnId]| shown::Constraint {
             name: name.clone(),
             rule,

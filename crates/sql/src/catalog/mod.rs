@@ -51,6 +51,10 @@ fn name_key(schema: &str, name: &str) -> String {
     format!("name/{}.{}", quote_identifier(schema), quote_identifier(name))
 }
 
+fn members_prefix(schema: &str) -> String {
+    format!("name/{}.", quote_identifier(schema))
+}
+
 fn relation_key(oid: Oid) -> String {
     format!("relation/{}", oid.0)
 }
@@ -64,14 +68,51 @@ pub fn decode<T: serde::de::DeserializeOwned>(bytes: &[u8]) -> Result<T> {
         .map_err(|error| SqlError::internal(format!("a catalog entry is unreadable: {error}")))
 }
 
-/// Every table and view. The transaction is not taken to rely on them.
+/// Every relation. The transaction is not taken to rely on these, or on those of the next four functions.
 pub fn relations(catalog: &Catalog) -> Result<Vec<Relation>> {
     catalog.scan("relation/").map(|(_, entry)| decode(&entry.value)).collect()
 }
 
+/// The relations of one schema, found through their names so that no others are decoded.
+pub fn relations_in(catalog: &Catalog, schema: &str) -> Result<Vec<Relation>> {
+    let names = members_prefix(schema);
+    catalog.scan(&names).map(|(_, name)| relation(catalog, decode(&name.value)?)).collect()
+}
+
+/// The relations of the temporary schemas that `is_wanted` accepts.
+pub fn temporary_relations(catalog: &Catalog, is_wanted: impl Fn(&str) -> bool) -> Result<Vec<Relation>> {
+    // A temporary schema's name needs no quotes, so it ends at the key's first dot.
+    let is_in_wanted =
+        |key: &str| key["name/".len()..].split_once('.').is_some_and(|(schema, _)| is_wanted(schema));
+    let prefix = format!("name/{TEMPORARY_PREFIX}");
+    let names = catalog.scan(&prefix).filter(|(key, _)| is_in_wanted(key));
+    names.map(|(_, name)| relation(catalog, decode(&name.value)?)).collect()
+}
+
+/// The views, materialized or not, whose queries name a relation.
+pub fn views_of(catalog: &Catalog, used: Oid) -> Result<Vec<Relation>> {
+    let prefix = uses_prefix(used);
+    let view = |key: &str| relation(catalog, Oid(key[prefix.len()..].parse().map_err(SqlError::internal)?));
+    catalog.scan(&prefix).map(|(key, _)| view(key)).collect()
+}
+
+/// Every sequence. Entries that own rows are tables, and are passed over without being decoded.
+pub fn sequences(catalog: &Catalog) -> Result<Vec<Relation>> {
+    let rowless = catalog.scan("relation/").filter(|(_, entry)| entry.table.is_none());
+    let mut relations = rowless.map(|(_, entry)| decode(&entry.value)).collect::<Result<Vec<Relation>>>()?;
+    relations.retain(|relation| relation.sequence().is_some());
+    Ok(relations)
+}
+
+/// A relation that another entry names, and that therefore exists.
+fn relation(catalog: &Catalog, oid: Oid) -> Result<Relation> {
+    let missing = || SqlError::internal(format!("the catalog lacks relation {}", oid.0));
+    decode(&catalog.peek(&relation_key(oid)).ok_or_else(missing)?.value)
+}
+
 /// Makes the commit fail if another transaction puts a relation in the schema first.
 pub fn rely_on_members(catalog: &Catalog, schema: &str) {
-    catalog.rely_on_all(&format!("name/{}.", quote_identifier(schema)));
+    catalog.rely_on_all(&members_prefix(schema));
 }
 
 /// Makes the commit fail if another transaction makes a view of the relation first.

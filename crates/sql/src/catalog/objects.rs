@@ -159,10 +159,6 @@ impl Relation {
             }
         }
     }
-
-    pub fn depends_on(&self, oid: Oid) -> bool {
-        self.view().is_some_and(|view| view.bindings.iter().any(|binding| binding.oid == oid))
-    }
 }
 
 impl ColumnDefinition {

@@ -20,7 +20,6 @@ use super::create::{key_name, second_primary_key};
 use super::indexes::{bind_index, index_spec};
 use crate::bulk::checked;
 use crate::catalog::{self, Body, IndexKind, Relation, Table, TableDefinition};
-use crate::error::failed;
 use crate::keyed::{Arguments, Compiler};
 use crate::syntax::{Alteration, ColumnSpec, Constraint, Kind, Name, build};
 use crate::work::Work;
@@ -220,7 +219,7 @@ impl Work<'_> {
         let missing = match formula {
             Some(formula) if formula.is_volatile() || column.sql_type.element().is_some() => {
                 table.add_column(&column, Value::Null)?;
-                table.id = self.transaction.create_table().await.map_err(failed)?;
+                table.id = self.new_table_id(&old.schema).await?;
                 return self
                     .fill(Table::new(relation.clone())?, scan(&old, old.positions(&[])?)?)
                     .await
@@ -263,7 +262,7 @@ impl Work<'_> {
                 table.columns.retain(|column| !column.is_hidden());
                 let key = Some((key_name(&old.name, name), &columns[..]));
                 table.arrange(key, &chosen(&old.shape.distribution), &chosen(&old.shape.order))?;
-                table.id = self.transaction.create_table().await.map_err(failed)?;
+                table.id = self.new_table_id(&old.schema).await?;
                 relation.body = Body::Table(table);
                 self.fill(Table::new(relation.clone())?, scan(&old, old.positions(&[])?)?).await.map(drop)
             }
@@ -325,7 +324,7 @@ impl Work<'_> {
         let values = values.into_iter().enumerate().map(|(nth, value)| value.alias(nth.to_string()));
         let rows = LogicalPlanBuilder::new(old.scan("altered")?).project(values)?.build()?;
 
-        table.id = self.transaction.create_table().await.map_err(failed)?;
+        table.id = self.new_table_id(&old.schema).await?;
         relation.body = Body::Table(table);
         self.fill(Table::new(relation.clone())?, rows).await.map(drop)
     }
@@ -348,10 +347,10 @@ impl Work<'_> {
         let scope = self.scope();
         catalog::rely_on_views_of(&scope.catalog, table.oid);
         let is_broken = |relation: &Relation| {
-            relation.depends_on(table.oid)
-                && relation.view().is_some_and(|view| scope.bind_view(&relation.name, view, 0).is_err())
+            relation.view().is_some_and(|view| scope.bind_view(&relation.name, view, 0).is_err())
         };
-        let broken: Vec<_> = catalog::relations(&scope.catalog)?.into_iter().filter(is_broken).collect();
+        let broken: Vec<_> =
+            catalog::views_of(&scope.catalog, table.oid)?.into_iter().filter(is_broken).collect();
         match broken.first() {
             Some(view) if !cascade => {
                 Err(super::drop::still_needed(&format!("column {column} of table {}", table.name), view))

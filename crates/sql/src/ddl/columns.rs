@@ -131,13 +131,13 @@ impl TableDefinition {
             scope.waiting(false, || stored_formula(scope, condition, &[(table, &all)], Some(&boolean())))?;
         let used = formula.columns().into_iter().map(|position| &self.columns[position]);
         let columns: Vec<_> = used.map(|column| (column.id, column.name.clone())).collect();
-        let stem = match &columns[..] {
-            [(_, column)] => format!("{table}_{column}_check"),
-            _ => format!("{table}_check"),
+        let column = match &columns[..] {
+            [(_, column)] => column.as_str(),
+            _ => "",
         };
         let name = match name {
             Some(name) => self.ensure_no_constraint(name, table).map(|()| name.to_owned())?,
-            None => super::indexes::invented_name(&stem, |name| self.has_constraint(name)),
+            None => super::names::invented_name(table, column, "check", |name| self.has_constraint(name)),
         };
         self.checks.push(Check { name, condition, columns });
         Ok(())

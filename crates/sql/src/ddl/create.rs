@@ -9,7 +9,7 @@ use understudy_rows::Value;
 use crate::access::Object;
 use crate::bulk::{BulkWrite, Lowered, whole_rows};
 use crate::catalog::{self, Binding, Body, Oid, Relation, Scope, Table, TableDefinition, ViewDefinition};
-use crate::error::{failed, no_parameter};
+use crate::error::no_parameter;
 use crate::keyed::Compiler;
 use crate::plan::targets::RowPattern;
 use crate::syntax::{ColumnSpec, Constraint, Kind, NewTable, NewView};
@@ -54,14 +54,14 @@ impl Work<'_> {
         let layout = written_out.as_ref().unwrap_or(new);
         let columns: Vec<_> = layout.columns.iter().cloned().chain(selected).collect();
 
-        let mut definition = TableDefinition::empty(self.transaction.create_table().await.map_err(failed)?);
+        let mut definition = TableDefinition::empty(self.new_table_id(&schema).await?);
+        let oid = Oid::numbered(definition.id.number());
         fill_in(&mut definition, &self.scope(), &name, &columns, layout)?;
         if let Some(like) = new.like.as_ref().filter(|like| like.comments) {
-            self.copy_comments(like, Oid::numbered(definition.id.0), &definition)?;
+            self.copy_comments(like, oid, &definition)?;
         }
         (definition.is_populated, definition.query) = (remembered.is_none() || !new.with_no_data, remembered);
-        let mut relation =
-            Relation { oid: Oid::numbered(definition.id.0), schema, name, body: Body::Table(definition) };
+        let mut relation = Relation { oid, schema, name, body: Body::Table(definition) };
         for column in &columns {
             let id = relation.table_mut()?.column_mut(&column.name)?.id;
             let default = self.default_for(&relation, id, column).await?;
@@ -220,7 +220,7 @@ fn fill_in(
 }
 
 pub(super) fn key_name(table: &str, written: &Option<String>) -> String {
-    written.clone().unwrap_or_else(|| format!("{table}_pkey"))
+    written.clone().unwrap_or_else(|| super::names::invented_name(table, "", "pkey", |_| false))
 }
 
 pub(super) fn second_primary_key(table: &str) -> SqlError {

@@ -3,12 +3,13 @@
 
 use std::time::Duration;
 
+use foldhash::HashSet;
 use understudy_dialect::{Result, SqlError, SqlState};
 use understudy_transaction::{LockMode, Transaction};
 
 use crate::Database;
 use crate::access::{Object, Privileges};
-use crate::catalog::{self, BUILT_IN_SCHEMAS, Relation, Table};
+use crate::catalog::{self, BUILT_IN_SCHEMAS, Oid, Relation, Table};
 use crate::error::failed;
 use crate::syntax::{Kind, Name};
 use crate::work::Work;
@@ -50,8 +51,7 @@ impl Work<'_> {
             return self.client.excuse(missing, if_exists).map(|()| Vec::new());
         }
         catalog::rely_on_members(self.transaction.catalog(), schema);
-        let mut members = catalog::relations(self.transaction.catalog())?;
-        members.retain(|relation| relation.schema == schema);
+        let members = catalog::relations_in(self.transaction.catalog(), schema)?;
         if let Some(member) = members.first().filter(|_| !cascade) {
             return Err(still_needed(&format!("schema {schema}"), member));
         }
@@ -63,11 +63,12 @@ impl Work<'_> {
     }
 
     pub async fn drop_relations(&mut self, mut doomed: Vec<Relation>, cascade: bool) -> Result<()> {
-        let mut others = catalog::relations(self.transaction.catalog())?;
-        others.retain(|other| doomed.iter().all(|relation| relation.oid != other.oid));
+        let mut seen: HashSet<Oid> = doomed.iter().map(|relation| relation.oid).collect();
+        let mut sequences = catalog::sequences(self.transaction.catalog())?;
         while let Some(relation) = doomed.pop() {
             catalog::rely_on_views_of(self.transaction.catalog(), relation.oid);
-            for view in others.extract_if(.., |other| other.depends_on(relation.oid)) {
+            let views = catalog::views_of(self.transaction.catalog(), relation.oid)?;
+            for view in views.into_iter().filter(|view| seen.insert(view.oid)) {
                 if !cascade {
                     return Err(still_needed(&format!("{} {}", relation.kind(), relation.name), &view));
                 }
@@ -77,7 +78,7 @@ impl Work<'_> {
             let is_owned = |other: &mut Relation| {
                 other.sequence().and_then(|it| it.owner).is_some_and(|(table, _)| table == relation.oid)
             };
-            doomed.extend(others.extract_if(.., is_owned));
+            doomed.extend(sequences.extract_if(.., is_owned).filter(|sequence| seen.insert(sequence.oid)));
             catalog::remove(self.transaction, &relation);
             catalog::remove_comments(self.transaction, relation.oid);
             Object::Relation(relation.oid).forget(self.transaction);
@@ -119,7 +120,7 @@ impl Work<'_> {
                 self.client.notice(format!("truncate cascades to table \"{}\"", child.name));
                 emptied.push(child.oid);
             }
-            relation.table_mut()?.id = self.transaction.create_table().await.map_err(failed)?;
+            relation.table_mut()?.id = self.new_table_id(&table.schema).await?;
             self.store(&relation);
             for mut sequence in if restart { self.sequences_of(oid, None)? } else { Vec::new() } {
                 self.scope().must_own_relation(&relation)?;
@@ -165,10 +166,10 @@ pub fn sweep_schemas(database: &Database, is_abandoned: impl Fn(&str) -> bool + 
     });
 }
 
+/// Removes everything in those temporary schemas that are doomed.
 pub fn remove_within(transaction: &mut Transaction, is_doomed: impl Fn(&str) -> bool) -> Result<()> {
-    let relations = catalog::relations(transaction.catalog())?;
-    for relation in relations.iter().filter(|relation| is_doomed(&relation.schema)) {
-        catalog::remove(transaction, relation);
+    for relation in catalog::temporary_relations(transaction.catalog(), is_doomed)? {
+        catalog::remove(transaction, &relation);
         catalog::remove_comments(transaction, relation.oid);
     }
     Ok(())

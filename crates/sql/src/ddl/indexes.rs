@@ -6,6 +6,7 @@ use understudy_rows::ColumnId;
 use understudy_transaction::LockMode;
 
 use super::columns::{boolean, stored_formula};
+use super::names::invented_name;
 use crate::catalog::{
     self, ForeignKey, Index, IndexKey, IndexKind, Oid, Relation, Scope, Table, TableDefinition,
     rename_columns,
@@ -13,12 +14,6 @@ use crate::catalog::{
 use crate::keyed::{Compiler, Tables};
 use crate::syntax::{ForeignKeySpec, IndexSpec, Kind, Name, build};
 use crate::work::Work;
-
-/// The first of `stem`, `stem1`, `stem2` and so on that is free.
-pub(super) fn invented_name(stem: &str, is_taken: impl Fn(&str) -> bool) -> String {
-    let mut names = [stem.to_owned()].into_iter().chain((1..).map(|number| format!("{stem}{number}")));
-    names.find(|name| !is_taken(name)).expect("there is no end of numbers")
-}
 
 impl Work<'_> {
     pub(super) async fn create_index(
@@ -48,8 +43,8 @@ impl Work<'_> {
         let holds = |table: &TableDefinition| {
             table.key_name.as_deref() == Some(name) || table.indexes.iter().any(|it| it.name == name)
         };
-        let mut relations = catalog::relations(self.transaction.catalog())?.into_iter();
-        Ok(relations.find(|relation| relation.schema == schema && relation.table().is_some_and(holds)))
+        let mut relations = catalog::relations_in(self.transaction.catalog(), schema)?.into_iter();
+        Ok(relations.find(|relation| relation.table().is_some_and(holds)))
     }
 
     /// Stores the relation too.
@@ -69,13 +64,11 @@ impl Work<'_> {
             }
         };
         let words = keys.iter().map(word).collect::<Result<Vec<_>>>()?.join("_");
-        let stem = format!(
-            "{}_{words}_{}",
-            table.name,
-            if spec.kind == IndexKind::UniqueConstraint { "key" } else { "idx" }
-        );
+        let label = if spec.kind == IndexKind::UniqueConstraint { "key" } else { "idx" };
         let name = spec.name.clone().unwrap_or_else(|| {
-            invented_name(&stem, |name| self.ensure_no_index(&table.schema, name).is_err())
+            invented_name(&table.name, &words, label, |name| {
+                self.ensure_no_index(&table.schema, name).is_err()
+            })
         });
         self.ensure_no_index(&table.schema, &name)?;
         if spec.kind == IndexKind::Plain && keys.iter().any(|key| key.column().is_none()) {
@@ -171,7 +164,7 @@ impl Work<'_> {
         }
         let name = match &spec.name {
             Some(name) => ours.definition.ensure_no_constraint(name, &ours.name).map(|()| name.clone())?,
-            None => invented_name(&format!("{}_{}_fkey", ours.name, spec.columns.join("_")), |name| {
+            None => invented_name(&ours.name, &spec.columns.join("_"), "fkey", |name| {
                 ours.definition.has_constraint(name)
             }),
         };

@@ -11,7 +11,7 @@ use crate::work::Work;
 /// What one table takes from another, as if it had been written out.
 pub(super) fn written_out(scope: &Scope, new: &NewTable, like: &Likeness) -> Result<NewTable> {
     let (_, model) = model(scope, like)?;
-    let relations = catalog::relations(&scope.catalog)?;
+    let relations = catalog::sequences(&scope.catalog)?;
     let options_of = |id| {
         let its =
             relations.iter().filter_map(Relation::sequence).find(|it| it.owner == Some((model.oid, id)))?;

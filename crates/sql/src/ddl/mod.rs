@@ -12,9 +12,11 @@ mod drop;
 mod indexes;
 mod like;
 mod materialized;
+mod names;
 mod sequences;
 
 use understudy_dialect::{Result, SqlState};
+use understudy_rows::TableId;
 
 pub use drop::{remove_within, sweep_schemas};
 
@@ -71,6 +73,12 @@ impl Work<'_> {
 
     pub async fn new_oid(&self) -> Result<Oid> {
         Ok(Oid::numbered(self.database.council().allocate_ids(1).await.map_err(failed)?.start))
+    }
+
+    /// An id for the rows of a table in `schema`. A temporary table's says whose quota they count against.
+    async fn new_table_id(&mut self, schema: &str) -> Result<TableId> {
+        let owner = schema.starts_with(catalog::TEMPORARY_PREFIX).then_some(self.client.identity.role.oid.0);
+        self.transaction.create_table_for(owner).await.map_err(failed)
     }
 
     fn ensure_free(&self, schema: &str, name: &str) -> Result<()> {

@@ -4,7 +4,7 @@ use understudy_dialect::{Result, SqlError, SqlText, SqlType};
 use understudy_rows::ColumnId;
 
 use super::columns::default_formula;
-use super::indexes::invented_name;
+use super::names::invented_name;
 use crate::catalog::{self, Body, Oid, Relation, SequenceDefinition, Table, next_value_of, oid_literals};
 use crate::syntax::{ColumnSpec, Kind, Name, SequenceOptions};
 use crate::work::Work;
@@ -74,7 +74,7 @@ impl Work<'_> {
 
     pub(super) fn sequences_of(&self, table: Oid, column: Option<ColumnId>) -> Result<Vec<Relation>> {
         let is_owner = |(oid, id): (Oid, ColumnId)| oid == table && column.is_none_or(|column| column == id);
-        let mut relations = catalog::relations(self.transaction.catalog())?;
+        let mut relations = catalog::sequences(self.transaction.catalog())?;
         relations
             .retain(|relation| relation.sequence().and_then(|sequence| sequence.owner).is_some_and(is_owner));
         Ok(relations)
@@ -98,7 +98,7 @@ impl Work<'_> {
                 column.name
             )));
         }
-        let name = invented_name(&format!("{}_{}_seq", table.name, column.name), |name| {
+        let name = invented_name(&table.name, &column.name, "seq", |name| {
             self.ensure_free(&table.schema, name).is_err()
         });
         let options = SequenceOptions { sql_type: Some(column.sql_type), ..options.clone() };
@@ -117,7 +117,11 @@ impl Work<'_> {
         let calls = |default: &Option<SqlText>| {
             default.iter().flat_map(oid_literals).flatten().any(|(_, oid)| oid == sequence.oid)
         };
-        for mut relation in catalog::relations(self.transaction.catalog())? {
+        let users = match sequence.is_temporary() {
+            true => catalog::relations_in(self.transaction.catalog(), &sequence.schema)?,
+            false => catalog::relations(self.transaction.catalog())?,
+        };
+        for mut relation in users {
             let is_user = relation
                 .table()
                 .is_some_and(|table| table.columns.iter().any(|column| calls(&column.default)));

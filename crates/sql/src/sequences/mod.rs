@@ -178,8 +178,8 @@ async fn try_change<T>(
     let mut stored = catalog::decode(&catalog.get(&key(counter)).ok_or_else(gone)?.value)?;
     let result = change(sequence, &mut stored)?;
 
-    let relations = catalog::relations(catalog)?;
-    let live: foldhash::HashSet<_> = relations.iter().filter_map(|it| Some(it.sequence()?.counter)).collect();
+    let sequences = catalog::sequences(catalog)?;
+    let live: foldhash::HashSet<_> = sequences.iter().filter_map(|it| Some(it.sequence()?.counter)).collect();
     let all = catalog.scan(COUNTERS).filter_map(|(key, _)| key[COUNTERS.len()..].parse().ok().map(Oid));
     let dead: Vec<_> = all.filter(|other| *other != counter && !live.contains(other)).collect();
     dead.iter().for_each(|&other| transaction.change_catalog(key(other), None));

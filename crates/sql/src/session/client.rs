@@ -66,6 +66,14 @@ impl Client {
         self.tell("NOTICE", &["warning", "error"], SqlState::SUCCESSFUL_COMPLETION.error(message));
     }
 
+    pub fn mention_truncation(&mut self, long_names: &[String]) {
+        for name in long_names {
+            let short = understudy_dialect::clip_name(name, understudy_dialect::MAX_NAME_BYTES);
+            let message = format!("identifier \"{name}\" will be truncated to \"{short}\"");
+            self.tell("NOTICE", &["warning", "error"], SqlState::new("42622").error(message));
+        }
+    }
+
     pub fn warn(&mut self, report: SqlError) {
         self.tell("WARNING", &["error"], report);
     }

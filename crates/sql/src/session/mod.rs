@@ -142,11 +142,13 @@ impl Session {
     /// Infers the parameter types that the client left open, and the result's columns.
     pub async fn prepare(&mut self, parsed: &Parsed, declared: &[Option<SqlType>]) -> Result<Prepared> {
         let interrupt = self.start_statement(parsed)?;
+        self.client.mention_truncation(&parsed.truncated_names);
         interrupt.guard(self.describe(parsed, declared)).await
     }
 
     /// Runs a statement of a simple query: `prepare` and `execute` in one, and cheaper.
     pub async fn run(&mut self, parsed: &Parsed) -> Result<Response> {
+        self.client.mention_truncation(&parsed.truncated_names);
         self.answer(parsed, None, &[]).await
     }
 

@@ -1,7 +1,5 @@
 //! Which statement comes next, and the grammar of those that concern only the session.
 
-use std::sync::Arc;
-
 use datafusion::sql::sqlparser::tokenizer::Token;
 use understudy_dialect::{Result, SqlError};
 use understudy_transaction::LockMode;
@@ -23,7 +21,7 @@ impl Reader<'_> {
             Command::Define(definition) => definition.harmless_text(),
             _ => None,
         };
-        Ok(Parsed { text: harmless.as_deref().unwrap_or(text).into(), command: Arc::new(command) })
+        Ok(Parsed::new(harmless.as_deref().unwrap_or(text), command))
     }
 
     fn command(&mut self) -> Result<Command> {

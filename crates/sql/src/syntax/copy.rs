@@ -52,7 +52,7 @@ impl Reader<'_> {
         self.expect("TO")?;
         let command =
             Command::Select { query: build::select_from(&table, &columns), lock: None, never_waits: false };
-        let source = Parsed { text: format!("COPY {text}").into(), command: command.into() };
+        let source = Parsed::new(format!("COPY {text}"), command);
         Ok(Command::CopyTo { source, options: self.copy_options(false)? })
     }
 

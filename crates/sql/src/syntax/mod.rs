@@ -36,6 +36,14 @@ pub type Name = Vec<String>;
 pub struct Parsed {
     pub(crate) text: Arc<str>,
     pub(crate) command: Arc<Command>,
+    /// The identifiers of the whole query string that were too long. Only its first statement has them.
+    pub(crate) truncated_names: Vec<String>,
+}
+
+impl Parsed {
+    fn new(text: impl Into<Arc<str>>, command: Command) -> Parsed {
+        Parsed { text: text.into(), command: Arc::new(command), truncated_names: Vec::new() }
+    }
 }
 
 #[derive(Debug)]
@@ -156,7 +164,8 @@ pub fn parse(sql: &str) -> Result<Vec<Parsed>> {
         reader.end_statement()?;
     }
     if statements.is_empty() {
-        statements.push(Parsed { text: "".into(), command: Arc::new(Command::Empty) });
+        statements.push(Parsed::new("", Command::Empty));
     }
+    statements[0].truncated_names = reader.tokens.truncated_names;
     Ok(statements)
 }

@@ -4,6 +4,7 @@
 //! looks entries up from many places, so the view itself keeps the list.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Bound;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
@@ -47,7 +48,8 @@ impl Catalog {
     /// The entries whose keys start with `prefix`, in order, with no note made.
     pub fn scan<'c>(&'c self, prefix: &'c str) -> impl Iterator<Item = (&'c str, &'c CatalogEntry)> {
         let committed = self.committed.scan(prefix).filter(|(key, _)| !self.own.contains_key(*key));
-        let own = self.own.iter().filter(|(key, _)| key.starts_with(prefix));
+        let own = self.own.range::<str, _>((Bound::Included(prefix), Bound::Unbounded));
+        let own = own.take_while(|(key, _)| key.starts_with(prefix));
         let own = own.filter_map(|(key, entry)| Some((key.as_str(), entry.as_ref()?)));
         committed.chain(own).collect::<BTreeMap<_, _>>().into_iter()
     }

@@ -157,7 +157,14 @@ impl Transaction {
     /// An id that no table has had. The table is private to this transaction, and its rows are discarded unless
     /// the transaction commits a catalog entry that owns them.
     pub async fn create_table(&mut self) -> Result<TableId> {
-        let table = TableId(self.coordinator.council().allocate_ids(1).await?.start);
+        self.create_table_for(None).await
+    }
+
+    /// As [`create_table`](Self::create_table). With an owner, the table is temporary, and its rows
+    /// count against that user's quota.
+    pub async fn create_table_for(&mut self, temporary_owner: Option<u64>) -> Result<TableId> {
+        let number = self.coordinator.council().allocate_ids(1).await?.start;
+        let table = temporary_owner.map_or(TableId(number), |owner| TableId::temporary(number, owner));
         self.created.insert(table);
         self.private.insert(table);
         Ok(table)

@@ -49,7 +49,7 @@ impl Participant {
 
     /// Rolls back the transaction that has filled the budget, if there is one, and names it.
     pub fn enforce_undo_budget(&self) -> Option<TransactionId> {
-        let culprit = self.undo_usage().culprit(self.0.undo_budget)?;
+        let culprit = self.undo_usage().culprit(self.0.budgets.undo_bytes)?;
         probe!("transaction: the undo budget is full");
         for slice in self.0.fallback.copies().map(|copy| copy.slice()) {
             self.once_at_a_time(Chore::Settle(slice, culprit), |participant| async move {
@@ -65,7 +65,9 @@ impl Participant {
     /// Fails a transaction whose latest write has filled the budget.
     pub(super) fn charge(&self, visit: &Visit<'_>, transaction: TransactionId) -> Result<()> {
         let bytes = visit.copy.inspect().rows.undo_bytes_of(transaction);
-        if bytes > self.0.undo_budget / NOTICEABLE_SHARE && self.enforce_undo_budget() == Some(transaction) {
+        if bytes > self.0.budgets.undo_bytes / NOTICEABLE_SHARE
+            && self.enforce_undo_budget() == Some(transaction)
+        {
             return Err(TransactionError::UndoBudget(self.0.member.worker));
         }
         Ok(())

@@ -75,6 +75,9 @@ impl Visit<'_> {
     /// Gives the batch's ticket and count, or the answer for one that must be sent again.
     async fn log_batch(&self, request: &BulkRequest) -> Result<Result<(Ticket, u64), Answer>> {
         self.room().await?;
+        if request.action != BulkAction::Delete {
+            self.participant.check_temporary_quota(request.table.id)?;
+        }
         // A delete writes no file, and is the way to make room.
         if request.action != BulkAction::Delete && request.rows.len() >= LARGE_BATCH_BYTES {
             self.room_for(request.rows.len() as u64).await?;

@@ -11,6 +11,7 @@ mod lending;
 mod locking;
 mod locks;
 mod orphans;
+mod quota;
 mod reading;
 mod resolving;
 mod state;
@@ -49,8 +50,17 @@ struct Shared {
     router: Router,
     fallback: Fallback<SliceState>,
     store: Arc<Store>,
-    undo_budget: u64,
+    budgets: Budgets,
     chores: Mutex<BTreeSet<Chore>>,
+}
+
+/// How much of a worker's disk transactions may take.
+#[derive(Clone, Copy, Debug)]
+pub struct Budgets {
+    /// For the undo journals and the before-images that they retain.
+    pub undo_bytes: u64,
+    /// For each user's temporary tables.
+    pub temporary_bytes: u64,
 }
 
 /// Background work that many requests may call for at once.
@@ -69,7 +79,7 @@ impl Participant {
         member: Member,
         fallback: Fallback<SliceState>,
         store: Arc<Store>,
-        undo_budget: u64,
+        budgets: Budgets,
     ) -> Participant {
         let router = Router::new(host.clone(), council);
         let participant = Participant(Arc::new(Shared {
@@ -77,7 +87,7 @@ impl Participant {
             router,
             fallback,
             store,
-            undo_budget,
+            budgets,
             chores: Mutex::default(),
         }));
         for service in [Service::Transaction, Service::Bulk] {

@@ -29,7 +29,10 @@ impl Visit<'_> {
         // A request that was logged must be answered as done, even if the disk has filled since.
         if edit_count > 0 && self.primary()?.ledger.is_new(self.slice, &request.caller)? {
             self.room().await?;
-            for (table, _) in &request.edits {
+            for (table, edits) in &request.edits {
+                if edits.iter().any(|(_, edit)| matches!(edit, Edit::Put(_))) {
+                    self.participant.check_temporary_quota(table.id)?;
+                }
                 if !self.await_flushes(table.id, until).await? {
                     return Ok(Answer::Waiting(Vec::new()));
                 }

@@ -34,9 +34,8 @@ pub async fn run(database: &Database, to: &Path, progress: &Mutex<Progress>) -> 
 
     let root = to.to_owned();
     let unfinished = aside(move || Unfinished::create(&root)).await?;
-    for table in &tables {
-        let directory =
-            Path::new("tables").join(format!("{}.{}", escape(&table.schema), escape(&table.name)));
+    for (position, table) in tables.iter().enumerate() {
+        let directory = Path::new("tables").join(directory_name(&table.schema, &table.name, position));
         let save = async |slice: SliceId| {
             let saved = save_slice(database, table, slice, &view, &unfinished.0).await?;
             progress.lock().count(saved.as_ref().map(|(_, summary)| summary));
@@ -102,6 +101,17 @@ fn move_into_place(
 
 fn sync(directory: &Path) -> Result<()> {
     File::open(directory).and_then(|directory| directory.sync_all()).at(directory)
+}
+
+/// `SCHEMA.TABLE`. If escaping makes that too long for a file system, it is cut short, and the table's
+/// position in the backup keeps it unique.
+fn directory_name(schema: &str, table: &str, position: usize) -> String {
+    const MAX_BYTES: usize = 200;
+    let name = format!("{}.{}", escape(schema), escape(table));
+    match name.len() > MAX_BYTES {
+        true => format!("{}-{position}", &name[..name.floor_char_boundary(MAX_BYTES)]),
+        false => name,
+    }
 }
 
 /// A name may hold any character, and must stay one harmless part of a path.

@@ -5,6 +5,7 @@ mod backup;
 mod batch;
 mod break_in;
 mod budgets;
+mod catalog_limits;
 mod clients;
 mod commands;
 mod constraints;
