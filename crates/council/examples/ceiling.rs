@@ -115,8 +115,14 @@ impl Gateway {
             let snapshot = self.client.timestamp().await?.timestamp;
             if let Work::Commits = work {
                 let written = vec![TableId(1), TableId(2)];
-                self.commit(When::Now { snapshot, catalog_keys: Vec::new(), lenders: Vec::new(), written })
-                    .await?;
+                self.commit(When::Now {
+                    snapshot,
+                    catalog_keys: Vec::new(),
+                    catalog_changes: Vec::new(),
+                    lenders: Vec::new(),
+                    written,
+                })
+                .await?;
             }
             waits.record(asked.elapsed().as_micros() as u64)?;
         }

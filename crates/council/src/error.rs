@@ -7,7 +7,7 @@ pub enum CouncilError {
     /// No leader answered in time (SQLSTATE 58000). A write may still have taken effect, or take it later.
     #[error("the council has no majority: {}", describe(down))]
     Unavailable { down: Vec<CouncilId> },
-    /// Another transaction changed this catalog entry after the snapshot, or is about to (40001).
+    /// Another transaction changed this catalog entry after the snapshot (40001).
     #[error("a concurrent transaction changed the catalog entry \"{key}\"")]
     Conflict { key: String },
     /// The transaction was given up for dead before it had committed (40001).

@@ -67,8 +67,6 @@ pub(crate) enum Question {
     Report { gateway: GatewayId, incarnation: Incarnation, oldest: Timestamp },
     /// Gives a [`Verdict`] for each change.
     Reconfigure { from: Member, changes: Vec<Change>, accusation: Option<Accusation> },
-    /// Gives a `Result<(), CouncilError>`.
-    PrepareCatalog { transaction: TransactionId, snapshot: Timestamp, changes: Vec<CatalogChange> },
     /// Gives each slice with its `Roles`.
     Roles(Vec<SliceId>),
     /// Gives a `Position`.
@@ -172,17 +170,20 @@ pub struct Proposal {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum When {
-    /// It holds locks on all the rows that it read, so the council may choose the timestamp.
+    /// No row that it read can change before it is decided, so the council chooses the timestamp.
     Now {
         snapshot: Timestamp,
         /// It conflicts if one of these entries has changed since its snapshot.
         catalog_keys: Vec<String>,
+        /// Installed with the commit. These entries too must be unchanged since its snapshot.
+        catalog_changes: Vec<CatalogChange>,
         /// It has built on their rows, and commits only after them.
         lenders: Vec<TransactionId>,
         /// Every table that it has written to.
         written: Vec<TableId>,
     },
-    /// It has checked its reads at this timestamp.
+    /// It has checked its reads at this timestamp. It cannot change the catalog, which later
+    /// snapshots may have read already.
     At(Timestamp),
 }
 
@@ -198,7 +199,7 @@ pub enum Ruling {
     Committed(Timestamp),
     /// It is aborted.
     Refused(CouncilError),
-    /// It is still undecided: a lender is not on record as committed, or a change to one of its keys is prepared.
+    /// It is still undecided: a lender is not on record as committed.
     Deferred,
     /// Another process has taken the gateway's place, and the outcome is no longer kept.
     Forgotten,

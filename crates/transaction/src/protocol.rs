@@ -201,6 +201,15 @@ pub struct WriteRequest {
     pub prepare: Option<Prepared>,
     /// Only with a prepare.
     pub loans: Vec<Loan>,
+    /// Only with a prepare: plain reads that the slice is to keep valid until the commit is decided.
+    pub read_set: Option<ReadSet>,
+}
+
+/// What a transaction read of one slice without locks.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReadSet {
+    pub snapshot: Timestamp,
+    pub tables: Vec<TableReads>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -13,7 +13,7 @@ use crate::news::{Cursor, Interest, News, Standing};
 
 pub(super) struct Knowledge {
     pub map: watch::Sender<Arc<Map>>,
-    pub catalog: watch::Sender<Catalog>,
+    pub catalog: RwLock<Catalog>,
     pub rest: RwLock<Rest>,
 }
 
@@ -32,14 +32,14 @@ impl Knowledge {
     pub fn new(layout: Arc<Layout>) -> Knowledge {
         Knowledge {
             map: watch::Sender::new(Arc::new(Map::initial(layout))),
-            catalog: watch::Sender::default(),
+            catalog: RwLock::default(),
             rest: RwLock::default(),
         }
     }
 
     pub fn cursor(&self, interest: Interest) -> Cursor {
         let whole_map = self.map.borrow().version;
-        let catalog = self.catalog.borrow().version();
+        let catalog = self.catalog.read().version();
         let rest = self.rest.read();
         let map = if let Interest::Worker(_) = interest { whole_map.max(rest.own_slices) } else { whole_map };
         Cursor { map, catalog, gateways: rest.gateway_changes, dropped: rest.dropped_count }
@@ -49,11 +49,10 @@ impl Knowledge {
         let News { cursor, horizon, roles, catalog, gateways, dropped } = news;
         let whole_map = !matches!(interest, Interest::Worker(_));
         self.learn_roles(&roles, whole_map.then_some(cursor.map));
-        self.catalog.send_if_modified(|known| {
-            let changed = catalog.map(|delta| known.learn(delta)).is_some();
-            known.settle(horizon);
-            changed
-        });
+        let mut known = self.catalog.write();
+        catalog.into_iter().for_each(|delta| known.learn(delta));
+        known.settle(horizon);
+        drop(known);
         let mut rest = self.rest.write();
         rest.horizon = rest.horizon.max(horizon);
         if cursor.gateways > rest.gateway_changes {

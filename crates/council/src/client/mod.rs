@@ -18,7 +18,7 @@ use futures::FutureExt;
 use serde::de::DeserializeOwned;
 use tokio::sync::watch;
 use tokio::time::sleep;
-use understudy_host::{Host, probe};
+use understudy_host::Host;
 use understudy_placement::{
     CouncilId, Epoch, GatewayId, Incarnation, Map, Member, NodeId, Outcome, Position, SliceId, Timestamp,
     TransactionId,
@@ -33,16 +33,12 @@ use self::knowledge::Knowledge;
 use self::link::Link;
 use self::shortcut::Shortcut;
 use crate::batcher::Batcher;
-use crate::catalog::Catalog;
 use crate::news::Interest;
 use crate::protocol::{
     HOLD_PER_WATCHER, Question, REPORT_PERIOD, Request, StampsIssued, StampsWanted, WATCH_HOLD,
 };
 use crate::state::{Command, Registration, fingerprint};
-use crate::{
-    Accusation, CatalogChange, CatalogView, Change, Config, CouncilError, Decision, MemberStatus, Stamp,
-    Verdict,
-};
+use crate::{Accusation, CatalogView, Change, Config, CouncilError, Decision, MemberStatus, Stamp, Verdict};
 
 /// Clones share everything. Every call finds the leader and retries by itself, and gives
 /// [`CouncilError::Unavailable`] after 8 seconds, but only if a majority is down.
@@ -245,34 +241,20 @@ impl Client {
         self.propose(Command::DiscardTables(tables)).await
     }
 
-    /// The catalog as of a timestamp that this client obtained. Waits for the outcome of changes that were
-    /// prepared before it, so the caller must have none prepared itself.
-    pub async fn catalog_at(&self, snapshot: Timestamp) -> Result<CatalogView, CouncilError> {
-        self.await_catalog(|catalog| catalog.at(snapshot)).await
+    /// The catalog as of a timestamp no later than one that this client has obtained.
+    pub fn catalog_at(&self, snapshot: Timestamp) -> Result<CatalogView, CouncilError> {
+        self.knowledge.catalog.read().at(snapshot)
     }
 
-    /// The commit check: gives [`CouncilError::Conflict`] if another transaction changed one of these keys,
-    /// present or absent, in `(snapshot, upto]`. This client must have obtained `upto`.
-    pub async fn check_catalog(
+    /// Gives [`CouncilError::Conflict`] if a commit changed one of these keys, present or absent, in
+    /// `(snapshot, upto]`. This client must have obtained `upto`, or a later timestamp.
+    pub fn check_catalog<'k>(
         &self,
-        transaction: TransactionId,
-        keys: &[String],
+        keys: impl IntoIterator<Item = &'k String, IntoIter: Clone>,
         snapshot: Timestamp,
         upto: Timestamp,
     ) -> Result<(), CouncilError> {
-        self.await_catalog(|catalog| catalog.check(transaction, keys, snapshot, upto)).await
-    }
-
-    /// Prepares all of a transaction's catalog changes; the first writer of a key wins. New snapshots wait
-    /// from now until the outcome, so call this last, just before taking the commit timestamp. The leader
-    /// aborts a transaction that keeps them waiting for 4 seconds.
-    pub async fn prepare_catalog(
-        &self,
-        transaction: TransactionId,
-        snapshot: Timestamp,
-        changes: Vec<CatalogChange>,
-    ) -> Result<(), CouncilError> {
-        self.ask(Question::PrepareCatalog { transaction, snapshot, changes }).await?
+        self.knowledge.catalog.read().check(keys.into_iter(), snapshot, upto)
     }
 
     /// Aborts a transaction, unless it is decided already, and gives the outcome that stands.
@@ -320,24 +302,6 @@ impl Client {
         let news = self.ask(Question::News { interest, known: self.knowledge.cursor(interest) }).await?;
         self.knowledge.learn(interest, news);
         Ok(self.map())
-    }
-
-    /// Tries `read` again whenever the catalog changes, until no prepared change stands in its way.
-    async fn await_catalog<T>(
-        &self,
-        read: impl Fn(&Catalog) -> Result<Option<T>, CouncilError>,
-    ) -> Result<T, CouncilError> {
-        let mut catalog = self.knowledge.catalog.subscribe();
-        let waiting = async {
-            loop {
-                if let Some(result) = read(&catalog.borrow_and_update()).transpose() {
-                    return Some(result);
-                }
-                probe!("council: a reader waited for a prepared catalog change");
-                catalog.changed().await.ok()?;
-            }
-        };
-        self.link.bounded(waiting).await?
     }
 
     async fn follow_news(self) {

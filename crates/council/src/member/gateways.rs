@@ -6,7 +6,7 @@
 
 use std::collections::BTreeMap;
 
-use understudy_placement::{GatewayId, Incarnation, Timestamp, TransactionId};
+use understudy_placement::{GatewayId, Incarnation, Timestamp};
 
 use crate::state::{Command, State};
 
@@ -14,10 +14,6 @@ use crate::state::{Command, State};
 const MISSING_AFTER: u32 = 3;
 const LAPSED_AFTER: u32 = 20;
 const SNAPSHOTS_RELEASED_AFTER: u32 = 60;
-/// Every new snapshot waits for a prepared catalog change, so it cannot be given long.
-const PREPARED_ABORTED_AFTER: u32 = 8;
-/// The same, if its gateway is missing.
-const UNATTENDED_ABORTED_AFTER: u32 = 2;
 
 #[derive(Default)]
 struct Watch {
@@ -28,7 +24,6 @@ struct Watch {
 #[derive(Default)]
 pub(super) struct Gateways {
     watches: BTreeMap<(GatewayId, Incarnation), Watch>,
-    prepared_for: BTreeMap<TransactionId, u32>,
 }
 
 #[derive(Default)]
@@ -69,17 +64,6 @@ impl Gateways {
         }
         if horizon > state.horizon {
             review.commands.push(Command::AdvanceHorizon(horizon));
-        }
-        let waited =
-            |transaction| (transaction, self.prepared_for.get(&transaction).map_or(0, |age| age + 1));
-        self.prepared_for = state.catalog.prepared().map(waited).collect();
-        for (&transaction, &age) in &self.prepared_for {
-            let orphan =
-                standings.get(&transaction.gateway).is_some_and(|standing| standing.orphans(transaction));
-            let is_missing = review.missing.contains(&(transaction.gateway, transaction.incarnation));
-            if orphan || age >= if is_missing { UNATTENDED_ABORTED_AFTER } else { PREPARED_ABORTED_AFTER } {
-                review.commands.push(Command::Abort(transaction));
-            }
         }
         review
     }

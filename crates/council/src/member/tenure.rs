@@ -157,17 +157,13 @@ impl Tenure {
             Question::Reconfigure { from, ref changes, accusation } => {
                 self.reconfigure(from, changes, accusation).await
             }
-            Question::PrepareCatalog { transaction, snapshot, ref changes } => {
-                let (above, changes) = (self.last_issued(&machine.state()), changes.clone());
-                self.proposals.call(Command::PrepareCatalog { transaction, snapshot, above, changes }).await
-            }
             Question::Propose(ref command) => self.proposals.call(command.clone()).await,
         }
     }
 
     /// They are good only with a confirmation.
     pub fn timestamps(&self, wanted: &StampsWanted) -> Option<Bytes> {
-        // One state gives the timestamps and the news, which thus holds all that was prepared or stamped below them.
+        // One state gives the timestamps and the news, which thus holds all that was stamped below them.
         let state = self.seat.machine.state();
         let commits_after = |((gateway, incarnation), since)| {
             let commits = state.decisions.commits_of(gateway);

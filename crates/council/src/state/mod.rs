@@ -30,7 +30,7 @@ pub(crate) use self::timestamps::SPAN;
 use self::timestamps::Span;
 use crate::catalog::Catalog;
 use crate::news::{Cursor, Interest, News};
-use crate::{CatalogChange, Change, Commit, CouncilError, Decision, Proposal, Ruling, When};
+use crate::{Change, Commit, CouncilError, Decision, Proposal, Ruling, When};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Command {
@@ -54,13 +54,6 @@ pub(crate) enum Command {
     },
     /// Gives, for each, whether the slice is still in that epoch.
     Witness(Vec<(SliceId, Epoch, Position)>),
-    /// Gives a `Result<(), CouncilError>`.
-    PrepareCatalog {
-        transaction: TransactionId,
-        snapshot: Timestamp,
-        above: Timestamp,
-        changes: Vec<CatalogChange>,
-    },
     /// Gives a `Result<Outcome, CouncilError>`.
     Abort(TransactionId),
     /// Gives a [`Ruling`] for each proposal.
@@ -126,9 +119,6 @@ impl State {
                 return encode(&self.slices.reconfigure(&self.nodes, from, &changes));
             }
             Command::Witness(positions) => return encode(&self.slices.witness(&positions)),
-            Command::PrepareCatalog { transaction, snapshot, above, changes } => {
-                return encode(&self.prepare_catalog(transaction, snapshot, above, changes));
-            }
             Command::Abort(transaction) => return encode(&self.abort(transaction)),
             Command::AdvanceMapVersion => self.slices.advance_version(),
             Command::Commit { proposals, forget } => {
@@ -190,23 +180,7 @@ impl State {
         registration
     }
 
-    fn prepare_catalog(
-        &mut self,
-        transaction: TransactionId,
-        snapshot: Timestamp,
-        above: Timestamp,
-        changes: Vec<CatalogChange>,
-    ) -> Result<(), CouncilError> {
-        match self.decisions.of(transaction) {
-            Decision::Undecided => self.catalog.prepare(transaction, snapshot, above, changes),
-            Decision::Decided(Outcome::Aborted) => Err(CouncilError::Aborted(transaction)),
-            Decision::Decided(Outcome::Committed(_)) | Decision::Forgotten => Ok(()),
-        }
-    }
-
     fn abort(&mut self, transaction: TransactionId) -> Result<Outcome, CouncilError> {
-        // Changes that are still prepared have not been committed, whatever else is known.
-        self.catalog.resolve(transaction, Outcome::Aborted);
         match self.decisions.of(transaction) {
             Decision::Decided(outcome) => Ok(outcome),
             Decision::Forgotten => Err(CouncilError::Forgotten(transaction)),
@@ -222,47 +196,45 @@ impl State {
             Decision::Decided(Outcome::Committed(timestamp)) => return Ruling::Committed(timestamp),
             Decision::Decided(Outcome::Aborted) => {
                 // The first ruling may have been lost with its leader, and its reason is the one to give.
-                let reason = self.check_catalog(transaction, &when).err();
+                let reason = self.check_catalog(&when).err();
                 return Ruling::Refused(reason.unwrap_or(CouncilError::Aborted(transaction)));
             }
             Decision::Forgotten => return Ruling::Forgotten,
             Decision::Undecided => {}
         }
+        if let When::Now { lenders, .. } = &when {
+            let has_committed =
+                |&lender| matches!(self.decisions.of(lender), Decision::Decided(Outcome::Committed(_)));
+            if !lenders.iter().all(has_committed) {
+                return Ruling::Deferred;
+            }
+        }
+        if let Err(error) = self.check_catalog(&when) {
+            self.decisions.decide(transaction, None);
+            return Ruling::Refused(error);
+        }
         let timestamp = match when {
             When::At(timestamp) => timestamp,
-            When::Now { ref lenders, ref written, .. } => {
-                let has_committed =
-                    |&lender| matches!(self.decisions.of(lender), Decision::Decided(Outcome::Committed(_)));
-                if !lenders.iter().all(has_committed) {
-                    return Ruling::Deferred;
-                }
-                match self.check_catalog(transaction, &when) {
-                    Ok(Some(())) => {
-                        let timestamp = self.timestamps.stamp();
-                        self.changes.note(written, timestamp);
-                        timestamp
-                    }
-                    Ok(None) => return Ruling::Deferred,
-                    Err(error) => {
-                        self.decisions.decide(transaction, None);
-                        return Ruling::Refused(error);
-                    }
-                }
+            When::Now { written, catalog_changes, .. } => {
+                let timestamp = self.timestamps.stamp();
+                self.changes.note(&written, timestamp);
+                self.catalog.commit(timestamp, catalog_changes);
+                timestamp
             }
         };
         self.decisions.decide(transaction, Some(Commit { timestamp, participants }));
-        self.catalog.resolve(transaction, Outcome::Committed(timestamp));
         Ruling::Committed(timestamp)
     }
 
-    /// `None` while the answer hangs on a prepared change. A proposal that has a timestamp has been checked at it.
-    fn check_catalog(&self, transaction: TransactionId, when: &When) -> Result<Option<()>, CouncilError> {
-        match when {
-            When::Now { snapshot, catalog_keys, .. } if !catalog_keys.is_empty() => {
-                self.catalog.check(transaction, catalog_keys, *snapshot, Timestamp(u64::MAX))
-            }
-            _ => Ok(Some(())),
+    /// Fails if an entry that the proposal has read or would change is newer than its snapshot. A
+    /// proposal that brings its own timestamp has been checked there by its gateway.
+    fn check_catalog(&self, when: &When) -> Result<(), CouncilError> {
+        let When::Now { snapshot, catalog_keys, catalog_changes, .. } = when else { return Ok(()) };
+        if catalog_keys.is_empty() && catalog_changes.is_empty() {
+            return Ok(());
         }
+        let keys = catalog_keys.iter().chain(catalog_changes.iter().map(|change| &change.key));
+        self.catalog.check(keys, *snapshot, Timestamp(u64::MAX))
     }
 }
 

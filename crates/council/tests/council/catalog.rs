@@ -4,7 +4,7 @@ use tokio::time::sleep;
 use understudy_council::{
     CatalogChange, CatalogEntry, Client, CouncilError, Decision, Placed, Proposal, Ruling, When,
 };
-use understudy_placement::{GatewayId, Timestamp, TransactionId};
+use understudy_placement::{GatewayId, Outcome, Timestamp, TransactionId};
 use understudy_rows::TableId;
 
 use crate::{seconds, simulate};
@@ -25,9 +25,18 @@ async fn now(client: &Client) -> Timestamp {
 }
 
 async fn commit(client: &Client, transaction: TransactionId, changes: Vec<CatalogChange>) {
-    client.prepare_catalog(transaction, now(client).await, changes).await.unwrap();
-    let timestamp = now(client).await;
-    assert_eq!(propose(client, transaction, When::At(timestamp)).await, Ruling::Committed(timestamp));
+    let ruling = propose(client, transaction, changing(now(client).await, changes)).await;
+    assert!(matches!(ruling, Ruling::Committed(_)), "{ruling:?}");
+}
+
+fn changing(snapshot: Timestamp, catalog_changes: Vec<CatalogChange>) -> When {
+    When::Now {
+        snapshot,
+        catalog_keys: Vec::new(),
+        catalog_changes,
+        lenders: Vec::new(),
+        written: Vec::new(),
+    }
 }
 
 async fn propose(client: &Client, transaction: TransactionId, when: When) -> Ruling {
@@ -39,12 +48,13 @@ fn after_lenders(lenders: &[TransactionId]) -> When {
         written: Vec::new(),
         snapshot: Timestamp::default(),
         catalog_keys: Vec::new(),
+        catalog_changes: Vec::new(),
         lenders: lenders.to_vec(),
     }
 }
 
-async fn keys(client: &Client, snapshot: Timestamp) -> Vec<String> {
-    client.catalog_at(snapshot).await.unwrap().scan("table/").map(|(key, _)| key[6..].to_owned()).collect()
+fn keys(client: &Client, snapshot: Timestamp) -> Vec<String> {
+    client.catalog_at(snapshot).unwrap().scan("table/").map(|(key, _)| key[6..].to_owned()).collect()
 }
 
 #[test]
@@ -58,6 +68,7 @@ fn a_proposal_that_is_repeated_is_refused_for_the_same_reason() {
                 written: Vec::new(),
                 snapshot,
                 catalog_keys: vec!["table/a".to_owned()],
+                catalog_changes: Vec::new(),
                 lenders: Vec::new(),
             };
             let conflict = CouncilError::Conflict { key: "table/a".to_owned() };
@@ -67,27 +78,26 @@ fn a_proposal_that_is_repeated_is_refused_for_the_same_reason() {
 }
 
 #[test]
-fn a_reader_waits_for_a_change_that_may_commit_below_it() {
+fn a_change_commits_above_every_snapshot_that_lacks_it() {
     simulate(1, 3, |system| async move {
         let ((writer, transaction), (reader, other)) = (system.gateway(0).await, system.gateway(1).await);
         let before = now(&reader).await;
-        writer
-            .prepare_catalog(transaction(1), before, vec![put("table/a", 1), put("user/b", 2)])
-            .await
-            .unwrap();
-        let (committed, after) = (now(&writer).await, now(&reader).await);
-        assert!(keys(&reader, before).await.is_empty());
+        let change = changing(before, vec![put("table/a", 1), put("user/b", 2)]);
+        let (ruling, during) = tokio::join!(propose(&writer, transaction(1), change), now(&reader));
+        let Ruling::Committed(committed) = ruling else { panic!("{ruling:?}") };
+        let after = now(&reader).await;
+        assert!(during < committed && committed < after);
+        assert!(keys(&reader, during).is_empty());
+        assert_eq!(keys(&reader, after), ["a"]);
 
-        let decide = async {
-            sleep(seconds(1)).await;
-            propose(&writer, transaction(1), When::At(committed)).await;
-        };
-        assert_eq!(tokio::join!(keys(&reader, after), decide).0, ["a"]);
-
-        let conflict = Err(CouncilError::Conflict { key: "table/a".into() });
-        assert_eq!(reader.check_catalog(other(1), &["table/a".into()], before, after).await, conflict);
-        assert_eq!(reader.check_catalog(other(1), &["table/z".into()], before, after).await, Ok(()));
-        assert_eq!(reader.prepare_catalog(other(1), before, vec![put("table/a", 3)]).await, conflict);
+        let conflict = CouncilError::Conflict { key: "table/a".into() };
+        assert_eq!(reader.check_catalog(&["table/a".into()], before, after), Err(conflict.clone()));
+        assert_eq!(reader.check_catalog(&["table/*".into()], before, after), Err(conflict.clone()));
+        assert_eq!(reader.check_catalog(&["table/a".into()], before, during), Ok(()));
+        assert_eq!(reader.check_catalog(&["table/z".into()], before, after), Ok(()));
+        let rival = changing(before, vec![put("table/a", 3), put("table/c", 4)]);
+        assert_eq!(propose(&reader, other(1), rival).await, Ruling::Refused(conflict));
+        assert_eq!(keys(&reader, now(&reader).await), ["a"]);
     });
 }
 
@@ -101,15 +111,15 @@ fn a_table_is_dropped_once_no_snapshot_sees_it_under_any_name() {
         commit(&gateway, transaction(2), vec![remove("table/a"), remove("table/b"), put("table/c", 2)]).await;
         system.start(system.leader().await);
         sleep(seconds(60)).await;
-        assert_eq!(keys(&gateway, snapshot).await, ["a", "b"]);
+        assert_eq!(keys(&gateway, snapshot), ["a", "b"]);
         assert_eq!((worker.horizon(), worker.is_dropped(TableId(1))), (snapshot, false));
 
         drop(hold);
         sleep(seconds(5)).await;
         assert_eq!([1, 2].map(|table| worker.is_dropped(TableId(table))), [true, false]);
-        assert!(matches!(gateway.catalog_at(snapshot).await, Err(CouncilError::SnapshotTooOld { .. })));
+        assert!(matches!(gateway.catalog_at(snapshot), Err(CouncilError::SnapshotTooOld { .. })));
         let (newcomer, _) = system.gateway(1).await;
-        assert_eq!(keys(&newcomer, now(&newcomer).await).await, ["c"]);
+        assert_eq!(keys(&newcomer, now(&newcomer).await), ["c"]);
     });
 }
 
@@ -119,21 +129,23 @@ fn a_paused_gateway_is_given_up_and_cannot_commit_afterwards() {
         let ((paused, transaction), (reader, _)) = (system.gateway(0).await, system.gateway(1).await);
         let ((worker, _), snapshot) = (system.worker(0).await, now(&paused).await);
         let _hold = paused.hold(snapshot);
-        paused.prepare_catalog(transaction(1), snapshot, vec![put("table/a", 1)]).await.unwrap();
-        let late = When::At(now(&paused).await);
+        let late = changing(snapshot, vec![put("table/a", 1)]);
         system.world.pause(GatewayId(0));
         let began = tokio::time::Instant::now();
-        assert!(keys(&reader, now(&reader).await).await.is_empty());
-        assert!(began.elapsed() < seconds(3), "every reader waited {:?}", began.elapsed());
+        assert!(keys(&reader, now(&reader).await).is_empty());
+        assert!(began.elapsed() < seconds(1), "a reader waited {:?}", began.elapsed());
+        sleep(seconds(2)).await;
         assert!(!worker.is_orphan(transaction(1)));
         sleep(seconds(10)).await;
         assert!(worker.is_orphan(transaction(1)) && worker.horizon() <= snapshot);
+        assert_eq!(worker.abort(transaction(1)).await, Ok(Outcome::Aborted));
         sleep(seconds(25)).await;
         assert!(worker.horizon() > snapshot);
 
         system.world.resume(GatewayId(0));
         let refused = Ruling::Refused(CouncilError::Aborted(transaction(1)));
         assert_eq!(propose(&paused, transaction(1), late).await, refused);
+        assert!(keys(&reader, now(&reader).await).is_empty());
         sleep(seconds(2)).await;
         assert!(!worker.is_orphan(transaction(2)));
         system.world.kill(GatewayId(0));

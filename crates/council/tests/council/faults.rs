@@ -186,6 +186,7 @@ fn a_new_leader_does_not_call_a_table_unchanged() {
         let when = When::Now {
             snapshot: kept,
             catalog_keys: Vec::new(),
+            catalog_changes: Vec::new(),
             lenders: Vec::new(),
             written: vec![TableId(2)],
         };

@@ -1,7 +1,8 @@
 //! The catalog as `pg_catalog` and `information_schema` show it.
 //!
 //! A statement that uses them reads the whole catalog at its snapshot, once, and its plan is not kept. Its
-//! transaction is not taken to rely on what it read, so looking never causes `40001`.
+//! transaction's snapshot then cannot move past anybody's DDL, which fails it only if it goes on to
+//! lock a row that is newer. The listing is not validated at commit, as it is not in PostgreSQL.
 
 use std::sync::Arc;
 
@@ -10,6 +11,9 @@ use understudy_introspection::{self as shown, Contents, Inventory, Rule, SYSTEM_
 use understudy_rows::ColumnId;
 
 use super::{Body, Generated, IndexKind, Relation, Scope, SequenceDefinition, Subject, TableDefinition};
+
+/// The entries that the system tables show. Counters are left out, since `nextval` changes them.
+const LISTED_PREFIXES: [&str; 5] = ["relation/", "schema/", "comment/", "role/", "rights/"];
 
 impl Scope {
     /// The system table that a name means, unless a relation of the user's comes first.
@@ -54,6 +58,7 @@ impl Scope {
         if let Some(inventory) = &self.notes.lock().inventory {
             return Ok(inventory.clone());
         }
+        LISTED_PREFIXES.iter().for_each(|prefix| self.catalog.note_listing(prefix));
         let inventory = Inventory::new(self.contents()?);
         let mut notes = self.notes.lock();
         notes.dependencies.is_momentary = true;

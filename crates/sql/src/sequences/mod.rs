@@ -29,7 +29,7 @@ pub const COUNTERS: &str = "counter/";
 
 const SHORTEST_LEASE: i128 = 32;
 const LONGEST_LEASE: i128 = 1 << 20;
-/// Every new snapshot waits for a change of the catalog, so a lease that is used up this soon is followed by a longer one.
+/// A lease costs a commit, so one that is used up this soon is followed by a longer one.
 const BRISK: Duration = Duration::from_secs(2);
 const MOST_CONFLICTS: u64 = 50;
 

@@ -1,21 +1,64 @@
 //! The catalog as one transaction sees it: a snapshot, under the transaction's own changes.
 //!
-//! An entry that a statement relied on is a read like any other, and must be unchanged at commit. Planning
-//! looks entries up from many places, so the view itself keeps the list.
+//! An entry that a statement relied on is a read like any other. It must be unchanged when the
+//! snapshot moves forward, and at commit. Planning looks entries up from many places, so the view
+//! itself keeps the list.
+//!
+//! A clone may outlive a move of the snapshot. Each read is therefore recorded under the timestamp
+//! of the view that it was made through, and is validated from there.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use understudy_council::{CatalogChange, CatalogEntry, CatalogVersion, CatalogView};
+use understudy_council::{CatalogChange, CatalogEntry, CatalogVersion, CatalogView, Client, CouncilError};
+use understudy_placement::Timestamp;
 
 /// Cheap to clone. A clone does not see changes made after it was taken.
 #[derive(Clone, Debug, Default)]
 pub struct Catalog {
     pub(super) committed: CatalogView,
+    snapshot: Timestamp,
     pub(super) own: OwnChanges,
-    used: Arc<Mutex<BTreeSet<String>>>,
+    /// Shared by all clones.
+    reads: Arc<Mutex<CatalogReads>>,
+}
+
+#[derive(Debug, Default)]
+struct CatalogReads {
+    /// The entries that the transaction relies on.
+    used: KeysByTimestamp,
+    /// The parts of the catalog that were listed for the client.
+    listed: KeysByTimestamp,
+}
+
+/// Keys, under the latest timestamp at which they are known to have been as they were read. A key
+/// that ends in `*` stands for all that begin as it does.
+#[derive(Debug, Default)]
+struct KeysByTimestamp(BTreeMap<Timestamp, BTreeSet<String>>);
+
+impl KeysByTimestamp {
+    fn add(&mut self, read_at: Timestamp, key: &str) {
+        let keys = self.0.entry(read_at).or_default();
+        if !keys.contains(key) {
+            keys.insert(key.to_owned());
+        }
+    }
+
+    fn check(&self, council: &Client, upto: Timestamp) -> Result<(), CouncilError> {
+        self.0.range(..upto).try_for_each(|(&read_at, keys)| council.check_catalog(keys, read_at, upto))
+    }
+
+    /// Call this only after a successful check at `snapshot`.
+    fn advance(&mut self, snapshot: Timestamp) {
+        let merge = |mut all: BTreeSet<_>, mut more| {
+            all.append(&mut more);
+            all
+        };
+        let keys = std::mem::take(&mut self.0).into_values().reduce(merge);
+        self.0.extend(keys.map(|keys| (snapshot, keys)));
+    }
 }
 
 pub(super) type OwnChanges = Arc<BTreeMap<String, Option<CatalogEntry>>>;
@@ -29,15 +72,19 @@ impl Catalog {
 
     /// Notes the use of an entry that was taken from a cache.
     pub fn rely_on(&self, key: &str) {
-        let mut used = self.used.lock();
-        if !used.contains(key) {
-            used.insert(key.to_owned());
-        }
+        self.reads.lock().used.add(self.snapshot, key);
     }
 
     /// Notes that the transaction relies on no entry under `prefix` being added, changed or removed.
     pub fn rely_on_all(&self, prefix: &str) {
         self.rely_on(&format!("{prefix}*"));
+    }
+
+    /// Notes that the client has been shown the entries under `prefix`. The snapshot will not move
+    /// past a change to them, but unlike [`rely_on_all`](Self::rely_on_all) this cannot fail the
+    /// commit. Otherwise no tool that lists tables before it writes could commit on a busy system.
+    pub fn note_listing(&self, prefix: &str) {
+        self.reads.lock().listed.add(self.snapshot, &format!("{prefix}*"));
     }
 
     /// The entry, with no note made.
@@ -60,7 +107,28 @@ impl Catalog {
     }
 
     pub(super) fn used(&self) -> Vec<String> {
-        self.used.lock().iter().cloned().collect()
+        self.reads.lock().used.0.values().flatten().cloned().collect()
+    }
+
+    /// Fails if an entry that the transaction relies on has changed by `upto`.
+    pub(super) fn check_used(&self, council: &Client, upto: Timestamp) -> Result<(), CouncilError> {
+        self.reads.lock().used.check(council, upto)
+    }
+
+    /// Fails if a part of the catalog that the client was shown has changed by `upto`.
+    pub(super) fn check_listed(&self, council: &Client, upto: Timestamp) -> Result<(), CouncilError> {
+        self.reads.lock().listed.check(council, upto)
+    }
+
+    /// Moves to a later snapshot, unless something that has been read is different there.
+    pub(super) fn advance(&mut self, council: &Client, snapshot: Timestamp) -> Result<(), CouncilError> {
+        let CatalogReads { used, listed } = &mut *self.reads.lock();
+        used.check(council, snapshot)?;
+        listed.check(council, snapshot)?;
+        (self.committed, self.snapshot) = (council.catalog_at(snapshot)?, snapshot);
+        used.advance(snapshot);
+        listed.advance(snapshot);
+        Ok(())
     }
 
     pub(super) fn changes(&self) -> Vec<CatalogChange> {

@@ -1,12 +1,23 @@
-//! Committing a transaction.
+//! Committing a transaction: two-phase commit, with the council as the record of decisions.
 //!
-//! It is first prepared on every slice that it touched. If it holds locks on all that it read, any timestamp will
-//! do, and the council stamps and decides it in one step. Otherwise it takes a timestamp, checks its reads there, and
-//! then has the council decide. Until the council has been asked the coordinator may abort on its own word, since
-//! nobody else ever proposes a commit.
+//! A transaction is first prepared on every slice that it touched. What follows depends on whether
+//! it has plain reads, made without a lock, that must still hold at its commit timestamp.
+//!
+//! - If it has none, any timestamp will do, and the council stamps and decides it in one step.
+//! - If it has some and changes only rows, it takes a timestamp, validates the reads there, and
+//!   then has the council decide. Later snapshots that meet its rows wait for that decision.
+//! - If it has some and changes the catalog, it must not take its timestamp early, because every
+//!   snapshot reads the catalog. It sends its read set with the prepare instead. The slices then
+//!   abort it if anybody is about to change those rows (forward validation), so the council can
+//!   again stamp and decide it in one step.
+//!
+//! Until the council has been asked the coordinator may abort on its own word, since nobody else
+//! ever proposes a commit.
+
+use std::collections::BTreeMap;
 
 use tokio::sync::oneshot;
-use understudy_council::{CatalogChange, CouncilError, Proposal, Ruling, When};
+use understudy_council::{CouncilError, Proposal, Ruling, When};
 use understudy_host::{Bug, probe};
 use understudy_placement::{Outcome, Timestamp, TransactionId};
 use understudy_rows::TableId;
@@ -53,8 +64,7 @@ impl Transaction {
 
     async fn commit_and_clear_away(mut self, client: oneshot::Sender<Result<Option<Timestamp>>>) {
         let id = self.identify();
-        let mut prepared_catalog = false;
-        let result = self.reach_outcome(id, &mut prepared_catalog).await;
+        let result = self.reach_outcome(id).await;
         if let Err(error) = &result {
             tracing::debug!(transaction = %id, failed_with = error.sqlstate(), "a commit fails");
         }
@@ -66,7 +76,7 @@ impl Transaction {
         if result.is_ok() || outcome.is_none() {
             self.keep_tables_in_use();
         }
-        let ending = Ending { prepared_catalog, ..self.ending().expect("the transaction has an id") };
+        let ending = self.ending().expect("the transaction has an id");
         drop(self);
         let answer_client = || drop(client.send(result));
         match outcome {
@@ -75,48 +85,63 @@ impl Transaction {
         }
     }
 
-    async fn reach_outcome(
-        &mut self,
-        id: TransactionId,
-        prepared_catalog: &mut bool,
-    ) -> Result<Option<Timestamp>> {
+    async fn reach_outcome(&mut self, id: TransactionId) -> Result<Option<Timestamp>> {
         if self.buffer.first_statement().is_none() {
             Box::pin(self.settle_loans()).await?;
         }
-        let changes = self.catalog.changes();
+        let changes_catalog = !self.catalog.own.is_empty();
         // If nobody can have read what it wrote, its place in the order is at its snapshot.
-        let needs_no_check = changes.is_empty() && (self.reads.is_empty() || !self.wrote_shared);
+        let must_validate = self.wrote_shared && !self.reads.is_empty();
         // Rows that it sent earlier may be many or unclaimed.
-        let lends = needs_no_check && !self.has_sent_rows();
+        let lends = !must_validate && !changes_catalog && !self.has_sent_rows();
         let mut edits = self.buffered_edits()?;
         for &slice in self.slices.keys() {
             edits.entry(slice).or_default();
         }
-        if changes.is_empty() && !self.has_sent_rows() {
+        if !changes_catalog && !self.has_sent_rows() {
             // It only locked. What it read under those locks is right if the slices still have them.
-            return self.send_edits(edits, None).await.map(|_| None);
+            return self.send_edits(edits, None, BTreeMap::new()).await.map(|_| None);
+        }
+        if self.wrote_shared || changes_catalog {
+            // The council checks only what comes after the snapshot.
+            self.check_catalog(self.snapshot)?;
         }
 
+        let validates_forward = must_validate && changes_catalog;
+        let mut read_sets = BTreeMap::new();
+        if validates_forward && !self.coordinator.host().planted(Bug::SkipReadCheck) {
+            read_sets = self.reads.by_slice(&self.coordinator.council().map().layout);
+            read_sets.keys().for_each(|&slice| _ = edits.entry(slice).or_default());
+        }
         self.coordinator.registry().set_stage(id, Stage::Preparing);
         let prepared = Prepared { floor: self.coordinator.newest_timestamp(), lends };
-        let answers = self.send_edits(edits, Some(prepared)).await?;
-        let lenders = self.await_lenders(answers, needs_no_check).await?;
-        if needs_no_check && !lends {
-            // Doubt about a large load is dear, so it is refused outright if the council is already down.
+        let answers = self.send_edits(edits, Some(prepared), read_sets).await?;
+        let lenders = self.await_lenders(answers, !must_validate).await?;
+        if must_validate && !validates_forward {
+            return Box::pin(self.check_and_decide(id)).await.map(Some);
+        }
+        if !lends {
+            // An unknown outcome is costly for a bulk load or DDL, so fail early if the council is down.
             self.coordinator.timestamp().await?;
         }
-        match needs_no_check {
-            true => self.propose(id, lenders).await.map(Some),
-            false => Box::pin(self.check_and_decide(id, changes, prepared_catalog)).await.map(Some),
+        match (self.propose(id, lenders).await, self.reads.first_table()) {
+            // The council does not record why a slice asked it to abort the transaction.
+            (Err(TransactionError::Council(CouncilError::Aborted(_))), Some(table)) if validates_forward => {
+                Err(TransactionError::Conflict { table })
+            }
+            (result, _) => result.map(Some),
         }
     }
 
     async fn propose(&self, id: TransactionId, mut lenders: Lenders) -> Result<Timestamp> {
         let council = self.coordinator.council();
         loop {
+            let catalog_changes = self.catalog.changes();
+            let relies_on_catalog = self.wrote_shared || !catalog_changes.is_empty();
             let when = When::Now {
                 snapshot: self.snapshot,
-                catalog_keys: if self.wrote_shared { self.catalog.used() } else { Vec::new() },
+                catalog_keys: if relies_on_catalog { self.catalog.used() } else { Vec::new() },
+                catalog_changes,
                 // An earlier proposal that is still about cannot commit without them either.
                 lenders: lenders.uncommitted()?,
                 written: self.written.iter().copied().collect(),
@@ -135,34 +160,19 @@ impl Transaction {
             if !lenders.end().await {
                 return Err(unknown(CouncilError::Unavailable { down: Vec::new() }));
             }
-            let now = self.coordinator.timestamp().await.map_err(unknown)?;
-            council.catalog_at(now).await.map_err(unknown)?;
         }
     }
 
-    async fn check_and_decide(
-        &self,
-        id: TransactionId,
-        changes: Vec<CatalogChange>,
-        prepared_catalog: &mut bool,
-    ) -> Result<Timestamp> {
-        if !changes.is_empty() {
-            if self.wrote_shared {
-                // Every new snapshot waits for the check below, so first make sure that its slices answer.
-                self.check_reads(self.snapshot).await?;
-            }
-            *prepared_catalog = true;
-            self.coordinator.council().prepare_catalog(id, self.snapshot, changes).await?;
-        }
+    async fn check_and_decide(&self, id: TransactionId) -> Result<Timestamp> {
         self.coordinator.registry().set_stage(id, Stage::Stamping);
         let timestamp =
             self.coordinator.timestamp_for_changes(self.written.iter().copied().collect()).await?;
         self.coordinator.registry().set_stage(id, Stage::Stamped(timestamp));
 
-        if self.wrote_shared && !self.coordinator.host().planted(Bug::SkipReadCheck) {
+        self.check_catalog(timestamp)?;
+        if !self.coordinator.host().planted(Bug::SkipReadCheck) {
             self.check_reads(timestamp).await?;
         }
-        self.check_catalog(timestamp).await?;
         let ruling = self.coordinator.council().commit(self.proposal(id, When::At(timestamp))).await;
         Ok(ruled(id, ruling)?.expect("a proposal with a timestamp is never deferred"))
     }
@@ -181,7 +191,7 @@ impl Transaction {
     fn ending(&mut self) -> Option<Ending> {
         self.close_grants();
         let (coordinator, participants) = (self.coordinator.clone(), self.slices.keys().copied().collect());
-        Some(Ending { coordinator, id: self.id.take()?, participants, prepared_catalog: false })
+        Some(Ending { coordinator, id: self.id.take()?, participants })
     }
 }
 

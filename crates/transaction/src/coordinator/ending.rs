@@ -22,8 +22,6 @@ pub struct Ending {
     pub coordinator: Coordinator,
     pub id: TransactionId,
     pub participants: Vec<SliceId>,
-    /// The council may hold changes of the transaction.
-    pub prepared_catalog: bool,
 }
 
 impl Ending {
@@ -39,9 +37,6 @@ impl Ending {
         let requests = resolutions(transaction, outcome, &self.participants, low_water);
         let answers = coordinator.router().ask_all(&requests);
         on_sent();
-        if self.prepared_catalog && outcome == Outcome::Aborted {
-            self.abort_unless_decided().await;
-        }
         let all_told = answers.fold(true, |all, (_, answer)| std::future::ready(all && answer.is_ok())).await;
         coordinator.registry().remove(transaction);
         match outcome {
@@ -57,11 +52,11 @@ impl Ending {
         self.coordinator.registry().remove(self.id);
         on_disowned();
         if let Some(outcome) = self.abort_unless_decided().await {
-            Ending { prepared_catalog: false, ..self }.announce(outcome, || ()).await;
+            self.announce(outcome, || ()).await;
         }
     }
 
-    /// New snapshots wait for prepared catalog changes, so this is tried for as long as it takes.
+    /// The council keeps a commit until this gateway has told the slices, so this never gives up.
     async fn abort_unless_decided(&self) -> Option<Outcome> {
         loop {
             match self.coordinator.council().abort(self.id).await {

@@ -75,14 +75,12 @@ impl Transaction {
             newest = newest.max(changed_by);
         }
         if let Some(newest) = newest.filter(|_| !self.private.contains(&table.id)) {
-            self.snapshot_is_behind = true;
-            // These rows must not be seen beside older ones that have changed since.
+            // These rows must not be seen beside older rows, or an older catalog.
             if self.reads.is_empty() {
-                self.confirm_locks(newest).await?;
-                // Nor under an old catalog: the table may have been dropped, and its rows discarded.
-                self.check_catalog(newest).await?;
+                // With no reads to check, this seldom needs a message.
+                self.move_snapshot(newest).await?;
             } else {
-                self.catch_up().await?;
+                self.move_snapshot(self.coordinator.timestamp().await?).await?;
             }
         }
         Ok(rows)
@@ -126,7 +124,7 @@ impl Transaction {
                     self.open_call = None;
                     if met_range {
                         // Its owner may have changed the table's definition, and now a retry costs least.
-                        self.check_catalog(self.coordinator.timestamp().await?).await?;
+                        self.check_catalog(self.coordinator.timestamp().await?)?;
                     }
                     return Ok(answers);
                 }
@@ -199,7 +197,7 @@ impl Transaction {
             }
         }
         self.open_call = None;
-        self.ranges.push((table.id, filter.clone(), mode));
+        self.ranges.push((table.clone(), filter.clone(), mode));
         self.snapshot_is_behind = true;
         Ok(())
     }
@@ -227,8 +225,8 @@ impl Transaction {
 
     /// Whether nobody else can change the rows that pass `filter`, or for `Exclusive`, lock them.
     pub fn is_guarded(&self, table: TableId, filter: &Filter, mode: LockMode) -> bool {
-        let covers = |(locked, wider, held): &(TableId, Filter, LockMode)| {
-            *locked == table
+        let covers = |(locked, wider, held): &(Arc<TableShape>, Filter, LockMode)| {
+            locked.id == table
                 && *held >= mode
                 && wider.conditions.iter().all(|condition| filter.conditions.contains(condition))
         };

@@ -2,6 +2,7 @@
 //!
 //! A read is recorded as a filter, so the check also catches rows that did not exist when it was made. The same
 //! check lets the snapshot move forward, when the transaction has locked rows that are newer than it.
+//! Rows and the catalog always move together, in [`Transaction::move_snapshot`].
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -27,6 +28,10 @@ impl Reads {
         self.0.is_empty()
     }
 
+    pub fn first_table(&self) -> Option<TableId> {
+        self.0.keys().next().copied()
+    }
+
     fn add(&mut self, table: &Arc<TableShape>, filter: Filter) {
         let (shape, filters) = self.0.entry(table.id).or_insert_with(|| (table.clone(), IndexSet::new()));
         // After a change of columns, no one shape need have all those that the filters name.
@@ -38,7 +43,7 @@ impl Reads {
         }
     }
 
-    fn by_slice(&self, layout: &Layout) -> BTreeMap<SliceId, Vec<TableReads>> {
+    pub fn by_slice(&self, layout: &Layout) -> BTreeMap<SliceId, Vec<TableReads>> {
         let mut slices = BTreeMap::<SliceId, Vec<TableReads>>::new();
         for (shape, filters) in self.0.values() {
             for filter in filters {
@@ -176,32 +181,56 @@ impl Transaction {
         }
     }
 
-    /// Moves the snapshot to the present, if all that was read at the old one still holds.
+    /// Makes the snapshot show the newest rows of every locked range.
     pub(super) async fn catch_up(&mut self) -> Result<()> {
-        probe!("transaction: a snapshot moves");
         let now = self.coordinator.timestamp().await?;
-        self.check_reads(now).await?;
-        self.confirm_locks(now).await?;
-        self.check_catalog(now).await?;
-        self.catalog.committed = self.coordinator.council().catalog_at(now).await?;
-        (self.snapshot, self.snapshot_is_behind) = (now, false);
-        if let Some(id) = self.id {
+        if self.catalog.check_listed(self.coordinator.council(), now).is_ok() {
+            self.move_snapshot(now).await?;
+        } else {
+            // Any DDL at all pins the snapshot of a transaction that has listed the catalog. The
+            // old snapshot will do, if the locked rows are no newer than it.
+            probe!("transaction: a snapshot stays where the catalog was listed");
+            let mut locked = Reads::default();
+            self.ranges.iter().for_each(|(table, filter, _)| locked.add(table, filter.clone()));
+            self.check_unchanged(&locked, now).await?;
+        }
+        self.snapshot_is_behind = false;
+        Ok(())
+    }
+
+    /// Moves the snapshot of both the rows and the catalog forward, if all that the transaction has
+    /// read of either is the same at `to`. Otherwise it fails, and the snapshot stays.
+    pub(super) async fn move_snapshot(&mut self, to: Timestamp) -> Result<()> {
+        assert!(to > self.snapshot, "a snapshot only moves forward");
+        probe!("transaction: a snapshot moves");
+        if !self.reads.is_empty() {
+            self.check_reads(to).await?;
+        }
+        // This also leaves the gateway with a map and a catalog that are at least as new as `to`.
+        self.confirm_locks(to).await?;
+        self.catalog.advance(self.coordinator.council(), to)?;
+        self.snapshot = to;
+        if let Some(id) = self.id.filter(|_| self.granted_bulk) {
             self.coordinator.registry().update(id, |standing| {
-                standing.bulk.iter_mut().for_each(|bulk| bulk.snapshot = now);
+                standing.bulk.iter_mut().for_each(|bulk| bulk.snapshot = to);
             });
         }
         Ok(())
     }
 
     pub(super) async fn check_reads(&self, upto: Timestamp) -> Result<()> {
+        self.check_unchanged(&self.reads, upto).await
+    }
+
+    async fn check_unchanged(&self, reads: &Reads, upto: Timestamp) -> Result<()> {
         let check =
             |(slice, reads)| (slice, Request::Check { checker: self.id, after: self.snapshot, upto, reads });
-        let reads = self.reads.by_slice(&self.coordinator.council().map().layout);
+        let reads = reads.by_slice(&self.coordinator.council().map().layout);
         self.coordinator.router().gather(&reads.into_iter().map(check).collect()).await.map(drop)
     }
 
-    pub(super) async fn check_catalog(&self, upto: Timestamp) -> Result<()> {
-        let Some(id) = self.id else { return Ok(()) };
-        Ok(self.coordinator.council().check_catalog(id, &self.catalog.used(), self.snapshot, upto).await?)
+    /// Fails if a catalog entry that the transaction relies on has changed by `upto`.
+    pub(super) fn check_catalog(&self, upto: Timestamp) -> Result<()> {
+        Ok(self.catalog.check_used(self.coordinator.council(), upto)?)
     }
 }

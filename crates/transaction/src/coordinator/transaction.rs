@@ -11,7 +11,7 @@ use futures::StreamExt;
 use tokio::time::Instant;
 use understudy_council::{CatalogEntry, Hold};
 use understudy_placement::{MapVersion, SliceId, Statement, Timestamp, TransactionId};
-use understudy_rows::{Filter, TableId};
+use understudy_rows::{Filter, TableId, TableShape};
 
 use super::borrowing::Loans;
 use super::buffer::Buffer;
@@ -37,13 +37,14 @@ pub struct Transaction {
     pub(super) snapshot: Timestamp,
     /// On the first snapshot, which a cursor may still be reading after the snapshot has moved.
     hold: Option<Hold>,
-    /// It has locked rows that may be newer than the snapshot, which must move before it is read again.
+    /// It has locked a range whose rows may be newer than the snapshot, which must then move before
+    /// the next read.
     pub(super) snapshot_is_behind: bool,
     /// Its writes may have counted under a newer map than the gateway has.
     pub(super) map_is_behind: bool,
     /// What it read without a lock.
     pub(super) reads: Reads,
-    pub(super) ranges: Vec<(TableId, Filter, LockMode)>,
+    pub(super) ranges: Vec<(Arc<TableShape>, Filter, LockMode)>,
     pub(super) reads_lock: bool,
     pub(super) lock_timeout: Option<Duration>,
 
@@ -120,7 +121,7 @@ impl Transaction {
         if self.hold.is_none() {
             let snapshot = self.coordinator.timestamp().await?;
             let hold = self.coordinator.council().hold(snapshot);
-            self.catalog.committed = self.coordinator.council().catalog_at(snapshot).await?;
+            self.catalog.advance(self.coordinator.council(), snapshot)?;
             (self.snapshot, self.hold) = (snapshot, Some(hold));
         }
         self.close_grants();
@@ -128,6 +129,10 @@ impl Transaction {
         if self.catalog_changed || self.buffer.is_full() {
             self.flush().await?;
             self.catalog_changed = false;
+        }
+        // A statement that follows `LOCK TABLE` is best planned under the catalog that it will run in.
+        if self.snapshot_is_behind && self.reads.is_empty() {
+            Box::pin(self.catch_up()).await?;
         }
         self.statement_began = self.advance_statement();
         Ok(())
@@ -150,6 +155,7 @@ impl Transaction {
     /// Sets or removes a catalog entry. Of two transactions that change one, the later to commit gets 40001.
     pub fn change_catalog(&mut self, key: String, entry: Option<CatalogEntry>) {
         self.wrote_shared |= self.catalog.committed.get(&key).is_some();
+        self.catalog.rely_on(&key);
         Arc::make_mut(&mut self.catalog.own).insert(key, entry);
         self.catalog_changed = true;
     }
@@ -176,9 +182,11 @@ impl Transaction {
         self.private.insert(table);
     }
 
+    /// Fails unless there is a snapshot, and all that has been read of the catalog agrees with it.
     pub(super) fn require_snapshot(&self) -> Result<()> {
         let misuse = || TransactionError::Misuse("a transaction was used before its first statement".into());
-        self.hold.as_ref().map(drop).ok_or_else(misuse)
+        self.hold.as_ref().ok_or_else(misuse)?;
+        self.check_catalog(self.snapshot)
     }
 
     pub(super) fn advance_statement(&mut self) -> Statement {

@@ -14,7 +14,7 @@ use super::Transaction;
 use super::buffer::Buffer;
 use super::catalog::OwnChanges;
 use super::registry::BulkStatement;
-use crate::protocol::{Answer, Prepared, ReadView, Request, TableEdits, WriteRequest};
+use crate::protocol::{Answer, Prepared, ReadSet, ReadView, Request, TableEdits, TableReads, WriteRequest};
 use crate::{BulkGrant, Result, TransactionError};
 
 /// A place in a transaction to roll back to. It can be used many times.
@@ -156,7 +156,7 @@ impl Transaction {
         if edits.is_empty() {
             return Ok(());
         }
-        self.send_edits(edits, None).await.map(drop)
+        self.send_edits(edits, None, BTreeMap::new()).await.map(drop)
     }
 
     /// The buffer's edits, by slice. They stay in the buffer until they are acknowledged.
@@ -173,14 +173,17 @@ impl Transaction {
         &mut self,
         edits: BTreeMap<SliceId, Vec<TableEdits>>,
         prepare: Option<Prepared>,
+        mut read_sets: BTreeMap<SliceId, Vec<TableReads>>,
     ) -> Result<Vec<(SliceId, Answer)>> {
         self.doubtful_from = self.buffer.first_statement();
         let mut loans = self.loans.by_slice(&self.coordinator.council().map().layout);
-        let parts = edits
-            .into_iter()
-            .map(|(slice, edits)| (slice, (edits, loans.remove(&slice).unwrap_or_default())));
-        let requests = self.address(parts, |caller, (edits, loans)| {
-            Request::Write(WriteRequest { caller, edits, prepare, loans })
+        let snapshot = self.snapshot;
+        let parts = edits.into_iter().map(|(slice, edits)| {
+            let loans = loans.remove(&slice).unwrap_or_default();
+            (slice, (edits, loans, read_sets.remove(&slice).map(|tables| ReadSet { snapshot, tables })))
+        });
+        let requests = self.address(parts, |caller, (edits, loans, read_set)| {
+            Request::Write(WriteRequest { caller, edits, prepare, loans, read_set })
         });
         let answers = self.insist(requests).await?;
         (self.buffer, self.doubtful_from) = (Buffer::default(), None);

@@ -11,7 +11,7 @@ use understudy_host::probe;
 use understudy_placement::{GatewayId, Incarnation, Outcome, SliceId, Statement, TransactionId};
 use understudy_rows::TableId;
 
-use crate::protocol::{BatchId, Caller, Prepared, RequestNumber};
+use crate::protocol::{BatchId, Caller, Prepared, ReadSet, RequestNumber};
 use crate::{Result, TransactionError};
 
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -21,6 +21,8 @@ pub struct Ledger {
     pub doomed: BTreeMap<TransactionId, TransactionError>,
     /// Who has rows in which tables without a claim on their keys.
     pub bulk_writers: BTreeSet<(TableId, TransactionId)>,
+    /// What prepared transactions rely on, for [forward validation](super::validation).
+    pub read_sets: BTreeMap<TransactionId, ReadSet>,
     finished: BTreeMap<GatewayId, Finished>,
 }
 
@@ -120,6 +122,7 @@ impl Ledger {
 
     pub fn finish(&mut self, transaction: TransactionId, low_water: u64) {
         self.open.remove(&transaction);
+        self.read_sets.remove(&transaction);
         self.bulk_writers.retain(|(_, writer)| *writer != transaction);
         let finished = self.finished.entry(transaction.gateway).or_default();
         if finished.incarnation < transaction.incarnation {

@@ -15,6 +15,7 @@ mod quota;
 mod reading;
 mod resolving;
 mod state;
+mod validation;
 mod visit;
 mod writing;
 

@@ -20,7 +20,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::ledger::Ledger;
 use super::locks::Locks;
 use crate::TransactionError;
-use crate::protocol::{BatchId, Prepared, Range, RequestNumber, Turn};
+use crate::protocol::{BatchId, Prepared, Range, ReadSet, RequestNumber, Turn};
 
 pub struct SliceState {
     pub(super) rows: SliceRows,
@@ -63,6 +63,7 @@ pub(super) enum Step {
         unclaimed: Vec<TableId>,
         prepare: Option<Prepared>,
         lenders: Vec<TransactionId>,
+        read_set: Option<ReadSet>,
     },
     Bulk {
         batch: BatchId,
@@ -137,7 +138,8 @@ impl SliceState {
                 self.ledger.record(transaction).last_request = number;
                 self.locks.release(transaction, Some(call));
             }
-            Step::Write { number, changes, unclaimed, prepare, lenders } => {
+            Step::Write { number, changes, unclaimed, prepare, lenders, read_set } => {
+                self.ledger.read_sets.extend(read_set.map(|read_set| (transaction, read_set)));
                 self.ledger.bulk_writers.extend(unclaimed.into_iter().map(|table| (table, transaction)));
                 let record = self.ledger.record(transaction);
                 (record.last_request, record.prepared, record.lenders) = (number, prepare, lenders);

@@ -16,6 +16,7 @@ use super::SliceState;
 use super::lending::note_loans;
 use super::locks::Place;
 use super::state::Step;
+use super::validation::coarsen;
 use super::visit::{Blocked, FEW_KEYS, Tried, Visit};
 use crate::Result;
 use crate::protocol::{Answer, Blocker, Caller, Loan, WriteRequest};
@@ -43,9 +44,9 @@ impl Visit<'_> {
         let look_up =
             |loan: &Loan| Lookup::new(loan.table.clone(), &Vec::from_iter(loan.rows.keys().cloned()));
         let mut lookups: Vec<_> = request.loans.iter().map(look_up).collect();
-        let ticket = loop {
+        let (ticket, meets_read_sets) = loop {
             match self.try_write(&request, &mut writes, &mut lookups)? {
-                Tried::Done(ticket) => break ticket,
+                Tried::Done(logged) => break logged,
                 Tried::Cold => {
                     let fetch = move || {
                         writes.iter_mut().try_for_each(Write::fetch)?;
@@ -63,6 +64,12 @@ impl Visit<'_> {
         };
         self.counted(ticket).await?;
         self.participant.charge(self, request.caller.transaction)?;
+        if meets_read_sets
+            && request.prepare.is_some()
+            && let Some(waiting) = Box::pin(self.validate_prepare(&request, until)).await?
+        {
+            return Ok(waiting);
+        }
         if request.loans.is_empty() {
             return Ok(Answer::Done);
         }
@@ -88,16 +95,17 @@ impl Visit<'_> {
         Ok(true)
     }
 
+    /// Gives the entry's ticket, and whether the slice has any read set.
     fn try_write(
         &self,
         request: &WriteRequest,
         writes: &mut [Write],
         lookups: &mut [Lookup],
-    ) -> Result<Tried<Ticket>> {
-        let WriteRequest { caller, ref edits, prepare, ref loans } = *request;
+    ) -> Result<Tried<(Ticket, bool)>> {
+        let WriteRequest { caller, ref edits, prepare, ref loans, ref read_set } = *request;
         let mut state = self.primary()?;
         if !state.ledger.is_new(self.slice, &caller)? {
-            return Ok(Tried::Done(state.ticket()));
+            return Ok(Tried::Done((state.ticket(), !state.ledger.read_sets.is_empty())));
         }
         let (mut blockers, mut unclaimed) = (Vec::new(), Vec::new());
         let mut lenders = Vec::new();
@@ -141,8 +149,10 @@ impl Visit<'_> {
             probe!("transaction: a borrower prepares behind its lenders");
         }
         note_loans(&lenders, caller.transaction);
-        let step = Step::Write { number: caller.number, changes, unclaimed, prepare, lenders };
-        Ok(Tried::Done(state.append(step.of(caller.transaction))))
+        let read_set = read_set.as_ref().map(coarsen);
+        let step = Step::Write { number: caller.number, changes, unclaimed, prepare, lenders, read_set };
+        let ticket = state.append(step.of(caller.transaction));
+        Ok(Tried::Done((ticket, !state.ledger.read_sets.is_empty())))
     }
 
     pub async fn undo(&self, caller: Caller, from: Statement, next: Statement) -> Result<Answer> {
