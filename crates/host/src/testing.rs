@@ -8,15 +8,24 @@ pub enum Bug {
     SkipReadCheck,
     SkipOneUndo,
     AcceptOldEpoch,
+    /// A snapshot moves forward, and its view of the catalog stays behind.
+    KeepOldCatalog,
+    /// A statement is tested only on the newest uncommitted version of a row.
+    TrustLenders,
+    /// A writer does not abort the prepared transactions that have read its rows.
+    IgnoreReadSets,
 }
 
 impl Bug {
-    pub const ALL: [Bug; 5] = [
+    pub const ALL: [Bug; 8] = [
         Bug::AcknowledgeBeforeFallbackSyncs,
         Bug::ServeBeforeCatchUp,
         Bug::SkipReadCheck,
         Bug::SkipOneUndo,
         Bug::AcceptOldEpoch,
+        Bug::KeepOldCatalog,
+        Bug::TrustLenders,
+        Bug::IgnoreReadSets,
     ];
 }
 

@@ -20,12 +20,16 @@ pub enum Step {
         items: Vec<Item>,
     },
     /// Rows that may not have been committed yet. They must be right where the transaction commits. If it does
-    /// not, its client was told only which keys had one.
+    /// not, its client was told only which keys had one, and that each amount was at least `minimum`.
     Borrowed {
         table: TableId,
         keys: Selection,
         items: Vec<Item>,
+        minimum: i64,
     },
+    /// The whole catalog, as `pg_class` would show it. It must agree with the transaction's other
+    /// reads, but need not still hold where the transaction commits.
+    Listed(Vec<Item>),
     /// A bulk insert found none of these keys. That must hold where it commits, but it read no snapshot.
     Vacant {
         table: TableId,

@@ -41,13 +41,15 @@ impl Plan {
         let regime = dice.pick(&[Regime::Tolerated, Regime::Wild, Regime::Wild]);
         let mut workloads = dice.shuffled(Workload::ALL);
         workloads.truncate(dice.roll(1..=Workload::ALL.len() as u64) as usize);
+        let gateways = dice.pick(&[1, 1, 2, 2, 3, 5]);
         Plan {
             regime,
             workers: dice.pick(&[2, 2, 3, 3, 3, 4, 4, 4, 5, 6, 7, 8]),
             cluster_size: dice.pick(&[2, 3, 3, 4, 4]),
             council_members: dice.pick(&[3, 3, 3, 5]),
-            gateways: dice.pick(&[1, 2]),
-            clients_per_gateway: dice.roll(2..=4),
+            gateways,
+            // Two on one gateway are needed for lending, and many in all are slow to simulate.
+            clients_per_gateway: if gateways > 2 { 2 } else { dice.roll(2..=4) },
             workloads,
             scheduling: Scheduling {
                 late_percent: dice.pick(&[0, 0, 3, 15]),

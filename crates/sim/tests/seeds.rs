@@ -79,3 +79,18 @@ fn catches_skipping_one_undo() {
 fn catches_accepting_an_old_epoch() {
     catches(Bug::AcceptOldEpoch);
 }
+
+#[test]
+fn catches_a_catalog_that_stays_behind_the_snapshot() {
+    catches(Bug::KeepOldCatalog);
+}
+
+#[test]
+fn catches_acting_on_an_aborted_value() {
+    catches(Bug::TrustLenders);
+}
+
+#[test]
+fn catches_ignoring_a_read_set() {
+    catches(Bug::IgnoreReadSets);
+}

@@ -24,7 +24,7 @@ mod protocol;
 mod router;
 
 pub use bulk::{BulkGrant, BulkWriter};
-pub use coordinator::{Catalog, Coordinator, OpenTransaction, Savepoint, Transaction};
+pub use coordinator::{Catalog, Coordinator, OpenTransaction, Savepoint, Transaction, VersionTest};
 pub use error::{Result, TransactionError};
 pub use outcomes::Outcomes;
 pub use participant::{Budgets, Entry, Participant, SliceState, UndoUsage};

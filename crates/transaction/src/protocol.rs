@@ -249,6 +249,9 @@ pub enum Answer {
         rows: Vec<Option<Row>>,
         changed_by: Option<Timestamp>,
         borrowed: bool,
+        /// The earlier versions that a borrowed row falls back to if lenders abort, each after the
+        /// position of its key.
+        earlier_versions: Vec<(usize, Row)>,
     },
     /// Ask again.
     Waiting(Vec<Blocker>),

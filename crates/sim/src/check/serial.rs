@@ -15,7 +15,7 @@ use understudy_rows::TableId;
 
 use super::Violation;
 use crate::history::{Kind, Moment, Record, Step};
-use crate::tables::{Item, Selection};
+use crate::tables::{CATALOG, Item, Selection};
 
 type State = OrdMap<(TableId, i64), Item>;
 
@@ -43,6 +43,7 @@ pub fn check(
     // The place of each transaction that has ended, by the moment at which it did.
     let mut ended: BTreeMap<Moment, usize> = BTreeMap::new();
     let mut floor = 0;
+    let is_listing = |step: &Step| matches!(step, Step::Listed(_));
     for record in history {
         while let Some(earlier) = ended.first_entry().filter(|earlier| *earlier.key() < record.began) {
             floor = floor.max(earlier.remove());
@@ -51,7 +52,7 @@ pub fn check(
             Some(&place) if place <= floor => {
                 return Err(wrong(record, "it is ordered before something that ended before it began"));
             }
-            Some(&place) if record.kind == Kind::Creating => {
+            Some(&place) if record.kind == Kind::Creating || record.steps.iter().any(is_listing) => {
                 snapshot(record, &states[..place], floor).map(|_| place)?
             }
             Some(&place) => place,
@@ -86,13 +87,18 @@ fn replay(record: &Record, before: &State, committed: bool) -> (State, Option<St
             Step::Read { table, selection, items } => {
                 misread = misread.or_else(|| difference(&state, nth, *table, selection, items));
             }
-            Step::Borrowed { table, keys, items } => {
+            Step::Borrowed { table, keys, items, minimum } => {
+                let looks_the_same = |stored: &&Item| !committed && stored.amount >= *minimum;
                 let shown = |item: &Item| {
-                    state.get(&(*table, item.key)).filter(|_| !committed).unwrap_or(item).clone()
+                    state.get(&(*table, item.key)).filter(looks_the_same).unwrap_or(item).clone()
                 };
                 let items: Vec<_> = items.iter().map(shown).collect();
                 misread = misread.or_else(|| difference(&state, nth, *table, keys, &items));
             }
+            Step::Listed(items) if !committed => {
+                misread = misread.or_else(|| difference(&state, nth, CATALOG, &Selection::All, items));
+            }
+            Step::Listed(_) => {}
             Step::Vacant { table, keys } if committed => {
                 overwritten = overwritten.or_else(|| difference(&state, nth, *table, keys, &[]));
             }

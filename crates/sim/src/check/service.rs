@@ -22,6 +22,8 @@ pub struct Stalls {
     pub waits: Vec<Wait>,
     /// Each spell of trouble, with the longest stall that it may cause.
     pub allowances: Vec<(Instant, Instant, Duration)>,
+    /// The transactions whose snapshots waited for something other than their timestamps.
+    pub delayed_snapshots: Vec<usize>,
 }
 
 pub fn service(history: &[Record], system: &System) -> Result<(), Violation> {
@@ -34,7 +36,10 @@ pub fn service(history: &[Record], system: &System) -> Result<(), Violation> {
             return Err(Violation::Refused(format!("transaction {} got {error:?}", record.number)));
         }
     }
-    let Stalls { waits, allowances } = &*system.stalls.lock();
+    let Stalls { waits, allowances, delayed_snapshots } = &*system.stalls.lock();
+    if let Some(number) = delayed_snapshots.first() {
+        return Err(Violation::Stalled(format!("the snapshot of transaction {number} waited for another")));
+    }
     for Wait { from, to } in waits.iter().filter(|_| system.plan.regime == Regime::Tolerated) {
         let during = allowances.iter().filter(|(start, end, _)| start <= to && from <= end);
         let (wait, limit) = (*to - *from, during.map(|(.., limit)| *limit).max().unwrap_or(HEALTHY_LIMIT));

@@ -4,6 +4,7 @@
 //! are, and only tick over in between.
 
 mod medley;
+mod migrations;
 mod session;
 mod workloads;
 
@@ -77,9 +78,10 @@ async fn time_small_requests(system: Arc<System>, gateway: Coordinator) {
     while next_turn(&system, &mut pace, 2_000).await {
         let (from, keys) = (Instant::now(), vec![system.unique(), system.unique()]);
         let mut session = Session::begin(&system, &gateway, Kind::Uncontended);
-        let statements = match system.dice.percent(30) {
-            true => session.get(CANARIES, &keys).await.map(drop),
-            false => workloads::write_canaries(&mut session, keys).await,
+        let statements = match session.take_snapshot().await {
+            Ok(()) if system.dice.percent(30) => session.get(CANARIES, &keys).await.map(drop),
+            Ok(()) => workloads::write_canaries(&mut session, keys).await,
+            Err(error) => Err(error),
         };
         _ = session.finish(statements).await;
         system.stalls.lock().waits.push(Wait { from, to: Instant::now() });

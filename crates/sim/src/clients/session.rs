@@ -1,6 +1,7 @@
 //! One transaction, as statements whose every result goes into the history.
 
 use std::collections::BTreeSet;
+use std::pin::pin;
 use std::sync::Arc;
 
 use tokio::time::timeout;
@@ -40,6 +41,11 @@ impl Session {
             number: system.history.begin(gateway.host().node, kind),
             savepoint: None,
         }
+    }
+
+    /// Begins a transaction in another session of the same gateway.
+    pub fn begin_another(&self, kind: Kind) -> Session {
+        Session::begin(&self.system, &self.gateway, kind)
     }
 
     pub fn expect_contention(&self) {
@@ -84,8 +90,19 @@ impl Session {
         Ok(self.note_keyed(table, keys, rows))
     }
 
-    /// As an `UPDATE` does. Every third transaction needs the rows for sure, and so locks them.
+    /// As an `UPDATE` does.
     pub async fn lock_to_change(&mut self, table: TableId, keys: &[i64]) -> Result<Vec<Option<Item>>> {
+        self.lock_to_withdraw(table, keys, i64::MIN).await
+    }
+
+    /// As an `UPDATE` does that breaks a `CHECK` if an amount is below `minimum`. Every third
+    /// transaction needs the rows for sure, and so locks them.
+    pub async fn lock_to_withdraw(
+        &mut self,
+        table: TableId,
+        keys: &[i64],
+        minimum: i64,
+    ) -> Result<Vec<Option<Item>>> {
         if self.number.is_multiple_of(3) {
             return self.lock(table, keys).await;
         }
@@ -94,10 +111,19 @@ impl Session {
             self.get(CANARIES, &[self.system.unique()]).await?;
         }
         self.transaction.next_statement().await?;
-        let rows = self.transaction.borrow(&shape(table), &keys_of(keys)).await?;
+        let suffices = |row: &Row| Item::from_row(row.clone()).amount >= minimum;
+        let succeeds_on = |versions: &[(usize, Row)]| versions.iter().all(|(_, row)| suffices(row));
+        let rows = self.transaction.borrow(&shape(table), &keys_of(keys), &succeeds_on).await?;
         let found: Vec<_> = rows.into_iter().map(|row| row.map(Item::from_row)).collect();
-        let items = BTreeSet::from_iter(found.iter().flatten().cloned()).into_iter().collect();
-        self.note(Step::Borrowed { table, keys: Selection::Keys(keys.to_vec()), items });
+        let mut items = Vec::from_iter(BTreeSet::from_iter(found.iter().flatten().cloned()));
+        // The error quotes a row that breaks the rule, so that row has been read like any other.
+        let quoted = Vec::from_iter(items.extract_if(.., |item| item.amount < minimum));
+        let is_quoted = |key: &i64| quoted.iter().any(|item| item.key == *key);
+        let (quoted_keys, keys) = keys.iter().partition(|key| is_quoted(key));
+        if !quoted.is_empty() {
+            self.note_read(table, Selection::Keys(quoted_keys), quoted);
+        }
+        self.note(Step::Borrowed { table, keys: Selection::Keys(keys), items, minimum });
         Ok(found)
     }
 
@@ -195,13 +221,43 @@ impl Session {
         Ok(table)
     }
 
+    /// As a query of `pg_class` does.
+    pub async fn list_tables(&mut self) -> Result<()> {
+        self.transaction.next_statement().await?;
+        let catalog = self.transaction.catalog();
+        catalog.note_listing("");
+        let item = |(name, entry): (&str, &CatalogEntry)| {
+            Some(Item::new(name.parse().ok()?, 0, entry.table?.0 as i64))
+        };
+        self.note(Step::Listed(catalog.scan("").filter_map(item).collect()));
+        Ok(())
+    }
+
     pub async fn create_table(&mut self, name: i64) -> Result<TableId> {
         self.transaction.next_statement().await?;
         let table = self.transaction.create_table().await?;
+        self.name_table(name, table);
+        Ok(table)
+    }
+
+    /// Points a name at a table, whatever it meant before.
+    pub fn name_table(&mut self, name: i64, table: TableId) {
         let entry = CatalogEntry { value: table.to_string().into(), table: Some(table) };
         self.transaction.change_catalog(name.to_string(), Some(entry));
         self.note(Step::Put { table: CATALOG, item: Item::new(name, 0, table.0 as i64) });
-        Ok(table)
+    }
+
+    /// Takes the snapshot, and checks that this waits for nothing but the council's timestamp. So
+    /// it must be done no later than a timestamp that is asked for just after it, whatever the faults.
+    pub async fn take_snapshot(&mut self) -> Result<()> {
+        let mut snapshot = pin!(self.transaction.next_statement());
+        tokio::select! {
+            biased;
+            taken = &mut snapshot => return taken,
+            Ok(_) = self.gateway.council().timestamp() => {}
+        }
+        self.system.stalls.lock().delayed_snapshots.push(self.number);
+        snapshot.await
     }
 
     pub fn drop_table(&mut self, name: i64) {

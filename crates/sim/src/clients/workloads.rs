@@ -5,6 +5,7 @@ use understudy_rows::TableId;
 use understudy_transaction::{BulkAction, LockMode, Result, TransactionError};
 
 use super::medley::medley;
+use super::migrations::{migrate, replace_hot_table};
 use super::session::Session;
 use crate::history::Kind;
 use crate::tables::{ACCOUNT_COUNT, ACCOUNTS, CANARIES, Item, LIST_COUNT, LISTS, SALES, SHIFTS, Selection};
@@ -29,6 +30,8 @@ pub enum Workload {
     Catalog,
     /// Every kind of statement in any order, on one small table: the ways of locking and writing against each other.
     Medley,
+    /// Mixes DDL, locking reads and writes in one transaction: rows and the catalog as one snapshot.
+    Migrations,
 }
 
 /// One kind of transaction.
@@ -46,10 +49,12 @@ pub enum Program {
     Create,
     UseTable,
     Medley,
+    Migrate,
+    ReplaceHotTable,
 }
 
 impl Workload {
-    pub const ALL: [Workload; 7] = [
+    pub const ALL: [Workload; 8] = [
         Self::Lists,
         Self::Bank,
         Self::Shifts,
@@ -57,6 +62,7 @@ impl Workload {
         Self::LongSnapshots,
         Self::Catalog,
         Self::Medley,
+        Self::Migrations,
     ];
 
     pub fn programs(self) -> &'static [Program] {
@@ -69,6 +75,7 @@ impl Workload {
             Self::LongSnapshots => &[Linger, Transfer, Transfer, Transfer, Correction, Correction],
             Self::Catalog => &[Create, UseTable, UseTable],
             Self::Medley => &[Medley, Medley, Medley, Rota],
+            Self::Migrations => &[Migrate, Migrate, Migrate, ReplaceHotTable],
         }
     }
 }
@@ -96,6 +103,8 @@ impl Program {
             Self::Create => create(session).await,
             Self::UseTable => use_table(session).await,
             Self::Medley => medley(session).await,
+            Self::Migrate => migrate(session).await,
+            Self::ReplaceHotTable => replace_hot_table(session).await,
         }
     }
 }

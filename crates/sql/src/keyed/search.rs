@@ -37,11 +37,12 @@ pub struct Search {
 }
 
 #[derive(Clone, Copy)]
-pub enum Access {
+pub enum Access<'a> {
     Read,
     Lock(LockMode),
-    /// Only for a search that [goes by key alone](Search::goes_by_key_alone).
-    Borrow,
+    /// Only for a search that [goes by key alone](Search::goes_by_key_alone). The function says
+    /// whether the statement would succeed on these rows.
+    Borrow(&'a (dyn Fn(Vec<Row>) -> bool + Sync)),
 }
 
 /// `a = x`, `a IN (x, y)`, `(a, b) IN ((x, y), ..)` or `a = ANY (array)`.
@@ -202,7 +203,7 @@ impl Search {
     pub async fn run(
         &self,
         transaction: &mut Transaction,
-        access: Access,
+        access: Access<'_>,
         arguments: Arguments<'_>,
     ) -> Result<Option<Vec<Row>>> {
         let shape = &self.table.shape;
@@ -212,7 +213,11 @@ impl Search {
             let Some((origins, keys)) = self.keys(&sources, arguments)? else { return Ok(None) };
             let found = match access {
                 Access::Lock(_) => transaction.lock(shape, &keys).await,
-                Access::Borrow => transaction.borrow(shape, &keys).await,
+                Access::Borrow(succeeds_on) => {
+                    let joined = |(nth, row): &(usize, Row)| [&sources[origins[*nth]][..], row].concat();
+                    let test = |versions: &[(usize, Row)]| succeeds_on(versions.iter().map(joined).collect());
+                    transaction.borrow(shape, &keys, &test).await
+                }
                 Access::Read => transaction.get(shape, &keys).await,
             };
             let joined = |(origin, row): (usize, Option<Row>)| {

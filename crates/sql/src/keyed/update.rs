@@ -60,8 +60,15 @@ impl Update {
         transaction: &mut Transaction,
         arguments: Arguments<'_>,
     ) -> Result<Option<Effected>> {
-        let access =
-            if self.shows_only_a_count() { Access::Borrow } else { Access::Lock(LockMode::Exclusive) };
+        let succeeds_on = |mut rows: Vec<Row>| {
+            let assignments = self.assignments.as_ref();
+            assignments
+                .is_some_and(|(assignments, rules)| assignments.assign(rules, &mut rows, arguments).is_ok())
+        };
+        let access = match self.shows_only_a_count() {
+            true => Access::Borrow(&succeeds_on),
+            false => Access::Lock(LockMode::Exclusive),
+        };
         let Some(mut rows) = self.search.run(transaction, access, arguments).await? else {
             return Ok(None);
         };
@@ -69,13 +76,7 @@ impl Update {
         let mut touched = self.search.table.is_linked().then(Vec::new);
         match &self.assignments {
             Some((assignments, rules)) => {
-                if let Err(error) =
-                    assignments.apply(transaction, rules, &mut rows, touched.as_mut(), arguments).await
-                {
-                    // It may have come of a borrowed row, and may quote it.
-                    transaction.settle_loans().await.map_err(failed)?;
-                    return Err(error);
-                }
+                assignments.apply(transaction, rules, &mut rows, touched.as_mut(), arguments).await?
             }
             None => {
                 for row in rows.iter().map(|row| &row[offset..]) {
@@ -88,13 +89,15 @@ impl Update {
         Ok(Some(Effected { count: rows.len() as u64, rows: shown.transpose()?, touched }))
     }
 
-    /// A volatile function may have effects, through which a row would show.
+    /// A volatile function may have effects, through which a row would show. Whether a `UNIQUE` or
+    /// foreign key is tested at all depends on the row's old values, so those would show too.
     fn shows_only_a_count(&self) -> bool {
         let Some((assignments, rules)) = &self.assignments else { return false };
         let mut formulas = assignments.0.iter().map(|(_, formula)| formula).chain(&rules.checks);
         self.returning.is_none()
             && self.search.goes_by_key_alone()
             && !assignments.may_move(&self.search.table.shape)
+            && !assignments.may_break_links(&self.search.table)
             && !formulas.any(Formula::is_volatile)
     }
 }
@@ -116,6 +119,30 @@ impl Assignments {
         self.0.iter().any(|(position, _)| shape.key.contains(position))
     }
 
+    /// Whether it sets a column of a unique index or a foreign key. A column that other tables refer
+    /// to is in a unique index, or else in the primary key.
+    fn may_break_links(&self, table: &Table) -> bool {
+        let definition = &table.definition;
+        let unique = definition.indexes.iter().filter(|index| index.is_unique()).map(|index| &index.columns);
+        let mut linked = unique.chain(definition.foreign_keys.iter().map(|key| &key.columns)).flatten();
+        linked.any(|id| self.0.iter().any(|(position, _)| definition.columns[*position].id == *id))
+    }
+
+    /// Computes the new values in place, tests the table's rules, and gives the table's new rows.
+    fn assign(&self, rules: &Rules, rows: &mut [Row], arguments: Arguments) -> Result<Vec<Row>> {
+        let offset = rows.first().map_or(0, |row| row.len() - rules.table.shape.columns.len());
+        // Every formula sees the old row.
+        let values: Vec<_> =
+            self.0.iter().map(|(_, formula)| formula.values(rows, arguments)).collect::<Result<_>>()?;
+        for ((position, _), values) in self.0.iter().zip(values) {
+            rows.iter_mut().zip(values).for_each(|(row, value)| row[offset + position] = value);
+        }
+        rows.iter_mut().for_each(|row| rules.table.round(&mut row[offset..]));
+        let changed: Vec<Row> = rows.iter().map(|row| row[offset..].to_vec()).collect();
+        rules.enforce(&changed, arguments)?;
+        Ok(changed)
+    }
+
     /// Changes rows that are locked. Each of `rows` ends with the table's columns, which are changed in
     /// place too. Keys need only be unique once all have changed, so `SET k = k + 1` works.
     pub async fn apply(
@@ -133,19 +160,11 @@ impl Assignments {
             rows.iter().filter(|_| may_move).map(|row| shape.key_of(&row[offset..])).collect();
         let old_rows: Vec<Row> =
             rows.iter().filter(|_| touched.is_some()).map(|row| row[offset..].to_vec()).collect();
-        // Every formula sees the old row.
-        let values: Vec<_> =
-            self.0.iter().map(|(_, formula)| formula.values(rows, arguments)).collect::<Result<_>>()?;
-        for ((position, _), values) in self.0.iter().zip(values) {
-            rows.iter_mut().zip(values).for_each(|(row, value)| row[offset + position] = value);
-        }
-        rows.iter_mut().for_each(|row| rules.table.round(&mut row[offset..]));
-        let changed: Vec<Row> = rows.iter().map(|row| row[offset..].to_vec()).collect();
+        let changed = self.assign(rules, rows, arguments)?;
         if let Some(touched) = touched {
             touched
                 .extend(old_rows.into_iter().zip(&changed).map(|(old, new)| (Some(old), Some(new.clone()))));
         }
-        rules.enforce(&changed, arguments)?;
         if may_move {
             old_keys.into_iter().for_each(|key| transaction.delete(shape, key));
             let new_keys: Vec<Key> = changed.iter().map(|row| shape.key_of(row)).collect();

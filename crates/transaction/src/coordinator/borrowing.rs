@@ -5,8 +5,11 @@
 //! disks together. The council commits it only after the lender, often in the same entry. It fails if the lender does:
 //! a prepare may yet meet a range lock on another slice, and lose a deadlock or run out of time there.
 //!
-//! The invariant: nothing computed from a borrowed row reaches a client until the loan is *settled*, by waiting
-//! for the lenders and finding the committed row equal to the borrowed one.
+//! This is known as early lock release. Its invariant is that no result which a client sees depends
+//! on whether a lender commits. A statement may borrow only if it shows nothing but a row count,
+//! and only if it would succeed on every version that the row may turn out to have. Anything else
+//! waits until the loan is *settled*: the lenders have ended, and the committed row equals the
+//! borrowed one.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -25,6 +28,10 @@ use crate::{Result, TransactionError};
 
 /// A lender that takes longer than this to reach the council may be in a deadlock, which only its slice can report.
 const LENDER_PATIENCE: Duration = Duration::from_millis(100);
+
+/// Says whether a statement would succeed on each of these rows. A row comes after the position of
+/// its key among those that the statement locks.
+pub type VersionTest<'t> = dyn Fn(&[(usize, Row)]) -> bool + Sync + 't;
 
 /// Lenders that have been proposed to the council, and may not have committed yet.
 #[derive(Default)]
@@ -85,19 +92,27 @@ impl Loans {
 }
 
 impl Transaction {
-    /// Like [`lock`](Self::lock), but a row may be one that is still being committed. Whether a key has a row may
-    /// be shown to the client. Anything else about it, an error included, must wait for
-    /// [`settle_loans`](Self::settle_loans).
-    pub async fn borrow(&mut self, table: &Arc<TableShape>, keys: &[Key]) -> Result<Vec<Option<Row>>> {
-        self.lock_or_borrow(table, keys, true).await
+    /// Like [`lock`](Self::lock), but a row may be one that is still being committed.
+    ///
+    /// `succeeds_on` is given every version that such rows may turn out to have. Unless it says that
+    /// the statement would succeed on all of them, this waits for the lenders and gives committed
+    /// rows. The client may be told that the statement succeeded and which keys had a row, and
+    /// nothing else about the rows.
+    pub async fn borrow(
+        &mut self,
+        table: &Arc<TableShape>,
+        keys: &[Key],
+        succeeds_on: &VersionTest<'_>,
+    ) -> Result<Vec<Option<Row>>> {
+        self.lock_or_borrow(table, keys, Some(succeeds_on)).await
     }
 
     /// Waits until every borrowed row is committed. If one never will be, this fails, and so will the commit.
-    pub async fn settle_loans(&mut self) -> Result<()> {
+    pub(super) async fn settle_loans(&mut self) -> Result<()> {
         while let Some(loan) = self.loans.0.values().next().cloned() {
             probe!("transaction: a loan is settled before the commit");
             let keys = Vec::from_iter(loan.rows.keys().cloned());
-            if !loan.has_rows(&self.take_locks(&loan.table, &keys, false).await?) {
+            if !loan.has_rows(&self.take_locks(&loan.table, &keys, false).await?.rows) {
                 return Err(TransactionError::LenderAborted);
             }
             self.loans.0.remove(&loan.table.id);

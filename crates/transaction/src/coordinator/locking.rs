@@ -9,16 +9,17 @@
 //! if any has holders in the way, it settles for barriers everywhere. These stop newcomers and let the older
 //! transactions finish, so the way is soon clear, and it asks again.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use tokio::time::sleep;
-use understudy_host::probe;
+use understudy_host::{Bug, probe};
 use understudy_placement::{SliceId, Timestamp};
 use understudy_rows::{Filter, Key, Row, TableId, TableShape};
 
 use super::Transaction;
+use super::borrowing::VersionTest;
 use super::reading::Spread;
 use crate::Result;
 use crate::protocol::{Answer, KeyLock, LockMode, Range, RangeRequest, Request, RequestNumber, is_narrow};
@@ -27,19 +28,30 @@ use crate::router::unexpected;
 /// Calls are numbered from 1, so releasing this one gives nothing back.
 const NO_CALL: RequestNumber = RequestNumber(0);
 
+/// What the slices answered to a call for keys. Positions are those of the call's keys.
+#[derive(Default)]
+pub(super) struct LockedRows {
+    pub rows: Vec<Option<Row>>,
+    /// The positions whose slices must confirm the rows when the transaction prepares.
+    borrowed: Vec<usize>,
+    /// Every version that an uncommitted row may turn out to have, after its position.
+    possible_versions: Vec<(usize, Row)>,
+}
+
 impl Transaction {
     /// Locks these keys, present or absent, until the transaction ends, and gives their newest rows under all of
     /// this transaction's changes so far. Keys may repeat. Pass all of a statement's keys in one call: such
     /// calls never deadlock each other.
     pub async fn lock(&mut self, table: &Arc<TableShape>, keys: &[Key]) -> Result<Vec<Option<Row>>> {
-        self.lock_or_borrow(table, keys, false).await
+        self.lock_or_borrow(table, keys, None).await
     }
 
+    /// Borrows rows only if there is a `succeeds_on`, and it accepts all their possible versions.
     pub(super) async fn lock_or_borrow(
         &mut self,
         table: &Arc<TableShape>,
         keys: &[Key],
-        may_borrow: bool,
+        succeeds_on: Option<&VersionTest<'_>>,
     ) -> Result<Vec<Option<Row>>> {
         self.require_snapshot()?;
         if keys.is_empty() {
@@ -49,29 +61,44 @@ impl Transaction {
             self.flush().await?;
         }
         self.settle_loans_of(table.id, keys).await?;
-        let mut rows = self.take_locks(table, keys, may_borrow).await?;
+        let mut locked = self.take_locks(table, keys, succeeds_on.is_some()).await?;
+        if !locked.possible_versions.is_empty()
+            && succeeds_on.is_some_and(|succeeds_on| !succeeds_on(&locked.possible_versions))
+        {
+            probe!("transaction: a statement's result depends on its lenders");
+            locked = Box::pin(self.take_locks(table, keys, false)).await?;
+        }
+        let LockedRows { mut rows, borrowed, .. } = locked;
+        borrowed.into_iter().for_each(|at| self.loans.add(table, keys[at].clone(), rows[at].clone()));
         self.buffer.overlay(table.id, keys, &mut rows);
         Ok(rows)
     }
 
-    /// The rows as the slices have them.
     pub(super) async fn take_locks(
         &mut self,
         table: &Arc<TableShape>,
         keys: &[Key],
         may_borrow: bool,
-    ) -> Result<Vec<Option<Row>>> {
+    ) -> Result<LockedRows> {
         let spread = Spread::new(&self.coordinator.council().map().layout, table, keys);
-        let mut rows = vec![None; keys.len()];
+        let mut locked = LockedRows { rows: vec![None; keys.len()], ..LockedRows::default() };
         let mut newest = None;
         for (slice, answer) in self.queue_for(table, &spread, may_borrow).await? {
-            let Answer::Locked { rows: found, changed_by, borrowed } = answer else {
+            let Answer::Locked { rows, changed_by, borrowed, mut earlier_versions } = answer else {
                 return Err(unexpected(answer));
             };
-            for (key, row) in spread.keys_of(slice).zip(&found).filter(|_| borrowed) {
-                self.loans.add(table, key.clone(), row.clone());
+            if borrowed {
+                let positions = spread.positions_of(slice);
+                locked.borrowed.extend(positions);
+                let uncommitted = BTreeSet::from_iter(earlier_versions.iter().map(|(nth, _)| *nth));
+                if self.coordinator.host().planted(Bug::TrustLenders) {
+                    earlier_versions.clear();
+                }
+                let latest = uncommitted.into_iter().filter_map(|nth| Some((nth, rows[nth].clone()?)));
+                let versions = earlier_versions.into_iter().chain(latest);
+                locked.possible_versions.extend(versions.map(|(nth, row)| (positions[nth], row)));
             }
-            spread.place(slice, found, &mut rows);
+            spread.place(slice, rows, &mut locked.rows);
             newest = newest.max(changed_by);
         }
         if let Some(newest) = newest.filter(|_| !self.private.contains(&table.id)) {
@@ -83,7 +110,7 @@ impl Transaction {
                 self.move_snapshot(self.coordinator.timestamp().await?).await?;
             }
         }
-        Ok(rows)
+        Ok(locked)
     }
 
     async fn queue_for(

@@ -30,6 +30,7 @@ use understudy_host::{Host, Service, codec};
 use understudy_placement::{Incarnation, NodeId, Timestamp, TransactionId};
 use understudy_rows::TableId;
 
+pub use borrowing::VersionTest;
 pub use catalog::Catalog;
 pub use registry::OpenTransaction;
 pub use transaction::Transaction;

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use indexmap::IndexSet;
-use understudy_host::probe;
+use understudy_host::{Bug, probe};
 use understudy_placement::{Layout, SliceId, Statement, Timestamp};
 use understudy_rows::{Filter, Key, Row, TableId, TableShape};
 
@@ -81,6 +81,11 @@ impl<'k> Spread<'k> {
 
     pub fn keys_of(&self, slice: SliceId) -> impl Iterator<Item = &Key> {
         self.positions[&slice].iter().map(|&position| &self.keys[position])
+    }
+
+    /// The positions, among all the keys, of those that [`keys_of`](Self::keys_of) gives.
+    pub fn positions_of(&self, slice: SliceId) -> &[usize] {
+        &self.positions[&slice]
     }
 
     /// Puts one slice's rows where their keys were.
@@ -208,7 +213,10 @@ impl Transaction {
         }
         // This also leaves the gateway with a map and a catalog that are at least as new as `to`.
         self.confirm_locks(to).await?;
+        let old_catalog =
+            self.coordinator.host().planted(Bug::KeepOldCatalog).then(|| self.catalog.committed.clone());
         self.catalog.advance(self.coordinator.council(), to)?;
+        old_catalog.into_iter().for_each(|old| self.catalog.committed = old);
         self.snapshot = to;
         if let Some(id) = self.id.filter(|_| self.granted_bulk) {
             self.coordinator.registry().update(id, |standing| {

@@ -4,15 +4,17 @@
 //! are still the newest. From then on the ledger knows its lenders: it is doomed if one of them aborts, and is not
 //! resolved as committed before they are. So a key's undecided versions always form one chain.
 
+use std::collections::BTreeMap;
+
 use tokio::time::Instant;
 use understudy_placement::TransactionId;
-use understudy_rows::{Key, TableId};
+use understudy_rows::{Key, Row, TableId};
 use understudy_storage::{Attempt, Lookup};
 
 use super::SliceState;
 use super::state::END_OF_TIME;
 use super::visit::{Blocked, Visit};
-use crate::protocol::{Answer, Blocker, Caller, Loan};
+use crate::protocol::{Answer, Blocker, Caller, KeyLock, Loan};
 use crate::{Result, TransactionError};
 
 /// Bounds how many transactions one abort can take with it at a key.
@@ -56,6 +58,34 @@ pub(super) fn note_loans(lenders: &[TransactionId], borrower: TransactionId) {
 }
 
 impl Visit<'_> {
+    /// What each key holds beneath each of its lenders: the committed version, and the versions of
+    /// all lenders but the last. A lender commits only after those ahead of it, so these and the
+    /// last lender's are all that the row can turn out to be. Each comes after its key's position.
+    pub fn versions_under(
+        &self,
+        state: &SliceState,
+        request: &KeyLock,
+        lookup: &mut Lookup,
+    ) -> Result<Attempt<Vec<(usize, Option<Row>)>>> {
+        let borrower = request.caller.transaction;
+        let mut positions_by_survivors = BTreeMap::<Vec<TransactionId>, Vec<usize>>::new();
+        for (position, key) in request.keys.iter().enumerate() {
+            let nearest_first = Vec::from_iter(state.locks.ahead_of(borrower, request.table.id, key));
+            for aborted in 1..=nearest_first.len() {
+                positions_by_survivors.entry(nearest_first[aborted..].to_vec()).or_default().push(position);
+            }
+        }
+        let mut versions = Vec::new();
+        for (survivors, positions) in positions_by_survivors {
+            lookup.build_on(&survivors);
+            let Attempt::Ready(mut found) = self.look_up(state, lookup, borrower, END_OF_TIME)? else {
+                return Ok(Attempt::Cold);
+            };
+            versions.extend(positions.into_iter().map(|position| (position, found[position].row.take())));
+        }
+        Ok(Attempt::Ready(versions))
+    }
+
     /// Fails unless each borrowed row is the newest, counting the lenders' changes.
     pub fn check_loan(
         &self,

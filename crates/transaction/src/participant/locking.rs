@@ -127,15 +127,17 @@ impl Visit<'_> {
         };
         // One that was ahead in the queue had written the row in bulk, and has given back only its claim.
         let mut writers: Vec<_> = found.iter().filter_map(|current| current.pending).collect();
-        let borrowed = !lenders.is_empty();
+        let (borrowed, mut earlier_versions) = (!lenders.is_empty(), Vec::new());
         if borrowed {
-            lookup.build_on(&[]);
-            let Attempt::Ready(committed) = self.look_up(&state, lookup, transaction, END_OF_TIME)? else {
+            let Attempt::Ready(versions) = self.versions_under(&state, request, lookup)? else {
                 return Ok(Tried::Cold);
             };
-            // The client is told how many rows were found, so that must not hang on the lenders.
-            if !found.iter().zip(committed).all(|(new, old)| new.row.is_some() == old.row.is_some()) {
-                writers.extend(&lenders);
+            for (position, version) in versions {
+                // The client is told how many rows were found, so that must not hang on the lenders.
+                if version.is_some() != found[position].row.is_some() {
+                    writers.extend(&lenders);
+                }
+                earlier_versions.extend(version.map(|row| (position, row)));
             }
         }
         if let Some(blocked) = Blocked::by(&mut state, writers.into_iter().map(Blocker::holder).collect()) {
@@ -145,7 +147,7 @@ impl Visit<'_> {
         let forgotten = Some(since).filter(|since| *since > request.snapshot);
         let changed_by = found.iter().filter_map(|current| current.changed_at).max().or(forgotten);
         let rows = found.into_iter().map(|current| current.row).collect();
-        Ok(Tried::Done(Answer::Locked { rows, changed_by, borrowed }))
+        Ok(Tried::Done(Answer::Locked { rows, changed_by, borrowed, earlier_versions }))
     }
 
     pub async fn await_keys(&self, request: &KeyLock) -> Result<Answer> {

@@ -17,7 +17,7 @@ use std::collections::BTreeSet;
 
 use tokio::time::Instant;
 use understudy_fallback::Primary;
-use understudy_host::probe;
+use understudy_host::{Bug, probe};
 use understudy_placement::TransactionId;
 use understudy_rows::Filter;
 use understudy_storage::TableView;
@@ -45,7 +45,9 @@ impl<'p> Visit<'p> {
     /// Finishes a prepare that has been logged on a slice with read sets. Gives an answer if the
     /// request must be sent again.
     pub async fn validate_prepare(&self, request: &WriteRequest, until: Instant) -> Result<Option<Answer>> {
-        self.abort_invalidated_readers(&request.caller).await?;
+        if !self.host().planted(Bug::IgnoreReadSets) {
+            self.abort_invalidated_readers(&request.caller).await?;
+        }
         let Some(read_set) = &request.read_set else { return Ok(None) };
         loop {
             let mut writers = self.earlier_writers(&request.caller, read_set).await?;
