@@ -20,6 +20,9 @@ use crate::{Result, TransactionError};
 /// Bounds how many transactions one abort can take with it at a key.
 const MOST_LENDERS: usize = 8;
 
+/// The position of a key in a lock call, and a row that the key may hold.
+type Version = (usize, Option<Row>);
+
 /// Who stands ahead of a transaction in the queues of some keys.
 #[derive(Default)]
 pub struct Ahead {
@@ -60,13 +63,13 @@ pub(super) fn note_loans(lenders: &[TransactionId], borrower: TransactionId) {
 impl Visit<'_> {
     /// What each key holds beneath each of its lenders: the committed version, and the versions of
     /// all lenders but the last. A lender commits only after those ahead of it, so these and the
-    /// last lender's are all that the row can turn out to be. Each comes after its key's position.
+    /// last lender's are all that the row can turn out to be.
     pub fn versions_under(
         &self,
         state: &SliceState,
         request: &KeyLock,
         lookup: &mut Lookup,
-    ) -> Result<Attempt<Vec<(usize, Option<Row>)>>> {
+    ) -> Result<Attempt<Vec<Version>>> {
         let borrower = request.caller.transaction;
         let mut positions_by_survivors = BTreeMap::<Vec<TransactionId>, Vec<usize>>::new();
         for (position, key) in request.keys.iter().enumerate() {

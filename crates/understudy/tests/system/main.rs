@@ -11,6 +11,7 @@ mod commands;
 mod constraints;
 mod copy;
 mod faults;
+mod isolation;
 mod lending;
 mod protocol;
 mod roles;

@@ -1,0 +1,232 @@
+//! Rows and the catalog are one snapshot, DDL deadlocks with nobody, and no aborted value is acted on.
+
+use std::pin::pin;
+
+use tokio_postgres::{Client, SimpleQueryMessage};
+
+use crate::support::{System, connect, rows, until};
+
+const BLOCKED_SESSIONS: &str = "SELECT count(*) FROM pg_stat_activity WHERE wait_event_type = 'Lock'";
+
+const TABLES: &str = "
+    DROP TABLE IF EXISTS a, b, spare, fresh CASCADE;
+    CREATE TABLE a (k int PRIMARY KEY, v int);
+    CREATE TABLE b (k int PRIMARY KEY, v int);
+    CREATE TABLE spare (k int PRIMARY KEY, v int);
+    INSERT INTO a VALUES (1, 0), (2, 0);
+    INSERT INTO b VALUES (1, 0);
+    INSERT INTO spare VALUES (1, 1);
+    GRANT ALL ON a, b, spare TO ann";
+
+/// DDL, a query, and the query's answer after the DDL. Before it, the answer is another.
+const CHANGES: [(&str, &str, &str); 10] = [
+    ("TRUNCATE b; INSERT INTO b VALUES (1, 1)", "SELECT v FROM b WHERE k = 1 FOR UPDATE", "1"),
+    ("TRUNCATE b", "UPDATE b SET v = v + 1 WHERE k = 1", "0 rows"),
+    ("TRUNCATE b", "SELECT count(*) FROM b", "0"),
+    (
+        "ALTER TABLE b RENAME TO fresh; ALTER TABLE spare RENAME TO b",
+        "SELECT v FROM b WHERE k = 1 FOR UPDATE",
+        "1",
+    ),
+    ("ALTER TABLE b ALTER v TYPE bigint USING v + 1", "SELECT v FROM b WHERE k = 1 FOR UPDATE", "1"),
+    ("ALTER TABLE b ADD w int DEFAULT 7", "SELECT * FROM b WHERE k = 1 FOR SHARE", "1 0 7"),
+    ("CREATE TABLE fresh (k int)", "SELECT count(*) FROM pg_class WHERE relname = 'fresh'", "1"),
+    ("CREATE TABLE fresh (k int)", "SELECT to_regclass('fresh') IS NULL", "f"),
+    ("DROP TABLE b", "SELECT v FROM b WHERE k = 1 FOR UPDATE", "42P01"),
+    ("REVOKE ALL ON b FROM ann", "SELECT v FROM b WHERE k = 1 FOR UPDATE", "42501"),
+];
+
+/// Statements that lock row 1 of `a` and show its value: by key, by range, and by changing it.
+const LOCKS: [&str; 3] = [
+    "SELECT v FROM a WHERE k = 1 FOR UPDATE",
+    "SELECT v FROM a WHERE k < 2 FOR UPDATE",
+    "UPDATE a SET v = v WHERE k = 1 RETURNING v",
+];
+
+/// The statement's first row, or else its row count, or else its SQLSTATE.
+async fn answer(client: &Client, sql: &str) -> String {
+    let messages = match client.simple_query(sql).await {
+        Ok(messages) => messages,
+        Err(error) => return error.code().expect(sql).code().to_owned(),
+    };
+    let describe = |message: &SimpleQueryMessage| match message {
+        SimpleQueryMessage::Row(row) => {
+            Some(Vec::from_iter((0..row.len()).map(|at| row.get(at).unwrap_or("NULL"))).join(" "))
+        }
+        SimpleQueryMessage::CommandComplete(count) => Some(format!("{count} rows")),
+        _ => None,
+    };
+    messages.iter().find_map(describe).expect(sql)
+}
+
+/// The administrator on one gateway, and the user `ann` on another.
+async fn start() -> (System, Client, Client) {
+    let system = System::start(&["--workers", "4", "--gateways", "2"]);
+    let administrator = system.connect().await;
+    rows(&administrator, "CREATE USER ann").await;
+    let url = system.status()["sql"][1].as_str().unwrap().replacen("understudy@", "ann@", 1);
+    (system, administrator, connect(&url).await)
+}
+
+#[tokio::test]
+async fn whoever_sees_the_rows_of_a_transaction_sees_its_ddl() {
+    let (system, changer, locker) = start().await;
+    let watcher = system.connect().await;
+    for ((ddl, query, expected), lock) in CHANGES.into_iter().flat_map(|it| LOCKS.map(|lock| (it, lock))) {
+        rows(&changer, TABLES).await;
+        // This also leaves the query's plan in the gateway's cache.
+        assert_ne!(answer(&locker, query).await, expected, "{query}");
+        rows(&changer, &format!("BEGIN; UPDATE a SET v = 1 WHERE k = 1; {ddl}")).await;
+        rows(&locker, "BEGIN").await;
+        let commit = async {
+            until(&watcher, BLOCKED_SESSIONS, &["1"]).await;
+            rows(&changer, "COMMIT").await
+        };
+        assert_eq!(tokio::join!(answer(&locker, lock), commit).0, "1", "{lock}");
+        assert_eq!(answer(&locker, query).await, expected, "after {ddl} and {lock}");
+        rows(&locker, "COMMIT").await;
+    }
+}
+
+#[tokio::test]
+async fn whoever_has_seen_the_catalog_before_some_ddl_is_not_shown_its_rows() {
+    let (_system, changer, locker) = start().await;
+    for ((ddl, query, _), lock) in CHANGES.into_iter().flat_map(|it| LOCKS.map(|lock| (it, lock))) {
+        rows(&changer, TABLES).await;
+        // Planning reads the catalog and locks nothing, so the DDL does not have to wait.
+        rows(&locker, &format!("BEGIN; EXPLAIN {query}")).await;
+        rows(&changer, &format!("BEGIN; UPDATE a SET v = 1 WHERE k = 1; {ddl}; COMMIT")).await;
+        assert_eq!(answer(&locker, lock).await, "40001", "{query}, then {ddl} and {lock}");
+        rows(&locker, "ROLLBACK").await;
+    }
+}
+
+#[tokio::test]
+async fn a_tool_that_lists_tables_and_then_changes_one_is_not_failed_by_unrelated_ddl() {
+    let (system, other, _) = start().await;
+    let tool = system.connect().await;
+    rows(&other, TABLES).await;
+    rows(&tool, "BEGIN; SELECT relname FROM pg_class").await;
+    rows(&other, "CREATE TABLE fresh (k int); UPDATE a SET v = 1 WHERE k = 1").await;
+    rows(&tool, "ALTER TABLE b ALTER v TYPE bigint; INSERT INTO b VALUES (2, 2); DROP TABLE spare").await;
+    rows(&tool, "COMMIT").await;
+    assert_eq!(rows(&other, "SELECT sum(v) FROM b").await, ["2"]);
+}
+
+#[tokio::test]
+async fn of_ddl_and_a_writer_that_read_each_others_tables_exactly_one_commits() {
+    let (_system, ddl, writer) = start().await;
+    rows(&ddl, TABLES).await;
+    for _ in 0..20 {
+        rows(&ddl, "BEGIN; SELECT sum(v) FROM a; TRUNCATE b; INSERT INTO b VALUES (1, 1)").await;
+        rows(&writer, "BEGIN; SELECT sum(v) FROM b; UPDATE a SET v = v + 1 WHERE k = 1").await;
+        let outcomes = tokio::join!(ddl.batch_execute("COMMIT"), writer.batch_execute("COMMIT"));
+        let failures = Vec::from_iter([outcomes.0, outcomes.1].into_iter().filter_map(Result::err));
+        let [failure] = &failures[..] else { panic!("{failures:?}") };
+        // A commit that is ended by a timeout is told that its gateway was silent instead.
+        let message = failure.as_db_error().unwrap().message();
+        assert!(message.contains("a concurrent transaction changed"), "{message}");
+    }
+}
+
+/// Holds up the commit of each of `lenders` once it has prepared row 1 of `t`, and runs `statement`
+/// behind them. Then the first `committing` of them commit, and the rest abort. Gives the
+/// statement's answer.
+async fn behind_lenders(system: &System, lenders: &[&str], committing: usize, statement: &str) -> String {
+    let (obstacle, watcher, borrower) =
+        (system.connect().await, system.connect().await, system.connect().await);
+    let tables = "
+        DROP TABLE IF EXISTS t, parent, gate, doomed;
+        CREATE TABLE parent (k int PRIMARY KEY);
+        CREATE TABLE t (k int PRIMARY KEY, balance int CHECK (balance >= 0), required int NOT NULL,
+            optional int, code int UNIQUE, parent int REFERENCES parent);
+        CREATE TABLE gate (k int PRIMARY KEY, v int);
+        CREATE TABLE doomed (k int);
+        INSERT INTO t VALUES (1, 0, 0, NULL, 1, NULL), (2, 0, 0, NULL, 2, NULL);
+        INSERT INTO gate SELECT k, 0 FROM generate_series(1, 20) k";
+    rows(&watcher, tables).await;
+    rows(&obstacle, "BEGIN; SELECT * FROM gate WHERE v = -1 FOR SHARE; DROP TABLE doomed").await;
+    let home = rows(&watcher, "SELECT * FROM understudy.locate('t', 1)").await;
+    let (mut commits, mut gate_keys) = (Vec::new(), 1..=20);
+    for (nth, change) in lenders.iter().enumerate() {
+        let elsewhere = loop {
+            let key = gate_keys.next().expect("the rows are spread over several slices");
+            if rows(&watcher, &format!("SELECT * FROM understudy.locate('gate', {key})")).await != home {
+                break key;
+            }
+        };
+        // The council will refuse a commit that relies on the dropped table.
+        let reliance = if nth < committing { "" } else { "EXPLAIN SELECT k FROM doomed;" };
+        let lender = system.connect().await;
+        rows(&lender, &format!("BEGIN; {reliance} {change}; UPDATE gate SET v = -1 WHERE k = {elsewhere}"))
+            .await;
+        commits.push(tokio::spawn(async move { lender.batch_execute("COMMIT").await.is_ok() }));
+        until(&watcher, BLOCKED_SESSIONS, &[&commits.len().to_string()]).await;
+    }
+
+    // After its first statement, a transaction is no longer restarted to hide a 40001.
+    rows(&borrower, "BEGIN; SELECT 1").await;
+    let (mut answering, one_more) = (pin!(answer(&borrower, statement)), (commits.len() + 1).to_string());
+    let all_blocked = [&*one_more];
+    let early = tokio::select! {
+        early = &mut answering => Some(early),
+        () = until(&watcher, BLOCKED_SESSIONS, &all_blocked) => None,
+    };
+    rows(&obstacle, "COMMIT").await;
+    for (nth, commit) in commits.into_iter().enumerate() {
+        assert_eq!(commit.await.unwrap(), nth < committing);
+    }
+    match early {
+        Some(early) => format!("{early} at once"),
+        None => answering.await,
+    }
+}
+
+#[tokio::test]
+async fn no_answer_depends_on_a_value_that_is_then_aborted() {
+    let system = System::start(&["--workers", "4"]);
+    let deposit = "UPDATE t SET balance = 1000, optional = 1 WHERE k = 1";
+    for (lender, statement, expected) in [
+        (deposit, "UPDATE t SET balance = balance - 900 WHERE k = 1", "23514"),
+        (deposit, "UPDATE t SET required = optional WHERE k = 1", "23502"),
+        (deposit, "UPDATE t SET required = 1 / balance WHERE k = 1", "22012"),
+        (deposit, "UPDATE t SET balance = balance + 2147483000 WHERE k = 1", "1 rows"),
+        (deposit, "UPDATE t SET required = 1 WHERE k = 1 AND balance > 0", "0 rows"),
+        (deposit, "UPDATE t SET code = CASE balance WHEN 0 THEN 2 ELSE code END WHERE k = 1", "23505"),
+        (deposit, "UPDATE t SET parent = CASE balance WHEN 0 THEN 9 END WHERE k = 1", "23503"),
+        (deposit, "UPDATE t SET k = balance + 2 WHERE k = 1", "23505"),
+        (deposit, "DELETE FROM t WHERE k = 1 AND balance > 0", "0 rows"),
+        (
+            deposit,
+            "INSERT INTO t VALUES (1, 0, 0) ON CONFLICT (k) DO UPDATE SET balance = t.balance - 900",
+            "23514",
+        ),
+        (
+            deposit,
+            "UPDATE t SET balance = balance - n FROM (VALUES (2, 0), (1, 900)) AS s (k, n) WHERE t.k = s.k",
+            "23514",
+        ),
+        ("DELETE FROM t WHERE k = 1", "UPDATE t SET balance = 1 WHERE k = 1", "1 rows"),
+    ] {
+        assert_eq!(behind_lenders(&system, &[lender], 0, statement).await, expected, "{statement}");
+    }
+
+    // The committed value and the newest would both allow it, but the one between them does not.
+    let lenders = ["UPDATE t SET balance = 5 WHERE k = 1", "UPDATE t SET balance = 0 WHERE k = 1"];
+    assert_eq!(
+        behind_lenders(&system, &lenders, 1, "UPDATE t SET balance = -balance WHERE k = 1").await,
+        "23514"
+    );
+}
+
+#[tokio::test]
+async fn an_update_waits_for_its_lenders_only_if_they_decide_its_answer() {
+    let system = System::start(&["--workers", "4"]);
+    let deposits = ["UPDATE t SET balance = balance + 500 WHERE k = 1"; 2];
+    let update = async |change| {
+        behind_lenders(&system, &deposits, 2, &format!("UPDATE t SET balance = balance {change} WHERE k = 1"))
+            .await
+    };
+    assert_eq!(update("+ 1").await, "1 rows at once");
+    assert_eq!(update("- 900").await, "1 rows");
+}
