@@ -11,34 +11,32 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use tokio::time::{sleep, timeout};
 use understudy_host::{Host, Service};
-use understudy_placement::{CouncilId, GatewayId, NodeId, WorkerId};
+use understudy_placement::{CouncilId, NodeId, WorkerId};
 
 /// Time for a relay's own two messages.
 const SLACK: Duration = Duration::from_secs(1);
 
-/// Passes questions on to gateways, and answers `None` for one that does not answer in time.
+/// Passes questions on to gateways, and pings on to workers. Answers `None` for one that does not answer in time.
 pub(crate) fn serve(host: &Host) {
     let network = host.network.clone();
-    host.serve(
-        Service::Coordinator,
-        move |_, (gateway, question, patience): (GatewayId, Bytes, Duration)| {
-            let answer = network.call(gateway.into(), Service::Coordinator, question);
-            async move { timeout(patience, answer).await.ok()?.ok() }
-        },
-    );
+    host.serve(Service::Coordinator, move |_, (node, question, patience): (NodeId, Bytes, Duration)| {
+        let service = if matches!(node, NodeId::Worker(_)) { Service::Ping } else { Service::Coordinator };
+        let answer = network.call(node, service, question);
+        async move { timeout(patience, answer).await.ok()?.ok() }
+    });
 }
 
-/// The gateway's answer, or `None` once `patience` is over and a peer, or most of the members, got none either.
+/// The node's answer, or `None` once `patience` is over and a peer, or most of the members, got none either.
 pub(crate) async fn ask(
     host: &Host,
     (peers, members): (&[WorkerId], u32),
-    (gateway, question): (GatewayId, Bytes),
+    (node, question): (NodeId, Bytes),
     patience: Duration,
 ) -> Option<Bytes> {
     let majority = members / 2 + 1;
     let through = async |relay: NodeId, after: Duration, weight: u32| {
         sleep(after).await;
-        let request = (gateway, &question, patience - after);
+        let request = (node, &question, patience - after);
         let reply = host.call::<_, Option<Bytes>>(relay, Service::Coordinator, &request);
         (timeout(patience - after + SLACK, reply).await.ok().and_then(Result::ok), weight)
     };

@@ -67,7 +67,8 @@ impl<M: Machine> SliceCopy<M> {
         Locked(self.state.lock())
     }
 
-    /// Waits until the standby holds the entry in memory, so that it outlives the loss of either copy.
+    /// Waits until the standby holds the entry in memory, so that it outlives the loss of either copy. Without a
+    /// standby it waits until the entry counts, if the evicted copy could take over.
     pub async fn received(&self, ticket: Ticket) -> Result<(), NotPrimary> {
         self.wait(ticket, Awaited::Received).await
     }
@@ -83,10 +84,13 @@ impl<M: Machine> SliceCopy<M> {
     }
 
     /// Lasts through any change of roles in which this copy stays the acting primary.
-    async fn wait(&self, ticket: Ticket, awaited: Awaited) -> Result<(), NotPrimary> {
+    async fn wait(&self, ticket: Ticket, mut awaited: Awaited) -> Result<(), NotPrimary> {
         let deposed = NotPrimary(self.slice.id);
         let waiting = {
             let state = &mut *self.state.lock();
+            if awaited == Awaited::Received && state.roles.standby.is_none() && !self.candidates.is_empty() {
+                awaited = Awaited::Counted;
+            }
             let tenure =
                 state.tenure.as_mut().filter(|it| it.opening.epoch == ticket.tenure).ok_or(deposed)?;
             let mark = if awaited == Awaited::Received { &mut tenure.received } else { &mut tenure.counted };

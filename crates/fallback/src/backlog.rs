@@ -1,14 +1,15 @@
 //! The acting primary's side of catch-up: admitting a returning copy, and handing out what it missed.
 
 use understudy_host::Disk;
-use understudy_placement::{Member, Position, SliceId};
+use understudy_placement::{Epoch, Member, Position, SliceId};
 
 use crate::entry::Entry;
-use crate::log::{self, FileName, Record};
-use crate::messages::{Admission, Backlog, Session};
+use crate::log::{self, FileName};
+use crate::messages::{Admission, Backlog, Retained, Session};
 use crate::missed_changes::MissedChanges;
+use crate::node::Node;
 use crate::tenure::{Gate, Stage};
-use crate::{Machine, SliceCopy};
+use crate::{FilePath, Machine, Role, SliceCopy};
 
 impl<M: Machine> SliceCopy<M> {
     /// Refuses while a promotion may be on its way, because a copy that is admitted may discard its state.
@@ -20,22 +21,24 @@ impl<M: Machine> SliceCopy<M> {
         node.log.sync(record).await;
 
         let session = Session(node.host.random());
-        let (roles, joined_at, snapshot) = {
+        let (roles, joined_at, snapshot, record) = {
             let state = &mut *self.state.lock();
             let tenure = state.tenure.as_mut().filter(|it| it.gate == Gate::Open && it.is_established())?;
             if state.roles.standby.is_some() || node.health.borrow().trouble(joiner).is_some() {
                 return None;
             }
             if let (Some(last), MissedChanges::Kept { after, bytes }) = (last, state.missed)
-                && (after..=tenure.secured.index).contains(&last.index)
+                && (after.index..=tenure.secured.index).contains(&last.index)
             {
                 tenure.admit(joiner, session, tenure.secured.index);
                 let backlog = Backlog::MissedChanges { bytes };
                 return Some(Admission { session, roles: state.roles, joined_at: tenure.secured, backlog });
             }
             tenure.admit(joiner, session, state.last.index);
-            (state.roles, state.last, state.machine.snapshot())
+            (state.roles, state.last, state.machine.snapshot(), state.last_record())
         };
+        // The joiner makes a checkpoint of it, which must hold nothing that a power cut here could take back.
+        node.log.sync(record).await;
         let backlog = Backlog::Snapshot(node.host.compute(move || M::encode(snapshot)).await);
         tracing::info!(%slice, "{} catches up from a snapshot", joiner.worker);
         Some(Admission { session, roles, joined_at, backlog })
@@ -59,29 +62,51 @@ impl<M: Machine> SliceCopy<M> {
         true
     }
 
-    /// The entries that follow `after` in one file of the log. None, if the record does not lead on from there.
-    pub(crate) async fn missed_changes(&self, after: Position, upto: u64) -> Vec<Entry> {
-        let (disk, slice) = (self.node.host.disk.clone(), self.slice.id);
-        let files = self.node.log.files.with_entries_after(slice, after.index);
-        let read = move || {
-            let mut stretches = files.into_iter().map(|file| entries_in(&*disk, file, slice, after, upto));
-            stretches.find(|entries| !entries.is_empty()).unwrap_or_default()
-        };
-        self.node.host.compute(read).await
+    /// `None` unless this copy is the acting primary in `epoch`.
+    pub(crate) async fn retained(&self, epoch: Epoch, files: Vec<FilePath>) -> Option<Retained> {
+        let files = self.sizes_by_name(files).await;
+        let state = self.state.lock();
+        (state.role == Role::Acting && state.roles.epoch == epoch)
+            .then_some(Retained { files, as_of: state.last })
     }
 }
 
-fn entries_in(disk: &dyn Disk, file: FileName, wanted: SliceId, mut last: Position, upto: u64) -> Vec<Entry> {
+impl Node {
+    /// The entries that follow `after` in one file of the log, from this worker's copy of the slice or from the record
+    /// that it stores as a third worker. None, if that does not lead on from there.
+    pub(crate) async fn missed_changes(&self, slice: SliceId, after: Position, upto: u64) -> Vec<Entry> {
+        let disk = self.host.disk.clone();
+        let files = self.log.files.with_entries_after(slice, after.index);
+        // The log may still hold earlier records of the slice, with tails that were overwritten.
+        let span = self.third_copies.lock().span(slice).cloned();
+        let is_wanted = move |position: Position| {
+            position.index <= upto && span.as_ref().is_none_or(|span| span.contains(position))
+        };
+        let read = move || {
+            let mut stretches =
+                files.into_iter().map(|file| entries_in(&*disk, file, slice, after, &is_wanted));
+            stretches.find(|entries| !entries.is_empty()).unwrap_or_default()
+        };
+        self.host.compute(read).await
+    }
+}
+
+fn entries_in(
+    disk: &dyn Disk,
+    file: FileName,
+    wanted: SliceId,
+    mut last: Position,
+    is_wanted: impl Fn(Position) -> bool,
+) -> Vec<Entry> {
     let contents = disk.read(&file.path()).ok().flatten().unwrap_or_default();
     let mut entries = Vec::new();
     for (_, record) in log::batches(&contents, file).flat_map(|batch| batch.records()) {
-        if let Record::Entry { slice, entry, .. } = record
-            && slice == wanted
-            && entry.follows(last)
-            && entry.position.index <= upto
-        {
-            last = entry.position;
-            entries.push(entry);
+        let Some((_, found)) = record.entries().filter(|(slice, _)| *slice == wanted) else { continue };
+        for entry in found {
+            if entry.follows(last) && is_wanted(entry.position) {
+                last = entry.position;
+                entries.push(entry.clone());
+            }
         }
     }
     entries

@@ -16,10 +16,11 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::time::{sleep, timeout};
 use understudy_host::{Bug, NetworkError, probe};
-use understudy_placement::{Position, Roles};
+use understudy_placement::{Epoch, Position, Roles};
 
 use crate::copy::Following;
 use crate::entry::Entry;
+use crate::health::{Health, Trouble};
 use crate::messages::{Admission, Backlog, Request, Session};
 use crate::{FileError, FilePath, Machine, MachineError, Role, SliceCopy};
 
@@ -64,8 +65,8 @@ impl<M: Machine> SliceCopy<M> {
                     let setback = self.catch_up(roles, diverged).await.err();
                     match setback {
                         Some(Setback::Diverged) => (diverged, delay) = (true, Duration::ZERO),
-                        Some(Setback::NotAdmitted) => _ = self.rescue(roles).await,
-                        _ => {}
+                        Some(Setback::Unfit | Setback::Leaving) | None => {}
+                        Some(_) => _ = self.take_over(roles).await,
                     }
                     setback.map(|setback| setback.to_string())
                 };
@@ -99,7 +100,13 @@ impl<M: Machine> SliceCopy<M> {
             state.last
         };
         let join = Request::Join { from: node.me, last: Some(last).filter(|_| !diverged) };
-        let admission: Option<Admission> = node.ask(self.peer, self.slice.id, join).await?;
+        let mut health = node.health.subscribe();
+        let has_stalled = |health: &Health| health.trouble(roles.acting) == Some(Trouble::SlowDisk);
+        let admission: Option<Admission> = tokio::select! {
+            biased;
+            admission = node.ask(self.peer, self.slice.id, join) => admission?,
+            () = async { _ = health.wait_for(has_stalled).await } => None,
+        };
         let Admission { session, roles, joined_at, backlog } = admission.ok_or(Setback::NotAdmitted)?;
         self.learn(roles);
         match backlog {
@@ -126,20 +133,30 @@ impl<M: Machine> SliceCopy<M> {
             let request = Request::Replay { after: last, upto: joined_at.index };
             let entries: Vec<Entry> = self.node.ask(self.peer, self.slice.id, request).await?;
             last = entries.last().ok_or(Setback::Diverged)?.position;
-            let mut record = 0;
-            for entries in entries.chunks(ENTRIES_AT_ONCE) {
-                {
-                    let state = &mut *self.state.lock();
-                    _ = self.follow(state, entries.iter().cloned(), false);
-                    record = state.last_record();
-                }
-                self.meter.lock().advance(entries.iter().map(Entry::bytes).sum());
-                tokio::task::yield_now().await;
-            }
-            self.node.log.sync(record).await;
+            self.apply_backlog(&entries, None).await;
+            // The primary replays only what it has synced.
+            self.state.lock().note_permanent(last);
             probe!("the missed-change record is replayed");
         }
         if self.state.lock().last == joined_at { Ok(()) } else { Err(Setback::Diverged) }
+    }
+
+    /// Logs, applies and syncs entries without regard to their files, unless `epoch` is given and ends.
+    pub(crate) async fn apply_backlog(&self, entries: &[Entry], epoch: Option<Epoch>) {
+        let mut record = 0;
+        for entries in entries.chunks(ENTRIES_AT_ONCE) {
+            {
+                let state = &mut *self.state.lock();
+                if epoch.is_some_and(|epoch| epoch != state.roles.epoch) {
+                    break;
+                }
+                _ = self.follow(state, entries.iter().cloned(), false);
+                record = state.last_record();
+            }
+            self.meter.lock().advance(entries.iter().map(Entry::bytes).sum());
+            tokio::task::yield_now().await;
+        }
+        self.node.log.sync(record).await;
     }
 
     async fn restore(&self, encoded: Bytes, position: Position) -> Result<(), Setback> {

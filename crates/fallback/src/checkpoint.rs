@@ -1,24 +1,27 @@
 //! Checkpoints: a slice's whole state in one file, so that the log before it can go.
 //!
 //! A checkpoint says which records of the physical log it covers, rather than which entries. So when it comes
-//! from the other copy, it also voids whatever this copy had logged that went another way. It may hold entries
-//! that do not count yet: like a log that does, it is then replaced when its copy returns.
+//! from the other copy, it also voids whatever this copy had logged that went another way. It holds only
+//! entries that no later primary will overwrite, so that `truncation` can rebuild the machine without any that are.
 
 use std::io;
+use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, sleep};
 use understudy_host::codec;
 use understudy_placement::{Position, SliceId};
 
 use crate::durable::Durably;
 use crate::log::Serial;
-use crate::{FileError, Machine, SliceCopy};
+use crate::{FileError, Machine, Role, SliceCopy};
 
 pub const DIRECTORY: &str = "checkpoints";
 
 /// Synced in pieces, so that no commit waits for the device behind the whole file.
 const PIECE_BYTES: usize = 2 << 20;
+const POLL_INTERVAL: Duration = Duration::from_millis(10);
 
 #[derive(Serialize, Deserialize)]
 pub struct Checkpoint {
@@ -34,15 +37,34 @@ pub fn path_of(slice: SliceId) -> String {
 }
 
 impl<M: Machine> SliceCopy<M> {
-    pub(crate) async fn checkpoint(&self) -> Result<(), FileError> {
+    /// False if it was put off, because the last entries may yet be overwritten. With `regardless`, it never is.
+    pub(crate) async fn checkpoint(&self, regardless: bool) -> Result<bool, FileError> {
         let mut checkpointed = self.checkpointed.lock().await;
         let (snapshot, position, replay_from) = {
             let state = self.state.lock();
             (state.machine.snapshot(), state.last, self.node.log.next_serial())
         };
+        if !regardless && !self.becomes_permanent(position).await {
+            return Ok(false);
+        }
         self.write_checkpoint(position, replay_from, move || M::encode(snapshot)).await?;
         *checkpointed = replay_from;
-        Ok(())
+        Ok(true)
+    }
+
+    /// Waits briefly. The standby of an idle slice hears within a tick.
+    async fn becomes_permanent(&self, position: Position) -> bool {
+        let deadline = Instant::now() + self.node.settings.silence;
+        loop {
+            {
+                let state = self.state.lock();
+                let may_hear = state.role != Role::Stale || state.following.is_some();
+                if state.permanent >= position.index || !may_hear || Instant::now() > deadline {
+                    return state.permanent >= position.index;
+                }
+            }
+            sleep(POLL_INTERVAL).await;
+        }
     }
 
     /// Replaces this stale copy with the other's snapshot, on disk first. Nothing is logged for it meanwhile.
@@ -59,6 +81,7 @@ impl<M: Machine> SliceCopy<M> {
         let replaced = {
             let mut state = self.state.lock();
             self.files.lock().reprieve();
+            state.missed.clear(position, &self.node.missed_change_budget);
             state.install(machine, position)
         };
         self.node.host.compute(move || drop(replaced)).await;

@@ -7,8 +7,7 @@
 //! every entry that counted. Once both named copies have restarted, or the witness has testified, nothing
 //! more can count in the epoch, and the council's compare-and-swap lets only one claim win.
 //!
-//! A copy that was evicted may claim too, but only if the survivor has come back with an old disk and the
-//! witness shows that nothing counted without it. Otherwise the only good copy could never be used.
+//! A copy that was evicted claims on the same evidence: see `takeover`.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -96,7 +95,7 @@ impl<M: Machine> SliceCopy<M> {
         let mut witness = self.ask_witness(&roles).await;
         let health = node.health.borrow().clone();
         self.watch_outsiders_if_needed(&health);
-        let appointed = self.candidates.best(&health, None);
+        let appointed = self.candidates.best(&health, None, false);
         let lacks_witness = appointed == Witness::Council && !self.candidates.is_empty();
         if is_patient && (witness.is_none() || is_new && lacks_witness) {
             return Ok(());
@@ -126,6 +125,12 @@ impl<M: Machine> SliceCopy<M> {
             Finding::Together(peer) if peer.worker == self.slice.primary => (peer, Some(node.me)),
             Finding::Together(peer) => (node.me, Some(peer)),
         };
+        // If the slice has had one copy for a while, the present witness stores its missed-change record.
+        let appointed = if standby.is_none() {
+            self.candidates.keep_or_replace(roles.witness, &health)
+        } else {
+            appointed
+        };
         let claimed = Roles { acting, standby, witness: appointed, floor: own.last, ..roles };
         self.submit(claimed, (peer_is_named && peer.is_none()).then_some(self.peer)).await
     }
@@ -138,26 +143,7 @@ impl<M: Machine> SliceCopy<M> {
             && matches!(timeout(silence, ping()).await, Ok(Ok(_) | Err(NetworkError::Starting(_))))
     }
 
-    /// One attempt by a copy that the roles do not name.
-    pub(crate) async fn rescue(&self, roles: Roles) -> Option<()> {
-        let node = &self.node;
-        let asked = node.ask(self.peer, self.slice.id, Request::AskPeer { from: node.me, roles }).await;
-        let Ok(PeerTestimony::Restarted(survivor)) = asked else { return None };
-        let witness = self.ask_witness(&roles).await.filter(|witness| witness.vouched)?;
-        if survivor.last >= roles.floor.max(witness.page.secured) {
-            return None;
-        }
-        self.complete_from(&witness.page, roles.epoch).await;
-        let counted = roles.floor.max(witness.page.last());
-        let own = self.holding(&roles).filter(|own| own.has_all_files && own.last >= counted)?;
-        probe!("an evicted copy rescues its slice");
-        let witness = self.candidates.best(&node.health.borrow(), None);
-        self.submit(Roles { acting: node.me, standby: None, witness, floor: own.last, ..roles }, None)
-            .await
-            .ok()
-    }
-
-    async fn submit(&self, claimed: Roles, accused: Option<WorkerId>) -> Result<(), &'static str> {
+    pub(crate) async fn submit(&self, claimed: Roles, accused: Option<WorkerId>) -> Result<(), &'static str> {
         let (node, slice) = (&self.node, self.slice.id);
         let change = Change { slice, from_epoch: claimed.epoch, roles: claimed };
         let accusation = accused.map(|accused| node.health.borrow().accusation(accused));
@@ -172,7 +158,7 @@ impl<M: Machine> SliceCopy<M> {
         Ok(())
     }
 
-    async fn ask_witness(&self, roles: &Roles) -> Option<WitnessTestimony> {
+    pub(crate) async fn ask_witness(&self, roles: &Roles) -> Option<WitnessTestimony> {
         let (node, slice) = (&self.node, self.slice.id);
         let mut page = Page::default();
         match roles.witness {
@@ -188,7 +174,7 @@ impl<M: Machine> SliceCopy<M> {
     }
 
     /// Takes the entries that reached the witness but not this disk. Nobody can tell whether they counted.
-    async fn complete_from(&self, page: &Page, epoch: Epoch) {
+    pub(crate) async fn complete_from(&self, page: &Page, epoch: Epoch) {
         // They were synced before any entry named them, though this disk's log does not name them yet.
         let mut files: Vec<_> = page.tail.iter().flat_map(Entry::files::<M>).collect();
         files.retain(|file| self.node.host.disk.open(file).is_ok());
@@ -205,7 +191,7 @@ impl<M: Machine> SliceCopy<M> {
     }
 
     /// `None` if the epoch of `roles` is over, if this copy is current in it, or if its log is on the move.
-    fn holding(&self, roles: &Roles) -> Option<Holding> {
+    pub(crate) fn holding(&self, roles: &Roles) -> Option<Holding> {
         let named = roles.copies().find(|member| member.worker == self.node.me.worker);
         let (snapshot, last) = {
             let state = self.state.lock();

@@ -2,7 +2,7 @@
 //!
 //! An entry is logged and applied in one step, on the acting primary when it is appended and on the other copy
 //! when it arrives. So a machine may hold entries that do not count yet, and some that never will. A copy that
-//! is left holding those is replaced from a snapshot, and no entry is ever taken back.
+//! is left holding those is replaced from a snapshot, or rebuilt without them.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -23,7 +23,7 @@ use crate::missed_changes::MissedChanges;
 use crate::node::Node;
 use crate::recovery::RecoveredCopy;
 use crate::status::Meter;
-use crate::tenure::{Gate, Stage, Tenure};
+use crate::tenure::{Gate, Redundancy, Stage, Tenure};
 use crate::{Machine, Role};
 
 /// This worker's copy of one slice.
@@ -48,6 +48,8 @@ pub struct State<M: Machine> {
     pub role: Role,
     pub last: Position,
     pub durable: Position,
+    /// No later primary will overwrite the entries up to this index.
+    pub permanent: u64,
     /// The entries after `durable`, with the numbers of their records in the physical log.
     unsynced: VecDeque<(u64, Position)>,
     pub missed: MissedChanges,
@@ -73,6 +75,9 @@ pub struct Standing {
     pub handing_back: bool,
     pub crowded: bool,
     pub has_standby: bool,
+    /// The copy is the acting primary, and what it acknowledges is on no other disk.
+    pub on_one_disk: bool,
+    pub awaits_third_worker: bool,
 }
 
 impl<M: Machine> State<M> {
@@ -81,10 +86,15 @@ impl<M: Machine> State<M> {
         self.unsynced.back().map_or(0, |(record, _)| *record)
     }
 
+    /// The acting primary has said that the log up to `position`, which ends on the same branch, is secured.
+    pub fn note_permanent(&mut self, position: Position) {
+        self.permanent = self.permanent.max(position.index.min(self.last.index));
+    }
+
     /// Takes up a state that a checkpoint has made durable.
     pub fn install(&mut self, machine: M, position: Position) -> M {
         assert_eq!(self.role, Role::Stale, "only a stale copy is replaced");
-        (self.last, self.durable) = (position, position);
+        (self.last, self.durable, self.permanent) = (position, position, position.index);
         self.unsynced.clear();
         std::mem::replace(&mut self.machine, machine)
     }
@@ -104,6 +114,7 @@ impl<M: Machine> SliceCopy<M> {
             role: Role::Stale,
             last,
             durable: last,
+            permanent: 0,
             unsynced: VecDeque::new(),
             missed,
             tenure: None,
@@ -155,7 +166,14 @@ impl<M: Machine> SliceCopy<M> {
             self.node.heard_of(witness);
         }
         match (&mut state.tenure, role) {
-            (Some(tenure), Role::Acting) => tenure.continue_under(&roles),
+            (Some(tenure), Role::Acting) => {
+                tenure.continue_under(&roles);
+                if matches!(self.redundancy(state), Redundancy::ThirdCopy { .. }) {
+                    // A new third worker is given the record now, and not at the next write.
+                    self.append(state, Body::Blank);
+                    self.hurry(state);
+                }
+            }
             (None, Role::Acting) => {
                 state.tenure = Some(Tenure::begin(&roles, state.last, state.durable));
                 self.append(state, Body::Blank);
@@ -174,6 +192,19 @@ impl<M: Machine> SliceCopy<M> {
         }
         self.settle(state);
         self.node.review_roles.notify_one();
+    }
+
+    fn redundancy(&self, state: &State<M>) -> Redundancy {
+        let may_write_to_one_disk = state.tenure.as_ref().is_some_and(|tenure| tenure.may_write_to_one_disk);
+        let is_abandoned = state.tenure.as_ref().is_some_and(|tenure| tenure.third_copy_abandoned);
+        match (state.missed.base().filter(|_| !is_abandoned), state.roles.witness) {
+            _ if state.roles.standby.is_some() => Redundancy::Standby,
+            (Some(base), Witness::Worker(_)) => Redundancy::ThirdCopy { base },
+            (Some(_), Witness::Council) if !self.candidates.is_empty() && !may_write_to_one_disk => {
+                Redundancy::Awaited
+            }
+            _ => Redundancy::None,
+        }
     }
 
     /// Logs the next entry. The caller applies it.
@@ -216,13 +247,19 @@ impl<M: Machine> SliceCopy<M> {
     pub(crate) fn settle(&self, state: &mut State<M>) {
         let node = &self.node;
         let mut standing = Standing { epoch: state.roles.epoch, ..Standing::default() };
+        let redundancy = self.redundancy(state);
         if let Some(tenure) = &mut state.tenure {
+            tenure.redundancy = redundancy;
             tenure.advance(state.durable.index);
-            if node.host.planted(Bug::AcknowledgeBeforeFallbackSyncs) {
+            state.permanent = state.permanent.max(tenure.counted.index);
+            let is_alone = state.roles.standby.is_none();
+            if node.host.planted(Bug::AcknowledgeBeforeFallbackSyncs)
+                || (is_alone && node.host.planted(Bug::AcknowledgeBeforeThirdCopy))
+            {
                 tenure.count_too_soon(state.durable.index);
             }
             if state.roles.standby.is_some() {
-                state.missed.clear(tenure.secured.index, &node.missed_change_budget);
+                state.missed.clear(tenure.secured, &node.missed_change_budget);
             }
             if tenure.has_messages(&state.roles) && node.outbox.lock().insert(self.slice.id) {
                 node.outbox_filled.notify_one();
@@ -234,6 +271,12 @@ impl<M: Machine> SliceCopy<M> {
             standing.handing_back = !tenure.takes_entries();
             standing.crowded = tenure.is_crowded();
             standing.has_standby = state.roles.standby.is_some();
+            standing.on_one_disk = redundancy == Redundancy::None;
+            standing.awaits_third_worker = redundancy == Redundancy::Awaited;
+        }
+        if standing.on_one_disk && !state.published.on_one_disk && !self.candidates.is_empty() {
+            probe!("commits are acknowledged from one disk");
+            tracing::warn!(slice = %self.slice.id, "new commits are on this disk only");
         }
         if std::mem::replace(&mut state.published, standing) != standing {
             self.standing.send_replace(standing);

@@ -62,48 +62,74 @@ impl fmt::Display for Reason {
 pub struct Candidates {
     pub insiders: Vec<WorkerId>,
     pub outsiders: Vec<WorkerId>,
+    /// Those that would be lost together with this worker, and so make a poor third worker for it.
+    on_own_machine: Vec<WorkerId>,
 }
 
 impl Candidates {
-    pub fn of(layout: &Layout, slice: &Slice, machines: &[u32]) -> Candidates {
+    pub fn of(layout: &Layout, slice: &Slice, me: WorkerId, machines: &[u32]) -> Candidates {
         let members = layout.members(slice.cluster);
         let holders = [slice.primary, slice.fallback];
         let mut insiders: Vec<_> =
             members.iter().copied().filter(|member| !holders.contains(member)).collect();
-        // The next member after the fallback, which spreads the work evenly.
-        insiders.sort_by_key(|insider| insider.0.wrapping_sub(slice.fallback.0));
+        let machine = |worker: &WorkerId| machines.get(worker.0 as usize);
+        let apart = |worker: &WorkerId| holders.iter().all(|holder| machine(holder) != machine(worker));
+        // One on a third machine, and then the next member after the fallback, which spreads the work evenly.
+        insiders.sort_by_key(|insider| (!apart(insider), insider.0.wrapping_sub(slice.fallback.0)));
 
         if insiders.is_empty() {
             // One machine of every cluster may be lost in a power cut, and a pair's outside witness could be among
             // them. Only the council is sure to be left.
-            return Candidates { insiders, outsiders: Vec::new() };
+            return Candidates { insiders, outsiders: Vec::new(), on_own_machine: Vec::new() };
         }
 
         let count = layout.worker_count() as u32;
         let following = (1..count).map(|step| WorkerId((slice.fallback.0 + step) % count));
         let outside = following.filter(|worker| !members.contains(worker));
-        let machine = |worker: &WorkerId| machines.get(worker.0 as usize);
-        let apart = |worker: &WorkerId| holders.iter().all(|holder| machine(holder) != machine(worker));
         let mut outsiders: Vec<_> = outside.clone().filter(apart).take(OUTSIDERS).collect();
         if outsiders.is_empty() {
             outsiders = outside.take(OUTSIDERS).collect();
         }
-        Candidates { insiders, outsiders }
+        let mut on_own_machine: Vec<_> = insiders.iter().chain(&outsiders).copied().collect();
+        // Where they all are, none is worse than another.
+        let has_choice = on_own_machine.iter().any(|worker| machine(worker) != machine(&me));
+        on_own_machine.retain(|worker| has_choice && machine(worker) == machine(&me));
+        Candidates { insiders, outsiders, on_own_machine }
+    }
+
+    pub fn all(&self) -> impl Iterator<Item = WorkerId> {
+        self.insiders.iter().chain(&self.outsiders).copied()
+    }
+
+    pub fn shares_own_machine(&self, worker: WorkerId) -> bool {
+        self.on_own_machine.contains(&worker)
     }
 
     pub fn is_empty(&self) -> bool {
         self.insiders.is_empty() && self.outsiders.is_empty()
     }
 
-    pub fn best(&self, health: &Health, except: Option<WorkerId>) -> Witness {
-        let workers = self.insiders.iter().chain(&self.outsiders).filter(|worker| Some(**worker) != except);
-        workers.copied().find_map(|worker| health.fit(worker)).map_or(Witness::Council, Witness::Worker)
+    /// The witness of a copy that is `alone` is also its third worker.
+    pub fn best(&self, health: &Health, except: Option<WorkerId>, alone: bool) -> Witness {
+        let fit = self.all().filter(|worker| Some(*worker) != except).filter_map(|worker| health.fit(worker));
+        fit.map(Witness::Worker)
+            .min_by_key(|witness| self.distance(*witness, alone))
+            .unwrap_or(Witness::Council)
     }
 
-    fn distance(&self, witness: Witness) -> u8 {
+    /// For a copy that is about to serve alone: the present witness's worker, unless another is better.
+    pub fn keep_or_replace(&self, present: Witness, health: &Health) -> Witness {
+        let best = self.best(health, None, true);
+        let Witness::Worker(present) = present else { return best };
+        let kept = health.fit(present.worker).map(Witness::Worker);
+        kept.filter(|kept| self.distance(*kept, true) <= self.distance(best, true)).unwrap_or(best)
+    }
+
+    /// A third worker is not replaced merely for being outside the cluster: its successor would need the whole record.
+    fn distance(&self, witness: Witness, alone: bool) -> u8 {
         match witness {
-            Witness::Worker(member) if self.insiders.contains(&member.worker) => 0,
-            Witness::Worker(_) => 1,
+            Witness::Worker(member) if alone => u8::from(self.shares_own_machine(member.worker)),
+            Witness::Worker(member) => u8::from(!self.insiders.contains(&member.worker)),
             Witness::Council => 2,
         }
     }
@@ -141,10 +167,10 @@ impl Outlook<'_> {
         let eviction = eviction.map(|(peer, trouble)| Reason::Evict(peer, trouble));
         let standby = self.roles.standby.filter(|_| eviction.is_none());
 
-        if let Some((witness, reason)) = self.new_witness(tenure) {
+        if let Some((witness, reason)) = self.new_witness(tenure, standby.is_none()) {
             // The new witness knows nothing, so the floor must cover all that the old one let count.
             tenure.gate = if asked { tenure.gate } else { Gate::Asked };
-            let roles = Roles { standby, witness, floor: tenure.secured, ..self.roles };
+            let roles = Roles { standby, witness, floor: tenure.floor().max(self.roles.floor), ..self.roles };
             return Some(Proposal { roles, reason: eviction.unwrap_or(reason) });
         }
         if let Some(reason) = eviction.or(asked.then_some(Reason::Withdraw)) {
@@ -159,19 +185,20 @@ impl Outlook<'_> {
         self.health.trouble(member).or(stream.refused.then_some(Trouble::Refusing)).or(stalled)
     }
 
-    fn new_witness(&self, tenure: &Tenure) -> Option<(Witness, Reason)> {
+    fn new_witness(&self, tenure: &Tenure, alone: bool) -> Option<(Witness, Reason)> {
         if let Witness::Worker(member) = self.roles.witness
             && let Some(trouble) = self.trouble(member, &tenure.witness)
         {
             let except = (trouble == Trouble::Stalled).then_some(member.worker);
             return Some((
-                self.candidates.best(self.health, except),
+                self.candidates.best(self.health, except, alone),
                 Reason::ReplaceWitness(member.worker, trouble),
             ));
         }
-        let best = self.candidates.best(self.health, None);
-        let nearer = self.candidates.distance(best) < self.candidates.distance(self.roles.witness);
-        (nearer && tenure.is_established()).then_some((best, Reason::BetterWitness))
+        let best = self.candidates.best(self.health, None, alone);
+        let nearer =
+            self.candidates.distance(best, alone) < self.candidates.distance(self.roles.witness, alone);
+        (nearer && (alone || tenure.is_established())).then_some((best, Reason::BetterWitness))
     }
 
     fn promotion(&self, tenure: &mut Tenure) -> Option<Proposal> {

@@ -149,7 +149,10 @@ impl<M: Machine> SliceCopy<M> {
     fn is_due_for_sweep(&self) -> bool {
         let state = self.state.lock();
         let files = self.files.lock();
-        let released = state.tenure.as_ref().map_or(state.durable.index, |tenure| tenure.released());
+        let released = state
+            .tenure
+            .as_ref()
+            .map_or(state.durable.index.min(state.permanent), |tenure| tenure.released());
         let rest = Duration::from_secs((files.whole.len() / FILES_PER_SECOND_OF_REST) as u64);
         let is_due = |(position, when): (Position, Instant)| match files.doomed.is_empty() {
             _ if when.elapsed() < rest => false,

@@ -6,10 +6,11 @@ use understudy_placement::SliceId;
 use crate::Machine;
 use crate::checkpoint::Checkpoint;
 use crate::entry::Entry;
-use crate::log::{self, Batch, FileName, Record};
+use crate::log::{self, Batch, FileName};
 use crate::messages::{
-    Admission, Chunk, Heartbeat, PeerTestimony, Pulse, Receipt, Request, Shipment, WitnessTestimony,
+    Admission, Chunk, Heartbeat, PeerTestimony, Pulse, Receipt, Request, Retained, Shipment, WitnessTestimony,
 };
+use crate::third_copy::Span;
 
 pub fn messages(bytes: &[u8]) {
     exercise::<Heartbeat>(bytes);
@@ -20,6 +21,8 @@ pub fn messages(bytes: &[u8]) {
     exercise::<PeerTestimony>(bytes);
     exercise::<WitnessTestimony>(bytes);
     exercise::<Option<Admission>>(bytes);
+    exercise::<Option<Retained>>(bytes);
+    exercise::<Option<Span>>(bytes);
     exercise::<Vec<Entry>>(bytes);
     exercise::<Result<Chunk, String>>(bytes);
 }
@@ -32,7 +35,7 @@ pub fn log<M: Machine>(bytes: &[u8]) {
         log::batches(bytes, file).chain([Batch { offset: 0, first: Default::default(), framed: bytes }])
     {
         for (_, record) in batch.records() {
-            if let Record::Entry { entry, .. } = record {
+            for entry in record.entries().map_or(&[][..], |(_, entries)| entries) {
                 entry.files::<M>();
             }
         }

@@ -51,6 +51,13 @@ impl Trouble {
     }
 }
 
+impl Trouble {
+    /// Whether a slice whose only current copy has this trouble stands still, so that the evicted copy should take over.
+    pub fn stops_commits(self) -> bool {
+        self.needs_corroboration() || matches!(self, Trouble::Restarted | Trouble::SlowDisk)
+    }
+}
+
 impl fmt::Display for Trouble {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         formatter.write_str(match self {

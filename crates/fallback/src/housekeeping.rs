@@ -7,11 +7,10 @@ use std::collections::BTreeMap;
 
 use tokio::time::sleep;
 use understudy_host::probe;
-use understudy_placement::SliceId;
+use understudy_placement::{Position, SliceId};
 
 use crate::log::{LogFile, Serial};
-use crate::missed_changes::MissedChanges;
-use crate::{Fallback, Machine, Role, SliceCopy};
+use crate::{Fallback, Machine, SliceCopy};
 
 /// Every start adds a file, however little is written.
 const MAX_REPLAYED_FILES: usize = 24;
@@ -78,14 +77,16 @@ impl<M: Machine> Fallback<M> {
 
     /// Checkpoints the slices that need `files`, or all. False if any could not be written.
     async fn checkpoint(&self, files: &[LogFile], all: bool) -> bool {
+        // A copy that cannot learn whether its last entries will stay holds the log for as long as a record could.
+        let regardless = bytes(files) > self.node.settings.log_bytes + self.node.missed_change_budget.limit;
         let mut complete = true;
         for copy in self.copies() {
             let from = *copy.checkpointed.lock().await;
-            if (all || files.iter().any(|file| file.contents.has_record_from(copy.slice(), from)))
-                && let Err(error) = copy.checkpoint().await
-            {
-                tracing::warn!(slice = %copy.slice(), %error, "cannot write a checkpoint");
-                complete = false;
+            if all || files.iter().any(|file| file.contents.has_record_from(copy.slice(), from)) {
+                complete &= copy.checkpoint(regardless).await.unwrap_or_else(|error| {
+                    tracing::warn!(slice = %copy.slice(), %error, "cannot write a checkpoint");
+                    false
+                });
             }
         }
         complete
@@ -93,24 +94,45 @@ impl<M: Machine> Fallback<M> {
 
     /// How many of the oldest files no missed-change record needs.
     fn before_missed_changes(&self, files: &[LogFile]) -> usize {
-        self.copies().map(|copy| copy.before_missed_changes(files)).min().unwrap_or(files.len())
+        let own = self.copies().map(|copy| copy.before_missed_changes(files)).min().unwrap_or(files.len());
+        own.min(self.before_third_copies(files))
+    }
+
+    fn before_third_copies(&self, files: &[LogFile]) -> usize {
+        let copies = &mut *self.node.third_copies.lock();
+        let starts: Vec<_> =
+            copies.records.iter().map(|(slice, record)| (*slice, record.span.after)).collect();
+        let mut unneeded = files.len();
+        for (slice, after) in starts {
+            match first_needed(files, slice, after, self.node.missed_change_budget.limit) {
+                Some(first) => unneeded = unneeded.min(first),
+                None => {
+                    self.node.abandon_record(copies, slice, "the log that holds it has outgrown the budget")
+                }
+            }
+        }
+        unneeded
     }
 }
 
+/// How many of the oldest files hold no entry of the slice past `after`. `None` if the rest exceed the budget: they hold
+/// other slices' entries too, and all of that is disk spent on the record.
+fn first_needed(files: &[LogFile], slice: SliceId, after: Position, budget: u64) -> Option<usize> {
+    let first =
+        files.iter().position(|it| it.contents.has_entry_after(slice, after.index)).unwrap_or(files.len());
+    (bytes(&files[first..]) <= budget).then_some(first)
+}
+
 impl<M: Machine> SliceCopy<M> {
-    /// The files hold other slices' entries too, and all of that is disk spent on the record.
     fn before_missed_changes(&self, files: &[LogFile]) -> usize {
-        let state = &mut *self.state.lock();
-        let is_alone = state.role == Role::Acting && state.roles.standby.is_none();
-        if is_alone
-            && let MissedChanges::Kept { after, .. } = state.missed
-            && let Some(first) = files.iter().position(|it| it.contents.has_entry_after(self.slice.id, after))
-        {
-            if bytes(&files[first..]) <= self.node.missed_change_budget.limit {
-                return first;
-            }
-            state.missed.abandon(&self.node.missed_change_budget);
-        }
-        files.len()
+        let (state, budget) = (&mut *self.state.lock(), &self.node.missed_change_budget);
+        // A last copy that has restarted will need its record again as soon as it is confirmed.
+        let is_alone = state.roles.acting.worker == self.node.me.worker && state.roles.standby.is_none();
+        let Some(base) = state.missed.base().filter(|_| is_alone) else { return files.len() };
+        first_needed(files, self.slice.id, base, budget.limit).unwrap_or_else(|| {
+            state.missed.abandon(budget);
+            self.settle(state);
+            files.len()
+        })
     }
 }

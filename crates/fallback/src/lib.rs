@@ -8,6 +8,7 @@
 //! | --- | --- |
 //! | an entry, until it counts | `access`, `copy`, `tenure`, `sending`, `receiving`, `witness`, `log` |
 //! | a failover | `health`, `failover`, `steward`, `missed_changes`; `drain` for a planned one |
+//! | the loss of the last current copy | `third_copy`, `third_worker`, then `takeover` and `truncation` |
 //! | a worker's return | `recovery`, then `catch_up` and `backlog`, or `claim` if no current copy is left |
 //! | a file | `transfer`, `files` |
 //! | the disk being freed | `housekeeping`, `checkpoint` |
@@ -46,8 +47,12 @@ mod start;
 mod status;
 mod steward;
 mod stream;
+mod takeover;
 mod tenure;
+mod third_copy;
+mod third_worker;
 mod transfer;
+mod truncation;
 mod witness;
 
 pub use access::{Locked, Primary, Ticket};

@@ -1,5 +1,6 @@
 //! What workers say to each other about their slices.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -8,7 +9,7 @@ use understudy_placement::{Epoch, Incarnation, Member, Position, Roles, SliceId}
 
 use crate::FilePath;
 use crate::entry::Entry;
-use crate::witness::{Note, Page};
+use crate::witness::{Note, Page, RecordRequest};
 
 /// On the `Ping` service. The answer is a [`Pulse`].
 #[derive(Debug, Serialize, Deserialize)]
@@ -38,7 +39,7 @@ pub type Shipment = Vec<Item>;
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Item {
     Append(Append),
-    Note { to: Incarnation, note: Note },
+    Note { to: Incarnation, note: Note, record: Option<RecordRequest> },
 }
 
 /// Entries for the other copy.
@@ -52,7 +53,7 @@ pub struct Append {
     pub entries: Vec<Entry>,
     /// How far this message and the earlier ones reach.
     pub upto: Position,
-    pub secured: u64,
+    pub secured: Position,
     /// Whether the receipt stands for durability, or only for memory.
     pub sync: bool,
 }
@@ -67,6 +68,10 @@ pub enum Refusal {
     Outdated(Roles),
     /// Sending again will not help: the roles must change.
     Unwilling,
+    /// The third worker is fetching what its missed-change record lacks: send it again. The count rises meanwhile.
+    Backfilling { fetched_bytes: u64 },
+    /// The third worker cannot store the missed-change record: go on without.
+    RecordAbandoned,
 }
 
 /// Names one attempt to catch up.
@@ -82,6 +87,16 @@ pub enum Request {
     Level { from: Member, roles: Roles, upto: Position },
     /// To the witness. Gives [`WitnessTestimony`].
     AskWitness { epoch: Epoch, appointed: Incarnation },
+    /// To the witness, from the evicted copy. Gives [`WitnessTestimony`], but only if the witness has lost the survivor too.
+    Depose(Roles),
+    /// To a third worker. Gives the `Span` of the missed-change record that it stores, if any, once that is durable.
+    ThirdCopy,
+    /// To a third worker. Gives those of the files that it stores.
+    Stored(Vec<FilePath>),
+    /// Asks the third worker to fetch these files. The answer says only that it has tried.
+    Store { survivor: Member, epoch: Epoch, files: Vec<FilePath> },
+    /// From the third worker. Gives [`Retained`], if the copy is the acting primary in this epoch.
+    Retained { epoch: Epoch, files: Vec<FilePath> },
     /// Gives an optional [`Admission`]. Without a `last` position, the backlog is a snapshot.
     Join { from: Member, last: Option<Position> },
     /// Gives the next stretch of the missed-change record, as entries.
@@ -139,6 +154,15 @@ pub struct Admission {
 pub enum Backlog {
     MissedChanges { bytes: u64 },
     Snapshot(Bytes),
+}
+
+/// Which of some files the acting primary still has.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Retained {
+    /// With their sizes.
+    pub files: BTreeMap<FilePath, u64>,
+    /// The others were dropped by entries up to here.
+    pub as_of: Position,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -4,20 +4,23 @@
 //! physical log already, synced with each commit, so keeping the record means not trimming them. It needs no
 //! files: a returning copy replays the entries, and then fetches only the files that its state still names.
 //!
-//! Past its budget the record is abandoned. That fails nothing: the peer takes a snapshot instead, and again
-//! only the files that it lacks.
+//! A third worker stores the record too, with its files, in case this copy is lost: see `third_copy`.
+//!
+//! Past its budget the record is abandoned. That fails nothing: the peer takes a snapshot
+//! instead, and again only the files that it lacks.
 
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use serde::{Deserialize, Serialize};
 use understudy_host::probe;
+use understudy_placement::Position;
 
 /// Logged with every entry, so that it outlives a restart.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum MissedChanges {
     /// The peer has the entries up to `after`. The later ones that were written alone come to `bytes`.
     Kept {
-        after: u64,
+        after: Position,
         bytes: u64,
     },
     Abandoned,
@@ -40,8 +43,16 @@ impl Budget {
 }
 
 impl MissedChanges {
-    pub fn nothing_after(index: u64) -> MissedChanges {
-        MissedChanges::Kept { after: index, bytes: 0 }
+    pub fn nothing_after(position: Position) -> MissedChanges {
+        MissedChanges::Kept { after: position, bytes: 0 }
+    }
+
+    /// The last position that the peer is known to have synced, unless the record is abandoned.
+    pub fn base(self) -> Option<Position> {
+        match self {
+            MissedChanges::Kept { after, .. } => Some(after),
+            MissedChanges::Abandoned => None,
+        }
     }
 
     fn bytes(self) -> u64 {
@@ -66,9 +77,9 @@ impl MissedChanges {
         self.replace(MissedChanges::Abandoned, budget);
     }
 
-    /// The peer is current, and has made the entries up to `index` durable.
-    pub fn clear(&mut self, index: u64, budget: &Budget) {
-        self.replace(MissedChanges::nothing_after(index), budget);
+    /// The peer is current, and has made the entries up to `position` durable.
+    pub fn clear(&mut self, position: Position, budget: &Budget) {
+        self.replace(MissedChanges::nothing_after(position), budget);
     }
 
     fn replace(&mut self, empty: MissedChanges, budget: &Budget) {

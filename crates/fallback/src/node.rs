@@ -20,9 +20,10 @@ use crate::log::{Log, Record, Summary};
 use crate::messages::Request;
 use crate::missed_changes::Budget;
 use crate::rhythm::Rhythm;
+use crate::third_copy::ThirdCopies;
 use crate::witness::Book;
 
-/// Locks are taken in this order: a copy, its files or the book, the log.
+/// Locks are taken in this order: a copy, its files or the book, the third copies, the log.
 pub struct Node {
     pub host: Host,
     pub me: Member,
@@ -30,6 +31,7 @@ pub struct Node {
     pub council: Client,
     pub log: Log,
     pub book: Mutex<Book>,
+    pub third_copies: Mutex<ThirdCopies>,
     pub health: watch::Sender<Health>,
     pub missed_change_budget: Budget,
     pub started: Instant,
@@ -98,9 +100,16 @@ impl Node {
     /// Logs all that the files below `first_file` hold besides entries.
     pub async fn log_summary(&self, first_file: u64) {
         let record = {
-            let book = self.book.lock();
+            let (book, copies) = (self.book.lock(), self.third_copies.lock());
             let (format_version, worker, book) = (FORMAT_VERSION, self.me.worker, book.clone());
-            self.log.append(&Record::Summary(Summary { format_version, worker, first_file, book }))
+            let third_copies = copies.records.clone();
+            self.log.append(&Record::Summary(Summary {
+                format_version,
+                worker,
+                first_file,
+                book,
+                third_copies,
+            }))
         };
         self.log.sync(record).await;
     }

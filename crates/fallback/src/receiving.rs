@@ -12,7 +12,7 @@ use crate::copy::State;
 use crate::entry::{Body, Entry};
 use crate::log::Record;
 use crate::messages::{Append, Item, Receipt, Refusal, Shipment};
-use crate::witness::Note;
+use crate::witness::{Note, RecordRequest};
 use crate::{Fallback, FilePath, Machine, Role, SliceCopy};
 
 /// An item that has been taken in.
@@ -42,19 +42,30 @@ impl<M: Machine> Fallback<M> {
     fn take(&self, item: Item) -> Result<Taken, Refusal> {
         match item {
             Item::Append(append) => self.copy(append.slice).ok_or(Refusal::Unwilling)?.take_append(append),
-            Item::Note { to, note } => self.take_note(to, note),
+            Item::Note { to, note, record } => self.take_note(to, note, record),
         }
     }
 
-    fn take_note(&self, to: Incarnation, note: Note) -> Result<Taken, Refusal> {
+    fn take_note(
+        &self,
+        to: Incarnation,
+        note: Note,
+        record: Option<RecordRequest>,
+    ) -> Result<Taken, Refusal> {
+        if let Some(request) = record {
+            // An evicted copy may ask whether this worker still hears the survivor.
+            self.node.watch(request.survivor.worker);
+            self.node.heard_of(request.survivor);
+        }
         let mut book = self.node.book.lock();
         if to != self.node.me.incarnation || !book.is_open(note.slice, note.epoch) {
             probe!("a witness refuses an old epoch");
             let planted = self.node.host.planted(Bug::AcceptOldEpoch);
             return if planted { Ok(Taken::default()) } else { Err(Refusal::Unwilling) };
         }
+        let stored = record.map(|request| self.store_missed_changes(&note, request)).transpose()?;
         let complete = book.take(&note, to);
-        let record = self.node.log.append(&Record::Note(note));
+        let record = stored.unwrap_or_else(|| self.node.log.append(&Record::Note(note)));
         if complete { Ok(Taken { record, valid_in: None }) } else { Err(Refusal::Gap) }
     }
 
@@ -91,6 +102,7 @@ impl<M: Machine> SliceCopy<M> {
         if state.last.epoch < append.upto.epoch || state.last.index < append.upto.index {
             return Err(if is_contiguous { Refusal::Unwilling } else { Refusal::Gap });
         }
+        state.note_permanent(append.secured);
         Ok(if append.sync {
             Taken { record: state.last_record(), valid_in: Some((self.slice.id, append.roles.epoch)) }
         } else {

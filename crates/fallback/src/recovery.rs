@@ -19,6 +19,7 @@ use crate::checkpoint::{self, Checkpoint};
 use crate::entry::{Body, Entry};
 use crate::log::{self, Batch, Contents, FileName, LogFile, Record, Serial, Summary};
 use crate::missed_changes::MissedChanges;
+use crate::third_copy::{self, ThirdCopies};
 use crate::witness::Book;
 use crate::{FilePath, Machine, StartError, directory_of};
 
@@ -36,6 +37,7 @@ pub struct Recovered<M> {
     me: Member,
     pub copies: BTreeMap<SliceId, RecoveredCopy<M>>,
     pub book: Book,
+    pub third_copies: ThirdCopies,
     pub log_files: Vec<LogFile>,
     pub first_file: u64,
     pub next_file: u64,
@@ -68,6 +70,9 @@ pub async fn recover<M: Machine>(
     let with_files = recovered.copies.values().filter(|copy| !copy.files.is_empty());
     let mut directories: Vec<_> = with_files.map(|copy| directory_of(copy.slice.id)).collect();
     directories.push(checkpoint::DIRECTORY.to_owned());
+    if !recovered.third_copies.files.is_empty() {
+        directories.push(third_copy::DIRECTORY.to_owned());
+    }
     for directory in directories {
         host.disk.sync_directory(&directory).await?;
     }
@@ -85,6 +90,7 @@ impl<M: Machine> Recovered<M> {
             me,
             copies: BTreeMap::new(),
             book: Book::default(),
+            third_copies: ThirdCopies::default(),
             log_files: Vec::new(),
             first_file: 0,
             next_file: 0,
@@ -136,7 +142,7 @@ impl<M: Machine> Recovered<M> {
         };
         let (machine, last, checkpointed) =
             restored.unwrap_or_else(|| (M::new(context, slice.id), Position::default(), Serial::default()));
-        let (missed, files) = (MissedChanges::nothing_after(last.index), BTreeSet::new());
+        let (missed, files) = (MissedChanges::nothing_after(last), BTreeSet::new());
         self.copies.insert(slice.id, RecoveredCopy { slice, machine, last, missed, checkpointed, files });
         Ok(())
     }
@@ -174,6 +180,7 @@ impl<M: Machine> Recovered<M> {
                 self.last_gap = (file.number, batch.offset, batch.first.incarnation);
             }
             self.book.notes_were_lost();
+            self.third_copies.records.clear();
         }
         for (serial, record) in batch.records() {
             self.expected = Serial { number: serial.number + 1, ..serial };
@@ -181,6 +188,12 @@ impl<M: Machine> Recovered<M> {
             match record {
                 Record::Summary(summary) => self.read_summary(summary)?,
                 Record::Note(note) => _ = self.book.take(&note, serial.incarnation),
+                Record::ThirdCopyReset { slice, after } => self.third_copies.reset(slice, after),
+                Record::ThirdCopyEntries { slice, entries } => self.third_copies.extend(slice, &entries),
+                Record::ThirdCopyNote(note) => {
+                    self.third_copies.extend(note.slice, &note.entries);
+                    self.book.take(&note, serial.incarnation);
+                }
                 Record::Entry { slice, entry, missed } => self.read_entry(serial, slice, entry, missed)?,
             }
         }
@@ -196,6 +209,7 @@ impl<M: Machine> Recovered<M> {
             "it has seen more starts than the council has, so it belongs to another system".to_owned()
         } else {
             (self.book, self.first_file) = (summary.book, summary.first_file);
+            self.third_copies.records = summary.third_copies;
             return Ok(());
         };
         Err(StartError::Foreign(complaint))
@@ -244,6 +258,13 @@ impl<M: Machine> Recovered<M> {
                 disk.list(&directory)?.iter().map(|name| format!("{directory}/{name}")).collect();
             let named = M::files_of_snapshot(&copy.machine.snapshot());
             copy.files = named.into_iter().filter(|file| found.contains(file)).collect();
+        }
+        for name in disk.list(third_copy::DIRECTORY)? {
+            let path = format!("{}/{name}", third_copy::DIRECTORY);
+            match third_copy::file_stored_as(&name) {
+                Some(file) => _ = self.third_copies.files.insert(file, disk.open(&path)?.size()?),
+                None => disk.remove(&path)?,
+            }
         }
         Ok(())
     }

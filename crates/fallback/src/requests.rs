@@ -6,9 +6,11 @@ use bytes::Bytes;
 use futures::FutureExt;
 use understudy_host::Service;
 use understudy_host::codec::{decode, encode};
-use understudy_placement::SliceId;
+use understudy_placement::{Epoch, Incarnation, Roles, SliceId, Witness};
 
+use crate::health::Trouble;
 use crate::messages::{Request, WitnessTestimony};
+use crate::third_copy::stored_path;
 use crate::{Fallback, Machine};
 
 impl<M: Machine> Fallback<M> {
@@ -22,25 +24,59 @@ impl<M: Machine> Fallback<M> {
         let (slice, request): (SliceId, Request) = decode(&request).ok()?;
         let copy = self.copy(slice);
         Some(match request {
-            Request::AskWitness { epoch, appointed } => {
-                let mut book = self.node.book.lock();
-                encode(&WitnessTestimony {
-                    page: book.testify(slice, epoch),
-                    vouched: book.vouches_as_witness(slice, appointed),
-                })
+            Request::AskWitness { epoch, appointed } => encode(&self.testify(slice, epoch, appointed)),
+            Request::Depose(roles) => encode(&self.depose(slice, roles)),
+            Request::ThirdCopy => {
+                let span = self.node.third_copies.lock().span(slice).cloned();
+                self.node.log.sync_all().await;
+                encode(&span)
             }
+            Request::Stored(mut files) => {
+                let copies = self.node.third_copies.lock();
+                files.retain(|file| copies.files.contains_key(file));
+                encode(&files)
+            }
+            Request::Store { survivor, epoch, files } => {
+                encode(&self.store_files(slice, survivor, epoch, files).await)
+            }
+            Request::Retained { epoch, files } => encode(&copy?.retained(epoch, files).await),
             Request::AskPeer { from, roles } => encode(&copy?.testify(from, roles)),
             Request::Level { from, roles, upto } => encode(&copy?.level_with(from, roles, upto).await),
             Request::Join { from, last } => encode(&copy?.admit(from, last).await),
-            Request::Replay { after, upto } => encode(&copy?.missed_changes(after, upto).await),
+            Request::Replay { after, upto } => encode(&self.node.missed_changes(slice, after, upto).await),
             Request::Report { session, ready } => encode(&copy?.take_report(session, ready)),
             Request::Sizes(files) => encode(&copy?.sizes(files).await),
             Request::Checksum(file) if copy?.is_whole(&file) => encode(&copy?.checksum(file).await),
             Request::Checksum(_) => encode(&None::<u32>),
-            Request::Read { file, offset } => encode(&copy?.read_chunk(file, offset).await),
+            Request::Read { file, offset } => {
+                let path = match copy {
+                    Some(copy) => copy.is_whole(&file).then_some(file),
+                    None => {
+                        self.node.third_copies.lock().files.contains_key(&file).then(|| stored_path(&file))
+                    }
+                };
+                encode(&self.node.read_chunk(path, offset).await)
+            }
             Request::Pull(files) => encode(&copy?.pull(files).await),
             Request::HasRoom(bytes) => encode(&self.node.has_room_for(bytes)),
             Request::Digest(position) => encode(&copy?.digest_kept(position).await),
         })
+    }
+
+    fn testify(&self, slice: SliceId, epoch: Epoch, appointed: Incarnation) -> WitnessTestimony {
+        let mut book = self.node.book.lock();
+        WitnessTestimony {
+            page: book.testify(slice, epoch),
+            vouched: book.vouches_as_witness(slice, appointed),
+        }
+    }
+
+    /// Testimony ends the survivor's epoch, so it is given only if the survivor seems lost from here too.
+    fn depose(&self, slice: SliceId, roles: Roles) -> Option<WitnessTestimony> {
+        let Witness::Worker(appointed) = roles.witness else { return None };
+        self.node.watch(roles.acting.worker);
+        self.node.heard_of(roles.acting);
+        let is_lost = self.node.health.borrow().trouble(roles.acting).is_some_and(Trouble::stops_commits);
+        is_lost.then(|| self.testify(slice, roles.epoch, appointed.incarnation))
     }
 }

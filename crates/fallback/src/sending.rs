@@ -53,10 +53,15 @@ impl<M: Machine> Fallback<M> {
             while let Some((to, append, dispatch)) = tenure.next_append(slice, state.roles) {
                 add(append.sync, to.worker, Item::Append(append), (slice, dispatch));
             }
-            while let Some((note, dispatch)) = tenure.next_note(slice, &state.roles) {
+            while let Some((note, record, dispatch)) = tenure.next_note(slice, &state.roles) {
                 match state.roles.witness {
                     Witness::Worker(to) => {
-                        add(true, to.worker, Item::Note { to: to.incarnation, note }, (slice, dispatch));
+                        add(
+                            true,
+                            to.worker,
+                            Item::Note { to: to.incarnation, note, record },
+                            (slice, dispatch),
+                        );
                     }
                     Witness::Council => calls.push(self.tell_council(note, dispatch)),
                 }
@@ -71,7 +76,10 @@ impl<M: Machine> Fallback<M> {
         async move {
             let receipts = call.await.ok().filter(|receipts| receipts.len() == sent.len());
             let receipts = receipts.unwrap_or_else(|| vec![Err(Refusal::Gap); sent.len()]);
-            if receipts.iter().any(|receipt| matches!(receipt, Err(Refusal::Gap))) {
+            if receipts
+                .iter()
+                .any(|receipt| matches!(receipt, Err(Refusal::Gap | Refusal::Backfilling { .. })))
+            {
                 sleep(RESEND_DELAY).await;
             }
             sent.into_iter().zip(receipts).collect()
@@ -99,7 +107,7 @@ impl<M: Machine> Fallback<M> {
             match receipt {
                 Err(Refusal::Outdated(roles)) => copy.learn_locked(state, roles),
                 Err(Refusal::Unwilling) => self.node.review_roles.notify_one(),
-                Ok(()) | Err(Refusal::Gap) => {}
+                Ok(()) | Err(_) => {}
             }
             if let Some(tenure) = &mut state.tenure {
                 tenure.take_receipt(dispatch, receipt);

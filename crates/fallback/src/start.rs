@@ -45,7 +45,7 @@ impl<M: Machine> Fallback<M> {
         let NodeId::Worker(worker) = host.node else { panic!("{} is not a worker", host.node) };
         let me = Member { worker, incarnation };
         let slices = layout.slices_on(worker).copied().collect();
-        let Recovered { copies, mut book, log_files, first_file, next_file, damaged, .. } =
+        let Recovered { copies, mut book, third_copies, log_files, first_file, next_file, damaged, .. } =
             recover::<M>(&host, me, slices, context.clone()).await?;
         book.begin(incarnation);
         let log_files = LogFiles::open(host.clone(), settings.log_bytes, log_files, next_file).await?;
@@ -53,6 +53,7 @@ impl<M: Machine> Fallback<M> {
         let node = Arc::new(Node {
             log: Log::new(host.clone(), incarnation, log_files),
             book: Mutex::new(book),
+            third_copies: Mutex::new(third_copies),
             missed_change_budget: Budget::new(settings.missed_change_budget, missed),
             started: Instant::now(),
             lateness: Lateness::of_ticks_every(settings.tick()),
@@ -72,7 +73,7 @@ impl<M: Machine> Fallback<M> {
             failovers: Default::default(),
         });
         let copies = copies.into_iter().map(|(slice, recovered)| {
-            let candidates = Candidates::of(&layout, &recovered.slice, &node.settings.machines);
+            let candidates = Candidates::of(&layout, &recovered.slice, worker, &node.settings.machines);
             (slice, Arc::new(SliceCopy::new(node.clone(), context.clone(), candidates, recovered)))
         });
         let fallback = Fallback { copies: Arc::new(copies.collect()), node: node.clone() };
@@ -90,7 +91,9 @@ impl<M: Machine> Fallback<M> {
     fn start_log(&self) {
         let Fallback { node, copies } = self.clone();
         self.node.host.spawn(async move {
-            node.log.write_batches(|slice, record| copies[&slice].log_synced(record)).await;
+            let synced =
+                |slice, record| copies.get(&slice).into_iter().for_each(|copy| copy.log_synced(record));
+            node.log.write_batches(synced).await;
         });
         let node = self.node.clone();
         self.node.host.spawn(async move { node.log.files.make_spares().await });
@@ -101,6 +104,7 @@ impl<M: Machine> Fallback<M> {
         for copy in self.copies() {
             copy.learn(*map.roles(copy.slice()));
             host.spawn(copy.clone().stay_current());
+            host.spawn(copy.clone().confirm_lack_of_third_worker());
         }
         self.node.lateness.tick();
         self.serve_replication();
@@ -113,6 +117,7 @@ impl<M: Machine> Fallback<M> {
         host.spawn(self.clone().trim_log(damaged));
         host.spawn(self.clone().sweep_files());
         host.spawn(self.clone().scrub_files());
+        host.spawn(self.clone().clean_third_copies());
     }
 
     /// The wait between two rounds of a periodic task. It ends when the worker's other tasks wake.

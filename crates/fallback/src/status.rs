@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
+use understudy_placement::SliceId;
 
 use crate::{Fallback, Machine, Role};
 
@@ -16,6 +17,10 @@ pub struct Status {
     pub current_copies: usize,
     pub acting_copies: usize,
     pub missed_change_bytes: u64,
+    /// The missed-change records that it stores for other workers, with their files.
+    pub third_copy_bytes: u64,
+    /// The slices whose latest commits are on this worker's disk and no other.
+    pub slices_on_one_disk: Vec<SliceId>,
     pub log_bytes: u64,
     /// How often one of its copies has been left alone by a failover.
     pub failovers: u64,
@@ -71,6 +76,12 @@ impl<M: Machine> Fallback<M> {
             current_copies: copies.len() - count(Role::Stale),
             acting_copies: count(Role::Acting),
             missed_change_bytes: self.node.missed_change_budget.used(),
+            third_copy_bytes: self.node.third_copies.lock().bytes(),
+            slices_on_one_disk: self
+                .copies()
+                .filter(|it| it.standing.borrow().on_one_disk)
+                .map(|it| it.slice())
+                .collect(),
             log_bytes: self.node.log.files.bytes(),
             failovers: self.node.failovers.load(Relaxed),
             catch_up: (!serving).then(|| progress(&copies)),

@@ -3,14 +3,16 @@
 //! When a peer fails, all the slices shared with it are in one request.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::StreamExt;
+use futures::future::{join, join_all};
 use futures::stream::FuturesUnordered;
 use tokio::time::sleep;
 use understudy_council::{Accusation, Change};
 use understudy_host::probe;
-use understudy_placement::{SliceId, WorkerId};
+use understudy_placement::{Incarnation, SliceId, WorkerId};
 
 use crate::failover::{Outlook, Proposal, Reason};
 use crate::health::Health;
@@ -112,8 +114,42 @@ fn announce(slice: SliceId, epoch: understudy_placement::Epoch, reason: Reason) 
 
 impl<M: Machine> SliceCopy<M> {
     fn tick(&self) {
-        if let Some(tenure) = &mut self.state.lock().tenure {
+        let state = &mut *self.state.lock();
+        if let Some(tenure) = &mut state.tenure {
             tenure.tick();
+            self.settle(state);
+        }
+    }
+
+    /// Lets a copy that has no third worker write to its own disk alone, once the council confirms that the fault is not
+    /// its own. A worker with a bad link finds all the others silent, and is the last that should hold the only copy.
+    pub(crate) async fn confirm_lack_of_third_worker(self: Arc<Self>) {
+        let (node, mut standing) = (&self.node, self.standing.subscribe());
+        loop {
+            let awaited = standing.wait_for(|standing| standing.awaits_third_worker).await.map(|it| it.epoch);
+            let Ok(epoch) = awaited else { return };
+            self.candidates.all().for_each(|candidate| node.watch(candidate));
+            let is_down = |worker| node.council.cannot_reach(worker, node.settings.tick());
+            let is_unusable = |worker| async move {
+                let (is_fit, has_said_why) = {
+                    let health = node.health.borrow();
+                    let is_heard =
+                        health.0.get(&worker).is_some_and(|it| it.incarnation != Incarnation::default());
+                    (health.fit(worker).is_some(), is_heard && !health.is_unreachable(worker))
+                };
+                !is_fit && (has_said_why || is_down(worker).await)
+            };
+            // If the evicted copy is down too, the loss of this one would be a second failure in any case.
+            let (peer_is_down, unusable) =
+                join(is_down(self.peer), join_all(self.candidates.all().map(is_unusable))).await;
+            if peer_is_down || unusable.into_iter().all(|is_unusable| is_unusable) {
+                let state = &mut *self.state.lock();
+                if let Some(tenure) = state.tenure.as_mut().filter(|_| state.roles.epoch == epoch) {
+                    tenure.may_write_to_one_disk = true;
+                    self.settle(state);
+                }
+            }
+            sleep(RETRY_DELAY).await;
         }
     }
 
@@ -146,7 +182,8 @@ impl<M: Machine> SliceCopy<M> {
     /// Heartbeats leave the cluster only once it has been short of a witness.
     pub(crate) fn watch_outsiders_if_needed(&self, health: &Health) {
         let in_trouble = |insider: &WorkerId| health.0.get(insider).is_some_and(|it| it.trouble.is_some());
-        if self.candidates.insiders.iter().all(in_trouble) {
+        if self.candidates.insiders.iter().all(|it| in_trouble(it) || self.candidates.shares_own_machine(*it))
+        {
             self.candidates.outsiders.iter().for_each(|outsider| self.node.watch(*outsider));
         }
     }

@@ -18,6 +18,8 @@ pub struct Stream {
     pub durable: u64,
     /// The listener will take no more in this epoch.
     pub refused: bool,
+    /// While the listener is backfilling, its last count of what it has fetched.
+    backfilled: Option<u64>,
     ticks_without_progress: u32,
 }
 
@@ -40,12 +42,14 @@ impl Stream {
             received: index,
             durable: index,
             refused: false,
+            backfilled: None,
             ticks_without_progress: 0,
         }
     }
 
     pub fn has_room(&self) -> bool {
-        !self.refused && self.in_flight < MAX_IN_FLIGHT
+        // One message at a time is enough to learn when a backfill has ended.
+        !self.refused && self.in_flight < if self.backfilled.is_some() { 1 } else { MAX_IN_FLIGHT }
     }
 
     pub fn is_idle(&self) -> bool {
@@ -66,7 +70,7 @@ impl Stream {
     }
 
     pub fn acknowledge(&mut self, dispatch: Dispatch) {
-        self.in_flight -= 1;
+        (self.in_flight, self.backfilled) = (self.in_flight - 1, None);
         self.received = self.received.max(dispatch.upto);
         if dispatch.sync && dispatch.upto > self.durable {
             (self.durable, self.ticks_without_progress) = (dispatch.upto, 0);
@@ -76,6 +80,13 @@ impl Stream {
     pub fn rewind(&mut self, attempt: u64) {
         (self.attempt, self.in_flight, self.refused) = (attempt, 0, false);
         (self.sent, self.sync_requested) = (self.received, self.durable);
+    }
+
+    /// A listener that keeps fetching is not stalled, however long that takes.
+    pub fn note_backfill(&mut self, fetched_bytes: u64) {
+        if self.backfilled.replace(fetched_bytes).is_some_and(|before| before != fetched_bytes) {
+            self.ticks_without_progress = 0;
+        }
     }
 
     pub fn tick(&mut self, awaited: bool) {

@@ -17,7 +17,7 @@ use understudy_placement::{Member, Position, Roles, SliceId, Witness};
 use crate::entry::Entry;
 use crate::messages::{Append, Receipt, Refusal, Session};
 use crate::stream::{Dispatch, Stream};
-use crate::witness::Note;
+use crate::witness::{Note, RecordRequest};
 
 const MESSAGE_BYTES: u64 = 1 << 20;
 /// New writes wait while the entries that some copy still needs come to more than this.
@@ -44,6 +44,21 @@ pub enum Stage {
     Live,
     /// It has every file, and can be promoted once it has synced up to here.
     Ready(u64),
+}
+
+/// What keeps an entry safe from the loss of the acting primary's disk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Redundancy {
+    Standby,
+    /// The witness stores the missed-change record, which begins after `base`.
+    ThirdCopy {
+        base: Position,
+    },
+    /// No worker is the witness, which may be this worker's own fault. Nothing counts until one is, or until the council
+    /// confirms that the others are down.
+    Awaited,
+    /// Nothing does: see `docs/promises.md`.
+    None,
 }
 
 /// The other copy.
@@ -92,6 +107,16 @@ pub struct Tenure {
     pub received: Mark,
     pub secured: Position,
     pub counted: Mark,
+    /// Everything that has ever counted is at or below this position.
+    counted_position: Position,
+    pub redundancy: Redundancy,
+    /// The council has confirmed, in this epoch, that no third worker is to be had.
+    pub may_write_to_one_disk: bool,
+    /// The third worker could not store the record. It is not tried again until the slice has had two copies.
+    pub third_copy_abandoned: bool,
+    /// The secured index that the follower was last sent.
+    announced: u64,
+    announcement_due: bool,
     /// The entries up to here are to be synced without delay.
     pub urgent: u64,
     /// And those up to here are to be sent without delay. Later ones wait for company.
@@ -120,6 +145,12 @@ impl Tenure {
             received: Mark::default(),
             secured: durable,
             counted: Mark::default(),
+            counted_position: durable,
+            redundancy: if roles.standby.is_some() { Redundancy::Standby } else { Redundancy::Awaited },
+            may_write_to_one_disk: false,
+            third_copy_abandoned: false,
+            announced: 0,
+            announcement_due: false,
             urgent: last.index + 1,
             wanted: 0,
             files_named_at: 0,
@@ -132,7 +163,8 @@ impl Tenure {
 
     /// Carries the tenure into a new epoch.
     pub fn continue_under(&mut self, roles: &Roles) {
-        self.gate = Gate::Open;
+        (self.gate, self.may_write_to_one_disk) = (Gate::Open, false);
+        self.third_copy_abandoned &= roles.standby.is_none();
         self.witness = Stream::after(self.counted.index, self.new_attempt());
         let attempt = self.new_attempt();
         self.follower.take_if(|follower| follower.joining.is_none() && roles.standby.is_none());
@@ -184,7 +216,17 @@ impl Tenure {
 
     /// No copy will ask again for an entry up to here, or for a file because such an entry names it.
     pub fn released(&self) -> u64 {
-        self.secured.index.min(self.follower.as_ref().map_or(u64::MAX, |follower| follower.stream.received))
+        // That an entry has counted shows that the third worker, if there is one, has it too.
+        self.secured
+            .index
+            .min(self.counted.index)
+            .min(self.follower.as_ref().map_or(u64::MAX, |follower| follower.stream.received))
+    }
+
+    /// The floor for a new witness. With one copy it must not rise above what has counted, because the evicted copy can
+    /// get no further than that from the old witness's record.
+    pub fn floor(&self) -> Position {
+        if self.standby().is_some() { self.secured } else { self.counted_position }
     }
 
     /// Moves the marks, given how far this copy's own log is durable.
@@ -198,8 +240,10 @@ impl Tenure {
         if secured > self.secured.index && secured >= self.opening.index {
             self.secured = self.position_at(secured);
         }
-        if self.is_established() {
-            self.counted.raise(self.secured.index.min(self.witness.durable));
+        let counted = self.secured.index.min(self.witness.durable);
+        if self.is_established() && counted > self.counted.index {
+            self.counted_position = self.position_at(counted);
+            self.counted.raise(counted);
         }
         let released = self.released();
         while let Some(entry) = self.tail.pop_front_if(|entry| entry.position.index <= released) {
@@ -231,7 +275,9 @@ impl Tenure {
         self.follower.as_ref().is_some_and(|Follower { joining, stream, .. }| {
             !matches!(joining, Some((_, Stage::Backlog)))
                 && stream.has_room()
-                && (stream.sent < self.wanted.max(self.urgent) || stream.sync_requested < self.urgent)
+                && (stream.sent < self.wanted.max(self.urgent)
+                    || stream.sync_requested < self.urgent
+                    || self.announcement_due)
         })
     }
 
@@ -247,7 +293,10 @@ impl Tenure {
             true => stream.has_room(),
             false => stream.is_idle() && stream.sent < self.secured.index,
         };
-        may_send && self.is_established() && stream.sent < self.urgent
+        may_send
+            && self.is_established()
+            && stream.sent < self.urgent
+            && self.redundancy != Redundancy::Awaited
     }
 
     pub fn has_messages(&self, roles: &Roles) -> bool {
@@ -258,22 +307,37 @@ impl Tenure {
         let sent = self.follower.as_ref().filter(|_| self.owes_follower())?.stream.sent;
         let entries = self.entries_after(sent);
         let upto = entries.last().map_or(self.last, |entry| entry.position);
+        (self.announced, self.announcement_due) = (self.secured.index, false);
         let Follower { member, joining, stream } = self.follower.as_mut()?;
         let (session, sync) = (joining.map(|(session, _)| session), stream.sync_requested < self.urgent);
-        let append = Append { slice, roles, session, entries, upto, secured: self.secured.index, sync };
+        let append = Append { slice, roles, session, entries, upto, secured: self.secured, sync };
         Some((*member, append, stream.dispatch(upto.index, sync)))
     }
 
     /// The council, as a witness, is told only positions, and so only once they are secured.
-    pub fn next_note(&mut self, slice: SliceId, roles: &Roles) -> Option<(Note, Dispatch)> {
-        self.owes_witness(roles.witness).then(|| {
-            let known = self.witness.sent.max(self.secured.index);
-            let entries =
-                if self.may_send_entries_to(roles.witness) { self.entries_after(known) } else { Vec::new() };
-            let upto = entries.last().map_or(known, |entry| entry.position.index);
-            let note = Note { slice, epoch: roles.epoch, secured: self.secured, entries, upto };
-            (note, self.witness.dispatch(upto, true))
-        })
+    pub fn next_note(
+        &mut self,
+        slice: SliceId,
+        roles: &Roles,
+    ) -> Option<(Note, Option<RecordRequest>, Dispatch)> {
+        if !self.owes_witness(roles.witness) {
+            return None;
+        }
+        let (epoch, survivor) = (roles.epoch, roles.acting);
+        if let Redundancy::ThirdCopy { base } = self.redundancy {
+            // A third worker needs every entry. It backfills those that are no longer in memory.
+            let entries = self.entries_after(self.witness.sent.max(self.last.index - self.tail.len() as u64));
+            let upto = entries.last().map_or(self.last, |entry| entry.position);
+            let note = Note { slice, epoch, secured: self.secured.min(upto), entries, upto: upto.index };
+            let record = RecordRequest { survivor, base, upto };
+            return Some((note, Some(record), self.witness.dispatch(upto.index, true)));
+        }
+        let known = self.witness.sent.max(self.secured.index);
+        let entries =
+            if self.may_send_entries_to(roles.witness) { self.entries_after(known) } else { Vec::new() };
+        let upto = entries.last().map_or(known, |entry| entry.position.index);
+        let note = Note { slice, epoch, secured: self.secured, entries, upto };
+        Some((note, None, self.witness.dispatch(upto, true)))
     }
 
     pub fn take_receipt(&mut self, dispatch: Dispatch, receipt: Receipt) {
@@ -283,7 +347,11 @@ impl Tenure {
         match receipt {
             Ok(()) => stream.acknowledge(dispatch),
             Err(Refusal::Unwilling) => stream.refused = true,
-            Err(Refusal::Gap | Refusal::Outdated(_)) => {
+            Err(refusal) => {
+                self.third_copy_abandoned |= matches!(refusal, Refusal::RecordAbandoned);
+                if let Refusal::Backfilling { fetched_bytes } = refusal {
+                    stream.note_backfill(fetched_bytes);
+                }
                 self.attempts += 1;
                 stream.rewind(self.attempts);
             }
@@ -291,6 +359,8 @@ impl Tenure {
     }
 
     pub fn tick(&mut self) {
+        // The follower checkpoints only what it knows to be secured, and on an idle slice no later entry tells it.
+        self.announcement_due = self.follower.is_some() && self.announced < self.secured.index;
         let (crowded, established) = (self.is_crowded(), self.is_established());
         if let Some(Follower { joining, stream, .. }) = &mut self.follower {
             let in_backlog = matches!(joining, Some((_, Stage::Backlog)));
@@ -325,7 +395,7 @@ mod tests {
 
         let naming_files = append(&mut tenure);
         tenure.files_named_at = 2;
-        assert!(tenure.next_note(slice, &roles).is_none_or(|(note, _)| note.entries.is_empty()));
+        assert!(tenure.next_note(slice, &roles).is_none_or(|(note, ..)| note.entries.is_empty()));
         tenure.take_receipt(naming_files, Ok(()));
         tenure.advance(1);
         assert_eq!(tenure.next_note(slice, &roles).unwrap().0.entries.len(), 1);

@@ -6,6 +6,7 @@
 //! appending costs a delay and nothing more. A file gets its name only once it is complete, synced
 //! and checked, so that damage to one copy does not spread to the other.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
@@ -15,18 +16,20 @@ use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use tokio::time::sleep;
 use understudy_host::{Disk, probe};
-use understudy_placement::Member;
+use understudy_placement::{Member, Roles, SliceId, Witness, WorkerId};
 
 use crate::durable::{Durably, is_full};
 use crate::files::Files;
 use crate::messages::{Chunk, PullFailure, Request};
+use crate::node::Node;
+use crate::tenure::Redundancy;
 use crate::{DiskFull, FileError, FilePath, Machine, SliceCopy, directory_of};
 
 const CHUNK_BYTES: u64 = 1 << 20;
 const CHUNKS_AT_ONCE: usize = 3;
 /// A large file is synced as it grows, so that no commit waits for the device behind all of it.
 const SYNC_EVERY_BYTES: u64 = 8 * CHUNK_BYTES;
-const RETRY_DELAY: Duration = Duration::from_millis(20);
+pub(crate) const RETRY_DELAY: Duration = Duration::from_millis(20);
 /// A standby that is well and yet cannot fetch a file this many times in a row fails the shipment.
 const SHIPPING_ATTEMPTS: u32 = 50;
 
@@ -55,21 +58,22 @@ impl<M: Machine> SliceCopy<M> {
         Ok(())
     }
 
-    /// Makes pinned, fully written files durable here and on the standby, so that an entry may name them.
+    /// Makes pinned, fully written files durable here and on the standby or the third worker, so that an entry may name them.
     pub async fn ship(&self, files: &[FilePath]) -> Result<(), FileError> {
         if files.is_empty() {
             return Ok(());
         }
         assert!(files.iter().all(|file| self.owns(file)), "{files:?} are not all in the slice's directory");
         self.files.lock().whole.extend(files.iter().cloned());
-        let (here, there) = futures::join!(self.sync_files(files), self.offer(files));
+        let (here, there, ()) =
+            futures::join!(self.sync_files(files), self.offer(files), self.offer_to_third_worker(files));
         here.and(there)
     }
 
     /// Replaces a damaged or missing file with the other copy's. It must then be opened anew.
     pub async fn repair(&self, file: &str) -> Result<(), FileError> {
         let _busy = self.monopolise(file).await;
-        self.fetch(file, false).await?;
+        self.fetch(self.peer, file, false).await?;
         probe!("a file is repaired from the other copy");
         tracing::warn!("repaired {file} from {}", self.peer);
         Ok(())
@@ -83,14 +87,11 @@ impl<M: Machine> SliceCopy<M> {
     }
 
     pub(crate) fn disk_error(&self, path: &str, source: io::Error) -> FileError {
-        match is_full(&source) {
-            true => DiskFull(self.node.me.worker).into(),
-            false => FileError::Disk { path: path.to_owned(), source },
-        }
+        self.node.disk_error(path, source)
     }
 
     fn peer_error(&self, path: &str, reason: impl ToString) -> FileError {
-        FileError::Peer { path: path.to_owned(), peer: self.peer, reason: reason.to_string() }
+        source_error(self.peer, path, reason)
     }
 
     pub(crate) async fn sync_files(&self, files: &[FilePath]) -> Result<(), FileError> {
@@ -141,6 +142,23 @@ impl<M: Machine> SliceCopy<M> {
         Ok(())
     }
 
+    /// A failure needs no handling: the third worker takes no entry before it has fetched the entry's files.
+    async fn offer_to_third_worker(&self, files: &[FilePath]) {
+        let roles = {
+            let state = self.state.lock();
+            let redundancy = state.tenure.as_ref().map(|tenure| tenure.redundancy);
+            matches!(redundancy, Some(Redundancy::ThirdCopy { .. })).then_some(state.roles)
+        };
+        let Some(roles @ Roles { witness: Witness::Worker(third), .. }) = roles else { return };
+        let request = Request::Store { survivor: self.node.me, epoch: roles.epoch, files: files.to_vec() };
+        let mut standing = self.standing.subscribe();
+        tokio::select! {
+            biased;
+            _ = self.node.ask::<()>(third.worker, self.slice.id, request) => {}
+            () = async { _ = standing.wait_for(|standing| standing.epoch > roles.epoch).await } => {}
+        }
+    }
+
     /// Fetches files that an entry is about to name.
     pub(crate) async fn pull(&self, files: Vec<FilePath>) -> Result<(), PullFailure> {
         files.iter().for_each(|file| self.files.lock().lease(file));
@@ -177,7 +195,13 @@ impl<M: Machine> SliceCopy<M> {
         if self.files.lock().whole.contains(file) || self.adopt(file, catching_up).await? {
             return Ok(());
         }
-        self.fetch(file, catching_up).await
+        self.fetch(self.peer, file, catching_up).await
+    }
+
+    /// Makes the file whole on this disk, unless it is, from the record that a third worker stores.
+    pub(crate) async fn obtain_from(&self, third: WorkerId, file: &str) -> Result<(), FileError> {
+        let _busy = self.monopolise(file).await;
+        if self.is_whole(file) { Ok(()) } else { self.fetch(third, file, false).await }
     }
 
     /// Takes a file that was already on the disk, but that the recovered state did not name, if it is right.
@@ -200,42 +224,22 @@ impl<M: Machine> SliceCopy<M> {
         Ok(true)
     }
 
-    async fn fetch(&self, file: &str, catching_up: bool) -> Result<(), FileError> {
+    async fn fetch(&self, source: WorkerId, file: &str, catching_up: bool) -> Result<(), FileError> {
         if !self.owns(file) {
-            return Err(self.peer_error(file, "it is not in the slice's directory"));
+            return Err(source_error(source, file, "it is not in the slice's directory"));
         }
-        let (host, partial) = (&self.node.host, format!("{file}.partial"));
-        let failed = |error| self.disk_error(file, error);
-        let read = |offset| async move {
-            let request = Request::Read { file: file.to_owned(), offset };
-            let chunk = self.node.ask::<Result<Chunk, String>>(self.peer, self.slice.id, request).await;
-            let chunk = chunk.map_err(|error| self.peer_error(file, error))?;
-            chunk.map(|chunk| (offset, chunk)).map_err(|reason| self.peer_error(file, reason))
-        };
-        let first = read(0).await?;
-        let offsets = (CHUNK_BYTES..first.1.file_bytes).step_by(CHUNK_BYTES as usize);
-        let mut chunks =
-            stream::iter([Ok(first)]).chain(stream::iter(offsets).map(read).buffered(CHUNKS_AT_ONCE));
-
+        let partial = partial_path(file);
         let _pinned = self.pin(vec![partial.clone()]);
-        let target = host.disk.create(&partial).map_err(failed)?;
-        while let Some(chunk) = chunks.next().await {
-            let (offset, Chunk { file_bytes, bytes }) = chunk?;
-            let (length, end) = (bytes.len() as u64, offset + bytes.len() as u64);
-            if end == file_bytes || end % SYNC_EVERY_BYTES == 0 {
-                host.durably(target.write_and_sync(offset, bytes)).await.map_err(failed)?;
-            } else {
-                let target = target.clone();
-                host.compute(move || target.write_at(offset, &bytes)).await.map_err(failed)?;
-            }
+        let progress = |length| {
             if catching_up {
                 self.meter.lock().advance(length);
             }
-        }
+        };
+        self.node.download(source, self.slice.id, file, &partial, progress).await?;
         if !self.is_intact(&partial).await {
             probe!("a file arrives damaged");
             if !catching_up {
-                return Err(self.peer_error(file, "its copy is damaged"));
+                return Err(source_error(source, file, "its copy is damaged"));
             }
             // One bad file must not leave all the others with one copy for good.
             tracing::warn!("{file} is damaged on {}, which has the only current copy", self.peer);
@@ -245,8 +249,7 @@ impl<M: Machine> SliceCopy<M> {
                 return Ok(());
             }
         }
-        host.disk.rename(&partial, file).map_err(failed)?;
-        host.durably(host.disk.sync_directory(&directory_of(self.slice.id))).await.map_err(failed)?;
+        self.node.publish(&partial, file).await?;
         self.files.lock().whole.insert(file.to_owned());
         Ok(())
     }
@@ -258,17 +261,6 @@ impl<M: Machine> SliceCopy<M> {
 
     pub(crate) fn is_whole(&self, file: &str) -> bool {
         self.files.lock().whole.contains(file)
-    }
-
-    pub(crate) async fn read_chunk(&self, file: FilePath, offset: u64) -> Result<Chunk, String> {
-        if !self.is_whole(&file) {
-            return Err("it has no such file".to_owned());
-        }
-        let disk = self.node.host.disk.clone();
-        self.node
-            .host
-            .compute(move || chunk_of(&*disk, &file, offset).map_err(|error| error.to_string()))
-            .await
     }
 
     pub(crate) async fn checksum(&self, file: FilePath) -> Option<u32> {
@@ -287,12 +279,87 @@ impl<M: Machine> SliceCopy<M> {
         self.node.host.compute(sum).await
     }
 
-    pub(crate) async fn sizes(&self, mut files: Vec<FilePath>) -> Vec<u64> {
+    pub(crate) async fn sizes(&self, files: Vec<FilePath>) -> Vec<u64> {
+        self.sizes_by_name(files).await.into_values().collect()
+    }
+
+    /// Those of the files that are whole here.
+    pub(crate) async fn sizes_by_name(&self, mut files: Vec<FilePath>) -> BTreeMap<FilePath, u64> {
         files.retain(|file| self.is_whole(file));
         let disk = self.node.host.disk.clone();
-        let size = move |file: &FilePath| disk.open(file).and_then(|file| file.size()).ok();
-        self.node.host.compute(move || files.iter().filter_map(size).collect()).await
+        let sized =
+            move |file: FilePath| disk.open(&file).and_then(|it| it.size()).ok().map(|size| (file, size));
+        self.node.host.compute(move || files.into_iter().filter_map(sized).collect()).await
     }
+}
+
+impl Node {
+    /// Copies `file` from another worker to `target`, and syncs its contents. `progress` is told of each chunk's length.
+    pub(crate) async fn download(
+        &self,
+        source: WorkerId,
+        slice: SliceId,
+        file: &str,
+        target: &str,
+        progress: impl Fn(u64),
+    ) -> Result<(), FileError> {
+        let host = &self.host;
+        let failed = |error| self.disk_error(file, error);
+        let read = |offset| async move {
+            let request = Request::Read { file: file.to_owned(), offset };
+            let chunk = self.ask::<Result<Chunk, String>>(source, slice, request).await;
+            let chunk = chunk.map_err(|error| source_error(source, file, error))?;
+            chunk.map(|chunk| (offset, chunk)).map_err(|reason| source_error(source, file, reason))
+        };
+        let first = read(0).await?;
+        let offsets = (CHUNK_BYTES..first.1.file_bytes).step_by(CHUNK_BYTES as usize);
+        let mut chunks =
+            stream::iter([Ok(first)]).chain(stream::iter(offsets).map(read).buffered(CHUNKS_AT_ONCE));
+
+        let target = host.disk.create(target).map_err(failed)?;
+        while let Some(chunk) = chunks.next().await {
+            let (offset, Chunk { file_bytes, bytes }) = chunk?;
+            let (length, end) = (bytes.len() as u64, offset + bytes.len() as u64);
+            if end == file_bytes || end % SYNC_EVERY_BYTES == 0 {
+                host.durably(target.write_and_sync(offset, bytes)).await.map_err(failed)?;
+            } else {
+                let target = target.clone();
+                host.compute(move || target.write_at(offset, &bytes)).await.map_err(failed)?;
+            }
+            progress(length);
+        }
+        Ok(())
+    }
+
+    /// Durably gives a downloaded file its name.
+    pub(crate) async fn publish(&self, partial: &str, path: &str) -> Result<(), FileError> {
+        let (host, failed) = (&self.host, |error| self.disk_error(path, error));
+        host.disk.rename(partial, path).map_err(failed)?;
+        let directory = path.split_once('/').map_or("", |(directory, _)| directory);
+        host.durably(host.disk.sync_directory(directory)).await.map_err(failed)
+    }
+
+    /// Without a `path`, the worker does not have the file that was asked for.
+    pub(crate) async fn read_chunk(&self, path: Option<String>, offset: u64) -> Result<Chunk, String> {
+        let (disk, path) = (self.host.disk.clone(), path.ok_or("it has no such file")?);
+        self.host.compute(move || chunk_of(&*disk, &path, offset).map_err(|error| error.to_string())).await
+    }
+
+    fn disk_error(&self, path: &str, source: io::Error) -> FileError {
+        match is_full(&source) {
+            true => DiskFull(self.me.worker).into(),
+            false => FileError::Disk { path: path.to_owned(), source },
+        }
+    }
+}
+
+/// Where a file is written until it is complete.
+pub(crate) fn partial_path(path: &str) -> String {
+    format!("{path}.partial")
+}
+
+fn source_error(source: WorkerId, path: &str, reason: impl ToString) -> FileError {
+    FileError::Peer { path: path.to_owned(), peer: source, reason: reason.to_string() }
 }
 
 fn chunk_of(disk: &dyn Disk, path: &str, offset: u64) -> io::Result<Chunk> {

@@ -12,7 +12,7 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use serde::{Deserialize, Serialize};
-use understudy_placement::{Epoch, Incarnation, Position, SliceId};
+use understudy_placement::{Epoch, Incarnation, Member, Position, SliceId};
 
 use crate::entry::Entry;
 
@@ -28,6 +28,16 @@ pub struct Note {
     pub entries: Vec<Entry>,
     /// How far this note and the earlier ones reach.
     pub upto: u64,
+}
+
+/// Comes with a note while the slice has one current copy: the witness is to store the missed-change record too.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct RecordRequest {
+    pub survivor: Member,
+    /// The last position that both copies are known to have synced.
+    pub base: Position,
+    /// The note is to be refused until the record reaches this, its last position.
+    pub upto: Position,
 }
 
 /// What a witness knows of one slice.

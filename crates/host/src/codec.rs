@@ -5,7 +5,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Deserializer, Serialize};
 
 /// Raised whenever any message or file changes its encoding. Nodes refuse peers and files of another version.
-pub const FORMAT_VERSION: u32 = 3;
+pub const FORMAT_VERSION: u32 = 4;
 
 const USUAL_MESSAGE_BYTES: usize = 256;
 

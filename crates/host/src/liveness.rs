@@ -11,13 +11,17 @@ use std::time::Duration;
 use bytes::Bytes;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
-use understudy_placement::{Incarnation, Member, NodeId};
+use understudy_placement::{Incarnation, Map, Member, NodeId, SliceId};
 
 use crate::{Host, Service, codec};
 
 /// A node that has been silent for this long is down. That is twice what the council takes to evict a worker, and leaves
 /// room under the promised 10 s for a request that first waited out a change to the catalog.
 pub const DOWN_AFTER: Duration = Duration::from_secs(4);
+
+/// How long a slice's only current copy may be absent while the evicted copy is up. That copy must first replay what a
+/// third worker has stored, and the council may have lost its leader with the same machine.
+const TAKEOVER_TIMEOUT: Duration = Duration::from_secs(7);
 
 /// A node that answers pings and yet does nothing for this long is taken to hang.
 pub const HUNG_AFTER: Duration = Duration::from_secs(120);
@@ -59,6 +63,16 @@ impl Host {
         let watch = self.watch(member.worker.into());
         let is_succeeded = watch.incarnation > member.incarnation;
         watch.clock - if is_succeeded { watch.predecessor_alive_until } else { watch.alive_until }
+    }
+
+    /// Whether requests for the slice are to be refused, because its current copies have been absent for too long.
+    pub fn is_slice_down(&self, map: &Map, slice: SliceId) -> bool {
+        let roles = map.roles(slice);
+        let absence = roles.copies().map(|copy| self.absence_of(copy)).min().unwrap_or_default();
+        let evicted = roles.standby.is_none().then(|| map.layout.slice(slice).peer_of(roles.acting.worker));
+        // Asked from the first, because silence counts only from then.
+        let may_take_over = evicted.is_some_and(|evicted| self.silence_of(evicted.into()) < DOWN_AFTER / 2);
+        absence >= if may_take_over { TAKEOVER_TIMEOUT } else { DOWN_AFTER }
     }
 
     /// Ends once `node` has been silent for `limit`.

@@ -14,10 +14,12 @@ pub enum Bug {
     TrustLenders,
     /// A writer does not abort the prepared transactions that have read its rows.
     IgnoreReadSets,
+    /// A last copy does not wait for the third worker, so an evicted copy may take over without its commits.
+    AcknowledgeBeforeThirdCopy,
 }
 
 impl Bug {
-    pub const ALL: [Bug; 8] = [
+    pub const ALL: [Bug; 9] = [
         Bug::AcknowledgeBeforeFallbackSyncs,
         Bug::ServeBeforeCatchUp,
         Bug::SkipReadCheck,
@@ -26,6 +28,7 @@ impl Bug {
         Bug::KeepOldCatalog,
         Bug::TrustLenders,
         Bug::IgnoreReadSets,
+        Bug::AcknowledgeBeforeThirdCopy,
     ];
 }
 

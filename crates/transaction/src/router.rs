@@ -17,7 +17,7 @@ use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 use understudy_council::Client;
-use understudy_host::{DOWN_AFTER, HUNG_AFTER, Host, codec, probe};
+use understudy_host::{HUNG_AFTER, Host, codec, probe};
 use understudy_placement::{Map, Member, NodeId, SliceId, WorkerId};
 
 use crate::protocol::{Answer, Envelope, Request};
@@ -210,7 +210,7 @@ impl Router {
         waited: Duration,
         setbacks: &Setbacks,
     ) -> Option<TransactionError> {
-        if self.is_down(map, slice) && waited >= LEAST_PATIENCE {
+        if self.host.is_slice_down(map, slice) && waited >= LEAST_PATIENCE {
             return Some(self.unavailable(slice));
         }
         if setbacks.damage.is_some() && waited >= REPAIR_PATIENCE {
@@ -223,10 +223,6 @@ impl Router {
         }
         let hung = || (waited >= HUNG_AFTER).then(|| self.unavailable(slice));
         self.council.outage().map(TransactionError::from).or_else(hung)
-    }
-
-    fn is_down(&self, map: &Map, slice: SliceId) -> bool {
-        map.roles(slice).copies().map(|copy| self.host.absence_of(copy)).min() >= Some(DOWN_AFTER)
     }
 
     fn is_silent(&self, member: Member) -> bool {

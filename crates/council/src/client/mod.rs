@@ -21,7 +21,7 @@ use tokio::time::sleep;
 use understudy_host::Host;
 use understudy_placement::{
     CouncilId, Epoch, GatewayId, Incarnation, Map, Member, NodeId, Outcome, Position, SliceId, Timestamp,
-    TransactionId,
+    TransactionId, WorkerId,
 };
 use understudy_rows::TableId;
 
@@ -228,7 +228,14 @@ impl Client {
         patience: Duration,
     ) -> Option<Bytes> {
         let Link { host, peers, members, .. } = &*self.link;
-        crate::relay::ask(host, (peers, *members), (gateway, question), patience).await
+        crate::relay::ask(host, (peers, *members), (gateway.into(), question), patience).await
+    }
+
+    /// Whether a majority of the members get no answer from the worker either, within `patience`. No single bad link can
+    /// make this true. While the members themselves cannot be heard, it does not return.
+    pub async fn cannot_reach(&self, worker: WorkerId, patience: Duration) -> bool {
+        let Link { host, members, .. } = &*self.link;
+        crate::relay::ask(host, (&[], *members), (worker.into(), Bytes::new()), patience).await.is_none()
     }
 
     /// Whether no snapshot can reach this table's rows any more. Known to workers only.

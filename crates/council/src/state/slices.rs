@@ -1,8 +1,8 @@
 //! The true map: each slice's roles, changed only by compare-and-swap on its epoch.
 //!
-//! Only a worker that holds a current copy may change a slice, and only from its newest incarnation. So a
-//! promotion that was delayed past a restart is refused, and a removed copy cannot put itself back while the
-//! survivor runs. Once that has restarted it may, on the same evidence as any restarted copy.
+//! Only a worker that holds a copy may change a slice, and only from its newest incarnation. So a promotion that
+//! was delayed past a restart is refused. A copy that was removed cannot put itself back beside the survivor. It may
+//! take the survivor's place, on the same evidence as any restarted copy.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -97,7 +97,7 @@ impl Slices {
         let well_formed = [home.primary, home.fallback].contains(&new.acting.worker)
             && new.standby.is_none_or(|standby| standby.worker == home.peer_of(new.acting.worker));
         let is_named = old.copies().any(|copy| copy.worker == from.worker);
-        let rescues = new.copies().eq([from]) && !old.copies().any(|copy| nodes.is_newest(copy));
+        let rescues = new.copies().eq([from]);
         if !well_formed || !(is_named || rescues) {
             return Err(Refusal::NotCurrent);
         }

@@ -58,8 +58,14 @@ fn a_removed_copy_cannot_return_by_itself_or_in_a_dead_incarnation() {
             Some(Refusal::Epoch)
         );
         assert_eq!(
-            refusal(&returner, returned, change(2, returned, None, floor), None).await,
+            refusal(&returner, returned, change(2, primary, Some(returned), floor), None).await,
             Some(Refusal::NotCurrent)
+        );
+        // It may take the survivor's place, but not from below what has counted.
+        assert!(client.witness(SLICE, Epoch(2), Position { epoch: Epoch(2), index: 1 }).await.unwrap());
+        assert_eq!(
+            refusal(&returner, returned, change(2, returned, None, floor), None).await,
+            Some(Refusal::OldDisk)
         );
         let late = change(2, primary, Some(fallback), floor);
         assert_eq!(refusal(&client, primary, late, None).await, Some(Refusal::StaleIncarnation));

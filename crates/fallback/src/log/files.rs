@@ -34,8 +34,8 @@ pub struct Contents(BTreeMap<SliceId, (Serial, u64)>);
 
 impl Contents {
     pub fn add(&mut self, serial: Serial, record: &Record) {
-        if let Record::Entry { slice, entry, .. } = record {
-            self.extend_to(*slice, serial, entry.position.index);
+        if let Some((slice, [.., entry])) = record.entries() {
+            self.extend_to(slice, serial, entry.position.index);
         }
     }
 

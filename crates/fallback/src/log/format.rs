@@ -4,12 +4,15 @@
 //! use. Every batch therefore starts with a marker that is random for each use and is part of the file's name.
 //! The marker also lets a reader find the next batch after a damaged one.
 
+use std::collections::BTreeMap;
+
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use understudy_placement::{Incarnation, SliceId, WorkerId};
+use understudy_placement::{Incarnation, Position, SliceId, WorkerId};
 
 use crate::entry::Entry;
 use crate::missed_changes::MissedChanges;
+use crate::third_copy::StoredRecord;
 use crate::witness::{Book, Note};
 
 pub const DIRECTORY: &str = "log";
@@ -35,6 +38,30 @@ pub enum Record {
         missed: MissedChanges,
     },
     Note(Note),
+    /// The missed-change record that is stored for another worker's slice starts afresh after this position, or is dropped.
+    ThirdCopyReset {
+        slice: SliceId,
+        after: Option<Position>,
+    },
+    /// The next entries of such a record.
+    ThirdCopyEntries {
+        slice: SliceId,
+        entries: Vec<Entry>,
+    },
+    /// A note whose entries continue such a record, so that they need not be written twice.
+    ThirdCopyNote(Note),
+}
+
+impl Record {
+    /// The entries that this adds to a slice's log, whether to a copy of the worker's own or to a third copy.
+    pub fn entries(&self) -> Option<(SliceId, &[Entry])> {
+        match self {
+            Record::Entry { slice, entry, .. } => Some((*slice, std::slice::from_ref(entry))),
+            Record::ThirdCopyEntries { slice, entries }
+            | Record::ThirdCopyNote(Note { slice, entries, .. }) => Some((*slice, entries)),
+            Record::Summary(_) | Record::Note(_) | Record::ThirdCopyReset { .. } => None,
+        }
+    }
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -44,6 +71,7 @@ pub struct Summary {
     /// Files with lower numbers have been trimmed, though a power cut may bring some back.
     pub first_file: u64,
     pub book: Book,
+    pub third_copies: BTreeMap<SliceId, StoredRecord>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

@@ -111,6 +111,11 @@ impl Log {
         }
     }
 
+    /// Makes every record that has been appended durable.
+    pub fn sync_all(&self) -> impl Future<Output = ()> + Send + use<> {
+        self.sync(self.next_serial().number - 1)
+    }
+
     /// The longest that a sync has lately taken, or is taking.
     pub fn slowness(&self) -> Duration {
         self.pace.lock().slowest_within(SLOWNESS_REMEMBERED)

@@ -4,3 +4,4 @@ mod ledger;
 mod random_faults;
 mod scenarios;
 mod system;
+mod third_copy;

@@ -3,12 +3,12 @@
 use std::collections::BTreeSet;
 
 use tokio::time::sleep;
-use understudy_fallback::{DiskFull, Role};
+use understudy_fallback::{DiskFull, Role, Settings};
 use understudy_host::simulated::{DiskFaults, DiskImage};
-use understudy_placement::{Epoch, SliceId, WorkerId};
+use understudy_placement::{Epoch, Layout, SliceId, WorkerId};
 
 use crate::ledger::FILES_KEPT;
-use crate::system::{System, milliseconds, run, seconds};
+use crate::system::{System, milliseconds, run, run_with, seconds, small_settings};
 
 const A: WorkerId = WorkerId(0);
 const B: WorkerId = WorkerId(1);
@@ -21,6 +21,17 @@ fn in_every_shape<Scenario: Future<Output = ()>>(scenario: impl Fn(System) -> Sc
     for (seed, shape) in (0..).zip(SHAPES.repeat(2)) {
         println!("seed {seed}, shape {shape:?}");
         run(seed, shape, &scenario);
+    }
+}
+
+/// With no budget for a missed-change record, what a last copy writes is on its disk alone.
+fn no_third_copy() -> Settings {
+    Settings { missed_change_budget: 0, ..small_settings() }
+}
+
+fn in_every_shape_with_no_third_copy<Scenario: Future<Output = ()>>(scenario: impl Fn(System) -> Scenario) {
+    for (seed, (workers, cluster_size)) in (0..).zip(SHAPES.repeat(2)) {
+        run_with(seed, Layout::even(workers, cluster_size).unwrap(), no_third_copy(), &scenario);
     }
 }
 
@@ -167,7 +178,7 @@ fn damage_that_was_made_good_does_not_count_against_a_later_start() {
 
 #[test]
 fn a_copy_that_missed_writes_does_not_serve_when_the_survivor_dies() {
-    in_every_shape(async |system| {
+    in_every_shape_with_no_third_copy(async |system| {
         system.world.kill(A);
         sleep(seconds(2)).await;
         system.world.kill(B);
@@ -211,7 +222,7 @@ fn a_witness_with_an_empty_disk_confirms_nothing() {
 
 #[test]
 fn a_last_copy_whose_witness_is_wiped_waits_for_the_operator() {
-    run(1, (3, 3), async |system| {
+    run_with(1, Layout::even(3, 3).unwrap(), no_third_copy(), async |system| {
         system.world.kill(B);
         sleep(seconds(1)).await;
         [A, C].into_iter().for_each(|worker| system.world.cut_power(worker));
@@ -229,7 +240,7 @@ fn a_last_copy_whose_witness_is_wiped_waits_for_the_operator() {
 
 #[test]
 fn a_last_copy_that_comes_back_empty_is_refused() {
-    in_every_shape(async |system| {
+    in_every_shape_with_no_third_copy(async |system| {
         system.world.kill(B);
         sleep(seconds(1)).await;
         system.world.kill(A);

@@ -31,8 +31,17 @@ pub fn run<Scenario: Future>(
     (workers, cluster_size): (usize, usize),
     scenario: impl FnOnce(System) -> Scenario,
 ) -> Scenario::Output {
+    run_with(seed, Layout::even(workers, cluster_size).unwrap(), small_settings(), scenario)
+}
+
+pub fn run_with<Scenario: Future>(
+    seed: u64,
+    layout: Layout,
+    settings: Settings,
+    scenario: impl FnOnce(System) -> Scenario,
+) -> Scenario::Output {
     simulated::run(seed, async |world| {
-        let system = System::new(world, Layout::even(workers, cluster_size).unwrap(), small_settings());
+        let system = System::new(world, layout, settings);
         system.start().await;
         scenario(system).await
     })

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use tokio::time::{Instant, sleep};
-use understudy_host::{DOWN_AFTER, HUNG_AFTER};
+use understudy_host::HUNG_AFTER;
 use understudy_placement::{Epoch, Map, Roles, SliceId, WorkerId};
 use understudy_transaction::TransactionError;
 
@@ -138,16 +138,16 @@ async fn await_copies(
     let held: Vec<_> = places.filter(|place| [place.primary, place.fallback].contains(&culprit)).collect();
     loop {
         let map = node.council.map();
-        let outage = |slice| map.roles(slice).copies().map(|copy| node.host.absence_of(copy)).min();
-        let outages = held.iter().filter_map(|place| Some((outage(place.id)?, place)));
-        match outages.max_by_key(|(outage, _)| *outage) {
-            Some((outage, place)) if outage >= DOWN_AFTER && since.elapsed() >= LEAST_PATIENCE => {
-                let (slice, primary, fallback) = (place.id, place.primary, place.fallback);
-                return Err(Failure::Transaction(TransactionError::Unavailable { slice, primary, fallback }));
-            }
-            Some((outage, _)) if outage >= DOUBTFUL_AFTER => sleep(PAUSE).await,
-            _ => return Ok(()),
+        let down = held.iter().find(|place| node.host.is_slice_down(&map, place.id));
+        if let Some(place) = down.filter(|_| since.elapsed() >= LEAST_PATIENCE) {
+            let (slice, primary, fallback) = (place.id, place.primary, place.fallback);
+            return Err(Failure::Transaction(TransactionError::Unavailable { slice, primary, fallback }));
         }
+        let outage = |slice| map.roles(slice).copies().map(|copy| node.host.absence_of(copy)).min();
+        if held.iter().all(|place| outage(place.id) < Some(DOUBTFUL_AFTER)) {
+            return Ok(());
+        }
+        sleep(PAUSE).await;
     }
 }
 

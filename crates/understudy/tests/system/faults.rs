@@ -12,21 +12,21 @@ use tokio_postgres::{Client, SimpleQueryMessage};
 use crate::support::{System, eventually, fail, refusal, rows, succeed, understudy};
 
 const ROWS: usize = 200_000;
-const SUMMARY: &str = "SELECT count(*), min(v), max(v) FROM t";
+pub const SUMMARY: &str = "SELECT count(*), min(v), max(v) FROM t";
 
-async fn load(client: &Client) {
+pub async fn load(client: &Client) {
     rows(client, "CREATE TABLE t (k int PRIMARY KEY, v int, note text)").await;
     rows(client, &format!("INSERT INTO t SELECT n, 0, md5(n::text) FROM generate_series(1, {ROWS}) AS n"))
         .await;
 }
 
 /// The summary of a table in which every row has this value.
-fn all(value: i32) -> [String; 1] {
+pub fn all(value: i32) -> [String; 1] {
     [format!("{ROWS} {value} {value}")]
 }
 
 /// A key whose two copies are on these workers.
-async fn key_on(client: &Client, workers: &str) -> usize {
+pub async fn key_on(client: &Client, workers: &str) -> usize {
     for key in 1.. {
         let locate = format!("SELECT primary_worker, fallback_worker FROM understudy.locate('t', {key})");
         if rows(client, &locate).await == [workers] {
@@ -37,7 +37,7 @@ async fn key_on(client: &Client, workers: &str) -> usize {
 }
 
 impl System {
-    fn directory_of(&self, name: &str) -> PathBuf {
+    pub fn directory_of(&self, name: &str) -> PathBuf {
         self.node(name)["dir"].as_str().unwrap().into()
     }
 
@@ -164,7 +164,8 @@ async fn an_old_disk_is_not_believed_even_if_it_is_the_last() {
 
 #[tokio::test]
 async fn a_worker_that_missed_writes_waits_for_the_peer_that_has_them() {
-    let system = System::start(&["--workers", "4"]);
+    // A cluster of two has no third worker that could supply them.
+    let system = System::start(&["--workers", "4", "--cluster-size", "2"]);
     let client = system.connect().await;
     load(&client).await;
     let read = format!("SELECT v FROM t WHERE k = {}", key_on(&client, "worker-0 worker-1").await);

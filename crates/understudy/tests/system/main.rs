@@ -21,5 +21,6 @@ mod sql;
 mod standard_queries;
 mod stored_sql;
 mod support;
+mod third_copy;
 mod upkeep;
 mod workloads;

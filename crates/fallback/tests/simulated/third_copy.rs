@@ -1,0 +1,386 @@
+//! A wrong eviction is harmless: the evicted copy and a third worker's record bring the slice back without the survivor.
+//!
+//! The system's reader checks all the while that no current copy lacks an entry that counted.
+
+use std::collections::BTreeSet;
+
+use tokio::time::{Instant, sleep};
+use understudy_fallback::{Role, Settings};
+use understudy_host::simulated::{DiskFaults, DiskImage};
+use understudy_placement::{Layout, NodeId, Roles, SliceId, Witness, WorkerId};
+
+use crate::system::{System, milliseconds, run_with, seconds, small_settings};
+
+/// The copy that is wrongly evicted, and the survivor. Each is the home primary of one of their two slices.
+const EVICTED: WorkerId = WorkerId(0);
+const SURVIVOR: WorkerId = WorkerId(1);
+
+/// Logs are still checkpointed and trimmed every few seconds, but no record is abandoned.
+fn ample_budget() -> Settings {
+    Settings { missed_change_budget: 16 << 20, ..small_settings() }
+}
+
+fn with_a_third_worker<Scenario: Future<Output = ()>>(scenario: impl Fn(System) -> Scenario) {
+    for (seed, (workers, cluster_size)) in (0..).zip([(3, 3), (4, 4), (6, 3)].repeat(2)) {
+        println!("seed {seed}, {workers} workers in clusters of {cluster_size}");
+        run_with(seed, Layout::even(workers, cluster_size).unwrap(), ample_budget(), &scenario);
+    }
+}
+
+impl System {
+    fn shared(&self) -> BTreeSet<SliceId> {
+        self.slices_between(EVICTED, SURVIVOR)
+    }
+
+    async fn roles(&self, slice: SliceId) -> Roles {
+        *self.council().refresh_map().await.unwrap().roles(slice)
+    }
+
+    async fn third_worker(&self, slice: SliceId) -> WorkerId {
+        match self.roles(slice).await.witness {
+            Witness::Worker(third) => third.worker,
+            Witness::Council => panic!("{slice} has no third worker"),
+        }
+    }
+
+    /// The evicted copy stays healthy, and cannot catch up. Where it was the primary, it has gone on writing in vain.
+    async fn evict_wrongly(&self) {
+        self.world.isolate(EVICTED);
+        sleep(seconds(3)).await;
+        self.world.heal();
+        self.world.cut(EVICTED, SURVIVOR);
+        sleep(seconds(3)).await;
+        self.assert_alone(SURVIVOR).await;
+    }
+
+    async fn assert_alone(&self, worker: WorkerId) {
+        for slice in self.shared() {
+            let roles = self.roles(slice).await;
+            assert_eq!((roles.acting.worker, roles.standby), (worker, None), "{slice}");
+        }
+    }
+
+    fn destroy(&self, worker: WorkerId) {
+        self.world.cut_power(worker);
+        self.world.disk(worker).restore(DiskImage::default());
+    }
+
+    /// Well within the time for which a gateway waits.
+    async fn assert_takes_over(&self, worker: WorkerId) {
+        let is_acting = |slice: &SliceId| {
+            self.worker(worker).is_some_and(|it| *it.copy(*slice).unwrap().role().borrow() == Role::Acting)
+        };
+        let began = Instant::now();
+        while !self.shared().iter().all(is_acting) {
+            assert!(began.elapsed() < seconds(3), "{worker} has not taken over");
+            sleep(milliseconds(10)).await;
+        }
+        sleep(milliseconds(500)).await;
+        assert!(self.stopped_slices().await.is_disjoint(&self.shared()));
+    }
+
+    fn slices_on_one_disk(&self) -> BTreeSet<SliceId> {
+        let running = self.layout.workers().filter_map(|worker| self.worker(worker));
+        running.flat_map(|worker| worker.status().slices_on_one_disk).collect()
+    }
+
+    /// Ends every fault. Nothing that counted is lost, and no third worker stores anything in the end.
+    async fn recover(&self) {
+        self.world.heal();
+        self.nodes().into_iter().for_each(|node| self.world.resume(node));
+        self.nodes()
+            .into_iter()
+            .filter(|node| !self.world.is_running(*node))
+            .for_each(|node| self.boot(node));
+        self.verify().await;
+        for worker in self.layout.workers() {
+            assert_eq!(self.worker(worker).unwrap().status().third_copy_bytes, 0);
+            assert!(self.world.disk(worker).image().0.keys().all(|path| !path.starts_with("third-copies/")));
+        }
+    }
+}
+
+#[test]
+fn the_evicted_copy_takes_over_however_the_survivor_is_lost() {
+    let losses: [fn(&System); 6] = [
+        |system| system.world.kill(SURVIVOR),
+        |system| system.world.cut_power(SURVIVOR),
+        |system| system.destroy(SURVIVOR),
+        |system| {
+            system.destroy(SURVIVOR);
+            system.boot(SURVIVOR);
+        },
+        |system| system.world.pause(SURVIVOR),
+        |system| system.world.isolate(SURVIVOR),
+    ];
+    for lose in losses {
+        with_a_third_worker(async |system| {
+            system.evict_wrongly().await;
+            lose(&system);
+            system.assert_takes_over(EVICTED).await;
+            system.recover().await;
+        });
+    }
+}
+
+#[test]
+fn a_survivor_whose_disk_stalls_is_taken_over_from() {
+    with_a_third_worker(async |system| {
+        system.evict_wrongly().await;
+        system
+            .world
+            .disk(SURVIVOR)
+            .set_faults(DiskFaults { sync_ms: 30_000..=30_000, ..DiskFaults::default() });
+        system.world.heal();
+        sleep(seconds(6)).await;
+        assert_eq!(system.stopped_slices().await, BTreeSet::new());
+        system.world.disk(SURVIVOR).set_faults(DiskFaults::default());
+        system.recover().await;
+    });
+}
+
+#[test]
+fn the_survivor_may_be_destroyed_at_any_moment_after_the_eviction() {
+    for (seed, delay_ms) in (0..).zip([0, 1, 2, 3, 5, 8, 13, 21, 34, 55, 89, 144].repeat(2)) {
+        run_with(seed, Layout::even(4, 4).unwrap(), ample_budget(), async |system| {
+            // The third workers hear both copies, but the evicted one cannot defend itself before the council.
+            let council = system.nodes().into_iter().filter(|node| matches!(node, NodeId::Council(_)));
+            council.chain([SURVIVOR.into()]).for_each(|node| system.world.cut(EVICTED, node));
+            system.layout.workers().skip(2).for_each(|other| system.world.cut_one_way(EVICTED, other));
+            let survivor = system.worker(SURVIVOR).unwrap();
+            while survivor.status().failovers == 0 {
+                sleep(milliseconds(1)).await;
+            }
+            sleep(milliseconds(delay_ms)).await;
+            system.destroy(SURVIVOR);
+            system.world.heal();
+            system.assert_takes_over(EVICTED).await;
+            system.recover().await;
+        });
+    }
+}
+
+#[test]
+fn an_evicted_copy_that_was_down_all_along_takes_over_after_a_restart() {
+    with_a_third_worker(async |system| {
+        // Its tail diverges, and then its other slices' writes ask for checkpoints and trim its log.
+        system.world.isolate(EVICTED);
+        sleep(seconds(3)).await;
+        system.world.cut_power(EVICTED);
+        system.world.heal();
+        sleep(seconds(30)).await;
+        system.destroy(SURVIVOR);
+        system.boot(EVICTED);
+        system.assert_takes_over(EVICTED).await;
+        system.recover().await;
+    });
+}
+
+#[test]
+fn a_diverged_tail_stays_out_of_checkpoints() {
+    run_with(1, Layout::even(4, 4).unwrap(), ample_budget(), async |system| {
+        system.world.isolate(EVICTED);
+        sleep(seconds(3)).await;
+        // It reaches neither the survivor nor the third worker, and is busy with the slices that it shares with another.
+        let slice = *system.shared().first().unwrap();
+        let third = system.third_worker(slice).await;
+        system.world.heal();
+        [SURVIVOR, third].into_iter().for_each(|other| system.world.cut(EVICTED, other));
+        sleep(seconds(40)).await;
+        system.destroy(SURVIVOR);
+        system.world.heal();
+        system.assert_takes_over(EVICTED).await;
+        system.recover().await;
+    });
+}
+
+#[test]
+fn a_copy_that_is_half_caught_up_takes_over() {
+    for (seed, delay_ms) in (0..).zip((0..400).step_by(20)) {
+        run_with(seed, Layout::even(3, 3).unwrap(), ample_budget(), async |system| {
+            system.world.isolate(EVICTED);
+            sleep(seconds(8)).await;
+            system.world.cut_power(EVICTED);
+            system.world.heal();
+            system.world.set_latency_ms(10..=20);
+            system.boot(EVICTED);
+            while system.worker(EVICTED).is_none() {
+                sleep(milliseconds(1)).await;
+            }
+            sleep(milliseconds(delay_ms)).await;
+            system.destroy(SURVIVOR);
+            system.world.set_latency_ms(0..=2);
+            system.assert_takes_over(EVICTED).await;
+            system.recover().await;
+        });
+    }
+}
+
+#[test]
+fn the_slice_may_change_hands_again_and_again_without_ever_having_two_copies() {
+    with_a_third_worker(async |system| {
+        system.evict_wrongly().await;
+        for (lost, other) in [(SURVIVOR, EVICTED), (EVICTED, SURVIVOR)].repeat(2) {
+            system.world.isolate(lost);
+            system.assert_takes_over(other).await;
+            system.world.heal();
+            system.world.cut(EVICTED, SURVIVOR);
+            sleep(seconds(3)).await;
+        }
+        system.destroy(SURVIVOR);
+        system.assert_takes_over(EVICTED).await;
+        system.recover().await;
+    });
+}
+
+#[test]
+fn a_survivor_that_the_third_worker_hears_is_left_alone() {
+    with_a_third_worker(async |system| {
+        system.evict_wrongly().await;
+        let before = system.known_epochs();
+        sleep(seconds(20)).await;
+        assert_eq!(system.known_epochs(), before);
+        system.recover().await;
+    });
+}
+
+#[test]
+fn a_survivor_that_was_only_cut_off_acknowledges_nothing_and_serves_no_newer_reader() {
+    with_a_third_worker(async |system| {
+        system.evict_wrongly().await;
+        let slice = *system.shared().first().unwrap();
+        let deposed = system.worker(SURVIVOR).unwrap().copy(slice).unwrap().clone();
+        system.world.isolate(SURVIVOR);
+        system.assert_takes_over(EVICTED).await;
+        assert_eq!(*deposed.role().borrow(), Role::Acting, "it has heard nothing");
+        assert!(deposed.current(system.roles(slice).await.epoch).is_err());
+        let ticket = deposed.primary(Default::default()).unwrap().ticket();
+        let locking = tokio::spawn(async move { deposed.received(ticket).await });
+        sleep(seconds(1)).await;
+        system.recover().await;
+        assert!(locking.await.unwrap().is_err(), "it grants no lock either");
+    });
+}
+
+#[test]
+fn a_survivor_that_hears_no_worker_does_not_go_on_alone() {
+    with_a_third_worker(async |system| {
+        system.evict_wrongly().await;
+        // It still reaches the council, which would stand in as its witness.
+        system.layout.workers().for_each(|other| system.world.cut(SURVIVOR, other));
+        for _ in 0..100 {
+            assert!(system.slices_on_one_disk().is_disjoint(&system.shared()));
+            sleep(milliseconds(100)).await;
+        }
+        system.destroy(SURVIVOR);
+        system.assert_takes_over(EVICTED).await;
+        system.recover().await;
+    });
+}
+
+#[test]
+fn a_lost_third_worker_is_replaced_and_its_successor_is_given_the_whole_record() {
+    for (seed, (workers, cluster_size)) in (0..).zip([(4, 4), (6, 3)].repeat(2)) {
+        run_with(seed, Layout::even(workers, cluster_size).unwrap(), ample_budget(), async |system| {
+            system.world.cut_power(EVICTED);
+            sleep(seconds(15)).await;
+            let slice = *system.shared().first().unwrap();
+            let third = system.third_worker(slice).await;
+            system.world.kill(third);
+            sleep(seconds(1)).await;
+            assert!(system.stopped_slices().await.is_disjoint(&system.shared()));
+            assert!(system.slices_on_one_disk().is_disjoint(&system.shared()));
+            system.destroy(SURVIVOR);
+            system.boot(EVICTED);
+            system.assert_takes_over(EVICTED).await;
+        });
+    }
+}
+
+#[test]
+fn a_third_worker_keeps_its_record_through_a_power_cut_of_everything() {
+    with_a_third_worker(async |system| {
+        system.world.kill(EVICTED);
+        sleep(seconds(15)).await;
+        system.nodes().into_iter().for_each(|node| system.world.cut_power(node));
+        system.destroy(SURVIVOR);
+        system.nodes().into_iter().filter(|node| *node != SURVIVOR.into()).for_each(|node| system.boot(node));
+        sleep(seconds(4)).await;
+        system.assert_takes_over(EVICTED).await;
+    });
+}
+
+#[test]
+fn with_no_third_worker_left_writes_go_on_and_are_shown_to_be_on_one_disk() {
+    run_with(1, Layout::even(3, 3).unwrap(), ample_budget(), async |system| {
+        let third = WorkerId(2);
+        system.evict_wrongly().await;
+        assert_eq!(system.slices_on_one_disk(), BTreeSet::new());
+        system.world.pause(third);
+        sleep(seconds(3)).await;
+        assert!(system.stopped_slices().await.is_disjoint(&system.shared()));
+        assert!(system.slices_on_one_disk().is_superset(&system.shared()));
+        system.world.resume(third);
+        sleep(seconds(5)).await;
+        assert_eq!(system.slices_on_one_disk(), BTreeSet::new());
+        system.destroy(SURVIVOR);
+        system.assert_takes_over(EVICTED).await;
+        system.recover().await;
+    });
+}
+
+#[test]
+fn past_the_budget_and_in_a_cluster_of_two_commits_are_shown_to_be_on_one_disk() {
+    for (workers, cluster_size) in [(4, 4), (4, 2), (2, 2)] {
+        run_with(1, Layout::even(workers, cluster_size).unwrap(), small_settings(), async |system| {
+            system.world.kill(EVICTED);
+            sleep(seconds(30)).await;
+            assert_eq!(system.stopped_slices().await, BTreeSet::new());
+            assert!(system.slices_on_one_disk().is_superset(&system.shared()));
+            system.recover().await;
+            assert_eq!(system.slices_on_one_disk(), BTreeSet::new());
+        });
+    }
+}
+
+#[test]
+fn a_third_worker_deletes_the_files_that_were_compacted_away() {
+    run_with(1, Layout::even(3, 3).unwrap(), ample_budget(), async |system| {
+        system.world.kill(EVICTED);
+        sleep(seconds(40)).await;
+        system.stop_writing();
+        sleep(seconds(12)).await;
+        let image = system.world.disk(WorkerId(2)).image();
+        let stored = image.0.keys().filter(|path| path.starts_with("third-copies/")).count();
+        assert_eq!(stored, system.shared().len() * crate::ledger::FILES_KEPT);
+    });
+}
+
+#[test]
+fn the_third_worker_is_on_another_machine_than_the_survivor() {
+    // The only other worker of the cluster shares the survivor's machine.
+    let settings = Settings { machines: vec![0, 1, 1, 2, 3, 4], ..ample_budget() };
+    run_with(1, Layout::even(6, 3).unwrap(), settings, async |system| {
+        system.evict_wrongly().await;
+        [SURVIVOR, WorkerId(2)].into_iter().for_each(|worker| system.destroy(worker));
+        system.assert_takes_over(EVICTED).await;
+    });
+}
+
+#[test]
+fn a_whole_machine_may_evict_its_peers_and_then_be_destroyed() {
+    // Three machines with a worker of each cluster on each.
+    let settings = Settings { machines: [0, 1, 2].repeat(3), ..ample_budget() };
+    run_with(1, Layout::even(9, 3).unwrap(), settings, async |system| {
+        let on = |machine: u32| (0..3).map(move |cluster| WorkerId(3 * cluster + machine));
+        on(0).for_each(|evicted| system.world.isolate(evicted));
+        sleep(seconds(3)).await;
+        system.world.heal();
+        on(0).zip(on(1)).for_each(|(evicted, survivor)| system.world.cut(evicted, survivor));
+        sleep(seconds(3)).await;
+        on(1).for_each(|survivor| system.destroy(survivor));
+        sleep(seconds(2)).await;
+        assert_eq!(system.stopped_slices().await, BTreeSet::new());
+        system.recover().await;
+    });
+}
