@@ -6,6 +6,7 @@
 //! plan calls one of the functions that [`install`] registers, by name, on gateways and workers alike.
 //! [`ColumnEncoder`] and [`ColumnDecoder`] carry values to and from the client.
 
+mod barrier;
 mod error;
 mod functions;
 mod optimizer;
@@ -16,6 +17,7 @@ mod types;
 mod values;
 mod wire;
 
+pub use barrier::Barrier;
 pub use datafusion::sql::sqlparser::ast;
 pub use error::{Result, SqlError, SqlState};
 pub use functions::{LIKE_PIECES, held_bytes, quote_identifier};

@@ -13,6 +13,7 @@ use datafusion::optimizer::push_down_filter::PushDownFilter;
 use datafusion::optimizer::simplify_expressions::SimplifyExpressions;
 use datafusion::optimizer::{ApplyOrder, OptimizerConfig, OptimizerRule};
 
+use crate::Barrier;
 use crate::functions::{EXACT_SUM, GATHER, GATHER_FRAME, scalar_functions};
 
 /// Registers the functions and rules that plans from [`Planner`](crate::Planner) need. Call it after
@@ -81,7 +82,8 @@ impl OptimizerRule for ForgetInheritedKeys {
 }
 
 /// Pushes filters down as DataFusion does, except beneath a grand total. That has a row even with no input, so a
-/// test that names no column and fails would stop every row but the one that it should.
+/// test that names no column and fails would stop every row but the one that it should. A [`Barrier`]
+/// decides for itself what may pass.
 #[derive(Debug)]
 struct KeepFiltersAboveTotals(PushDownFilter);
 
@@ -98,6 +100,9 @@ impl OptimizerRule for KeepFiltersAboveTotals {
         let mut filtered = &plan;
         while let LogicalPlan::Filter(filter) = filtered {
             filtered = &filter.input;
+        }
+        if let Some(barrier) = Barrier::of(filtered).filter(|_| matches!(plan, LogicalPlan::Filter(_))) {
+            return barrier.admit(&plan);
         }
         match filtered {
             LogicalPlan::Aggregate(aggregate)

@@ -76,6 +76,8 @@ pub struct Relation {
 pub enum Kind {
     Table,
     View {
+        /// Each as `name=value`.
+        options: Vec<String>,
         query: String,
         uses: Vec<Oid>,
     },

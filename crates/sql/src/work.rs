@@ -11,6 +11,7 @@ use understudy_rows::Filter;
 use understudy_transaction::{LockMode, Transaction};
 
 use crate::Database;
+use crate::access::Privileges;
 use crate::bulk::run_chain;
 use crate::catalog::{Body, Scope, Table};
 use crate::error::{failed, no_parameter};
@@ -23,6 +24,9 @@ use crate::syntax::{Change, Name, Parsed};
 
 /// Up to this length, trying the keyed path costs less than moving to another thread would.
 const LONGEST_INLINE_TEXT: usize = 1024;
+
+/// What is shown in place of a [confidential](crate::catalog::Dependencies::is_confidential) plan.
+pub const CONFIDENTIAL_PLAN: &str = "The plan is not shown, because it reads through a security_barrier view";
 
 pub struct Work<'s> {
     pub database: &'s Database,
@@ -227,6 +231,14 @@ impl Work<'_> {
         };
         let view = self.transaction.view(&[]).await.map_err(failed)?;
         for relation in relations.into_iter().filter(|relation| matches!(relation.body, Body::Table(_))) {
+            // Sampling reads the table on every worker.
+            if scope.may_use(&relation, Privileges::SELECT).is_err() {
+                if !names.is_empty() {
+                    let message = format!("permission denied to analyze \"{}\", skipping it", relation.name);
+                    self.client.warn(SqlState::new("01000").error(message));
+                }
+                continue;
+            }
             self.database.engine().measure(&Table::new(relation)?.shape, view.clone()).await;
         }
         Ok(())
@@ -249,6 +261,7 @@ impl Work<'_> {
                 let bound = self.bind(statement, plan, values).await?;
                 return Box::pin(self.explain(statement, &bound, values, analyze)).await;
             }
+            _ if plan.dependencies.is_confidential => vec![CONFIDENTIAL_PLAN.to_owned()],
             Route::Keyed(keyed) => {
                 heading("Keyed").into_iter().chain([format!("  {}", keyed.explain())]).collect()
             }
@@ -265,7 +278,7 @@ impl Work<'_> {
                 return Err(SqlError::unsupported("EXPLAIN of a statement with a change in WITH"));
             }
         };
-        if analyze && !matches!(plan.route, Route::Query(_)) {
+        if analyze && (plan.dependencies.is_confidential || !matches!(plan.route, Route::Query(_))) {
             let started = tokio::time::Instant::now();
             let tag = self.follow(statement, plan, values).await?.drain().await?;
             lines.push(format!("Result: {tag}"));

@@ -69,7 +69,11 @@ fn classes() -> Arc<dyn SystemTable> {
         .fixed("relpages relallvisible", Int4, 0)
         .fixed("reltype reloftype relfilenode reltablespace reltoastrelid relrewrite", Oid, 0)
         .fixed("relisshared relhassubclass relrowsecurity relforcerowsecurity relispartition", Bool, false)
-        .null("relacl reloptions", Text.array())
+        .null("relacl", Text.array())
+        .column("reloptions", Text.array(), |class| match &class.kind {
+            Kind::View { options, .. } if !options.is_empty() => Some(options.clone()),
+            _ => None,
+        })
         .null("relpartbound", Text)
         .finish()
 }

@@ -4,6 +4,7 @@
 //! future, which is cheap to start and can be moved between lanes.
 
 mod bad_row;
+mod barrier;
 mod codec;
 mod concat;
 mod confirm;
@@ -42,6 +43,7 @@ use datafusion::physical_plan::{
 };
 use futures::stream::BoxStream;
 
+pub(crate) use barrier::Barrier;
 pub(crate) use codec::Codec;
 pub(crate) use concat::Concat;
 pub(crate) use confirm::{Confirm, Premise};

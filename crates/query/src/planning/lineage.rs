@@ -17,7 +17,7 @@ use datafusion::physical_plan::sorts::sort::SortExec;
 use datafusion::physical_plan::windows::{BoundedWindowAggExec, WindowAggExec};
 use understudy_placement::hash_alike;
 
-use crate::operators::{Expression, NoteKeys, Operation, PerPart, Plan, Scan, Sift};
+use crate::operators::{Barrier, Expression, NoteKeys, Operation, PerPart, Plan, Scan, Sift};
 
 /// Any of DataFusion's three joins.
 pub(super) struct Join<'p> {
@@ -107,7 +107,11 @@ pub(super) fn origin(plan: &Plan, column: usize) -> Option<(usize, usize)> {
     } else {
         let limits = plan.is::<GlobalLimitExec>() || plan.is::<LocalLimitExec>();
         let is_ours = PerPart::of(plan).is_some() || Sift::of(plan).is_some() || NoteKeys::of(plan).is_some();
-        let passes = limits || is_ours || plan.is::<SortExec>() || plan.is::<CooperativeExec>();
+        let passes = limits
+            || is_ours
+            || Barrier::of(plan).is_some()
+            || plan.is::<SortExec>()
+            || plan.is::<CooperativeExec>();
         passes.then_some(column)?
     };
     Some((0, column))

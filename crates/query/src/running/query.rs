@@ -8,7 +8,7 @@ use datafusion::arrow::datatypes::UInt64Type;
 use datafusion::common::ScalarValue;
 use datafusion::common::tree_node::TreeNode;
 use datafusion::logical_expr::LogicalPlan;
-use datafusion::physical_planner::{DefaultPhysicalPlanner, PhysicalPlanner};
+use datafusion::physical_planner::PhysicalPlanner;
 use futures::TryStreamExt;
 use futures::channel::mpsc::Sender;
 use futures::future::join_all;
@@ -22,7 +22,7 @@ use super::{Attempt, Queueing, Room, Setbacks, explain};
 use crate::engine::{Gateway, Reuse};
 use crate::failure::Failure;
 use crate::memory::was_crowded_out;
-use crate::operators::{Plan, Sink};
+use crate::operators::{Barrier, Plan, Sink};
 use crate::planning::{
     Estimator, arrange, distribute, first_subquery, push_down_conditions, replace_subquery,
 };
@@ -139,7 +139,7 @@ impl Query {
             executes,
         );
         let estimator = Estimator::new(tables, attempt.layout().worker_count());
-        let plan = DefaultPhysicalPlanner::default().create_physical_plan(&self.plan, node.state()).await?;
+        let plan = Barrier::physical_planner().create_physical_plan(&self.plan, node.state()).await?;
         match distribute(&arrange(plan, &estimator)?, sink, &estimator, &attempt).await {
             Ok(plan) => Ok((attempt, plan)),
             Err(error) => Err(attempt.blame(error.into()).await),

@@ -3,7 +3,7 @@
 use understudy_dialect::{Result, SqlError, SqlState};
 
 use super::{Actor, Object, Privileges, RoleId, denied};
-use crate::catalog::{Body, Oid, Relation, Scope, TEMPORARY_PREFIX};
+use crate::catalog::{Body, Oid, Relation, Scope, TEMPORARY_PREFIX, ViewDefinition, ViewOptions};
 use crate::syntax::{Action, Change, Definition, Effect, Kind};
 
 impl Scope {
@@ -21,7 +21,8 @@ impl Scope {
         Ok(self.as_role(self.owner_of(relation)?))
     }
 
-    fn owner_of(&self, relation: &Relation) -> Result<RoleId> {
+    /// The session's user owns its temporary relations.
+    pub fn owner_of(&self, relation: &Relation) -> Result<RoleId> {
         match relation.is_temporary() {
             true => self.ensure_reachable(relation).map(|()| self.identity.role.clone()),
             false => Ok(Object::Relation(relation.oid).rights(self)?.owner),
@@ -60,7 +61,26 @@ impl Scope {
         self.may_use_as(&self.actor()?, relation, Privileges::SELECT)
     }
 
-    /// A view reads what is under it with its owner's privileges.
+    /// Whether the session's user, and each of `others`, may read all that the view reads, so that it
+    /// hides nothing from them.
+    pub fn could_read_directly(&self, view: &ViewDefinition, others: &[RoleId]) -> Result<bool> {
+        for role in others.iter().chain([&self.identity.role]) {
+            let actor = Actor::of(self, role)?;
+            for binding in view.bindings.iter().filter(|binding| binding.is_read() && !actor.is_superuser) {
+                let Some(under) = self.find_oid(binding.oid)?.filter(|it| !it.is_temporary()) else {
+                    continue;
+                };
+                if !actor.holds(&Object::Relation(under.oid).rights(self)?).include(Privileges::SELECT)
+                    || !actor.holds(&Object::Schema(&under.schema).rights(self)?).include(Privileges::USAGE)
+                {
+                    return Ok(false);
+                }
+            }
+        }
+        Ok(true)
+    }
+
+    /// A view reads what is under it with its owner's privileges, unless it is `security_invoker`.
     fn may_use_as(&self, actor: &Actor, relation: &Relation, needed: Privileges) -> Result<()> {
         let rights =
             (!relation.is_temporary()).then(|| Object::Relation(relation.oid).rights(self)).transpose()?;
@@ -68,7 +88,10 @@ impl Scope {
             return Err(denied_for(relation));
         }
         let Body::View(view) = &relation.body else { return Ok(()) };
-        let owner = Actor::of(self, rights.as_ref().map_or(&self.identity.role, |rights| &rights.owner))?;
+        let is_invoker = ViewOptions::of(self, relation.oid)?.security_invoker == Some(true);
+        let owner =
+            rights.as_ref().filter(|_| !is_invoker).map_or(&self.identity.role, |rights| &rights.owner);
+        let owner = Actor::of(self, owner)?;
         for binding in view.bindings.iter().filter(|binding| binding.is_read()) {
             self.find_oid(binding.oid)?.map_or(Ok(()), |under| self.may_use_as(&owner, &under, needed))?;
         }
@@ -127,7 +150,9 @@ impl Scope {
                 self.must_own(Object::Schema(&schema), &format!("schema {schema}"))
             }
             _ if name.is_empty() => Ok(()),
-            _ => self.find(name)?.map_or(Ok(()), |relation| self.must_own_relation(&relation)),
+            _ => self.find(name)?.map_or(Ok(()), |relation| {
+                self.may_in_schema(&relation.schema, Privileges::USAGE).and(self.must_own_relation(&relation))
+            }),
         };
         match definition {
             Definition::CreateTable(_)

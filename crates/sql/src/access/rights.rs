@@ -23,6 +23,7 @@ impl Privileges {
     pub const CREATE: Privileges = Privileges(1 << 6);
     pub const CONNECT: Privileges = Privileges(1 << 7);
     pub const TEMPORARY: Privileges = Privileges(1 << 8);
+    pub const REFERENCES: Privileges = Privileges(1 << 9);
 
     pub const OF_TABLES: &[(&str, Privileges)] = &[
         ("SELECT", Self::SELECT),
@@ -30,9 +31,11 @@ impl Privileges {
         ("UPDATE", Self::UPDATE),
         ("DELETE", Self::DELETE),
         ("TRUNCATE", Self::TRUNCATE),
-        ("REFERENCES", Privileges(1 << 9)),
+        ("REFERENCES", Self::REFERENCES),
         ("TRIGGER", Privileges(1 << 10)),
     ];
+    pub const OF_SEQUENCES: &[(&str, Privileges)] =
+        &[("USAGE", Self::USAGE), ("SELECT", Self::SELECT), ("UPDATE", Self::UPDATE)];
     pub const OF_SCHEMAS: &[(&str, Privileges)] = &[("USAGE", Self::USAGE), ("CREATE", Self::CREATE)];
     pub const OF_DATABASE: &[(&str, Privileges)] = &[
         ("CONNECT", Self::CONNECT),

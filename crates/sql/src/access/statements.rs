@@ -7,7 +7,7 @@ use understudy_dialect::{Result, SqlError, SqlState};
 
 use super::{ADMINISTRATOR, Actor, Object, Privileges, Rights, Role, RoleId, all_roles, denied, put};
 use crate::catalog::{self, BUILT_IN_SCHEMAS, Oid, Scope};
-use crate::syntax::{AccessChange, Password, RoleOption, Target};
+use crate::syntax::{AccessChange, Kind, Name, Password, RoleOption, Target};
 use crate::work::Work;
 
 const OWN_NAMES: [&str; 3] = ["current_user", "current_role", "session_user"];
@@ -76,14 +76,31 @@ impl Work<'_> {
                     Ok(())
                 })
             }
-            AccessChange::Owner { of, owner, .. } => {
-                let owner = self.scope().new_owner(owner)?;
-                self.change_rights(of, |rights| {
-                    rights.owner = owner.clone();
-                    Ok(())
-                })
+            AccessChange::Owner { of, owner, .. } => self.change_owner(of, &self.scope().new_owner(owner)?),
+        }
+    }
+
+    fn change_owner(&mut self, target: &Target, owner: &RoleId) -> Result<()> {
+        let scope = self.scope();
+        self.change_rights(target, |rights| {
+            rights.owner = owner.clone();
+            Ok(())
+        })?;
+        let Target::Relations(names) = target else { return Ok(()) };
+        for name in names {
+            let relation = scope.require(name)?;
+            // Otherwise a role could be given what it could not have made.
+            if !scope.actor()?.is_superuser {
+                scope.as_role(owner.clone()).may_in_schema(&relation.schema, Privileges::CREATE)?;
+            }
+            // The former owner must not keep the power to reset or drop the table's sequences.
+            for sequence in self.sequences_of(relation.oid, None)?.iter().filter(|it| !it.is_temporary()) {
+                let object = Object::Relation(sequence.oid);
+                object
+                    .set_rights(self.transaction, &Rights { owner: owner.clone(), ..object.rights(&scope)? });
             }
         }
+        Ok(())
     }
 
     fn must_be_superuser(&self, to: &str) -> Result<()> {
@@ -168,10 +185,20 @@ impl Work<'_> {
             Target::Relations(names) => {
                 names.iter().map(|name| scope.require(name)).collect::<Result<Vec<_>>>()?
             }
-            Target::AllIn(schemas) => {
+            Target::Sequences(names) => {
+                let sequence = |name: &Name| {
+                    scope.require(name).and_then(|it| it.expect_kind(Kind::Sequence).map(|()| it))
+                };
+                names.iter().map(sequence).collect::<Result<_>>()?
+            }
+            Target::AllIn(schemas) | Target::AllSequencesIn(schemas) => {
+                let wants_sequences = matches!(target, Target::AllSequencesIn(_));
                 scope.require_schemas(schemas)?;
                 let all = catalog::relations(&scope.catalog)?.into_iter();
-                all.filter(|relation| schemas.contains(&relation.schema)).collect()
+                all.filter(|relation| {
+                    schemas.contains(&relation.schema) && relation.sequence().is_some() == wants_sequences
+                })
+                .collect()
             }
         };
         relations.iter().try_for_each(|relation| match relation.is_temporary() {

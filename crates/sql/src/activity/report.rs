@@ -12,6 +12,7 @@ use crate::access::{Actor, RoleId};
 use crate::error::failed;
 use crate::plan::Route;
 use crate::session::now;
+use crate::work::CONFIDENTIAL_PLAN;
 use crate::{Database, TransactionStatus};
 
 const LONGEST_TEXT: usize = 4096;
@@ -126,6 +127,7 @@ impl Database {
             return Ok(Vec::new());
         };
         let query = match &plan.route {
+            _ if plan.dependencies.is_confidential => return Ok(vec![CONFIDENTIAL_PLAN.to_owned()]),
             Route::Keyed(keyed) => {
                 return Ok(vec![format!("Keyed, on {}: {}", keyed.table().name, keyed.explain())]);
             }

@@ -10,7 +10,9 @@ use understudy_dialect::{self as dialect, ForeignFunction, Result, SqlText, ast}
 use understudy_introspection::{self as shown, Contents, Inventory, Rule, SYSTEM_SCHEMAS};
 use understudy_rows::ColumnId;
 
-use super::{Body, Generated, IndexKind, Relation, Scope, SequenceDefinition, Subject, TableDefinition};
+use super::{
+    Body, Generated, IndexKind, Relation, Scope, SequenceDefinition, Subject, TableDefinition, ViewOptions,
+};
 
 /// The entries that the system tables show. Counters are left out, since `nextval` changes them.
 const LISTED_PREFIXES: [&str; 5] = ["relation/", "schema/", "comment/", "role/", "rights/"];
@@ -140,7 +142,11 @@ impl Scope {
             Body::View(view) => {
                 let columns = (0..).zip(&view.columns).map(|(id, it)| column(ColumnId(id), &it.0, it.1));
                 (
-                    shown::Kind::View { query: self.shown_query(&view), uses: uses(&view) },
+                    shown::Kind::View {
+                        query: self.shown_query(&view),
+                        uses: uses(&view),
+                        options: ViewOptions::of(&self.catalog, oid).unwrap_or_default().shown(),
+                    },
                     columns.collect(),
                     Vec::new(),
                 )

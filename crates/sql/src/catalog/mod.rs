@@ -6,6 +6,7 @@
 //! | `name/S.R` | the [`Oid`] of the relation with that name |
 //! | `relation/OID` | the [`Relation`]; a table's entry owns its stored rows |
 //! | `use/OID/VIEW` | nothing: it is there so that dropping a relation conflicts with making a view of it |
+//! | `options/OID` | a view's [`ViewOptions`], if it has any |
 //! | `comment/OID/`, `comment/OID/COLUMN` | the text of a `COMMENT ON` |
 //!
 //! Roles and rights have entries too, as do counters: see [`access`](crate::access) and [`sequences`](crate::sequences).
@@ -35,6 +36,7 @@ pub use objects::{Binding, Body, Check, ColumnDefinition, Oid, Relation, TableDe
 pub use scope::{Dependencies, Environment, Identity, Scope};
 pub use stored_sql::{next_value_of, oid_literals, rename_columns};
 pub use table::Table;
+pub use views::ViewOptions;
 
 use understudy_dialect::quote_identifier;
 

@@ -55,6 +55,9 @@ pub struct Dependencies {
     temporary_tables: Vec<TableId>,
     /// Whether it holds the time, or a fact about the session, as a constant.
     pub is_momentary: bool,
+    /// Whether it reads through a `security_barrier` view what its user may not read directly. The
+    /// plan must then not be shown: its runtime filters and row counts tell of hidden rows.
+    pub is_confidential: bool,
 }
 
 impl Dependencies {
@@ -349,7 +352,7 @@ impl dialect::Catalog for Scope {
         }
         let Some(relation) = self.find(name)? else { return Ok(None) };
         let binding = Binding { written: name.to_vec(), oid: relation.oid, columns: relation.column_names() };
-        let described = self.describe(relation.clone(), &binding.columns, 0)?;
+        let described = self.describe(relation.clone(), &binding.columns, &[])?;
         self.may_read(&relation)?;
         self.notes.lock().bindings.push(binding);
         Ok(Some(described))

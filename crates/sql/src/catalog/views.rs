@@ -1,30 +1,100 @@
 //! Describing a relation to the planner. A view is bound here, by the names that it was made with, and handed
 //! over as a plan that the optimizer then inlines.
+//!
+//! A view that may hide rows from its reader is put under a [`Barrier`]. PostgreSQL does that only for
+//! a `security_barrier` view. Here any view gets one if it filters or joins a relation that the reader
+//! could not read directly, because a grant on such a view is nearly always meant to hide the rest.
 
 use datafusion::common::ScalarValue;
-use datafusion::logical_expr::{Expr, LogicalPlanBuilder};
-use understudy_dialect::{self as dialect, Planner, RelationColumn, Result, SqlState, SqlType};
+use datafusion::common::tree_node::TreeNode;
+use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder};
+use serde::{Deserialize, Serialize};
+use understudy_dialect::{self as dialect, Barrier, Planner, RelationColumn, Result, SqlState, SqlType};
+use understudy_host::codec;
 use understudy_rows::ColumnId;
+use understudy_transaction::{CatalogEntry, Transaction};
 
 use super::scope::computed;
 use super::table::as_known;
-use super::{Binding, Body, Relation, Scope, Table, ViewDefinition};
+use super::{Binding, Body, Oid, Relation, Scope, Table, ViewDefinition};
+use crate::access::{Entries, RoleId};
 
 /// Also what stops a view that was replaced by one that selects from itself.
 const DEEPEST_VIEW: usize = 24;
 
+/// What `CREATE VIEW .. WITH` sets. `None` is false, and is not listed in `pg_class`.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ViewOptions {
+    pub security_barrier: Option<bool>,
+    /// The view reads with the privileges of the session's user, and not of its owner.
+    pub security_invoker: Option<bool>,
+}
+
+impl ViewOptions {
+    fn key(view: Oid) -> String {
+        format!("options/{}", view.0)
+    }
+
+    pub fn of(catalog: &impl Entries, view: Oid) -> Result<ViewOptions> {
+        Ok(catalog.decoded(ViewOptions::key(view))?.unwrap_or_default())
+    }
+
+    /// Storing the default removes the entry, as dropping the view must.
+    pub fn store(self, transaction: &mut Transaction, view: Oid) {
+        let key = ViewOptions::key(view);
+        if self != ViewOptions::default() {
+            transaction.change_catalog(key, Some(CatalogEntry { value: codec::encode(&self), table: None }));
+        } else if transaction.catalog().peek(&key).is_some() {
+            transaction.change_catalog(key, None);
+        }
+    }
+
+    /// Sets options by name. A value of `None` resets one.
+    pub fn with(mut self, changes: &[(String, Option<bool>)]) -> Result<ViewOptions> {
+        for (name, value) in changes {
+            match name.as_str() {
+                "security_barrier" => self.security_barrier = *value,
+                "security_invoker" => self.security_invoker = *value,
+                _ => {
+                    return Err(dialect::SqlError::invalid_parameter(format!(
+                        "unrecognized parameter \"{name}\""
+                    )));
+                }
+            }
+        }
+        Ok(self)
+    }
+
+    pub(super) fn shown(self) -> Vec<String> {
+        let options =
+            [("security_barrier", self.security_barrier), ("security_invoker", self.security_invoker)];
+        options.into_iter().filter_map(|(name, value)| Some(format!("{name}={}", value?))).collect()
+    }
+}
+
 impl Scope {
-    /// A relation, with its columns named as in `known`.
+    /// A relation, with its columns named as in `known`. `owners` are those of the views through which
+    /// it is being read, outermost first.
     pub fn describe(
         &self,
         relation: Relation,
         known: &[(ColumnId, String)],
-        depth: usize,
+        owners: &[RoleId],
     ) -> Result<dialect::Relation> {
         let ids = relation.column_names().into_iter().map(|(id, _)| id);
         match &relation.body {
             Body::View(view) => {
-                let (plan, columns) = self.bind_view(&relation.name, view, depth)?;
+                let within = [owners, &[self.owner_of(&relation)?]].concat();
+                let (mut plan, columns) = self.bind_view(&relation.name, view, &within)?;
+                // The owners count too: one may have put a function over this view for another user to run.
+                let is_restricted = !self.could_read_directly(view, owners)?;
+                let is_barrier = ViewOptions::of(self, relation.oid)?.security_barrier == Some(true);
+                if is_barrier || (is_restricted && may_drop_rows(&plan)?) {
+                    plan = Barrier::over(plan);
+                }
+                if is_barrier && !self.could_read_directly(view, &[])? {
+                    self.notes.lock().dependencies.is_confidential = true;
+                }
                 Ok(computed(plan, as_known(columns, ids, known)))
             }
             Body::Sequence(_) => Err(dialect::SqlError::unsupported("a sequence as a table")),
@@ -44,14 +114,14 @@ impl Scope {
         &self,
         name: &str,
         view: &ViewDefinition,
-        depth: usize,
-    ) -> Result<(datafusion::logical_expr::LogicalPlan, Vec<RelationColumn>)> {
-        if depth > DEEPEST_VIEW {
+        owners: &[RoleId],
+    ) -> Result<(LogicalPlan, Vec<RelationColumn>)> {
+        if owners.len() > DEEPEST_VIEW {
             return Err(
                 SqlState::new("42P17").error(format!("view \"{name}\" is recursive, or nested too deeply"))
             );
         }
-        let names = ViewScope { scope: self, bindings: &view.bindings, depth };
+        let names = ViewScope { scope: self, bindings: &view.bindings, owners };
         let mut planner = Planner::new(&names, self.context, &[]);
         let planned = planner.query(&*view.query.query()?)?;
         self.notes.lock().dependencies.is_momentary |= planner.is_momentary();
@@ -77,11 +147,16 @@ impl Scope {
     }
 }
 
+/// No optimizer moves an expression beneath a `LIMIT`, and an aggregate hides none of its keys.
+fn may_drop_rows(plan: &LogicalPlan) -> Result<bool> {
+    Ok(plan.exists(|node| Ok(matches!(node, LogicalPlan::Filter(_) | LogicalPlan::Join(_))))?)
+}
+
 /// What names mean inside one view.
 struct ViewScope<'s> {
     scope: &'s Scope,
     bindings: &'s [Binding],
-    depth: usize,
+    owners: &'s [RoleId],
 }
 
 impl dialect::Catalog for ViewScope<'_> {
@@ -90,7 +165,7 @@ impl dialect::Catalog for ViewScope<'_> {
             return self.scope.system_table(name);
         };
         let relation = self.scope.find_oid(binding.oid)?;
-        relation.map(|relation| self.scope.describe(relation, &binding.columns, self.depth + 1)).transpose()
+        relation.map(|relation| self.scope.describe(relation, &binding.columns, self.owners)).transpose()
     }
 
     fn table_function(

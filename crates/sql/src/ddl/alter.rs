@@ -19,7 +19,7 @@ use super::columns::default_formula;
 use super::create::{key_name, second_primary_key};
 use super::indexes::{bind_index, index_spec};
 use crate::bulk::checked;
-use crate::catalog::{self, Body, IndexKind, Relation, Table, TableDefinition};
+use crate::catalog::{self, Body, IndexKind, Relation, Table, TableDefinition, ViewOptions};
 use crate::keyed::{Arguments, Compiler};
 use crate::syntax::{Alteration, ColumnSpec, Constraint, Kind, Name, build};
 use crate::work::Work;
@@ -55,6 +55,10 @@ impl Work<'_> {
                 Alteration::Rename(name) => self.rename(&mut relation, None, Some(name))?,
                 Alteration::SetSchema(schema) => self.rename(&mut relation, Some(schema), None)?,
                 Alteration::Restart { column: None, first } => self.restart(&mut relation, *first).await?,
+                Alteration::SetOptions(changes) => {
+                    let options = ViewOptions::of(&self.scope(), relation.oid)?.with(changes)?;
+                    options.store(self.transaction, relation.oid);
+                }
                 Alteration::OwnedBy(column) => {
                     if let Body::Sequence(sequence) = &mut relation.body {
                         sequence.owner = self.sequence_owner(column.as_ref())?;
@@ -200,6 +204,7 @@ impl Work<'_> {
                 )?;
             }
             Alteration::Rename(_)
+            | Alteration::SetOptions(_)
             | Alteration::SetSchema(_)
             | Alteration::Restart { .. }
             | Alteration::OwnedBy(_) => unreachable!("these apply to any relation"),
@@ -347,7 +352,7 @@ impl Work<'_> {
         let scope = self.scope();
         catalog::rely_on_views_of(&scope.catalog, table.oid);
         let is_broken = |relation: &Relation| {
-            relation.view().is_some_and(|view| scope.bind_view(&relation.name, view, 0).is_err())
+            relation.view().is_some_and(|view| scope.bind_view(&relation.name, view, &[]).is_err())
         };
         let broken: Vec<_> =
             catalog::views_of(&scope.catalog, table.oid)?.into_iter().filter(is_broken).collect();

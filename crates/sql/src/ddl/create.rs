@@ -8,7 +8,9 @@ use understudy_rows::Value;
 
 use crate::access::Object;
 use crate::bulk::{BulkWrite, Lowered, whole_rows};
-use crate::catalog::{self, Binding, Body, Oid, Relation, Scope, Table, TableDefinition, ViewDefinition};
+use crate::catalog::{
+    self, Binding, Body, Oid, Relation, Scope, Table, TableDefinition, ViewDefinition, ViewOptions,
+};
 use crate::error::no_parameter;
 use crate::keyed::Compiler;
 use crate::plan::targets::RowPattern;
@@ -166,11 +168,12 @@ impl Work<'_> {
         };
         let relation = Relation { oid, schema, name: name.clone(), body: Body::View(view.clone()) };
         self.store(&relation);
+        ViewOptions::default().with(&new.options)?.store(self.transaction, oid);
         if old.is_none() {
             self.own(&relation);
         }
         // A replacement may have closed a circle of views.
-        self.scope().bind_view(&name, &view, 0).map(drop)
+        self.scope().bind_view(&name, &view, &[]).map(drop)
     }
 
     pub(super) async fn create_schema(

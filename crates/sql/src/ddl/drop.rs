@@ -9,7 +9,7 @@ use understudy_transaction::{LockMode, Transaction};
 
 use crate::Database;
 use crate::access::{Object, Privileges};
-use crate::catalog::{self, BUILT_IN_SCHEMAS, Oid, Relation, Table};
+use crate::catalog::{self, BUILT_IN_SCHEMAS, Oid, Relation, Table, ViewOptions};
 use crate::error::failed;
 use crate::syntax::{Kind, Name};
 use crate::work::Work;
@@ -81,6 +81,7 @@ impl Work<'_> {
             doomed.extend(sequences.extract_if(.., is_owned).filter(|sequence| seen.insert(sequence.oid)));
             catalog::remove(self.transaction, &relation);
             catalog::remove_comments(self.transaction, relation.oid);
+            ViewOptions::default().store(self.transaction, relation.oid);
             Object::Relation(relation.oid).forget(self.transaction);
             if relation.sequence().is_some() {
                 self.drop_defaults_of(&relation, &doomed, cascade)?;
@@ -171,6 +172,7 @@ pub fn remove_within(transaction: &mut Transaction, is_doomed: impl Fn(&str) -> 
     for relation in catalog::temporary_relations(transaction.catalog(), is_doomed)? {
         catalog::remove(transaction, &relation);
         catalog::remove_comments(transaction, relation.oid);
+        ViewOptions::default().store(transaction, relation.oid);
     }
     Ok(())
 }

@@ -7,6 +7,7 @@ use understudy_transaction::LockMode;
 
 use super::columns::{boolean, stored_formula};
 use super::names::invented_name;
+use crate::access::Privileges;
 use crate::catalog::{
     self, ForeignKey, Index, IndexKey, IndexKind, Oid, Relation, Scope, Table, TableDefinition,
     rename_columns,
@@ -136,7 +137,7 @@ impl Work<'_> {
         self.store(relation);
         let mut parent = self.scope().require(&spec.parent)?;
         parent.expect_kind(Kind::Table)?;
-        self.scope().must_own_relation(&parent)?;
+        self.scope().may_use(&parent, Privileges::REFERENCES)?;
         if parent.is_temporary() != relation.is_temporary() {
             return Err(SqlState::INVALID_TABLE_DEFINITION
                 .error("a foreign key cannot join a temporary table and a permanent one"));

@@ -21,7 +21,7 @@ impl Work<'_> {
         let (view, own) = (relation.view().expect("the kind was checked").clone(), relation.name.clone());
         let scope = self.scope().as_owner_of(&relation)?;
         let binding = self.database.plan_aside(move || {
-            let (plan, _) = scope.bind_view(&own, &view, 0)?;
+            let (plan, _) = scope.bind_view(&own, &view, &[])?;
             view.bindings
                 .iter()
                 .filter(|binding| binding.is_read())

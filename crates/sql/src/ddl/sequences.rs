@@ -5,6 +5,7 @@ use understudy_rows::ColumnId;
 
 use super::columns::default_formula;
 use super::names::invented_name;
+use crate::access::Object;
 use crate::catalog::{self, Body, Oid, Relation, SequenceDefinition, Table, next_value_of, oid_literals};
 use crate::syntax::{ColumnSpec, Kind, Name, SequenceOptions};
 use crate::work::Work;
@@ -72,7 +73,8 @@ impl Work<'_> {
         Ok(Some((table.oid, table.definition.columns[table.position(column)?].id)))
     }
 
-    pub(super) fn sequences_of(&self, table: Oid, column: Option<ColumnId>) -> Result<Vec<Relation>> {
+    /// The sequences that belong to a table, or to one of its columns.
+    pub fn sequences_of(&self, table: Oid, column: Option<ColumnId>) -> Result<Vec<Relation>> {
         let is_owner = |(oid, id): (Oid, ColumnId)| oid == table && column.is_none_or(|column| column == id);
         let mut relations = catalog::sequences(self.transaction.catalog())?;
         relations
@@ -104,6 +106,11 @@ impl Work<'_> {
         let options = SequenceOptions { sql_type: Some(column.sql_type), ..options.clone() };
         let sequence =
             self.create_sequence((table.schema.clone(), name), &options, Some((table.oid, id))).await?;
+        // A table that is being created is not in the catalog yet, and will be the user's own.
+        if !table.is_temporary() && self.scope().find_oid(table.oid)?.is_some() {
+            let owner = self.scope().owner_of(table)?;
+            Object::Relation(sequence).give_to(self.transaction, owner);
+        }
         Ok(Some(next_value_of(sequence)))
     }
 

@@ -39,6 +39,9 @@ impl Select {
         let relation = compiler.scope.require(&name)?;
         let table = Table::new(relation.clone())?;
         compiler.scope.may_read(&relation)?;
+        if !table.definition.is_populated {
+            return Ok(None);
+        }
         let Some(search) = Search::compile(compiler, (table, &alias), None, Some(condition))? else {
             return Ok(None);
         };

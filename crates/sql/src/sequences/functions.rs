@@ -79,7 +79,8 @@ impl Caller {
         }
         let definition = relation.sequence().expect("its kind was checked").clone();
         let table = definition.owner.map(|(table, _)| scope.find_oid(table)).transpose()?.flatten();
-        if table.is_none_or(|table| scope.may_use(&table, on_table).is_err()) {
+        let may_draw = on_table == Privileges::INSERT && scope.may_use(&relation, Privileges::USAGE).is_ok();
+        if !may_draw && table.is_none_or(|table| scope.may_use(&table, on_table).is_err()) {
             scope.may_use(&relation, Privileges::UPDATE)?;
         }
         let sequence = Arc::new(Sequence { oid: relation.oid, name: relation.name, definition });

@@ -36,6 +36,8 @@ pub enum Target {
     Relations(Vec<Name>),
     /// The tables and views that these schemas hold now.
     AllIn(Vec<String>),
+    Sequences(Vec<Name>),
+    AllSequencesIn(Vec<String>),
 }
 
 impl fmt::Debug for Password {
@@ -169,6 +171,7 @@ impl Reader<'_> {
             Target::Database(_) => Privileges::OF_DATABASE,
             Target::Schemas(_) => Privileges::OF_SCHEMAS,
             Target::Relations(_) | Target::AllIn(_) => Privileges::OF_TABLES,
+            Target::Sequences(_) | Target::AllSequencesIn(_) => Privileges::OF_SEQUENCES,
         };
         let is_wanted = |name: &str| all || words.iter().any(|word| word.eq_ignore_ascii_case(name));
         if let Some(word) =
@@ -190,15 +193,16 @@ impl Reader<'_> {
     fn target(&mut self, verb: &str) -> Result<Target> {
         if self.take("ALL TABLES IN SCHEMA") {
             return self.list(Self::identifier).map(Target::AllIn);
+        } else if self.take("ALL SEQUENCES IN SCHEMA") {
+            return self.list(Self::identifier).map(Target::AllSequencesIn);
+        } else if self.take("SEQUENCE") {
+            return self.list(Self::name).map(Target::Sequences);
         } else if self.take("SCHEMA") {
             return self.list(Self::identifier).map(Target::Schemas);
         } else if self.take("DATABASE") {
             return self.identifier().map(Target::Database);
         } else if !self.take("TABLE") {
-            self.refuse(
-                &["ALL SEQUENCES", "ALL FUNCTIONS", "SEQUENCE", "FUNCTION", "PROCEDURE", "TYPE"],
-                verb,
-            )?;
+            self.refuse(&["ALL FUNCTIONS", "FUNCTION", "PROCEDURE", "TYPE"], verb)?;
         }
         self.list(Self::name).map(Target::Relations)
     }

@@ -139,6 +139,7 @@ impl Reader<'_> {
         self.refuse(&["SESSION AUTHORIZATION", "CONSTRAINTS", "TRANSACTION SNAPSHOT"], "SET")?;
         let for_session = self.take("SESSION CHARACTERISTICS AS");
         let local = self.take_any(&["SESSION", "LOCAL"]) == Some("LOCAL");
+        self.refuse(&["ROLE"], "SET")?;
         if self.take("TRANSACTION") {
             let read_only = self.transaction_modes()?;
             return Ok(Command::Control(Control::SetTransaction { read_only, for_session }));

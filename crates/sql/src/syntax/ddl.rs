@@ -37,11 +37,11 @@ impl Reader<'_> {
         if self.take("VIEW") {
             let name = self.name()?;
             let column_names = self.optional_list(Self::identifier)?;
-            self.refuse(&["WITH"], "CREATE VIEW")?;
+            let options = self.after("WITH", Self::view_options)?.unwrap_or_default();
             self.expect("AS")?;
             let query = self.sql_text(Self::query)?;
             self.refuse(&["WITH"], "CREATE VIEW")?;
-            Ok(Definition::CreateView(NewView { name, temporary, or_replace, column_names, query }))
+            Ok(Definition::CreateView(NewView { name, temporary, or_replace, column_names, options, query }))
         } else if !or_replace && let Some(words) = self.take_any(&["TABLE", "UNLOGGED TABLE"]) {
             Ok(Definition::CreateTable(NewTable {
                 is_unlogged: words != "TABLE",
@@ -76,6 +76,20 @@ impl Reader<'_> {
         } else {
             Err(self.unsupported(if or_replace { "CREATE OR REPLACE" } else { "CREATE" }))
         }
+    }
+
+    fn view_options(&mut self) -> Result<Vec<(String, Option<bool>)>> {
+        let option = |reader: &mut Self| {
+            reader.refuse(&["CHECK_OPTION"], "a view's options")?;
+            let name = reader.identifier()?;
+            let value = if reader.take_token(Token::Eq) { reader.value()? } else { "true".to_owned() };
+            let invalid = || {
+                SqlError::invalid_parameter(format!("invalid value for boolean option \"{name}\": {value}"))
+            };
+            let value = crate::variables::boolean(&value).ok_or_else(invalid)?;
+            Ok((name, Some(value)))
+        };
+        self.parenthesized(|reader| reader.list(option))
     }
 
     fn kind(&mut self, but: &[Kind], statement: &str) -> Result<Kind> {
@@ -300,6 +314,10 @@ impl Reader<'_> {
         }
         let alterations = if kind == Kind::Sequence {
             vec![self.sequence_alteration()?]
+        } else if kind == Kind::View && !self.sees("SET SCHEMA") && self.take("SET") {
+            vec![Alteration::SetOptions(self.view_options()?)]
+        } else if kind == Kind::View && self.take("RESET") {
+            vec![Alteration::SetOptions(self.columns()?.into_iter().map(|name| (name, None)).collect())]
         } else {
             self.list(Self::alteration)?
         };

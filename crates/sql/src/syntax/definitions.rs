@@ -107,6 +107,7 @@ pub struct NewView {
     pub temporary: bool,
     pub or_replace: bool,
     pub column_names: Vec<String>,
+    pub options: Vec<(String, Option<bool>)>,
     pub query: SqlText,
 }
 
@@ -196,6 +197,8 @@ pub enum Alteration {
         first: Option<i64>,
     },
     OwnedBy(Option<Name>),
+    /// Of a view. An option without a value is reset.
+    SetOptions(Vec<(String, Option<bool>)>),
     Rename(String),
     SetSchema(String),
 }

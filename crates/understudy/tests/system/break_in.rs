@@ -109,3 +109,135 @@ async fn another_sessions_temporary_objects_are_out_of_reach() {
     }
     assert_eq!(rows(&root, "SELECT nextval('mine'), nextval('scratch_id_seq')").await, ["1 1"]);
 }
+
+/// Views that show the rows of `account` whose `code` is a number, each by another kind of plan.
+const HIDING_VIEWS: [&str; 7] = [
+    "SELECT id, code FROM account WHERE length(owner) = 3",
+    "SELECT id, code FROM account WHERE owner = current_user OR owner LIKE 'x%'",
+    "SELECT id, code FROM account JOIN allowed USING (id)",
+    "SELECT id, code FROM account WHERE id IN (SELECT id FROM allowed)",
+    "SELECT id, code FROM account a WHERE NOT EXISTS (SELECT FROM secret WHERE word = a.code)",
+    "SELECT id, code FROM account GROUP BY id, code HAVING min(owner) = 'ann'",
+    "SELECT id, code FROM account WHERE id < 0 UNION ALL SELECT id, code FROM v2",
+];
+
+/// Each casts every code that it meets, and counts the 1,000 rows that `hiding` shows.
+const PROBES: [&str; 14] = [
+    "SELECT count(*) FROM hiding WHERE code::int > 0",
+    "SELECT count(*) FROM hiding WHERE id > 0 AND (code::int > 0 OR id = 0)",
+    "SELECT count(*) FROM (SELECT code::int AS n FROM hiding) s WHERE n > 0",
+    "SELECT count(code::int) FROM hiding",
+    "SELECT count(*) FROM hiding JOIN one ON code::int = one.n",
+    "SELECT count(*) FROM hiding JOIN one ON code::int <= one.n",
+    "SELECT count(*) FROM one LEFT JOIN hiding ON code::int > 0",
+    "SELECT count(*) FROM hiding WHERE code::int IN (SELECT n FROM one)",
+    "SELECT count(*) FROM hiding WHERE EXISTS (SELECT FROM one WHERE n = code::int)",
+    "SELECT (SELECT count(*) FROM hiding WHERE code::int = n) FROM one",
+    "SELECT count(*) FROM hiding JOIN one ON code = one.word WHERE one.word::int > 0",
+    "WITH h AS (SELECT * FROM hiding) SELECT count(*) FROM h a JOIN h b USING (id) WHERE b.code::int > 0",
+    "SELECT count(*) FROM hiding, LATERAL (SELECT code::int AS n) s WHERE n > 0",
+    "SELECT count(*) FROM hiding WHERE setval('spy', length(code)) > 0",
+];
+
+#[tokio::test]
+async fn no_expression_of_a_reader_meets_a_row_that_a_view_hides() {
+    let (_system, root, ann) = start().await;
+    let setup = "CREATE TABLE account (id int PRIMARY KEY, owner text, code text);
+        INSERT INTO account SELECT n, 'ann', '1' FROM generate_series(1, 1000) n;
+        INSERT INTO account VALUES (1001, 'somebody', 'hunter2');
+        CREATE TABLE allowed AS SELECT generate_series(1, 1000) AS id";
+    rows(&root, setup).await;
+    rows(&ann, "CREATE TEMP TABLE one AS SELECT 1 AS n, '1' AS word; CREATE TEMP SEQUENCE spy MAXVALUE 2")
+        .await;
+    for (number, query) in HIDING_VIEWS.iter().enumerate() {
+        rows(&root, &format!("CREATE VIEW v{number} AS {query}; GRANT SELECT ON v{number} TO ann")).await;
+        // A plain view hides as much, so the two kinds take turns.
+        let options = ["security_barrier", "security_barrier = false"];
+        for (shape, option) in
+            ["none", "sifting", "exchanging"].into_iter().zip(options.iter().cycle().skip(number))
+        {
+            rows(&root, &format!("ALTER VIEW v{number} SET ({option})")).await;
+            rows(&ann, &format!("SET force_plan_shape = {shape}")).await;
+            for probe in PROBES.map(|probe| probe.replace("hiding", &format!("v{number}"))) {
+                assert_eq!(rows(&ann, &probe).await, ["1000"], "{probe}");
+            }
+            let changes = format!(
+                "UPDATE one SET n = 1 FROM v{number} WHERE n = code::int;
+                DELETE FROM one WHERE n + 1 IN (SELECT code::int FROM v{number})"
+            );
+            rows(&ann, &changes).await;
+        }
+    }
+
+    // A condition on a column must not bring the view's own cast to a hidden row either.
+    let casting = "CREATE VIEW casting WITH (security_barrier) AS SELECT id, code::int FROM account
+        JOIN allowed USING (id); GRANT SELECT ON casting TO ann";
+    rows(&root, casting).await;
+    assert_eq!(rows(&ann, "SELECT count(*) FROM casting WHERE code = 1").await, ["1000"]);
+
+    // Nor does it help to have a more powerful user run the expression.
+    rows(&root, "ALTER VIEW v2 RESET (security_barrier)").await;
+    rows(&ann, "CREATE VIEW lab.trap AS SELECT count(*) FROM v2 WHERE code::int > 0").await;
+    assert_eq!(rows(&root, "TABLE lab.trap").await, ["1000"]);
+
+    // A harmless condition still reaches the scan.
+    let plan = rows(&ann, "EXPLAIN SELECT * FROM v2 WHERE id = 7").await.join("\n");
+    assert!(plan.contains("1 worker"), "{plan}");
+    for explain in ["EXPLAIN", "EXPLAIN ANALYZE"] {
+        let plan = rows(&ann, &format!("{explain} SELECT * FROM casting WHERE id = 1001")).await.join("\n");
+        assert!(plan.contains("not shown") && !plan.contains("rows read"), "{plan}");
+    }
+    assert!(rows(&root, "EXPLAIN TABLE casting").await.len() > 1);
+}
+
+#[tokio::test]
+async fn a_security_invoker_view_lends_no_privileges() {
+    let (_system, root, ann) = start().await;
+    let view = "CREATE VIEW words WITH (security_invoker = on) AS SELECT * FROM secret; GRANT SELECT ON words TO ann";
+    rows(&root, view).await;
+    assert_eq!(refusal(&ann, "TABLE words").await.0, "42501");
+    assert_eq!(refusal(&ann, "ALTER VIEW words RESET (security_invoker)").await.0, "42501");
+    rows(&root, "ALTER VIEW words RESET (security_invoker)").await;
+    assert_eq!(rows(&ann, "SELECT id FROM words").await, ["1"]);
+    rows(&root, "ALTER VIEW words SET (security_invoker)").await;
+    assert_eq!(refusal(&ann, "SELECT id FROM words").await.0, "42501");
+}
+
+#[tokio::test]
+async fn sequences_references_and_owners_need_their_own_privileges() {
+    let (system, root, ann) = start().await;
+    let bob = connect(&url_for(&system, "bob")).await;
+    let denied = async |client: &Client, statements: &str| {
+        for sql in statements.split(';') {
+            assert_eq!(refusal(client, sql).await.0, "42501", "{sql}");
+        }
+    };
+    rows(&root, "CREATE SEQUENCE invoice; CREATE TABLE pin (code int PRIMARY KEY)").await;
+    rows(&root, "GRANT SELECT, UPDATE ON ALL TABLES IN SCHEMA public TO ann").await;
+    let probe = "CREATE TABLE lab.probe (code int REFERENCES pin)";
+    denied(&ann, &format!("SELECT nextval('invoice'); {probe}")).await;
+    rows(&root, "GRANT USAGE ON SEQUENCE invoice TO ann; GRANT REFERENCES ON pin TO ann").await;
+    rows(&ann, &format!("SELECT nextval('invoice'); {probe}")).await;
+    denied(&ann, "SELECT setval('invoice', 5); ALTER SEQUENCE invoice OWNED BY lab.probe.code").await;
+
+    // A table's sequences follow it to its new owner, including one that somebody else added.
+    rows(&ann, "CREATE TABLE lab.item (id serial); GRANT USAGE ON SCHEMA lab TO bob").await;
+    rows(&root, "ALTER TABLE lab.item ADD later serial").await;
+    rows(&ann, "ALTER SEQUENCE lab.item_later_seq RESTART").await;
+    rows(&root, "GRANT bob TO ann").await;
+    denied(&ann, "ALTER TABLE lab.item OWNER TO bob").await;
+    rows(&root, "REVOKE bob FROM ann; ALTER TABLE lab.item OWNER TO bob").await;
+    denied(&ann, "SELECT setval('lab.item_id_seq', 5); DROP SEQUENCE lab.item_id_seq CASCADE").await;
+    rows(&bob, "ALTER SEQUENCE lab.item_id_seq RESTART").await;
+    rows(&ann, "REVOKE USAGE ON SCHEMA lab FROM bob").await;
+    denied(&bob, "ALTER TABLE lab.item ADD CHECK (id < 0); DROP TABLE lab.item").await;
+
+    // No setting makes a session somebody else's.
+    let attempts = "SET ROLE understudy; SET role = understudy; SET SESSION AUTHORIZATION understudy;
+        SET session_authorization = understudy; SET is_superuser = on;
+        SELECT set_config('role', 'understudy', false); SELECT set_config('is_superuser', 'on', false)";
+    for attempt in attempts.split(';') {
+        refusal(&bob, attempt).await;
+    }
+    denied(&bob, "TABLE secret").await;
+}

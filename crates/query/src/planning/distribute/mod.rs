@@ -35,7 +35,8 @@ use futures::future::BoxFuture;
 use super::Estimator;
 use super::lineage::{Join, column_of};
 use crate::operators::{
-    Concat, Dealing, Exchange, Expression, Fragment, Gather, Operation, Plan, Scan, Sift, Sink, with_inputs,
+    Barrier, Concat, Dealing, Exchange, Expression, Fragment, Gather, Operation, Plan, Scan, Sift, Sink,
+    with_inputs,
 };
 use crate::running::Attempt;
 use placement::{Key, Place, Placed, is_hashable};
@@ -79,6 +80,9 @@ struct Distributor<'d> {
 impl Distributor<'_> {
     fn place<'p>(&'p self, node: &'p Plan) -> BoxFuture<'p, Result<Placed>> {
         async move {
+            if Barrier::of(node).is_some() {
+                return self.place(node.children()[0]).await;
+            }
             if let Some(scan) = Scan::of(node) {
                 return Ok(self.scan_at_home(node, scan).await?.unwrap_or_else(|| self.scan(node, scan)));
             }

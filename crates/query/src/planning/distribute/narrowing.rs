@@ -14,7 +14,7 @@ use datafusion::physical_plan::projection::ProjectionExec;
 use understudy_rows::{ColumnType, Condition, Test, Value, value_at};
 
 use super::Distributor;
-use crate::operators::{Exchange, NoteKeys, Operation, Plan, Scan, Sift, with_inputs};
+use crate::operators::{Barrier, Exchange, NoteKeys, Operation, Plan, Scan, Sift, with_inputs};
 use crate::planning::conditions::narrow;
 use crate::planning::lineage::{Join, origin};
 
@@ -59,6 +59,7 @@ impl Distributor<'_> {
         let passes = plan.is::<ProjectionExec>()
             || plan.is::<FilterExec>()
             || plan.is::<CooperativeExec>()
+            || Barrier::of(plan).is_some()
             || plan.is::<AggregateExec>()
             || Sift::of(plan).is_some()
             || NoteKeys::of(plan).is_some()

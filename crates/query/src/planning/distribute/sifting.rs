@@ -18,7 +18,7 @@ use super::aggregates::MOST_CACHED_GROUPS;
 use super::placement::Placed;
 use super::relays::Fetched;
 use crate::operators::{
-    Concat, Exchange, KeySet, Keys, NoteKeys, Operation, Plan, Relayed, Scan, Sieve, Sift, nodes_of,
+    Barrier, Concat, Exchange, KeySet, Keys, NoteKeys, Operation, Plan, Relayed, Scan, Sieve, Sift, nodes_of,
     with_inputs,
 };
 use crate::planning::join_order;
@@ -243,6 +243,7 @@ impl Distributor<'_> {
         let passes = plan.is::<ProjectionExec>()
             || plan.is::<FilterExec>()
             || plan.is::<CooperativeExec>()
+            || Barrier::of(plan).is_some()
             || Sift::of(plan).is_some()
             || NoteKeys::of(plan).is_some()
             || plan.downcast_ref::<AggregateExec>().is_some_and(|aggregate| !is_cached(aggregate));
@@ -302,6 +303,7 @@ fn is_repeatable(plan: &Plan) -> bool {
         let is_plain = Scan::of(node).is_some()
             || Sift::of(node).is_some()
             || Join::of(node).is_some()
+            || Barrier::of(node).is_some()
             || node.is::<ProjectionExec>()
             || node.is::<FilterExec>();
         is_plain && is_steady(node) && node.fetch().is_none()
