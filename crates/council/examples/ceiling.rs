@@ -119,6 +119,7 @@ impl Gateway {
                     snapshot,
                     catalog_keys: Vec::new(),
                     catalog_changes: Vec::new(),
+                    author: None,
                     lenders: Vec::new(),
                     written,
                 })

@@ -7,6 +7,7 @@
 //! that decides its commit. That timestamp lies above every snapshot issued so far, so the catalog
 //! at a snapshot is final by the time anybody has the snapshot, and no reader ever waits for DDL.
 
+use std::collections::BTreeSet;
 use std::ops::Bound;
 use std::sync::Arc;
 
@@ -16,7 +17,8 @@ use serde::{Deserialize, Serialize};
 use understudy_placement::Timestamp;
 use understudy_rows::TableId;
 
-use crate::CouncilError;
+use crate::catalog_limits::{Charges, charge_for, charge_for_all};
+use crate::{Author, CouncilError};
 
 /// Counts the commits that have changed the catalog.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -41,21 +43,24 @@ pub struct CatalogChange {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct CatalogView {
     #[serde(deserialize_with = "understudy_host::codec::untrusting_map")]
-    entries: OrdMap<String, CatalogEntry>,
+    entries: OrdMap<String, Stored>,
+    charges: Charges,
     commits: u64,
     newest: Timestamp,
 }
 
+type Stored = (CatalogEntry, Author);
+
 impl CatalogView {
     pub fn get(&self, key: &str) -> Option<&CatalogEntry> {
-        self.entries.get(key)
+        self.entries.get(key).map(|(entry, _)| entry)
     }
 
     /// The entries whose keys start with `prefix`, in the order of their keys.
     pub fn scan<'v>(&'v self, prefix: &'v str) -> impl Iterator<Item = (&'v str, &'v CatalogEntry)> {
         let from_prefix = self.entries.range::<_, str>((Bound::Included(prefix), Bound::Unbounded));
         from_prefix
-            .map(|(key, entry)| (key.as_str(), entry))
+            .map(|(key, (entry, _))| (key.as_str(), entry))
             .take_while(move |(key, _)| key.starts_with(prefix))
     }
 
@@ -64,15 +69,25 @@ impl CatalogView {
         CatalogVersion(self.commits)
     }
 
-    fn apply(&mut self, commit: &Commit) {
-        for CatalogChange { key, entry } in commit.changes.iter() {
-            match entry {
-                Some(entry) => self.entries.insert(key.clone(), entry.clone()),
-                None => self.entries.remove(key),
-            };
-        }
+    /// Gives the before-image of each change.
+    fn apply(&mut self, commit: &Commit) -> Vec<Option<Stored>> {
         self.commits += 1;
         self.newest = commit.timestamp;
+        let change = |CatalogChange { key, entry }: &CatalogChange| {
+            self.replace(key, entry.clone().map(|entry| (entry, commit.author)))
+        };
+        commit.changes.iter().map(change).collect()
+    }
+
+    fn replace(&mut self, key: &str, new: Option<Stored>) -> Option<Stored> {
+        let old = match new {
+            Some((entry, author)) => {
+                self.charges.add(author, charge_for(key, Some(&entry)));
+                self.entries.insert(key.to_owned(), (entry, author))
+            }
+            None => self.entries.remove(key),
+        };
+        old.inspect(|(entry, author)| self.charges.refund(*author, charge_for(key, Some(entry))))
     }
 }
 
@@ -80,6 +95,7 @@ impl CatalogView {
 struct Commit {
     timestamp: Timestamp,
     changes: Arc<[CatalogChange]>,
+    author: Author,
     /// The catalog's version once this commit was in it.
     version: CatalogVersion,
 }
@@ -89,6 +105,10 @@ pub(crate) struct Catalog {
     settled: CatalogView,
     /// In the order of their timestamps.
     recent: Vector<Commit>,
+    /// For each of `recent`, the entries that it replaced.
+    before_images: Vector<Arc<[Option<Stored>]>>,
+    /// For the changes in `recent`. Once they are settled, only the entries that remain are charged.
+    recent_charges: Charges,
     /// `settled` with all of `recent`: what nearly every reader wants.
     latest: CatalogView,
 }
@@ -112,9 +132,19 @@ impl Catalog {
         if snapshot >= self.latest.newest {
             return Ok(self.latest.clone());
         }
-        let mut view = self.settled.clone();
-        let visible = self.recent.iter().take_while(|commit| commit.timestamp <= snapshot);
-        visible.for_each(|commit| view.apply(commit));
+        // Most snapshots are young, and the horizon may be hours old, so undo from the newest end.
+        let mut view = self.latest.clone();
+        view.newest = self.settled.newest;
+        for (commit, before_images) in self.recent.iter().rev().zip(self.before_images.iter().rev()) {
+            if commit.timestamp <= snapshot {
+                view.newest = commit.timestamp;
+                break;
+            }
+            for (change, before) in commit.changes.iter().zip(before_images.iter()).rev() {
+                view.replace(&change.key, before.clone());
+            }
+            view.commits -= 1;
+        }
         Ok(view)
     }
 
@@ -136,32 +166,56 @@ impl Catalog {
         }
     }
 
+    /// Fails if the changes would take their author, or all users, over quota. Changes that remove
+    /// more than they write always pass, so that a user who is at the limit can drop things.
+    pub fn check_quota(&self, changes: &[CatalogChange], author: Author) -> Result<(), CouncilError> {
+        let Some(user) = author else { return Ok(()) };
+        let (mut written, mut removed) = (0, 0);
+        for CatalogChange { key, entry } in changes {
+            match (entry, self.latest.get(key)) {
+                (None, Some(old)) => removed += charge_for(key, Some(old)),
+                _ => written += charge_for(key, entry.as_ref()),
+            }
+        }
+        if written <= removed {
+            Ok(())
+        } else {
+            self.settled.charges.admit(&self.recent_charges, user, written)
+        }
+    }
+
     /// Installs the changes of a transaction that commits at `timestamp`.
-    pub fn commit(&mut self, timestamp: Timestamp, changes: Vec<CatalogChange>) {
+    pub fn commit(&mut self, timestamp: Timestamp, changes: Vec<CatalogChange>, author: Author) {
         if !changes.is_empty() {
             assert!(timestamp > self.latest.newest, "catalog commits come in timestamp order");
             let version = CatalogVersion(self.version().0 + 1);
-            self.push(Commit { timestamp, changes: changes.into(), version });
+            self.push(Commit { timestamp, changes: changes.into(), author, version });
         }
     }
 
     /// Forgets what only snapshots below `horizon` could see, and gives the tables that lost their entry.
     pub fn settle(&mut self, horizon: Timestamp) -> Vec<TableId> {
-        let mut disowned = Vec::new();
+        let mut disowned = BTreeSet::new();
         while let Some(commit) = self.recent.front().filter(|commit| commit.timestamp <= horizon).cloned() {
-            disowned.extend(commit.changes.iter().filter_map(|change| self.settled.get(&change.key)?.table));
-            self.settled.apply(&commit);
+            let replaced = self.settled.apply(&commit).into_iter().flatten();
+            disowned.extend(replaced.filter_map(|(entry, _)| entry.table));
+            self.recent_charges.refund(commit.author, charge_for_all(&commit.changes));
             self.recent.pop_front();
+            self.before_images.pop_front();
         }
-        disowned.retain(|&table| self.settled.entries.values().all(|entry| entry.table != Some(table)));
-        disowned
+        if !disowned.is_empty() {
+            let owned = self.settled.entries.values().filter_map(|(entry, _)| entry.table);
+            owned.for_each(|table| _ = disowned.remove(&table));
+        }
+        disowned.into_iter().collect()
     }
 
     pub fn delta_since(&self, known: CatalogVersion) -> Option<CatalogDelta> {
+        let first_unknown = known.0.saturating_sub(self.settled.commits) as usize;
         (known < self.version()).then(|| CatalogDelta {
             version: self.version(),
             settled: (known < self.settled.version()).then(|| self.settled.clone()),
-            commits: self.recent.iter().filter(|commit| commit.version > known).cloned().collect(),
+            commits: self.recent.skip(first_unknown).into_iter().collect(),
         })
     }
 
@@ -171,7 +225,7 @@ impl Catalog {
             return;
         }
         if let Some(settled) = delta.settled {
-            *self = Catalog { latest: settled.clone(), settled, recent: Vector::new() };
+            *self = Catalog { latest: settled.clone(), settled, ..Catalog::default() };
         }
         let known = self.version();
         delta
@@ -182,7 +236,8 @@ impl Catalog {
     }
 
     fn push(&mut self, commit: Commit) {
-        self.latest.apply(&commit);
+        self.before_images.push_back(self.latest.apply(&commit).into());
+        self.recent_charges.add(commit.author, charge_for_all(&commit.changes));
         self.recent.push_back(commit);
     }
 

@@ -2,6 +2,8 @@
 
 use understudy_placement::{CouncilId, NodeId, Timestamp, TransactionId};
 
+use crate::catalog_limits::{MAX_ENTRY_BYTES, MAX_TOTAL_BYTES, MAX_USER_BYTES};
+
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error, serde::Serialize, serde::Deserialize)]
 pub enum CouncilError {
     /// No leader answered in time (SQLSTATE 58000). A write may still have taken effect, or take it later.
@@ -19,6 +21,19 @@ pub enum CouncilError {
     /// The catalog's history no longer reaches back this far (72000).
     #[error("snapshot {snapshot} is older than the horizon, {horizon}")]
     SnapshotTooOld { snapshot: Timestamp, horizon: Timestamp },
+    /// One entry of the catalog would be too large (54000).
+    #[error("a definition or comment of {bytes} bytes is too large: the limit is {MAX_ENTRY_BYTES}")]
+    EntryTooLarge { bytes: u64 },
+    /// The user has been charged all that one may be (53400).
+    #[error(
+        "this user's definitions have filled the {} MiB of the catalog that one user may take. \
+         A dropped or replaced one counts until the transactions that were open then have ended",
+        MAX_USER_BYTES >> 20
+    )]
+    UserQuota,
+    /// The users together have been charged all that they may be (53400).
+    #[error("users' definitions have filled the {} MiB of the catalog that they may take", MAX_TOTAL_BYTES >> 20)]
+    CatalogFull,
     #[error("{0} was started with another topology than the council's")]
     WrongTopology(NodeId),
 }

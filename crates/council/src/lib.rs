@@ -9,6 +9,7 @@
 
 mod batcher;
 mod catalog;
+mod catalog_limits;
 mod client;
 mod error;
 mod member;
@@ -18,6 +19,7 @@ mod relay;
 mod state;
 
 pub use catalog::{CatalogChange, CatalogEntry, CatalogVersion, CatalogView};
+pub use catalog_limits::{Author, check_catalog_changes};
 pub use client::{Client, Hold, Placed};
 pub use error::CouncilError;
 pub use member::{Config, fuzzing, serve};

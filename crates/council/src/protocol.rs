@@ -177,6 +177,8 @@ pub enum When {
         catalog_keys: Vec<String>,
         /// Installed with the commit. These entries too must be unchanged since its snapshot.
         catalog_changes: Vec<CatalogChange>,
+        /// Who is charged for those changes.
+        author: crate::Author,
         /// It has built on their rows, and commits only after them.
         lenders: Vec<TransactionId>,
         /// Every table that it has written to.

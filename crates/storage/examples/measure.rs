@@ -145,8 +145,9 @@ impl Slice {
     /// Runs the jobs that are due. Returns how many there were and the longest that one held the lock.
     fn maintain(&mut self) -> (u32, Duration) {
         let (mut jobs, mut longest) = (0, Duration::ZERO);
-        while let Some(job) =
-            self.maintenance.next_job(&self.rows.snapshot(), Duration::from_secs(self.seconds))
+        while let Some(job) = self
+            .maintenance
+            .next_job(&self.maintenance.candidates(&self.rows), Duration::from_secs(self.seconds))
         {
             let (finished, started) = (job.run().unwrap(), Instant::now());
             self.rows.apply(&self.rows.finish(&finished).unwrap());

@@ -5,6 +5,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use understudy_placement::{Outcome, SliceId, Statement, Timestamp, TransactionId};
 use understudy_rows::TableId;
@@ -38,6 +39,8 @@ pub struct SliceRows {
     pub(crate) run_indexes: BTreeMap<(TableId, PartId), RunIndex>,
     /// The tables in which each unresolved transaction may have a journal.
     written: BTreeMap<TransactionId, BTreeSet<TableId>>,
+    /// The tables that have changed since maintenance last looked. This is not replicated state.
+    pub(crate) unsurveyed: Mutex<BTreeSet<TableId>>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -92,7 +95,8 @@ impl SliceRows {
                 written.entry(*transaction).or_default().insert(*table);
             }
         }
-        SliceRows { store, slice, state, run_indexes, written }
+        let unsurveyed = Mutex::new(state.tablets.keys().copied().collect());
+        SliceRows { store, slice, state, run_indexes, written, unsurveyed }
     }
 
     pub fn apply(&mut self, change: &Change) {
@@ -117,11 +121,17 @@ impl SliceRows {
             Change::AdvanceHorizon(to) if to > horizon => {
                 self.state.horizon = to;
                 for table in self.tables() {
-                    self.alter(table, |tablet| tablet.trim_history(to));
+                    let Some(tablet) = self.state.tablets.get_mut(&table) else { continue };
+                    if tablet.parts.restless().any(|(_, part)| part.history.reaches_back_to(to)) {
+                        self.unsurveyed.get_mut().insert(table);
+                    }
+                    let removed = tablet.trim_history(to);
+                    self.retire(table, removed);
                 }
             }
             Change::AdvanceHorizon(_) => {}
             Change::DropTable(table) => {
+                self.unsurveyed.get_mut().remove(&table);
                 if let Some(tablet) = self.state.tablets.remove(&table) {
                     self.retire(table, tablet.parts.iter().map(|(id, part)| (*id, part.clone())).collect());
                 }
@@ -135,6 +145,7 @@ impl SliceRows {
         }
         let table = written.shape.id;
         self.state.tablets.entry(table).or_insert_with(|| Tablet::new(written.shape.clone())).write(written);
+        self.unsurveyed.get_mut().insert(table);
         self.written.entry(written.transaction).or_default().insert(table);
         if let Some((run, rows)) = &written.recent {
             self.run_indexes.entry((table, *run)).or_default().append(&written.shape, rows);
@@ -142,7 +153,8 @@ impl SliceRows {
     }
 
     fn alter(&mut self, table: TableId, alter: impl FnOnce(&mut Tablet) -> Removed) {
-        let removed = self.state.tablets.get_mut(&table).map(alter).unwrap_or_default();
+        let Some(removed) = self.state.tablets.get_mut(&table).map(alter) else { return };
+        self.unsurveyed.get_mut().insert(table);
         self.retire(table, removed);
     }
 

@@ -80,7 +80,9 @@ impl Sales {
     }
 
     fn maintain(&mut self, seconds: u64) {
-        while let Some(job) = self.maintenance.next_job(&self.rows.snapshot(), Duration::from_secs(seconds)) {
+        while let Some(job) =
+            self.maintenance.next_job(&self.maintenance.candidates(&self.rows), Duration::from_secs(seconds))
+        {
             let finished = job.run().unwrap();
             self.rows.apply(&self.rows.finish(&finished).unwrap());
         }

@@ -74,6 +74,8 @@ impl TransactionError {
             Self::Cancelled => "57014",
             Self::Council(CouncilError::Conflict { .. } | CouncilError::Aborted(_)) => "40001",
             Self::Council(CouncilError::SnapshotTooOld { .. }) => "72000",
+            Self::Council(CouncilError::EntryTooLarge { .. }) => "54000",
+            Self::Council(CouncilError::UserQuota | CouncilError::CatalogFull) => "53400",
             Self::Council(_) => "58000",
             Self::Misuse(_) => "XX000",
         }

@@ -33,8 +33,10 @@ impl Worker {
         let (started, mut role) = (Instant::now(), copy.role());
         let mut maintenance = Maintenance::default();
         while role.wait_for(|role| *role == Role::Acting).await.is_ok() {
-            let (rows, now) =
-                (copy.primary(Epoch::default()).ok().map(|state| state.rows().snapshot()), started.elapsed());
+            let (rows, now) = (
+                copy.primary(Epoch::default()).ok().map(|state| maintenance.candidates(state.rows())),
+                started.elapsed(),
+            );
             let parts = rows.as_ref().map_or(0, Snapshot::parts);
             let choose = move || (rows.and_then(|rows| maintenance.next_job(&rows, now)), maintenance);
             let job;

@@ -215,10 +215,10 @@ impl State {
         }
         let timestamp = match when {
             When::At(timestamp) => timestamp,
-            When::Now { written, catalog_changes, .. } => {
+            When::Now { written, catalog_changes, author, .. } => {
                 let timestamp = self.timestamps.stamp();
                 self.changes.note(&written, timestamp);
-                self.catalog.commit(timestamp, catalog_changes);
+                self.catalog.commit(timestamp, catalog_changes, author);
                 timestamp
             }
         };
@@ -226,15 +226,17 @@ impl State {
         Ruling::Committed(timestamp)
     }
 
-    /// Fails if an entry that the proposal has read or would change is newer than its snapshot. A
-    /// proposal that brings its own timestamp has been checked there by its gateway.
+    /// Fails if an entry that the proposal has read or would change is newer than its snapshot, or
+    /// if its changes are over quota. A proposal that brings its own timestamp has been checked there
+    /// by its gateway.
     fn check_catalog(&self, when: &When) -> Result<(), CouncilError> {
-        let When::Now { snapshot, catalog_keys, catalog_changes, .. } = when else { return Ok(()) };
+        let When::Now { snapshot, catalog_keys, catalog_changes, author, .. } = when else { return Ok(()) };
         if catalog_keys.is_empty() && catalog_changes.is_empty() {
             return Ok(());
         }
         let keys = catalog_keys.iter().chain(catalog_changes.iter().map(|change| &change.key));
-        self.catalog.check(keys, *snapshot, Timestamp(u64::MAX))
+        self.catalog.check(keys, *snapshot, Timestamp(u64::MAX))?;
+        self.catalog.check_quota(catalog_changes, *author)
     }
 }
 

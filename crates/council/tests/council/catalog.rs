@@ -34,6 +34,7 @@ fn changing(snapshot: Timestamp, catalog_changes: Vec<CatalogChange>) -> When {
         snapshot,
         catalog_keys: Vec::new(),
         catalog_changes,
+        author: None,
         lenders: Vec::new(),
         written: Vec::new(),
     }
@@ -49,6 +50,7 @@ fn after_lenders(lenders: &[TransactionId]) -> When {
         snapshot: Timestamp::default(),
         catalog_keys: Vec::new(),
         catalog_changes: Vec::new(),
+        author: None,
         lenders: lenders.to_vec(),
     }
 }
@@ -69,6 +71,7 @@ fn a_proposal_that_is_repeated_is_refused_for_the_same_reason() {
                 snapshot,
                 catalog_keys: vec!["table/a".to_owned()],
                 catalog_changes: Vec::new(),
+                author: None,
                 lenders: Vec::new(),
             };
             let conflict = CouncilError::Conflict { key: "table/a".to_owned() };

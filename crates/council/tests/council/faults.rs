@@ -187,6 +187,7 @@ fn a_new_leader_does_not_call_a_table_unchanged() {
             snapshot: kept,
             catalog_keys: Vec::new(),
             catalog_changes: Vec::new(),
+            author: None,
             lenders: Vec::new(),
             written: vec![TableId(2)],
         };

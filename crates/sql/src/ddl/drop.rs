@@ -64,7 +64,12 @@ impl Work<'_> {
 
     pub async fn drop_relations(&mut self, mut doomed: Vec<Relation>, cascade: bool) -> Result<()> {
         let mut seen: HashSet<Oid> = doomed.iter().map(|relation| relation.oid).collect();
-        let mut sequences = catalog::sequences(self.transaction.catalog())?;
+        let (catalog, own) = (self.transaction.catalog(), &self.client.identity.temporary_schema);
+        // Scratch tables come and go all day, and their sequences can only be in the session's own schema.
+        let mut sequences = match doomed.iter().all(Relation::is_temporary) {
+            true => catalog::relations_in(catalog, own)?,
+            false => catalog::sequences(catalog)?,
+        };
         while let Some(relation) = doomed.pop() {
             catalog::rely_on_views_of(self.transaction.catalog(), relation.oid);
             let views = catalog::views_of(self.transaction.catalog(), relation.oid)?;

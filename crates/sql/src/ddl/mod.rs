@@ -29,6 +29,14 @@ use crate::work::Work;
 impl Work<'_> {
     /// Gives the command tag.
     pub async fn define(&mut self, definition: &Definition) -> Result<String> {
+        let user = &self.client.identity;
+        self.transaction.charge_catalog_to((!user.is_superuser).then_some(user.role.oid.0));
+        let tag = self.apply_definition(definition).await?;
+        self.transaction.catalog().check_own_size().map_err(failed)?;
+        Ok(tag)
+    }
+
+    async fn apply_definition(&mut self, definition: &Definition) -> Result<String> {
         let tag = definition.tag();
         self.may_write(&tag, None)?;
         self.scope().may_define(definition)?;

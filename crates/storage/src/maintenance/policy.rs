@@ -12,6 +12,7 @@
 //! are left alone: either way the outcome can still dispose of whole files.
 
 use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
 use std::time::Duration;
 
 use understudy_placement::Timestamp;
@@ -20,8 +21,9 @@ use understudy_rows::TableId;
 use super::Job;
 use crate::key::Keys;
 use crate::part::PartId;
+use crate::slice::State;
 use crate::tablet::Tablet;
-use crate::{Settings, Snapshot};
+use crate::{Settings, SliceRows, Snapshot};
 
 const FAN_IN: usize = 4;
 const QUIET_AFTER: Duration = Duration::from_secs(2);
@@ -34,12 +36,24 @@ const PARTS_PER_SECOND_OF_REST: usize = 1000;
 /// Chooses one slice's flushes and compactions. Only the acting primary needs one, and runs one job at a time.
 #[derive(Default)]
 pub struct Maintenance {
-    /// Each table's count of writes, and when it was first seen to be that.
+    /// The tables that are not at rest, each with its count of writes, and when it was first seen to be that.
     last_written: BTreeMap<TableId, (u64, Duration)>,
     resting_until: BTreeMap<TableId, Duration>,
 }
 
 impl Maintenance {
+    /// A snapshot of only the tables that may need a job, so that a slice with thousands of tables
+    /// pays nothing for those at rest. They are the ones that have changed, and those that have not
+    /// yet been quiet with nothing to do.
+    pub fn candidates(&self, rows: &SliceRows) -> Snapshot {
+        let mut tables = std::mem::take(&mut *rows.unsurveyed.lock());
+        tables.extend(self.last_written.keys());
+        let tablet = |table| Some((table, rows.state.tablets.get(&table)?.clone()));
+        let state =
+            State { tablets: tables.into_iter().filter_map(tablet).collect(), horizon: rows.horizon() };
+        Snapshot { store: rows.store.clone(), slice: rows.slice, state }
+    }
+
     /// `now` counts from any fixed moment; it only tells which tables have gone quiet.
     pub fn next_job(&mut self, rows: &Snapshot, now: Duration) -> Option<Job> {
         self.last_written.retain(|table, _| rows.state.tablets.contains_key(table));
@@ -63,7 +77,12 @@ impl Maintenance {
         if chosen.is_none() {
             for (table, tablet) in &rows.state.tablets {
                 let rest = Duration::from_secs((tablet.parts.len() / PARTS_PER_SECOND_OF_REST) as u64);
-                self.resting_until.entry(*table).or_insert(now + rest);
+                if let Entry::Vacant(fully_surveyed) = self.resting_until.entry(*table) {
+                    fully_surveyed.insert(now + rest);
+                    if now.saturating_sub(self.last_written[table].1) >= QUIET_AFTER {
+                        self.last_written.remove(table);
+                    }
+                }
             }
         }
         chosen.map(|(survey, inputs)| Job::new(rows, survey.tablet, &inputs))

@@ -129,9 +129,10 @@ impl History {
         } else if let Some(job) = self.finished_job.take() {
             self.copies[0].finish(&job).into_iter().for_each(|change| self.apply(change));
         } else {
-            self.started_job = self
-                .maintenance
-                .next_job(&self.copies[0].snapshot(), Duration::from_millis(200 * self.clock));
+            self.started_job = self.maintenance.next_job(
+                &self.maintenance.candidates(&self.copies[0]),
+                Duration::from_millis(200 * self.clock),
+            );
         }
         self.delete_unused_files();
     }

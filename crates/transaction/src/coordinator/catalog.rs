@@ -12,7 +12,10 @@ use std::ops::Bound;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use understudy_council::{CatalogChange, CatalogEntry, CatalogVersion, CatalogView, Client, CouncilError};
+use understudy_council::{
+    Author, CatalogChange, CatalogEntry, CatalogVersion, CatalogView, Client, CouncilError,
+    check_catalog_changes,
+};
 use understudy_placement::Timestamp;
 
 /// Cheap to clone. A clone does not see changes made after it was taken.
@@ -21,6 +24,8 @@ pub struct Catalog {
     pub(super) committed: CatalogView,
     snapshot: Timestamp,
     pub(super) own: OwnChanges,
+    /// Who is charged for `own`.
+    pub(super) author: Author,
     /// Shared by all clones.
     reads: Arc<Mutex<CatalogReads>>,
 }
@@ -85,6 +90,11 @@ impl Catalog {
     /// commit. Otherwise no tool that lists tables before it writes could commit on a busy system.
     pub fn note_listing(&self, prefix: &str) {
         self.reads.lock().listed.add(self.snapshot, &format!("{prefix}*"));
+    }
+
+    /// Fails if the transaction's own changes are too large ever to commit.
+    pub fn check_own_size(&self) -> Result<(), CouncilError> {
+        check_catalog_changes(self.author, self.own.iter())
     }
 
     /// The entry, with no note made.

@@ -90,6 +90,7 @@ impl Transaction {
             Box::pin(self.settle_loans()).await?;
         }
         let changes_catalog = !self.catalog.own.is_empty();
+        self.catalog.check_own_size()?;
         // If nobody can have read what it wrote, its place in the order is at its snapshot.
         let must_validate = self.wrote_shared && !self.reads.is_empty();
         // Rows that it sent earlier may be many or unclaimed.
@@ -142,6 +143,7 @@ impl Transaction {
                 snapshot: self.snapshot,
                 catalog_keys: if relies_on_catalog { self.catalog.used() } else { Vec::new() },
                 catalog_changes,
+                author: self.catalog.author,
                 // An earlier proposal that is still about cannot commit without them either.
                 lenders: lenders.uncommitted()?,
                 written: self.written.iter().copied().collect(),

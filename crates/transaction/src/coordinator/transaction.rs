@@ -160,6 +160,11 @@ impl Transaction {
         self.catalog_changed = true;
     }
 
+    /// Charges the transaction's catalog changes to a user's quota. By default nobody is charged.
+    pub fn charge_catalog_to(&mut self, author: understudy_council::Author) {
+        self.catalog.author = author;
+    }
+
     /// An id that no table has had. The table is private to this transaction, and its rows are discarded unless
     /// the transaction commits a catalog entry that owns them.
     pub async fn create_table(&mut self) -> Result<TableId> {

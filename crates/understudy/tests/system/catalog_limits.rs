@@ -62,3 +62,59 @@ async fn a_table_with_the_longest_name_is_backed_up() {
     succeed(restored.command("restore").arg("--from").arg(&backup));
     assert_eq!(rows(&restored.connect().await, &format!(r#"TABLE "{schema}"."{table}b""#)).await, ["2"]);
 }
+
+#[tokio::test]
+async fn an_entry_of_the_catalog_is_bounded() {
+    let (_system, [ann, _]) = with_two_users(&[]).await;
+    rows(&ann, "CREATE TEMP TABLE t (x text)").await;
+    let long = "x".repeat(1_100_000);
+    for statement in [
+        "ALTER TABLE t ADD c text DEFAULT repeat('x', 2000000)".to_owned(),
+        format!("COMMENT ON TABLE t IS '{long}'"),
+        format!("CREATE TEMP VIEW v AS SELECT '{long}' x"),
+    ] {
+        let (state, message) = refusal(&ann, &statement).await;
+        assert!(state == "54000" && message.contains("1048576"), "{state} {message}");
+    }
+}
+
+#[tokio::test]
+async fn a_user_is_charged_for_every_version_that_a_snapshot_can_see() {
+    let (system, [ann, bob]) = with_two_users(&[]).await;
+    let reader = log_in(&system, "ann").await;
+    rows(&reader, "BEGIN; SELECT count(*) FROM pg_class").await;
+    rows(&ann, "CREATE TEMP TABLE t (x text); CREATE TEMP TABLE u (x text)").await;
+    let comment = format!("COMMENT ON TABLE t IS '{}'", "x".repeat(1_000_000));
+    for _ in 0..33 {
+        rows(&ann, &comment).await;
+    }
+    let (state, message) = refusal(&ann, &comment).await;
+    assert!(state == "53400" && message.contains("32 MiB"), "{state} {message}");
+
+    rows(&ann, "DROP TABLE u").await;
+    rows(&bob, "CREATE TEMP TABLE t (x text)").await;
+    rows(&bob, &comment).await;
+    rows(&reader, "COMMIT").await;
+    once_there_is_room(&ann, &comment).await;
+}
+
+#[tokio::test]
+async fn sessions_cannot_pass_a_users_quota_together() {
+    let (system, _) = with_two_users(&[]).await;
+    let text = "x".repeat(1_000_000);
+    let mut sessions = Vec::new();
+    for _ in 0..2 {
+        let session = log_in(&system, "ann").await;
+        rows(&session, "BEGIN").await;
+        for number in 0..20 {
+            rows(
+                &session,
+                &format!("CREATE TEMP TABLE t{number} (x int); COMMENT ON TABLE t{number} IS '{text}'"),
+            )
+            .await;
+        }
+        sessions.push(session);
+    }
+    rows(&sessions[0], "COMMIT").await;
+    assert_eq!(refusal(&sessions[1], "COMMIT").await.0, "53400");
+}
