@@ -25,7 +25,7 @@ use understudy_placement::NodeId;
 
 pub use disk::{Disk, File};
 pub use liveness::{DOWN_AFTER, HUNG_AFTER};
-pub use network::{Handler, Network, NetworkError, Service};
+pub use network::{Handler, MachineId, Network, NetworkError, Service};
 pub use testing::{Bug, note_probe};
 
 /// Runs a node's tasks. The simulator's kills and pauses them with their node.

@@ -61,6 +61,10 @@ pub enum NetworkError {
 /// returns runs to its end even if the caller goes away. `None` means that the request was garbled.
 pub type Handler = Arc<dyn Fn(NodeId, Bytes) -> BoxFuture<'static, Option<Bytes>> + Send + Sync>;
 
+/// Tells whether two nodes share a machine, and so a network interface and a power supply.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct MachineId(pub u64);
+
 pub trait Network: Send + Sync {
     /// Queues the request before returning: it is sent whether or not the reply is awaited.
     fn call(
@@ -71,6 +75,12 @@ pub trait Network: Send + Sync {
     ) -> BoxFuture<'static, Result<Bytes, NetworkError>>;
 
     fn serve(&self, service: Service, handler: Handler);
+
+    /// The system's council members, gateways and workers, in order.
+    fn nodes(&self) -> Vec<NodeId>;
+
+    /// The machine on which `node` runs.
+    fn machine_of(&self, node: NodeId) -> MachineId;
 }
 
 impl Host {

@@ -28,6 +28,7 @@ use understudy_host::simulated;
 
 pub use check::Violation;
 pub use observer::print_logs;
+pub use plan::FIRST_LOSSY_SEED;
 pub use specimens::{Specimens, specimens};
 pub use sweep::{Totals, sweep};
 pub use understudy_host::Bug;
@@ -57,7 +58,7 @@ pub fn simulate(seed: u64, bug: Option<Bug>) -> Report {
             let start = Instant::now();
             observer::start_clock();
             bug.inspect(|&bug| world.plant(bug));
-            let plan = Plan::draw(&Dice::new(&world));
+            let plan = Plan::of_seed(seed, &Dice::new(&world));
             tracing::info!(?plan);
             let system = System::start(world, plan);
             let lived = live(&system).await;

@@ -3,8 +3,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use understudy_host::MachineId;
 use understudy_host::simulated::Scheduling;
-use understudy_placement::Layout;
+use understudy_placement::{Layout, NodeId};
 
 use crate::clients::Workload;
 use crate::dice::Dice;
@@ -16,13 +17,22 @@ pub enum Regime {
     Tolerated,
     /// Anything, short of destroying both copies of a row. Answers must be right, and order must return.
     Wild,
+    /// One machine of several nodes loses many of its packets, and may then die. Clients may have
+    /// to wait, but nothing may be refused.
+    LossyMachine,
 }
+
+/// The seeds from this one up have a lossy machine. Their systems are larger and their faults last
+/// longer, so they are kept apart from the rest.
+pub const FIRST_LOSSY_SEED: u64 = 10_000_000_000;
 
 #[derive(Debug)]
 pub struct Plan {
     pub regime: Regime,
     pub workers: usize,
     pub cluster_size: usize,
+    /// The nodes of each kind are dealt round this many machines.
+    pub machines: u32,
     pub council_members: u32,
     pub gateways: u32,
     pub clients_per_gateway: u64,
@@ -37,7 +47,39 @@ pub struct Plan {
 impl Plan {
     pub const AMPLE_BYTES: u64 = 1 << 30;
 
-    pub fn draw(dice: &Dice) -> Plan {
+    pub fn of_seed(seed: u64, dice: &Dice) -> Plan {
+        let plan = Plan::draw(dice);
+        if seed < FIRST_LOSSY_SEED {
+            // The council measures links only between machines, so half the seeds have several.
+            let machines = if seed.is_multiple_of(2) { 1 } else { plan.workers as u32 };
+            return Plan { machines, ..plan };
+        }
+        // Two workers on each machine, and no two of a cluster on the same one.
+        let (machines, cluster_size, council_members) = dice.pick(&[(3, 3, 3), (4, 4, 3), (6, 4, 5)]);
+        Plan {
+            regime: Regime::LossyMachine,
+            workers: 2 * machines as usize,
+            cluster_size,
+            machines,
+            council_members,
+            gateways: 2,
+            missed_change_budget: Plan::AMPLE_BYTES,
+            undo_budget: Plan::AMPLE_BYTES,
+            ..plan
+        }
+    }
+
+    pub fn machine_of(&self, node: NodeId) -> MachineId {
+        let number = match node {
+            NodeId::Council(member) => member.0,
+            NodeId::Gateway(gateway) => gateway.0,
+            NodeId::Worker(worker) => worker.0,
+            NodeId::Operator => return MachineId(u64::MAX),
+        };
+        MachineId(u64::from(number % self.machines))
+    }
+
+    fn draw(dice: &Dice) -> Plan {
         let regime = dice.pick(&[Regime::Tolerated, Regime::Wild, Regime::Wild]);
         let mut workloads = dice.shuffled(Workload::ALL);
         workloads.truncate(dice.roll(1..=Workload::ALL.len() as u64) as usize);
@@ -46,6 +88,7 @@ impl Plan {
             regime,
             workers: dice.pick(&[2, 2, 3, 3, 3, 4, 4, 4, 5, 6, 7, 8]),
             cluster_size: dice.pick(&[2, 3, 3, 4, 4]),
+            machines: 1,
             council_members: dice.pick(&[3, 3, 3, 5]),
             gateways,
             // Two on one gateway are needed for lending, and many in all are slow to simulate.

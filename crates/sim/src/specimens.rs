@@ -29,7 +29,7 @@ pub fn specimens(seeds: impl IntoIterator<Item = u64>) -> Specimens {
                 let sort = (service, (message.len() + 1).pow(2).ilog2(), message.first().copied());
                 messages.lock().entry(sort).or_insert_with(|| message.to_vec());
             });
-            let plan = Plan::draw(&Dice::new(&world));
+            let plan = Plan::of_seed(seed, &Dice::new(&world));
             let system = System::start(world, plan);
             let looking = async {
                 loop {

@@ -62,6 +62,9 @@ impl System {
             world,
             plan,
         });
+        for node in system.nodes().into_iter().chain([NodeId::Operator]) {
+            system.world.place(node, system.plan.machine_of(node));
+        }
         system.nodes().into_iter().for_each(|node| system.boot(node));
         system
     }

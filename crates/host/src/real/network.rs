@@ -3,6 +3,7 @@
 //! A gateway of thousands of workers could use up its file descriptors, so past half of them idle connections are closed.
 
 use std::collections::HashMap;
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -15,7 +16,7 @@ use understudy_placement::NodeId;
 use super::connection::Connection;
 use super::frame::Greeting;
 use super::threads::Runtimes;
-use crate::{Handler, Network, NetworkError, Service};
+use crate::{Handler, MachineId, Network, NetworkError, Service};
 
 const OPENED_BETWEEN_CLOSINGS: usize = 16;
 
@@ -148,6 +149,16 @@ impl Network for TcpNetwork {
 
     fn serve(&self, service: Service, handler: Handler) {
         self.handlers.write().insert(service, handler);
+    }
+
+    fn nodes(&self) -> Vec<NodeId> {
+        let mut nodes = Vec::from_iter(self.book.peers().addresses.keys().copied());
+        nodes.sort_unstable();
+        nodes
+    }
+
+    fn machine_of(&self, node: NodeId) -> MachineId {
+        MachineId(BuildHasherDefault::<DefaultHasher>::new().hash_one(self.book.peers().machine_of(node)))
     }
 }
 

@@ -6,6 +6,7 @@
 mod disk;
 mod network;
 mod process;
+mod tcp;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
@@ -24,7 +25,7 @@ use understudy_placement::NodeId;
 pub use disk::{DiskFaults, DiskImage, SimulatedDisk};
 pub use process::{Scheduling, current_node};
 
-use crate::{Bug, Host, Service};
+use crate::{Bug, Host, MachineId, Service};
 use network::SimulatedNetwork;
 use process::{Panics, Process};
 
@@ -67,9 +68,21 @@ struct State {
     processes: BTreeMap<NodeId, Arc<Process>>,
     latency_ms: RangeInclusive<u64>,
     loss_percent: u64,
+    /// A node that is not here is on machine 0.
+    machines: BTreeMap<NodeId, MachineId>,
+    packet_loss: BTreeMap<MachineId, PacketLoss>,
     scheduling: Scheduling,
     planted: Option<Bug>,
     eavesdropper: Option<Eavesdropper>,
+}
+
+/// The share of packets that one machine loses on their way to and from other machines.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct PacketLoss {
+    /// Of those that it sends.
+    pub outgoing_percent: u64,
+    /// Of those that are sent to it.
+    pub incoming_percent: u64,
 }
 
 type Eavesdropper = Box<dyn FnMut(Service, &Bytes) + Send>;
@@ -94,6 +107,8 @@ impl World {
             processes: BTreeMap::new(),
             latency_ms: 0..=2,
             loss_percent: 0,
+            machines: BTreeMap::new(),
+            packet_loss: BTreeMap::new(),
             scheduling: Scheduling::default(),
             planted: None,
             eavesdropper: None,
@@ -180,6 +195,21 @@ impl World {
         self.state.lock().loss_percent = percent;
     }
 
+    /// Puts `node` on a machine. Until then all nodes share one.
+    pub fn place(&self, node: impl Into<NodeId>, machine: MachineId) {
+        self.state.lock().machines.insert(node.into(), machine);
+    }
+
+    /// The machine on which `node` has been placed.
+    pub fn machine_of(&self, node: impl Into<NodeId>) -> MachineId {
+        self.state.lock().machines.get(&node.into()).copied().unwrap_or_default()
+    }
+
+    /// Makes a machine lose packets, which its connections to other machines feel as TCP would.
+    pub fn set_packet_loss(&self, machine: MachineId, loss: PacketLoss) {
+        self.state.lock().packet_loss.insert(machine, loss);
+    }
+
     /// For every node booted from now on.
     pub fn set_scheduling(&self, scheduling: Scheduling) {
         self.state.lock().scheduling = scheduling;
@@ -219,6 +249,17 @@ impl World {
     fn loses_message(&self) -> bool {
         let percent = self.state.lock().loss_percent;
         percent > 0 && self.roll(1..=100) <= percent
+    }
+
+    /// `None` if no packet between the two is lost.
+    fn packet_loss(&self, from: NodeId, to: NodeId) -> Option<tcp::Loss> {
+        let (from, to) = (self.machine_of(from), self.machine_of(to));
+        let state = self.state.lock();
+        let [sender, receiver] = [from, to].map(|it| state.packet_loss.get(&it).copied().unwrap_or_default());
+        let forward_percent = sender.outgoing_percent.max(receiver.incoming_percent);
+        let backward_percent = receiver.outgoing_percent.max(sender.incoming_percent);
+        (from != to && forward_percent + backward_percent > 0)
+            .then_some(tcp::Loss { forward_percent, backward_percent })
     }
 
     fn latency(&self) -> Duration {

@@ -9,12 +9,13 @@ use bytes::Bytes;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use tokio::sync::{mpsc, oneshot};
-use tokio::time::{Instant, sleep, sleep_until, timeout_at};
+use tokio::time::{Instant, sleep_until, timeout_at};
 use understudy_placement::NodeId;
 
 use super::World;
 use super::process::{Process, reporting};
-use crate::{Handler, Network, NetworkError, Service, Tasks};
+use super::tcp::{Connection, Delivery, Direction};
+use crate::{Handler, MachineId, Network, NetworkError, Service, Tasks};
 
 const MAX_QUEUED_CALLS: usize = 32_768;
 const CUT_LIMIT: Duration = Duration::from_secs(5);
@@ -25,11 +26,20 @@ pub struct SimulatedNetwork {
     world: World,
     node: NodeId,
     process: Arc<Process>,
-    connections: Mutex<BTreeMap<(NodeId, Service), mpsc::Sender<Call>>>,
+    connections: Mutex<BTreeMap<(NodeId, Service), Wire>>,
+}
+
+/// The way to one service of one node.
+#[derive(Clone)]
+struct Wire {
+    calls: mpsc::Sender<Call>,
+    tcp: Arc<Mutex<Connection>>,
 }
 
 struct Call {
     arrival: Instant,
+    /// Packet loss breaks the connection before the call arrives.
+    is_lost: bool,
     /// The process that was listening when the call was made. Its successor never gets the call.
     listener: Option<Arc<Process>>,
     request: Bytes,
@@ -50,29 +60,57 @@ impl Network for SimulatedNetwork {
         let (world, from) = (self.world.clone(), self.node);
         world.overhear(service, &request);
         let (caller, reply) = oneshot::channel();
-        let call =
-            Call { arrival: Instant::now() + world.latency(), listener: world.process(to), request, caller };
         let connect = || {
             let (connection, calls) = mpsc::channel(MAX_QUEUED_CALLS);
             // The wire belongs to the world: what a process sent still arrives after it has died.
             tokio::spawn(reporting(world.panics.clone(), carry(world.clone(), from, to, service, calls)));
-            connection
+            Wire { calls: connection, tcp: Arc::default() }
         };
-        let queued =
-            self.connections.lock().entry((to, service)).or_insert_with(connect).try_send(call).is_ok();
+        let Wire { calls, tcp } =
+            self.connections.lock().entry((to, service)).or_insert_with(connect).clone();
+        let delivery = deliver(&world, &tcp, Direction::Request, from, to);
+        let arrival = delivery.unwrap_or_else(|broken_at| broken_at) + world.latency();
+        let call = Call { arrival, is_lost: delivery.is_err(), listener: world.process(to), request, caller };
+        let queued = calls.try_send(call).is_ok();
         Box::pin(async move {
             if !queued {
                 return Err(NetworkError::Congested(to));
             }
             let reply = reply.await.unwrap_or(Err(NetworkError::Broken(to)));
             reply.iter().for_each(|reply| world.overhear(service, reply));
-            sleep(world.latency()).await;
-            if passes(&world, to, from, Instant::now()).await { reply } else { Err(NetworkError::Broken(to)) }
+            let delivery = deliver(&world, &tcp, Direction::Reply, to, from);
+            sleep_until(delivery.unwrap_or_else(|broken_at| broken_at) + world.latency()).await;
+            let arrives = delivery.is_ok() && passes(&world, to, from, Instant::now()).await;
+            if arrives { reply } else { Err(NetworkError::Broken(to)) }
         })
     }
 
     fn serve(&self, service: Service, handler: Handler) {
         self.process.serve(service, handler);
+    }
+
+    fn nodes(&self) -> Vec<NodeId> {
+        self.world.state.lock().processes.keys().copied().filter(|node| *node != NodeId::Operator).collect()
+    }
+
+    fn machine_of(&self, node: NodeId) -> MachineId {
+        self.world.machine_of(node)
+    }
+}
+
+fn deliver(
+    world: &World,
+    tcp: &Mutex<Connection>,
+    direction: Direction,
+    from: NodeId,
+    to: NodeId,
+) -> Delivery {
+    match world.packet_loss(from, to) {
+        Some(loss) => tcp.lock().send(&world.dice, direction, loss),
+        None => {
+            *tcp.lock() = Connection::default();
+            Ok(Instant::now())
+        }
     }
 }
 
@@ -85,9 +123,9 @@ async fn passes(world: &World, from: NodeId, to: NodeId, since: Instant) -> bool
 }
 
 async fn carry(world: World, from: NodeId, to: NodeId, service: Service, mut calls: mpsc::Receiver<Call>) {
-    while let Some(Call { arrival, listener, request, caller }) = calls.recv().await {
+    while let Some(Call { arrival, is_lost, listener, request, caller }) = calls.recv().await {
         sleep_until(arrival).await;
-        if !passes(&world, from, to, arrival).await {
+        if is_lost || !passes(&world, from, to, arrival).await {
             continue;
         }
         let Some(listener) = listener else {

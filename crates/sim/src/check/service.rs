@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use tokio::time::Instant;
 use understudy_council::CouncilError;
+use understudy_placement::NodeId;
 use understudy_transaction::TransactionError;
 
 use super::Violation;
@@ -24,19 +25,27 @@ pub struct Stalls {
     pub allowances: Vec<(Instant, Instant, Duration)>,
     /// The transactions whose snapshots waited for something other than their timestamps.
     pub delayed_snapshots: Vec<usize>,
+    /// The nodes of the machines that have lost packets.
+    pub lossy_nodes: BTreeSet<NodeId>,
 }
 
 pub fn service(history: &[Record], system: &System) -> Result<(), Violation> {
     let fallen = fallen_borrowers(history, &system.plan);
+    let Stalls { waits, allowances, delayed_snapshots, lossy_nodes } = &*system.stalls.lock();
+    // A gateway that cannot be heard for seconds loses the transactions that hold others up. They
+    // are rolled back, and may be run again.
+    let was_rolled_back_for_silence = |record: &Record, error: &TransactionError| {
+        lossy_nodes.contains(&record.gateway) && error.sqlstate() == "40001"
+    };
     for record in history {
         if let Ending::Failed(error) = &record.ending
             && !is_fair(error, record.kind, &system.plan)
             && !fallen.contains(&record.number)
+            && !was_rolled_back_for_silence(record, error)
         {
             return Err(Violation::Refused(format!("transaction {} got {error:?}", record.number)));
         }
     }
-    let Stalls { waits, allowances, delayed_snapshots } = &*system.stalls.lock();
     if let Some(number) = delayed_snapshots.first() {
         return Err(Violation::Stalled(format!("the snapshot of transaction {number} waited for another")));
     }

@@ -4,6 +4,7 @@
 //! the system to be whole again. A disk is destroyed only while the council names another current copy of
 //! all that is on it, and only one in a cluster or a minority of the council's in each round.
 
+mod lossy;
 mod races;
 mod storm;
 mod tolerated;
@@ -40,6 +41,7 @@ pub async fn inject(system: &Arc<System>) -> Result<(), Violation> {
             Regime::Tolerated => faults.tolerated().await?,
             Regime::Wild if faults.dice.percent(50) => faults.storm().await,
             Regime::Wild => faults.race().await?,
+            Regime::LossyMachine => faults.lossy_machine().await,
         }
         faults.mend().await?;
     }
