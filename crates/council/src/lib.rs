@@ -15,6 +15,7 @@ mod error;
 mod member;
 mod news;
 mod protocol;
+mod quarantine;
 mod relay;
 mod state;
 

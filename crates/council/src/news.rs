@@ -13,6 +13,7 @@ use understudy_rows::TableId;
 
 use crate::CatalogVersion;
 use crate::catalog::CatalogDelta;
+use crate::quarantine::Quarantine;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Interest {
@@ -30,6 +31,8 @@ pub(crate) struct Cursor {
     pub gateways: u64,
     /// Counts the tables dropped.
     pub dropped: usize,
+    /// The version of the [`Quarantine`].
+    pub quarantine: u64,
 }
 
 /// The newest run of a gateway's process.
@@ -58,11 +61,16 @@ pub(crate) struct News {
     pub catalog: Option<CatalogDelta>,
     pub gateways: BTreeMap<GatewayId, Standing>,
     pub dropped: Vec<TableId>,
+    pub quarantine: Option<Quarantine>,
 }
 
 impl News {
     /// The horizon always moves, so it is not worth waking anybody for.
     pub fn is_empty(&self) -> bool {
-        self.roles.is_empty() && self.catalog.is_none() && self.gateways.is_empty() && self.dropped.is_empty()
+        self.roles.is_empty()
+            && self.catalog.is_none()
+            && self.gateways.is_empty()
+            && self.dropped.is_empty()
+            && self.quarantine.is_none()
     }
 }

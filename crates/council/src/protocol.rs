@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use understudy_host::PING_TIMEOUT;
 use understudy_placement::{
     CouncilId, Epoch, GatewayId, Incarnation, MapVersion, Member, Outcome, Roles, SliceId, Timestamp,
     TransactionId, WorkerId,
@@ -103,14 +104,11 @@ impl Question {
     pub fn delay(&self) -> Duration {
         match self {
             Question::Watch { hold, .. } => *hold,
-            Question::Reconfigure { accusation: Some(_), .. } => PROBE_TIMEOUT,
+            Question::Reconfigure { accusation: Some(_), .. } => PING_TIMEOUT,
             _ => Duration::ZERO,
         }
     }
 }
-
-/// How long an accused worker has to answer the leader.
-pub(crate) const PROBE_TIMEOUT: Duration = Duration::from_millis(750);
 
 /// A timestamp, and how new the map and the catalog were when it was issued.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -42,12 +42,14 @@ pub enum Trouble {
     Refusing,
     /// An operator is draining it.
     Leaving,
+    /// The council has found that its machine loses packets, or that it keeps falling silent.
+    Quarantined,
 }
 
 impl Trouble {
     /// Whether the fault could as well be the observer's, so that the council must look for itself.
     pub fn needs_corroboration(self) -> bool {
-        matches!(self, Trouble::Dead | Trouble::Silent | Trouble::Stuck)
+        matches!(self, Trouble::Dead | Trouble::Silent | Trouble::Stuck | Trouble::Stalled)
     }
 }
 
@@ -69,6 +71,7 @@ impl fmt::Display for Trouble {
             Trouble::Stalled => "answers heartbeats but makes nothing durable",
             Trouble::Refusing => "refuses the log",
             Trouble::Leaving => "is being drained",
+            Trouble::Quarantined => "is in quarantine",
         })
     }
 }
@@ -218,8 +221,15 @@ impl Node {
         let is_outpaced = slowness > self.settings.stall() / 2 && own < slowness / 8;
         let is_slow = is_outpaced || (slowness > self.settings.stall() && self.is_brisk());
         let is_stuck = stuck_for > self.settings.stall() && self.is_brisk();
-        let troubles =
-            [(leaving, Trouble::Leaving), (is_stuck, Trouble::Stuck), (is_slow, Trouble::SlowDisk)];
+        // Two workers in quarantine are no better than each other, and two copies are better than one.
+        let is_quarantined =
+            self.council.is_quarantined(worker) && !self.council.is_quarantined(self.me.worker);
+        let troubles = [
+            (leaving, Trouble::Leaving),
+            (is_stuck, Trouble::Stuck),
+            (is_slow, Trouble::SlowDisk),
+            (is_quarantined, Trouble::Quarantined),
+        ];
         let trouble = troubles.into_iter().find_map(|(holds, trouble)| holds.then_some(trouble));
         self.revise(worker, |known| match incarnation >= known.incarnation {
             true => Condition { incarnation, trouble, disk_full, busy, ..known },

@@ -5,9 +5,11 @@
 
 pub mod codec;
 mod disk;
+mod links;
 mod liveness;
 mod network;
 pub mod real;
+mod self_check;
 #[cfg(feature = "simulated")]
 pub mod simulated;
 mod testing;
@@ -24,6 +26,7 @@ use tokio::task::AbortHandle;
 use understudy_placement::NodeId;
 
 pub use disk::{Disk, File};
+pub use links::{PING_TIMEOUT, STALL, Unanswered};
 pub use liveness::{DOWN_AFTER, HUNG_AFTER};
 pub use network::{Handler, MachineId, Network, NetworkError, Service};
 pub use testing::{Bug, note_probe};
@@ -61,6 +64,7 @@ pub struct Host {
     tasks: Arc<dyn Tasks>,
     random: Arc<Mutex<ChaCha8Rng>>,
     watches: liveness::Watches,
+    self_check: self_check::SelfCheck,
     bulk_steps: Arc<Semaphore>,
     planted: Option<Bug>,
 }
@@ -75,7 +79,8 @@ impl Host {
     ) -> Host {
         let random = Arc::new(Mutex::new(ChaCha8Rng::seed_from_u64(seed)));
         let bulk_steps = Arc::new(Semaphore::new(Semaphore::MAX_PERMITS));
-        Host { node, disk, network, tasks, random, watches: Default::default(), bulk_steps, planted: None }
+        let (watches, self_check) = Default::default();
+        Host { node, disk, network, tasks, random, watches, self_check, bulk_steps, planted: None }
     }
 
     /// Starts a task that lives until it ends, is aborted, or the node dies.

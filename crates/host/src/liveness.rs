@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 use understudy_placement::{Incarnation, Map, Member, NodeId, SliceId};
 
-use crate::{Host, Service, codec};
+use crate::{Host, STALL, Service, codec};
 
 /// A node that has been silent for this long is down. That is twice what the council takes to evict a worker, and leaves
 /// room under the promised 10 s for a request that first waited out a change to the catalog.
@@ -29,6 +29,8 @@ pub const HUNG_AFTER: Duration = Duration::from_secs(120);
 const WAIT: Duration = Duration::from_millis(100);
 /// A ping may be lost, so another is sent after this many waits.
 const WAITS_PER_PING: usize = 10;
+/// Silence beyond this counts only while this node trusts [its own network](crate::self_check).
+const SELF_CHECK_AFTER: Duration = Duration::from_secs(1);
 const REST: Duration = Duration::from_millis(250);
 /// Bounds the pings of a node that watches thousands.
 const REST_PER_WATCH: Duration = Duration::from_micros(200);
@@ -42,7 +44,7 @@ pub(crate) struct Watches(Arc<Mutex<BTreeMap<NodeId, Watch>>>);
 
 #[derive(Clone, Copy)]
 struct Watch {
-    /// Time since the watch began, less any in which the watcher itself did not run.
+    /// Time since the watch began, less any in which the watcher itself did not run or could not hear.
     clock: Duration,
     incarnation: Incarnation,
     /// By `clock`: until when that incarnation is known to have lived, and the one before it.
@@ -128,18 +130,26 @@ impl Host {
 
     /// Time is counted in short waits, so that a watcher which was itself paused or starved blames nobody for it.
     async fn ping(&self, node: NodeId) -> Option<Incarnation> {
-        let mut reply = self.network.call(node, Service::Ping, Bytes::new());
+        let (mut reply, sent) = (self.network.call(node, Service::Ping, Bytes::new()), Instant::now());
         for _ in 0..WAITS_PER_PING {
             let began = Instant::now();
             let has_failed = match timeout(WAIT, &mut reply).await {
-                Ok(Ok(answer)) => return Some(codec::decode(&answer).unwrap_or_default()),
+                Ok(Ok(answer)) => {
+                    if sent.elapsed() >= STALL {
+                        self.note_late_answer(node);
+                    }
+                    return Some(codec::decode(&answer).unwrap_or_default());
+                }
                 Ok(Err(_)) => true,
                 Err(_) => false,
             };
             if has_failed {
                 sleep(WAIT).await;
             }
-            self.revise(node, |watch| watch.clock += began.elapsed().min(2 * WAIT));
+            let Watch { clock, alive_until, .. } = self.watches.0.lock()[&node];
+            if clock - alive_until < SELF_CHECK_AFTER || !self.doubts_own_network() {
+                self.revise(node, |watch| watch.clock += began.elapsed().min(2 * WAIT));
+            }
             if has_failed {
                 break;
             }

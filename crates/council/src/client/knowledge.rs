@@ -10,6 +10,7 @@ use understudy_placement::{GatewayId, Layout, Map, MapVersion, Roles, SliceId, T
 
 use crate::catalog::Catalog;
 use crate::news::{Cursor, Interest, News, Standing};
+use crate::quarantine::Quarantine;
 
 pub(super) struct Knowledge {
     pub map: watch::Sender<Arc<Map>>,
@@ -22,6 +23,7 @@ pub(super) struct Rest {
     pub horizon: Timestamp,
     pub gateways: BTreeMap<GatewayId, Standing>,
     pub dropped: RoaringTreemap,
+    pub quarantine: Quarantine,
     /// How new a worker's own slices are. The map's version speaks for all slices, so it may be older.
     own_slices: MapVersion,
     gateway_changes: u64,
@@ -42,11 +44,12 @@ impl Knowledge {
         let catalog = self.catalog.read().version();
         let rest = self.rest.read();
         let map = if let Interest::Worker(_) = interest { whole_map.max(rest.own_slices) } else { whole_map };
-        Cursor { map, catalog, gateways: rest.gateway_changes, dropped: rest.dropped_count }
+        let quarantine = rest.quarantine.version;
+        Cursor { map, catalog, gateways: rest.gateway_changes, dropped: rest.dropped_count, quarantine }
     }
 
     pub fn learn(&self, interest: Interest, news: News) {
-        let News { cursor, horizon, roles, catalog, gateways, dropped } = news;
+        let News { cursor, horizon, roles, catalog, gateways, dropped, quarantine } = news;
         let whole_map = !matches!(interest, Interest::Worker(_));
         self.learn_roles(&roles, whole_map.then_some(cursor.map));
         let mut known = self.catalog.write();
@@ -58,6 +61,9 @@ impl Knowledge {
         if cursor.gateways > rest.gateway_changes {
             rest.gateway_changes = cursor.gateways;
             rest.gateways.extend(gateways);
+        }
+        if let Some(newer) = quarantine.filter(|it| it.version > rest.quarantine.version) {
+            rest.quarantine = newer;
         }
         if !whole_map {
             rest.own_slices = rest.own_slices.max(cursor.map);

@@ -219,6 +219,12 @@ impl Client {
             .is_some_and(|standing| standing.orphans(transaction))
     }
 
+    /// Whether the council wants `worker` kept out of its slices, because its machine loses packets
+    /// or it keeps falling silent. This is as fresh as the last news.
+    pub fn is_quarantined(&self, worker: WorkerId) -> bool {
+        self.knowledge.rest.read().quarantine.workers.contains(&worker)
+    }
+
     /// Puts a worker's question to a gateway through other nodes. `None` means that for `patience` the gateway did
     /// not answer them either. While they themselves cannot be heard, this does not return.
     pub async fn ask_through_others(

@@ -5,8 +5,10 @@
 //! whoever did. Timeouts decide only how soon a leader is replaced, never what is true.
 
 mod accusations;
+mod detector;
 pub mod fuzzing;
 mod gateways;
+mod handover;
 mod image;
 mod machine;
 mod peers;
@@ -273,6 +275,11 @@ impl Seat {
     fn others(&self) -> impl Iterator<Item = CouncilId> + use<> {
         let own = self.id;
         (0..self.members).map(CouncilId).filter(move |&member| member != own)
+    }
+
+    /// The members on other machines than this one's.
+    fn remote_members(&self) -> impl Iterator<Item = CouncilId> {
+        self.others().filter(|&member| self.host.is_remote(member.into()))
     }
 
     fn has_recovered(&self) -> bool {

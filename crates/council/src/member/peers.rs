@@ -8,8 +8,8 @@ use bytes::Bytes;
 use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
 use openraft::network::RPCOption;
 use openraft::raft::{
-    AppendEntriesRequest, AppendError, AppendResult, ConflictHint, SnapshotResponse, VoteRequest,
-    VoteResponse,
+    AppendEntriesRequest, AppendError, AppendResult, ConflictHint, SnapshotResponse, TransferLeaderRequest,
+    TransferLeaderResponse, VoteRequest, VoteResponse,
 };
 use openraft::{AnyError, EmptyNode, RaftNetworkFactory, RaftNetworkV2};
 use serde::de::DeserializeOwned;
@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::timeout;
 use understudy_host::codec::{decode, encode};
 use understudy_host::{Host, Service};
-use understudy_placement::CouncilId;
+use understudy_placement::{CouncilId, NodeId};
 
 use super::Seat;
 use super::runtime::{LogId, Snapshot, SnapshotMeta, Types, Vote};
@@ -44,6 +44,9 @@ pub(super) enum Message {
     },
     /// Gives the member's `Image`.
     Fetch,
+    /// Gives whether the member has a steady link to some other, and so would make a good leader.
+    HasSteadyLink,
+    TransferLeader(TransferLeaderRequest<Types>),
 }
 
 /// An [`AppendResult`] on the wire.
@@ -94,6 +97,14 @@ pub(super) async fn answer(seat: Arc<Seat>, from: CouncilId, message: Message) -
     Some(match message {
         Message::Inspect { absent } => encode(&seat.fences.summarize(&seat.host, &seat.store, &absent)),
         Message::Fetch => encode(&*seat.store.image()),
+        Message::HasSteadyLink => {
+            let members = Vec::from_iter(seat.remote_members().map(NodeId::from));
+            encode(&(seat.has_recovered() && seat.host.has_any_steady_link(&members).await))
+        }
+        Message::TransferLeader(request) if !admits(request.from_leader()).await? => return None,
+        Message::TransferLeader(request) => {
+            encode(&seat.raft().await?.handle_transfer_leader(request).await.ok()?)
+        }
         Message::Confirm(vote) => encode(&seat.consents(from, vote).await?),
         Message::Append(request) if !admits(&request.vote).await? => {
             // A higher term is always safe to claim, and makes the fenced leader step down.
@@ -174,6 +185,14 @@ impl RaftNetworkV2<Types> for Peer {
         Ok(self.call(Message::PreVote(request), RAFT_TIMEOUT).await?)
     }
 
+    async fn transfer_leader(
+        &mut self,
+        request: TransferLeaderRequest<Types>,
+        _: RPCOption,
+    ) -> Result<TransferLeaderResponse<Types>, RPCError<Types>> {
+        Ok(self.call(Message::TransferLeader(request), RAFT_TIMEOUT).await?)
+    }
+
     async fn full_snapshot(
         &mut self,
         vote: Vote,
@@ -194,7 +213,7 @@ impl RaftNetworkV2<Types> for Peer {
 mod tests {
     use tokio::time::sleep;
     use understudy_host::simulated;
-    use understudy_placement::{Layout, NodeId};
+    use understudy_placement::Layout;
 
     use super::*;
     use crate::{Client, Config, serve};

@@ -17,19 +17,20 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{sleep, timeout};
 use understudy_host::codec::encode;
-use understudy_host::{NetworkError, Service, probe};
+use understudy_host::{NetworkError, PING_TIMEOUT, Service, probe};
 use understudy_placement::{Member, NodeId, Timestamp, WorkerId};
 
-use super::accusations::Accusations;
+use super::detector::Detector;
 use super::gateways::Gateways;
+use super::handover::hand_over_if_lossy;
 use super::peers::{Message, send};
 use super::runtime::{Commands, Raft, Vote, on_host};
 use super::{Leader, RETRY_PAUSE, Seat};
 use crate::batcher::Batcher;
 use crate::news::{Cursor, Interest};
-use crate::protocol::{PROBE_TIMEOUT, Question, REPORT_PERIOD, StampsIssued, StampsWanted};
+use crate::protocol::{Question, REPORT_PERIOD, StampsIssued, StampsWanted};
 use crate::state::{Changes, Command, SPAN, State};
 use crate::{Accusation, Change, Refusal, Verdict};
 
@@ -48,8 +49,8 @@ pub(super) struct Tenure {
     /// The commits that took their timestamps from memory, and all before this tenure.
     changes: Mutex<Changes>,
     confirmations: Batcher<(), ()>,
-    proposals: Batcher<Command, Bytes>,
-    accusations: Mutex<Accusations>,
+    proposals: Arc<Batcher<Command, Bytes>>,
+    detector: Arc<Detector>,
     gateways: Mutex<Gateways>,
 }
 
@@ -82,7 +83,8 @@ pub(super) async fn lead(seat: Arc<Seat>, raft: Raft, vote: Vote) {
             tenure.proposals.call(Command::NewSpan).await;
         }
     };
-    futures::future::join(review, renew).await;
+    let handover = hand_over_if_lossy(&seat.host, &raft, seat.remote_members().collect());
+    futures::future::join4(review, renew, tenure.detector.review_quarantine(), handover).await;
 }
 
 impl Tenure {
@@ -96,6 +98,8 @@ impl Tenure {
             move |callers| confirm(seat.clone(), vote, callers)
         });
         proposals.call(Command::NewSpan).await?;
+        let (proposals, members) = (Arc::new(proposals), seat.remote_members().map(NodeId::from).collect());
+        let detector = Detector::new(&seat.host, seat.machine.clone(), proposals.clone(), members);
         Some(Tenure {
             seat: seat.clone(),
             vote,
@@ -104,7 +108,7 @@ impl Tenure {
             changes: Mutex::new(Changes::after(Timestamp(seat.machine.state().timestamps.floor))),
             confirmations,
             proposals,
-            accusations: Mutex::default(),
+            detector,
             gateways: Mutex::default(),
         })
     }
@@ -226,8 +230,7 @@ impl Tenure {
         accusation: Option<Accusation>,
     ) -> Option<Bytes> {
         if let Some(accusation) = accusation.filter(|it| self.evicts_newest(changes, it.accused))
-            && self.ping(accusation.accused.into()).await == Some(Ok(()))
-            && !self.upholds(from, accusation).await
+            && !self.detector.upholds(from, accusation).await
         {
             probe!("council: an accusation was not corroborated");
             self.confirmations.call(()).await?;
@@ -241,12 +244,6 @@ impl Tenure {
             return Some(encode(&changes.iter().filter_map(refuse).collect::<Vec<_>>()));
         }
         self.proposals.call(Command::Reconfigure { from, changes: changes.to_vec() }).await
-    }
-
-    /// An accuser that can speak but not hear would win every copy, and serve none of them.
-    async fn upholds(&self, accuser: Member, accusation: Accusation) -> bool {
-        self.ping(accuser.worker.into()).await == Some(Ok(()))
-            && self.accusations.lock().uphold(accuser, accusation, Instant::now())
     }
 
     /// Whether a change removes a copy held by the accused's newest incarnation. An older incarnation is dead
@@ -265,7 +262,7 @@ impl Tenure {
     /// `None` if the node stays silent.
     async fn ping(&self, node: NodeId) -> Option<Result<(), NetworkError>> {
         let reply = self.seat.host.network.call(node, Service::Ping, Bytes::new());
-        timeout(PROBE_TIMEOUT, reply).await.ok().map(|reply| reply.map(drop))
+        timeout(PING_TIMEOUT, reply).await.ok().map(|reply| reply.map(drop))
     }
 
     async fn review_gateways(self: &Arc<Tenure>) {

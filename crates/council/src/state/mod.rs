@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 use understudy_host::codec::encode;
 use understudy_placement::{
     Epoch, GatewayId, Incarnation, Layout, Member, NodeId, Outcome, Position, SliceId, Timestamp,
-    TransactionId,
+    TransactionId, WorkerId,
 };
 use understudy_rows::TableId;
 
@@ -30,6 +30,7 @@ pub(crate) use self::timestamps::SPAN;
 use self::timestamps::Span;
 use crate::catalog::Catalog;
 use crate::news::{Cursor, Interest, News};
+use crate::quarantine::Quarantine;
 use crate::{Change, Commit, CouncilError, Decision, Proposal, Ruling, When};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -69,12 +70,17 @@ pub(crate) enum Command {
     },
     AdvanceHorizon(Timestamp),
     AdvanceMapVersion,
+    SetQuarantined {
+        workers: Vec<WorkerId>,
+        quarantined: bool,
+    },
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct State {
     pub slices: Slices,
     pub nodes: Nodes,
+    pub quarantine: Quarantine,
     pub catalog: Catalog,
     pub decisions: Decisions,
     pub changes: Changes,
@@ -90,6 +96,7 @@ impl State {
         State {
             slices: Slices::initial(layout),
             nodes: Nodes::default(),
+            quarantine: Quarantine::default(),
             catalog: Catalog::default(),
             decisions: Decisions::default(),
             changes: Changes::default(),
@@ -132,6 +139,7 @@ impl State {
             Command::SetLapsed { gateway, incarnation, lapsed } => {
                 self.nodes.set_lapsed(gateway, incarnation, lapsed)
             }
+            Command::SetQuarantined { workers, quarantined } => self.quarantine.set(workers, quarantined),
             Command::AdvanceHorizon(horizon) => {
                 self.horizon = self.horizon.max(horizon);
                 self.dropped.extend(self.catalog.settle(self.horizon));
@@ -146,6 +154,7 @@ impl State {
             catalog: self.catalog.version(),
             gateways: self.nodes.gateway_changes(),
             dropped: self.dropped.len(),
+            quarantine: self.quarantine.version,
         }
     }
 
@@ -160,6 +169,7 @@ impl State {
             catalog: wants_catalog.then(|| self.catalog.delta_since(known.catalog)).flatten(),
             gateways: self.nodes.gateways_changed_since(known.gateways),
             dropped: dropped.unwrap_or_default().to_vec(),
+            quarantine: (self.quarantine.version > known.quarantine).then(|| self.quarantine.clone()),
         }
     }
 

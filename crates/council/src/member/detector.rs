@@ -1,0 +1,208 @@
+//! The leader's failure detector: it gathers the evidence on which workers are evicted and
+//! quarantined, and releases them when they have been steady for long enough.
+//!
+//! All that it knows comes from its own pings, and those are worthless if its own machine is the
+//! one that loses packets. So it checks its links to the other members along with every
+//! measurement. None of this is in the log but the quarantine itself: a new leader starts afresh.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::join_all;
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep};
+use understudy_host::{Host, MachineId, PING_TIMEOUT, Unanswered, probe};
+use understudy_placement::{Member, NodeId, WorkerId};
+
+use super::accusations::{Accusations, Evidence, Link};
+use super::machine::Machine;
+use crate::Accusation;
+use crate::batcher::Batcher;
+use crate::state::Command;
+
+/// How often the link to a quarantined worker is measured.
+const REVIEW_PERIOD: Duration = Duration::from_secs(1);
+/// For how long that link must be steady. The time doubles with each quarantine of the worker.
+const MIN_PROBATION: Duration = Duration::from_secs(5);
+const MAX_PROBATION: Duration = Duration::from_secs(300);
+/// A worker that has been well for this long starts again at the shortest probation.
+const PROBATION_RESET_AFTER: Duration = Duration::from_secs(1_800);
+
+pub(super) struct Detector {
+    host: Host,
+    machine: Machine,
+    proposals: Arc<Batcher<Command, Bytes>>,
+    /// The machine of each worker, in order.
+    machines: Vec<MachineId>,
+    /// Gives whether this member has a steady link to the rest. All who are waiting share one check.
+    self_checks: Batcher<(), bool>,
+    accusations: Mutex<Accusations>,
+    /// The machines that are being tested for packet loss.
+    under_test: Mutex<BTreeSet<MachineId>>,
+}
+
+/// A worker that is or was in quarantine.
+struct Probation {
+    length: Duration,
+    steady_since: Option<Instant>,
+    released_at: Option<Instant>,
+}
+
+impl Detector {
+    /// `remote_members` are the council's members on other machines than this one.
+    pub fn new(
+        host: &Host,
+        machine: Machine,
+        proposals: Arc<Batcher<Command, Bytes>>,
+        remote_members: Vec<NodeId>,
+    ) -> Arc<Detector> {
+        let workers = machine.state().slices.layout().workers();
+        let machines = Vec::from_iter(workers.map(|worker| host.network.machine_of(worker.into())));
+        let self_checks = Batcher::start(host, {
+            let host = host.clone();
+            move |callers: Vec<()>| {
+                let (host, members) = (host.clone(), remote_members.clone());
+                async move { vec![members.is_empty() || host.has_any_steady_link(&members).await; callers.len()] }
+            }
+        });
+        let accusations = Mutex::new(Accusations::new(machines.clone()));
+        let (host, under_test) = (host.clone(), Mutex::default());
+        Arc::new(Detector { host, machine, proposals, machines, self_checks, accusations, under_test })
+    }
+
+    /// Whether to evict a running incarnation of the accused on the word of `from`.
+    pub async fn upholds(self: &Arc<Self>, from: Member, accusation: Accusation) -> bool {
+        let (accuser, accused) = (from.worker, accusation.accused);
+        let (distrusts_accuser, distrusts_accused) =
+            (self.is_quarantined(accuser), self.is_quarantined(accused));
+        if distrusts_accused && !distrusts_accuser {
+            return true;
+        }
+        self.accusations.lock().note(from, accusation, Instant::now());
+        let Some(evidence) = self.gather(accuser, accused).await else { return true };
+        for (worker, link) in [(accuser, evidence.accuser), (accused, evidence.accused)] {
+            if evidence.is_reliable && link != Link::Steady {
+                self.host.spawn(self.clone().test_for_packet_loss(worker));
+            }
+        }
+        // A quarantined worker is left with a slice only if its peer is silent to the leader too.
+        if distrusts_accuser && !distrusts_accused && evidence.accused != Link::Silent {
+            return false;
+        }
+        let mut accusations = self.accusations.lock();
+        let is_upheld = accusations.uphold(from, accusation, evidence, Instant::now());
+        if is_upheld && accusations.is_flapping(accused) {
+            probe!("council: a flapping worker is quarantined");
+            let detector = self.clone();
+            self.host
+                .spawn(async move { detector.quarantine(vec![accused], "it keeps falling silent").await });
+        }
+        is_upheld
+    }
+
+    /// `None` if the accused is dead for certain, which is known at once after a crash.
+    async fn gather(&self, accuser: WorkerId, accused: WorkerId) -> Option<Evidence> {
+        let links = async {
+            match self.host.round_trip(accused.into(), PING_TIMEOUT).await {
+                Err(Unanswered::Dead) => Err(()),
+                // Whatever ails the accuser, it is the better of the two.
+                Err(Unanswered::Silent) => Ok((Link::Steady, Link::Silent)),
+                Ok(_) => Ok(futures::join!(self.link_to(accuser), self.steadiness_of(accused))),
+            }
+        };
+        let is_reliable = async { Ok(self.has_sound_network().await) };
+        let ((accuser, accused), is_reliable) = futures::try_join!(links, is_reliable).ok()?;
+        Some(Evidence { accuser, accused, is_reliable })
+    }
+
+    async fn link_to(&self, worker: WorkerId) -> Link {
+        match self.host.round_trip(worker.into(), PING_TIMEOUT).await {
+            Ok(_) => self.steadiness_of(worker).await,
+            Err(_) => Link::Silent,
+        }
+    }
+
+    /// No packet is lost inside a machine, so a stall there would show only that it is busy.
+    async fn steadiness_of(&self, worker: WorkerId) -> Link {
+        let is_steady = !self.host.is_remote(worker.into()) || self.host.has_steady_link(worker.into()).await;
+        if is_steady { Link::Steady } else { Link::Unsteady }
+    }
+
+    async fn has_sound_network(&self) -> bool {
+        self.self_checks.call(()).await == Some(true)
+    }
+
+    fn is_quarantined(&self, worker: WorkerId) -> bool {
+        self.machine.state().quarantine.workers.contains(&worker)
+    }
+
+    /// Quarantines all the workers of `worker`'s machine, if the link to it is lossy.
+    async fn test_for_packet_loss(self: Arc<Self>, worker: WorkerId) {
+        let Some(&machine) = self.machines.get(worker.0 as usize) else { return };
+        let is_worth_testing = self.host.is_remote(worker.into()) && !self.is_quarantined(worker);
+        if !is_worth_testing || !self.under_test.lock().insert(machine) {
+            return;
+        }
+        if self.host.has_lossy_link(worker.into()).await && self.has_sound_network().await {
+            probe!("council: a lossy machine is quarantined");
+            let workers = (0..).map(WorkerId).zip(&self.machines).filter(|(_, other)| **other == machine);
+            self.quarantine(workers.map(|(worker, _)| worker).collect(), "the machine loses packets").await;
+        }
+        self.under_test.lock().remove(&machine);
+    }
+
+    async fn quarantine(&self, workers: Vec<WorkerId>, reason: &str) {
+        let names = Vec::from_iter(workers.iter().map(WorkerId::to_string)).join(", ");
+        if self.proposals.call(Command::SetQuarantined { workers, quarantined: true }).await.is_some() {
+            tracing::warn!("quarantined {names}: {reason}");
+        }
+    }
+
+    /// Releases each quarantined worker once it has answered steadily throughout its probation.
+    /// Runs for as long as this member leads.
+    pub async fn review_quarantine(&self) {
+        let mut probations = BTreeMap::<WorkerId, Probation>::new();
+        loop {
+            sleep(REVIEW_PERIOD).await;
+            probations.retain(|_, it| it.released_at.is_none_or(|at| at.elapsed() < PROBATION_RESET_AFTER));
+            let workers = self.machine.state().quarantine.workers.clone();
+            if workers.is_empty() {
+                continue;
+            }
+            let links = join_all(workers.iter().map(|&worker| self.link_to(worker)));
+            let (links, is_reliable) = futures::join!(links, self.has_sound_network());
+            let mut released = Vec::new();
+            for (worker, link) in workers.into_iter().zip(links) {
+                let probation = probations.entry(worker).or_insert_with(Probation::first);
+                released.extend(probation.review(is_reliable && link == Link::Steady).then_some(worker));
+            }
+            if released.is_empty() {
+                continue;
+            }
+            let release = Command::SetQuarantined { workers: released.clone(), quarantined: false };
+            if self.proposals.call(release).await.is_some() {
+                probe!("council: a worker is released from quarantine");
+                released.iter().for_each(|worker| tracing::info!("released {worker} from quarantine"));
+            }
+        }
+    }
+}
+
+impl Probation {
+    fn first() -> Probation {
+        Probation { length: MIN_PROBATION, steady_since: None, released_at: None }
+    }
+
+    /// Takes one measurement of a worker that is in quarantine, and says whether to release it.
+    fn review(&mut self, is_steady: bool) -> bool {
+        let now = Instant::now();
+        if self.released_at.take().is_some() {
+            (self.length, self.steady_since) = ((self.length * 2).min(MAX_PROBATION), None);
+        }
+        self.steady_since = is_steady.then(|| self.steady_since.unwrap_or(now));
+        self.released_at = self.steady_since.filter(|since| now - *since >= self.length).map(|_| now);
+        self.released_at.is_some()
+    }
+}
