@@ -19,6 +19,7 @@ use understudy_council::Accusation;
 use understudy_host::{NetworkError, Service, codec};
 use understudy_placement::{Incarnation, Member, WorkerId};
 
+use crate::disk_space::DiskSpace;
 use crate::messages::{Heartbeat, Pulse};
 use crate::node::Node;
 
@@ -44,6 +45,8 @@ pub enum Trouble {
     Leaving,
     /// The council has found that its machine loses packets, or that it keeps falling silent.
     Quarantined,
+    /// Its disk is full, and the observer's is not.
+    DiskFull,
 }
 
 impl Trouble {
@@ -72,6 +75,7 @@ impl fmt::Display for Trouble {
             Trouble::Refusing => "refuses the log",
             Trouble::Leaving => "is being drained",
             Trouble::Quarantined => "is in quarantine",
+            Trouble::DiskFull => "reports that its disk is full",
         })
     }
 }
@@ -215,7 +219,7 @@ impl Node {
     }
 
     fn take_pulse(&self, worker: WorkerId, pulse: Pulse) {
-        let Pulse { incarnation, slowness, stuck_for, busy, disk_full, leaving } = pulse;
+        let Pulse { incarnation, slowness, stuck_for, busy, disk_space, leaving } = pulse;
         // A commit waits for several syncs in a row, so a disk far slower than this one is given up sooner.
         let own = self.log.slowness().max(self.lateness.worst_lately());
         let is_outpaced = slowness > self.settings.stall() / 2 && own < slowness / 8;
@@ -224,7 +228,11 @@ impl Node {
         // Two workers in quarantine are no better than each other, and two copies are better than one.
         let is_quarantined =
             self.council.is_quarantined(worker) && !self.council.is_quarantined(self.me.worker);
+        let known_trouble = self.health.borrow().0.get(&worker).and_then(|known| known.trouble);
+        let is_full = self.should_leave_behind(disk_space, known_trouble == Some(Trouble::DiskFull));
+        let disk_full = disk_space == DiskSpace::Full;
         let troubles = [
+            (is_full, Trouble::DiskFull),
             (leaving, Trouble::Leaving),
             (is_stuck, Trouble::Stuck),
             (is_slow, Trouble::SlowDisk),
@@ -259,11 +267,11 @@ impl Node {
                     // All its peers are answered in one waking.
                     node.rhythm.beat(linger.min(node.settings.silence), Duration::ZERO).await;
                 }
-                let (slowness, disk_full) = (node.log.slowness_to_report(), node.is_disk_full());
+                let (slowness, disk_space) = (node.log.slowness_to_report(), node.disk_space_to_report());
                 let (incarnation, leaving) = (node.me.incarnation, node.is_leaving());
                 let stuck_for = node.lateness.stuck_for();
                 let busy = node.lateness.worst_lately() > node.settings.tick();
-                Some(codec::encode(&Pulse { incarnation, slowness, stuck_for, busy, disk_full, leaving }))
+                Some(codec::encode(&Pulse { incarnation, slowness, stuck_for, busy, disk_space, leaving }))
             };
             answering.boxed()
         };

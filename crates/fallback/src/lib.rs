@@ -20,6 +20,7 @@ mod checkpoint;
 mod claim;
 mod compare;
 mod copy;
+mod disk_space;
 mod drain;
 mod durable;
 mod entry;

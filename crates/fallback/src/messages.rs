@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use understudy_placement::{Epoch, Incarnation, Member, Position, Roles, SliceId};
 
 use crate::FilePath;
+use crate::disk_space::DiskSpace;
 use crate::entry::Entry;
 use crate::witness::{Note, Page, RecordRequest};
 
@@ -28,7 +29,7 @@ pub struct Pulse {
     pub stuck_for: Duration,
     /// They have lately had to wait long for the processor.
     pub busy: bool,
-    pub disk_full: bool,
+    pub disk_space: DiskSpace,
     pub leaving: bool,
 }
 
@@ -113,6 +114,8 @@ pub enum Request {
     Pull(Vec<FilePath>),
     /// Whether the disk can take a large write of this many bytes.
     HasRoom(u64),
+    /// Gives the [`DiskSpace`].
+    DiskSpace,
     /// Gives the digest of the state kept at this position, or why there is none.
     Digest(Position),
 }

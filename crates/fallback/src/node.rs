@@ -14,6 +14,7 @@ use understudy_host::{Host, NetworkError, Service};
 use understudy_placement::{Member, SliceId, WorkerId};
 
 use crate::Settings;
+use crate::disk_space::DiskSpace;
 use crate::health::{self, Health};
 use crate::lateness::Lateness;
 use crate::log::{Log, Record, Summary};
@@ -43,7 +44,7 @@ pub struct Node {
     pub appended_lazily: Notify,
     /// Some slice's roles may need to change.
     pub review_roles: Notify,
-    pub disk_full: AtomicBool,
+    pub disk_space: Mutex<DiskSpace>,
     /// An operator is draining this worker.
     pub leaving: AtomicBool,
     pub operator_vouches: AtomicBool,
@@ -74,10 +75,6 @@ impl Node {
         self.rhythm.beat(period, period / 2)
     }
 
-    pub fn is_disk_full(&self) -> bool {
-        self.disk_full.load(Relaxed)
-    }
-
     pub fn is_leaving(&self) -> bool {
         self.leaving.load(Relaxed)
     }
@@ -88,13 +85,6 @@ impl Node {
         const WRITES_AT_ONCE: u64 = 8;
         let needed = self.settings.disk_reserve.saturating_mul(2).saturating_add(WRITES_AT_ONCE * bytes);
         !self.host.disk.free_bytes().is_ok_and(|free| free < needed)
-    }
-
-    pub fn measure_disk(&self) {
-        let full = self.host.disk.free_bytes().is_ok_and(|free| free < self.settings.disk_reserve);
-        if self.disk_full.swap(full, Relaxed) != full && full {
-            tracing::warn!(worker = %self.me.worker, "the disk is nearly full: new writes are refused");
-        }
     }
 
     /// Logs all that the files below `first_file` hold besides entries.

@@ -67,7 +67,7 @@ impl<M: Machine> Fallback<M> {
             outbox_filled: Default::default(),
             appended_lazily: Default::default(),
             review_roles: Default::default(),
-            disk_full: Default::default(),
+            disk_space: Default::default(),
             leaving: Default::default(),
             operator_vouches: Default::default(),
             failovers: Default::default(),

@@ -33,8 +33,8 @@ const MAX_PROMPT_TIME: Duration = Duration::from_millis(300);
 
 /// One pause of either process is one stall, so it takes several to show that packets are lost.
 const STALLS_OF_A_LOSSY_LINK: usize = 3;
-/// Long enough for a connection to break and be opened again.
-const MAX_STALL: Duration = Duration::from_secs(4);
+/// Long enough for a connection to break, and to be opened again at the second attempt.
+const MAX_STALL: Duration = Duration::from_secs(10);
 
 const RECONNECT_DELAY: Duration = Duration::from_millis(10);
 
@@ -87,7 +87,7 @@ impl Host {
     }
 
     /// Whether `node` answers, but stalls again and again. A dead or paused node is not lossy.
-    pub async fn has_lossy_link(&self, node: NodeId) -> bool {
+    async fn has_lossy_link(&self, node: NodeId) -> bool {
         self.measure(async move |host| {
             let mut trips = RoundTrips::default();
             while !trips.are_enough() {
@@ -100,6 +100,12 @@ impl Host {
             false
         })
         .await
+    }
+
+    /// Whether the link to any of `nodes` is lossy. It returns as soon as one is.
+    pub async fn has_any_lossy_link(&self, nodes: &[NodeId]) -> bool {
+        let links: FuturesUnordered<_> = nodes.iter().map(|&node| self.has_lossy_link(node)).collect();
+        links.any(std::future::ready).await
     }
 
     /// Whether the link to any of `nodes` is steady. It returns as soon as one is.

@@ -11,21 +11,23 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::join_all;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 use understudy_placement::NodeId;
 
 use crate::{Host, probe};
 
 /// How many other machines a node compares itself with.
 const MACHINES_COMPARED: usize = 4;
-/// A steady link clears this node for this long, and is then measured again if need be.
-const CLEARED_FOR: Duration = Duration::from_secs(1);
-/// A late answer casts doubt on it for this long.
-const DOUBTED_FOR: Duration = Duration::from_secs(5);
+/// The least time from one check to the next.
+const CHECK_PERIOD: Duration = Duration::from_secs(1);
+/// A late answer casts doubt on this node for this long, unless a steady link clears it. With half
+/// of all packets lost, ten seconds can pass in which no ping is answered in time.
+const DOUBTED_FOR: Duration = Duration::from_secs(30);
 /// How long a link that is not steady has to show that it is not dead either.
-const ANSWER_TIMEOUT: Duration = Duration::from_secs(2);
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(3);
 
 #[derive(Clone, Default)]
 pub(crate) struct SelfCheck(Arc<Mutex<Findings>>);
@@ -33,8 +35,8 @@ pub(crate) struct SelfCheck(Arc<Mutex<Findings>>);
 #[derive(Default)]
 struct Findings {
     is_running: bool,
-    began_at: Option<Instant>,
     steady_at: Option<Instant>,
+    /// `None` if a link has been steady since.
     late_answer_at: Option<Instant>,
 }
 
@@ -46,38 +48,49 @@ impl Host {
     /// Whether this node's own network seems to lose packets. Asking keeps the findings fresh.
     pub(crate) fn doubts_own_network(&self) -> bool {
         let mut findings = self.self_check.0.lock();
-        if !findings.is_running && !is_within(findings.began_at, CLEARED_FOR) {
-            (findings.is_running, findings.began_at) = (true, Some(Instant::now()));
-            self.spawn_heartbeats(self.clone().check_own_network());
-        }
-        let doubts = is_within(findings.late_answer_at, DOUBTED_FOR)
-            && !is_within(findings.steady_at, 2 * CLEARED_FOR);
-        if doubts {
-            probe!("a node blames silence on its own network");
-        }
-        doubts
+        self.start_checking(&mut findings);
+        is_within(findings.late_answer_at, DOUBTED_FOR) && !is_within(findings.steady_at, 2 * CHECK_PERIOD)
     }
 
     /// `node` has answered a ping, but only after a stall.
     pub(crate) fn note_late_answer(&self, node: NodeId) {
         if self.is_remote(node) {
-            self.self_check.0.lock().late_answer_at = Some(Instant::now());
+            let mut findings = self.self_check.0.lock();
+            findings.late_answer_at = Some(Instant::now());
+            self.start_checking(&mut findings);
         }
     }
 
-    async fn check_own_network(self) {
-        let others = self.nodes_to_compare_with();
-        if self.has_any_steady_link(&others).await {
-            self.self_check.0.lock().steady_at = Some(Instant::now());
-        } else {
-            let ping = async |&node: &NodeId| {
-                if self.round_trip(node, ANSWER_TIMEOUT).await.is_ok() {
-                    self.note_late_answer(node);
-                }
-            };
-            join_all(others.iter().map(ping)).await;
+    fn start_checking(&self, findings: &mut Findings) {
+        if !std::mem::replace(&mut findings.is_running, true) {
+            self.spawn_heartbeats(self.clone().check_until_doubt_ends());
         }
-        self.self_check.0.lock().is_running = false;
+    }
+
+    async fn check_until_doubt_ends(self) {
+        let others = self.nodes_to_compare_with();
+        loop {
+            futures::join!(self.check(&others), sleep(CHECK_PERIOD));
+            let mut findings = self.self_check.0.lock();
+            findings.is_running = is_within(findings.late_answer_at, DOUBTED_FOR);
+            if !findings.is_running {
+                return;
+            }
+        }
+    }
+
+    async fn check(&self, others: &[NodeId]) {
+        if self.has_any_steady_link(others).await {
+            let mut findings = self.self_check.0.lock();
+            (findings.steady_at, findings.late_answer_at) = (Some(Instant::now()), None);
+            return;
+        }
+        let ping = |&node: &NodeId| self.round_trip(node, ANSWER_TIMEOUT);
+        let answers: FuturesUnordered<_> = others.iter().map(ping).collect();
+        if answers.any(|answer| std::future::ready(answer.is_ok())).await {
+            probe!("a node finds that its own network is unsteady");
+            self.self_check.0.lock().late_answer_at = Some(Instant::now());
+        }
     }
 
     /// Two nodes on each of the next few machines, in case one is down. Every machine has different

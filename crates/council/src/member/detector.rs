@@ -22,6 +22,8 @@ use crate::Accusation;
 use crate::batcher::Batcher;
 use crate::state::Command;
 
+/// How many of a machine's nodes are pinged to see whether it loses packets.
+const MAX_LINKS_TESTED: usize = 4;
 /// How often the link to a quarantined worker is measured.
 const REVIEW_PERIOD: Duration = Duration::from_secs(1);
 /// For how long that link must be steady. The time doubles with each quarantine of the worker.
@@ -145,7 +147,11 @@ impl Detector {
         if !is_worth_testing || !self.under_test.lock().insert(machine) {
             return;
         }
-        if self.host.has_lossy_link(worker.into()).await && self.has_sound_network().await {
+        let mut nodes = self.host.network.nodes();
+        nodes.retain(|&node| self.host.network.machine_of(node) == machine);
+        // Each link stalls by itself, so the first of several to show it does so sooner.
+        let tested = &nodes[..nodes.len().min(MAX_LINKS_TESTED)];
+        if self.host.has_any_lossy_link(tested).await && self.has_sound_network().await {
             probe!("council: a lossy machine is quarantined");
             let workers = (0..).map(WorkerId).zip(&self.machines).filter(|(_, other)| **other == machine);
             self.quarantine(workers.map(|(worker, _)| worker).collect(), "the machine loses packets").await;

@@ -31,8 +31,7 @@ pub(super) async fn hand_over_if_lossy(host: &Host, raft: &Raft, members: Vec<Co
         if pings.iter().all(Result::is_ok) || host.has_any_steady_link(&nodes).await {
             continue;
         }
-        let lossy_links: FuturesUnordered<_> = nodes.iter().map(|&node| host.has_lossy_link(node)).collect();
-        let is_lossy = lossy_links.any(std::future::ready);
+        let is_lossy = host.has_any_lossy_link(&nodes);
         if let (true, Some(successor)) = futures::join!(is_lossy, volunteer(host, &members)) {
             probe!("council: a lossy leader hands over");
             tracing::warn!("this machine loses packets: handing the council over to {successor}");

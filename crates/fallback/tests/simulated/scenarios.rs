@@ -319,12 +319,30 @@ fn nobody_is_evicted_when_all_disks_are_slow() {
 }
 
 #[test]
-fn a_full_disk_refuses_new_writes_by_name_until_it_has_room() {
-    run(1, (4, 4), async |system| {
+fn a_full_disk_is_left_behind_and_returns_when_it_has_room() {
+    in_every_shape(async |system| {
         system.world.disk(B).set_faults(DiskFaults { capacity_bytes: 0, ..DiskFaults::default() });
-        sleep(seconds(1)).await;
-        assert_eq!(system.copies(SliceId(0))[0].room().await, Err(DiskFull(B)));
+        sleep(seconds(2)).await;
+        assert_eq!(system.worker(B).unwrap().status().current_copies, 0);
+        assert_all_slices_work(&system).await;
         system.world.disk(B).set_faults(DiskFaults::default());
+        system.verify().await;
+    });
+}
+
+#[test]
+fn full_disks_refuse_new_writes_by_name_and_evict_nobody_until_they_have_room() {
+    run(1, (4, 4), async |system| {
+        let set_all = |faults: DiskFaults| {
+            system.layout.workers().for_each(|worker| system.world.disk(worker).set_faults(faults.clone()));
+        };
+        set_all(DiskFaults { capacity_bytes: 0, ..DiskFaults::default() });
+        sleep(seconds(30)).await;
+        let primary = system.copies(SliceId(0))[0].clone();
+        assert_eq!(primary.room().await, Err(DiskFull(A)));
+        assert_eq!(primary.fail_over_from(DiskFull(A)).await, Err(DiskFull(A)));
+        assert!(system.layout.workers().all(|worker| system.worker(worker).unwrap().status().failovers == 0));
+        set_all(DiskFaults::default());
         sleep(seconds(1)).await;
         system.verify().await;
     });

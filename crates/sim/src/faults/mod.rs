@@ -204,6 +204,13 @@ impl Faults {
         });
     }
 
+    /// As if another program took every byte, including any that the node frees.
+    fn fill_disk_completely(&self, node: NodeId) {
+        note("completely full disk", Some(node));
+        observer::excuse(node);
+        self.world.disk(node).set_faults(DiskFaults { capacity_bytes: 0, ..DiskFaults::default() });
+    }
+
     /// Cuts the node off from `others`: both ways, or only in what it sends, or only in what it hears.
     fn cut_off(&self, node: NodeId, others: &[NodeId]) {
         let (mute, deaf) = self.dice.pick(&[(true, true), (true, true), (true, false), (false, true)]);

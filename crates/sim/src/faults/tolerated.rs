@@ -42,7 +42,7 @@ impl Faults {
         let mut clusters = self.dice.shuffled(self.system.layout.clusters());
         clusters.truncate(self.dice.pick(&[1, usize::MAX]));
         let victims: Vec<_> = clusters.iter().map(|cluster| self.dice.pick(cluster).into()).collect();
-        let blow = self.dice.roll(0..=9);
+        let blow = self.dice.roll(0..=10);
         for &victim in &victims {
             match blow {
                 0..=2 => self.crash(victim),
@@ -51,6 +51,7 @@ impl Faults {
                 5 => self.pause(victim),
                 6 => self.slow_disk(victim, 150),
                 7 => self.cut_off(victim, &self.system.nodes()),
+                10 => self.fill_disk_completely(victim),
                 _ => {
                     let others = [
                         self.system.worker_nodes(),

@@ -233,8 +233,10 @@ impl Participant {
             Request::AwaitKeys(request) => Box::pin(visit.await_keys(&request)).await,
             Request::LockRange(request) => Box::pin(visit.lock_range(&request)).await,
             Request::Release { caller, call } => visit.release(caller, call).await,
-            Request::Write(request) => visit.write(request).await,
-            Request::Bulk(request) => Box::pin(visit.write_bulk(request)).await,
+            Request::Write(request) => visit.retry_if_disk_fails_over(visit.write(request).await).await,
+            Request::Bulk(request) => {
+                visit.retry_if_disk_fails_over(Box::pin(visit.write_bulk(request)).await).await
+            }
             Request::Undo { caller, from, next } => visit.undo(caller, from, next).await,
             Request::AwaitLenders(caller) => Box::pin(visit.await_lenders(&caller)).await,
             Request::Resolve { transaction, outcome, low_water } => {

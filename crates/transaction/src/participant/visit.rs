@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout, timeout_at};
-use understudy_fallback::{Locked, NotPrimary, Primary, SliceCopy, Ticket};
+use understudy_fallback::{DiskFull, Locked, NotPrimary, Primary, SliceCopy, Ticket};
 use understudy_host::{HUNG_AFTER, Host};
 use understudy_placement::{Epoch, SliceId, TransactionId};
 use understudy_storage::StorageError;
@@ -126,6 +126,15 @@ impl<'p> Visit<'p> {
     /// Fails a large write early enough that small ones never find the disk full.
     pub async fn room_for(&self, bytes: u64) -> Result<()> {
         self.patiently(self.copy.room_for(bytes)).await?.map_err(|full| TransactionError::DiskFull(full.0))
+    }
+
+    /// A write that a full disk has refused is sent again if the slice carries on without that disk.
+    pub async fn retry_if_disk_fails_over(&self, written: Result<Answer>) -> Result<Answer> {
+        let Err(TransactionError::DiskFull(worker)) = written else { return written };
+        match Box::pin(self.patiently(self.copy.fail_over_from(DiskFull(worker)))).await? {
+            Ok(()) => Err(self.elsewhere()),
+            Err(_) => written,
+        }
     }
 
     /// Runs work that may read segments: here if there is little of it, and otherwise on another thread.

@@ -1,0 +1,95 @@
+//! What happens as a disk fills.
+//!
+//! `disk_reserve` marks two levels. Below twice the reserve, large writes are refused, so that a
+//! statement which is filling the disk fails before anybody else does. Below the reserve itself the
+//! disk is full, and takes no new writes at all.
+//!
+//! A full disk is one worker's failure. So a peer that has ample space leaves the worker behind, as
+//! it would a dead one, and the writes that the full disk refused are sent again. If the peer has
+//! no space either, a failover would gain nothing and cost a copy. Then both stay current, reads go
+//! on, and writes fail.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use tokio::time::sleep;
+use understudy_host::probe;
+
+use crate::messages::Request;
+use crate::node::Node;
+use crate::{DiskFull, Machine, SliceCopy};
+
+const FAILOVER_POLL_PERIOD: Duration = Duration::from_millis(50);
+
+/// How much of a worker's disk is free.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum DiskSpace {
+    /// Less than the reserve.
+    Full,
+    /// Less than twice the reserve.
+    Low,
+    #[default]
+    Ample,
+}
+
+impl Node {
+    /// Measures the disk now. Workers may share one, and would take a peer's for the fuller if they
+    /// compared it with an earlier measurement of their own.
+    pub fn measure_disk(&self) -> DiskSpace {
+        let reserve = self.settings.disk_reserve;
+        let space = match self.host.disk.free_bytes() {
+            Ok(free) if free < reserve => DiskSpace::Full,
+            Ok(free) if free < reserve.saturating_mul(2) => DiskSpace::Low,
+            _ => DiskSpace::Ample,
+        };
+        let is_full = space == DiskSpace::Full;
+        if std::mem::replace(&mut *self.disk_space.lock(), space) != space && is_full {
+            tracing::warn!(worker = %self.me.worker, "the disk is nearly full: it takes no new writes");
+        }
+        space
+    }
+
+    /// As of the last measurement, which is at most a tick old.
+    pub fn is_disk_full(&self) -> bool {
+        *self.disk_space.lock() == DiskSpace::Full
+    }
+
+    /// What to tell peers in a heartbeat. Only bad news is worth measuring again.
+    pub fn disk_space_to_report(&self) -> DiskSpace {
+        let last = *self.disk_space.lock();
+        if last == DiskSpace::Full { self.measure_disk() } else { last }
+    }
+
+    /// Whether to leave a peer behind for its lack of space. One that `was_left_behind` stays so
+    /// until it has ample space again, or else catching up would fill its disk at once.
+    pub fn should_leave_behind(&self, peer: DiskSpace, was_left_behind: bool) -> bool {
+        (peer == DiskSpace::Full || (peer == DiskSpace::Low && was_left_behind))
+            && self.measure_disk() == DiskSpace::Ample
+    }
+}
+
+impl<M: Machine> SliceCopy<M> {
+    /// For a write that a disk has refused. If the slice is failing over from that disk, this waits
+    /// until it has and gives `Ok`, so that the write can be sent again.
+    pub async fn fail_over_from(&self, DiskFull(full): DiskFull) -> Result<(), DiskFull> {
+        loop {
+            let roles = self.state.lock().roles;
+            if roles.copies().all(|copy| copy.worker != full) {
+                probe!("a write waits for a full disk to be left behind");
+                return Ok(());
+            }
+            if roles.standby.is_none() {
+                return Err(DiskFull(full));
+            }
+            // A peer that does not answer is about to lose its copy, or to take this one's.
+            if let Ok(peer) = self.node.ask(self.peer, self.slice.id, Request::DiskSpace).await {
+                let own = self.node.measure_disk();
+                let (refusing, other) = if full == self.peer { (peer, own) } else { (own, peer) };
+                if (refusing, other) != (DiskSpace::Full, DiskSpace::Ample) {
+                    return Err(DiskFull(full));
+                }
+            }
+            sleep(FAILOVER_POLL_PERIOD).await;
+        }
+    }
+}
