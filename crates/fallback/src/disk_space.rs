@@ -70,8 +70,13 @@ impl Node {
 
 impl<M: Machine> SliceCopy<M> {
     /// For a write that a disk has refused. If the slice is failing over from that disk, this waits
-    /// until it has and gives `Ok`, so that the write can be sent again.
+    /// until it has, or until the disk has room again, and gives `Ok`: the write can be sent again.
     pub async fn fail_over_from(&self, DiskFull(full): DiskFull) -> Result<(), DiskFull> {
+        let mut was_full = if full == self.peer {
+            self.node.health.borrow().is_full(full)
+        } else {
+            self.node.is_disk_full()
+        };
         loop {
             let roles = self.state.lock().roles;
             if roles.copies().all(|copy| copy.worker != full) {
@@ -85,8 +90,10 @@ impl<M: Machine> SliceCopy<M> {
             if let Ok(peer) = self.node.ask(self.peer, self.slice.id, Request::DiskSpace).await {
                 let own = self.node.measure_disk();
                 let (refusing, other) = if full == self.peer { (peer, own) } else { (own, peer) };
-                if (refusing, other) != (DiskSpace::Full, DiskSpace::Ample) {
-                    return Err(DiskFull(full));
+                match (refusing, other) {
+                    (DiskSpace::Full, DiskSpace::Ample) => was_full = true,
+                    (DiskSpace::Low | DiskSpace::Ample, _) if was_full => return Ok(()),
+                    _ => return Err(DiskFull(full)),
                 }
             }
             sleep(FAILOVER_POLL_PERIOD).await;

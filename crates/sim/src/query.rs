@@ -10,7 +10,7 @@ use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout};
 use understudy_council::Client;
-use understudy_host::{Host, Service};
+use understudy_host::{DOWN_AFTER, Host, Service};
 use understudy_placement::{Epoch, Slice, SliceId, WorkerId};
 use understudy_rows::{Filter, TableId, batch_of};
 use understudy_transaction::{
@@ -22,6 +22,8 @@ use crate::dice::Dice;
 use crate::tables::{Item, shape};
 
 const HEDGE_AFTER: Duration = Duration::from_millis(500);
+const WATCH_AFTER: Duration = Duration::from_secs(1);
+const MAX_WAIT: Duration = Duration::from_secs(60);
 const GIVE_UP_AFTER: Duration = Duration::from_secs(9);
 const PRODUCER_SILENCE: Duration = Duration::from_secs(2);
 
@@ -110,6 +112,16 @@ impl Scan<'_> {
         Ok(try_join_all(slices.into_iter().map(|slice| self.slice(*layout.slice(slice)))).await?.concat())
     }
 
+    /// Like the real engine, a query outwaits a bad network for as long as a current copy is not
+    /// known to be down. One that insists on a given copy has only its timeout.
+    fn is_worth_waiting_for(&self, slice: SliceId, waited: Duration) -> bool {
+        let is_up = |copy| self.gateway.host().absence_of(copy) < DOWN_AFTER;
+        let has_copy_up = || self.gateway.council().map().roles(slice).copies().any(is_up);
+        let may_outwait = matches!(self.copies, Copies::Either) && waited < MAX_WAIT;
+        // The watch on a copy counts from the first asking, so it is asked well before the timeout.
+        (may_outwait && waited >= WATCH_AFTER && has_copy_up()) || waited < GIVE_UP_AFTER
+    }
+
     async fn slice(&self, Slice { id: slice, primary, fallback, .. }: Slice) -> Result<Vec<Item>> {
         let workers = match self.copies {
             Copies::Either => self.dice.shuffled([primary, fallback]),
@@ -117,7 +129,7 @@ impl Scan<'_> {
             Copies::Fallback => vec![fallback],
         };
         let (start, mut patience) = (Instant::now(), HEDGE_AFTER);
-        while start.elapsed() < GIVE_UP_AFTER {
+        while self.is_worth_waiting_for(slice, start.elapsed()) {
             for &worker in &workers {
                 let epoch = self.gateway.council().map().roles(slice).epoch;
                 let (view, table, filter) = (self.view.clone(), self.table, self.filter.clone());

@@ -1,6 +1,6 @@
 //! The simulator's own runs: a few hundred seeds, the planted bugs, and replay.
 
-use understudy_sim::{Bug, Violation, simulate, specimens, sweep};
+use understudy_sim::{Bug, FIRST_LOSSY_SEED, Violation, simulate, specimens, sweep};
 
 const SEEDS: u64 = 400;
 
@@ -93,4 +93,24 @@ fn catches_acting_on_an_aborted_value() {
 #[test]
 fn catches_ignoring_a_read_set() {
     catches(Bug::IgnoreReadSets);
+}
+
+/// Before the council judged machines, two thirds of such seeds refused a request or lost a slice.
+#[test]
+fn a_lossy_machine_costs_no_row_and_no_request() {
+    let totals = sweep(FIRST_LOSSY_SEED..FIRST_LOSSY_SEED + 40, cores(), None, |_| true);
+    assert!(totals.failures.is_empty(), "replay each with --seed: {:#?}", totals.failures);
+    for path in [
+        "faults: a lossy machine is destroyed",
+        "faults: a lossy machine loses power",
+        "probes: a node finds that its own network is unsteady",
+        "probes: council: a lossy leader hands over",
+        "probes: council: a lossy machine is quarantined",
+        "probes: council: a worker is released from quarantine",
+    ] {
+        assert!(totals.counts.contains_key(path), "no seed reached {path}");
+    }
+    let count = |name: &str| totals.counts.get(name).copied().unwrap_or(0);
+    let wrong = count("lossy machine: rounds in which a healthy copy was evicted");
+    assert!(wrong * 10 <= count("faults: lossy machine"), "{wrong} rounds evicted a healthy copy");
 }

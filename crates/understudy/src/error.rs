@@ -48,6 +48,11 @@ pub enum Error {
     AlreadyRunning(String),
     #[error("{name} stopped as it started: {last_words} (its log is {})", log.display())]
     Stillborn { name: String, last_words: String, log: PathBuf },
+    #[error(
+        "{nodes} could not start. The other nodes are running; `understudy down --dir {}` stops them",
+        directory.display()
+    )]
+    StartedWithout { nodes: String, directory: PathBuf },
     #[error("gave up waiting for {0}")]
     TimedOut(String),
     #[error("{0} of the slices could not be shown to have equal copies")]

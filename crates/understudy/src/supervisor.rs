@@ -34,6 +34,12 @@ pub fn start_request(system: &System, node: NodeId) -> std::path::PathBuf {
     system.run_file(&format!("{node}.start"))
 }
 
+/// The file that exists once `node` has ended in failure, or could not be launched. A node may die
+/// too soon for anybody but its parent to see that it ran.
+pub fn failure_mark(system: &System, node: NodeId) -> std::path::PathBuf {
+    system.run_file(&format!("{node}.failed"))
+}
+
 /// Runs in a session of its own, so that it and its nodes outlive the terminal that started them.
 pub async fn run_detached(system: &System, restart: bool) -> Result<()> {
     nix::unistd::setsid().doing("leave the terminal's session")?;
@@ -79,6 +85,9 @@ impl Ward {
             tracing::warn!("{} ended with {exit}", self.node);
             self.child = None;
             // Only a node that was drained ends with success.
+            if !exit.success() {
+                _ = std::fs::write(failure_mark(system, self.node), "");
+            }
             self.failed(restart && !exit.success());
         }
         let asked = std::fs::remove_file(start_request(system, self.node)).is_ok();
@@ -89,6 +98,7 @@ impl Ward {
                 Ok(child) => (self.child, self.due) = (Some(child), None),
                 Err(error) => {
                     tracing::error!("{}: {error}", self.node);
+                    _ = std::fs::write(failure_mark(system, self.node), "");
                     self.failed(restart);
                 }
             }

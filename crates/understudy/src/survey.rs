@@ -60,6 +60,8 @@ pub enum State {
 pub struct WorkerFacts {
     pub cluster: u32,
     pub current_copies: usize,
+    /// The council keeps it out of its slices until its network has been steady for a while.
+    pub quarantined: bool,
     pub undo_bytes: u64,
     /// The two parts of `undo_bytes`.
     pub journal_bytes: u64,
@@ -165,18 +167,26 @@ impl Surveyor {
         seats.iter().zip(replies.into_values()).map(node).collect()
     }
 
-    /// Gives up if `check` fails, or if nothing has changed for a long time.
-    pub async fn wait_until_serving(
+    /// Gives up if nothing has changed for a long time.
+    pub async fn wait_until_serving(&self, seats: &[Seat<'_>]) -> Result<()> {
+        self.wait_for_some(seats, |_| Ok(true)).await.map(drop)
+    }
+
+    /// The same for those of `seats` that `is_awaited` still names, and gives the state of all.
+    pub async fn wait_for_some(
         &self,
         seats: &[Seat<'_>],
-        mut check: impl FnMut() -> Result<()>,
-    ) -> Result<()> {
+        mut is_awaited: impl FnMut(NodeId) -> Result<bool>,
+    ) -> Result<Vec<Node>> {
         let (mut last, mut changed) = (Vec::new(), Instant::now());
         loop {
-            check()?;
-            let mut waiting = self.nodes(seats).await;
-            waiting.retain(|node| node.state != State::Serving);
-            let Some(names) = not_serving(&waiting) else { return Ok(()) };
+            let (nodes, mut waiting) = (self.nodes(seats).await, Vec::new());
+            for (seat, node) in seats.iter().zip(&nodes) {
+                if node.state != State::Serving && is_awaited(seat.node)? {
+                    waiting.push(node.clone());
+                }
+            }
+            let Some(names) = not_serving(&waiting) else { return Ok(nodes) };
             if waiting != last {
                 (last, changed) = (waiting, Instant::now());
             } else if changed.elapsed() > STALL_LIMIT {
@@ -196,16 +206,17 @@ impl Surveyor {
 
     fn worker(&self, id: WorkerId, reply: Option<Reply>, map: Option<&Map>) -> (State, WorkerFacts) {
         let cluster = self.council.map().layout.cluster_of(id).0;
+        let quarantined = self.council.is_quarantined(id);
         let Some(Reply::Worker(status)) = reply else {
             return (
                 reply.map_or(State::Down, |_| State::CatchingUp),
-                WorkerFacts { cluster, ..Default::default() },
+                WorkerFacts { cluster, quarantined, ..Default::default() },
             );
         };
         let is_current = |map: &Map| {
             map.layout.slices_on(id).all(|slice| map.roles(slice.id).copies().any(|copy| copy.worker == id))
         };
-        let state = if status.fallback.serving && map.is_none_or(is_current) {
+        let state = if status.fallback.serving && !quarantined && map.is_none_or(is_current) {
             State::Serving
         } else {
             State::CatchingUp
@@ -217,6 +228,7 @@ impl Surveyor {
         });
         let facts = WorkerFacts {
             cluster,
+            quarantined,
             current_copies: status.fallback.current_copies,
             undo_bytes: status.undo_bytes,
             journal_bytes: status.undo_space.journal_bytes,

@@ -26,6 +26,9 @@ const HEARING: Duration = Duration::from_millis(600);
 const UNANSWERED: Duration = Duration::from_millis(1_500);
 /// After this long it wins in any case, for the same reason.
 const DEADLOCKED: Duration = Duration::from_secs(4);
+/// The same, if the leader has seen that the accuser's link is the worse. Long before this, the
+/// accused has usually won, or the accuser has been quarantined.
+const AGAINST_THE_EVIDENCE: Duration = Duration::from_secs(9);
 /// An accusation that is not repeated within this time is withdrawn.
 const WITHDRAWN: Duration = Duration::from_millis(1_500);
 /// For how long quarrels and evictions are remembered.
@@ -140,7 +143,7 @@ impl Accusations {
             _ if !evidence.is_reliable => DEADLOCKED,
             (_, Link::Silent) => Duration::ZERO,
             (Link::Steady, Link::Unsteady) => HEARING,
-            (Link::Unsteady, Link::Steady) => DEADLOCKED,
+            (Link::Unsteady, Link::Steady) => AGAINST_THE_EVIDENCE,
             _ if self.suspicion(accuser, now) <= self.suspicion(accused, now) => HEARING,
             _ if self.cases.get(&(accused, accuser)).is_some_and(|case| case.is_open(now)) => DEADLOCKED,
             _ => UNANSWERED,
@@ -232,7 +235,7 @@ mod tests {
         let time = |accuser, accused| time_to_uphold(Evidence { accuser, accused, is_reliable: true });
         assert_eq!(time(Steady, Silent), Some(0));
         assert_eq!(time(Steady, Unsteady), Some(600));
-        assert_eq!(time(Unsteady, Steady), Some(4_000));
+        assert_eq!(time(Unsteady, Steady), Some(9_000));
         assert_eq!(time(Silent, Steady), None);
     }
 

@@ -77,9 +77,7 @@ impl Detector {
     /// Whether to evict a running incarnation of the accused on the word of `from`.
     pub async fn upholds(self: &Arc<Self>, from: Member, accusation: Accusation) -> bool {
         let (accuser, accused) = (from.worker, accusation.accused);
-        let (distrusts_accuser, distrusts_accused) =
-            (self.is_quarantined(accuser), self.is_quarantined(accused));
-        if distrusts_accused && !distrusts_accuser {
+        if self.is_only_one_quarantined(accused, accuser) {
             return true;
         }
         self.accusations.lock().note(from, accusation, Instant::now());
@@ -90,7 +88,7 @@ impl Detector {
             }
         }
         // A quarantined worker is left with a slice only if its peer is silent to the leader too.
-        if distrusts_accuser && !distrusts_accused && evidence.accused != Link::Silent {
+        if self.is_only_one_quarantined(accuser, accused) && evidence.accused != Link::Silent {
             return false;
         }
         let mut accusations = self.accusations.lock();
@@ -138,6 +136,10 @@ impl Detector {
 
     fn is_quarantined(&self, worker: WorkerId) -> bool {
         self.machine.state().quarantine.workers.contains(&worker)
+    }
+
+    fn is_only_one_quarantined(&self, worker: WorkerId, other: WorkerId) -> bool {
+        self.is_quarantined(worker) && !self.is_quarantined(other)
     }
 
     /// Quarantines all the workers of `worker`'s machine, if the link to it is lossy.

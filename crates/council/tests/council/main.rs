@@ -2,6 +2,7 @@
 
 mod catalog;
 mod faults;
+mod lossy;
 mod map;
 mod recovery;
 mod scale;

@@ -35,8 +35,11 @@ pub async fn run(options: Options) -> Result<()> {
         system.machine.workers,
         system.directory.display()
     );
-    up::detach(&system, true).await?;
-    if let Err(error) = trade(&system, options.duration).await {
+    let demonstration = async {
+        up::detach(&system, true).await?;
+        trade(&system, options.duration).await
+    };
+    if let Err(error) = demonstration.await {
         return down::run(&system).await.and(Err(error));
     }
     println!("The system is still running. Some queries to try:\n\n{QUERIES_TO_TRY}");

@@ -58,6 +58,7 @@ pub fn run(options: &Options) -> Result<()> {
         "Recommended: clusters of {}, {}, {reason} {}% extra load.",
         topology.cluster_size, topology.spread, options.headroom
     );
+    println!("{}", describe_council(topology.council_size()));
     match &options.to {
         Some(path) => std::fs::write(path, topology.to_toml()).doing(format!("write {}", path.display()))?,
         None => println!("\n{}", topology.to_toml()),
@@ -65,12 +66,25 @@ pub fn run(options: &Options) -> Result<()> {
     Ok(())
 }
 
+/// A member that restarts believes nothing on its disk until a majority of the others has confirmed
+/// it, which is why three members tolerate less than they would in plain Raft.
+fn describe_council(members: u32) -> &'static str {
+    match members {
+        1 => "A council of 1: everything stops while its machine is down. Three machines would survive that.",
+        3 => {
+            "A council of 3: it survives one member down, but stops if another restarts meanwhile, until \
+             the first returns or `understudy vouch` is run. Five machines would survive that."
+        }
+        _ => "A council of 5: it survives two members down, or one down while another restarts.",
+    }
+}
+
 /// A gateway on every machine, and the council on the first few.
 fn machines_for(options: &Options) -> Topology {
     let council_size = match options.machines {
         ..3 => 1,
-        3..20 => 3,
-        20.. => 5,
+        3..5 => 3,
+        5.. => 5,
     };
     let machine = |number| Machine {
         councils: u32::from(number < council_size),

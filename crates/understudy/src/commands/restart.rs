@@ -49,7 +49,7 @@ pub async fn run(system: &System, gateways_too: bool) -> Result<()> {
             _ => println!("Restarting {} workers, one in a cluster", round.len()),
         }
         try_join_all(round.iter().map(|&node| send_off(&host, node, Departure::Restart))).await?;
-        surveyor.wait_until_serving(&seats, || Ok(())).await?;
+        surveyor.wait_until_serving(&seats).await?;
     }
     println!("Every node is serving.");
     Ok(())

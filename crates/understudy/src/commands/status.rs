@@ -32,6 +32,8 @@ fn row(node: &Node) -> Vec<String> {
         (State::CatchingUp, None) => "catching up".to_owned(),
         (State::Down, _) => "down".to_owned(),
     };
+    let is_quarantined = node.worker.as_ref().is_some_and(|worker| worker.quarantined);
+    let state = if is_quarantined { format!("{state}, quarantined") } else { state };
     let mut cells = vec![node.name.clone(), state, node.pid.map(|pid| pid.to_string()).unwrap_or_default()];
     if let Some(worker) = &node.worker {
         cells.push(worker.cluster.to_string());

@@ -1,15 +1,16 @@
 //! `understudy up`: settle the topology, check that it can run here, and supervise its nodes.
 
+use std::collections::BTreeSet;
 use std::net::TcpListener;
 use std::path::{Path, PathBuf};
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use understudy_bench::demo::{Demo, QUERIES_TO_TRY};
 
-use super::{down, within};
+use super::within;
 use crate::cli::Directory;
 use crate::error::{Context, Error, Result};
-use crate::survey::{Surveyor, sql_url};
+use crate::survey::{Surveyor, not_serving, sql_url};
 use crate::system::{SUPERVISOR, System};
 use crate::topology::{DEFAULT_CONSOLE_PORT, DEFAULT_SQL_PORT, Machine, Topology};
 use crate::{predecessor, supervisor};
@@ -18,8 +19,6 @@ const LOOPBACK: &str = "127.0.0.1";
 
 /// Above the well-known ports, and below those that Linux gives to outgoing connections.
 const PRIVATE_PORTS: std::ops::Range<u32> = 10_000..32_768;
-
-const LAUNCH_LIMIT: Duration = Duration::from_secs(20);
 
 #[derive(clap::Args, Default)]
 pub struct Options {
@@ -77,15 +76,22 @@ pub async fn run(options: Options) -> Result<()> {
         detach(&system, options.no_restart).await?;
         return announce().await;
     }
+    // Whatever goes wrong while nodes start is only reported. The supervisor keeps the others
+    // running, and a service manager that saw this process end would restart them all.
     let starting = async {
-        wait_until_serving(&system, || true).await?;
-        announce().await?;
+        let started = async {
+            wait_until_serving(&system, || true).await?;
+            announce().await
+        };
+        if let Err(error) = started.await {
+            eprintln!("error: {error}");
+        }
         std::future::pending().await
     };
     tokio::select! {
         biased;
         stopped = supervisor::run(&system, !options.no_restart) => stopped,
-        failed = starting => down::stop_nodes(&system).await.and(failed),
+        never = starting => never,
     }
 }
 
@@ -97,16 +103,14 @@ pub fn print_addresses(system: &System) {
     println!("Stop with:     understudy down --dir {}", system.directory.display());
 }
 
-/// Starts a supervisor in the background, and waits for its nodes. If they do not come up, none is left.
+/// Starts a supervisor in the background, and waits for its nodes. It fails if one of them cannot
+/// start, but only once the others serve, and it leaves those running.
 pub async fn detach(system: &System, no_restart: bool) -> Result<()> {
     let mut command = system.command("supervise", SUPERVISOR)?;
     let mut supervisor =
         command.args(no_restart.then_some("--no-restart")).spawn().doing("launch the supervisor")?;
-    let waited = wait_until_serving(system, || matches!(supervisor.try_wait(), Ok(None))).await;
-    if waited.is_err() && matches!(supervisor.try_wait(), Ok(None)) {
-        down::run(system).await?;
-    }
-    waited
+    let is_supervised = || matches!(supervisor.try_wait(), Ok(None));
+    wait_until_serving(system, is_supervised).await
 }
 
 /// Writes the system's directory, once it is known that nothing else is using it or its ports.
@@ -132,15 +136,14 @@ pub async fn prepare(options: &Options) -> Result<System> {
         require_same_layout(existing, &system.topology)?;
     }
     for seat in system.local_seats() {
-        let (sql, console) = seat.client_addresses().unzip();
-        for address in [sql, console, Some(seat.address())].into_iter().flatten() {
-            let listen = || predecessor::listen(&address);
-            if existing.is_some() {
-                predecessor::outwait(listen).await?
-            } else {
-                listen().await?
-            };
+        // In a system that exists, a port that is taken is the failure of one node, which reports it.
+        if existing.is_none() {
+            let (sql, console) = seat.client_addresses().unzip();
+            for address in [sql, console, Some(seat.address())].into_iter().flatten() {
+                predecessor::listen(&address).await?;
+            }
         }
+        _ = std::fs::remove_file(supervisor::failure_mark(&system, seat.node));
     }
     system.save()?;
     Ok(system)
@@ -232,22 +235,23 @@ fn require_same_layout(existing: &System, new: &Topology) -> Result<()> {
     Ok(())
 }
 
-/// Waits until this machine's nodes all serve, and fails if one of them dies first.
-async fn wait_until_serving(system: &System, mut supervised: impl FnMut() -> bool) -> Result<()> {
-    let (seats, began) = (system.local_seats(), Instant::now());
-    let mut seen = vec![None; seats.len()];
-    let all_alive = || {
-        if !supervised() {
+/// Waits until each of this machine's nodes either serves or has failed to start. Each failure is
+/// reported when it is first seen, and makes the result an error unless the node is
+/// serving by the end.
+async fn wait_until_serving(system: &System, mut is_supervised: impl FnMut() -> bool) -> Result<()> {
+    let (seats, mut failed) = (system.local_seats(), BTreeSet::new());
+    let is_awaited = |node| {
+        if !is_supervised() {
             return Err(system.stillborn(SUPERVISOR));
         }
-        for (seat, seen) in seats.iter().zip(&mut seen) {
-            let pid = system.pid_of(seat.node);
-            let never_seen = pid.is_none() && began.elapsed() > LAUNCH_LIMIT;
-            if std::mem::replace(seen, pid).map_or(never_seen, |before| pid != Some(before)) {
-                return Err(system.stillborn(seat.node));
-            }
+        if supervisor::failure_mark(system, node).exists() && failed.insert(node) {
+            eprintln!("warning: {}", system.stillborn(node));
         }
-        Ok(())
+        Ok(!failed.contains(&node))
     };
-    Surveyor::new(system, system.operator()?)?.wait_until_serving(&seats, all_alive).await
+    let surveyor = Surveyor::new(system, system.operator()?)?;
+    match not_serving(&surveyor.wait_for_some(&seats, is_awaited).await?) {
+        None => Ok(()),
+        Some(nodes) => Err(Error::StartedWithout { nodes, directory: system.directory.clone() }),
+    }
 }

@@ -20,6 +20,7 @@ mod sessions;
 mod sql;
 mod standard_queries;
 mod stored_sql;
+mod starting;
 mod support;
 mod third_copy;
 mod upkeep;

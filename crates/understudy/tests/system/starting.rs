@@ -1,0 +1,62 @@
+//! A node that cannot start is reported, and leaves the other nodes of its machine running.
+
+use std::io::{BufRead, BufReader};
+use std::process::Stdio;
+
+use crate::support::{System, fail, rows, succeed, understudy};
+
+/// A stopped system that has rows, and a plain file where one worker's directory should be.
+async fn with_an_unusable_directory() -> System {
+    let system = System::start(&["--workers", "4"]);
+    let fill = "CREATE TABLE t (k int PRIMARY KEY); INSERT INTO t SELECT generate_series(1, 1000)";
+    rows(&system.connect().await, fill).await;
+    succeed(&mut system.command("down"));
+    let directory = system.directory.path().join("worker-2");
+    std::fs::remove_dir_all(&directory).unwrap();
+    std::fs::write(&directory, "not a directory").unwrap();
+    system
+}
+
+fn assert_names_the_worker_and_the_cause(complaint: &str) {
+    assert!(complaint.contains("worker-2 stopped as it started: cannot use the directory"), "{complaint}");
+    assert!(complaint.contains("worker-2 could not start. The other nodes are running"), "{complaint}");
+}
+
+async fn assert_serves_and_takes_the_worker_back(system: &System) {
+    let change = "UPDATE t SET k = k + 1000; SELECT count(*), min(k) FROM t";
+    assert_eq!(rows(&system.connect().await, change).await, ["1000 1001"]);
+    assert_eq!(system.node("worker-2")["state"], "down");
+    std::fs::remove_file(system.directory.path().join("worker-2")).unwrap();
+    system.wait_until_serving();
+    system.check();
+}
+
+#[tokio::test]
+async fn a_detached_system_runs_without_a_worker_that_cannot_start() {
+    let system = with_an_unusable_directory().await;
+    assert_names_the_worker_and_the_cause(&fail(system.command("up").arg("--detach")));
+    assert_serves_and_takes_the_worker_back(&system).await;
+}
+
+#[tokio::test]
+async fn a_system_in_the_foreground_runs_without_a_worker_that_cannot_start() {
+    let system = with_an_unusable_directory().await;
+    let mut up = system.command("up").stdout(Stdio::null()).stderr(Stdio::piped()).spawn().unwrap();
+    let (mut errors, mut complaint) = (BufReader::new(up.stderr.take().unwrap()), String::new());
+    while !complaint.contains("could not start") && errors.read_line(&mut complaint).unwrap() > 0 {}
+    assert_names_the_worker_and_the_cause(&complaint);
+    assert_serves_and_takes_the_worker_back(&system).await;
+    assert_eq!(up.try_wait().unwrap(), None);
+    succeed(&mut system.command("down"));
+    up.wait().unwrap();
+}
+
+#[test]
+fn a_plan_has_a_council_of_five_wherever_there_are_five_machines() {
+    for (machines, members) in [("2", 1), ("4", 3), ("5", 5), ("8", 5)] {
+        let shape = ["--machines", machines, "--workers", "40", "--data", "1TB"];
+        let plan = succeed(understudy().arg("plan").args(shape));
+        assert_eq!(plan.matches("councils = 1").count(), members, "{plan}");
+        assert!(plan.contains(&format!("A council of {members}")), "{plan}");
+    }
+}
