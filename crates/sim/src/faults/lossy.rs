@@ -17,6 +17,9 @@ use crate::observer;
 
 /// Longer than any request waits before it is refused.
 const DEAD_FOR: Duration = Duration::from_secs(10);
+/// A stall may outlast the loss that caused it by this long, and still get somebody evicted. The
+/// next round must wait, or it would be a second machine's failure.
+const LAST_RETRANSMISSION_MS: u64 = 4_000;
 
 impl Faults {
     pub(super) async fn lossy_machine(&self) {
@@ -52,6 +55,7 @@ impl Faults {
             }
         }
         self.world.set_packet_loss(machine, PacketLoss::default());
+        self.lag_ms.set(LAST_RETRANSMISSION_MS);
     }
 
     /// A machine without power does not even refuse connections.

@@ -76,17 +76,46 @@ fn a_few_slices_give_a_fair_estimate_of_size() {
 }
 
 #[test]
-fn a_nearly_full_disk_refuses_writes_and_still_serves_reads() {
+fn one_full_disk_fails_no_write_and_its_worker_returns_when_it_has_room() {
     transcript(async |system| {
         system.open(0..10).await;
         let full = system.slice_of(1).primary;
         system.world.disk(full).set_faults(DiskFaults { capacity_bytes: 32 << 20, ..DiskFaults::default() });
+        // From before the disk has been noticed until after the failover.
+        for _ in 0..30 {
+            add_and_commit(system.begin(0).await, vec![(1, 1), (2, 1)]).await.unwrap();
+            sleep(Duration::from_millis(100)).await;
+        }
+        let has_copy = async || {
+            let map = system.begin(0).await.council().refresh_map().await.unwrap();
+            map.roles(system.slice_of(1).id).copies().any(|copy| copy.worker == full)
+        };
+        assert!(!has_copy().await);
+
+        // Above the reserve, but not by enough to be worth catching up.
+        system.world.disk(full).set_faults(DiskFaults { capacity_bytes: 112 << 20, ..DiskFaults::default() });
+        sleep(Duration::from_secs(10)).await;
+        assert!(!has_copy().await);
+
+        system.world.disk(full).set_faults(DiskFaults::default());
+        system.await_serving().await;
+        assert_eq!(system.total().await, 1_060);
+    });
+}
+
+#[test]
+fn two_nearly_full_disks_refuse_writes_and_still_serve_reads() {
+    transcript(async |system| {
+        system.open(0..10).await;
+        let disks = [system.slice_of(1).primary, system.slice_of(1).fallback].map(|it| system.world.disk(it));
+        let nearly_full = DiskFaults { capacity_bytes: 32 << 20, ..DiskFaults::default() };
+        disks.iter().for_each(|disk| disk.set_faults(nearly_full.clone()));
         sleep(Duration::from_secs(3)).await;
         let error = add_and_commit(system.begin(0).await, vec![(1, 1), (2, 1)]).await.unwrap_err();
         assert_eq!(error.sqlstate(), "53100");
         assert_eq!(system.total().await, 1_000);
 
-        system.world.disk(full).set_faults(DiskFaults::default());
+        disks.iter().for_each(|disk| disk.set_faults(DiskFaults::default()));
         sleep(Duration::from_secs(3)).await;
         add_and_commit(system.begin(0).await, vec![(1, 1), (2, 1)]).await.unwrap();
     });
