@@ -87,7 +87,7 @@ fn one_full_disk_fails_no_write_and_its_worker_returns_when_it_has_room() {
             sleep(Duration::from_millis(100)).await;
         }
         let has_copy = async || {
-            let map = system.begin(0).await.council().refresh_map().await.unwrap();
+            let map = system.gateway(0).council().refresh_map().await.unwrap();
             map.roles(system.slice_of(1).id).copies().any(|copy| copy.worker == full)
         };
         assert!(!has_copy().await);
