@@ -14,7 +14,9 @@ use tokio::runtime::Builder;
 use understudy_council::{Client, Config, Proposal, Ruling, When, serve};
 use understudy_host::Host;
 use understudy_host::real::{self, Peers};
-use understudy_placement::{CouncilId, GatewayId, Incarnation, Layout, NodeId, SliceId, TransactionId};
+use understudy_placement::{
+    CouncilId, GatewayId, Incarnation, Layout, NodeId, SliceId, TransactionId, Watermark,
+};
 use understudy_rows::TableId;
 
 const MEMBERS: u32 = 3;
@@ -136,7 +138,7 @@ impl Gateway {
         let participants = (0..PARTICIPANTS).map(SliceId).collect();
         let ruling = self.client.commit(Proposal { transaction, participants, when }).await?;
         anyhow::ensure!(matches!(ruling, Ruling::Committed(_)), "{ruling:?}");
-        self.client.forget(transaction, sequence.saturating_sub(MOST_OPEN));
+        self.client.forget(transaction, Watermark::new(sequence.saturating_sub(MOST_OPEN), []));
         Ok(())
     }
 }

@@ -8,8 +8,10 @@ mod hash;
 mod ids;
 mod layout;
 mod map;
+mod watermark;
 
 pub use hash::{BUCKETS, Bucket, bucket_of, bucket_of_key, buckets_of, hash_alike};
 pub use ids::*;
 pub use layout::{Layout, LayoutError, MAX_CLUSTER_SIZE, Slice, even_clusters};
 pub use map::{Map, Member, Position, Roles, Witness};
+pub use watermark::Watermark;

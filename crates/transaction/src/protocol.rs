@@ -10,7 +10,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use understudy_host::{Service, codec};
-use understudy_placement::{Epoch, Member, Outcome, SliceId, Statement, Timestamp, TransactionId};
+use understudy_placement::{Epoch, Member, Outcome, SliceId, Statement, Timestamp, TransactionId, Watermark};
 use understudy_rows::{Filter, Key, Row, TableId, TableShape};
 use understudy_storage::{BulkAction, Edit, TableSize};
 
@@ -40,9 +40,6 @@ pub struct Turn(pub u64);
 /// Counts a transaction's logged requests. A lock call is named by the number of its first.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct RequestNumber(pub u64);
-
-/// For a `Resolve` that does not come from the process that ran the transaction.
-pub const NO_LOW_WATER: u64 = 0;
 
 /// Requests for the slices of one worker. Another worker that gets them passes them on.
 #[derive(Serialize, Deserialize)]
@@ -87,11 +84,11 @@ pub enum Request {
     },
     /// Waits until the lenders of a prepared transaction have committed.
     AwaitLenders(Caller),
-    /// Tells a participant the outcome, and that the gateway's transactions below `low_water` are over.
+    /// Tells a participant the outcome, and which of the gateway's other transactions are over.
     Resolve {
         transaction: TransactionId,
         outcome: Outcome,
-        low_water: u64,
+        watermark: Watermark,
     },
     Get {
         view: ReadView,

@@ -20,6 +20,8 @@ pub struct Status {
     pub unswept_bytes: u64,
     /// Transactions that hold locks or undecided rows here.
     pub open_transactions: usize,
+    /// Finished transactions that its copies still list one by one, to refuse their late requests.
+    pub remembered_transactions: u64,
     /// Committed rows in the slices of which this worker is the acting primary.
     pub rows: u64,
     /// Segments and recent rows of all its copies.
@@ -44,6 +46,7 @@ impl Worker {
             }
             let state = copy.inspect();
             status.undo_space += state.rows().undo_space();
+            status.remembered_transactions += state.remembered_transactions();
             open.extend(state.open_transactions());
             status.undo_bytes += state.rows().undo_bytes();
             for size in state.rows().tables().into_iter().map(|table| state.rows().size(table)) {

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use understudy_host::Host;
-use understudy_placement::{GatewayId, Incarnation, Timestamp, TransactionId};
+use understudy_placement::{GatewayId, Incarnation, Timestamp, TransactionId, Watermark};
 
 use super::Client;
 use super::link::Link;
@@ -19,8 +19,8 @@ use crate::{Commit, CouncilError, Proposal, Ruling};
 
 pub(super) struct Commits {
     proposals: Batcher<Proposal, Ruling>,
-    /// Each with the low-water mark of its time. They go with the next proposals.
-    finished: Arc<Mutex<Vec<(TransactionId, u64)>>>,
+    /// Each with the watermark of its time. They go with the next proposals.
+    finished: Arc<Mutex<Vec<(TransactionId, Watermark)>>>,
     heard: Mutex<Heard>,
 }
 
@@ -90,15 +90,16 @@ impl Client {
     }
 
     /// Lets a commit's record go, once every participant has logged it. Only its gateway may call this. That run
-    /// will propose nothing more for the transactions below `low_water`.
-    pub fn forget(&self, transaction: TransactionId, low_water: u64) {
-        self.commits.finished.lock().push((transaction, low_water));
-        let heard = &mut *self.commits.heard.lock();
+    /// will propose nothing more for the transactions that `watermark` covers.
+    pub fn forget(&self, transaction: TransactionId, watermark: Watermark) {
+        let mut heard = self.commits.heard.lock();
         if heard.run == Some((transaction.gateway, transaction.incarnation)) {
             heard.committed.remove(&transaction.sequence);
             // News that was on its way may have brought back some that were forgotten earlier.
-            heard.committed.extract_if(..low_water, |_, _| true).for_each(drop);
+            heard.committed.retain(|&sequence, _| !watermark.covers(sequence));
         }
+        drop(heard);
+        self.commits.finished.lock().push((transaction, watermark));
     }
 
     /// The commits that the gateway's earlier runs did not see through. No more can follow once it has registered.

@@ -1,14 +1,14 @@
 //! The outcomes of transactions.
 //!
 //! The first outcome proposed stands. A commit's timestamp is kept until its coordinator says that every
-//! participant has logged it. After that it is one bit, and below its gateway's low-water mark not even that. A
+//! participant has logged it. After that it is one bit, and under its gateway's watermark not even that. A
 //! forgotten transaction can never be decided, so neither a paused gateway nor a delayed message decides one twice.
 
 use std::collections::BTreeMap;
 
 use roaring::RoaringTreemap;
 use serde::{Deserialize, Serialize};
-use understudy_placement::{GatewayId, Incarnation, Outcome, TransactionId};
+use understudy_placement::{GatewayId, Incarnation, Outcome, TransactionId, Watermark};
 
 use crate::{Commit, Decision};
 
@@ -26,8 +26,8 @@ struct Decided {
     newest: Incarnation,
     aborted: RoaringTreemap,
     forgotten: RoaringTreemap,
-    /// The gateway has done all that it will for the transactions below this.
-    low_water: u64,
+    /// The gateway has done all that it will for these transactions.
+    watermark: Watermark,
 }
 
 impl Decisions {
@@ -39,7 +39,7 @@ impl Decisions {
             None if incarnation > decided.newest => Decision::Undecided,
             None if incarnation < decided.newest => Decision::Forgotten,
             None if decided.aborted.contains(sequence) => Decision::Decided(Outcome::Aborted),
-            None if sequence < decided.low_water || decided.forgotten.contains(sequence) => {
+            None if decided.watermark.covers(sequence) || decided.forgotten.contains(sequence) => {
                 Decision::Forgotten
             }
             None => Decision::Undecided,
@@ -74,16 +74,14 @@ impl Decisions {
         }
     }
 
-    pub fn forget(&mut self, transaction: TransactionId, low_water: u64) {
+    pub fn forget(&mut self, transaction: TransactionId, watermark: &Watermark) {
         let Some(decided) = self.0.get_mut(&transaction.gateway) else { return };
         if decided.committed.remove(&transaction).is_none() || transaction.incarnation != decided.newest {
             return;
         }
         decided.forgotten.insert(transaction.sequence);
-        if low_water > decided.low_water {
-            decided.low_water = low_water;
-            decided.forgotten.remove_range(..low_water);
-            decided.aborted.remove_range(..low_water);
-        }
+        decided.watermark.merge(watermark);
+        decided.watermark.remove_covered(&mut decided.forgotten);
+        decided.watermark.remove_covered(&mut decided.aborted);
     }
 }

@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 use understudy_host::codec::encode;
 use understudy_placement::{
     Epoch, GatewayId, Incarnation, Layout, Member, NodeId, Outcome, Position, SliceId, Timestamp,
-    TransactionId, WorkerId,
+    TransactionId, Watermark, WorkerId,
 };
 use understudy_rows::TableId;
 
@@ -60,7 +60,7 @@ pub(crate) enum Command {
     /// Gives a [`Ruling`] for each proposal.
     Commit {
         proposals: Vec<Proposal>,
-        forget: Vec<(TransactionId, u64)>,
+        forget: Vec<(TransactionId, Watermark)>,
     },
     DiscardTables(Vec<TableId>),
     SetLapsed {
@@ -130,8 +130,8 @@ impl State {
             Command::AdvanceMapVersion => self.slices.advance_version(),
             Command::Commit { proposals, forget } => {
                 let rulings: Vec<_> = proposals.into_iter().map(|proposal| self.rule_on(proposal)).collect();
-                for (transaction, low_water) in forget {
-                    self.decisions.forget(transaction, low_water);
+                for (transaction, watermark) in forget {
+                    self.decisions.forget(transaction, &watermark);
                 }
                 return encode(&rulings);
             }

@@ -4,7 +4,7 @@ use tokio::time::sleep;
 use understudy_council::{
     CatalogChange, CatalogEntry, Client, CouncilError, Decision, Placed, Proposal, Ruling, When,
 };
-use understudy_placement::{GatewayId, Outcome, Timestamp, TransactionId};
+use understudy_placement::{GatewayId, Outcome, Timestamp, TransactionId, Watermark};
 use understudy_rows::TableId;
 
 use crate::{seconds, simulate};
@@ -163,7 +163,7 @@ fn a_forgotten_commit_is_never_read_as_an_abort() {
         let (gateway, transaction) = system.gateway(0).await;
         assert_eq!(gateway.outcome(transaction(1)).await, Ok(Decision::Undecided));
         commit(&gateway, transaction(1), Vec::new()).await;
-        gateway.forget(transaction(1), 0);
+        gateway.forget(transaction(1), Watermark::default());
         gateway.finish_forgetting().await;
         assert_eq!(gateway.outcome(transaction(1)).await, Ok(Decision::Forgotten));
         assert_eq!(gateway.abort(transaction(1)).await, Err(CouncilError::Forgotten(transaction(1))));
@@ -208,5 +208,19 @@ fn a_gateways_next_run_inherits_its_commits_and_fences_the_rest() {
         let left = second.left_behind(GatewayId(0), next(1).incarnation).await;
         assert_eq!(Vec::from_iter(left.iter().map(|(id, _)| *id)), [transaction(1)]);
         assert_eq!(propose(&other, transaction(2), after_lenders(&[])).await, Ruling::Forgotten);
+    });
+}
+
+#[test]
+fn a_watermark_may_pass_a_transaction_that_is_still_open() {
+    simulate(8, 3, |system| async move {
+        let (gateway, transaction) = system.gateway(0).await;
+        commit(&gateway, transaction(3), Vec::new()).await;
+        gateway.forget(transaction(3), Watermark::new(4, [1, 3]));
+        gateway.finish_forgetting().await;
+        for finished in [2, 3] {
+            assert_eq!(propose(&gateway, transaction(finished), after_lenders(&[])).await, Ruling::Forgotten);
+        }
+        commit(&gateway, transaction(1), Vec::new()).await;
     });
 }

@@ -10,13 +10,17 @@ use futures::StreamExt;
 use tokio::time::sleep;
 use understudy_council::CouncilError;
 use understudy_host::probe;
-use understudy_placement::{GatewayId, Incarnation, Outcome, SliceId, TransactionId};
+use understudy_placement::{GatewayId, Incarnation, Outcome, SliceId, TransactionId, Watermark};
 
 use super::Coordinator;
 use super::stage::Stage;
-use crate::protocol::{NO_LOW_WATER, Request};
+use crate::protocol::Request;
 
 const TELL_AGAIN_AFTER: Duration = Duration::from_secs(1);
+
+/// How rarely an outcome carries the list of all open transactions. A slice remembers about this many
+/// finished ones for each gateway, however long another stays open.
+const COMPLETE_WATERMARK_ONE_IN: u64 = 64;
 
 pub struct Ending {
     pub coordinator: Coordinator,
@@ -29,19 +33,21 @@ impl Ending {
     /// in line for a hot row is not kept waiting by the client's answer.
     pub async fn announce(self, outcome: Outcome, on_sent: impl FnOnce()) {
         let Ending { ref coordinator, id: transaction, .. } = self;
-        let low_water = {
+        // Drawn at random, so that no pattern in a workload can keep it from some slice.
+        let complete = coordinator.host().random().is_multiple_of(COMPLETE_WATERMARK_ONE_IN);
+        let watermark = {
             let mut registry = coordinator.registry();
             registry.set_stage(transaction, Stage::Ended(outcome));
-            registry.low_water()
+            registry.watermark(complete)
         };
-        let requests = resolutions(transaction, outcome, &self.participants, low_water);
+        let requests = resolutions(transaction, outcome, &self.participants, &watermark);
         let answers = coordinator.router().ask_all(&requests);
         on_sent();
         let all_told = answers.fold(true, |all, (_, answer)| std::future::ready(all && answer.is_ok())).await;
         coordinator.registry().remove(transaction);
         match outcome {
             Outcome::Aborted => {}
-            Outcome::Committed(_) if all_told => coordinator.council().forget(transaction, low_water),
+            Outcome::Committed(_) if all_told => coordinator.council().forget(transaction, watermark),
             Outcome::Committed(_) => coordinator.see_through(transaction, requests).await,
         }
     }
@@ -72,7 +78,7 @@ impl Coordinator {
         for (transaction, commit) in self.council().left_behind(gateway, incarnation).await {
             probe!("transaction: a gateway finishes a commit of its last run");
             let (coordinator, outcome) = (self.clone(), Outcome::Committed(commit.timestamp));
-            let requests = resolutions(transaction, outcome, &commit.participants, NO_LOW_WATER);
+            let requests = resolutions(transaction, outcome, &commit.participants, &Watermark::default());
             self.host().spawn(async move { coordinator.see_through(transaction, requests).await });
         }
     }
@@ -81,7 +87,7 @@ impl Coordinator {
         while self.router().gather(&requests).await.is_err() {
             sleep(TELL_AGAIN_AFTER).await;
         }
-        self.council().forget(transaction, NO_LOW_WATER);
+        self.council().forget(transaction, Watermark::default());
     }
 }
 
@@ -89,7 +95,10 @@ fn resolutions(
     transaction: TransactionId,
     outcome: Outcome,
     participants: &[SliceId],
-    low_water: u64,
+    watermark: &Watermark,
 ) -> BTreeMap<SliceId, Request> {
-    participants.iter().map(|&slice| (slice, Request::Resolve { transaction, outcome, low_water })).collect()
+    participants
+        .iter()
+        .map(|&slice| (slice, Request::Resolve { transaction, outcome, watermark: watermark.clone() }))
+        .collect()
 }

@@ -11,7 +11,9 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 use tokio::time::Instant;
 use understudy_council::Client;
-use understudy_placement::{GatewayId, Incarnation, Outcome, SliceId, Statement, Timestamp, TransactionId};
+use understudy_placement::{
+    GatewayId, Incarnation, Outcome, SliceId, Statement, Timestamp, TransactionId, Watermark,
+};
 
 use super::stage::Stage;
 use crate::outcomes::{Outcomes, Shown};
@@ -100,9 +102,13 @@ impl Registry {
         self.open.remove(&transaction.sequence);
     }
 
-    /// Every transaction numbered below this is over.
-    pub fn low_water(&self) -> u64 {
-        self.open.keys().next().copied().unwrap_or(self.next_sequence)
+    /// Which transactions are over. The short form stops at the oldest open one. The complete form
+    /// goes past it, and has to list every one that is open.
+    pub fn watermark(&self, complete: bool) -> Watermark {
+        match self.open.keys().next() {
+            Some(&oldest) if !complete => Watermark::new(oldest, []),
+            _ => Watermark::new(self.next_sequence, self.open.keys().copied()),
+        }
     }
 
     fn is_ours(&self, transaction: TransactionId) -> bool {

@@ -1,14 +1,14 @@
 //! What one slice knows of transactions: those that are open here, and which are over.
 //!
 //! A transaction that is over can never be opened again, so a request that was delayed in the network locks
-//! and writes nothing. That costs a bit for each transaction above its gateway's low-water mark.
+//! and writes nothing. That costs a record of each one until its gateway's [`Watermark`] covers it.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use roaring::RoaringTreemap;
 use serde::{Deserialize, Serialize};
 use understudy_host::probe;
-use understudy_placement::{GatewayId, Incarnation, Outcome, SliceId, Statement, TransactionId};
+use understudy_placement::{GatewayId, Incarnation, Outcome, SliceId, Statement, TransactionId, Watermark};
 use understudy_rows::TableId;
 
 use crate::protocol::{BatchId, Caller, Prepared, ReadSet, RequestNumber};
@@ -42,13 +42,15 @@ pub struct Record {
 #[derive(Clone, Default, Serialize, Deserialize)]
 struct Finished {
     incarnation: Incarnation,
-    low_water: u64,
+    watermark: Watermark,
+    /// Those that have finished here, and that the watermark does not cover yet.
     above: RoaringTreemap,
 }
 
 impl Finished {
     fn has_passed(&self, transaction: TransactionId) -> bool {
-        (transaction.incarnation, transaction.sequence) < (self.incarnation, self.low_water)
+        transaction.incarnation < self.incarnation
+            || (transaction.incarnation == self.incarnation && self.watermark.covers(transaction.sequence))
     }
 }
 
@@ -120,7 +122,12 @@ impl Ledger {
         self.bulk_writers.iter().any(|&(written, writer)| written == table && writer != transaction)
     }
 
-    pub fn finish(&mut self, transaction: TransactionId, low_water: u64) {
+    pub fn remembered(&self) -> u64 {
+        let of_gateway = |it: &Finished| it.above.len() + it.watermark.exceptions().count() as u64;
+        self.finished.values().map(of_gateway).sum::<u64>() + self.doomed.len() as u64
+    }
+
+    pub fn finish(&mut self, transaction: TransactionId, watermark: &Watermark) {
         self.open.remove(&transaction);
         self.read_sets.remove(&transaction);
         self.bulk_writers.retain(|(_, writer)| *writer != transaction);
@@ -130,8 +137,8 @@ impl Ledger {
         }
         if finished.incarnation == transaction.incarnation {
             finished.above.insert(transaction.sequence);
-            finished.low_water = finished.low_water.max(low_water);
-            finished.above.remove_range(..finished.low_water);
+            finished.watermark.merge(watermark);
+            finished.watermark.remove_covered(&mut finished.above);
         }
         self.doomed.retain(|doomed, _| {
             doomed.gateway != transaction.gateway

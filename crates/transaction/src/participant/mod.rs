@@ -239,8 +239,8 @@ impl Participant {
             }
             Request::Undo { caller, from, next } => visit.undo(caller, from, next).await,
             Request::AwaitLenders(caller) => Box::pin(visit.await_lenders(&caller)).await,
-            Request::Resolve { transaction, outcome, low_water } => {
-                visit.resolve(transaction, outcome, low_water).await.map(|()| Answer::Done)
+            Request::Resolve { transaction, outcome, watermark } => {
+                visit.resolve(transaction, outcome, watermark).await.map(|()| Answer::Done)
             }
             Request::Get { view, table, keys } => Box::pin(visit.get(view, table, keys)).await,
             Request::Scan { view, table, filter, limit } => {

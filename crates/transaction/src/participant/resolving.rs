@@ -8,13 +8,12 @@ use std::time::Duration;
 use tokio::time::Instant;
 use understudy_fallback::{Primary, Ticket};
 use understudy_host::probe;
-use understudy_placement::{Outcome, Timestamp, TransactionId};
+use understudy_placement::{Outcome, Timestamp, TransactionId, Watermark};
 
 use super::SliceState;
 use super::lending::behind_lenders;
 use super::state::Step;
 use super::visit::Visit;
-use crate::protocol::NO_LOW_WATER;
 use crate::{Result, TransactionError};
 
 /// A borrower and its lenders often commit together, and their outcomes then arrive in any order.
@@ -38,7 +37,12 @@ impl Visit<'_> {
         Ok(())
     }
 
-    pub async fn resolve(&self, transaction: TransactionId, outcome: Outcome, low_water: u64) -> Result<()> {
+    pub async fn resolve(
+        &self,
+        transaction: TransactionId,
+        outcome: Outcome,
+        watermark: Watermark,
+    ) -> Result<()> {
         let until = Instant::now() + LENDERS_FOLLOW_WITHIN;
         let ticket = loop {
             let blocked = {
@@ -46,7 +50,7 @@ impl Visit<'_> {
                 let must_wait = outcome != Outcome::Aborted && Instant::now() < until;
                 match must_wait.then(|| behind_lenders(&mut state, transaction)).flatten() {
                     Some(blocked) => blocked,
-                    None => break self.log_outcome(&mut state, transaction, outcome, low_water)?,
+                    None => break self.log_outcome(&mut state, transaction, outcome, watermark)?,
                 }
             };
             blocked.wait(until).await;
@@ -58,7 +62,7 @@ impl Visit<'_> {
     pub fn resolve_if_acting(&self, transaction: TransactionId, outcome: Outcome) {
         _ = self
             .primary()
-            .and_then(|mut state| self.log_outcome(&mut state, transaction, outcome, NO_LOW_WATER));
+            .and_then(|mut state| self.log_outcome(&mut state, transaction, outcome, Watermark::default()));
     }
 
     fn log_outcome(
@@ -66,7 +70,7 @@ impl Visit<'_> {
         state: &mut Primary<'_, SliceState>,
         transaction: TransactionId,
         mut outcome: Outcome,
-        low_water: u64,
+        watermark: Watermark,
     ) -> Result<Ticket> {
         if state.ledger.is_over(transaction) {
             return Ok(state.ticket());
@@ -88,6 +92,6 @@ impl Visit<'_> {
             let floor = prepared.map_or_else(Timestamp::default, |prepared| prepared.floor);
             outcome = Outcome::Committed(floor.max(state.rows.horizon().next()));
         }
-        Ok(state.append_quietly(Step::Resolve { outcome, low_water }.of(transaction)))
+        Ok(state.append_quietly(Step::Resolve { outcome, watermark }.of(transaction)))
     }
 }

@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 use understudy_fallback::{FilePath, Machine, MachineError, Role};
 use understudy_host::codec;
-use understudy_placement::{Outcome, SliceId, Statement, Timestamp, TransactionId};
+use understudy_placement::{Outcome, SliceId, Statement, Timestamp, TransactionId, Watermark};
 use understudy_rows::{Key, TableId};
 use understudy_storage::{Change, SliceRows, Store};
 use xxhash_rust::xxh3::xxh3_64;
@@ -79,7 +79,7 @@ pub(super) enum Step {
     Doom(TransactionError),
     Resolve {
         outcome: Outcome,
-        low_water: u64,
+        watermark: Watermark,
     },
 }
 
@@ -103,6 +103,11 @@ impl SliceState {
 
     pub fn open_transactions(&self) -> impl Iterator<Item = TransactionId> {
         self.ledger.open.keys().copied()
+    }
+
+    /// How many transactions the slice keeps an individual record of, though they are not open here.
+    pub fn remembered_transactions(&self) -> u64 {
+        self.ledger.remembered()
     }
 
     /// Fires when the transaction gives up or lends anything, or this copy changes its role.
@@ -156,7 +161,7 @@ impl SliceState {
                 self.rows.apply(&Change::Undo { transaction, from });
             }
             Step::Doom(reason) => _ = self.ledger.doomed.entry(transaction).or_insert(reason),
-            Step::Resolve { outcome, low_water } => {
+            Step::Resolve { outcome, watermark } => {
                 if let Outcome::Committed(timestamp) = outcome {
                     // The simulator learns from this line what became of a commit whose client was not told.
                     tracing::trace!(%transaction, committed_at = timestamp.0);
@@ -164,7 +169,7 @@ impl SliceState {
                 self.rows.apply(&Change::Resolve { transaction, outcome });
                 self.locks.release(transaction, None);
                 self.ledger.end_loans(transaction, outcome);
-                self.ledger.finish(transaction, low_water);
+                self.ledger.finish(transaction, &watermark);
             }
         }
     }

@@ -138,3 +138,25 @@ fn damaged_segments_are_read_from_the_other_copy_and_replaced() {
         assert_eq!(system.total().await, 60_600);
     });
 }
+
+#[test]
+fn an_idle_writer_does_not_make_the_slices_remember_every_later_transaction() {
+    const LATER_TRANSACTIONS: u64 = 1_500;
+    transcript(async |system| {
+        system.open(0..20).await;
+        let elsewhere = (2..20).find(|&id| system.slice_of(id).id != system.slice_of(0).id).unwrap();
+        let mut idle = system.begin(0).await;
+        idle.add(&[(0, 1)]).await.unwrap();
+        for _ in 0..LATER_TRANSACTIONS {
+            let mut later = system.begin(0).await;
+            later.add(&[(elsewhere, 1)]).await.unwrap();
+        }
+        for worker in system.workers() {
+            let remembered = worker.status().remembered_transactions;
+            assert!(remembered < LATER_TRANSACTIONS / 3, "{} remembers {remembered}", worker.id());
+        }
+        // A slice that it has not visited yet does not take it for finished.
+        idle.add(&[(elsewhere, -1)]).await.unwrap();
+        idle.commit().await.unwrap();
+    });
+}
