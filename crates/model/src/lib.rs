@@ -16,6 +16,7 @@
 
 mod commit;
 mod failover;
+pub mod isolation;
 mod log;
 mod promises;
 mod rejoin;
