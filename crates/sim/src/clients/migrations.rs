@@ -10,7 +10,7 @@ use understudy_transaction::{LockMode, Result};
 use super::session::Session;
 use super::workloads::{TABLE_NAMES, write_canaries};
 use crate::history::Kind;
-use crate::tables::{Item, SHIFTS, Selection};
+use crate::tables::{CANARIES, Item, SHIFTS, Selection};
 
 const HOT_KEYS: i64 = 3;
 
@@ -57,6 +57,34 @@ pub async fn replace_hot_table(session: &mut Session) -> Result<()> {
         replacer.finish(statements).await
     };
     _ = join(join_all(updaters), replace).await;
+    Ok(())
+}
+
+/// Commits two transactions at the same moment. One reads a row and replaces a table, and the other
+/// reads that table and changes the row. If each waited for the other, only a timeout would end it.
+pub async fn cross_commits(session: &mut Session) -> Result<()> {
+    let (mut ddl, mut writer) =
+        (session.begin_another(Kind::Contended), session.begin_another(Kind::Contended));
+    let (name, key) = (session.dice.below(TABLE_NAMES), session.system.unique());
+    let ddl_statements = async {
+        ddl.get(CANARIES, &[key]).await?;
+        ddl.look_up(name).await?;
+        replace_table(&mut ddl, name).await?;
+        write_canaries(&mut ddl, vec![session.system.unique()]).await
+    }
+    .await;
+    let writer_statements = async {
+        if let Some(table) = writer.look_up(name).await? {
+            writer.get(table, &[0]).await?;
+        }
+        write_canaries(&mut writer, vec![key]).await
+    }
+    .await;
+    let late_writer = async {
+        session.dice.sleep_ms(0..=20).await;
+        writer.finish(writer_statements).await
+    };
+    _ = join(ddl.finish(ddl_statements), late_writer).await;
     Ok(())
 }
 

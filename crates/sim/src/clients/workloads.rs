@@ -5,7 +5,7 @@ use understudy_rows::TableId;
 use understudy_transaction::{BulkAction, LockMode, Result, TransactionError};
 
 use super::medley::medley;
-use super::migrations::{migrate, replace_hot_table};
+use super::migrations::{cross_commits, migrate, replace_hot_table};
 use super::session::Session;
 use crate::history::Kind;
 use crate::tables::{ACCOUNT_COUNT, ACCOUNTS, CANARIES, Item, LIST_COUNT, LISTS, SALES, SHIFTS, Selection};
@@ -51,6 +51,7 @@ pub enum Program {
     Medley,
     Migrate,
     ReplaceHotTable,
+    CrossCommits,
 }
 
 impl Workload {
@@ -75,7 +76,7 @@ impl Workload {
             Self::LongSnapshots => &[Linger, Transfer, Transfer, Transfer, Correction, Correction],
             Self::Catalog => &[Create, UseTable, UseTable],
             Self::Medley => &[Medley, Medley, Medley, Rota],
-            Self::Migrations => &[Migrate, Migrate, Migrate, ReplaceHotTable],
+            Self::Migrations => &[Migrate, Migrate, Migrate, ReplaceHotTable, CrossCommits],
         }
     }
 }
@@ -104,6 +105,7 @@ impl Program {
             Self::UseTable => use_table(session).await,
             Self::Medley => medley(session).await,
             Self::Migrate => migrate(session).await,
+            Self::CrossCommits => cross_commits(session).await,
             Self::ReplaceHotTable => replace_hot_table(session).await,
         }
     }
