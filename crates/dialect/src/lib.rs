@@ -9,10 +9,12 @@
 mod barrier;
 mod error;
 mod functions;
+mod materialization;
 mod optimizer;
 mod packing;
 mod parse;
 mod plan;
+mod repeatability;
 mod types;
 mod values;
 mod wire;
@@ -21,6 +23,7 @@ pub use barrier::Barrier;
 pub use datafusion::sql::sqlparser::ast;
 pub use error::{Result, SqlError, SqlState};
 pub use functions::{LIKE_PIECES, held_bytes, quote_identifier};
+pub use materialization::{Materialization, optimize};
 pub use optimizer::install;
 pub use packing::{pack_column, packed, round_column, round_microseconds, rounded, unpacked};
 pub use parse::{
@@ -31,6 +34,7 @@ pub use plan::{
     Catalog, ForeignFunction, PlannedQuery, Planner, Relation, RelationColumn, ResultColumn, SessionLiteral,
     Typed, assign_value, assignment_cast, check_collation, column_name,
 };
+pub use repeatability::{is_repeatable, is_repeatable_expression};
 pub use types::{Element, SqlType};
 pub use values::numeric::Numeric;
 pub use values::zone::TimeZone;

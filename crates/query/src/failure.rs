@@ -23,6 +23,10 @@ pub(crate) enum Failure {
     /// The worker has not been sent a parcel, or no longer keeps it.
     #[error("a worker lacks relayed rows")]
     Lacking,
+    /// Materialized rows were lost with the worker that held them. No task can make up for that:
+    /// they would come out differently, so all that has read them must run again too.
+    #[error("{0} does not answer, and held intermediate rows")]
+    MaterializationLost(WorkerId),
     #[error(transparent)]
     Transaction(TransactionError),
     #[error(transparent)]
@@ -34,7 +38,11 @@ impl Failure {
     pub fn culprit(&self) -> Option<WorkerId> {
         match self {
             Failure::Lost(worker) | Failure::Refused(worker, _) => Some(*worker),
-            Failure::Outdated(_) | Failure::Lacking | Failure::Transaction(_) | Failure::Sql(_) => None,
+            Failure::Outdated(_)
+            | Failure::Lacking
+            | Failure::MaterializationLost(_)
+            | Failure::Transaction(_)
+            | Failure::Sql(_) => None,
         }
     }
 
@@ -66,7 +74,9 @@ impl From<DataFusionError> for Failure {
 impl From<Failure> for SqlError {
     fn from(failure: Failure) -> SqlError {
         match failure {
-            Failure::Lost(_) => SqlState::SYSTEM_ERROR.error(failure.to_string()),
+            Failure::Lost(_) | Failure::MaterializationLost(_) => {
+                SqlState::SYSTEM_ERROR.error(failure.to_string())
+            }
             Failure::Refused(_, error) | Failure::Transaction(error) => {
                 SqlState::new(error.sqlstate()).error(error.to_string())
             }

@@ -12,7 +12,6 @@ use understudy_transaction::{LockMode, Transaction};
 
 use crate::Database;
 use crate::access::Privileges;
-use crate::bulk::run_chain;
 use crate::catalog::{Body, Scope, Table};
 use crate::error::{failed, no_parameter};
 use crate::integrity::Touch;
@@ -153,8 +152,8 @@ impl Work<'_> {
                 Box::pin(self.uphold(touch(write.table(), None).filter(|_| count > 0))).await?;
                 Some((count, rows))
             }
-            Route::Chain => {
-                Some(Box::pin(run_chain(self, command.parts(), &plan.parameter_types, values)).await?)
+            Route::Chain(chain) => {
+                Some(Box::pin(chain.run(self, command.parts(), &plan.parameter_types, values)).await?)
             }
             Route::Unbound => None,
         };
@@ -274,7 +273,7 @@ impl Work<'_> {
                 heading("Bulk").into_iter().chain(below).collect()
             }
             Route::Query(query) => self.explain_query(query, analyze).await?,
-            Route::Chain => {
+            Route::Chain(_) => {
                 return Err(SqlError::unsupported("EXPLAIN of a statement with a change in WITH"));
             }
         };

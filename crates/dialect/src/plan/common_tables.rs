@@ -1,16 +1,20 @@
 //! The tables of a `WITH` clause, recursive ones included.
+//!
+//! A repeatable query is bound afresh at each mention, and each copy is optimized for its reader.
+//! Any other is bound once, and its mentions [share](crate::materialization) its rows.
 
 use std::rc::Rc;
 use std::sync::Arc;
 
 use datafusion::catalog::cte_worktable::CteWorkTable;
 use datafusion::datasource::provider_as_source;
-use datafusion::logical_expr::{LogicalPlan, LogicalPlanBuilder, RecursiveQuery, TableSource};
+use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder, RecursiveQuery, TableSource};
 
 use super::Planner;
 use super::nodes::{self, named};
 use super::query::{Output, Rows, refuse};
-use crate::{Result, SqlError, SqlState, ast, identifier};
+use crate::materialization::{Shared, share};
+use crate::{Result, SqlError, SqlState, ast, identifier, is_repeatable};
 
 #[derive(Clone)]
 pub struct CommonTable {
@@ -23,6 +27,8 @@ pub struct CommonTable {
 enum Definition {
     /// The syntax, and how many scopes enclosed it.
     Query { table: Rc<ast::Cte>, recursive: bool, scopes: usize },
+    /// A query that has been named before, and is not repeatable.
+    Shared(Rows),
     /// Within a recursive table's second term: the rows of the last round.
     LastRound { source: Arc<dyn TableSource>, name: String, columns: Vec<Output> },
 }
@@ -76,6 +82,7 @@ impl Planner<'_> {
         let CommonTable { name, definition, uses } = self.common_tables[position].clone();
         let (table, recursive, scopes) = match definition {
             Definition::Query { table, recursive, scopes } => (table, recursive, scopes),
+            Definition::Shared(rows) => return self.projected(rows),
             Definition::LastRound { .. } if uses > 1 => {
                 return Err(SqlState::new("42P19").error(format!(
                     "recursive reference to query \"{name}\" must not appear more than once"
@@ -105,12 +112,18 @@ impl Planner<'_> {
         let rows = self.projected(
             rows?.renamed(&name, table.alias.columns.iter().map(|column| identifier(&column.name)))?,
         )?;
-        if uses > 1 && nodes::plan_contains(&rows.plan, super::padding::is_unrepeatable) {
-            return Err(SqlError::unsupported(
-                "naming more than once a WITH query that calls a volatile function",
-            ));
+        if is_repeatable(&rows.plan) {
+            return Ok(rows);
         }
-        Ok(rows)
+        // Decorrelating copies of one plan separately would give two columns one name.
+        let plan =
+            match nodes::plan_contains(&rows.plan, |part| matches!(part, Expr::OuterReferenceColumn(..))) {
+                true => Shared::over(rows.plan),
+                false => share(rows.plan.clone(), &nodes::columns_of(&rows.plan))?,
+            };
+        let rows = Rows { plan, ..rows };
+        self.common_tables[position].definition = Definition::Shared(rows.clone());
+        self.projected(rows)
     }
 
     fn recursive_table(&mut self, name: &str, table: &ast::Cte) -> Result<Rows> {

@@ -3,19 +3,26 @@
 //! There are two ways. *Lifting* moves the correlated tests up out of the plan, which is all that most
 //! subqueries need and costs nothing. Where it cannot be done, *spreading* joins the distinct outer values
 //! (the domain) in at the bottom and carries them up through every node, so that the plan runs once for all of
-//! them: the method of Neumann and Kemper's "Unnesting Arbitrary Queries". It computes the outer rows twice.
+//! them: the method of Neumann and Kemper's "Unnesting Arbitrary Queries". It reads the outer rows
+//! twice, so they are [shared](crate::materialization).
+//!
+//! Either way, outer rows with equal values get one answer between them. A subquery that calls a
+//! volatile function must be computed for each, so the outer rows are first made to differ by a tag.
 //!
 //! References to queries further out are left alone; their turn comes when the enclosing subquery is joined.
 
+use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::common::{DFSchema, ScalarValue};
 use datafusion::logical_expr::utils::split_conjunction_owned;
 use datafusion::logical_expr::{
-    Aggregate, Expr, Join, JoinType, Limit, LogicalPlan, Operator, SortExpr, lit,
+    Aggregate, Expr, ExprSchemable, Join, JoinType, Limit, LogicalPlan, Operator, SortExpr, lit,
 };
 
 use super::Planner;
 use super::nodes::{self, named};
 use super::spread::{domain, matching};
+use crate::materialization::{Shared, reads_last_round};
+use crate::repeatability::is_volatile_call;
 use crate::{Result, SqlError};
 
 pub fn is_reference(part: &Expr, outer: &DFSchema) -> bool {
@@ -35,6 +42,16 @@ pub fn localized(expr: Expr, outer: &DFSchema) -> Result<Expr> {
     nodes::replace(expr, |part| match part {
         Expr::OuterReferenceColumn(_, column) if outer.has_column(column) => {
             Ok(Some(Expr::Column(column.clone())))
+        }
+        _ => Ok(None),
+    })
+}
+
+/// The opposite of [`localized`]: the expression as it reads within a subquery of `outer`.
+pub fn correlated(expr: Expr, outer: &DFSchema) -> Result<Expr> {
+    nodes::replace(expr, |part| match part {
+        Expr::Column(column) if outer.has_column(column) => {
+            Ok(Some(Expr::OuterReferenceColumn(part.to_field(outer)?.1, column.clone())))
         }
         _ => Ok(None),
     })
@@ -62,18 +79,23 @@ pub fn order_of(plan: &LogicalPlan) -> Vec<SortExpr> {
 }
 
 /// A plan, and conditions over its columns and the outer ones.
-type Freed = (LogicalPlan, Vec<Expr>);
+pub type Freed = (LogicalPlan, Vec<Expr>);
 
 /// A plan, the keys of its groups, and conditions over those keys and the outer columns.
 type Keyed = (LogicalPlan, Vec<Expr>, Vec<Expr>);
 
 impl Planner<'_> {
-    pub(super) fn decorrelate(&mut self, plan: LogicalPlan, outer: &LogicalPlan) -> Result<Freed> {
-        if let Some((plan, mut conditions)) = self.lift(&plan, outer.schema())? {
+    /// The result must be joined to `outer` as this leaves it, which may have a further column.
+    pub(super) fn decorrelate(&mut self, plan: LogicalPlan, outer: &mut LogicalPlan) -> Result<Freed> {
+        let plan = self.decorrelate_shared(plan, outer)?;
+        let row_tag = self.tag_rows_if_volatile(&plan, outer)?;
+        if row_tag.is_none()
+            && let Some((plan, mut conditions)) = self.lift(&plan, outer.schema())?
+        {
             nodes::rewrite_each(&mut conditions, |condition| localized(condition, outer.schema()))?;
             return Ok((plan, conditions));
         }
-        let domain = domain(&plan, outer)?;
+        let domain = domain(&plan, outer, row_tag)?;
         let (plan, columns) = self.spread(&plan, &domain)?;
         Ok((plan, matching(&domain.references, &columns)))
     }
@@ -82,13 +104,18 @@ impl Planner<'_> {
     pub(super) fn decorrelate_aggregate(
         &mut self,
         aggregate: &Aggregate,
-        outer: &LogicalPlan,
+        outer: &mut LogicalPlan,
     ) -> Result<Freed> {
-        if let Some((plan, mut conditions)) = self.lift_aggregate(aggregate, outer.schema())? {
+        let plan = self.decorrelate_shared(LogicalPlan::Aggregate(aggregate.clone()), outer)?;
+        let LogicalPlan::Aggregate(aggregate) = &plan else { unreachable!("only its input has changed") };
+        let row_tag = self.tag_rows_if_volatile(&plan, outer)?;
+        if row_tag.is_none()
+            && let Some((plan, mut conditions)) = self.lift_aggregate(aggregate, outer.schema())?
+        {
             nodes::rewrite_each(&mut conditions, |condition| localized(condition, outer.schema()))?;
             return Ok((plan, conditions));
         }
-        let domain = domain(&LogicalPlan::Aggregate(aggregate.clone()), outer)?;
+        let domain = domain(&plan, outer, row_tag)?;
         let (input, columns) = self.spread(&aggregate.input, &domain)?;
         Ok((
             nodes::aggregate(input, columns.clone(), domain.bind_aggregates(aggregate, &columns)?)?,
@@ -97,12 +124,62 @@ impl Planner<'_> {
     }
 
     /// Each outer row beside each of the rows that `plan` gives for it.
-    pub(super) fn join_laterally(&mut self, outer: LogicalPlan, plan: LogicalPlan) -> Result<LogicalPlan> {
+    pub(super) fn join_laterally(
+        &mut self,
+        mut outer: LogicalPlan,
+        plan: LogicalPlan,
+    ) -> Result<LogicalPlan> {
         if let Some(grafted) = graft(&plan, &outer)? {
             return Ok(grafted);
         }
-        let (plan, conditions) = self.decorrelate(plan, &outer)?;
+        let (plan, conditions) = self.decorrelate(plan, &mut outer)?;
         nodes::join(outer, plan, JoinType::Inner, conditions)
+    }
+
+    /// Moves the references to `outer` out of shared subplans. Each is decorrelated once, for all
+    /// outer rows, and each of its copies picks from that result the rows for its own outer row.
+    fn decorrelate_shared(&mut self, plan: LogicalPlan, outer: &mut LogicalPlan) -> Result<LogicalPlan> {
+        let replace = |node: LogicalPlan| {
+            let Some(Shared { id, input }) = Shared::of(&node) else { return Ok(Transformed::no(node)) };
+            if !is_correlated(input, outer.schema()) {
+                return Ok(Transformed::new(node, false, TreeNodeRecursion::Jump));
+            }
+            if !self.decorrelated.contains_key(id) {
+                let (rows, mut conditions) = self.decorrelate(input.clone(), outer)?;
+                nodes::rewrite_each(&mut conditions, |condition| correlated(condition, outer.schema()))?;
+                self.decorrelated.insert(*id, (Shared::over(rows), conditions));
+            }
+            let (rows, mut conditions) = self.decorrelated[id].clone();
+            let (mut columns, mut pairs) = (nodes::columns_of(input), Vec::new());
+            for key in nodes::find_all(&conditions, |part| matches!(part, Expr::Column(_))) {
+                let own = self.fresh("key");
+                columns.push(named(key.clone(), &own));
+                pairs.push((key, Expr::Column(own)));
+            }
+            nodes::rewrite_each(&mut conditions, |condition| nodes::substitute(condition, &pairs))?;
+            let picked = nodes::filter(nodes::project(rows, columns)?, conditions)?;
+            Ok(Transformed::new(
+                nodes::project(picked, nodes::columns_of(input))?,
+                true,
+                TreeNodeRecursion::Jump,
+            ))
+        };
+        Ok(plan.transform_down(replace)?.data)
+    }
+
+    /// If `plan` calls a volatile function on rows that depend on `outer`, gives `outer` a column
+    /// in which no two rows are equal, and returns it.
+    fn tag_rows_if_volatile(&mut self, plan: &LogicalPlan, outer: &mut LogicalPlan) -> Result<Option<Expr>> {
+        let varies = |node: &LogicalPlan| {
+            Ok(nodes::node_contains(node, is_volatile_call) && is_correlated(node, outer.schema()))
+        };
+        // The last round of a recursion can be read only once, so it cannot supply a domain.
+        if !plan.exists(varies)? || reads_last_round(outer) {
+            return Ok(None);
+        }
+        let (tag, unique) = (self.fresh("row"), self.call("gen_random_uuid", &[])?.expr);
+        *outer = nodes::extend(outer.clone(), vec![named(unique, &tag)])?;
+        Ok(Some(Expr::Column(tag)))
     }
 
     #[recursive::recursive]

@@ -265,7 +265,7 @@ impl Planner<'_> {
         }
         if lateral {
             let correlation;
-            (right, correlation) = self.decorrelate(right, &left)?;
+            (right, correlation) = self.decorrelate(right, &mut left)?;
             conditions.extend(correlation);
         }
         if has_subquery {

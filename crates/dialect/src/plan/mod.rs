@@ -44,7 +44,7 @@ mod subquery;
 mod table_functions;
 mod windows;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashMap};
 use std::time::Duration;
 
 use datafusion::common::{Column, ScalarValue, TableReference};
@@ -122,6 +122,8 @@ pub struct Planner<'a> {
     common_tables: Vec<common_tables::CommonTable>,
     /// Bound, and waiting for the plan that they will be joined to.
     subqueries: Vec<Rows>,
+    /// What became of each shared subplan that referred to an outer query, by its id.
+    decorrelated: HashMap<u64, decorrelate::Freed>,
     qualifiers: BTreeSet<String>,
     names_made: usize,
     queries_bound: usize,
@@ -152,6 +154,7 @@ impl<'a> Planner<'a> {
             scopes: Vec::new(),
             common_tables: Vec::new(),
             subqueries: Vec::new(),
+            decorrelated: HashMap::new(),
             qualifiers: BTreeSet::new(),
             names_made: 0,
             queries_bound: 0,

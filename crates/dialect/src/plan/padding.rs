@@ -11,8 +11,7 @@ use datafusion::logical_expr::{Expr, JoinType, LogicalPlan, WindowFunctionDefini
 use super::nodes;
 use crate::Result;
 use crate::functions::call;
-
-const VARYING: &str = "varying";
+use crate::repeatability::VARYING;
 
 /// The same rows under the same names, safe to sort or group by `keys`.
 pub fn shield<'e>(plan: LogicalPlan, keys: impl IntoIterator<Item = &'e Expr>) -> Result<LogicalPlan> {
@@ -29,11 +28,6 @@ pub fn shield<'e>(plan: LogicalPlan, keys: impl IntoIterator<Item = &'e Expr>) -
     };
     let exprs = plan.schema().columns().into_iter().map(hide).collect();
     nodes::project(plan, exprs)
-}
-
-/// Whether this part of an expression can really give another value when it is computed again.
-pub fn is_unrepeatable(part: &Expr) -> bool {
-    matches!(part, Expr::ScalarFunction(call) if part.is_volatile_node() && call.name() != VARYING)
 }
 
 #[recursive::recursive]

@@ -1,7 +1,7 @@
 //! Spreading, the general way to [decorrelate](super::decorrelate): the outer values are carried up through every node.
 
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
-use datafusion::common::{Column, DFSchema, TableReference};
+use datafusion::common::{Column, DFSchemaRef, TableReference};
 use datafusion::logical_expr::{
     Aggregate, Expr, ExprSchemable, Join, JoinType, LogicalPlan, LogicalPlanBuilder, RecursiveQuery,
 };
@@ -10,17 +10,16 @@ use super::Planner;
 use super::common_tables::work_table;
 use super::decorrelate::{counts_as_zero, is_correlated, is_reference, localized};
 use super::nodes::{self, named, not_distinct};
+use crate::materialization::share;
 use crate::{Result, SqlError};
 
 /// A plan, and its columns that hold the domain's values.
 type Spread = (LogicalPlan, Vec<Expr>);
 
-pub fn domain<'p>(plan: &LogicalPlan, outer: &'p LogicalPlan) -> Result<Domain<'p>> {
-    if nodes::plan_contains(outer, super::padding::is_unrepeatable) {
-        return Err(SqlError::unsupported(
-            "this correlated subquery over rows that a volatile function makes",
-        ));
-    }
+/// The values for which `plan` must be computed: those of the columns of `outer` to which it refers,
+/// and of `row_tag` if each row needs a computation of its own. They are read from a copy of
+/// `outer`, which is therefore [shared](share) first.
+pub fn domain(plan: &LogicalPlan, outer: &mut LogicalPlan, row_tag: Option<Expr>) -> Result<Domain> {
     let mut exprs = Vec::new();
     plan.apply(|node| {
         exprs.extend(node.expressions());
@@ -28,22 +27,23 @@ pub fn domain<'p>(plan: &LogicalPlan, outer: &'p LogicalPlan) -> Result<Domain<'
     })?;
     let mut references = nodes::find_all(&exprs, |part| is_reference(part, outer.schema()));
     nodes::rewrite_each(&mut references, |reference| localized(reference, outer.schema()))?;
-    let references = nodes::find_all(&references, |_| true);
+    let references = nodes::find_all(references.iter().chain(&row_tag), |_| true);
+    *outer = share(outer.clone(), &references)?;
     Ok(Domain {
-        outer: outer.schema(),
+        outer: outer.schema().clone(),
         values: nodes::aggregate(outer.clone(), references.clone(), Vec::new())?,
         references,
     })
 }
 
 /// The distinct values of the outer columns to which a plan refers.
-pub struct Domain<'p> {
-    outer: &'p DFSchema,
+pub struct Domain {
+    outer: DFSchemaRef,
     pub references: Vec<Expr>,
     values: LogicalPlan,
 }
 
-impl Domain<'_> {
+impl Domain {
     fn bind(&self, expr: &Expr, columns: &[Expr]) -> Result<Expr> {
         nodes::replace(expr.clone(), |part| {
             let Expr::OuterReferenceColumn(_, wanted) = part else { return Ok(None) };
@@ -86,7 +86,7 @@ impl Planner<'_> {
 
     #[recursive::recursive]
     pub(super) fn spread(&mut self, plan: &LogicalPlan, domain: &Domain) -> Result<Spread> {
-        if !is_correlated(plan, domain.outer) {
+        if !is_correlated(plan, &domain.outer) {
             let (values, columns) = self.copy_of(domain)?;
             return Ok((nodes::join(values, plan.clone(), JoinType::Inner, Vec::new())?, columns));
         }
@@ -157,7 +157,7 @@ impl Planner<'_> {
         let (left, ours) = self.spread(&join.left, domain)?;
         let mut conditions = domain.bind_all(join.filter.as_slice(), &ours)?;
         if !matches!(join.join_type, JoinType::Right | JoinType::Full)
-            && !is_correlated(&join.right, domain.outer)
+            && !is_correlated(&join.right, &domain.outer)
         {
             return Ok((nodes::join(left, join.right.as_ref().clone(), join.join_type, conditions)?, ours));
         }
@@ -196,7 +196,7 @@ impl Planner<'_> {
                 let column = reference.try_as_col().expect("a domain is made of columns").clone();
                 Ok(not_distinct(
                     carried,
-                    Expr::OuterReferenceColumn(reference.to_field(domain.outer)?.1, column),
+                    Expr::OuterReferenceColumn(reference.to_field(&domain.outer)?.1, column),
                 ))
             };
             let tests = own.split_off(old.len()).into_iter().zip(&domain.references).map(belongs);

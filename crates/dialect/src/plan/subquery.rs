@@ -18,14 +18,16 @@ use datafusion::logical_expr::expr::AggregateFunction;
 use datafusion::logical_expr::utils::split_conjunction_owned;
 use datafusion::logical_expr::{Aggregate, Expr, ExprSchemable, JoinType, Limit, LogicalPlan, Operator, lit};
 
-use super::decorrelate::{is_correlated, localized};
+use super::decorrelate::{correlated, is_correlated, localized};
 use super::grouping::{not_grouped, representative};
 use super::nodes::{self, named};
 use super::query::{Output, Rows};
 use super::scope::Clause;
 use super::{Planner, Typed};
 use crate::functions::{self, call};
-use crate::{Result, SqlError, SqlType, ast};
+use crate::materialization::{Shared, share};
+use crate::repeatability::is_volatile_call;
+use crate::{Result, SqlError, SqlType, ast, is_repeatable_expression};
 
 /// Each takes the subquery's number and an expression over its rows.
 const EXISTS: &str = "subquery_exists";
@@ -78,19 +80,24 @@ impl Planner<'_> {
             return Err(SqlError::syntax("subquery must return only one column"));
         };
         let rows = &self.subqueries[self.subqueries.len() - 1];
-        if !nodes::plan_contains(&rows.plan, super::padding::is_unrepeatable)
-            && !rows.columns[0].value.expr.is_volatile()
-        {
+        if !nodes::plan_contains(&rows.plan, is_volatile_call) && !rows.columns[0].value.expr.is_volatile() {
             self.scope().subqueries.iter_mut().for_each(|known| known.push((query.clone(), value.clone())));
         }
         Ok(value)
     }
 
     pub(super) fn row_subquery(&mut self, query: &ast::Query) -> Result<Vec<Typed>> {
-        let Rows { plan, columns } = self.subquery(query)?;
+        let mut rows = self.subquery(query)?;
+        // Each value is joined to the outer rows separately.
+        if rows.columns.len() > 1 {
+            rows = self.shared_rows(rows)?;
+        }
+        let Rows { plan, columns } = rows;
         let mut values =
             columns.into_iter().map(|output| self.known(output.value)).collect::<Result<Vec<_>>>()?;
-        let plan = match is_one_aggregated_row(&plan) {
+        // What lies above that aggregation is computed after the join, for each outer row.
+        let is_fixed = values.iter().all(|value| is_repeatable_expression(&value.expr));
+        let plan = match is_fixed && is_one_aggregated_row(&plan) {
             true => plan,
             false => {
                 let aggregates = values.iter().map(representative).chain([nodes::count_rows(None)]).collect();
@@ -104,6 +111,12 @@ impl Planner<'_> {
             }
         };
         Ok(values.into_iter().map(|value| self.value_of(plan.clone(), value)).collect())
+    }
+
+    /// A subquery's rows, of which several questions will be asked.
+    fn shared_rows(&mut self, rows: Rows) -> Result<Rows> {
+        let rows = self.projected(rows)?;
+        Ok(Rows { plan: share(rows.plan.clone(), &nodes::columns_of(&rows.plan))?, ..rows })
     }
 
     /// `value` is over `plan`, which is an aggregation without keys.
@@ -156,7 +169,7 @@ impl Planner<'_> {
             lefts.iter().any(|left| left.expr.is_volatile()),
             "comparing a volatile value with a subquery's rows",
         )])?;
-        let rows = self.projected(rows)?;
+        let rows = self.shared_rows(rows)?;
         let rights: Vec<Typed> = rows.columns.iter().map(|output| output.value.clone()).collect();
         let test = self.compare_rows(lefts.clone(), operator, rights.clone())?;
         let number = self.remember(rows);
@@ -196,7 +209,7 @@ impl Planner<'_> {
                     if !has_subquery(passes) && self.depends_on(question, plan.schema()) =>
                 {
                     let candidates = self.candidates(number, passes, plan.schema())?;
-                    let (candidates, mut conditions) = self.decorrelate(candidates, &plan)?;
+                    let (candidates, mut conditions) = self.decorrelate(candidates, &mut plan)?;
                     let candidates = self.isolated(candidates, &mut conditions)?;
                     plan = nodes::join(plan, candidates, kind, conditions)?;
                 }
@@ -237,12 +250,7 @@ impl Planner<'_> {
     /// The subquery's rows that pass a test, which may name the columns of `outer`.
     fn candidates(&self, number: usize, passes: &Expr, outer: &DFSchema) -> Result<LogicalPlan> {
         let plan = self.subqueries[number].plan.clone();
-        let passes = nodes::replace(passes.clone(), |part| match part {
-            Expr::Column(column) if outer.has_column(column) => {
-                Ok(Some(Expr::OuterReferenceColumn(part.to_field(outer)?.1, column.clone())))
-            }
-            _ => Ok(None),
-        })?;
+        let passes = correlated(passes.clone(), outer)?;
         nodes::filter(
             plan,
             split_conjunction_owned(passes).into_iter().filter(|test| *test != lit(true)).collect(),
@@ -326,7 +334,10 @@ impl Planner<'_> {
                 value = nodes::substitute(value, &super::decorrelate::counts_as_zero(&aggregate))?;
                 (right, conditions, JoinType::Left)
             } else {
-                (LogicalPlan::Aggregate(aggregate), Vec::new(), JoinType::Inner)
+                // It has one value for the statement, even within the rounds of a recursive query.
+                let plan = LogicalPlan::Aggregate(aggregate);
+                let varies = nodes::plan_contains(&plan, is_volatile_call);
+                (if varies { Shared::over(plan) } else { plan }, Vec::new(), JoinType::Inner)
             };
         let right = self.finish_arrays(right, &mut value)?;
         exprs.push(value);
@@ -411,7 +422,9 @@ fn tests_of_truth(condition: Expr, wanted: bool, tests: &mut Vec<Expr>) {
 
 fn is_one_aggregated_row(plan: &LogicalPlan) -> bool {
     match plan {
-        LogicalPlan::Projection(projection) => is_one_aggregated_row(&projection.input),
+        LogicalPlan::Projection(projection) => {
+            projection.expr.iter().all(is_repeatable_expression) && is_one_aggregated_row(&projection.input)
+        }
         LogicalPlan::Aggregate(aggregate) => aggregate.group_expr.is_empty(),
         _ => false,
     }

@@ -20,8 +20,8 @@ use xxhash_rust::xxh3::xxh3_128;
 use super::nesting::{Nester, Sealed, Socket};
 use super::outline::Blank;
 use super::{
-    Concat, Confirm, Forwarded, NoteKeys, Operation, PerPart, Plan, Relayed, Ring, Scan, Sift, Sink,
-    Spilling, StageHead,
+    Concat, Confirm, Forwarded, Materialize, MaterializedScan, NoteKeys, Operation, PerPart, Plan, Relayed,
+    Ring, Scan, Sift, Sink, Spilling, StageHead,
 };
 use crate::running::Delegated;
 
@@ -39,6 +39,8 @@ pub(super) enum Shipped {
     Confirm(Confirm),
     Delegated(Delegated),
     Forwarded(Forwarded),
+    Materialize,
+    MaterializedScan(MaterializedScan),
     NoteKeys(NoteKeys),
     PerPart(PerPart),
     Relayed(Relayed),
@@ -58,6 +60,8 @@ impl Shipped {
             .or_else(|| Confirm::of(plan).cloned().map(Shipped::Confirm))
             .or_else(|| Delegated::of(plan).cloned().map(Shipped::Delegated))
             .or_else(|| Forwarded::of(plan).cloned().map(Shipped::Forwarded))
+            .or_else(|| Materialize::of(plan).map(|_| Shipped::Materialize))
+            .or_else(|| MaterializedScan::of(plan).cloned().map(Shipped::MaterializedScan))
             .or_else(|| NoteKeys::of(plan).cloned().map(Shipped::NoteKeys))
             .or_else(|| PerPart::of(plan).cloned().map(Shipped::PerPart))
             .or_else(|| Relayed::of(plan).cloned().map(Shipped::Relayed))
@@ -77,6 +81,8 @@ impl Shipped {
             Shipped::Confirm(operation) => operation.in_place_of(blank, inputs),
             Shipped::Delegated(operation) => operation.in_place_of(blank, inputs),
             Shipped::Forwarded(operation) => operation.in_place_of(blank, inputs),
+            Shipped::Materialize => Materialize.in_place_of(blank, inputs),
+            Shipped::MaterializedScan(operation) => operation.in_place_of(blank, inputs),
             Shipped::NoteKeys(operation) => operation.in_place_of(blank, inputs),
             Shipped::PerPart(operation) => operation.in_place_of(blank, inputs),
             Shipped::Relayed(operation) => operation.in_place_of(blank, inputs),

@@ -16,7 +16,7 @@ use futures::StreamExt;
 use serde::{Deserialize, Serialize};
 use understudy_placement::{Layout, SliceId};
 
-use super::{Batches, Confirm, Expression, Operation, Plan, Scan, nodes_of, relabel};
+use super::{Batches, Confirm, Expression, MaterializedScan, Operation, Plan, Scan, nodes_of, relabel};
 use crate::failure::Failure;
 use crate::node::provided;
 use crate::running::Attempt;
@@ -39,7 +39,9 @@ impl Fragment {
         let premises = nodes_of(&self.plan).filter_map(Confirm::of).flat_map(|confirm| &confirm.premises);
         let read = scanned.chain(premises.map(|premise| (&premise.table, &premise.filter)));
         let slices = read.flat_map(|(table, filter)| layout.slices_for_filter(table, filter));
-        slices.collect::<BTreeSet<_>>().into_iter().collect()
+        let materialized =
+            nodes_of(&self.plan).filter_map(MaterializedScan::of).flat_map(MaterializedScan::slices);
+        slices.chain(materialized).collect::<BTreeSet<_>>().into_iter().collect()
     }
 
     pub fn exchanges(&self) -> impl Iterator<Item = &Exchange> {

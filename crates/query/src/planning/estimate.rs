@@ -23,7 +23,7 @@ use understudy_rows::{TableId, Test, Value};
 
 use super::lineage::{Join, columns_in, origin};
 use super::sizes::{ColumnSize, TableSize, magnitude};
-use crate::operators::{Expression, Operation, Plan, Scan, Sift};
+use crate::operators::{Expression, MaterializedScan, Operation, Plan, Scan, Sift};
 
 /// A stored table that could not be sampled is taken to be large, which is the cheaper mistake.
 const UNSAMPLED_ROWS: f64 = 1e7;
@@ -37,6 +37,8 @@ pub(crate) struct Estimator {
     pub workers: usize,
     /// Nodes that have already been run, and the rows that they really gave.
     observed: Mutex<Vec<(Plan, f64)>>,
+    /// The query's materializations so far, in order.
+    materialized: Mutex<Vec<Estimate>>,
 }
 
 #[derive(Clone, Debug)]
@@ -90,7 +92,7 @@ pub(super) fn matches(left: &Estimate, right: &Estimate, on: &[(Expression, Expr
 
 impl Estimator {
     pub fn new(tables: HashMap<TableId, Arc<TableSize>>, workers: usize) -> Estimator {
-        Estimator { tables, workers, observed: Mutex::default() }
+        Estimator { tables, workers, observed: Mutex::default(), materialized: Mutex::default() }
     }
 
     pub(super) fn table_rows(&self, table: TableId) -> f64 {
@@ -99,6 +101,16 @@ impl Estimator {
 
     pub(super) fn observe(&self, plan: &Plan, rows: f64) {
         self.observed.lock().push((plan.clone(), rows.max(1.0)));
+    }
+
+    /// Notes the rows that a plan gave when it was materialized, if it was run, and gives the
+    /// materialization its number.
+    pub(super) fn note_materialized(&self, plan: &Plan, rows: Option<usize>) -> usize {
+        let estimate = self.of(plan);
+        let mut materialized = self.materialized.lock();
+        materialized
+            .push(Estimate { rows: rows.map_or(estimate.rows, |rows| rows.max(1) as f64), ..estimate });
+        materialized.len()
     }
 
     pub(super) fn of(&self, plan: &Plan) -> Estimate {
@@ -111,6 +123,13 @@ impl Estimator {
     fn predict(&self, plan: &Plan) -> Estimate {
         if let Some(scan) = Scan::of(plan) {
             return self.scan(scan);
+        }
+        if let Some(scan) = MaterializedScan::of(plan) {
+            let Estimate { rows, domains } = &self.materialized.lock()[scan.number - 1];
+            return Estimate {
+                rows: *rows,
+                domains: scan.columns.iter().map(|&column| domains[column]).collect(),
+            };
         }
         let inputs: Vec<_> = plan.children().into_iter().map(|input| self.of(input)).collect();
         let rows = self.rows(plan, &inputs).min(plan.fetch().map_or(f64::MAX, |fetch| fetch as f64)).max(1.0);

@@ -13,6 +13,7 @@ use datafusion::physical_plan::ExecutionPlan;
 use understudy_rows::{Column, ColumnId, Filter, TableShape};
 
 use super::conditions::{filter_of, translate};
+use super::materialized::with_materializations;
 use crate::operators::{Operation, Scan};
 
 /// A table whose rows are on the workers. It holds no snapshot, so plans over it can be kept and run again.
@@ -97,11 +98,11 @@ impl TableProvider for StoredTable {
     }
 }
 
-/// What an optimized plan reads, subqueries included: a filter for each scan of a stored table. Its result
+/// What an optimized plan reads, subqueries and materializations included: a filter for each scan of a stored table. Its result
 /// cannot change unless a row that passes one of them does.
 pub fn reads(plan: &LogicalPlan) -> Vec<(Arc<TableShape>, Filter)> {
     let mut reads = Vec::new();
-    let visited = plan.apply_with_subqueries(|node| {
+    let mut visit = |node: &LogicalPlan| {
         if let LogicalPlan::TableScan(scan) = node
             && let Some(table) = StoredTable::scanned_by(scan)
         {
@@ -111,7 +112,9 @@ pub fn reads(plan: &LogicalPlan) -> Vec<(Arc<TableShape>, Filter)> {
             }
         }
         Ok(TreeNodeRecursion::Continue)
-    });
-    visited.expect("the visitor never fails");
+    };
+    for plan in with_materializations(plan) {
+        plan.apply_with_subqueries(&mut visit).expect("the visitor never fails");
+    }
     reads
 }

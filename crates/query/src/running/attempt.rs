@@ -53,6 +53,7 @@ struct Progress {
     fragments: FragmentId,
     work: f64,
     gathered: Vec<Fragment>,
+    materializations: Vec<Plan>,
     admitted: Option<(Demand, Option<Place>)>,
 }
 
@@ -128,6 +129,15 @@ impl Attempt {
         let mut progress = self.progress.lock();
         progress.fragments += 1;
         progress.fragments
+    }
+
+    /// Notes a plan that was run first and materialized, for `EXPLAIN`.
+    pub fn note_materialization(&self, plan: Plan) {
+        self.progress.lock().materializations.push(plan);
+    }
+
+    pub(super) fn materializations(&self) -> Vec<Plan> {
+        self.progress.lock().materializations.clone()
     }
 
     /// Notes that the plan joins, sorts, groups or moves about this many more rows.

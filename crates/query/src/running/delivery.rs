@@ -18,7 +18,7 @@ use datafusion::arrow::array::{BooleanArray, RecordBatch};
 use datafusion::arrow::compute::filter_record_batch;
 use datafusion::arrow::row::{RowConverter, SortField};
 use datafusion::common::Result;
-use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
+use datafusion::common::tree_node::TreeNode;
 use datafusion::execution::memory_pool::{MemoryConsumer, MemoryReservation};
 use datafusion::execution::runtime_env::RuntimeEnv;
 use datafusion::logical_expr::LogicalPlan;
@@ -30,7 +30,6 @@ use xxhash_rust::xxh3::xxh3_128;
 
 use super::Attempt;
 use super::spool::Spool;
-use crate::StoredTable;
 use crate::engine::Gateway;
 use crate::failure::Failure;
 use crate::operators::Batches;
@@ -72,7 +71,7 @@ impl Delivery {
             plan.schema().fields().iter().map(|field| SortField::new(field.data_type().clone())).collect();
         let policy = match RowConverter::new(fields) {
             _ if crate::reads(plan).is_empty() => Policy::Stream,
-            Ok(converter) if gives_the_same_rows(plan) => Policy::StreamWithReceipts(converter),
+            Ok(converter) if may_stream(plan) => Policy::StreamWithReceipts(converter),
             _ => Policy::Hold,
         };
         let reservation = MemoryConsumer::new("Receipts").with_can_spill(true).register(&runtime.memory_pool);
@@ -208,26 +207,14 @@ impl SentBefore {
     }
 }
 
-/// Whether the plan's rows, apart from their order, depend on nothing but the snapshot.
-fn gives_the_same_rows(plan: &LogicalPlan) -> bool {
-    let varies = |node: &LogicalPlan| {
-        let steady = match node {
-            LogicalPlan::TableScan(scan) => StoredTable::scanned_by(scan).is_some(),
-            LogicalPlan::Sort(sort) => sort.fetch.is_none(),
-            LogicalPlan::Projection(_)
-            | LogicalPlan::Filter(_)
-            | LogicalPlan::Join(_)
-            | LogicalPlan::Union(_)
-            | LogicalPlan::Unnest(_)
-            | LogicalPlan::SubqueryAlias(_)
-            | LogicalPlan::Values(_)
-            | LogicalPlan::EmptyRelation(_) => true,
-            _ => false,
-        };
-        let stop_at_volatile = |expression: &datafusion::logical_expr::Expr| {
-            Ok(if expression.is_volatile() { TreeNodeRecursion::Stop } else { TreeNodeRecursion::Continue })
-        };
-        Ok(!steady || node.apply_expressions(stop_at_volatile)? == TreeNodeRecursion::Stop)
+/// Whether another attempt would give the same rows. Groups and windows are held even if they would
+/// be, since a slow client would otherwise keep all their state on the workers.
+fn may_stream(plan: &LogicalPlan) -> bool {
+    let keeps_state = |node: &LogicalPlan| {
+        Ok(matches!(
+            node,
+            LogicalPlan::Aggregate(_) | LogicalPlan::Window(_) | LogicalPlan::RecursiveQuery(_)
+        ))
     };
-    matches!(plan.exists(varies), Ok(false))
+    matches!(plan.exists(keeps_state), Ok(false)) && understudy_dialect::is_repeatable(plan)
 }

@@ -17,6 +17,10 @@ const MOST_WORKERS_NAMED: usize = 8;
 pub(super) fn lines(attempt: &Attempt, plan: &Plan, ran: Option<(usize, Duration)>) -> Vec<String> {
     let mut writer = Writer { attempt, counts: ran.map(|_| attempt.line.tally.take()), lines: Vec::new() };
     writer.node(plan, 0, false);
+    for (nth, materialization) in attempt.materializations().iter().enumerate() {
+        writer.lines.push(format!("Materialization {}, run first", nth + 1));
+        writer.node(materialization, 1, false);
+    }
     if let Some((rows, elapsed)) = ran {
         writer.lines.push(format!("Result: {rows} rows in {:.3} ms", elapsed.as_secs_f64() * 1e3));
     }

@@ -39,3 +39,4 @@ pub(crate) use recall::Recall;
 pub(crate) use redo::Restarts;
 pub(crate) use routing::Setbacks;
 pub use spool::Spool;
+pub(crate) use spool::Spooled;

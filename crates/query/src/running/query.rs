@@ -8,7 +8,6 @@ use datafusion::arrow::datatypes::UInt64Type;
 use datafusion::common::ScalarValue;
 use datafusion::common::tree_node::TreeNode;
 use datafusion::logical_expr::LogicalPlan;
-use datafusion::physical_planner::PhysicalPlanner;
 use futures::TryStreamExt;
 use futures::channel::mpsc::Sender;
 use futures::future::join_all;
@@ -22,9 +21,10 @@ use super::{Attempt, Queueing, Room, Setbacks, explain};
 use crate::engine::{Gateway, Reuse};
 use crate::failure::Failure;
 use crate::memory::was_crowded_out;
-use crate::operators::{Barrier, Plan, Sink};
+use crate::operators::{Plan, Sink};
 use crate::planning::{
-    Estimator, arrange, distribute, first_subquery, push_down_conditions, replace_subquery,
+    Estimator, Materializations, arrange, distribute, first_subquery, push_down_conditions, replace_subquery,
+    with_materializations,
 };
 use crate::reads;
 
@@ -99,7 +99,9 @@ impl Query {
             && error.state == SqlState::OUT_OF_MEMORY
         {
             tracing::debug!(%error, room = ?setbacks.room, "a query is short of memory");
-            let has_join = self.plan.exists(|node| Ok(matches!(node, LogicalPlan::Join(_))))?;
+            let is_join = |node: &LogicalPlan| Ok(matches!(node, LogicalPlan::Join(_)));
+            let has_join =
+                with_materializations(&self.plan).any(|plan| matches!(plan.exists(is_join), Ok(true)));
             setbacks.room = match setbacks.room {
                 Room::Ample if has_join || was_crowded_out(error) => Room::Cramped,
                 Room::Cramped if was_crowded_out(error) => Room::Alone,
@@ -107,6 +109,11 @@ impl Query {
             };
             return Ok(());
         }
+        // A new attempt computes every materialization again.
+        let failure = match failure {
+            Failure::MaterializationLost(worker) => Failure::Lost(worker),
+            other => other,
+        };
         let layout = self.gateway.node.council.map().layout.clone();
         let read = reads(&self.plan)
             .into_iter()
@@ -139,8 +146,12 @@ impl Query {
             executes,
         );
         let estimator = Estimator::new(tables, attempt.layout().worker_count());
-        let plan = Barrier::physical_planner().create_physical_plan(&self.plan, node.state()).await?;
-        match distribute(&arrange(plan, &estimator)?, sink, &estimator, &attempt).await {
+        let planning = async {
+            let materializations = Materializations::compute(&self.plan, &estimator, &attempt).await?;
+            let plan = materializations.physical_plan(&self.plan, node.state()).await?;
+            distribute(&arrange(plan, &estimator)?, sink, &estimator, &attempt).await
+        };
+        match Box::pin(planning).await {
             Ok(plan) => Ok((attempt, plan)),
             Err(error) => Err(attempt.blame(error.into()).await),
         }

@@ -20,8 +20,17 @@ const MOST_BYTES_IN_MEMORY: usize = 16 << 20;
 pub struct Spool {
     runtime: Arc<RuntimeEnv>,
     reservation: MemoryReservation,
+    max_bytes_in_memory: usize,
     first: Vec<RecordBatch>,
     rest: Option<Overflow>,
+    pub rows: usize,
+}
+
+/// The rows of a finished [`Spool`], which can be read any number of times.
+pub(crate) struct Spooled {
+    _reservation: MemoryReservation,
+    first: Vec<RecordBatch>,
+    rest: Option<Arc<dyn SpillFile>>,
     pub rows: usize,
 }
 
@@ -33,7 +42,25 @@ struct Overflow {
 impl Spool {
     pub fn new(runtime: &Arc<RuntimeEnv>) -> Spool {
         let reservation = MemoryConsumer::new("Spool").with_can_spill(true).register(&runtime.memory_pool);
-        Spool { runtime: runtime.clone(), reservation, first: Vec::new(), rest: None, rows: 0 }
+        let max_bytes_in_memory = MOST_BYTES_IN_MEMORY;
+        Spool {
+            runtime: runtime.clone(),
+            reservation,
+            max_bytes_in_memory,
+            first: Vec::new(),
+            rest: None,
+            rows: 0,
+        }
+    }
+
+    /// Takes all of `batches`, of which at most `max_bytes_in_memory` stay out of the file.
+    pub(crate) async fn hold(mut self, mut batches: Batches, max_bytes_in_memory: usize) -> Result<Spooled> {
+        self.max_bytes_in_memory = self.max_bytes_in_memory.min(max_bytes_in_memory);
+        while let Some(batch) = batches.try_next().await? {
+            self.push(crate::transport::compact(&batch)?)?;
+        }
+        let rest = self.rest.map(Overflow::finish).transpose()?;
+        Ok(Spooled { _reservation: self.reservation, first: self.first, rest, rows: self.rows })
     }
 
     /// Takes all of `batches` as fast as they come, and then gives them again.
@@ -47,7 +74,7 @@ impl Spool {
     pub fn push(&mut self, batch: RecordBatch) -> Result<()> {
         self.rows += batch.num_rows();
         let bytes = datafusion::common::utils::memory::get_record_batch_memory_size(&batch);
-        let fits = self.reservation.size() + bytes <= MOST_BYTES_IN_MEMORY;
+        let fits = self.reservation.size() + bytes <= self.max_bytes_in_memory;
         let overflow = match &mut self.rest {
             Some(overflow) => overflow,
             None if fits && self.reservation.try_grow(bytes).is_ok() => {
@@ -65,14 +92,7 @@ impl Spool {
 
     /// The rows, in the order in which they came.
     pub fn drain(self) -> Result<impl Iterator<Item = Result<RecordBatch>> + Send> {
-        let read = |Overflow { file, mut writer }| -> Result<StreamReader<BufReader<File>>> {
-            writer.finish()?;
-            writer.flush()?;
-            // An open file can be read after its name has gone.
-            let path = file.path().ok_or_else(|| internal_datafusion_err!("a spill file has no path"))?;
-            Ok(StreamReader::try_new_buffered(File::open(path)?, None)?)
-        };
-        let rest = self.rest.map(read).transpose()?.into_iter().flatten();
+        let rest = self.rest.map(|overflow| open(&*overflow.finish()?)).transpose()?.into_iter().flatten();
         let reservation = self.reservation;
         let first = self.first.into_iter().map(Ok);
         Ok(first.chain(rest.map(move |batch| {
@@ -80,4 +100,27 @@ impl Spool {
             Ok(batch?)
         })))
     }
+}
+
+impl Overflow {
+    fn finish(mut self) -> Result<Arc<dyn SpillFile>> {
+        self.writer.finish()?;
+        self.writer.flush()?;
+        Ok(self.file)
+    }
+}
+
+impl Spooled {
+    /// These columns of the rows, in the order in which the rows came.
+    pub fn read(self: Arc<Self>, columns: Vec<usize>) -> Result<Batches> {
+        let rest = self.rest.as_deref().map(open).transpose()?.into_iter().flatten();
+        let first = (0..self.first.len()).map(move |nth| Ok(self.first[nth].clone()));
+        Ok(futures::stream::iter(first.chain(rest).map(move |batch| Ok(batch?.project(&columns)?))).boxed())
+    }
+}
+
+/// An open file can be read after its name has gone.
+fn open(file: &dyn SpillFile) -> Result<StreamReader<BufReader<File>>> {
+    let path = file.path().ok_or_else(|| internal_datafusion_err!("a spill file has no path"))?;
+    Ok(StreamReader::try_new_buffered(File::open(path)?, None)?)
 }

@@ -18,6 +18,7 @@ use understudy_placement::{NodeId, WorkerId};
 
 use crate::failure::Failure;
 use crate::node::Node;
+use crate::running::Spooled;
 use crate::transport::{Answer, Page, QueryId, Reply, Tally, Ticket, WhichEnded};
 
 const INQUIRY_INTERVAL: Duration = Duration::from_millis(250);
@@ -52,6 +53,7 @@ struct Entry {
     open: watch::Sender<()>,
     /// Away while a caller waits for the next page.
     pages: Option<Pages>,
+    materialized: Option<Arc<Spooled>>,
 }
 
 /// A ticket that has just been opened.
@@ -75,12 +77,22 @@ impl Ledger {
         });
         let query = queries.entry(ticket.query).or_default();
         let (sender, open) = watch::channel(());
-        query.tickets.insert(ticket.number, Entry { open: sender, pages: None });
+        query.tickets.insert(ticket.number, Entry { open: sender, pages: None, materialized: None });
         Held { ticket, tally: query.tally.clone(), open }
     }
 
     pub fn keep_pages(&self, ticket: Ticket, pages: Pages) {
         self.with_entry(ticket, |entry| entry.pages = Some(pages));
+    }
+
+    /// Keeps rows under a new ticket, until its query ends.
+    pub fn keep_materialized(self: &Arc<Self>, ticket: Ticket, rows: Arc<Spooled>) {
+        self.hold(ticket);
+        self.with_entry(ticket, |entry| entry.materialized = Some(rows));
+    }
+
+    pub fn materialized(&self, ticket: Ticket) -> Option<Arc<Spooled>> {
+        self.with_entry(ticket, |entry| entry.materialized.clone()).flatten()
     }
 
     pub fn next_page(self: &Arc<Self>, ticket: Ticket, me: WorkerId) -> impl Future<Output = Answer> + use<> {

@@ -19,14 +19,18 @@ use crate::failure::Failure;
 use crate::lanes::Lane;
 use crate::node::{Node, Settings};
 use crate::operators::{Batches, Notes, Outlines, PartCache};
+use crate::running::Spooled;
 use crate::transport::{
-    Answer, Count, FragmentId, Line, Mailboxes, Parcel, Reply, Request, Task, Ticket, paginate,
+    Answer, Count, FragmentId, Line, Mailboxes, PAGE_BYTES, Parcel, Reply, Request, Task, Ticket, paginate,
 };
 use ledger::{Held, Ledger};
 use stages::Stages;
 
 /// The part of a worker's memory for queries that holds partial aggregates between them.
 const CACHE_SHARE: usize = 8;
+
+/// Fragments are numbered from one, so rows that are counted under this show in no `EXPLAIN`.
+const NO_FRAGMENT: FragmentId = 0;
 
 /// Answers queries from `worker`'s rows for as long as its host lives.
 pub fn serve(worker: Worker, mut settings: Settings) -> Serving {
@@ -81,6 +85,7 @@ pub(crate) struct Running {
     pub mailboxes: Arc<Mailboxes>,
     pub parcels: Vec<Arc<Parcel>>,
     pub notes: Notes,
+    ledger: Arc<Ledger>,
     open: watch::Receiver<()>,
 }
 
@@ -92,6 +97,18 @@ impl Running {
 
     pub fn count(&self, count: Count) {
         self.line.tally.add([((self.task.fragment, self.worker.id()), count)]);
+    }
+
+    /// Keeps rows on this worker until the query ends, under the number that this gives.
+    pub fn keep_materialized(&self, rows: Spooled) -> u64 {
+        let number = self.line.node.host.random();
+        self.ledger.keep_materialized(Ticket { query: self.line.query, number }, Arc::new(rows));
+        number
+    }
+
+    /// The rows that this worker keeps under such a number, unless it has lost them.
+    pub fn materialized(&self, number: u64) -> Option<Arc<Spooled>> {
+        self.ledger.materialized(Ticket { query: self.line.query, number })
     }
 
     /// Ends when the task's ticket is closed, with the failure that anyone still reading it must get.
@@ -132,6 +149,11 @@ impl Server {
                 let batches = async move { server.stages().open(key, head, partition).await };
                 let (held, batches) = (self.ledger.hold(ticket), batches.try_flatten_stream().boxed());
                 self.start(held, key.stage as FragmentId, lane, page_bytes, batches)
+            }
+            Request::ReadMaterialized { ticket, rows, columns, lane } => {
+                let rows = self.ledger.materialized(rows).ok_or(Failure::Lost(self.worker.id()));
+                let batches = async move { rows?.read(columns) }.try_flatten_stream().boxed();
+                self.start(self.ledger.hold(ticket), NO_FRAGMENT, lane, PAGE_BYTES, batches)
             }
             Request::Next(ticket) => self.ledger.next_page(ticket, self.worker.id()).boxed(),
             Request::Close(ticket) => {
@@ -202,6 +224,7 @@ impl Server {
             mailboxes: self.mailboxes.clone(),
             parcels,
             notes: Notes::default(),
+            ledger: self.ledger.clone(),
             open,
         })
     }

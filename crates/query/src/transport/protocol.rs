@@ -87,6 +87,13 @@ pub(crate) enum Request {
         lane: Lane,
         page_bytes: usize,
     },
+    /// Gives the first page of some columns of the materialized rows that are kept under `rows`.
+    ReadMaterialized {
+        ticket: Ticket,
+        rows: Ticket,
+        columns: Vec<usize>,
+        lane: Lane,
+    },
     /// Rows for a running task. They may be sent again.
     Post {
         address: Address,

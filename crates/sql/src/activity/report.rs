@@ -133,7 +133,7 @@ impl Database {
             }
             Route::Query(query) => query,
             Route::Bulk(write) => &write.query,
-            Route::Unbound | Route::Chain => return Ok(Vec::new()),
+            Route::Unbound | Route::Chain(_) => return Ok(Vec::new()),
         };
         let mut transaction = self.coordinator().begin();
         transaction.next_statement().await.map_err(failed)?;

@@ -8,9 +8,8 @@
 use datafusion::arrow::datatypes::DataType;
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
 use datafusion::common::{Column, NullEquality, Result};
-use datafusion::datasource::source_as_provider;
-use datafusion::functions_table::generate_series::GenerateSeriesTable;
 use datafusion::logical_expr::{Expr, ExprSchemable, Join, JoinType, LogicalPlan, TableScan};
+use understudy_dialect::{is_repeatable, is_repeatable_expression};
 use understudy_query::{StoredTable, required_value};
 use understudy_rows::TableId;
 
@@ -81,7 +80,7 @@ fn stored_column(plan: &LogicalPlan, expr: &Expr, table: TableId) -> Option<Colu
 fn steady_origin<'p>(plan: &'p LogicalPlan, expr: &Expr) -> Option<(&'p LogicalPlan, Expr)> {
     let expr = bare(plan, expr);
     if is_steady(plan) {
-        return is_repeatable(expr).then(|| (plan, expr.clone()));
+        return is_repeatable_expression(expr).then(|| (plan, expr.clone()));
     }
     let (input, expr) = one_step_down(plan, expr.try_as_col()?)?;
     steady_origin(input, &expr)
@@ -118,24 +117,10 @@ fn bare<'e>(plan: &LogicalPlan, expr: &'e Expr) -> &'e Expr {
 }
 
 fn is_steady(plan: &LogicalPlan) -> bool {
-    use LogicalPlan::{EmptyRelation, Filter, Projection, SubqueryAlias, TableScan, Union, Unnest, Values};
-    let is_simple = match plan {
-        TableScan(scan) => {
-            let is_series =
-                source_as_provider(&scan.source).is_ok_and(|table| table.is::<GenerateSeriesTable>());
-            scan.fetch.is_none() && (is_series || StoredTable::scanned_by(scan).is_some())
-        }
-        EmptyRelation(_) | Filter(_) | Projection(_) | SubqueryAlias(_) | Union(_) | Unnest(_)
-        | Values(_) => true,
-        _ => false,
-    };
-    is_simple && plan.inputs().into_iter().all(is_steady) && plan.expressions().iter().all(is_repeatable)
-}
-
-fn is_repeatable(expr: &Expr) -> bool {
-    let is_query =
-        |part: &Expr| Ok(matches!(part, Expr::ScalarSubquery(_) | Expr::InSubquery(_) | Expr::Exists(_)));
-    !expr.is_volatile() && matches!(expr.exists(is_query), Ok(false))
+    use LogicalPlan::{Aggregate, Join, RecursiveQuery, Sort, Window};
+    let is_costly =
+        |node: &_| Ok(matches!(node, Aggregate(_) | Join(_) | RecursiveQuery(_) | Sort(_) | Window(_)));
+    matches!(plan.exists(is_costly), Ok(false)) && is_repeatable(plan)
 }
 
 /// Whether joins, `min` and `max`, and storage all compare values of this type alike. Floats have two zeros.

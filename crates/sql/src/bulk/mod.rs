@@ -11,7 +11,7 @@ mod narrow;
 mod returning;
 mod write;
 
-pub use chain::{describe_chain, run_chain};
+pub use chain::Chain;
 pub use layout::{Lowered, checked, whole_rows};
 pub use lower::lower;
 pub use write::BulkWrite;

@@ -68,13 +68,9 @@ impl BulkWrite {
 
     /// Runs the query, and changes nothing yet.
     pub async fn stage(&self, work: &mut Work<'_>) -> Result<Staged> {
-        let Query { plan, reads } = self.lock(work).await?;
-        let (staging, scan) = staging_table(work, &plan).await?;
-        let all =
-            Output { action: BulkAction::Insert, columns: (0..staging.columns.len()).collect(), when: None };
-        let columns = plan.schema().columns().into_iter().map(Expr::Column).chain([new_row_id()]);
-        let numbered = Query { plan: LogicalPlanBuilder::new(plan).project(columns)?.build()?, reads };
-        Ok(Staged { count: self.step(work, &staging, &numbered, vec![all]).await?, scan })
+        let query = self.lock(work).await?;
+        let Staging { shape, scan, rows, output } = Staging::new(work, query).await?;
+        Ok(Staged { count: self.step(work, &shape, &rows, vec![output]).await?, scan })
     }
 
     pub async fn apply(&self, work: &mut Work<'_>, staged: &Staged) -> Result<()> {
@@ -146,6 +142,26 @@ impl BulkWrite {
             }
             (WriteError::Transaction(error), _) => self.table().failure(error, work.context.time_zone),
         }
+    }
+}
+
+/// An empty staging table, and how to fill it with a query's rows.
+pub(super) struct Staging {
+    pub shape: Arc<TableShape>,
+    pub scan: LogicalPlan,
+    /// The query, with an id after each row.
+    pub rows: Query,
+    pub output: Output,
+}
+
+impl Staging {
+    pub async fn new(work: &mut Work<'_>, Query { plan, reads }: Query) -> Result<Staging> {
+        let (shape, scan) = staging_table(work, &plan).await?;
+        let output =
+            Output { action: BulkAction::Insert, columns: (0..shape.columns.len()).collect(), when: None };
+        let columns = plan.schema().columns().into_iter().map(Expr::Column).chain([new_row_id()]);
+        let rows = Query { plan: LogicalPlanBuilder::new(plan).project(columns)?.build()?, reads };
+        Ok(Staging { shape, scan, rows, output })
     }
 }
 

@@ -18,7 +18,7 @@ use understudy_transaction::LockMode;
 
 pub use cache::{PlanCache, PlanKey};
 
-use crate::bulk::{self, BulkWrite};
+use crate::bulk::{self, BulkWrite, Chain};
 use crate::catalog::{Dependencies, Environment, Scope, Table};
 use crate::keyed::{Compiler, Keyed};
 use crate::syntax::Command;
@@ -41,7 +41,7 @@ pub enum Route {
     Query(Query),
     Bulk(Box<BulkWrite>),
     /// Its parts are planned as it runs, since each reads what the one before has staged.
-    Chain,
+    Chain(Chain),
     Unbound,
 }
 
@@ -54,7 +54,7 @@ pub struct Query {
 
 impl Query {
     pub fn optimize(state: &datafusion::execution::SessionState, plan: &LogicalPlan) -> Result<Query> {
-        let plan = state.optimize(plan)?;
+        let plan = understudy_dialect::optimize(state, plan)?;
         Ok(Query { reads: understudy_query::reads(&plan), plan })
     }
 }
@@ -101,7 +101,10 @@ impl Plan {
                 let write = is_bound(&compiler)?.then(|| BulkWrite::new(state, lowered)).transpose()?;
                 (columns, write.map(|write| Route::Bulk(Box::new(write))))
             }
-            Command::Chain(parts) => (bulk::describe_chain(&mut compiler, parts)?, Some(Route::Chain)),
+            Command::Chain(parts) => {
+                let (chain, columns) = Chain::describe(&mut compiler, parts)?;
+                (columns, Some(Route::Chain(chain)))
+            }
             _ => return Err(SqlError::internal("only queries and changes have plans")),
         };
         Plan::new(&compiler, columns, route.unwrap_or(Route::Unbound))
@@ -126,7 +129,7 @@ impl Plan {
         match &self.route {
             Route::Keyed(keyed) => Some(keyed.table()),
             Route::Bulk(write) => Some(write.table()),
-            Route::Query(_) | Route::Chain | Route::Unbound => None,
+            Route::Query(_) | Route::Chain(_) | Route::Unbound => None,
         }
     }
 }

@@ -55,8 +55,8 @@ pub enum Command {
         never_waits: bool,
     },
     Change(Box<Change>),
-    /// The changes in a `WITH`, and last the statement that it belongs to. Each part finds what an earlier one
-    /// returned under the name that [`Scope::provided`](crate::catalog::Scope::provided) gives its index.
+    /// The items of a `WITH` that holds changes, and last the statement that it belongs to. Each part finds what
+    /// an earlier one gave under the name that [`Scope::provided`](crate::catalog::Scope::provided) gives its index.
     Chain(Vec<Arc<Command>>),
     Define(Box<Definition>),
     Control(Control),

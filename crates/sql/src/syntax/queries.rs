@@ -7,8 +7,21 @@ use datafusion::sql::sqlparser::tokenizer::Token;
 use understudy_dialect::{Result, SqlError, ast, name_parts};
 use understudy_transaction::LockMode;
 
-use super::{Command, Definition, NewTable, Reader, build};
+use super::{Change, Command, Definition, NewTable, Reader, build};
 use crate::catalog::Scope;
+
+/// One item of a `WITH` clause.
+struct CommonTable {
+    name: String,
+    columns: Vec<String>,
+    materialized: Option<bool>,
+    body: Body,
+}
+
+enum Body {
+    Query(Box<ast::Query>),
+    Change(Box<Change>),
+}
 
 impl Reader<'_> {
     /// A query or a change, either of which may begin with `WITH`.
@@ -17,33 +30,49 @@ impl Reader<'_> {
             return self.body(None);
         }
         let (mut with, mut parts) = (build::with(self.take("RECURSIVE")), Vec::new());
-        self.list(|reader| reader.common_table(&mut with, &mut parts))?;
+        let tables = self.list(Self::common_table)?;
+        let is_chain = tables.iter().any(|table| matches!(table.body, Body::Change(_)));
+        for CommonTable { name, columns, materialized, body } in tables {
+            // In a chain each item becomes a part, and leaves in `with` a query of what that part gives.
+            let result = build::select_from(&Scope::provided(&parts.len().to_string()), &[]);
+            let table = |query| build::common_table(&name, &columns, query, materialized);
+            let query = match body {
+                Body::Query(query) if !is_chain => Some(query),
+                Body::Query(query) => {
+                    let mut with = with.clone();
+                    with.cte_tables.push(table(query));
+                    let query =
+                        build::within(Some(&with), build::select_from(std::slice::from_ref(&name), &[]));
+                    parts.push(Command::Select { query, lock: None, never_waits: false });
+                    Some(result)
+                }
+                Body::Change(mut change) => {
+                    change.with = Some(with.clone());
+                    let returns = !change.returning.is_empty();
+                    parts.push(Command::Change(change));
+                    returns.then_some(result)
+                }
+            };
+            with.cte_tables.extend(query.map(table));
+        }
         match self.body(Some(with))? {
-            last if parts.is_empty() => Ok(last),
+            last if !is_chain => Ok(last),
             Command::Define(_) => Err(SqlError::unsupported("a change in the WITH of SELECT INTO")),
             last => Ok(Command::Chain(parts.into_iter().chain([last]).map(Arc::new).collect())),
         }
     }
 
-    /// A change goes to `parts`, and leaves in `with` a query of what it returns.
-    fn common_table(&mut self, with: &mut ast::With, parts: &mut Vec<Command>) -> Result<()> {
+    fn common_table(&mut self) -> Result<CommonTable> {
         let (name, columns) = (self.identifier()?, self.optional_list(Self::identifier)?);
         self.expect("AS")?;
         let materialized =
             self.take_any(&["MATERIALIZED", "NOT MATERIALIZED"]).map(|phrase| phrase == "MATERIALIZED");
-        let query = self.parenthesized(|reader| {
-            let Some(verb) = reader.take_any(&["INSERT", "UPDATE", "DELETE"]) else {
-                return reader.query().map(Some);
-            };
-            let change = reader.change(verb, Some(with.clone()))?;
-            let returned = build::select_from(&Scope::provided(&parts.len().to_string()), &[]);
-            let returned = (!change.returning.is_empty()).then_some(returned);
-            parts.push(Command::Change(Box::new(change)));
-            Ok(returned)
+        let body = self.parenthesized(|reader| match reader.take_any(&["INSERT", "UPDATE", "DELETE"]) {
+            Some(verb) => Ok(Body::Change(Box::new(reader.change(verb, None)?))),
+            None => reader.query().map(Body::Query),
         })?;
         self.refuse(&["SEARCH", "CYCLE"], "WITH")?;
-        with.cte_tables.extend(query.map(|query| build::common_table(&name, &columns, query, materialized)));
-        Ok(())
+        Ok(CommonTable { name, columns, materialized, body })
     }
 
     fn body(&mut self, with: Option<ast::With>) -> Result<Command> {

@@ -17,6 +17,7 @@ mod protocol;
 mod roles;
 mod seeing;
 mod sessions;
+mod sharing;
 mod sql;
 mod standard_queries;
 mod starting;

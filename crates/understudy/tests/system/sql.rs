@@ -82,7 +82,8 @@ async fn run_all(files: Vec<PathBuf>, run: impl AsyncFn(PathBuf) -> Option<Strin
     assert!(failures.is_empty(), "{}", failures.join("\n\n"));
 }
 
-async fn run_on_understudy(options: &'static [&str], dead: &'static [&str]) {
+/// `parameters` are added to the URL.
+async fn run_on_understudy(options: &'static [&str], dead: &'static [&str], parameters: &str) {
     run_all(files(), async |file| {
         let start = move || {
             let system = System::start(options);
@@ -90,19 +91,32 @@ async fn run_on_understudy(options: &'static [&str], dead: &'static [&str]) {
             system
         };
         let system = tokio::task::spawn_blocking(start).await.unwrap();
-        run_file(&file, &system.url(), "understudy").await
+        run_file(&file, &(system.url() + parameters), "understudy").await
     })
     .await;
 }
 
 #[tokio::test]
 async fn on_two_healthy_clusters() {
-    run_on_understudy(&[], &[]).await;
+    run_on_understudy(&[], &[], "").await;
 }
 
 #[tokio::test]
 async fn with_a_worker_down_in_each_cluster() {
-    run_on_understudy(&["--workers", "5", "--cluster-size", "3"], &["worker-1", "worker-4"]).await;
+    run_on_understudy(&["--workers", "5", "--cluster-size", "3"], &["worker-1", "worker-4"], "").await;
+}
+
+/// Past 32 workers, tables as small as these are read from the gateway's cache.
+#[tokio::test]
+async fn on_a_wide_system() {
+    run_on_understudy(&["--workers", "33", "--cluster-size", "3"], &[], "").await;
+}
+
+/// Past 32 workers, another exchange runs. It takes the setting to make small tables use it.
+#[tokio::test]
+async fn on_a_wide_system_that_exchanges_all_rows() {
+    let exchanging = "?options=-c%20force_plan_shape%3Dexchanging";
+    run_on_understudy(&["--workers", "33", "--cluster-size", "3"], &[], exchanging).await;
 }
 
 #[tokio::test]

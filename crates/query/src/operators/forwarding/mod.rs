@@ -58,6 +58,23 @@ pub(crate) struct Forwarded {
 #[derive(Default)]
 struct Arrivals(Mutex<HashMap<FragmentId, Batches>>);
 
+impl Arrivals {
+    /// `fragment`'s rows, after which whatever it never read of its own exchanges is discarded, so
+    /// that their senders are not held back. Exchanges further down are left to their own readers,
+    /// which may not even have started: a join with an empty side ends without waiting for the other.
+    fn discarding_after(self: Arc<Self>, rows: Batches, fragment: &Plan) -> Batches {
+        let (mut own, mut unvisited) = (Vec::new(), vec![fragment]);
+        while let Some(node) = unvisited.pop() {
+            match Forwarded::of(node) {
+                Some(exchange) => own.push(exchange.fragment),
+                None => unvisited.extend(node.children()),
+            }
+        }
+        let discard = async move { self.0.lock().retain(|exchange, _| !own.contains(exchange)) };
+        rows.chain(discard.into_stream().filter_map(async |()| None)).boxed()
+    }
+}
+
 type Duty = BoxFuture<'static, Result<(), Failure>>;
 
 impl Operation for Ring {
@@ -80,9 +97,7 @@ impl Operation for Ring {
             let done = duties.clone();
             rows = rows.and_then(move |batch| done.clone().map_ok(|()| batch).err_into()).boxed();
         }
-        // What this task never read is discarded, so that its senders are not held back.
-        let discard = async move { arrivals.0.lock().clear() };
-        let rows = rows.chain(discard.into_stream().filter_map(async |()| None));
+        let rows = arrivals.discarding_after(rows, &inputs[0]);
         let failure =
             duties.into_stream().filter_map(async |ended| ended.err().map(|failure| Err(failure.into())));
         Ok(stream::select(rows, failure).boxed())
@@ -173,7 +188,11 @@ impl Ring {
             let columns = batch.columns()[..width].iter().cloned().chain([Arc::new(to_go) as ArrayRef]);
             Ok(RecordBatch::try_new(schema.clone(), columns.collect())?)
         };
-        async move { input.execute(0, context) }.try_flatten_stream().map(move |batch| label(batch?)).boxed()
+        let rows = async move {
+            let arrivals = provided::<Arrivals>(&context)?;
+            Result::<_>::Ok(arrivals.discarding_after(input.execute(0, context)?.boxed(), &input))
+        };
+        rows.try_flatten_stream().map(move |batch| label(batch?)).boxed()
     }
 }
 

@@ -35,8 +35,8 @@ use futures::future::BoxFuture;
 use super::Estimator;
 use super::lineage::{Join, column_of};
 use crate::operators::{
-    Barrier, Concat, Dealing, Exchange, Expression, Fragment, Gather, Operation, Plan, Scan, Sift, Sink,
-    with_inputs,
+    Barrier, Concat, Dealing, Exchange, Expression, Fragment, Gather, Materialize, MaterializedScan,
+    Operation, Plan, Scan, Sift, Sink, with_inputs,
 };
 use crate::running::Attempt;
 use placement::{Key, Place, Placed, is_hashable};
@@ -65,6 +65,23 @@ pub(crate) async fn distribute(
     Ok(distributor.gather(placed, None).plan)
 }
 
+/// As [`distribute`], for a plan whose rows are to stay where they are computed. If that is on
+/// workers, the result gives their [`Partition`](crate::operators::Partition)s, and this says so.
+pub(super) async fn distribute_in_place(
+    plan: &Plan,
+    estimator: &Estimator,
+    attempt: &Arc<Attempt>,
+) -> Result<(Plan, bool)> {
+    let mut distributor = Distributor { estimator, attempt, ordered: true, writes: false, stays_home: false };
+    distributor.stays_home = distributor.reads_only_small_tables(plan);
+    let mut placed = distributor.place(plan).await?;
+    let is_on_workers = placed.is_on_workers();
+    if is_on_workers {
+        placed.plan = Materialize::over(placed.plan);
+    }
+    Ok((distributor.gather(placed, None).plan, is_on_workers))
+}
+
 #[derive(Clone, Copy)]
 struct Distributor<'d> {
     estimator: &'d Estimator,
@@ -85,6 +102,10 @@ impl Distributor<'_> {
             }
             if let Some(scan) = Scan::of(node) {
                 return Ok(self.scan_at_home(node, scan).await?.unwrap_or_else(|| self.scan(node, scan)));
+            }
+            if MaterializedScan::of(node).is_some_and(|scan| scan.slices().next().is_some()) {
+                let rows = self.estimator.of(node).rows;
+                return Ok(Placed { plan: node.clone(), place: Place::Workers(None), rows });
             }
             if self.runs_on_workers(node) {
                 if let Some(join) = Join::of(node) {
