@@ -58,6 +58,7 @@ impl<M: Machine> SliceCopy<M> {
             let (mut delay, mut diverged, mut reported) = (FIRST_RETRY, false, None);
             while *role.borrow() == Role::Stale {
                 standing.mark_unchanged();
+                let recovering = self.recovering.lock().await;
                 let roles = self.state.lock().roles;
                 let obstacle = if roles.copies().any(|member| member.worker == self.node.me.worker) {
                     self.claim(roles).await.err().map(str::to_owned)
@@ -65,11 +66,12 @@ impl<M: Machine> SliceCopy<M> {
                     let setback = self.catch_up(roles, diverged).await.err();
                     match setback {
                         Some(Setback::Diverged) => (diverged, delay) = (true, Duration::ZERO),
-                        Some(Setback::Unfit | Setback::Leaving) | None => {}
+                        None => {}
                         Some(_) => _ = self.take_over(roles).await,
                     }
                     setback.map(|setback| setback.to_string())
                 };
+                drop(recovering);
                 let longest_delay = self.node.settings.silence / 4;
                 if let Some(lasting) =
                     obstacle.filter(|it| delay == longest_delay && Some(it) != reported.as_ref())

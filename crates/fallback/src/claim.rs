@@ -101,6 +101,10 @@ impl<M: Machine> SliceCopy<M> {
             return Ok(());
         }
         if let Some(witness) = &witness {
+            if roles.standby.is_none() && self.state.lock().last < witness.page.secured {
+                // A last copy on an old disk is no worse off than the copy that it evicted.
+                self.follow_third_copies(&roles, Some(witness.page.last())).await;
+            }
             self.complete_from(&witness.page, roles.epoch).await;
         }
         let Some(own) = self.holding(&roles) else { return Ok(()) };

@@ -37,6 +37,8 @@ pub struct SliceCopy<M: Machine> {
     pub(crate) files: Arc<Mutex<Files>>,
     /// The checkpoint on disk covers the records below this. Held while another is written.
     pub(crate) checkpointed: tokio::sync::Mutex<Serial>,
+    /// Held for each attempt to make the copy current, so that an operator's does not overlap the worker's own.
+    pub(crate) recovering: tokio::sync::Mutex<()>,
     pub(crate) standing: watch::Sender<Standing>,
     pub(crate) role: watch::Sender<Role>,
     pub(crate) meter: Mutex<Meter>,
@@ -131,6 +133,7 @@ impl<M: Machine> SliceCopy<M> {
             state: Mutex::new(state),
             files: Arc::new(Mutex::new(Files::holding(files))),
             checkpointed: tokio::sync::Mutex::new(checkpointed),
+            recovering: tokio::sync::Mutex::default(),
             standing: watch::Sender::default(),
             role: watch::Sender::new(Role::Stale),
             meter: Mutex::default(),
@@ -271,7 +274,12 @@ impl<M: Machine> SliceCopy<M> {
             standing.handing_back = !tenure.takes_entries();
             standing.crowded = tenure.is_crowded();
             standing.has_standby = state.roles.standby.is_some();
-            standing.on_one_disk = redundancy == Redundancy::None;
+            standing.on_one_disk = match redundancy {
+                Redundancy::Standby => false,
+                Redundancy::None => true,
+                // A new third worker has the earlier commits once an entry has counted under it.
+                _ => state.published.on_one_disk && tenure.floor().epoch < state.roles.epoch,
+            };
             standing.awaits_third_worker = redundancy == Redundancy::Awaited;
         }
         if standing.on_one_disk && !state.published.on_one_disk && !self.candidates.is_empty() {

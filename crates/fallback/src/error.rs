@@ -2,6 +2,7 @@
 
 use std::io;
 
+use understudy_council::CouncilError;
 use understudy_placement::{SliceId, WorkerId};
 
 use crate::FilePath;
@@ -45,6 +46,17 @@ pub enum DrainError {
     NotRelieved,
     #[error("it is being drained already")]
     Underway,
+}
+
+/// Why a copy was not assessed or salvaged. Nothing has been lost.
+#[derive(Debug, thiserror::Error)]
+pub enum SalvageError {
+    #[error("the worker holds no copy of the slice")]
+    NoCopy,
+    #[error("the slice has changed since it was assessed, and may have recovered by itself")]
+    Changed,
+    #[error(transparent)]
+    Council(#[from] CouncilError),
 }
 
 #[derive(Debug, thiserror::Error)]

@@ -8,7 +8,7 @@
 //! | --- | --- |
 //! | an entry, until it counts | `access`, `copy`, `tenure`, `sending`, `receiving`, `witness`, `log` |
 //! | a failover | `health`, `failover`, `steward`, `missed_changes`; `drain` for a planned one |
-//! | the loss of the last current copy | `third_copy`, `third_worker`, then `takeover` and `truncation` |
+//! | the loss of the last current copy | `third_copy`, `third_worker`, then `takeover` and `truncation`; `salvage` |
 //! | a worker's return | `recovery`, then `catch_up` and `backlog`, or `claim` if no current copy is left |
 //! | a file | `transfer`, `files` |
 //! | the disk being freed | `housekeeping`, `checkpoint` |
@@ -41,6 +41,7 @@ mod receiving;
 mod recovery;
 mod requests;
 mod rhythm;
+mod salvage;
 mod scrub;
 mod sending;
 mod settings;
@@ -59,9 +60,12 @@ mod witness;
 pub use access::{Locked, Primary, Ticket};
 pub use compare::Comparison;
 pub use copy::SliceCopy;
-pub use error::{CompareError, DiskFull, DrainError, FileError, NotCurrent, NotPrimary, StartError};
+pub use error::{
+    CompareError, DiskFull, DrainError, FileError, NotCurrent, NotPrimary, SalvageError, StartError,
+};
 pub use files::Pinned;
 pub use machine::{FilePath, Machine, MachineError, Role, directory_of};
+pub use salvage::Assessment;
 pub use settings::Settings;
 pub use start::Fallback;
 pub use status::{Progress, Status};

@@ -11,7 +11,7 @@
 //! for its sake.
 
 use futures::{StreamExt, TryStreamExt, stream};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 use understudy_host::probe;
 use understudy_placement::{Epoch, Position, Roles, Witness, WorkerId};
 
@@ -50,22 +50,24 @@ impl<M: Machine> SliceCopy<M> {
 
         probe!("an evicted copy takes over");
         let on_survivor = roles.floor.max(witness.page.secured);
-        self.serve_alone(roles, own.last, on_survivor, accused).await.ok()
+        self.serve_alone(roles, own.last, on_survivor, accused).await;
+        Some(())
     }
 
-    /// Asks to be the only current copy. The peer is known to have the log up to `on_peer`.
+    /// Asks to be the only current copy, and returns once the council has answered. The peer is known to have the log up to
+    /// `on_peer`.
     pub(crate) async fn serve_alone(
         &self,
         roles: Roles,
         floor: Position,
         on_peer: Position,
         accused: Option<WorkerId>,
-    ) -> Result<(), &'static str> {
+    ) {
         let node = &self.node;
         {
             let state = &mut *self.state.lock();
             if state.roles.epoch != roles.epoch {
-                return Ok(());
+                return;
             }
             let known = state.missed.base().filter(|base| *base <= state.last).unwrap_or_default();
             state.missed.clear(known.max(on_peer).min(state.last), &node.missed_change_budget);
@@ -74,7 +76,11 @@ impl<M: Machine> SliceCopy<M> {
         self.watch_outsiders_if_needed(&health);
         // The present witness has the record already.
         let witness = self.candidates.keep_or_replace(roles.witness, &health);
-        self.submit(Roles { acting: node.me, standby: None, witness, floor, ..roles }, accused).await
+        let claimed = Roles { acting: node.me, standby: None, witness, floor, ..roles };
+        // A request that fails may still take effect, so until one is answered the copy must stay as it is.
+        while self.submit(claimed, accused).await.is_err() {
+            sleep(node.settings.tick()).await;
+        }
     }
 
     /// Takes what the witness's record adds to this copy. A witness that was appointed lately may have only part of it, so

@@ -8,13 +8,13 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use understudy_dialect::SqlError;
-use understudy_fallback::Comparison;
+use understudy_fallback::{Assessment, Comparison};
 use understudy_host::{Host, Service};
 use understudy_placement::{NodeId, SliceId, WorkerId};
 use understudy_rows::TableId;
 use understudy_sql::{Actor, Database, Report, Signal};
 use understudy_transaction::TableSize;
-use understudy_worker::Worker;
+use understudy_worker::{SalvageOffer, Worker};
 
 use crate::backup::{BackupError, FileTask, FileWork, Job, Jobs, Progress, Summary};
 use crate::topology::Machine;
@@ -34,6 +34,10 @@ pub enum Request {
 
     CompareCopies,
     VouchForDisk,
+    CurrentCopies,
+    /// Only for a slice that has no current copy.
+    Assess(SliceId),
+    Salvage(Assessment),
     TableSizes,
     File(Box<FileTask>),
 
@@ -55,6 +59,8 @@ pub enum Reply {
 
     Worker(understudy_worker::Status),
     Compared(Vec<(SliceId, Result<Comparison, String>)>),
+    CurrentCopies(Vec<SliceId>),
+    Assessed(Result<SalvageOffer, String>),
     TableSizes(BTreeMap<TableId, TableSize>),
     File(Result<Option<Summary>, BackupError>),
 
@@ -163,6 +169,9 @@ pub fn serve_worker(host: &Host, upkeep: Arc<Upkeep>, worker: Worker) {
                     worker.vouch_for_disk();
                     Reply::Worker(worker.status())
                 }
+                Request::CurrentCopies => Reply::CurrentCopies(worker.current_copies()),
+                Request::Assess(slice) => Reply::Assessed(worker.assess(slice).await.map_err(words)),
+                Request::Salvage(agreed) => Reply::Done(worker.salvage(agreed).await.map_err(words)),
                 Request::CompareCopies => {
                     let compared = worker.compare_copies().await.into_iter();
                     Reply::Compared(compared.map(|(slice, result)| (slice, result.map_err(words))).collect())

@@ -7,7 +7,7 @@ use nix::sys::resource::{Resource::RLIMIT_NOFILE, getrlimit, setrlimit};
 use understudy_placement::NodeId;
 
 use crate::backup::Job;
-use crate::commands::{backup, check, demo, down, plan, replace, restart, start, status, up, vouch};
+use crate::commands::{backup, check, demo, down, plan, replace, restart, salvage, start, status, up, vouch};
 use crate::credentials::Credentials;
 use crate::error::{Context, Result};
 use crate::system::System;
@@ -107,6 +107,15 @@ enum Command {
         /// A name such as worker-3; without one, the council
         worker: Option<NodeId>,
     },
+    /// Say what would be lost by serving slices that have no current copy from their newest copies, and on
+    /// confirmation do so
+    Salvage {
+        #[command(flatten)]
+        directory: Directory,
+        /// Do not ask for confirmation
+        #[arg(long)]
+        yes: bool,
+    },
     /// Compare cluster sizes for a system, and write a topology for the best
     Plan(plan::Options),
     /// Make the certificates and the password that a system off loopback needs
@@ -159,6 +168,7 @@ impl Cli {
                 block_on(backup::run(&directory.open()?, Job::Restore(from)))
             }
             Command::Vouch { directory, worker } => block_on(vouch::run(&directory.open()?, worker)),
+            Command::Salvage { directory, yes } => block_on(salvage::run(&directory.open()?, yes)),
             Command::Plan(options) => plan::run(&options),
             Command::Credentials { to, hosts } => Ok(Credentials::create(&to, hosts)?),
             Command::Bench(args) => block_on(async { Ok(understudy_bench::run(*args).await?) }),

@@ -57,6 +57,12 @@ pub enum Error {
     TimedOut(String),
     #[error("{0} of the slices could not be shown to have equal copies")]
     CopiesDiffer(usize),
+    #[error("nothing was changed; to accept the loss, run this again with --yes")]
+    NotConfirmed,
+    #[error("{0} of the slices still have no current copy")]
+    NotSalvaged(usize),
+    #[error(transparent)]
+    Council(#[from] understudy_council::CouncilError),
     #[error("no gateway is serving")]
     NoGateway,
     #[error(

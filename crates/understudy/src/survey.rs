@@ -71,6 +71,10 @@ pub struct WorkerFacts {
     pub unswept_bytes: u64,
     pub dead_rows: u64,
     pub missed_change_bytes: u64,
+    /// The missed-change records that it stores as a third worker, with their files.
+    pub third_copy_bytes: u64,
+    /// The slices whose latest commits are on this worker's disk and no other.
+    pub slices_on_one_disk: Vec<String>,
     pub log_bytes: u64,
     pub stored_bytes: u64,
     pub segments: u64,
@@ -238,6 +242,8 @@ impl Surveyor {
             unswept_bytes: status.unswept_bytes,
             dead_rows: status.undo_space.dead_rows,
             missed_change_bytes: status.fallback.missed_change_bytes,
+            third_copy_bytes: status.fallback.third_copy_bytes,
+            slices_on_one_disk: status.fallback.slices_on_one_disk.iter().map(ToString::to_string).collect(),
             log_bytes: status.fallback.log_bytes,
             stored_bytes: status.stored_bytes,
             segments: status.segments,

@@ -11,6 +11,7 @@
 
 mod history;
 mod maintenance;
+mod salvage;
 mod settings;
 mod status;
 
@@ -26,6 +27,7 @@ use understudy_transaction::{
     Budgets, BulkGrant, BulkWriter, Participant, ReadView, SliceState, TransactionError,
 };
 
+pub use salvage::SalvageOffer;
 pub use settings::Settings;
 pub use status::Status;
 

@@ -275,6 +275,11 @@ impl System {
         self.writing.store(true, Relaxed);
     }
 
+    /// For a slice whose loss an operator has accepted.
+    pub fn forget_what_counted(&self, slice: SliceId) {
+        self.counted.lock().remove(&slice);
+    }
+
     pub fn stop_writing(&self) {
         self.writing.store(false, Relaxed);
     }

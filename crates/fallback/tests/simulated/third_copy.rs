@@ -5,7 +5,7 @@
 use std::collections::BTreeSet;
 
 use tokio::time::{Instant, sleep};
-use understudy_fallback::{Role, Settings};
+use understudy_fallback::{Assessment, Role, SalvageError, Settings};
 use understudy_host::simulated::{DiskFaults, DiskImage};
 use understudy_placement::{Layout, NodeId, Roles, SliceId, Witness, WorkerId};
 
@@ -383,4 +383,43 @@ fn a_whole_machine_may_evict_its_peers_and_then_be_destroyed() {
         assert_eq!(system.stopped_slices().await, BTreeSet::new());
         system.recover().await;
     });
+}
+
+#[test]
+fn a_last_copy_that_returns_on_an_old_disk_is_completed_from_the_record() {
+    with_a_third_worker(async |system| {
+        system.world.kill(EVICTED);
+        sleep(seconds(1)).await;
+        let old = system.world.disk(SURVIVOR).image();
+        sleep(seconds(3)).await;
+        system.world.kill(SURVIVOR);
+        system.world.disk(SURVIVOR).restore(old);
+        system.boot(SURVIVOR);
+        system.assert_takes_over(SURVIVOR).await;
+    });
+}
+
+#[test]
+fn salvage_acts_only_on_what_was_agreed_and_overrules_a_newer_disk_that_returns() {
+    for (workers, cluster_size) in [(3, 3), (2, 2)] {
+        let settings = Settings { missed_change_budget: 0, ..small_settings() };
+        run_with(1, Layout::even(workers, cluster_size).unwrap(), settings, async |system| {
+            system.world.kill(EVICTED);
+            sleep(seconds(2)).await;
+            system.world.kill(SURVIVOR);
+            system.boot(EVICTED);
+            sleep(seconds(3)).await;
+            for slice in system.shared() {
+                let copy = system.worker(EVICTED).unwrap().copy(slice).unwrap().clone();
+                let assessment = copy.assess().await.unwrap();
+                assert!(assessment.is_witnessed && assessment.missing_entries() > 0, "{assessment:?}");
+                let hopeful = Assessment { known: assessment.last, ..assessment };
+                assert!(matches!(copy.salvage(hopeful).await, Err(SalvageError::Changed)));
+                system.forget_what_counted(slice);
+                copy.salvage(assessment).await.unwrap();
+            }
+            system.assert_takes_over(EVICTED).await;
+            system.recover().await;
+        });
+    }
 }

@@ -7,6 +7,7 @@ pub mod down;
 pub mod plan;
 pub mod replace;
 pub mod restart;
+pub mod salvage;
 pub mod start;
 pub mod status;
 pub mod up;

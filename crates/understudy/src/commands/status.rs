@@ -18,7 +18,15 @@ pub async fn run(system: &System, json: bool) -> Result<()> {
     table.set_header(["node", "state", "pid", "cluster", "rows", "stored", "undo journal", "missed changes"]);
     table.add_rows(survey.nodes.iter().map(row));
     println!("{}\n\nSQL:      {}\nConsole:  {}", table.trim_fmt(), survey.sql.join(" "), survey.console);
+    survey.nodes.iter().filter_map(warn_of_one_disk).for_each(|warning| println!("{warning}"));
     Ok(())
+}
+
+fn warn_of_one_disk(node: &Node) -> Option<String> {
+    let slices = &node.worker.as_ref()?.slices_on_one_disk;
+    (!slices.is_empty()).then(|| {
+        format!("Warning:  the latest commits to {} are on one disk only, {}'s", slices.join(", "), node.name)
+    })
 }
 
 fn row(node: &Node) -> Vec<String> {

@@ -2,7 +2,8 @@
 //!
 //! After a cold start the council waits for more than a majority, because a bare one that included an old
 //! disk could have forgotten a failover. Only the operator can know that no disk was restored or replaced.
-//! The same goes for the last copy of a slice, if it restarts and its witness is lost for good.
+//! The same goes for the last copy of a slice, if it restarts and its witness is lost for good. Vouching never
+//! gives up a commit that is known to have happened; `salvage` does.
 
 use std::time::Duration;
 
@@ -28,6 +29,7 @@ async fn for_worker(system: &System, worker: NodeId) -> Result<()> {
         return Err(Error::NotARunningWorker(worker));
     }
     println!("{worker} may serve its last copies without a witness, unless they are known to be old.");
+    println!("If rows are still refused, `understudy salvage` says what it would cost to serve them.");
     Ok(())
 }
 

@@ -39,6 +39,10 @@ pub fn render(sighting: &Sighting, reports: Vec<Report>) -> String {
     of_workers("pinned_bytes", "Those before-images alone", |it| it.pinned_bytes);
     of_workers("unswept_bytes", "Files that wait to be deleted", |it| it.unswept_bytes);
     of_workers("missed_change_bytes", "Changes kept for absent peers", |it| it.missed_change_bytes);
+    of_workers("third_copy_bytes", "Missed changes stored for other workers", |it| it.third_copy_bytes);
+    of_workers("slices_on_one_disk", "Slices whose latest commits are on this disk only", |it| {
+        it.slices_on_one_disk.len() as u64
+    });
     of_workers("log_bytes", "The physical log", |it| it.log_bytes);
     of_workers("stored_bytes", "The rows of all the worker's copies", |it| it.stored_bytes);
     of_workers("rows", "Rows for which the worker is the acting primary", |it| it.rows);

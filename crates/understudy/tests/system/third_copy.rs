@@ -3,7 +3,7 @@
 use nix::sys::signal::Signal;
 
 use crate::faults::{SUMMARY, all, key_on, load};
-use crate::support::{System, eventually, rows};
+use crate::support::{System, eventually, fail, refusal, rows, succeed};
 
 impl System {
     fn destroy(&self, name: &str) {
@@ -36,5 +36,44 @@ async fn an_evicted_worker_and_a_third_bring_back_what_a_destroyed_survivor_comm
 
     system.launch("worker-1");
     system.wait_until_serving();
+    system.check();
+}
+
+#[tokio::test]
+async fn past_the_budget_one_disk_is_shown_and_the_newest_copy_can_be_salvaged() {
+    let system = System::start(&["--workers", "3", "--set", "missed_change_budget=1MiB"]);
+    let client = system.connect().await;
+    load(&client).await;
+    let read = format!("SELECT v FROM t WHERE k = {}", key_on(&client, "worker-0 worker-1").await);
+    assert!(succeed(&mut system.command("salvage")).contains("nothing to salvage"));
+
+    system.kill("worker-0");
+    rows(&client, "UPDATE t SET v = 1, note = md5(note) || md5(note || 'a') || md5(note || 'b')").await;
+    assert_eq!(system.node("worker-1")["slices_on_one_disk"], serde_json::json!(["slice-0", "slice-2"]));
+    assert!(
+        succeed(&mut system.command("status")).contains("slice-0, slice-2 are on one disk only, worker-1's")
+    );
+
+    system.launch("worker-0");
+    system.wait_until_serving();
+    assert_eq!(system.node("worker-1")["slices_on_one_disk"], serde_json::json!([]));
+
+    system.kill("worker-0");
+    rows(&client, "UPDATE t SET v = 2").await;
+    system.destroy("worker-1");
+    system.launch("worker-0");
+    eventually("it has started", || system.node("worker-0")["current_copies"] == 2);
+    assert_eq!(refusal(&client, &read).await.0, "58000");
+
+    let plan = fail(&mut system.command("salvage"));
+    assert!(plan.contains("The newest copy is on worker-0") && plan.contains("WOULD BE LOST"), "{plan}");
+    assert_eq!(refusal(&client, &read).await.0, "58000");
+    succeed(system.command("salvage").arg("--yes"));
+    assert_eq!(rows(&client, &read).await, ["1"]);
+
+    system.launch("worker-1");
+    system.wait_until_serving();
+    rows(&client, "UPDATE t SET v = 3").await;
+    assert_eq!(rows(&client, SUMMARY).await, all(3));
     system.check();
 }

@@ -62,22 +62,25 @@ function drawSystem(system) {
     `${count(sum(workers.map((worker) => worker.rows)))} rows`,
     `${bytes(sum(workers.map((worker) => worker.stored_bytes)))} stored`,
   ].join(" · ");
-  drawVerdict(...judge(system.clusters, others));
+  drawVerdict(...judge(system.clusters, others, workers));
   drawMap(system.clusters, workers);
   drawOthers(others);
   drawAbsent(workers.filter((worker) => worker.state !== "serving"));
   drawJournals(workers.filter((worker) => worker.state !== "down"), system);
 }
 
-function judge(covers, others) {
+function judge(covers, others, workers) {
   const clusters = (cover) => {
     const number = covers.filter((each) => each === cover).length;
     return number ? [`${plural(number, "cluster")} ${number === 1 ? "is" : "are"} ${COVERS[cover]}`] : [];
   };
   const [refusing, exposed] = [clusters("refusing"), clusters("one_copy")];
   if (!others.some((node) => node.leader)) return ["refusing", "The council has no leader"];
-  if (refusing.length) return ["refusing", [...refusing, ...exposed].join("; ")];
-  return exposed.length ? ["one_copy", exposed[0]] : ["two_copies", "Every row has two current copies"];
+  const slices = sum(workers.map((worker) => worker.slices_on_one_disk.length));
+  const oneDisk = slices ? [`the latest commits to ${plural(slices, "slice")} are on one disk only`] : [];
+  const words = [...refusing, ...exposed, ...oneDisk].join("; ");
+  if (refusing.length) return ["refusing", words];
+  return words ? ["one_copy", words] : ["two_copies", "Every row has two current copies"];
 }
 
 function drawVerdict(tone, words) {
@@ -97,6 +100,11 @@ function drawMap(covers, workers) {
     tile.title = `${worker.name} on ${worker.host}: ${STATES[worker.state]}\ncluster ${worker.cluster}: ${COVERS[covers[worker.cluster]]}`;
     const facts = [`${count(worker.rows)} rows`, `${bytes(worker.stored_bytes)} stored`, `${bytes(worker.undo_bytes)} of undo`];
     const lines = worker.state === "serving" ? facts : [STATES[worker.state]];
+    if (worker.slices_on_one_disk.length) {
+      const warning = `only disk of ${plural(worker.slices_on_one_disk.length, "slice")}`;
+      lines.push(warning);
+      tile.title += `\n${warning}: ${worker.slices_on_one_disk.join(", ")}`;
+    }
     if (!dense) tile.append(make("b", worker.name), ...lines.map((line) => make("p", line)));
     if (!dense && worker.catch_up) tile.append(bar(copied(worker)));
     return tile;
@@ -141,6 +149,7 @@ function drawJournals(workers, system) {
   const journals = workers.flatMap((worker) => [
     [`${worker.name} undo`, worker.undo_bytes, system.undo_budget],
     [`${worker.name} missed changes`, worker.missed_change_bytes, system.missed_change_budget],
+    [`${worker.name} third copies`, worker.third_copy_bytes, system.missed_change_budget],
   ]);
   const fullest = journals.filter(([, used]) => used > 0).sort((a, b) => b[1] / b[2] - a[1] / a[2]).slice(0, MOST_LISTED);
   const draw = ([name, used, budget]) =>

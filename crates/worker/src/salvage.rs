@@ -1,0 +1,37 @@
+//! A worker's part in salvaging a slice that has no current copy.
+
+use serde::{Deserialize, Serialize};
+use understudy_fallback::{Assessment, Role, SalvageError};
+use understudy_placement::SliceId;
+
+use crate::Worker;
+
+/// A copy that an operator could salvage.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct SalvageOffer {
+    pub assessment: Assessment,
+    /// The committed rows in it, of all tables.
+    pub rows: u64,
+}
+
+impl Worker {
+    /// The slices of which this worker believes that it has a current copy.
+    pub fn current_copies(&self) -> Vec<SliceId> {
+        let current = self.fallback.copies().filter(|copy| *copy.role().borrow() != Role::Stale);
+        current.map(|copy| copy.slice()).collect()
+    }
+
+    /// See [`SliceCopy::assess`](understudy_fallback::SliceCopy::assess).
+    pub async fn assess(&self, slice: SliceId) -> Result<SalvageOffer, SalvageError> {
+        let copy = self.fallback.copy(slice).ok_or(SalvageError::NoCopy)?;
+        let assessment = copy.assess().await?;
+        let state = copy.inspect();
+        let rows = state.rows().tables().into_iter().map(|table| state.rows().size(table).rows).sum();
+        Ok(SalvageOffer { assessment, rows })
+    }
+
+    /// See [`SliceCopy::salvage`](understudy_fallback::SliceCopy::salvage).
+    pub async fn salvage(&self, agreed: Assessment) -> Result<(), SalvageError> {
+        self.fallback.copy(agreed.slice).ok_or(SalvageError::NoCopy)?.salvage(agreed).await
+    }
+}
