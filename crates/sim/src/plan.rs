@@ -20,11 +20,15 @@ pub enum Regime {
     /// One machine of several nodes loses many of its packets, and may then die. Clients may have
     /// to wait, but nothing may be refused.
     LossyMachine,
+    /// A healthy worker is evicted, and the survivor is destroyed. Again, nothing may be refused.
+    WrongEviction,
 }
 
 /// The seeds from this one up have a lossy machine. Their systems are larger and their faults last
 /// longer, so they are kept apart from the rest.
 pub const FIRST_LOSSY_SEED: u64 = 10_000_000_000;
+/// And those from this one up have wrong evictions, for which a cluster needs a third worker.
+pub const FIRST_WRONG_EVICTION_SEED: u64 = 20_000_000_000;
 
 #[derive(Debug)]
 pub struct Plan {
@@ -53,6 +57,12 @@ impl Plan {
             // The council measures links only between machines, so half the seeds have several.
             let machines = if seed.is_multiple_of(2) { 1 } else { plan.workers as u32 };
             return Plan { machines, ..plan };
+        }
+        if seed >= FIRST_WRONG_EVICTION_SEED {
+            let (workers, cluster_size) = dice.pick(&[(3, 3), (3, 3), (4, 4), (4, 4), (6, 3)]);
+            let (missed_change_budget, undo_budget) = (Plan::AMPLE_BYTES, Plan::AMPLE_BYTES);
+            let regime = Regime::WrongEviction;
+            return Plan { regime, workers, cluster_size, missed_change_budget, undo_budget, ..plan };
         }
         // Two workers on each machine, and no two of a cluster on the same one.
         let (machines, cluster_size, council_members) = dice.pick(&[(3, 3, 3), (4, 4, 3), (6, 4, 5)]);

@@ -1,6 +1,8 @@
 //! The simulator's own runs: a few hundred seeds, the planted bugs, and replay.
 
-use understudy_sim::{Bug, FIRST_LOSSY_SEED, Violation, simulate, specimens, sweep};
+use understudy_sim::{
+    Bug, FIRST_LOSSY_SEED, FIRST_WRONG_EVICTION_SEED, Violation, simulate, specimens, sweep,
+};
 
 const SEEDS: u64 = 400;
 
@@ -47,9 +49,13 @@ fn a_seed_sends_and_writes_the_same_bytes_every_time() {
 
 /// A planted bug must be caught by what clients saw. An assertion or a stall that it sets off does not count.
 fn catches(bug: Bug) {
+    catches_from(0, bug);
+}
+
+fn catches_from(first_seed: u64, bug: Bug) {
     let is_wrong =
         |violation: &Violation| matches!(violation, Violation::WrongAnswer(_) | Violation::Cycle(_));
-    let totals = sweep(0..5 * SEEDS, cores() / 4 + 1, Some(bug), |report| {
+    let totals = sweep(first_seed..first_seed + 5 * SEEDS, cores() / 4 + 1, Some(bug), |report| {
         !report.verdict.as_ref().is_err_and(is_wrong)
     });
     assert!(totals.failures.values().any(is_wrong), "{bug:?} gave no wrong answer: {:#?}", totals.failures);
@@ -113,4 +119,24 @@ fn a_lossy_machine_costs_no_row_and_no_request() {
     let count = |name: &str| totals.counts.get(name).copied().unwrap_or(0);
     let wrong = count("lossy machine: rounds in which a healthy copy was evicted");
     assert!(wrong * 10 <= count("faults: lossy machine"), "{wrong} rounds evicted a healthy copy");
+}
+
+#[test]
+fn a_wrong_eviction_costs_no_row_and_no_request() {
+    let totals = sweep(FIRST_WRONG_EVICTION_SEED..FIRST_WRONG_EVICTION_SEED + 32, cores(), None, |_| true);
+    assert!(totals.failures.is_empty(), "replay each with --seed: {:#?}", totals.failures);
+    for path in [
+        "faults: a survivor is wrongly taken for lost",
+        "probes: a diverged tail is truncated",
+        "probes: a third worker backfills a missed-change record",
+        "probes: a third worker stores a file",
+        "probes: an evicted copy takes over",
+    ] {
+        assert!(totals.counts.contains_key(path), "no seed reached {path}");
+    }
+}
+
+#[test]
+fn catches_acknowledging_before_the_third_worker_syncs() {
+    catches_from(FIRST_WRONG_EVICTION_SEED, Bug::AcknowledgeBeforeThirdCopy);
 }

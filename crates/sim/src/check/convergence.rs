@@ -12,6 +12,7 @@ pub async fn convergence(system: &System) -> Result<(), Violation> {
             if status.open_transactions > 0
                 || status.undo_bytes > 0
                 || status.fallback.missed_change_bytes > 0
+                || status.fallback.third_copy_bytes > 0
             {
                 return Err(format!("{id} has not drained: {status:?}"));
             }

@@ -2,12 +2,14 @@
 //!
 //! A run has a few rounds. Each starts with a whole system and ends by undoing what it did and waiting for
 //! the system to be whole again. A disk is destroyed only while the council names another current copy of
-//! all that is on it, and only one in a cluster or a minority of the council's in each round.
+//! all that is on it, and only one in a cluster or a minority of the council's in each round. The exception
+//! is `wrong_eviction`, which destroys a last copy and relies on the third worker.
 
 mod lossy;
 mod races;
 mod storm;
 mod tolerated;
+mod wrong_eviction;
 
 use std::cell::Cell;
 use std::collections::BTreeMap;
@@ -42,6 +44,7 @@ pub async fn inject(system: &Arc<System>) -> Result<(), Violation> {
             Regime::Wild if faults.dice.percent(50) => faults.storm().await,
             Regime::Wild => faults.race().await?,
             Regime::LossyMachine => faults.lossy_machine().await,
+            Regime::WrongEviction => faults.wrong_eviction().await,
         }
         faults.mend().await?;
     }
