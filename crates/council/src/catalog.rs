@@ -123,6 +123,10 @@ pub(crate) struct CatalogDelta {
 }
 
 impl Catalog {
+    pub fn latest(&self) -> &CatalogView {
+        &self.latest
+    }
+
     pub fn version(&self) -> CatalogVersion {
         self.latest.version()
     }

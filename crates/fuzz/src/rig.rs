@@ -84,11 +84,13 @@ impl Rig {
                 spill_directory,
                 disk_reserve: 0,
                 all_workers_bytes,
+                max_connections: 10_000,
+                default_variables: Vec::new(),
             };
             let host = open(nodes[3]).await;
             Database::start(&host, Client::new(&host, council), settings).await.expect("the gateway starts")
         });
-        Rig { runtime, gateway: Gateway { database, access: None } }
+        Rig { runtime, gateway: Gateway { database, access: None, throttle: Default::default() } }
     }
 
     /// Sends everything that a client has to say, and gives the answer. Only a client that `hangs_up` need not end

@@ -2,23 +2,40 @@
 
 use std::sync::Arc;
 
+use tokio::sync::Semaphore;
 use tokio_rustls::rustls::ServerConfig;
 use understudy_dialect::SqlError;
 use understudy_sql::{ADMINISTRATOR, Account, Actor, Database};
 
-use crate::{Gateway, scram};
+use crate::Gateway;
+use crate::scram::{self, Verifier};
+
+/// Hashing a password takes milliseconds, and anybody can ask for it, so it gets only so many cores.
+const MAX_CONCURRENT_HASHES: usize = 2;
 
 /// What a gateway with credentials demands of clients: TLS, and a password. Without, it is on loopback.
 #[derive(Clone)]
 pub struct Access {
     pub tls: Arc<ServerConfig>,
     administrator_verifier: Arc<str>,
+    shared_secret: Arc<[u8]>,
+    hashers: Arc<Semaphore>,
 }
 
 impl Access {
-    pub fn new(tls: Arc<ServerConfig>, administrator_password: &str) -> Access {
+    /// `shared_secret` must be the same at every gateway of the system, and impossible to guess.
+    pub fn new(tls: Arc<ServerConfig>, administrator_password: &str, shared_secret: &[u8]) -> Access {
         let verifier = postgres_protocol::password::scram_sha_256(administrator_password.as_bytes());
-        Access { tls, administrator_verifier: verifier.into() }
+        Access {
+            tls,
+            administrator_verifier: verifier.into(),
+            shared_secret: shared_secret.into(),
+            hashers: Arc::new(Semaphore::new(MAX_CONCURRENT_HASHES)),
+        }
+    }
+
+    pub(crate) fn decoy(&self, user: &str) -> Verifier {
+        Verifier::decoy(&self.shared_secret, user)
     }
 
     /// For a client that sends its password whole, as a browser does. Until the gateway has a database, it knows
@@ -42,7 +59,9 @@ impl Access {
         // The same work is done for a stranger, so that the time taken does not tell which users exist.
         let (actor, verifier) = known.unzip();
         let verifier = verifier.unwrap_or_else(|| self.administrator_verifier.to_string());
-        let check = tokio::task::spawn_blocking(move || scram::password_matches(&verifier, &password));
+        let permit = self.hashers.clone().acquire_owned().await.map_err(SqlError::internal)?;
+        let check =
+            tokio::task::spawn_blocking(move || (scram::password_matches(&verifier, &password), permit).0);
         let matches = check.await.map_err(SqlError::internal)?;
         Ok(actor.filter(|_| matches))
     }

@@ -2,7 +2,6 @@
 
 use std::collections::{HashMap, VecDeque};
 use std::panic::AssertUnwindSafe;
-use std::time::Duration;
 
 use futures::FutureExt;
 use pgwire::messages::PgWireFrontendMessage as Message;
@@ -16,9 +15,7 @@ use crate::extended::Portal;
 use crate::inbox::{Inbox, Stage, violation};
 use crate::outbox::Outbox;
 use crate::startup::{self, Newcomer};
-use crate::{Gateway, Interruption, Result, Socket};
-
-const STARTUP_LIMIT: Duration = Duration::from_secs(60);
+use crate::{Arrival, Gateway, Interruption, Result, Socket};
 
 pub struct Connection<'o> {
     pub session: Session,
@@ -37,13 +34,13 @@ pub enum Expecting {
     Sync,
 }
 
-pub async fn converse(socket: impl Socket, gateway: &Gateway, has_place: bool) -> Result {
-    let secured = timeout(STARTUP_LIMIT, startup::secure(socket, gateway.access.as_ref())).await;
-    let (mut inbox, mut outbox, encrypted) = secured.map_err(std::io::Error::from)??;
+pub async fn converse(socket: impl Socket, gateway: &Gateway, arrival: &Arrival) -> Result {
+    let (mut inbox, mut outbox, encrypted) = startup::secure(socket, gateway.access.as_ref()).await?;
     let conversation = async {
-        let newcomer = Newcomer { inbox: &mut inbox, outbox: &mut outbox, encrypted, has_place };
-        let greeting = timeout(STARTUP_LIMIT, newcomer.greet(gateway));
-        let Some(session) = greeting.await.map_err(std::io::Error::from)?? else { return Ok(()) };
+        let address = arrival.address.ip();
+        let newcomer = Newcomer { inbox: &mut inbox, outbox: &mut outbox, encrypted, address };
+        let Some(session) = newcomer.greet(gateway).await? else { return Ok(()) };
+        arrival.note_authenticated();
         let portals = HashMap::new();
         let terminated = session.terminated();
         let connection = Connection {

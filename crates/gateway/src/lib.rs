@@ -7,27 +7,26 @@ mod access;
 mod connection;
 mod extended;
 mod inbox;
+mod listener;
 mod outbox;
 mod results;
 mod scram;
 mod simple;
 mod startup;
+mod throttle;
 
 use std::io;
+use std::net::Ipv4Addr;
 use std::sync::Arc;
-use std::time::Duration;
 
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpListener;
-use tokio::sync::Semaphore;
-use understudy_dialect::SqlError;
+use understudy_dialect::{SqlError, SqlState};
 use understudy_sql::Database;
 
 pub use access::Access;
-
-const MAX_CONNECTIONS: usize = 10_000;
-/// How the SQLSTATEs of refused logins begin.
-const AUTHORIZATION_CLASS: &str = "28";
+pub use listener::{Arrival, ConnectionPool, LoginLimits, accept_clients};
+pub use throttle::Throttle;
 
 pub trait Socket: AsyncRead + AsyncWrite + Send + Sync + Unpin + 'static {}
 impl<T: AsyncRead + AsyncWrite + Send + Sync + Unpin + 'static> Socket for T {}
@@ -51,37 +50,30 @@ type Result<T = ()> = std::result::Result<T, Interruption>;
 pub struct Gateway {
     pub database: Database,
     pub access: Option<Access>,
+    /// Shared with the console, so that a guesser gains nothing by using both.
+    pub throttle: Arc<Throttle>,
 }
 
 /// Serves one client that has no network in between, until it leaves.
 pub async fn serve_one(socket: impl Socket, gateway: &Gateway) {
-    _ = connection::converse(socket, gateway, true).await;
+    _ = connection::converse(socket, gateway, &Arrival::new((Ipv4Addr::LOCALHOST, 0).into())).await;
 }
 
 /// Serves clients for ever.
-pub async fn serve(listener: TcpListener, gateway: Gateway) {
-    let places = Arc::new(Semaphore::new(MAX_CONNECTIONS));
-    loop {
-        match listener.accept().await {
-            Ok((socket, client)) => {
-                let (gateway, place) = (gateway.clone(), places.clone().try_acquire_owned().ok());
-                tokio::spawn(async move {
-                    _ = socket.set_nodelay(true);
-                    match connection::converse(socket, &gateway, place.is_some()).await {
-                        Err(Interruption::Fatal(error))
-                            if error.state.code().starts_with(AUTHORIZATION_CLASS) =>
-                        {
-                            tracing::warn!(%client, reason = error.message, "a login was refused")
-                        }
-                        Err(reason) => tracing::debug!(%client, %reason, "a connection ended"),
-                        Ok(()) => {}
-                    }
-                });
-            }
-            Err(error) => {
-                tracing::warn!(%error, "cannot accept a client");
-                tokio::time::sleep(Duration::from_millis(100)).await;
+pub async fn serve(listener: TcpListener, limits: LoginLimits, gateway: Gateway) {
+    accept_clients(listener, limits, move |socket, arrival| {
+        let (gateway, client) = (gateway.clone(), arrival.address);
+        async move {
+            // The throttle has logged a wrong password already, in case the client hung up on it.
+            let refusals = [SqlState::INVALID_AUTHORIZATION_SPECIFICATION, SqlState::TOO_MANY_CONNECTIONS];
+            match connection::converse(socket, &gateway, &arrival).await {
+                Err(Interruption::Fatal(error)) if refusals.contains(&error.state) => {
+                    tracing::warn!(%client, reason = error.message, "a login was refused")
+                }
+                Err(reason) => tracing::debug!(%client, %reason, "a connection ended"),
+                Ok(()) => {}
             }
         }
-    }
+    })
+    .await;
 }

@@ -3,8 +3,6 @@
 //! `pgwire` has a half too, but it needs the salted password, which is as good as the password to whoever
 //! reads it from the catalog. A verifier is not.
 
-use std::sync::LazyLock;
-
 use base64::prelude::{BASE64_STANDARD as BASE64, Engine};
 use hmac::{Hmac, KeyInit, Mac};
 use sha2::{Digest, Sha256};
@@ -31,10 +29,10 @@ impl Verifier {
         Some(Verifier { iterations: iterations.parse().ok()?, salt: salt.to_owned(), stored_key, server_key })
     }
 
-    /// One that no password matches, so that a stranger cannot tell which users exist.
-    pub fn decoy(user: &str) -> Verifier {
-        static SECRET: LazyLock<[u8; 32]> = LazyLock::new(rand::random);
-        let salt = BASE64.encode(&sign(&*SECRET, user)[..16]);
+    /// One that no password matches, so that a stranger cannot tell which users exist. Like a real
+    /// one's, its salt is the same at every gateway that has the `secret`, and after a restart.
+    pub fn decoy(secret: &[u8], user: &str) -> Verifier {
+        let salt = BASE64.encode(&sign(secret, &format!("salt of an unknown user: {user}"))[..16]);
         Verifier { iterations: 4096, salt, stored_key: Vec::new(), server_key: Vec::new() }
     }
 

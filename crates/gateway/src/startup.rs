@@ -1,6 +1,7 @@
 //! The opening of a connection: encryption, the password, and the session.
 
 use std::io;
+use std::net::IpAddr;
 
 use bytes::BytesMut;
 use pgwire::messages::PgWireFrontendMessage as Message;
@@ -50,7 +51,7 @@ pub struct Newcomer<'c> {
     pub inbox: &'c mut Inbox,
     pub outbox: &'c mut Outbox,
     pub encrypted: bool,
-    pub has_place: bool,
+    pub address: IpAddr,
 }
 
 fn refuse<T>(state: SqlState, reason: impl Into<String>) -> Result<T> {
@@ -70,11 +71,8 @@ impl Newcomer<'_> {
             }
             _ => return Err(violation("expected a startup message")),
         };
-        if !self.has_place {
-            return refuse(SqlState::TOO_MANY_CONNECTIONS, "sorry, too many clients already");
-        }
         let account = self.identify(&login.user, gateway).await?;
-        let session = gateway.database.connect(login, account).map_err(Interruption::Fatal)?;
+        let session = gateway.database.connect(login, account).await.map_err(Interruption::Fatal)?;
         let CancelKey { process_id, secret } = session.cancel_key();
         self.outbox.put(Authentication::Ok)?;
         self.outbox.put(BackendKeyData::new(process_id, SecretKey::I32(secret)))?;
@@ -90,13 +88,17 @@ impl Newcomer<'_> {
         let account = gateway.account(user).await.map_err(Interruption::Fatal)?;
         let verifier = account.as_ref().and_then(|account| account.verifier.as_deref());
         if gateway.access.is_some() || verifier.is_some() {
-            let verifier = verifier.and_then(Verifier::parse).unwrap_or_else(|| Verifier::decoy(user));
-            if !self.authenticate(verifier).await? {
+            let decoy =
+                || gateway.access.as_ref().map_or_else(|| Verifier::decoy(&[], user), |it| it.decoy(user));
+            let proof = self.authenticate(verifier.and_then(Verifier::parse).unwrap_or_else(decoy)).await?;
+            gateway.throttle.delay_verdict(self.address, user, proof.is_some()).await;
+            let Some(proof) = proof else {
                 return refuse(
                     SqlState::INVALID_PASSWORD,
                     format!("password authentication failed for user \"{user}\""),
                 );
-            }
+            };
+            self.outbox.put(Authentication::SASLFinal(proof.into()))?;
         }
         account.map_or_else(|| refuse(unauthorized, format!("role \"{user}\" does not exist")), Ok)
     }
@@ -124,19 +126,16 @@ impl Newcomer<'_> {
         Ok(Login { user, database, parameters: parameters.into_iter().collect() })
     }
 
-    /// Whether the client proves that it knows the password.
-    async fn authenticate(&mut self, verifier: Verifier) -> Result<bool> {
+    /// The server's own proof, if the client proves that it knows the password.
+    async fn authenticate(&mut self, verifier: Verifier) -> Result<Option<String>> {
         let first = self.ask(Authentication::SASL(vec![MECHANISM.to_owned()])).await?;
         // The mechanism's name ends with a zero, and the message follows its own length.
         let first =
             first.strip_prefix(MECHANISM.as_bytes()).and_then(|rest| rest.get(1 + size_of::<u32>()..));
         let exchange = first.and_then(|first| verifier.challenge(str::from_utf8(first).ok()?));
-        let Some(exchange) = exchange else { return Ok(false) };
+        let Some(exchange) = exchange else { return Ok(None) };
         let last = self.ask(Authentication::SASLContinue(exchange.challenge.clone().into())).await?;
-        let Some(proof) = str::from_utf8(&last).ok().and_then(|last| exchange.conclude(last)) else {
-            return Ok(false);
-        };
-        self.outbox.put(Authentication::SASLFinal(proof.into())).map(|()| true)
+        Ok(str::from_utf8(&last).ok().and_then(|last| exchange.conclude(last)))
     }
 
     async fn ask(&mut self, request: Authentication) -> Result<BytesMut> {

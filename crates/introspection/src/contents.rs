@@ -32,6 +32,18 @@ pub struct Role {
     pub can_login: bool,
     pub is_superuser: bool,
     pub member_of: Vec<Oid>,
+    pub connection_limit: Option<u32>,
+}
+
+/// The variables that `ALTER ROLE .. SET` has given to a role.
+#[derive(Clone)]
+pub struct RoleVariables {
+    /// Zero stands for all roles.
+    pub role: Oid,
+    /// Whether they were set for the database by name.
+    pub in_database: bool,
+    /// Each is `name=value`.
+    pub assignments: Vec<String>,
 }
 
 /// Who owns what, and what the user may do with it.
@@ -39,6 +51,7 @@ pub struct Role {
 pub struct Access {
     /// The first is [`Role::OWNER`].
     pub roles: Vec<Role>,
+    pub variables: Vec<RoleVariables>,
     pub database: Vec<&'static str>,
     /// Without the temporary ones.
     pub schemas: BTreeMap<String, Standing>,

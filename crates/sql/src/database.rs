@@ -15,6 +15,7 @@ use understudy_placement::{Incarnation, NodeId};
 use understudy_query::Engine;
 use understudy_transaction::Coordinator;
 
+use crate::access::RoleId;
 use crate::activity::{Activity, Lookout, Waits, process_id};
 use crate::catalog::{Identity, TEMPORARY_PREFIX};
 use crate::error::failed;
@@ -25,6 +26,9 @@ use crate::{Account, Session, ddl};
 
 /// A system holds one database.
 const DATABASE_NAME: &str = "understudy";
+
+/// Kept for superusers beyond `max_connections`, so that they can find and end others' sessions.
+const RESERVED_CONNECTIONS: usize = 16;
 
 /// What an operator may choose about a gateway's statements.
 #[derive(Clone, Debug)]
@@ -38,6 +42,10 @@ pub struct Settings {
     /// The memory of the workers together, which bounds how much a `COPY` sends them at once, and how many large
     /// queries they are given.
     pub all_workers_bytes: u64,
+    /// How many sessions the gateway serves. Superusers may open a few more.
+    pub max_connections: usize,
+    /// The variables with which every session starts, unless its role or its client sets them.
+    pub default_variables: Vec<(String, String)>,
 }
 
 /// What a client says when it connects.
@@ -65,6 +73,8 @@ struct Shared {
     engine: Engine,
     plans: PlanCache,
     all_workers_bytes: u64,
+    max_connections: usize,
+    default_variables: Vec<(String, String)>,
     counters: Counters,
     planners: Arc<Semaphore>,
     /// How the names of this process's temporary schemas begin.
@@ -82,7 +92,14 @@ impl Database {
     pub async fn start(host: &Host, council: Client, settings: Settings) -> Result<Database> {
         let incarnation: Incarnation = council.register().await.map_err(failed)?;
         let threads = std::thread::available_parallelism().map_or(2, usize::from);
-        let Settings { memory_bytes, spill_directory, disk_reserve, all_workers_bytes } = settings;
+        let Settings {
+            memory_bytes,
+            spill_directory,
+            disk_reserve,
+            all_workers_bytes,
+            max_connections,
+            default_variables,
+        } = settings;
         let of_gateway = format!("{TEMPORARY_PREFIX}{}_", host.node).replace('-', "_");
         let of_process = format!("{of_gateway}{incarnation}_");
         let coordinator = Coordinator::start(host.clone(), council.clone(), incarnation);
@@ -103,6 +120,8 @@ impl Database {
             .for_workers_with(all_workers_bytes),
             plans: PlanCache::new(),
             all_workers_bytes,
+            max_connections,
+            default_variables,
             planners: Arc::new(Semaphore::new(threads.div_ceil(2))),
             temporary_prefix: of_process.clone(),
             connections: AtomicU64::default(),
@@ -118,7 +137,7 @@ impl Database {
     }
 
     /// For a client that has proved whatever its account asks.
-    pub fn connect(&self, login: Login, account: Account) -> Result<Session> {
+    pub async fn connect(&self, login: Login, account: Account) -> Result<Session> {
         account.may_log_in()?;
         if login.database != DATABASE_NAME {
             let message = format!("database \"{}\" does not exist", login.database);
@@ -140,7 +159,7 @@ impl Database {
         let temporary_schema = format!("{}{connection}", self.0.temporary_prefix).into();
         let identity = Identity {
             user: login.user.into(),
-            role: account.role.id,
+            role: account.role.id.clone(),
             is_superuser: account.role.is_superuser,
             database: login.database,
             process_id,
@@ -148,9 +167,44 @@ impl Database {
             drawn: Mutex::default(),
         };
         let interrupt = Arc::new(Interrupt::default());
-        let session = Session::new(self.clone(), identity, &login.parameters, key, interrupt)?;
-        self.0.sessions.lock().insert(process_id, (key.secret, session.activity().clone()));
+        let parameters = [&self.0.default_variables[..], &account.variables, &login.parameters].concat();
+        let session = Session::new(self.clone(), identity, &parameters, key, interrupt)?;
+        self.register(&session, &account).await?;
         Ok(session)
+    }
+
+    /// Adds the session to the gateway's, if the limits on connections allow it.
+    ///
+    /// A session is added here before other gateways are asked for their counts. So two logins
+    /// that race for a role's last connection may both be refused, but are never both admitted.
+    async fn register(&self, session: &Session, account: &Account) -> Result<()> {
+        let (role, key) = (&account.role.id, session.cancel_key());
+        let too_many = || {
+            SqlState::TOO_MANY_CONNECTIONS.error(format!("too many connections for role \"{}\"", role.name))
+        };
+        let spare = {
+            let mut sessions = self.0.sessions.lock();
+            let reserved = if account.role.is_superuser { RESERVED_CONNECTIONS } else { 0 };
+            if sessions.len() >= self.0.max_connections + reserved {
+                return Err(SqlState::TOO_MANY_CONNECTIONS.error("sorry, too many clients already"));
+            }
+            let spare = |limit: u32| (limit as usize).checked_sub(count_of(&sessions, role) + 1);
+            let spare =
+                account.connection_limit.map(|limit| spare(limit).ok_or_else(too_many)).transpose()?;
+            sessions.insert(key.process_id, (key.secret, session.activity().clone()));
+            spare
+        };
+        if let Some((spare, lookout)) = spare.zip(self.lookout())
+            && lookout.count_sessions_elsewhere(role.clone()).await > spare
+        {
+            return Err(too_many());
+        }
+        Ok(())
+    }
+
+    /// How many sessions the role has on this gateway.
+    pub fn count_sessions(&self, role: &RoleId) -> usize {
+        count_of(&self.0.sessions.lock(), role)
     }
 
     /// Fails the statement that the session is running, if any, with `57014`. A wrong key does nothing.
@@ -240,4 +294,8 @@ impl Database {
             self.host().compute(|| std::panic::catch_unwind(std::panic::AssertUnwindSafe(work))).await;
         outcome.map_err(|_| SqlError::internal("converting the data failed"))
     }
+}
+
+fn count_of(sessions: &HashMap<i32, (i32, Arc<Activity>)>, role: &RoleId) -> usize {
+    sessions.values().filter(|(_, activity)| activity.identity.role.oid == role.oid).count()
 }

@@ -30,7 +30,7 @@ mod syntax;
 mod variables;
 mod work;
 
-pub use access::{ADMINISTRATOR, Account, Actor};
+pub use access::{ADMINISTRATOR, Account, Actor, RoleId};
 pub use activity::{Histogram, Lookout, Report, SessionReport, Signal, Viewer, Waits, gateway_of};
 pub use copy::CopyOut;
 pub use database::{CancelKey, Database, Login, Settings};
@@ -38,3 +38,4 @@ pub use image::{Image, NamedTable, Tables};
 pub use response::{Notice, Response, Rows};
 pub use session::{Prepared, Session, TransactionStatus};
 pub use syntax::Parsed;
+pub use variables::parse_milliseconds;

@@ -165,12 +165,7 @@ impl Variables {
 
     /// Sets a variable from the list of values that `SET` gives.
     pub fn set_list(&mut self, name: &str, values: &[String]) -> Result<()> {
-        match (name, values) {
-            ("search_path", _) => self
-                .set(name, &values.iter().map(|name| quote_identifier(name)).collect::<Vec<_>>().join(", ")),
-            ("datestyle", _) | (_, [_]) => self.set(name, &values.join(", ")),
-            _ => Err(SqlState::INVALID_PARAMETER_VALUE.error(format!("SET {name} takes only one argument"))),
-        }
+        self.set(name, &join_values(name, values)?)
     }
 
     pub fn set(&mut self, name: &str, value: &str) -> Result<()> {
@@ -194,7 +189,7 @@ impl Variables {
             }
             Rule::Boolean => if boolean(value).ok_or_else(invalid)? { "on" } else { "off" }.to_owned(),
             Rule::Milliseconds => {
-                let milliseconds = milliseconds(value).ok_or_else(invalid)?;
+                let milliseconds = parse_milliseconds(value).ok_or_else(invalid)?;
                 let timeout = match name.as_str() {
                     "lock_timeout" => &mut self.lock_timeout,
                     "statement_timeout" => &mut self.statement_timeout,
@@ -245,6 +240,26 @@ impl Requests {
     }
 }
 
+/// The one text that a variable gets from the list of values in a `SET`.
+pub fn join_values(name: &str, values: &[String]) -> Result<String> {
+    match (name, values) {
+        ("search_path", _) => Ok(Vec::from_iter(values.iter().map(|name| quote_identifier(name))).join(", ")),
+        ("datestyle", _) | (_, [_]) => Ok(values.join(", ")),
+        _ => Err(SqlState::INVALID_PARAMETER_VALUE.error(format!("SET {name} takes only one argument"))),
+    }
+}
+
+/// Fails unless a session could start with this value. Gives the variable's own spelling of its name.
+pub fn validate_default(name: &str, value: &str) -> Result<String> {
+    if name == "transaction_read_only" {
+        return Err(SqlError::unsupported("a default for transaction_read_only")
+            .with_hint("Set default_transaction_read_only instead."));
+    }
+    let mut trial = Variables::new("", false);
+    trial.set(name, value)?;
+    Ok(trial.get(name)?.0.to_owned())
+}
+
 fn find(name: &str) -> Option<&'static Variable> {
     VARIABLES.iter().find(|variable| variable.0.eq_ignore_ascii_case(name))
 }
@@ -272,7 +287,8 @@ pub fn is_utf8(encoding: &str) -> bool {
 const UNITS: [(&str, u64); 5] =
     [("d", 86_400_000), ("h", 3_600_000), ("min", 60_000), ("s", 1000), ("ms", 1)];
 
-fn milliseconds(text: &str) -> Option<u64> {
+/// Reads a time as `SET` does: a number with one of the units from `ms` to `d`, by default `ms`.
+pub fn parse_milliseconds(text: &str) -> Option<u64> {
     let number = text.trim().trim_end_matches(char::is_alphabetic);
     let unit = match &text.trim()[number.len()..] {
         "" => 1,

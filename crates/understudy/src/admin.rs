@@ -12,7 +12,7 @@ use understudy_fallback::{Assessment, Comparison};
 use understudy_host::{Host, Service};
 use understudy_placement::{NodeId, SliceId, WorkerId};
 use understudy_rows::TableId;
-use understudy_sql::{Actor, Database, Report, Signal};
+use understudy_sql::{Actor, Database, Report, RoleId, Signal};
 use understudy_transaction::TableSize;
 use understudy_worker::{SalvageOffer, Worker};
 
@@ -46,6 +46,7 @@ pub enum Request {
     Report(Actor),
     Plan(i32, Actor),
     Signal(Signal),
+    CountSessions(RoleId),
 }
 
 #[derive(Serialize, Deserialize)]
@@ -70,6 +71,7 @@ pub enum Reply {
     Report(Box<Report>),
     Plan(Result<Vec<String>, SqlError>),
     Signalled(Result<bool, SqlError>),
+    SessionCount(usize),
 }
 
 pub async fn ask(host: &Host, node: NodeId, request: Request, limit: Duration) -> Option<Reply> {
@@ -150,6 +152,7 @@ pub fn serve_gateway(host: &Host, upkeep: Arc<Upkeep>, database: Database) {
                 Request::Progress => Reply::Progress(jobs.progress()),
                 Request::Report(viewer) => Reply::Report(Box::new(database.report(&viewer))),
                 Request::Plan(process_id, viewer) => Reply::Plan(database.plan_of(process_id, &viewer).await),
+                Request::CountSessions(role) => Reply::SessionCount(database.count_sessions(&role)),
                 Request::Signal(signal) => Reply::Signalled(database.obey(signal)),
                 _ => Reply::Nothing,
             }

@@ -23,6 +23,7 @@ use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use rustls::server::WebPkiClientVerifier;
 use rustls::{ClientConfig, ConfigBuilder, RootCertStore, ServerConfig, WantsVerifier};
+use sha2::{Digest, Sha256};
 use understudy_host::real::Tls;
 
 /// A large system opens hundreds of thousands of connections, and P-384 makes each handshake many times dearer.
@@ -112,6 +113,11 @@ impl Credentials {
             Ok(text) => Ok(text.trim().to_owned()),
             Err(source) => Err(CredentialsError::File { path, source }),
         }
+    }
+
+    /// A secret that every node has and no client does. It is derived from the nodes' key.
+    pub fn shared_secret(&self) -> Result<[u8; 32]> {
+        Ok(Sha256::digest(self.key("node.key")?.secret_der()).into())
     }
 
     fn certificates(&self, name: &str) -> Result<Vec<CertificateDer<'static>>> {

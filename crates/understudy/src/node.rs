@@ -2,9 +2,10 @@
 
 use std::sync::{Arc, OnceLock};
 
+use nix::sys::resource::{Resource::RLIMIT_NOFILE, getrlimit};
 use nix::sys::socket::{Backlog, listen, setsockopt, sockopt};
 use tokio::net::TcpListener;
-use understudy_gateway::{Access, Gateway};
+use understudy_gateway::{Access, Gateway, LoginLimits, Throttle};
 use understudy_host::Host;
 use understudy_host::real::{self, Priority};
 use understudy_placement::NodeId;
@@ -23,6 +24,10 @@ use crate::{admin, console};
 
 /// The allocator keeps pages for each thread, so a worker with little memory cannot have many.
 const BYTES_PER_LANE_THREAD: u64 = 32 << 20;
+
+/// Connections that have not logged in, at each stage. Every analyst may reconnect at once.
+const MAX_PENDING_SQL_LOGINS: usize = 2048;
+const MAX_PENDING_CONSOLE_LOGINS: usize = 256;
 
 pub fn run(system: &System, node: NodeId) -> Result<()> {
     let seat = system.local_seat(node)?;
@@ -90,14 +95,29 @@ async fn start_worker(system: &System, seat: &Seat<'_>, host: &Host) -> Result<W
 async fn start_gateway(system: &System, seat: &Seat<'_>, host: &Host) -> Result<Database> {
     let (sql_address, console_address) = seat.client_addresses().ok_or(Error::UnknownNode(seat.node))?;
     let access = match system.credentials()? {
-        Some(credentials) => Some(Access::new(credentials.for_clients()?, &credentials.password()?)),
+        Some(credentials) => Some(Access::new(
+            credentials.for_clients()?,
+            &credentials.password()?,
+            &credentials.shared_secret()?,
+        )),
         None => None,
     };
     // The console comes first, because it is most wanted when the council is not answering.
     let lookout = Lookout::new(system, host)?;
-    let console =
-        Arc::new(Console { lookout: lookout.clone(), access: access.clone(), database: OnceLock::new() });
-    tokio::spawn(console::serve(outwait(|| predecessor::listen(&console_address)).await?, console.clone()));
+    let (chosen, throttle) = (&system.topology.settings, Arc::<Throttle>::default());
+    let console = Arc::new(Console {
+        lookout: lookout.clone(),
+        access: access.clone(),
+        throttle: throttle.clone(),
+        database: OnceLock::new(),
+    });
+    let [max_connections, pending_sql, pending_console] = connection_limits(chosen.max_connections());
+    let limits = |max_pending| LoginLimits { timeout: chosen.login_timeout(), max_pending };
+    tokio::spawn(console::serve(
+        listen_for_clients(&console_address).await?,
+        limits(pending_console),
+        console.clone(),
+    ));
 
     let workers: u64 = system.topology.machines.iter().map(|machine| u64::from(machine.workers)).sum();
     let settings = understudy_sql::Settings {
@@ -106,6 +126,8 @@ async fn start_gateway(system: &System, seat: &Seat<'_>, host: &Host) -> Result<
         memory_bytes: system.topology.settings.gateway_memory_bytes(system.machine.gateways) as usize,
         spill_directory: system.directory_of(seat).join("spill"),
         disk_reserve: system.topology.settings.disk_reserve_bytes(),
+        max_connections,
+        default_variables: chosen.default_variables(),
     };
     let council = understudy_council::Client::new(host, system.council_config()?);
     let database = loop {
@@ -119,9 +141,23 @@ async fn start_gateway(system: &System, seat: &Seat<'_>, host: &Host) -> Result<
     console.database.get_or_init(|| database.clone());
     tokio::spawn(understudy_gateway::serve(
         listen_for_clients(&sql_address).await?,
-        Gateway { database: database.clone(), access },
+        limits(pending_sql),
+        Gateway { database: database.clone(), access, throttle },
     ));
     Ok(database)
+}
+
+/// The limits on sessions, pending SQL logins and pending console logins. They are scaled down if
+/// clients could otherwise take every file descriptor, and so shut out the administrator.
+fn connection_limits(max_connections: usize) -> [usize; 3] {
+    let wanted = max_connections + 2 * MAX_PENDING_SQL_LOGINS + 3 * MAX_PENDING_CONSOLE_LOGINS;
+    let descriptors = getrlimit(RLIMIT_NOFILE).map_or(usize::MAX, |(soft, _)| soft as usize);
+    let available = wanted.min(descriptors / 4 * 3);
+    if available < wanted {
+        tracing::warn!(descriptors, "the limit on open files allows fewer clients than max_connections");
+    }
+    [max_connections, MAX_PENDING_SQL_LOGINS, MAX_PENDING_CONSOLE_LOGINS]
+        .map(|limit| (limit * available).div_ceil(wanted))
 }
 
 /// With a longer queue than the default, since every analyst may reconnect at once.

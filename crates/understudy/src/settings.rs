@@ -1,7 +1,11 @@
 //! The settings that `--set` and a topology file can change. `docs/operations.md` describes each.
 
+use std::num::NonZeroU32;
+use std::time::Duration;
+
 use bytesize::ByteSize;
 use serde::{Deserialize, Serialize};
+use understudy_sql::parse_milliseconds;
 
 const LEAST_BUDGET: ByteSize = ByteSize::mib(1);
 const LEAST_WORKER_MEMORY: ByteSize = ByteSize::mib(8);
@@ -9,6 +13,9 @@ const DEFAULT_UNDO_BUDGET: ByteSize = ByteSize::gib(16);
 const DEFAULT_TEMPORARY_QUOTA: ByteSize = ByteSize::gib(2);
 const DEFAULT_MISSED_CHANGE_BUDGET: ByteSize = ByteSize::gib(1);
 const DEFAULT_DISK_RESERVE: ByteSize = ByteSize::mib(64);
+const DEFAULT_MAX_CONNECTIONS: usize = 10_000;
+/// Longer than a login waits for a council that is down, so that the client is told of that.
+const DEFAULT_LOGIN_TIMEOUT: Duration = Duration::from_secs(15);
 
 /// The rest is left to the page cache, the gateways and the operating system.
 const WORKERS_SHARE_OF_MEMORY: f64 = 0.5;
@@ -18,11 +25,17 @@ pub enum SettingError {
     #[error("\"{0}\" is not of the form KEY=VALUE")]
     Malformed(String),
     #[error(
-        "unknown setting \"{0}\"; the settings are undo_budget, missed_change_budget, temporary_quota, disk_reserve, worker_memory and gateway_memory"
+        "unknown setting \"{0}\"; the settings are undo_budget, missed_change_budget, \
+         temporary_quota, disk_reserve, worker_memory, gateway_memory, max_connections, login_timeout, \
+         statement_timeout, lock_timeout and idle_in_transaction_session_timeout"
     )]
     Unknown(String),
     #[error("{name} must be a size such as 64MiB, not \"{value}\"")]
     NotASize { name: String, value: String },
+    #[error("{name} must be a time such as 30s or 5min, not \"{value}\"")]
+    NotATime { name: String, value: String },
+    #[error("{0} must be a number above zero")]
+    NotPositive(&'static str),
     #[error("{name} must be at least {least}")]
     TooSmall { name: &'static str, least: ByteSize },
 }
@@ -36,6 +49,12 @@ pub struct Settings {
     disk_reserve: Option<Size>,
     worker_memory: Option<Size>,
     gateway_memory: Option<Size>,
+    max_connections: Option<NonZeroU32>,
+    // Times are written as in SQL's `SET`.
+    login_timeout: Option<String>,
+    statement_timeout: Option<String>,
+    lock_timeout: Option<String>,
+    idle_in_transaction_session_timeout: Option<String>,
 }
 
 /// Read as people write it, and written back exactly.
@@ -58,17 +77,26 @@ impl Settings {
     pub fn set(&mut self, assignment: &str) -> Result<(), SettingError> {
         let (name, value) =
             assignment.split_once('=').ok_or_else(|| SettingError::Malformed(assignment.into()))?;
-        let setting = match name {
-            "undo_budget" => &mut self.undo_budget,
-            "missed_change_budget" => &mut self.missed_change_budget,
-            "temporary_quota" => &mut self.temporary_quota,
-            "disk_reserve" => &mut self.disk_reserve,
-            "worker_memory" => &mut self.worker_memory,
-            "gateway_memory" => &mut self.gateway_memory,
-            _ => return Err(SettingError::Unknown(name.into())),
-        };
         let not_a_size = |_| SettingError::NotASize { name: name.into(), value: value.into() };
-        *setting = Some(Size(value.parse().map_err(not_a_size)?));
+        let size = || value.parse().map(|size| Some(Size(size))).map_err(not_a_size);
+        let time = || Some(value.to_owned());
+        match name {
+            "undo_budget" => self.undo_budget = size()?,
+            "missed_change_budget" => self.missed_change_budget = size()?,
+            "temporary_quota" => self.temporary_quota = size()?,
+            "disk_reserve" => self.disk_reserve = size()?,
+            "worker_memory" => self.worker_memory = size()?,
+            "gateway_memory" => self.gateway_memory = size()?,
+            "max_connections" => {
+                self.max_connections =
+                    Some(value.parse().map_err(|_| SettingError::NotPositive("max_connections"))?);
+            }
+            "login_timeout" => self.login_timeout = time(),
+            "statement_timeout" => self.statement_timeout = time(),
+            "lock_timeout" => self.lock_timeout = time(),
+            "idle_in_transaction_session_timeout" => self.idle_in_transaction_session_timeout = time(),
+            _ => return Err(SettingError::Unknown(name.into())),
+        }
         self.validate()
     }
 
@@ -85,7 +113,34 @@ impl Settings {
                 return Err(SettingError::TooSmall { name, least });
             }
         }
-        Ok(())
+        let login_timeout = self.login_timeout.clone().map(|value| ("login_timeout".to_owned(), value));
+        for (name, value) in self.default_variables().into_iter().chain(login_timeout) {
+            parse_milliseconds(&value).ok_or(SettingError::NotATime { name, value })?;
+        }
+        if self.login_timeout().is_zero() { Err(SettingError::NotPositive("login_timeout")) } else { Ok(()) }
+    }
+
+    /// The variables with which every session starts, unless its role or its client sets them.
+    pub fn default_variables(&self) -> Vec<(String, String)> {
+        let timeouts = [
+            ("statement_timeout", &self.statement_timeout),
+            ("lock_timeout", &self.lock_timeout),
+            ("idle_in_transaction_session_timeout", &self.idle_in_transaction_session_timeout),
+        ];
+        timeouts.into_iter().filter_map(|(name, value)| Some((name.to_owned(), value.clone()?))).collect()
+    }
+
+    /// How long a client has to authenticate, at the SQL port and at the console.
+    pub fn login_timeout(&self) -> Duration {
+        self.login_timeout
+            .as_deref()
+            .and_then(parse_milliseconds)
+            .map_or(DEFAULT_LOGIN_TIMEOUT, Duration::from_millis)
+    }
+
+    /// For each gateway.
+    pub fn max_connections(&self) -> usize {
+        self.max_connections.map_or(DEFAULT_MAX_CONNECTIONS, |limit| limit.get() as usize)
     }
 
     /// Whether the operator has given workers so little that keeping to it matters more than speed.

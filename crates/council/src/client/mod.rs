@@ -249,6 +249,11 @@ impl Client {
         self.knowledge.rest.read().dropped.contains(table.0)
     }
 
+    /// The catalog with every commit that this client has heard of, for use outside a transaction.
+    pub fn latest_catalog(&self) -> CatalogView {
+        self.knowledge.catalog.read().latest().clone()
+    }
+
     /// Announces as dropped tables that no catalog entry owns, such as temporary ones.
     pub async fn discard_tables(&self, tables: Vec<TableId>) -> Result<(), CouncilError> {
         self.propose(Command::DiscardTables(tables)).await

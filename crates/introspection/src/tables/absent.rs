@@ -7,7 +7,6 @@ use crate::Table;
 
 /// Each table's columns, in groups of one type.
 const ABSENT: &[(&str, &str)] = &[
-    ("pg_db_role_setting", "oid: setdatabase setrole; text[]: setconfig"),
     ("pg_default_acl", "oid: oid defaclrole defaclnamespace; \"char\": defaclobjtype; text[]: defaclacl"),
     ("pg_enum", "oid: oid enumtypid; float4: enumsortorder; name: enumlabel"),
     (

@@ -1,11 +1,12 @@
 //! The catalogs that describe the whole system: its one database, its roles and the session's settings.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use understudy_dialect::SqlType::{Bool, Int4, Letter, Name, Oid, Text, TimestampTz};
 
 use super::Tables;
-use crate::{Role, SystemTable, Table};
+use crate::{Access, Role, SystemTable, Table};
 
 pub const TABLE_METHOD: u32 = 2;
 pub const INDEX_METHOD: u32 = 403;
@@ -14,7 +15,16 @@ const DATABASE: u32 = 5;
 const TABLESPACE: u32 = 1663;
 
 pub fn tables() -> Tables {
-    vec![database(), tablespace(), access_methods(), roles(), memberships(), users(), settings()]
+    vec![
+        database(),
+        tablespace(),
+        access_methods(),
+        roles(),
+        role_variables(),
+        memberships(),
+        users(),
+        settings(),
+    ]
 }
 
 fn database() -> Arc<dyn SystemTable> {
@@ -52,19 +62,34 @@ fn access_methods() -> Arc<dyn SystemTable> {
         .finish()
 }
 
+/// Each role, with the variables that it has in every database.
+fn configured_roles(access: &Access) -> Vec<(Role, Option<Vec<String>>)> {
+    let everywhere = access.variables.iter().filter(|set| !set.in_database);
+    let mut by_role: BTreeMap<_, _> = everywhere.map(|set| (set.role, set.assignments.clone())).collect();
+    access.roles.iter().map(|role| (role.clone(), by_role.remove(&role.oid))).collect()
+}
+
+fn role_variables() -> Arc<dyn SystemTable> {
+    Table::new("pg_db_role_setting", |all| all.access.variables.clone())
+        .column("setdatabase", Oid, |set| if set.in_database { DATABASE } else { 0 })
+        .column("setrole", Oid, |set| set.role)
+        .column("setconfig", Text.array(), |set| set.assignments.clone())
+        .finish()
+}
+
 fn roles() -> Arc<dyn SystemTable> {
-    Table::new("pg_roles", |all| all.access.roles.clone())
-        .column("oid", Oid, |role| role.oid)
-        .column("rolname", Name, |role| role.name.clone())
-        .column("rolsuper", Bool, |role| role.is_superuser)
-        .column("rolcreaterole", Bool, |role| role.is_superuser)
-        .column("rolcanlogin", Bool, |role| role.can_login)
+    Table::new("pg_roles", |all| configured_roles(&all.access))
+        .column("oid", Oid, |(role, _)| role.oid)
+        .column("rolname", Name, |(role, _)| role.name.clone())
+        .column("rolsuper", Bool, |(role, _)| role.is_superuser)
+        .column("rolcreaterole", Bool, |(role, _)| role.is_superuser)
+        .column("rolcanlogin", Bool, |(role, _)| role.can_login)
         .fixed("rolinherit", Bool, true)
         .fixed("rolcreatedb rolreplication rolbypassrls", Bool, false)
-        .fixed("rolconnlimit", Int4, -1)
+        .column("rolconnlimit", Int4, |(role, _)| role.connection_limit.map_or(-1, i64::from))
         .fixed("rolpassword", Text, "********")
         .null("rolvaliduntil", TimestampTz)
-        .null("rolconfig", Text.array())
+        .column("rolconfig", Text.array(), |(_, variables)| variables.clone())
         .finish()
 }
 
@@ -80,15 +105,15 @@ fn memberships() -> Arc<dyn SystemTable> {
 
 fn users() -> Arc<dyn SystemTable> {
     Table::new("pg_user", |all| {
-        all.access.roles.iter().filter(|role| role.can_login).cloned().collect::<Vec<_>>()
+        Vec::from_iter(configured_roles(&all.access).into_iter().filter(|(role, _)| role.can_login))
     })
-    .column("usename", Name, |role| role.name.clone())
-    .column("usesysid", Oid, |role| role.oid)
-    .column("usesuper", Bool, |role| role.is_superuser)
+    .column("usename", Name, |(role, _)| role.name.clone())
+    .column("usesysid", Oid, |(role, _)| role.oid)
+    .column("usesuper", Bool, |(role, _)| role.is_superuser)
     .fixed("usecreatedb userepl usebypassrls", Bool, false)
     .fixed("passwd", Text, "********")
     .null("valuntil", TimestampTz)
-    .null("useconfig", Text.array())
+    .column("useconfig", Text.array(), |(_, variables)| variables.clone())
     .finish()
 }
 

@@ -1,10 +1,16 @@
 //! What the gateway must know of a user before it lets a client in.
 
+use std::time::Duration;
+
+use tokio::time::timeout;
 use understudy_dialect::{Result, SqlState};
 
-use super::{ADMINISTRATOR, Actor, Entries, Object, Privileges, Role, denied};
+use super::{ADMINISTRATOR, Actor, Assignments, Entries, Object, Privileges, Role, RoleSettings, denied};
 use crate::Database;
 use crate::error::failed;
+
+/// After this the administrator gets in with the settings that the gateway last heard of.
+const ADMINISTRATOR_COUNCIL_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// A role as it was a moment ago. It has no `Debug`, because of the verifier.
 pub struct Account {
@@ -13,20 +19,33 @@ pub struct Account {
     /// In PostgreSQL's format.
     pub verifier: Option<String>,
     may_connect: bool,
+    /// As in PostgreSQL, a superuser has none.
+    pub(crate) connection_limit: Option<u32>,
+    pub(crate) variables: Assignments,
 }
 
 impl Database {
     /// Sees every change that has committed. Only the administrator's can be had without the council.
     pub async fn account(&self, user: &str) -> Result<Option<Account>> {
-        let mut transaction = self.coordinator().begin();
-        if user != ADMINISTRATOR {
-            transaction.next_statement().await.map_err(failed)?;
+        let up_to_date = self.council().timestamp();
+        if user == ADMINISTRATOR {
+            _ = timeout(ADMINISTRATOR_COUNCIL_TIMEOUT, up_to_date).await;
+        } else {
+            up_to_date.await.map_err(failed)?;
         }
-        let catalog = transaction.catalog();
+        let catalog = &self.council().latest_catalog();
         let Some(role) = Role::find(catalog, user)? else { return Ok(None) };
         let actor = Actor::of(catalog, &role.id)?;
         let may_connect = actor.holds(&Object::Database.rights(catalog)?).include(Privileges::CONNECT);
-        Ok(Some(Account { verifier: catalog.decoded(role.id.password_key())?, role, actor, may_connect }))
+        let settings = RoleSettings::of(catalog, role.id.oid)?;
+        Ok(Some(Account {
+            verifier: catalog.decoded(role.id.password_key())?,
+            connection_limit: settings.connection_limit.filter(|_| !role.is_superuser),
+            variables: settings.at_login(catalog)?,
+            role,
+            actor,
+            may_connect,
+        }))
     }
 }
 

@@ -4,6 +4,7 @@
 //! | --- | --- |
 //! | `role/NAME` | the [`Role`] |
 //! | `password/OID` | its SCRAM verifier, apart so that changing it disturbs no plan and no transaction |
+//! | `settings/OID` | its [`RoleSettings`], apart for the same reason |
 //! | `rights/OBJECT` | the [`Rights`] of a relation, a schema or the database, unless they are the default |
 //!
 //! Privileges are checked when a statement is planned, and the entries that the check read join the plan's
@@ -14,10 +15,12 @@ mod checks;
 mod login;
 mod rights;
 mod roles;
+mod settings;
 mod shown;
 mod statements;
 
 use bytes::Bytes;
+use understudy_council::CatalogView;
 use understudy_dialect::{Result, SqlError, SqlState};
 use understudy_host::codec;
 use understudy_transaction::{Catalog, CatalogEntry, Transaction};
@@ -25,6 +28,7 @@ use understudy_transaction::{Catalog, CatalogEntry, Transaction};
 pub use login::Account;
 pub use rights::{Object, Privileges, Rights};
 pub use roles::{ADMINISTRATOR, Actor, Role, RoleId, all_roles};
+pub use settings::{Assignments, RoleSettings};
 pub use shown::shown_access;
 
 use crate::catalog::{Scope, decode};
@@ -47,6 +51,12 @@ impl Entries for Scope {
 impl Entries for Catalog {
     fn read(&self, key: String) -> Option<Bytes> {
         self.peek(&key).map(|entry| entry.value.clone())
+    }
+}
+
+impl Entries for CatalogView {
+    fn read(&self, key: String) -> Option<Bytes> {
+        self.get(&key).map(|entry| entry.value.clone())
     }
 }
 

@@ -4,7 +4,7 @@ use understudy_dialect::Result;
 use understudy_introspection::{self as shown, Access};
 use understudy_transaction::Catalog;
 
-use super::{Actor, Object, Privileges, Role, RoleId, all_roles};
+use super::{Actor, Object, Privileges, Role, RoleId, RoleSettings, all_roles};
 use crate::catalog::{self, BUILT_IN_SCHEMAS, Relation};
 
 /// What `user` may do, and who owns what.
@@ -16,15 +16,30 @@ pub fn shown_access(catalog: &Catalog, user: &RoleId, relations: &[Relation]) ->
             privileges: actor.holds(&rights).names(kind),
         })
     };
-    let role = |Role { id, can_login, is_superuser, member_of }| shown::Role {
-        oid: id.oid.0,
-        name: id.name,
-        can_login,
-        is_superuser,
-        member_of: member_of.iter().map(|group| group.oid.0).collect(),
+    let mut variables = Vec::new();
+    let mut settings_of = |role| -> Result<_> {
+        let settings = RoleSettings::of(catalog, role)?;
+        for (in_database, set) in [(false, &settings.variables), (true, &settings.variables_in_database)] {
+            let assignments = set.iter().map(|(name, value)| format!("{name}={value}")).collect();
+            let shown = shown::RoleVariables { role: role.0, in_database, assignments };
+            variables.extend((!set.is_empty()).then_some(shown));
+        }
+        Ok(settings)
+    };
+    settings_of(RoleId::PUBLIC)?;
+    let role = |Role { id, can_login, is_superuser, member_of }| {
+        Ok(shown::Role {
+            connection_limit: settings_of(id.oid)?.connection_limit,
+            oid: id.oid.0,
+            name: id.name,
+            can_login,
+            is_superuser,
+            member_of: member_of.iter().map(|group| group.oid.0).collect(),
+        })
     };
     let mut access = Access {
-        roles: all_roles(catalog)?.into_iter().map(role).collect(),
+        roles: all_roles(catalog)?.into_iter().map(role).collect::<Result<_>>()?,
+        variables,
         database: standing(Object::Database, Privileges::OF_DATABASE)?.privileges,
         ..Access::default()
     };

@@ -1,13 +1,16 @@
 //! Running the statements that change roles, owners and privileges.
 //!
-//! Only a superuser manages roles, except that anybody may change their own password. Only an object's owner
+//! Only a superuser manages roles, except that anybody may change their own password and variables. Only an object's owner
 //! grants privileges on it.
 
 use understudy_dialect::{Result, SqlError, SqlState};
 
-use super::{ADMINISTRATOR, Actor, Object, Privileges, Rights, Role, RoleId, all_roles, denied, put};
+use super::{
+    ADMINISTRATOR, Actor, Object, Privileges, Rights, Role, RoleId, RoleSettings, all_roles, denied, put,
+};
 use crate::catalog::{self, BUILT_IN_SCHEMAS, Oid, Scope};
-use crate::syntax::{AccessChange, Kind, Name, Password, RoleOption, Target};
+use crate::syntax::{AccessChange, Kind, Name, Password, RoleOption, Target, VariableChange};
+use crate::variables::{join_values, validate_default};
 use crate::work::Work;
 
 const OWN_NAMES: [&str; 3] = ["current_user", "current_role", "session_user"];
@@ -40,6 +43,9 @@ impl Work<'_> {
                     self.must_be_superuser("alter roles")?;
                 }
                 self.alter_role(role, options)
+            }
+            AccessChange::AlterVariables { role, database, change, .. } => {
+                self.alter_variables(role.as_deref(), database.as_deref(), change)
             }
             AccessChange::DropRoles { names, if_exists } => {
                 self.must_be_superuser("drop roles")?;
@@ -113,6 +119,10 @@ impl Work<'_> {
                 RoleOption::Login(allowed) => role.can_login = *allowed,
                 RoleOption::Superuser(is) => role.is_superuser = *is,
                 RoleOption::InRole(group) => self.scope().set_membership(&mut role, group, true)?,
+                &RoleOption::ConnectionLimit(connection_limit) => {
+                    let settings = RoleSettings::of(&self.scope(), role.id.oid)?;
+                    RoleSettings { connection_limit, ..settings }.store(self.transaction, role.id.oid);
+                }
                 RoleOption::Password(None) => self.transaction.change_catalog(role.id.password_key(), None),
                 RoleOption::Password(Some(password)) => {
                     put(self.transaction, role.id.password_key(), &verifier_of(password)?);
@@ -121,8 +131,50 @@ impl Work<'_> {
         }
         match options {
             [RoleOption::Password(_)] if role.id.name != ADMINISTRATOR => Ok(()),
+            [RoleOption::ConnectionLimit(_)] => Ok(()),
             _ => self.store_role(&role),
         }
+    }
+
+    /// Without a `role`, it changes the variables of all roles.
+    fn alter_variables(
+        &mut self,
+        role: Option<&str>,
+        database: Option<&str>,
+        change: &VariableChange,
+    ) -> Result<()> {
+        let scope = self.scope();
+        let role = role.map_or(Ok(RoleId::PUBLIC), |name| scope.role(name).map(|role| role.id.oid))?;
+        if role != self.client.identity.role.oid {
+            self.must_be_superuser("alter the settings of other roles")?;
+        }
+        let mut settings = RoleSettings::of(&scope, role)?;
+        let variables = match database {
+            None => &mut settings.variables,
+            Some(name) if name == scope.identity.database => &mut settings.variables_in_database,
+            Some(name) => return Err(no_database(name)),
+        };
+        let mut set = |name: &str, value: String| -> Result<()> {
+            let name = validate_default(name, &value)?;
+            match variables.iter_mut().find(|(other, _)| *other == name) {
+                Some((_, old)) => *old = value,
+                None => variables.push((name, value)),
+            }
+            Ok(())
+        };
+        match change {
+            VariableChange::Set { name, values } => set(name, join_values(name, values)?)?,
+            VariableChange::SetFromCurrent(name) => set(name, scope.variables.get(name)?.1.to_owned())?,
+            VariableChange::Reset(Some(name)) => {
+                if !name.contains('.') {
+                    scope.variables.get(name)?;
+                }
+                variables.retain(|(other, _)| !other.eq_ignore_ascii_case(name));
+            }
+            VariableChange::Reset(None) => variables.clear(),
+        }
+        settings.store(self.transaction, role);
+        Ok(())
     }
 
     fn store_role(&mut self, role: &Role) -> Result<()> {
@@ -157,6 +209,7 @@ impl Work<'_> {
         }
         self.transaction.change_catalog(Role::key(&id.name), None);
         self.transaction.change_catalog(id.password_key(), None);
+        RoleSettings::default().store(self.transaction, id.oid);
         Ok(())
     }
 
@@ -171,11 +224,7 @@ impl Work<'_> {
             Target::Database(name) if *name == scope.identity.database => {
                 return apply(Object::Database, format!("database {name}"));
             }
-            Target::Database(name) => {
-                return Err(
-                    SqlState::INVALID_CATALOG_NAME.error(format!("database \"{name}\" does not exist"))
-                );
-            }
+            Target::Database(name) => return Err(no_database(name)),
             Target::Schemas(names) => {
                 scope.require_schemas(names)?;
                 return names
@@ -245,6 +294,10 @@ impl Scope {
             _ => self.schema_oid(name).map(drop),
         })
     }
+}
+
+fn no_database(name: &str) -> SqlError {
+    SqlState::INVALID_CATALOG_NAME.error(format!("database \"{name}\" does not exist"))
 }
 
 /// A client may send a verifier in place of the password, as `\password` in psql does.

@@ -22,6 +22,9 @@ pub trait Lookout: Send + Sync {
 
     /// Has the session's own gateway call [`Database::obey`]. It must answer within seconds.
     fn signal(self: Arc<Self>, signal: Signal) -> BoxFuture<'static, Result<bool>>;
+
+    /// Adds up [`Database::count_sessions`] over the other gateways that answer promptly.
+    fn count_sessions_elsewhere(self: Arc<Self>, role: RoleId) -> BoxFuture<'static, usize>;
 }
 
 /// The user who is reading a system table.

@@ -11,12 +11,41 @@ use crate::access::Privileges;
 /// `grant` is false for `REVOKE`.
 #[derive(Debug)]
 pub enum AccessChange {
-    CreateRole { name: String, options: Vec<RoleOption> },
-    AlterRole { name: String, options: Vec<RoleOption> },
-    DropRoles { names: Vec<String>, if_exists: bool },
-    Membership { grant: bool, groups: Vec<String>, members: Vec<String> },
-    Privileges { grant: bool, privileges: Privileges, on: Target, roles: Vec<String> },
-    Owner { kind: Kind, of: Target, owner: String },
+    CreateRole {
+        name: String,
+        options: Vec<RoleOption>,
+    },
+    AlterRole {
+        name: String,
+        options: Vec<RoleOption>,
+    },
+    /// `role` is `None` for `ALL`, which is also what `ALTER DATABASE .. SET` comes to.
+    AlterVariables {
+        tag: &'static str,
+        role: Option<String>,
+        database: Option<String>,
+        change: VariableChange,
+    },
+    DropRoles {
+        names: Vec<String>,
+        if_exists: bool,
+    },
+    Membership {
+        grant: bool,
+        groups: Vec<String>,
+        members: Vec<String>,
+    },
+    Privileges {
+        grant: bool,
+        privileges: Privileges,
+        on: Target,
+        roles: Vec<String>,
+    },
+    Owner {
+        kind: Kind,
+        of: Target,
+        owner: String,
+    },
 }
 
 #[derive(Debug)]
@@ -25,6 +54,19 @@ pub enum RoleOption {
     Superuser(bool),
     Password(Option<Password>),
     InRole(String),
+    ConnectionLimit(Option<u32>),
+}
+
+/// A change to the variables with which a role's sessions start.
+#[derive(Debug)]
+pub enum VariableChange {
+    Set {
+        name: String,
+        values: Vec<String>,
+    },
+    SetFromCurrent(String),
+    /// `None` resets all of them.
+    Reset(Option<String>),
 }
 
 pub struct Password(pub String);
@@ -51,6 +93,7 @@ impl AccessChange {
         match self {
             AccessChange::CreateRole { .. } => "CREATE ROLE",
             AccessChange::AlterRole { .. } => "ALTER ROLE",
+            AccessChange::AlterVariables { tag, .. } => tag,
             AccessChange::DropRoles { .. } => "DROP ROLE",
             AccessChange::Membership { grant: true, .. } => "GRANT ROLE",
             AccessChange::Membership { grant: false, .. } => "REVOKE ROLE",
@@ -87,6 +130,7 @@ impl Reader<'_> {
             "GRANT",
             "REVOKE",
             "ALTER SCHEMA",
+            "ALTER DATABASE",
         ];
         let Some(opening) = self.take_any(&openings) else { return Ok(None) };
         Ok(Some(match opening {
@@ -97,7 +141,23 @@ impl Reader<'_> {
                 AccessChange::CreateRole { name, options }
             }
             "ALTER USER" | "ALTER ROLE" => {
-                AccessChange::AlterRole { name: self.identifier()?, options: self.role_options(opening)? }
+                let role = self.unless_all(Self::identifier)?;
+                let database = self.after("IN DATABASE", Self::identifier)?;
+                match (self.variable_change()?, role) {
+                    (Some(change), role) => {
+                        AccessChange::AlterVariables { tag: "ALTER ROLE", role, database, change }
+                    }
+                    (None, Some(name)) if database.is_none() => {
+                        AccessChange::AlterRole { name, options: self.role_options(opening)? }
+                    }
+                    (None, _) => return Err(SqlError::syntax(format!("expected SET or RESET in {opening}"))),
+                }
+            }
+            "ALTER DATABASE" => {
+                let database = Some(self.identifier()?);
+                self.refuse(&["SET TABLESPACE"], opening)?;
+                let change = self.variable_change()?.ok_or_else(|| self.unsupported("ALTER DATABASE .."))?;
+                AccessChange::AlterVariables { tag: opening, role: None, database, change }
             }
             "DROP USER" | "DROP ROLE" => {
                 let if_exists = self.take("IF EXISTS");
@@ -114,10 +174,39 @@ impl Reader<'_> {
         }))
     }
 
+    /// Reads nothing unless `SET` or `RESET` comes next.
+    fn variable_change(&mut self) -> Result<Option<VariableChange>> {
+        if self.take("RESET") {
+            return Ok(Some(VariableChange::Reset(self.unless_all(Self::variable)?)));
+        } else if !self.take("SET") {
+            return Ok(None);
+        }
+        let name = self.variable()?;
+        if self.take("FROM CURRENT") {
+            return Ok(Some(VariableChange::SetFromCurrent(name)));
+        }
+        Ok(Some(match self.assigned_values(&name)? {
+            Some(values) => VariableChange::Set { name, values },
+            None => VariableChange::Reset(Some(name)),
+        }))
+    }
+
+    /// As in PostgreSQL, -1 means no limit.
+    fn connection_limit(&mut self) -> Result<Option<u32>> {
+        let written = self.value()?;
+        match written.parse::<i32>() {
+            Ok(limit) if limit >= -1 => Ok(u32::try_from(limit).ok()),
+            Ok(_) => {
+                Err(SqlState::INVALID_PARAMETER_VALUE.error(format!("invalid connection limit: {written}")))
+            }
+            Err(_) => Err(SqlError::syntax("a connection limit must be an integer")),
+        }
+    }
+
     fn role_options(&mut self, statement: &str) -> Result<Vec<RoleOption>> {
         let true_of_all = ["INHERIT", "NOCREATEDB", "NOCREATEROLE", "NOREPLICATION", "NOBYPASSRLS"];
-        let refused = "CREATEDB CREATEROLE NOINHERIT REPLICATION BYPASSRLS CONNECTION VALID RENAME SET RESET \
-                       ROLE ADMIN USER SYSID";
+        let refused =
+            "CREATEDB CREATEROLE NOINHERIT REPLICATION BYPASSRLS VALID RENAME ROLE ADMIN USER SYSID";
         let mut options = Vec::new();
         self.take("WITH");
         while !self.is_at_end() {
@@ -131,6 +220,8 @@ impl Reader<'_> {
                     .push(RoleOption::Password((!self.take("NULL")).then(|| self.password()).transpose()?));
             } else if self.take_any(&["IN ROLE", "IN GROUP"]).is_some() {
                 options.extend(self.list(Self::identifier)?.into_iter().map(RoleOption::InRole));
+            } else if self.take("CONNECTION LIMIT") {
+                options.push(RoleOption::ConnectionLimit(self.connection_limit()?));
             } else if self.take_any(&true_of_all).is_none() {
                 // It may be a misplaced password, so it is not repeated.
                 return Err(SqlError::syntax(format!("unrecognized option in {statement}")));

@@ -117,11 +117,11 @@ impl Reader<'_> {
         self.identifier()
     }
 
-    fn unless_all(&mut self, one: fn(&mut Self) -> Result<String>) -> Result<Option<String>> {
+    pub(super) fn unless_all(&mut self, one: fn(&mut Self) -> Result<String>) -> Result<Option<String>> {
         (!self.take("ALL")).then(|| one(self)).transpose()
     }
 
-    fn variable(&mut self) -> Result<String> {
+    pub(super) fn variable(&mut self) -> Result<String> {
         let spelled_out = [
             ("TIME ZONE", "timezone"),
             ("TRANSACTION ISOLATION LEVEL", "transaction_isolation"),
@@ -145,13 +145,17 @@ impl Reader<'_> {
             return Ok(Command::Control(Control::SetTransaction { read_only, for_session }));
         }
         let name = self.variable()?;
+        Ok(Command::Set { value: self.assigned_values(&name)?, name, local })
+    }
+
+    /// What follows the variable's name in a `SET`. `None` stands for its default.
+    pub(super) fn assigned_values(&mut self, name: &str) -> Result<Option<Vec<String>>> {
         if !self.take("TO") {
             self.take_token(Token::Eq);
         }
         self.refuse(&["INTERVAL"], "SET")?;
         let is_default = self.take("DEFAULT") || (name == "timezone" && self.take("LOCAL"));
-        let value = (!is_default).then(|| self.list(Self::value)).transpose()?;
-        Ok(Command::Set { name, value, local })
+        (!is_default).then(|| self.list(Self::value)).transpose()
     }
 
     fn explain(&mut self) -> Result<Command> {

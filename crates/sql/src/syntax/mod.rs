@@ -21,7 +21,7 @@ use std::sync::Arc;
 use understudy_dialect::{Result, SqlType, ast};
 use understudy_transaction::LockMode;
 
-pub use access::{AccessChange, Password, RoleOption, Target};
+pub use access::{AccessChange, Password, RoleOption, Target, VariableChange};
 pub use changes::{Action, Arm, Assignment, Change, Conflict, ConflictTarget, Effect};
 pub use copy::{CopyFormat, CopyOptions};
 pub use definitions::{Alteration, ColumnSpec, Constraint, Definition, Kind, Likeness, NewTable, NewView};

@@ -7,6 +7,7 @@
 
 use std::net::IpAddr;
 
+use axum::Extension;
 use axum::extract::{Request, State};
 use axum::http::uri::Authority;
 use axum::http::{HeaderMap, HeaderValue, Method, StatusCode, header};
@@ -16,19 +17,25 @@ use base64::prelude::{BASE64_STANDARD as BASE64, Engine};
 use understudy_dialect::SqlError;
 use understudy_sql::Actor;
 
+use super::connections::Connection;
 use super::{Console, Shared, refusal};
 
 const OWN_HEADER: &str = "x-understudy-console";
 const POLICY: &str =
     "default-src 'self'; img-src data:; base-uri 'none'; form-action 'none'; frame-ancestors 'none'";
 
-pub async fn guard(State(console): Shared, mut request: Request, next: Next) -> Response {
+pub async fn guard(
+    State(console): Shared,
+    Extension(connection): Extension<Connection>,
+    mut request: Request,
+    next: Next,
+) -> Response {
     let headers = request.headers();
     let is_forged = request.method() != Method::GET && !headers.contains_key(OWN_HEADER);
     if is_forged || (console.access.is_none() && !is_for_loopback(headers)) {
         return (StatusCode::FORBIDDEN, "this request may have come from another site").into_response();
     }
-    match console.identify(basic_credentials(headers)).await {
+    match console.identify(connection.arrival.address.ip(), basic_credentials(headers)).await {
         Ok(Some(user)) => request.extensions_mut().insert(user),
         Ok(None) => {
             let challenge = [(header::WWW_AUTHENTICATE, "Basic realm=\"Understudy\", charset=\"UTF-8\"")];
@@ -36,6 +43,7 @@ pub async fn guard(State(console): Shared, mut request: Request, next: Next) -> 
         }
         Err(error) => return refusal(error).into_response(),
     };
+    connection.note_authenticated();
     let mut response = next.run(request).await;
     for (name, value) in [
         (header::CONTENT_SECURITY_POLICY, POLICY),
@@ -48,12 +56,18 @@ pub async fn guard(State(console): Shared, mut request: Request, next: Next) -> 
 }
 
 impl Console {
-    async fn identify(&self, offered: Option<(String, String)>) -> Result<Option<Actor>, SqlError> {
+    async fn identify(
+        &self,
+        client: IpAddr,
+        offered: Option<(String, String)>,
+    ) -> Result<Option<Actor>, SqlError> {
         match (&self.access, offered) {
             (None, _) => Ok(Some(Actor::administrator())),
             (Some(_), None) => Ok(None),
             (Some(access), Some((user, password))) => {
-                access.admit(self.database.get(), &user, password).await
+                let actor = access.admit(self.database.get(), &user, password).await?;
+                self.throttle.delay_verdict(client, &user, actor.is_some()).await;
+                Ok(actor)
             }
         }
     }

@@ -3,9 +3,9 @@
 //! The page is three static files that poll two addresses. Every request passes the `guard` first, which names the
 //! user, and what that user may see or stop is decided as it is in SQL.
 
+mod connections;
 mod guard;
 mod metrics;
-mod tls;
 
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -18,10 +18,9 @@ use axum::{Extension, Json, Router};
 use serde_json::{Value, json};
 use tokio::net::TcpListener;
 use understudy_dialect::{SqlError, SqlState};
-use understudy_gateway::Access;
+use understudy_gateway::{Access, LoginLimits, Throttle};
 use understudy_sql::{Actor, Database, SessionReport, Signal};
 
-use crate::error::{Context, Result};
 use crate::lookout::{Lookout, Sighting};
 
 /// The longest-running are the ones that are listed.
@@ -32,6 +31,7 @@ const SURVEYED_PER_SECOND: u64 = 800;
 pub struct Console {
     pub lookout: Arc<Lookout>,
     pub access: Option<Access>,
+    pub throttle: Arc<Throttle>,
     /// Set once the council has answered.
     pub database: OnceLock<Database>,
 }
@@ -39,7 +39,7 @@ pub struct Console {
 type Shared = State<Arc<Console>>;
 type Answer = std::result::Result<Json<Value>, (StatusCode, String)>;
 
-pub async fn serve(listener: TcpListener, console: Arc<Console>) -> Result<()> {
+pub async fn serve(listener: TcpListener, limits: LoginLimits, console: Arc<Console>) {
     let file =
         |kind: &'static str, text: &'static str| get(move || async move { ([(CONTENT_TYPE, kind)], text) });
     let routes = Router::new()
@@ -53,11 +53,8 @@ pub async fn serve(listener: TcpListener, console: Arc<Console>) -> Result<()> {
         .route("/api/sessions/{pid}/cancel", post(cancel))
         .layer(axum::middleware::from_fn_with_state(console.clone(), guard::guard))
         .with_state(console.clone());
-    match &console.access {
-        Some(access) => axum::serve(tls::Listener::new(listener, access.tls.clone()), routes).await,
-        None => axum::serve(listener, routes).await,
-    }
-    .doing("serve the console")
+    let tls = console.access.as_ref().map(|access| access.tls.clone().into());
+    connections::serve(listener, limits, tls, routes).await;
 }
 
 impl Console {

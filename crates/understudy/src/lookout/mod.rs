@@ -16,7 +16,7 @@ use understudy_dialect::{SqlError, SqlState};
 use understudy_host::Host;
 use understudy_introspection::SystemTable;
 use understudy_placement::{Map, NodeId, SliceId, WorkerId};
-use understudy_sql::{Actor, Report, Signal, Viewer, gateway_of};
+use understudy_sql::{Actor, Report, RoleId, Signal, Viewer, gateway_of};
 
 use crate::admin::{self, Reply, Request, SILENCE_LIMIT};
 use crate::error::Result;
@@ -122,6 +122,18 @@ impl understudy_sql::Lookout for Lookout {
 
     fn signal(self: Arc<Self>, signal: Signal) -> BoxFuture<'static, std::result::Result<bool, SqlError>> {
         async move { Lookout::signal(&self, signal).await }.boxed()
+    }
+
+    fn count_sessions_elsewhere(self: Arc<Self>, role: RoleId) -> BoxFuture<'static, usize> {
+        async move {
+            let others = self.gateways.iter().filter(|&&gateway| gateway != self.host.node);
+            let ask = |&gateway| {
+                admin::ask(&self.host, gateway, Request::CountSessions(role.clone()), ANSWER_LIMIT)
+            };
+            let count = |reply| if let Some(Reply::SessionCount(count)) = reply { count } else { 0 };
+            join_all(others.map(ask)).await.into_iter().map(count).sum()
+        }
+        .boxed()
     }
 }
 

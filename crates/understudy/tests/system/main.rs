@@ -13,6 +13,7 @@ mod copy;
 mod faults;
 mod isolation;
 mod lending;
+mod logins;
 mod protocol;
 mod roles;
 mod seeing;

@@ -8,13 +8,13 @@ pub fn url_for(system: &System, user: &str) -> String {
     system.url().replace("understudy@", &format!("{user}@"))
 }
 
-async fn refused_login(system: &System, user: &str) -> String {
+pub async fn refused_login(system: &System, user: &str) -> String {
     let error = tokio_postgres::connect(&url_for(system, user), NoTls).await.err().expect(user);
     error.code().map_or_else(|| "no password".to_owned(), |state| state.code().to_owned())
 }
 
 /// The statements are separated by semicolons, and each is run alone.
-async fn denied(client: &Client, statements: &str) {
+pub async fn denied(client: &Client, statements: &str) {
     for sql in statements.split(';') {
         let (state, message) = refusal(client, sql).await;
         assert_eq!(state, "42501", "{sql}: {message}");
