@@ -11,6 +11,7 @@
 //! 5. `report` gives the waits, for people, as JSON, or as a plot.
 //!
 //! `faults` is a run of another kind, which measures little and checks the system's promises under failure.
+//! `cost` measures the server's processor time for each kind of request.
 //! `tpch` times the standard analytical queries instead of the chain's, beside DuckDB.
 //!
 //! [`run`] is the whole of `understudy bench`. [`demo`] has the pieces of a short, friendly run.
@@ -18,6 +19,7 @@
 mod args;
 mod check;
 mod connection;
+mod cost;
 pub mod demo;
 mod differential;
 mod drive;
@@ -58,6 +60,7 @@ pub async fn run(args: Args) -> Result<(), BenchError> {
     match args.command {
         Command::Workload(workload) => interruptible(run_workload(*workload)).await,
         Command::Differential(options) => interruptible(differential::run(options)).await,
+        Command::Cost(options) => interruptible(cost::run(*options)).await,
         Command::Tpch(options) => interruptible(tpch::run(&options)).await,
         Command::Faults(options) => interruptible(faults::run(&options)).await,
     }

@@ -24,6 +24,7 @@ pub struct Record {
     /// Every error that a client saw, even if a retry then succeeded, by SQLSTATE.
     pub errors: BTreeMap<String, Tally>,
     pub catch_up: Option<CatchUp>,
+    pub costs: Vec<crate::drive::cost::Cost>,
     pub failed: Tally,
     pub wrong: Tally,
 }

@@ -20,6 +20,23 @@ impl Prepared {
     pub fn new(text: impl Into<Cow<'static, str>>, parameters: impl Into<Vec<Parameter>>) -> Self {
         Self { text: text.into(), parameters: parameters.into() }
     }
+
+    /// The statement with a literal in place of each `$n`.
+    pub fn with_values_written_in(&self) -> String {
+        let mut pieces = self.text.split('$');
+        let mut text = pieces.next().unwrap_or_default().to_owned();
+        for piece in pieces {
+            let (number, rest) = piece.split_at(piece.bytes().take_while(u8::is_ascii_digit).count());
+            text += &match self.parameters[number.parse::<usize>().expect("a number follows each $") - 1] {
+                Parameter::Int(value) => value.to_string(),
+                Parameter::BigInt(value) => value.to_string(),
+                Parameter::Date(day) => format!("'{}'", date(day)),
+                Parameter::Cents(cents) => Money(cents.into()).to_string(),
+            };
+            text += rest;
+        }
+        text
+    }
 }
 
 #[derive(Clone, Copy, Debug)]

@@ -82,6 +82,9 @@ impl Workload {
             feed: streams.into_iter().filter(|_| each > 0.0).map(|stream| (stream, each)).collect(),
             feeders: load.feeders.unwrap_or(profile.feeders),
             tills: load.tills,
+            dashboard_style: load.dashboards,
+            feed_style: load.feed_style,
+            processes: Vec::new(),
             neighbours: load.neighbours.clone(),
             patience: load.patience.unwrap_or(Duration::from_secs(if is_night { 7200 } else { 300 })),
             rollbacks: self.extras().map_or(0, |extras| extras.rollbacks.unwrap_or(1)),
@@ -98,6 +101,32 @@ impl Workload {
 }
 
 impl Options {
+    /// A plan with no load of its own, under which each kind of request is timed alone.
+    pub fn cost_plan(&self, usual_duration: Duration) -> Result<Plan, BenchError> {
+        if self.fault.fault.is_some() || self.output.plot.is_some() {
+            return Err(BenchError::Options("--fault and --plot are not for `bench cost`".into()));
+        }
+        Ok(Plan {
+            script: Script::Cost,
+            warm_up: self.warm_up,
+            duration: self.duration.unwrap_or(usual_duration),
+            analysts: 0,
+            arrivals: Arrivals::PerSecond(0),
+            heavy_share: 0.0,
+            dashboard_style: self.load.dashboards,
+            feed: Vec::new(),
+            feed_style: self.load.feed_style,
+            feeders: 0,
+            tills: self.load.tills,
+            neighbours: self.load.neighbours.clone(),
+            patience: self.load.patience.unwrap_or(Duration::from_secs(300)),
+            fault: None,
+            rollbacks: 0,
+            crashes: false,
+            processes: Vec::new(),
+        })
+    }
+
     pub fn profile(&self) -> Profile {
         match self.profile {
             ProfileName::Small => Profile::SMALL,
@@ -176,6 +205,7 @@ mod tests {
             "day --dir system --fault kill --fault-at 10s --fault-for 20s --victim worker-3",
             "day --url postgresql://localhost/grocery --seed 1 --reuse",
             "day --postgres --postgres-isolation read-committed",
+            "day --dashboards text --feed-style upsert --neighbours hostile",
             "stampede --postgres --analysts 100 --set work_mem=1GB",
             "night --workers 16 --batch commit --fault pause --victim each-cluster",
             "night --profile box --rollbacks 5 --crash --copy-rows 5000000 --duckdb python",

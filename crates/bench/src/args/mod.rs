@@ -10,7 +10,7 @@ use humantime::parse_duration;
 
 use crate::connection::Isolation;
 use crate::drive::neighbours::Neighbour;
-use crate::drive::plan::{Batches, FaultKind};
+use crate::drive::plan::{Batches, DashboardStyle, FaultKind, FeedStyle};
 
 /// Run a grocery chain's workload against Understudy or PostgreSQL, and check every answer.
 #[derive(Debug, clap::Args)]
@@ -27,6 +27,8 @@ pub enum Command {
     Faults(Box<crate::faults::Options>),
     /// Send random queries and changes to Understudy and to PostgreSQL, and compare the answers.
     Differential(crate::differential::Options),
+    /// Measure the server's processor time for each kind of small request, at several numbers of workers.
+    Cost(Box<crate::cost::CostOptions>),
     /// Time the 22 queries of TPC-H, warm and one at a time, and check their answers.
     Tpch(Box<crate::tpch::Options>),
 }
@@ -185,12 +187,18 @@ struct LoadOptions {
     /// Send only this fraction of the reports and ad hoc queries. The dashboards keep their rate.
     #[arg(long, value_name = "FRACTION", default_value_t = 1.0)]
     heavy_share: f64,
+    /// How dashboards are sent.
+    #[arg(long, value_enum, value_name = "STYLE", default_value_t)]
+    dashboards: DashboardStyle,
     /// Rows changed by the feed each second [default: the profile's; a tenth of it at night]
     #[arg(long, value_name = "N")]
     changes_per_second: Option<u32>,
     /// The shape of the feed's transactions [default: mixed; basket at night]
     #[arg(long, value_enum, value_name = "SHAPE")]
     feed: Option<FeedShape>,
+    /// How the feed's statements are sent.
+    #[arg(long, value_enum, value_name = "STYLE", default_value_t)]
+    feed_style: FeedStyle,
     /// Connections for each shape of the feed.
     #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(1..))]
     feeders: Option<u32>,

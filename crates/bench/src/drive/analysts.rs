@@ -7,7 +7,7 @@ use std::time::Duration;
 use futures::future::join_all;
 
 use super::attempts::Attempts;
-use super::plan::{Arrivals, Script};
+use super::plan::{Arrivals, DashboardStyle, Script};
 use super::pool::{Order, Pool};
 use super::run::{Launcher, Run};
 use crate::connection::{Connection, Server};
@@ -16,7 +16,7 @@ use crate::parallel;
 use crate::query::Query;
 use crate::query::mix::Mix;
 use crate::query::text::{SCRATCH, Sql, dashboard_statements};
-use crate::random::{Purpose, Random};
+use crate::random::{Purpose, Random, hash};
 use crate::record::{Answer, Class, Request};
 use crate::totals::Rows;
 
@@ -98,12 +98,23 @@ async fn ask_without_pause(run: Arc<Run>, pool: Arc<Pool>, analyst: u64) {
 
 /// Asks until answered, records the answer, and returns the wait.
 pub async fn request(run: &Run, connection: &mut Connection, query: Query, due: Duration) -> Duration {
+    request_as(run, connection, query, run.plan.dashboard_style, due).await
+}
+
+pub async fn request_as(
+    run: &Run,
+    connection: &mut Connection,
+    query: Query,
+    style: DashboardStyle,
+    due: Duration,
+) -> Duration {
+    let spelling = (style == DashboardStyle::Text).then(|| hash([due.as_nanos() as u64]));
     let mut attempts = Attempts::new(run, query.name());
     let mut answer = None;
     let mut again = !run.is_abandoned();
     while again {
         let asked = run.now();
-        again = match attempts.make(send(connection, query)).await {
+        again = match attempts.make(send(connection, query, spelling)).await {
             Ok(rows) => {
                 answer = Some(Answer { query, asked, answered: run.now(), rows: rows.into_iter().collect() });
                 false
@@ -128,8 +139,9 @@ pub async fn request(run: &Run, connection: &mut Connection, query: Query, due: 
     wait
 }
 
-async fn send(connection: &mut Connection, query: Query) -> Result<Rows, Failure> {
-    let sql = query.sql();
+async fn send(connection: &mut Connection, query: Query, spelling: Option<u64>) -> Result<Rows, Failure> {
+    let sql =
+        spelling.and_then(|choice| query.as_a_tool_writes_it(choice)).map_or_else(|| query.sql(), Sql::Text);
     connection.declare_reads_only(!matches!(sql, Sql::Scratch { .. })).await?;
     match sql {
         Sql::Prepared(prepared) => query.shape().read(&connection.query(&prepared).await?),

@@ -11,6 +11,7 @@ use foldhash::HashMap;
 use tokio::sync::oneshot;
 
 use super::attempts::Attempts;
+use super::plan::FeedStyle;
 use super::pool::Pool;
 use super::run::Run;
 use crate::connection::Connection;
@@ -35,7 +36,9 @@ pub async fn feed(run: &Arc<Run>, pool: Arc<Pool>, stream: Stream, changes_per_s
                     None => true,
                 };
                 let can_be_sent = previous_succeeded || !transaction.change.amends();
-                finished.send(request(&run, &pool, stream, transaction, can_be_sent).await).ok();
+                finished
+                    .send(request(&run, &pool, (stream, run.plan.feed_style), transaction, can_be_sent).await)
+                    .ok();
             };
             if !launcher.launch(due, request) {
                 return;
@@ -45,18 +48,23 @@ pub async fn feed(run: &Arc<Run>, pool: Arc<Pool>, stream: Stream, changes_per_s
     .await;
 }
 
-async fn request(
+pub async fn request(
     run: &Run,
     pool: &Pool,
-    stream: Stream,
+    (stream, style): (Stream, FeedStyle),
     transaction: Transaction,
     can_be_sent: bool,
 ) -> bool {
     let Transaction { due, change, rolls_back, .. } = transaction;
     let mut connection = pool.borrow().await;
     *run.recent_receipt.lock() = Some((change.store, change.receipt()));
-    let mut sending =
-        Sending { run, lines: change.write_lines(), stock: change.write_stock(), rolls_back, sent: None };
+    let mut sending = Sending {
+        run,
+        lines: change.write_lines(style),
+        stock: change.write_stock(style),
+        rolls_back,
+        sent: None,
+    };
     let mut attempts = Attempts::new(run, change.name());
     let mut succeeded = false;
     let mut again = can_be_sent && !run.is_abandoned();
@@ -99,13 +107,13 @@ impl Sending<'_> {
     async fn attempt(&mut self, connection: &mut Connection) -> Result<(), Failure> {
         let is_in_doubt = self.sent.is_some();
         connection.begin("BEGIN").await?;
-        match connection.execute(&self.lines.statement).await {
+        match self.lines.send(connection).await {
             Ok(0) if is_in_doubt => return connection.roll_back().await,
             Err(failure) if is_in_doubt && failure.is_duplicate_key() => return connection.roll_back().await,
             changed => expect_rows("sale_line", changed?, self.lines.rows)?,
         }
         if let Some(stock) = &self.stock {
-            expect_rows("stock", connection.execute(&stock.statement).await?, stock.rows)?;
+            expect_rows("stock", stock.send(connection).await?, stock.rows)?;
         }
         if self.rolls_back {
             return connection.roll_back().await;

@@ -8,6 +8,7 @@
 mod analysts;
 mod attempts;
 pub mod catch_up;
+pub mod cost;
 mod fault;
 mod feeders;
 mod hostile;
@@ -112,6 +113,11 @@ async fn script(
             let (_, fault) =
                 tokio::join!(sleep(run.plan.duration), fault::strike(fault, run, run.plan.duration));
             fault.map(|()| None)
+        }
+        Script::Cost => {
+            let costs = cost::measure(run, &run.plan.processes).await?;
+            run.record.lock().costs = costs;
+            Ok(None)
         }
         Script::Night(batches) => night::night(run, batches, fault, system).await.map(Some),
     }

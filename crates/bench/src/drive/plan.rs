@@ -19,8 +19,10 @@ pub struct Plan {
     pub arrivals: Arrivals,
     /// The fraction of the reports and ad hoc queries that are sent.
     pub heavy_share: f64,
+    pub dashboard_style: DashboardStyle,
     /// Each stream, with its changes a second.
     pub feed: Vec<(Stream, f64)>,
+    pub feed_style: FeedStyle,
     pub feeders: u32,
     pub tills: u32,
     pub neighbours: Vec<Neighbour>,
@@ -30,6 +32,33 @@ pub struct Plan {
     /// At night: how often the batch is rolled back, if it is, and whether every process is killed at the end.
     pub rollbacks: u32,
     pub crashes: bool,
+    /// For [`Script::Cost`]: the ids of the server's processes.
+    #[serde(skip)]
+    pub processes: Vec<i32>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, clap::ValueEnum)]
+#[serde(rename_all = "snake_case")]
+pub enum DashboardStyle {
+    /// Five prepared statements, as from an application.
+    #[default]
+    Prepared,
+    /// 23 shapes of text with the values written in, as from BI tools.
+    Text,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, clap::ValueEnum)]
+#[serde(rename_all = "snake_case")]
+pub enum FeedStyle {
+    /// Prepared statements with parameters.
+    #[default]
+    Prepared,
+    /// The same statements with their values written in.
+    Text,
+    /// A small COPY for the sale lines, and text for the stock.
+    Copy,
+    /// Text with ON CONFLICT: DO NOTHING for the sale lines, and DO UPDATE for the stock.
+    Upsert,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
@@ -37,6 +66,8 @@ pub struct Plan {
 pub enum Script {
     Day,
     Night(Batches),
+    /// Each kind of small request in turn, with nothing else running.
+    Cost,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, clap::ValueEnum)]
@@ -84,6 +115,7 @@ impl Plan {
     pub fn name(&self) -> &'static str {
         match (self.script, self.arrivals) {
             (Script::Night(_), _) => "night",
+            (Script::Cost, _) => "cost",
             (Script::Day, Arrivals::BackToBack) => "stampede",
             (Script::Day, Arrivals::PerSecond(_)) => "day",
         }
@@ -91,7 +123,7 @@ impl Plan {
 
     pub fn tables(&self) -> &'static [Table] {
         match self.script {
-            Script::Day => &Table::DAY,
+            Script::Day | Script::Cost => &Table::DAY,
             Script::Night(_) => &Table::NIGHT,
         }
     }

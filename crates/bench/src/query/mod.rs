@@ -6,6 +6,7 @@
 pub mod answer;
 pub mod mix;
 pub mod text;
+mod tools;
 
 use crate::grocery::calendar::Period;
 use crate::record::Class;

@@ -47,6 +47,8 @@ pub struct Report {
     /// How often a slice was left with one copy, if the system could be asked. Without a fault it should be never.
     failovers: Option<u64>,
     pub(crate) night: Option<Night>,
+    #[serde(skip)]
+    pub(crate) costs: Vec<crate::drive::cost::Cost>,
     /// Requests that were still waiting their turn well after the end, because the server fell behind.
     unsent: usize,
     errors: BTreeMap<String, Tally>,
@@ -88,7 +90,7 @@ pub struct Findings {
 impl Report {
     pub(crate) fn new(server: &Server, grocery: &Grocery, plan: &Plan, findings: Findings) -> Self {
         let Findings { record, ended, night, checked, tables_compared, failovers } = findings;
-        let Record { mut requests, phases, errors, failed, catch_up, .. } = record;
+        let Record { mut requests, phases, errors, failed, catch_up, costs, .. } = record;
         requests.sort_unstable_by_key(|request| request.due);
         let start_of = |wanted| phases.iter().find(|(_, phase)| *phase == wanted).map(|(start, _)| *start);
         let began = start_of(Phase::Healthy).unwrap_or_default();
@@ -142,6 +144,7 @@ impl Report {
             catch_up,
             failovers,
             night,
+            costs,
             unsent: requests.iter().filter(|request| request.attempts == 0).count(),
             errors,
             failed,

@@ -58,6 +58,15 @@ impl Target {
         Ok(Self { urls: system.urls().await?, system: Some(system), postgres: None })
     }
 
+    /// The ids of the server's processes, as far as they are known. PostgreSQL's have children.
+    pub async fn processes(&self) -> Result<Vec<i32>, BenchError> {
+        Ok(match (&self.system, &self.postgres) {
+            (Some(system), _) => system.status().await?.nodes.iter().filter_map(|node| node.pid).collect(),
+            (None, Some(postgres)) => postgres.postmasters(),
+            (None, None) => Vec::new(),
+        })
+    }
+
     /// Lets a temporary PostgreSQL finish the work that loading left it, so that the run does not pay for it.
     pub async fn settle(&self, server: &Arc<Server>) -> Result<(), BenchError> {
         match &self.postgres {

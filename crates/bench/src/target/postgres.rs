@@ -62,6 +62,15 @@ impl Postgres {
         format!("postgresql://postgres@127.0.0.1:{}/postgres", self.ports.first)
     }
 
+    /// The process ids of the primary and the standby.
+    pub fn postmasters(&self) -> Vec<i32> {
+        let id = |copy: &str| {
+            let file = std::fs::read_to_string(self.dir.path().join(copy).join("postmaster.pid")).ok()?;
+            file.lines().next()?.parse().ok()
+        };
+        COPIES.into_iter().filter_map(id).collect()
+    }
+
     fn launch(&self, copy: &str, port: u16) -> Result<(), BenchError> {
         let log = format!("{copy}.log");
         let start = ["start", "--wait", "--pgdata", copy, "--log", &log, "-o", &format!("-p {port}")];

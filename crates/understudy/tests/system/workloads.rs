@@ -30,3 +30,16 @@ fn the_night_outlives_a_worker_in_each_cluster_and_two_crashes_of_everything() {
     assert_eq!(night["committed"]["rows"], night["duckdb"][0]["rows"]);
     assert!(night["copy"]["rows"].as_u64() >= Some(20_000) && night["crashes"].is_object(), "{night}");
 }
+
+/// This sends every spelling of a dashboard and every style of the feed, and checks each answer.
+#[test]
+fn the_cost_of_each_request_is_measured_beside_postgresql() {
+    let line =
+        "bench cost --seed 1 --sale-lines 50000 --sizes 4 --warm-up 0s --duration 200ms --quiet --json";
+    let printed = succeed(understudy().args(line.split_whitespace()));
+    let columns = serde_json::from_str::<Vec<(String, Vec<serde_json::Value>)>>(&printed).unwrap();
+    assert_eq!(
+        Vec::from_iter(columns.iter().map(|(name, costs)| (&**name, costs.len()))),
+        [("PostgreSQL", 20), ("4 workers", 20)]
+    );
+}
