@@ -10,6 +10,7 @@ use std::fmt;
 use arrow::error::ArrowError;
 use datafusion::common::{DataFusionError, SchemaError};
 use serde::{Deserialize, Serialize};
+use understudy_budget::Stopped;
 
 pub type Result<T, E = SqlError> = std::result::Result<T, E>;
 
@@ -282,4 +283,32 @@ impl From<understudy_rows::ValueError> for SqlError {
     fn from(error: understudy_rows::ValueError) -> SqlError {
         SqlError::internal(error)
     }
+}
+
+impl From<Stopped> for SqlError {
+    fn from(stopped: Stopped) -> SqlError {
+        match &stopped {
+            Stopped::OutOfMemory(shortage) if shortage.is_due_to_others() => {
+                SqlState::OUT_OF_MEMORY.error(format!("{shortage}, which is used {CROWDED_OUT}"))
+            }
+            Stopped::OutOfMemory(shortage) => SqlState::OUT_OF_MEMORY.error(shortage.to_string()),
+            _ => SqlState::QUERY_CANCELED.error(stopped.to_string()),
+        }
+    }
+}
+
+/// Part of the message of a `53200` that might not recur at a quieter time. It is in the message because
+/// DataFusion's operators know a refusal of memory by its variant, which holds nothing else.
+pub const CROWDED_OUT: &str = "mostly by others";
+
+/// [`understudy_budget::check`], with its error as a client sees it. `?` converts that for DataFusion too.
+#[inline]
+pub fn checkpoint() -> Result<()> {
+    Ok(understudy_budget::check()?)
+}
+
+/// [`understudy_budget::reserve`], with its error as a client sees it.
+#[inline]
+pub fn reserve(bytes: usize) -> Result<()> {
+    Ok(understudy_budget::reserve(bytes)?)
 }

@@ -21,7 +21,7 @@ mod wire;
 
 pub use barrier::Barrier;
 pub use datafusion::sql::sqlparser::ast;
-pub use error::{Result, SqlError, SqlState};
+pub use error::{CROWDED_OUT, Result, SqlError, SqlState, checkpoint, reserve};
 pub use functions::{LIKE_PIECES, held_bytes, quote_identifier};
 pub use materialization::{Materialization, optimize};
 pub use optimizer::install;

@@ -44,7 +44,27 @@ pub fn install(mut builder: SessionStateBuilder) -> SessionStateBuilder {
             rules.insert(position, Arc::new(ForgetInheritedKeys));
         }
     }
+    *rules = rules.drain(..).map(|rule| Arc::new(Stoppable(rule)) as _).collect();
     builder
+}
+
+/// A rule with a checkpoint before each node that it is applied to.
+#[derive(Debug)]
+struct Stoppable(Arc<dyn OptimizerRule + Send + Sync>);
+
+impl OptimizerRule for Stoppable {
+    fn name(&self) -> &str {
+        self.0.name()
+    }
+
+    fn apply_order(&self) -> Option<ApplyOrder> {
+        self.0.apply_order()
+    }
+
+    fn rewrite(&self, plan: LogicalPlan, config: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
+        crate::checkpoint()?;
+        self.0.rewrite(plan, config)
+    }
 }
 
 const RULES_THAT_USE_KEYS: [&str; 4] =

@@ -1,6 +1,7 @@
 //! One client's conversation: which messages are expected now, and what an error does.
 
 use std::collections::{HashMap, VecDeque};
+use std::os::fd::RawFd;
 use std::panic::AssertUnwindSafe;
 
 use futures::FutureExt;
@@ -12,7 +13,7 @@ use understudy_dialect::{SqlError, SqlState};
 use understudy_sql::{Parsed, Session, TransactionStatus};
 
 use crate::extended::Portal;
-use crate::inbox::{Inbox, Stage, violation};
+use crate::inbox::{Inbox, Oversized, has_hung_up, violation};
 use crate::outbox::Outbox;
 use crate::startup::{self, Newcomer};
 use crate::{Arrival, Gateway, Interruption, Result, Socket};
@@ -34,7 +35,12 @@ pub enum Expecting {
     Sync,
 }
 
-pub async fn converse(socket: impl Socket, gateway: &Gateway, arrival: &Arrival) -> Result {
+pub async fn converse(
+    socket: impl Socket,
+    descriptor: Option<RawFd>,
+    gateway: &Gateway,
+    arrival: &Arrival,
+) -> Result {
     let (mut inbox, mut outbox, encrypted) = startup::secure(socket, gateway.access.as_ref()).await?;
     let conversation = async {
         let address = arrival.address.ip();
@@ -42,7 +48,10 @@ pub async fn converse(socket: impl Socket, gateway: &Gateway, arrival: &Arrival)
         let Some(session) = newcomer.greet(gateway).await? else { return Ok(()) };
         arrival.note_authenticated();
         let portals = HashMap::new();
-        let terminated = session.terminated();
+        let (terminated, budget) = (session.terminated(), session.budget());
+        if let Some(descriptor) = descriptor {
+            session.watch_connection(move || has_hung_up(descriptor));
+        }
         let connection = Connection {
             session,
             outbox: &mut outbox,
@@ -56,7 +65,7 @@ pub async fn converse(socket: impl Socket, gateway: &Gateway, arrival: &Arrival)
                 let reason = "terminating connection due to administrator command";
                 Err(Interruption::Fatal(SqlState::ADMIN_SHUTDOWN.error(reason)))
             }
-            ended = connection.run(&mut inbox) => ended,
+            ended = budget.attach(Box::pin(connection.run(&mut inbox))) => ended,
         }
     };
     let ended = conversation.await;
@@ -72,13 +81,13 @@ impl Connection<'_> {
         self.ready().await?;
         loop {
             let message = match self.session.patience().filter(|_| self.expecting != Expecting::CopyData) {
-                None => inbox.next(Stage::LoggedIn).await?,
-                Some(patience) => timeout(patience, inbox.next(Stage::LoggedIn)).await.map_err(|_| {
+                None => inbox.next_request().await?,
+                Some(patience) => timeout(patience, inbox.next_request()).await.map_err(|_| {
                     let reason = "terminating connection due to idle-in-transaction timeout";
                     Interruption::Fatal(SqlState::new("25P03").error(reason))
                 })??,
             };
-            if matches!(message, Message::Terminate(_)) {
+            if matches!(message, Ok(Message::Terminate(_))) {
                 return Ok(());
             }
             tokio::select! {
@@ -92,9 +101,15 @@ impl Connection<'_> {
         }
     }
 
-    async fn handle(&mut self, message: Message) -> Result {
-        let ends_with_ready = matches!(message, Message::Query(_) | Message::Sync(_));
-        match self.dispatch(message).await {
+    async fn handle(&mut self, message: std::result::Result<Message, Oversized>) -> Result {
+        let (ends_with_ready, outcome) = match message {
+            Ok(message) => {
+                (matches!(message, Message::Query(_) | Message::Sync(_)), self.dispatch(message).await)
+            }
+            Err(_) if self.expecting == Expecting::Sync => return Ok(()),
+            Err(Oversized { is_query, error }) => (is_query, Err(error.into())),
+        };
+        match outcome {
             Err(Interruption::Statement(error)) => {
                 self.session.fail().await;
                 self.put_notices()?;

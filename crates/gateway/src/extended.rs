@@ -69,10 +69,13 @@ impl Connection<'_> {
             );
             return Err(SqlState::PROTOCOL_VIOLATION.error(complaint).into());
         }
+        self.portals.remove(&name);
+        self.session.start_binding(&name, &statement)?;
         let context = self.session.context();
         let values =
             (bind.parameters.iter().zip(types).zip(formats(&bind.parameter_format_codes, supplied)?))
                 .map(|((bytes, &sql_type), format)| {
+                    understudy_dialect::reserve(2 * bytes.as_ref().map_or(0, |bytes| bytes.len()))?;
                     understudy_dialect::decode(bytes.as_deref(), sql_type, format, context)
                 })
                 .collect::<std::result::Result<_, _>>()?;

@@ -1,12 +1,13 @@
 //! Messages from the client.
 
 use std::io;
-use std::time::Duration;
+use std::os::fd::RawFd;
 
-use bytes::BytesMut;
+use bytes::{Buf, BytesMut};
 use pgwire::messages::{DecodeContext, PgWireFrontendMessage as Message, ProtocolVersion};
 use tokio::io::{AsyncReadExt, ReadHalf};
-use understudy_dialect::SqlState;
+use understudy_dialect::{SqlError, SqlState, reserve};
+use understudy_sql::HANG_UP_GRACE;
 
 use crate::{Interruption, Result, Socket};
 
@@ -16,15 +17,19 @@ const MAX_MESSAGE_BYTES: usize = 256 << 20;
 const READ_BYTES: usize = 8 << 10;
 const READ_AHEAD_BYTES: usize = 256 << 10;
 
-/// A client may send its last statement and close without waiting, so a short one is allowed to finish.
-const HANG_UP_GRACE: Duration = Duration::from_millis(250);
-
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Stage {
     /// Messages have no type byte yet.
     Greeting,
     Password,
     LoggedIn,
+}
+
+/// A message that was too large for the memory that is free.
+pub struct Oversized {
+    /// Whether it was a simple query, whose answer must end in `ReadyForQuery`.
+    pub is_query: bool,
+    pub error: SqlError,
 }
 
 pub struct Inbox {
@@ -37,7 +42,44 @@ impl Inbox {
         Inbox { source, buffer: unread.into() }
     }
 
+    /// The next message of a client that has logged in. One that there is no memory for is read and thrown away.
+    pub async fn next_request(&mut self) -> Result<std::result::Result<Message, Oversized>> {
+        let length = self.next_length(Stage::LoggedIn).await?;
+        if length > READ_AHEAD_BYTES {
+            // It is copied once when it is decoded.
+            if let Err(error) = reserve(2 * length) {
+                let is_query = self.buffer[0] == b'Q';
+                return self.skip(length).await.map(|()| Err(Oversized { is_query, error }));
+            }
+            self.buffer.reserve(length.saturating_sub(self.buffer.len()) + READ_BYTES);
+        }
+        self.fill(length).await?;
+        let message = self.buffer.split_to(length);
+        if length > READ_AHEAD_BYTES {
+            // What is left of a buffer would keep all of it.
+            self.buffer = BytesMut::from(&self.buffer[..]);
+        }
+        decode(message, Stage::LoggedIn).map(Ok)
+    }
+
     pub async fn next(&mut self, stage: Stage) -> Result<Message> {
+        let length = self.next_length(stage).await?;
+        self.fill(length).await?;
+        decode(self.buffer.split_to(length), stage)
+    }
+
+    async fn skip(&mut self, mut bytes: usize) -> Result {
+        while bytes > 0 {
+            self.fill(1).await?;
+            let skipped = bytes.min(self.buffer.len());
+            self.buffer.advance(skipped);
+            bytes -= skipped;
+        }
+        Ok(())
+    }
+
+    /// Of the whole message, its header included.
+    async fn next_length(&mut self, stage: Stage) -> Result<usize> {
         let type_bytes = usize::from(stage != Stage::Greeting);
         let limit = if stage == Stage::LoggedIn { MAX_MESSAGE_BYTES } else { MAX_GREETING_BYTES };
         self.fill(type_bytes + 4).await?;
@@ -46,8 +88,7 @@ impl Inbox {
         if !(4..=limit).contains(&length) {
             return Err(violation(format!("invalid message length {length}")));
         }
-        self.fill(type_bytes + length).await?;
-        decode(self.buffer.split_to(type_bytes + length), stage)
+        Ok(type_bytes + length)
     }
 
     /// Returns only if the client goes away. Meanwhile it reads ahead, up to a bound.
@@ -69,6 +110,14 @@ impl Inbox {
         }
         Ok(())
     }
+}
+
+/// Whether the other end of a socket has closed it. The descriptor is only looked at.
+#[allow(unsafe_code)]
+pub fn has_hung_up(socket: RawFd) -> bool {
+    let mut interest = libc::pollfd { fd: socket, events: libc::POLLRDHUP, revents: 0 };
+    // SAFETY: the kernel writes only to `interest`, and does not wait.
+    unsafe { libc::poll(&mut interest, 1, 0) > 0 }
 }
 
 pub fn violation(complaint: impl Into<String>) -> Interruption {

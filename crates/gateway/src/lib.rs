@@ -17,6 +17,7 @@ mod throttle;
 
 use std::io;
 use std::net::Ipv4Addr;
+use std::os::fd::AsRawFd;
 use std::sync::Arc;
 
 use tokio::io::{AsyncRead, AsyncWrite};
@@ -56,7 +57,7 @@ pub struct Gateway {
 
 /// Serves one client that has no network in between, until it leaves.
 pub async fn serve_one(socket: impl Socket, gateway: &Gateway) {
-    _ = connection::converse(socket, gateway, &Arrival::new((Ipv4Addr::LOCALHOST, 0).into())).await;
+    _ = connection::converse(socket, None, gateway, &Arrival::new((Ipv4Addr::LOCALHOST, 0).into())).await;
 }
 
 /// Serves clients for ever.
@@ -66,7 +67,8 @@ pub async fn serve(listener: TcpListener, limits: LoginLimits, gateway: Gateway)
         async move {
             // The throttle has logged a wrong password already, in case the client hung up on it.
             let refusals = [SqlState::INVALID_AUTHORIZATION_SPECIFICATION, SqlState::TOO_MANY_CONNECTIONS];
-            match connection::converse(socket, &gateway, &arrival).await {
+            let descriptor = Some(socket.as_raw_fd());
+            match connection::converse(socket, descriptor, &gateway, &arrival).await {
                 Err(Interruption::Fatal(error)) if refusals.contains(&error.state) => {
                     tracing::warn!(%client, reason = error.message, "a login was refused")
                 }

@@ -13,6 +13,8 @@ use understudy_dialect::{ColumnEncoder, SqlError};
 use crate::{Result, Socket};
 
 const FULL_BYTES: usize = 64 << 10;
+/// A buffer that a long row has made larger than this is not kept.
+const MAX_KEPT_BYTES: usize = 2 * FULL_BYTES;
 
 pub struct Outbox {
     sink: WriteHalf<Box<dyn Socket>>,
@@ -69,7 +71,11 @@ impl Outbox {
 
     pub async fn flush(&mut self) -> Result {
         self.tag = None;
+        let is_oversized = self.buffer.capacity() > MAX_KEPT_BYTES;
         self.sink.write_all_buf(&mut self.buffer).await?;
+        if is_oversized {
+            self.buffer = BytesMut::new();
+        }
         Ok(self.sink.flush().await?)
     }
 }

@@ -7,11 +7,16 @@ use pgwire::messages::copy::{CopyData, CopyDone, CopyInResponse, CopyOutResponse
 use pgwire::messages::data::{FieldDescription, RowDescription};
 use pgwire::messages::extendedquery::PortalSuspended;
 use pgwire::messages::response::EmptyQueryResponse;
-use understudy_dialect::{ColumnEncoder, Format, ResultColumn};
+use understudy_dialect::{ColumnEncoder, Format, ResultColumn, held_bytes, reserve};
 use understudy_sql::{CopyOut, Response, Rows};
 
 use crate::Result;
 use crate::connection::{Connection, Expecting};
+
+/// The rows of a batch of this size are each checked against the statement's budget.
+const LARGE_BYTES: usize = 4 << 20;
+/// Bytes are written as two digits, and the buffer may double.
+const MAX_ENCODED_GROWTH: usize = 4;
 
 /// Rows that the client has not had yet.
 pub struct Unsent {
@@ -80,12 +85,19 @@ impl Connection<'_> {
                 return Ok(None);
             };
             let count = (batch.num_rows() as u64).min(limit - sent) as usize;
+            // A batch of views may stand for far more than it occupies, but only one row at a time is written out.
+            let is_large =
+                batch.columns().iter().map(|column| held_bytes(column)).sum::<usize>() > LARGE_BYTES;
             let encoders = (batch.columns().iter().zip(unsent.rows.columns()).zip(&unsent.formats))
                 .map(|((array, column), &format)| {
                     ColumnEncoder::new(&array.slice(0, count), column.sql_type, format, time_zone)
                 })
                 .collect::<std::result::Result<Vec<_>, _>>()?;
             for row in 0..count {
+                if is_large {
+                    let bytes: usize = batch.slice(row, 1).columns().iter().map(|it| held_bytes(it)).sum();
+                    reserve(MAX_ENCODED_GROWTH * bytes)?;
+                }
                 self.outbox.put_row(&encoders, row);
                 self.outbox.flush_if_full().await?;
             }

@@ -12,6 +12,7 @@ use futures::stream::BoxStream;
 use futures::{FutureExt, Stream, StreamExt};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
+use understudy_budget::{Budget, StopOnDrop};
 use understudy_council::Client;
 use understudy_dialect::SqlError;
 use understudy_host::{Host, Service};
@@ -132,13 +133,23 @@ impl Tuning {
 }
 
 /// A query's result. Dropping it stops the work on every node.
-pub struct Rows(BoxStream<'static, Result<RecordBatch, Failure>>);
+pub struct Rows {
+    batches: BoxStream<'static, Result<RecordBatch, Failure>>,
+    budget: StopOnDrop,
+}
+
+impl Rows {
+    /// The budget of the query's part on this gateway.
+    pub fn budget(&self) -> Budget {
+        self.budget.budget()
+    }
+}
 
 impl Stream for Rows {
     type Item = Result<RecordBatch, SqlError>;
 
     fn poll_next(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Option<Self::Item>> {
-        self.0.poll_next_unpin(context).map_err(SqlError::from)
+        self.batches.poll_next_unpin(context).map_err(SqlError::from)
     }
 }
 
@@ -218,8 +229,10 @@ impl Engine {
     pub fn run(&self, plan: LogicalPlan, view: ReadView) -> Rows {
         let (sender, batches) = futures::channel::mpsc::channel(0);
         // It runs whether or not its rows are read, so that it can tell when its client has stalled.
-        let outcome = self.0.node.lanes.stream(Lane::Quick, self.query(plan, view).run(sender).into_stream());
-        Rows(batches.map(Ok).chain(outcome.filter_map(async |ended| ended.err().map(Err))).fuse().boxed())
+        let (running, budget) = (self.query(plan, view).run(sender).into_stream(), Budget::until_dropped());
+        let outcome = budget.budget().run(|| self.0.node.lanes.stream(Lane::Quick, running));
+        let batches = batches.map(Ok).chain(outcome.filter_map(async |ended| ended.err().map(Err)));
+        Rows { batches: batches.fuse().boxed(), budget }
     }
 
     /// Writes the rows of an optimized plan from the nodes that produce them, and counts the rows written.
@@ -241,7 +254,7 @@ impl Engine {
                 spills_joins: setbacks.room > Room::Ample,
                 restarts: Some(restarts),
             };
-            let writing = self.0.node.lanes.run(Lane::Quick, query.clone().write(sink, setbacks.clone()));
+            let writing = self.run_until_dropped(query.clone().write(sink, setbacks.clone()));
             let outcome = tokio::select! {
                 outcome = writing => outcome,
                 error = serving => return Err(error.into()),
@@ -264,7 +277,7 @@ impl Engine {
         view: ReadView,
         analyze: bool,
     ) -> Result<Vec<String>, SqlError> {
-        Ok(self.0.node.lanes.run(Lane::Quick, self.query(plan, view).explain(analyze)).await?)
+        Ok(self.run_until_dropped(self.query(plan, view).explain(analyze)).await?)
     }
 
     /// Forgets the table's cached size, as after `COPY` or `ANALYZE`.
@@ -281,6 +294,15 @@ impl Engine {
     /// About how many rows the table had when this gateway last sampled it.
     pub fn estimated_rows(&self, table: TableId) -> Option<f64> {
         self.0.sizes.known(table).map(|size| size.live_rows)
+    }
+
+    /// Runs `work` in the lanes, under a budget of its own that ends with this future.
+    async fn run_until_dropped<T: Send + 'static>(
+        &self,
+        work: impl Future<Output = Result<T, Failure>> + Send + 'static,
+    ) -> Result<T, Failure> {
+        let budget = Budget::until_dropped();
+        budget.budget().attach(self.0.node.lanes.run(Lane::Quick, work)).await
     }
 
     fn query(&self, plan: LogicalPlan, view: ReadView) -> Query {

@@ -8,15 +8,12 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 
 use datafusion::common::{DataFusionError, Result};
 use datafusion::execution::memory_pool::{MemoryLimit, MemoryPool, MemoryReservation, human_readable_size};
-use understudy_dialect::SqlError;
+use understudy_dialect::{CROWDED_OUT, SqlError, checkpoint};
 use understudy_placement::NodeId;
-
-/// DataFusion's operators know a refusal by its variant, which holds nothing but a message.
-const CROWDED: &str = "mostly by others";
 
 /// Whether an error of 53200 was for a share of the pool that might be had at a quieter time.
 pub(crate) fn was_crowded_out(error: &SqlError) -> bool {
-    error.message.contains(CROWDED)
+    error.message.contains(CROWDED_OUT)
 }
 
 #[derive(Debug)]
@@ -58,13 +55,15 @@ impl MemoryPool for Pool {
     }
 
     fn try_grow(&self, reservation: &MemoryReservation, additional: usize) -> Result<()> {
+        // The only call that some operators make to our code for a long time.
+        checkpoint()?;
         let ceiling = self.ceiling(reservation, additional);
         let grown = |reserved: usize| {
             reserved.checked_add(additional).filter(|&total| total <= ceiling || additional == 0)
         };
         self.reserved.try_update(Ordering::Relaxed, Ordering::Relaxed, grown).map(drop).map_err(|_| {
             let is_modest = reservation.size().saturating_add(additional) < self.capacity / 2;
-            let blame = if is_modest { CROWDED } else { "and one operator wants most of it" };
+            let blame = if is_modest { CROWDED_OUT } else { "and one operator wants most of it" };
             DataFusionError::ResourcesExhausted(format!(
                 "{} is out of memory for queries ({self}, {blame}): raise {}",
                 self.node,

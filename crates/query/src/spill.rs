@@ -16,7 +16,7 @@ use bytes::Bytes;
 use datafusion::common::Result;
 use datafusion::execution::{SpillFile, SpillWriter, TempFileFactory};
 use futures::{Stream, StreamExt, stream};
-use understudy_dialect::SqlState;
+use understudy_dialect::{SqlState, checkpoint};
 use understudy_host::Host;
 
 const WRITE_BYTES: usize = 16 << 10;
@@ -77,6 +77,7 @@ impl Drop for Written {
 
 impl Write for Spill {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        checkpoint().map_err(io::Error::other)?;
         let Written { directory, path, bytes: written } = &*self.0;
         if directory.host.disk.free_bytes().is_ok_and(|free| free < directory.least_free_bytes) {
             return Err(directory.full());
@@ -112,6 +113,7 @@ impl SpillFile for Spill {
     fn read_stream(&self) -> Result<Pin<Box<dyn Stream<Item = Result<Bytes>> + Send>>> {
         let (file, mut offset) = (self.0.clone(), 0);
         let mut read = move || {
+            checkpoint()?;
             let mut bytes = vec![0; (file.bytes.load(Relaxed) - offset).min(READ_BYTES) as usize];
             if !bytes.is_empty() {
                 File::open(&file.path)?.read_exact_at(&mut bytes, offset)?;

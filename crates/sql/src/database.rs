@@ -3,11 +3,13 @@
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use datafusion::logical_expr::LogicalPlan;
 use foldhash::HashMap;
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
+use understudy_budget::{Budget, with_room_for_copies};
 use understudy_council::Client;
 use understudy_dialect::{Result, SqlError, SqlState};
 use understudy_host::Host;
@@ -20,7 +22,7 @@ use crate::activity::{Activity, Lookout, Waits, process_id};
 use crate::catalog::{Identity, TEMPORARY_PREFIX};
 use crate::error::failed;
 use crate::interrupt::Interrupt;
-use crate::plan::{PlanCache, Query};
+use crate::plan::{PLAN_COPIES, PlanCache, Query};
 use crate::sequences::Counters;
 use crate::{Account, Session, ddl};
 
@@ -30,12 +32,19 @@ const DATABASE_NAME: &str = "understudy";
 /// Kept for superusers beyond `max_connections`, so that they can find and end others' sessions.
 const RESERVED_CONNECTIONS: usize = 16;
 
+/// The part of a gateway's memory that operators may reserve, and beyond which they spill. The rest is for
+/// sessions, plans, and batches on their way.
+const QUERY_POOL_PERCENT: usize = 75;
+
+/// After this long, planning is [throttled](understudy_budget::threads), and no longer keeps others waiting.
+const MAX_PLANNING_TURN: Duration = Duration::from_millis(20);
+
 /// What an operator may choose about a gateway's statements.
 #[derive(Clone, Debug)]
 pub struct Settings {
-    /// Bytes for the parts of queries that run on the gateway.
+    /// The gateway's memory, which its caches and its pool for queries take their shares of.
     pub memory_bytes: usize,
-    /// Where those parts spill.
+    /// Where the parts of queries that run on the gateway spill.
     pub spill_directory: PathBuf,
     /// The free space that they must leave.
     pub disk_reserve: u64,
@@ -76,7 +85,7 @@ struct Shared {
     max_connections: usize,
     default_variables: Vec<(String, String)>,
     counters: Counters,
-    planners: Arc<Semaphore>,
+    planners: Semaphore,
     /// How the names of this process's temporary schemas begin.
     temporary_prefix: String,
     connections: AtomicU64,
@@ -110,7 +119,7 @@ impl Database {
                 host.clone(),
                 council,
                 understudy_query::Settings {
-                    memory_bytes,
+                    memory_bytes: memory_bytes / 100 * QUERY_POOL_PERCENT,
                     spill_directory,
                     disk_reserve,
                     threads,
@@ -118,11 +127,11 @@ impl Database {
                 },
             )
             .for_workers_with(all_workers_bytes),
-            plans: PlanCache::new(),
+            plans: PlanCache::new(memory_bytes),
             all_workers_bytes,
             max_connections,
             default_variables,
-            planners: Arc::new(Semaphore::new(threads.div_ceil(2))),
+            planners: Semaphore::new(threads.div_ceil(2)),
             temporary_prefix: of_process.clone(),
             connections: AtomicU64::default(),
             waits: Waits::default(),
@@ -271,9 +280,13 @@ impl Database {
         &self,
         work: impl FnOnce() -> Result<T> + Send + 'static,
     ) -> Result<T> {
-        let permit = self.0.planners.clone().acquire_owned().await.map_err(SqlError::internal)?;
-        let planned = tokio::task::spawn_blocking(move || (work(), permit).0);
-        planned.await.map_err(|panic| SqlError::internal(format!("planning failed: {panic}")))?
+        let permit = self.0.planners.acquire().await.map_err(SqlError::internal)?;
+        let mut planning = std::pin::pin!(run_blocking(|| with_room_for_copies(PLAN_COPIES, work)));
+        if let Ok(planned) = tokio::time::timeout(MAX_PLANNING_TURN, &mut planning).await {
+            return planned;
+        }
+        drop(permit);
+        planning.await
     }
 
     pub(crate) fn all_workers_bytes(&self) -> u64 {
@@ -290,12 +303,27 @@ impl Database {
         &self,
         work: impl FnOnce() -> T + Send + 'static,
     ) -> Result<T> {
-        let outcome =
-            self.host().compute(|| std::panic::catch_unwind(std::panic::AssertUnwindSafe(work))).await;
+        let stop = Budget::until_dropped();
+        let budget = stop.budget();
+        let work = move || {
+            understudy_budget::threads::mark_as_background();
+            std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| budget.run(work)))
+        };
+        let outcome = self.host().compute(work).await;
         outcome.map_err(|_| SqlError::internal("converting the data failed"))
     }
 }
 
 fn count_of(sessions: &HashMap<i32, (i32, Arc<Activity>)>, role: &RoleId) -> usize {
     sessions.values().filter(|(_, activity)| activity.identity.role.oid == role.oid).count()
+}
+
+/// Does `work` on a thread that may wait. It stops at its next checkpoint if this future is dropped.
+pub(crate) async fn run_blocking<T: Send + 'static>(
+    work: impl FnOnce() -> Result<T> + Send + 'static,
+) -> Result<T> {
+    let stop = Budget::until_dropped();
+    let budget = stop.budget();
+    let outcome = tokio::task::spawn_blocking(move || budget.run(work)).await;
+    outcome.map_err(|panic| SqlError::internal(format!("the statement failed: {panic}")))?
 }

@@ -3,18 +3,26 @@
 //! A statement is stopped by dropping its future, wherever it waits. Every layer below allows that, provided
 //! that the transaction is then rolled back, as after any error. A commit is never guarded, so a cancel cannot
 //! leave its outcome in doubt.
+//!
+//! A statement that is computing does not wait, so its [checkpoints](understudy_budget) ask here too.
 
+use std::sync::OnceLock;
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::{Instant, sleep_until};
-use understudy_dialect::{Result, SqlError, SqlState};
+use understudy_budget::Stopped;
+use understudy_dialect::{Result, SqlError};
+
+/// A client may send its last statement and close without waiting, so a short one is allowed to finish.
+pub const HANG_UP_GRACE: Duration = Duration::from_millis(250);
 
 #[derive(Default)]
 pub struct Interrupt {
     state: Mutex<State>,
     requests: Notify,
+    has_hung_up: OnceLock<Box<dyn Fn() -> bool + Send + Sync>>,
 }
 
 #[derive(Default)]
@@ -50,6 +58,24 @@ impl Interrupt {
         self.requests.notify_waiters();
     }
 
+    /// Only the first call counts.
+    pub fn watch_connection(&self, has_hung_up: impl Fn() -> bool + Send + Sync + 'static) {
+        self.has_hung_up.get_or_init(|| Box::new(has_hung_up));
+    }
+
+    /// For a statement that has computed for so long without waiting.
+    pub fn reason_to_stop(&self, unyielding: Duration) -> Option<Stopped> {
+        let running = self.state.lock().running;
+        match running {
+            Some(Running { is_cancelled: true, .. }) => Some(Stopped::Cancelled),
+            Some(Running { deadline: Some(deadline), .. }) if deadline <= Instant::now() => {
+                Some(Stopped::TimedOut)
+            }
+            _ if unyielding > HANG_UP_GRACE && self.has_hung_up.get()?() => Some(Stopped::Abandoned),
+            _ => None,
+        }
+    }
+
     pub async fn guard<T>(&self, work: impl Future<Output = Result<T>>) -> Result<T> {
         tokio::select! {
             // First, so that work which is always ready can still be stopped.
@@ -60,15 +86,14 @@ impl Interrupt {
     }
 
     async fn interruption(&self) -> SqlError {
-        let cancelled = |why| SqlState::QUERY_CANCELED.error(format!("canceling statement due to {why}"));
         loop {
             let request = self.requests.notified();
             match self.running() {
-                Running { is_cancelled: true, .. } => return cancelled("user request"),
+                Running { is_cancelled: true, .. } => return Stopped::Cancelled.into(),
                 Running { deadline: None, .. } => request.await,
                 Running { deadline: Some(deadline), .. } => tokio::select! {
                     () = request => {}
-                    () = sleep_until(deadline) => return cancelled("statement timeout"),
+                    () = sleep_until(deadline) => return Stopped::TimedOut.into(),
                 },
             }
         }

@@ -35,6 +35,7 @@ pub use activity::{Histogram, Lookout, Report, SessionReport, Signal, Viewer, Wa
 pub use copy::CopyOut;
 pub use database::{CancelKey, Database, Login, Settings};
 pub use image::{Image, NamedTable, Tables};
+pub use interrupt::HANG_UP_GRACE;
 pub use response::{Notice, Response, Rows};
 pub use session::{Prepared, Session, TransactionStatus};
 pub use syntax::Parsed;

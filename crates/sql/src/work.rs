@@ -89,22 +89,22 @@ impl Work<'_> {
         let (scope, command) = (self.scope(), statement.command.clone());
         let (may_be_keyed, is_short) = (values.is_none(), statement.text.len() <= LONGEST_INLINE_TEXT);
         let (plan, key) = match (may_be_keyed && is_short)
-            .then(|| Plan::keyed(&scope, &command, &key.declared))
+            .then(|| Plan::measured(|| Plan::keyed(&scope, &command, &key.declared).ok_or(())).ok())
             .flatten()
         {
             Some(plan) => (plan, key),
             None => {
                 let planning = move || {
                     let keyed =
-                        (may_be_keyed && !is_short).then(|| Plan::keyed(&scope, &command, &key.declared));
+                        || (may_be_keyed && !is_short).then(|| Plan::keyed(&scope, &command, &key.declared));
                     let general = || Plan::general(&scope, &command, &key.declared, key.values.as_deref());
-                    Ok((keyed.flatten().map_or_else(general, Ok)?, key))
+                    Ok((Plan::measured(|| keyed().flatten().map_or_else(general, Ok))?, key))
                 };
                 self.database.plan_aside(planning).await?
             }
         };
         let plan = Arc::new(plan);
-        self.database.plans().insert(key, &plan);
+        self.database.plans().insert(&key, &plan);
         Ok(plan)
     }
 
@@ -196,7 +196,9 @@ impl Work<'_> {
 
     pub async fn stream(&mut self, query: &Query) -> Result<Batches> {
         let view = self.transaction.view(&query.reads).await.map_err(failed)?;
-        Ok(self.engine().run(query.plan.clone(), view).boxed())
+        let rows = self.engine().run(query.plan.clone(), view);
+        self.client.memory.open_query(rows.budget());
+        Ok(rows.boxed())
     }
 
     pub async fn lock_table(&mut self, table: &Table, mode: LockMode) -> Result<()> {

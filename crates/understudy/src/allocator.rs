@@ -12,6 +12,7 @@ use std::process::Command;
 use std::sync::OnceLock;
 
 use mimalloc::MiMalloc;
+use nix::unistd::{SysconfVar, sysconf};
 
 /// If this is in the environment, the C library's allocator is used.
 const FRUGAL: &CStr = c"UNDERSTUDY_FRUGAL";
@@ -20,6 +21,26 @@ pub fn make_frugal(command: &mut Command) {
     command.env(OsStr::from_bytes(FRUGAL.to_bytes()), "1").env("MALLOC_ARENA_MAX", "2");
     // Left to itself the library raises both, until large buffers lie among small ones and are never given back.
     command.env("MALLOC_MMAP_THRESHOLD_", "262144").env("MALLOC_TRIM_THRESHOLD_", "1048576");
+}
+
+/// Gives freed memory back to the system at once, if more than `bytes` of the process's own are resident.
+pub fn trim_above(bytes: usize) {
+    if private_resident_bytes().is_none_or(|resident| resident <= bytes) {
+        return;
+    }
+    if is_frugal() {
+        // SAFETY: it may be called at any time, from any thread.
+        unsafe { nix::libc::malloc_trim(0) };
+    } else {
+        mimalloc::collect(true);
+    }
+}
+
+fn private_resident_bytes() -> Option<usize> {
+    let pages = std::fs::read_to_string("/proc/self/statm").ok()?;
+    let mut pages = pages.split(' ').skip(1).map(|count| count.parse::<usize>().ok());
+    let (resident, shared) = (pages.next()??, pages.next()??);
+    Some(resident.checked_sub(shared)? * sysconf(SysconfVar::PAGE_SIZE).ok()?? as usize)
 }
 
 pub struct Chosen;

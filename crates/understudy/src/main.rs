@@ -23,9 +23,10 @@ mod upkeep;
 use std::process::ExitCode;
 
 use clap::Parser;
+use understudy_budget::Counting;
 
 #[global_allocator]
-static ALLOCATOR: allocator::Chosen = allocator::Chosen;
+static ALLOCATOR: Counting<allocator::Chosen> = Counting(allocator::Chosen);
 
 fn main() -> ExitCode {
     match cli::Cli::parse().run() {

@@ -5,6 +5,7 @@ use std::sync::{Arc, OnceLock};
 use nix::sys::resource::{Resource::RLIMIT_NOFILE, getrlimit};
 use nix::sys::socket::{Backlog, listen, setsockopt, sockopt};
 use tokio::net::TcpListener;
+use understudy_budget::MemoryLimit;
 use understudy_gateway::{Access, Gateway, LoginLimits, Throttle};
 use understudy_host::Host;
 use understudy_host::real::{self, Priority};
@@ -12,6 +13,7 @@ use understudy_placement::NodeId;
 use understudy_sql::Database;
 use understudy_worker::Worker;
 
+use crate::allocator::trim_above;
 use crate::console::Console;
 use crate::error::{Context, Error, Result};
 use crate::lookout::Lookout;
@@ -28,6 +30,9 @@ const BYTES_PER_LANE_THREAD: u64 = 32 << 20;
 /// Connections that have not logged in, at each stage. Every analyst may reconnect at once.
 const MAX_PENDING_SQL_LOGINS: usize = 2048;
 const MAX_PENDING_CONSOLE_LOGINS: usize = 256;
+
+/// The part of a machine's cores for statements that overstay on the threads of its workers, or gateways.
+const THROTTLED_SHARE: f64 = 0.25;
 
 pub fn run(system: &System, node: NodeId) -> Result<()> {
     let seat = system.local_seat(node)?;
@@ -87,6 +92,7 @@ async fn start_worker(system: &System, seat: &Seat<'_>, host: &Host) -> Result<W
         threads: (2 * cores()).div_ceil(system.machine.workers as usize).min(cores()).min(affordable_threads),
         patient: false,
     };
+    limit_statements(seat.node, "worker_memory", memory_bytes, system.machine.workers);
     let worker = Worker::start(host.clone(), settings).await?;
     understudy_query::serve(worker.clone(), queries);
     Ok(worker)
@@ -120,10 +126,12 @@ async fn start_gateway(system: &System, seat: &Seat<'_>, host: &Host) -> Result<
     ));
 
     let workers: u64 = system.topology.machines.iter().map(|machine| u64::from(machine.workers)).sum();
+    let memory_bytes = system.topology.settings.gateway_memory_bytes(system.machine.gateways);
+    limit_statements(seat.node, "gateway_memory", memory_bytes, system.machine.gateways);
     let settings = understudy_sql::Settings {
         all_workers_bytes: workers
             * system.topology.settings.worker_memory_bytes(system.machine.workers.max(1)),
-        memory_bytes: system.topology.settings.gateway_memory_bytes(system.machine.gateways) as usize,
+        memory_bytes: memory_bytes as usize,
         spill_directory: system.directory_of(seat).join("spill"),
         disk_reserve: system.topology.settings.disk_reserve_bytes(),
         max_connections,
@@ -158,6 +166,14 @@ fn connection_limits(max_connections: usize) -> [usize; 3] {
     }
     [max_connections, MAX_PENDING_SQL_LOGINS, MAX_PENDING_CONSOLE_LOGINS]
         .map(|limit| (limit * available).div_ceil(wanted))
+}
+
+/// The memory that statements share with the rest of the node, and the cores that they may take at the
+/// priority of commits. `sharers` is the number of such nodes on the machine.
+fn limit_statements(node: NodeId, setting: &'static str, memory_bytes: u64, sharers: u32) {
+    let limit = MemoryLimit { bytes: memory_bytes as usize, node: node.to_string(), setting, trim_above };
+    understudy_budget::set_memory_limit(limit);
+    understudy_budget::threads::throttle_to(cores() as f64 * THROTTLED_SHARE / f64::from(sharers));
 }
 
 /// With a longer queue than the default, since every analyst may reconnect at once.

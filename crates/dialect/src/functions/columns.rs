@@ -13,7 +13,7 @@ use arrow::datatypes::{
 
 use crate::values::calendar::{Date, Instant, Time, Timestamp};
 use crate::values::interval::Interval;
-use crate::{Numeric, Result, SqlState, SqlType, TimeZone};
+use crate::{Numeric, Result, SqlState, SqlType, TimeZone, reserve};
 
 pub trait Input<'a>: Sized {
     const TYPE: SqlType;
@@ -81,6 +81,9 @@ primitives! {
 /// Each value is bounded by itself, but a batch of thousands of the longest would not fit in memory.
 const MAX_BATCH_BYTES: usize = 256 << 20;
 
+/// A batch of results of this size is small, so none of them needs a checkpoint.
+const MAX_UNCHECKED_BYTES: usize = 128;
+
 pub fn check_batch(bytes: usize) -> Result<()> {
     let too_much =
         || SqlState::OUT_OF_MEMORY.error("a function's results for one batch of rows exceed 256 MiB");
@@ -99,8 +102,12 @@ macro_rules! built {
                 let (mut builder, mut bytes) = (<$builder>::with_capacity(length), 0);
                 for row in 0..length {
                     let value = compute(row)?.map($write);
-                    bytes += value.as_ref().map_or(0, $bytes);
+                    let more = value.as_ref().map_or(0, $bytes);
+                    bytes += more;
                     check_batch(bytes)?;
+                    if more > MAX_UNCHECKED_BYTES {
+                        reserve(more)?;
+                    }
                     builder.append_option(value);
                 }
                 Ok(Arc::new(builder.finish()))

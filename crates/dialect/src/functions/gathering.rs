@@ -35,8 +35,12 @@ pub fn held_bytes(array: &dyn Array) -> usize {
 /// Of the values that are too long for their views.
 fn outlying_bytes(array: &dyn Array) -> usize {
     match array.data_type() {
-        DataType::Utf8View => array.as_string_view().total_buffer_bytes_used(),
-        DataType::BinaryView => array.as_binary_view().total_buffer_bytes_used(),
+        DataType::Utf8View if !array.as_string_view().data_buffers().is_empty() => {
+            array.as_string_view().total_buffer_bytes_used()
+        }
+        DataType::BinaryView if !array.as_binary_view().data_buffers().is_empty() => {
+            array.as_binary_view().total_buffer_bytes_used()
+        }
         _ => 0,
     }
 }

@@ -13,9 +13,15 @@ use datafusion::logical_expr::{
     ColumnarValue, Expr, ScalarFunctionArgs, ScalarUDFImpl, Signature, TypeSignature, Volatility,
 };
 
-use super::{Input, Output};
+use super::{Input, Output, held_bytes};
 use crate::values::decimal::Shape;
-use crate::{Result, SqlError, SqlType};
+use crate::{Result, SqlError, SqlType, checkpoint, reserve};
+
+/// A constant owns its bytes, and is cloned wherever it is used.
+const CONSTANT_COPIES: usize = 3;
+
+/// A batch of texts up to this long is not worth a checkpoint at each row.
+const MAX_SHORT_TEXT_BYTES: u32 = 128;
 
 #[derive(Clone, Debug)]
 pub enum Returns {
@@ -60,8 +66,14 @@ impl Kernel {
         let values: Vec<ColumnarValue> = arguments.iter().map(constant).collect::<Option<_>>()?;
         (self.signature.volatility == Volatility::Immutable).then(|| {
             let types: Vec<DataType> = values.iter().map(ColumnarValue::data_type).collect();
-            Ok(ScalarValue::try_from_array(&self.run_on(values, 1, &self.return_type(&types)?)?, 0)?)
+            self.run_once(values, &self.return_type(&types)?)
         })
+    }
+
+    fn run_once(&self, constants: Vec<ColumnarValue>, result: &DataType) -> Result<ScalarValue> {
+        let value = self.run_on(constants, 1, result)?;
+        reserve(CONSTANT_COPIES * held_bytes(&value))?;
+        Ok(ScalarValue::try_from_array(&value, 0)?)
     }
 
     fn run_on(&self, values: Vec<ColumnarValue>, length: usize, result: &DataType) -> Result<ArrayRef> {
@@ -69,11 +81,10 @@ impl Kernel {
             ColumnarValue::Scalar(constant) => Ok(Argument { array: constant.to_array()?, mask: 0 }),
             ColumnarValue::Array(array) => Ok(Argument { array, mask: usize::MAX }),
         };
-        (self.run)(&Call {
-            arguments: values.into_iter().map(argument).collect::<Result<_>>()?,
-            length,
-            result,
-        })
+        checkpoint()?;
+        let arguments = values.into_iter().map(argument).collect::<Result<_>>()?;
+        let results = (self.run)(&Call { arguments, length, result })?;
+        checkpoint().map(|()| results)
     }
 }
 
@@ -105,6 +116,8 @@ impl ScalarUDFImpl for Kernel {
     }
 
     fn return_type(&self, types: &[DataType]) -> EngineResult<DataType> {
+        // The optimizer asks this all the time, even in the midst of one rule's work on one expression.
+        checkpoint()?;
         Ok(match (&self.returns, types) {
             (Returns::Always(sql_type), _) => sql_type.arrow(),
             (Returns::LikeFirst, [like, ..]) | (Returns::LikeLast, [.., like]) => like.clone(),
@@ -128,10 +141,7 @@ impl ScalarUDFImpl for Kernel {
         }
         let constant = call.args.iter().all(|value| matches!(value, ColumnarValue::Scalar(_)));
         if constant && self.signature.volatility == Volatility::Immutable {
-            return Ok(ColumnarValue::Scalar(ScalarValue::try_from_array(
-                &self.run_on(call.args, 1, result)?,
-                0,
-            )?));
+            return Ok(ColumnarValue::Scalar(self.run_once(call.args, result)?));
         }
         Ok(ColumnarValue::Array(self.run_on(call.args, call.number_rows, result)?))
     }
@@ -195,8 +205,26 @@ impl Call<'_> {
         )
     }
 
+    /// Whether the whole batch might take long, which only large values can bring about.
+    fn may_be_slow(&self) -> bool {
+        self.arguments.iter().any(|Argument { array, .. }| match array.data_type() {
+            DataType::Utf8View => {
+                let texts = array.as_string_view();
+                !texts.data_buffers().is_empty() && texts.lengths().max() > Some(MAX_SHORT_TEXT_BYTES)
+            }
+            other => !other.is_primitive() && *other != DataType::Boolean,
+        })
+    }
+
     /// Computes each row whose arguments are all present; the others are null.
     pub fn rows<T: Output>(&self, mut compute: impl FnMut(usize) -> Result<Option<T>>) -> Result<ArrayRef> {
+        let checks_each_row = self.may_be_slow();
+        let mut compute = |row| {
+            if checks_each_row {
+                checkpoint()?;
+            }
+            compute(row)
+        };
         match self.nulls() {
             None => T::collect(self.length, self.result, compute),
             Some(nulls) if nulls.null_count() == self.length => Ok(new_null_array(self.result, self.length)),

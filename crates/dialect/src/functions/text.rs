@@ -6,7 +6,7 @@ use base64::engine::general_purpose::STANDARD;
 
 use super::{Call, Library, Returns};
 use crate::values::primitive::{hex, parse_hex, utf8};
-use crate::{Result, SqlError, SqlState, SqlType};
+use crate::{Result, SqlError, SqlState, SqlType, checkpoint, reserve};
 
 const MAX_LENGTH: usize = 1 << 28;
 const BASE64_LINE_BYTES: usize = 57;
@@ -35,9 +35,9 @@ pub(super) fn declare(library: &mut Library) {
         "btrim"(text: &str) -> &str { text.trim_matches(' ') }
         "ltrim"(text: &str) -> &str { text.trim_start_matches(' ') }
         "rtrim"(text: &str) -> &str { text.trim_end_matches(' ') }
-        "btrim"(text: &str, set: &str) -> &str { text.trim_matches(|c| set.contains(c)) }
-        "ltrim"(text: &str, set: &str) -> &str { text.trim_start_matches(|c| set.contains(c)) }
-        "rtrim"(text: &str, set: &str) -> &str { text.trim_end_matches(|c| set.contains(c)) }
+        "btrim"(text: &str, set: &str) -> &str { trim_end(trim_start(text, set)?, set)? }
+        "ltrim"(text: &str, set: &str) -> &str { trim_start(text, set)? }
+        "rtrim"(text: &str, set: &str) -> &str { trim_end(text, set)? }
         "lpad"(text: &str, width: i32) -> String { pad(text, width, " ", true)? }
         "rpad"(text: &str, width: i32) -> String { pad(text, width, " ", false)? }
         "lpad"(text: &str, width: i32, fill: &str) -> String { pad(text, width, fill, true)? }
@@ -49,10 +49,7 @@ pub(super) fn declare(library: &mut Library) {
             bounded(text.matches(old).count() * new.len())?;
             if old.is_empty() { text.to_owned() } else { text.replace(old, new) }
         }
-        "translate"(text: &str, old: &str, new: &str) -> String {
-            let translated = |c| old.chars().position(|listed| listed == c).map_or(Some(c), |at| new.chars().nth(at));
-            text.chars().filter_map(translated).collect::<String>()
-        }
+        "translate"(text: &str, old: &str, new: &str) -> String { translate(text, old, new)? }
         "reverse"(text: &str) -> String { text.chars().rev().collect::<String>() }
         "split_part"(text: &str, delimiter: &str, field: i32) -> &str { split_part(text, delimiter, field)? }
         "ascii"(text: &str) -> i32 { text.chars().next().map_or(0, |first| first as i32) }
@@ -110,6 +107,7 @@ fn each_row(call: &Call, compute: fn(&str, &[Option<&str>]) -> Result<String>) -
         .map(|position| call.argument::<&str>(position))
         .collect::<Result<Vec<_>>>()?;
     <String as super::Output>::collect(call.length, call.result, |row| {
+        checkpoint()?;
         let present = readers
             .iter()
             .zip(&call.arguments)
@@ -128,9 +126,10 @@ pub(super) fn joined(parts: Vec<&str>, separator: &str) -> Result<String> {
     bounded(parts.iter().map(|part| part.len() + separator.len()).sum()).map(|()| parts.join(separator))
 }
 
+/// Whether a text of this length may be made.
 pub(super) fn bounded(bytes: usize) -> Result<()> {
     if bytes <= MAX_LENGTH {
-        Ok(())
+        reserve(bytes)
     } else {
         Err(SqlState::PROGRAM_LIMIT_EXCEEDED.error("requested length too large"))
     }
@@ -168,6 +167,32 @@ fn map_letters(text: &str, is_upper: impl Fn(char) -> bool) -> String {
     text.chars().map(mapped).collect()
 }
 
+fn translate(text: &str, old: &str, new: &str) -> Result<String> {
+    let mut translated = String::with_capacity(text.len());
+    for character in text.chars() {
+        checkpoint()?;
+        let position = old.chars().position(|listed| listed == character);
+        translated.extend(position.map_or(Some(character), |position| new.chars().nth(position)));
+    }
+    Ok(translated)
+}
+
+fn trim_start<'t>(mut text: &'t str, set: &str) -> Result<&'t str> {
+    while let Some(rest) = text.strip_prefix(|character| set.contains(character)) {
+        checkpoint()?;
+        text = rest;
+    }
+    Ok(text)
+}
+
+fn trim_end<'t>(mut text: &'t str, set: &str) -> Result<&'t str> {
+    while let Some(rest) = text.strip_suffix(|character| set.contains(character)) {
+        checkpoint()?;
+        text = rest;
+    }
+    Ok(text)
+}
+
 fn negative_length() -> SqlError {
     SqlState::SUBSTRING_ERROR.error("negative substring length not allowed")
 }
@@ -189,7 +214,10 @@ fn overlay(text: &str, new: &str, start: i32, count: i64) -> Result<String> {
 }
 
 fn pad(text: &str, width: i32, fill: &str, before: bool) -> Result<String> {
+    let fill_bytes = fill.chars().map(char::len_utf8).max().unwrap_or(1);
     bounded(width.max(0) as usize)?;
+    // The padding, and then the whole.
+    reserve(2 * fill_bytes * width.max(0) as usize)?;
     let kept = &text[..offset(text, width.into())];
     let padding: String =
         fill.chars().cycle().take((i64::from(width) - length(kept)).max(0) as usize).collect();
@@ -202,7 +230,8 @@ fn split_part<'t>(text: &'t str, delimiter: &str, field: i32) -> Result<&'t str>
         _ if delimiter.is_empty() => Some(text).filter(|_| field.unsigned_abs() == 1),
         1.. => text.split(delimiter).nth(field as usize - 1),
         _ => {
-            text.split(delimiter).collect::<Vec<_>>().into_iter().nth_back(field.unsigned_abs() as usize - 1)
+            let position = text.split(delimiter).count().checked_sub(field.unsigned_abs() as usize);
+            position.and_then(|position| text.split(delimiter).nth(position))
         }
     };
     Ok(part.unwrap_or(""))

@@ -26,14 +26,16 @@ impl Effort {
 
     pub fn spend_on<T>(&mut self, parse: impl FnOnce() -> T) -> Result<T> {
         STEPS_LEFT.set(self.0);
-        let parsed = parse();
+        let parsed = understudy_budget::catch_stop(parse);
         self.0 = STEPS_LEFT.replace(usize::MAX);
+        let parsed = parsed?;
         if self.0 == 0 { Err(super::too_deep()) } else { Ok(parsed) }
     }
 }
 
 /// Whether the parser may go on. Once it may not, every alternative that it tries fails at once.
 pub fn take_step() -> bool {
+    understudy_budget::or_unwind(understudy_budget::check());
     STEPS_LEFT.set(STEPS_LEFT.get().saturating_sub(1));
     STEPS_LEFT.get() > 0
 }

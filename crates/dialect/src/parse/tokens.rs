@@ -3,6 +3,7 @@
 use datafusion::sql::sqlparser::keywords::Keyword;
 use datafusion::sql::sqlparser::parser::{Parser, ParserError};
 use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan, Tokenizer};
+use understudy_budget::{catch_stop, or_unwind};
 
 use super::effort::Effort;
 use super::grammar::Grammar;
@@ -23,8 +24,7 @@ pub struct Tokens<'t> {
 
 impl<'t> Tokens<'t> {
     pub fn new(text: &'t str) -> Result<Tokens<'t>> {
-        let tokens = Tokenizer::new(&Grammar { nests_joins: true }, text).tokenize_with_location();
-        let mut tokens = tokens.map_err(|error| with_position(error.into(), text))?;
+        let mut tokens = tokenize(text)?;
         tokens.retain(|token| !matches!(token.token, Token::Whitespace(_)));
         let truncated_names = super::names::truncate_names(&mut tokens);
         precedence::disguise_listed_subqueries(&mut tokens);
@@ -80,6 +80,23 @@ impl<'t> Tokens<'t> {
             error
         }
     }
+}
+
+/// Even a space is a token, of nearly a hundred bytes, and the list doubles as it grows.
+fn tokenize(text: &str) -> Result<Vec<TokenWithSpan>> {
+    // The texts of the tokens, which may double too.
+    crate::reserve(2 * text.len())?;
+    let (mut tokens, mut count) = (Vec::new(), 0usize);
+    let counted = |token| {
+        let growth = if count.is_power_of_two() { 2 * count * size_of::<TokenWithSpan>() } else { 0 };
+        or_unwind(understudy_budget::reserve(growth));
+        count += 1;
+        token
+    };
+    let mut tokenizer = Tokenizer::new(&Grammar { nests_joins: true }, text);
+    catch_stop(|| tokenizer.tokenize_with_location_into_buf_with_mapper(&mut tokens, counted))?
+        .map_err(|error| with_position(error.into(), text))?;
+    Ok(tokens)
 }
 
 /// `sqlparser` takes the `->>-` of `list->>-1` for one operator, as PostgreSQL would only if it had a rarer character.

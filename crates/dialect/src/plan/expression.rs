@@ -43,6 +43,7 @@ pub fn unparenthesized(mut expr: &ast::Expr) -> &ast::Expr {
 impl Planner<'_> {
     #[recursive::recursive]
     pub(super) fn bind(&mut self, expr: &ast::Expr) -> Result<Typed> {
+        crate::checkpoint()?;
         let bound = self.bind_form(expr)?;
         if !matches!(expr, ast::Expr::Value(_) | ast::Expr::Identifier(_) | ast::Expr::Nested(_)) {
             check_size(&bound.expr)?;

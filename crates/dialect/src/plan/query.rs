@@ -85,6 +85,7 @@ impl Planner<'_> {
             ),
             (!query.pipe_operators.is_empty(), "a pipe operator"),
         ])?;
+        crate::checkpoint()?;
         self.queries_bound += 1;
         if self.queries_bound > MAX_QUERIES || self.query_depth > MAX_QUERY_DEPTH {
             return Err(crate::parse::too_deep());

@@ -6,9 +6,13 @@
 //!
 //! A fourth is for large writes alone, whose threads [make way](understudy_host::Host::make_way) for short requests.
 //!
+//! Work can move only when it yields. If it does not, its [checkpoints](understudy_budget::threads) give the lane a
+//! new thread instead.
+//!
 //! A lane starts its threads when it is first used, so an idle worker has none.
 
 mod solo;
+mod spawned;
 
 use std::cell::Cell;
 use std::panic::AssertUnwindSafe;
@@ -27,6 +31,7 @@ use understudy_host::real::Priority;
 
 use crate::failure::Failure;
 use solo::Solo;
+use spawned::under_current_budget;
 
 /// How long work may keep a thread before it lets others in its lane have a turn.
 const TURN: Duration = Duration::from_micros(500);
@@ -52,6 +57,9 @@ impl Lane {
     /// Makes the calling thread one of this lane's.
     fn adopt(self) {
         CURRENT.set(Some(self));
+        if self != Lane::Quick {
+            understudy_budget::threads::mark_as_background();
+        }
         match self {
             Lane::Quick => Priority::Quick.adopt(),
             Lane::Steady | Lane::Bulk => Priority::Steady.adopt(),
@@ -85,12 +93,14 @@ impl Drop for Work {
 impl Lanes {
     pub fn new(threads: usize, quick_allowance: Duration) -> Arc<Lanes> {
         let threads = threads.max(1);
+        spawned::inherit_budgets();
         Arc::new(Lanes { threads, quick_allowance, quick: Solo::new(threads), runtimes: Default::default() })
     }
 
+    /// Starts `work` under the caller's budget.
     pub fn spawn(self: &Arc<Self>, lane: Lane, work: impl Future<Output = ()> + Send + 'static) -> Work {
         let (handle, registration) = AbortHandle::new_pair();
-        self.enter(lane, Abortable::new(work, registration).map(drop).boxed());
+        self.enter(lane, under_current_budget(Abortable::new(work, registration).map(drop)));
         Work(handle)
     }
 

@@ -5,8 +5,7 @@
 
 use std::sync::{Arc, OnceLock};
 
-use tokio::runtime::{Builder, Handle};
-use tokio::sync::oneshot;
+use tokio::runtime::{Builder, Runtime};
 
 use super::{Lane, STACK_BYTES};
 
@@ -16,8 +15,7 @@ pub struct Solo(Vec<Seat>);
 struct Seat {
     /// Each of its tasks holds a clone.
     load: Arc<()>,
-    /// The thread ends when the sender is dropped.
-    thread: OnceLock<(Handle, oneshot::Sender<()>)>,
+    runtime: OnceLock<Runtime>,
 }
 
 impl Solo {
@@ -29,25 +27,30 @@ impl Solo {
         let seat =
             self.0.iter().min_by_key(|seat| Arc::strong_count(&seat.load)).expect("a lane has a thread");
         let load = seat.load.clone();
-        seat.thread.get_or_init(start_thread).0.spawn(async move {
+        seat.runtime.get_or_init(start_runtime).spawn(async move {
             work.await;
             drop(load);
         });
     }
 }
 
-fn start_thread() -> (Handle, oneshot::Sender<()>) {
-    // Work arrives from other threads, and must not wait while earlier work takes turn after turn.
-    let runtime =
-        Builder::new_current_thread().global_queue_interval(1).event_interval(4).enable_time().build();
-    let runtime = runtime.expect("a runtime without sockets needs nothing from the system");
-    let (handle, (stop, stopped)) = (runtime.handle().clone(), oneshot::channel());
-    let run = move || {
-        Lane::Quick.adopt();
-        _ = runtime.block_on(stopped);
-        runtime.shutdown_background();
-    };
-    let thread = std::thread::Builder::new().name("quick-lane".into()).stack_size(STACK_BYTES);
-    thread.spawn(run).expect("the process can start threads");
-    (handle, stop)
+/// A runtime of one thread. It is of the multi-threaded kind, because only that can replace its thread.
+fn start_runtime() -> Runtime {
+    Builder::new_multi_thread()
+        .worker_threads(1)
+        .thread_name("quick-lane")
+        .thread_stack_size(STACK_BYTES)
+        .on_thread_start(|| Lane::Quick.adopt())
+        // Work arrives from other threads, and must not wait while earlier work takes turn after turn.
+        .global_queue_interval(1)
+        .event_interval(4)
+        .enable_time()
+        .build()
+        .expect("the process can start threads")
+}
+
+impl Drop for Seat {
+    fn drop(&mut self) {
+        self.runtime.take().into_iter().for_each(Runtime::shutdown_background);
+    }
 }

@@ -25,6 +25,9 @@ use super::{
 };
 use crate::running::Delegated;
 
+/// About how much more than its bytes a plan takes while it is being decoded.
+const DECODED_GROWTH: usize = 8;
+
 #[derive(Debug, PartialEq)]
 pub(crate) enum Codec {
     Whole,
@@ -104,6 +107,7 @@ impl Codec {
     }
 
     pub fn read(&self, encoded: &[u8], functions: &TaskContext) -> Result<Plan> {
+        understudy_dialect::reserve(DECODED_GROWTH * encoded.len())?;
         physical_plan_from_bytes_with_proto_converter(encoded, functions, self, &Nester::default())
     }
 

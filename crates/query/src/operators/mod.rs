@@ -5,6 +5,7 @@
 
 mod bad_row;
 mod barrier;
+mod checked;
 mod codec;
 mod concat;
 mod confirm;
@@ -45,6 +46,7 @@ use datafusion::physical_plan::{
 use futures::stream::BoxStream;
 
 pub(crate) use barrier::Barrier;
+pub(crate) use checked::in_safe_batches;
 pub(crate) use codec::Codec;
 pub(crate) use concat::Concat;
 pub(crate) use confirm::{Confirm, Premise};
@@ -145,7 +147,7 @@ impl<T: Operation> ExecutionPlan for Operator<T> {
 
     fn execute(&self, partition: usize, context: Arc<TaskContext>) -> Result<SendableRecordBatchStream> {
         assert_eq!(partition, 0, "{} has one partition", T::NAME);
-        let batches = self.operation.clone().run(&self.inputs, self.schema(), context)?;
+        let batches = in_safe_batches(self.operation.clone().run(&self.inputs, self.schema(), context)?);
         Ok(Box::pin(RecordBatchStreamAdapter::new(self.schema(), taking_turns(batches))))
     }
 }
@@ -157,7 +159,7 @@ fn for_this_worker(plan: Plan) -> Result<Plan> {
 
 /// Those of them that a gateway makes too.
 pub(crate) fn for_running(plan: &Plan) -> Result<Plan> {
-    frugal::within_memory(&dense::with_dense_aggregates(plan)?)
+    checked::with_checkpoints(&frugal::within_memory(&dense::with_dense_aggregates(plan)?)?)
 }
 
 /// The same columns under the names that `schema` gives them.

@@ -46,6 +46,7 @@ impl Nester {
     /// Also says whether the result is to be nested.
     #[recursive::recursive]
     fn deeper<T>(&self, convert: impl FnOnce() -> Result<T>) -> Result<(T, bool)> {
+        understudy_dialect::checkpoint()?;
         let depth = self.depth.get() + 1;
         if depth > MOST_LEVELS {
             return not_impl_err!("a plan of more than {MOST_LEVELS} levels");

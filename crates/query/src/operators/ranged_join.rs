@@ -18,6 +18,7 @@ use datafusion::physical_plan::projection::ProjectionExec;
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use understudy_rows::{ColumnType, Condition, Test, Value};
 
+use super::checked::Checked;
 use super::spilled_join::divisible_join;
 use super::{Batches, Expression, Operation, Plan, Scan, nodes_of, with_like_inputs};
 use crate::node::provided;
@@ -48,6 +49,9 @@ pub(super) fn with_ranged_joins(plan: Plan) -> Result<Plan> {
 /// The type of `key`, if it is the column that `side`'s one table is first ordered by, and is never null.
 fn leading_type(side: &Plan, key: &Expression) -> Option<ColumnType> {
     let index = key.downcast_ref::<Column>().filter(|_| side.fetch().is_none())?.index();
+    if Checked::of(side).is_some() {
+        return leading_type(side.children()[0], key);
+    }
     if let Some(projection) = side.downcast_ref::<ProjectionExec>() {
         return leading_type(projection.input(), &projection.expr()[index].expr);
     }

@@ -80,13 +80,15 @@ impl Operation for Scan {
                 Ok(chosen) => chosen.0.clone(),
                 Err(_) => self.parts(&running).await?,
             };
-            let batches = parts.into_iter().flat_map(move |(slice, parts)| {
+            let mut batches = parts.into_iter().flat_map(move |(slice, parts)| {
                 let scan = PartView::scan_all(parts, &self.projection, &self.filter);
                 scan.map(|scan| scan.indexed_by(&self.indexed))
                     .into_iter()
                     .flatten()
                     .map(move |batch| (slice, batch))
             });
+            // What is decoded goes into the worker's cache, and stays there long after this query.
+            let batches = std::iter::from_fn(move || understudy_budget::uncounted(|| batches.next()));
             Result::<_>::Ok(futures::stream::iter(batches).map(move |(slice, batch)| {
                 let worker = &running.worker;
                 let batch =

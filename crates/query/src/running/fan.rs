@@ -180,6 +180,8 @@ impl Fan {
                     let parcels = parcels.iter().map(|parcel| parcel.name).collect();
                     Request::Run { ticket, task: task.clone(), plan: plan.clone(), parcels, page_bytes }
                 };
+                // Each worker's message is a copy of the plan.
+                understudy_dialect::reserve(2 * plan.len()).map_err(Failure::Sql)?;
                 let batches = loop {
                     match self.line.open(worker, &run).await {
                         Err(Failure::Lacking) => node.parcels.hand_over(&node.peers, worker, parcels).await?,

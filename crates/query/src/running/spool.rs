@@ -90,6 +90,11 @@ impl Spool {
         Ok(overflow.writer.write(&crate::transport::compact(&batch)?)?)
     }
 
+    /// What it holds apart from its file.
+    pub fn bytes_in_memory(&self) -> usize {
+        self.reservation.size()
+    }
+
     /// The rows, in the order in which they came.
     pub fn drain(self) -> Result<impl Iterator<Item = Result<RecordBatch>> + Send> {
         let rest = self.rest.map(|overflow| open(&*overflow.finish()?)).transpose()?.into_iter().flatten();

@@ -13,6 +13,7 @@ use futures::stream::BoxStream;
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
+use understudy_budget::{Budget, StopOnDrop};
 use understudy_host::{HUNG_AFTER, NetworkError, Service};
 use understudy_placement::{NodeId, WorkerId};
 
@@ -40,12 +41,21 @@ pub(super) struct Ledger {
     gateways: Mutex<HashMap<NodeId, HashMap<QueryId, Query>>>,
 }
 
-#[derive(Default)]
 struct Query {
     tally: Arc<Tally>,
     tickets: HashMap<u64, Entry>,
+    /// For all of the query's tasks on this worker. It is dropped after the tickets, so that a caller who is still
+    /// waiting hears that its task was lost, and not that it was cancelled.
+    budget: StopOnDrop,
     /// Most queries end before anyone need ask about them.
     outlived_an_interval: bool,
+}
+
+impl Default for Query {
+    fn default() -> Query {
+        let (tally, tickets) = Default::default();
+        Query { tally, tickets, budget: Budget::until_dropped(), outlived_an_interval: false }
+    }
 }
 
 struct Entry {
@@ -62,6 +72,7 @@ pub(super) struct Held {
     pub ticket: Ticket,
     pub tally: Arc<Tally>,
     pub open: watch::Receiver<()>,
+    pub budget: Budget,
 }
 
 impl Ledger {
@@ -78,7 +89,7 @@ impl Ledger {
         let query = queries.entry(ticket.query).or_default();
         let (sender, open) = watch::channel(());
         query.tickets.insert(ticket.number, Entry { open: sender, pages: None, materialized: None });
-        Held { ticket, tally: query.tally.clone(), open }
+        Held { ticket, tally: query.tally.clone(), open, budget: query.budget.budget() }
     }
 
     pub fn keep_pages(&self, ticket: Ticket, pages: Pages) {
@@ -104,6 +115,7 @@ impl Ledger {
                 page = pages.next() => page,
                 _ = open.changed() => None,
             };
+            let page = page.filter(|_| open.has_changed().is_ok());
             match &page {
                 Some(Ok(Page { last: false, .. })) => ledger.keep_pages(ticket, pages),
                 _ => ledger.close(ticket),

@@ -204,7 +204,7 @@ impl Server {
         batches: Batches,
     ) -> BoxFuture<'static, Answer> {
         let pages = paginate(batches, page_bytes, held.tally.clone(), (fragment, self.worker.id()));
-        self.ledger.keep_pages(held.ticket, self.node.lanes.stream(lane, pages));
+        self.ledger.keep_pages(held.ticket, held.budget.run(|| self.node.lanes.stream(lane, pages)));
         self.ledger.next_page(held.ticket, self.worker.id()).boxed()
     }
 
@@ -212,7 +212,7 @@ impl Server {
         &self,
         task: Task,
         parcels: Vec<Arc<Parcel>>,
-        Held { ticket, tally, open }: Held,
+        Held { ticket, tally, open, .. }: Held,
     ) -> Arc<Running> {
         let line = Line { node: self.node.clone(), query: ticket.query, tally };
         let cache = self.cache.get_or_init(|| Arc::new(PartCache::new(self.cache_bytes))).clone();

@@ -99,6 +99,7 @@ impl Server {
         plan: Bytes,
     ) -> BoxFuture<'static, Answer> {
         let (held, server, lanes) = (self.ledger.hold(ticket), self.clone(), self.node.lanes.clone());
+        let budget = held.budget.clone();
         let installing = async move {
             let running = server.running(task, Vec::new(), held);
             let request = SetPlanRequest {
@@ -117,6 +118,6 @@ impl Server {
             drop(INSTALLING.scope(running, installing).await?);
             Ok(Reply::Done)
         };
-        async move { lanes.run(Lane::Quick, installing).await }.boxed()
+        budget.attach(async move { lanes.run(Lane::Quick, installing).await }).boxed()
     }
 }

@@ -17,7 +17,7 @@ use understudy_placement::WorkerId;
 
 use super::{Count, FragmentId, Page, Tally};
 use crate::failure::Failure;
-use crate::operators::Batches;
+use crate::operators::{Batches, in_safe_batches};
 
 pub(crate) const PAGE_BYTES: usize = 512 << 10;
 
@@ -31,7 +31,7 @@ pub(crate) fn paginate(
     tally: Arc<Tally>,
     sender: (FragmentId, WorkerId),
 ) -> impl Stream<Item = Result<Page, Failure>> + Send {
-    futures::stream::try_unfold(Some(batches), move |batches| {
+    futures::stream::try_unfold(Some(in_safe_batches(batches).boxed()), move |batches| {
         let tally = tally.clone();
         async move {
             let Some(mut batches) = batches else { return Ok(None) };

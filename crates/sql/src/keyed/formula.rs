@@ -14,6 +14,7 @@ use datafusion::logical_expr::Expr;
 use datafusion::physical_expr::PhysicalExpr;
 use understudy_dialect::{
     Context, Planner, RelationColumn, Result, ResultColumn, SqlError, SqlType, Typed, assign_value, ast,
+    checkpoint, held_bytes, reserve,
 };
 use understudy_rows::{Row, Value, array_of, value_at};
 
@@ -161,6 +162,7 @@ impl Formula {
 
     /// The value of a formula that reads no column.
     pub fn value(&self, arguments: Arguments) -> Result<Value> {
+        checkpoint()?;
         match &self.form {
             Form::Constant(value) => Ok(value.clone()),
             Form::Parameter(index, from) => match stored_value(arguments.get(*index)?)? {
@@ -174,8 +176,12 @@ impl Formula {
     pub fn values(&self, rows: &[Row], arguments: Arguments) -> Result<Vec<Value>> {
         match &self.form {
             _ if rows.is_empty() => Ok(Vec::new()),
-            Form::Constant(_) | Form::Parameter(..) => Ok(vec![self.value(arguments)?; rows.len()]),
-            Form::Column(position) => Ok(rows.iter().map(|row| row[*position].clone()).collect()),
+            Form::Constant(_) | Form::Parameter(..) => {
+                let value = self.value(arguments)?;
+                reserve(outlying_bytes(&value) * rows.len())?;
+                Ok(vec![value; rows.len()])
+            }
+            Form::Column(position) => rows.iter().map(|row| copy(&row[*position])).collect(),
             Form::Computed(_) => values_of(&self.array(Inputs::Rows(rows), arguments)?),
         }
     }
@@ -187,6 +193,7 @@ impl Formula {
             Form::Computed(computed) => computed,
             Form::Constant(_) | Form::Parameter(..) => {
                 let value = self.value(arguments)?;
+                reserve(outlying_bytes(&value) * inputs.len())?;
                 return Ok(array_of(
                     self.sql_type.column_type()?,
                     std::iter::repeat_n(&value, inputs.len()),
@@ -200,7 +207,9 @@ impl Formula {
         let operands = computed.operands.iter().map(operand).collect::<Result<_>>()?;
         let options = RecordBatchOptions::new().with_row_count(Some(inputs.len()));
         let batch = RecordBatch::try_new_with_options(computed.schema.clone(), operands, &options)?;
-        Ok(computed.expression.evaluate(&batch)?.into_array(inputs.len())?)
+        let results = computed.expression.evaluate(&batch)?.into_array(inputs.len())?;
+        // Every caller copies them, and views may stand for far more than they occupy.
+        reserve(held_bytes(&results)).map(|()| results)
     }
 
     /// Keeps the rows for which this condition is true.
@@ -232,11 +241,25 @@ impl Inputs<'_> {
     fn column(self, position: usize, sql_type: SqlType) -> Result<ArrayRef> {
         match self {
             Inputs::Rows(rows) => {
+                reserve(rows.iter().map(|row| outlying_bytes(&row[position])).sum())?;
                 Ok(array_of(sql_type.column_type()?, rows.iter().map(|row| &row[position]))?)
             }
             Inputs::Arrays(arrays, _) => Ok(arrays[position].clone()),
         }
     }
+}
+
+/// What a copy of the value allocates.
+fn outlying_bytes(value: &Value) -> usize {
+    match value {
+        Value::Text(text) => text.len(),
+        Value::Bytes(bytes) => bytes.len(),
+        _ => 0,
+    }
+}
+
+fn copy(value: &Value) -> Result<Value> {
+    reserve(outlying_bytes(value)).map(|()| value.clone())
 }
 
 pub fn stored_value(scalar: &ScalarValue) -> Result<Value> {

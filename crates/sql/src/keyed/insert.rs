@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use foldhash::HashSet;
-use understudy_dialect::{Result, SqlError};
+use understudy_dialect::Result;
 use understudy_query::row_ids;
 use understudy_rows::{Key, Row, value_at};
 use understudy_transaction::Transaction;
@@ -11,6 +11,7 @@ use understudy_transaction::Transaction;
 use super::source::rows_of;
 use super::update::Assignments;
 use super::{Arguments, Compiler, Effected, Formula, Inputs, Projection, Rules};
+use crate::database::run_blocking;
 use crate::error::{UPSERT, affected_twice, failed};
 use crate::plan::targets;
 use crate::syntax::{Action, Change, Effect, build};
@@ -133,10 +134,7 @@ impl Insert {
         let mut rows = if self.may_wait {
             let (formulas, values, context) =
                 (self.rows.clone(), arguments.values.to_vec(), arguments.context);
-            let computing = tokio::task::spawn_blocking(move || {
-                rows_of(&formulas, Arguments { values: &values, context })
-            });
-            computing.await.map_err(SqlError::internal)??
+            run_blocking(move || rows_of(&formulas, Arguments { values: &values, context })).await?
         } else {
             rows_of(&self.rows, arguments)?
         };

@@ -6,19 +6,25 @@
 use std::sync::Arc;
 
 use datafusion::common::ScalarValue;
-use quick_cache::Weighter;
 use quick_cache::sync::Cache;
+use quick_cache::{OptionsBuilder, Weighter};
+use understudy_budget::{measured, uncounted};
 use understudy_dialect::{Result, SqlType};
 
 use super::Plan;
 use crate::catalog::Environment;
 use crate::syntax::{self, Parsed};
 
-/// Each cache is bounded by the length of its texts, of which trees and plans are some tens of times the size.
-const TEXT_BYTES: u64 = 8 << 20;
-/// What even the shortest statement's entry costs, on that scale.
+/// Each of the two caches takes up to this fraction of the gateway's memory, within the second limit.
+const MEMORY_SHARE: usize = 16;
+const MAX_CACHE_BYTES: usize = 512 << 20;
+/// An entry has to fit in one shard.
+const SHARDS: usize = 16;
+/// What an entry takes besides its text and its tree or plan.
 const ENTRY_BYTES: usize = 512;
+const TYPICAL_BYTES: usize = 16 << 10;
 const LONGEST_TEXT: usize = 64 << 10;
+const MAX_KEY_BYTES: usize = 1 << 20;
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct PlanKey {
@@ -29,17 +35,27 @@ pub struct PlanKey {
     pub values: Option<Vec<ScalarValue>>,
 }
 
+impl PlanKey {
+    fn bytes(&self) -> usize {
+        let of_values: usize = self.values.iter().flatten().map(ScalarValue::size).sum();
+        self.text.len() + size_of_val(&*self.declared) + of_values
+    }
+}
+
 pub struct PlanCache {
-    statements: Cache<Arc<str>, Vec<Parsed>, ByLength>,
-    plans: Cache<PlanKey, Arc<Plan>, ByLength>,
+    statements: Cache<Arc<str>, Vec<Parsed>, ByBytes>,
+    plans: Cache<PlanKey, Arc<Plan>, ByBytes>,
 }
 
 impl PlanCache {
-    pub fn new() -> PlanCache {
-        let entries = TEXT_BYTES as usize / ENTRY_BYTES;
+    pub fn new(gateway_bytes: usize) -> PlanCache {
+        let bytes = (gateway_bytes / MEMORY_SHARE).min(MAX_CACHE_BYTES);
+        let mut options = OptionsBuilder::new();
+        options.shards(SHARDS).weight_capacity(bytes as u64).estimated_items_capacity(bytes / TYPICAL_BYTES);
+        let options = || options.build().expect("both capacities are given");
         PlanCache {
-            statements: Cache::with_weighter(entries, TEXT_BYTES, ByLength),
-            plans: Cache::with_weighter(entries, TEXT_BYTES, ByLength),
+            statements: Cache::with_options(options(), ByBytes, Default::default(), Default::default()),
+            plans: Cache::with_options(options(), ByBytes, Default::default(), Default::default()),
         }
     }
 
@@ -48,9 +64,9 @@ impl PlanCache {
         if let Some(statements) = self.statements.get(sql) {
             return Ok(statements);
         }
-        let statements = syntax::parse(sql)?;
+        let statements = measured(|| syntax::parse(sql)).0?;
         if sql.len() <= LONGEST_TEXT {
-            self.statements.insert(sql.into(), statements.clone());
+            uncounted(|| self.statements.insert(sql.into(), statements.clone()));
         }
         Ok(statements)
     }
@@ -59,25 +75,25 @@ impl PlanCache {
         self.plans.get(key)
     }
 
-    pub fn insert(&self, key: PlanKey, plan: &Arc<Plan>) {
-        if key.text.len() <= LONGEST_TEXT && !plan.dependencies.is_momentary {
-            self.plans.insert(key, plan.clone());
+    pub fn insert(&self, key: &PlanKey, plan: &Arc<Plan>) {
+        if key.text.len() <= LONGEST_TEXT && key.bytes() <= MAX_KEY_BYTES && !plan.dependencies.is_momentary {
+            uncounted(|| self.plans.insert(key.clone(), plan.clone()));
         }
     }
 }
 
 #[derive(Clone)]
-struct ByLength;
+struct ByBytes;
 
-impl Weighter<Arc<str>, Vec<Parsed>> for ByLength {
-    fn weight(&self, text: &Arc<str>, _: &Vec<Parsed>) -> u64 {
-        (ENTRY_BYTES + text.len()) as u64
+impl Weighter<Arc<str>, Vec<Parsed>> for ByBytes {
+    fn weight(&self, text: &Arc<str>, statements: &Vec<Parsed>) -> u64 {
+        let of_trees: usize = statements.iter().map(|parsed| size_of::<Parsed>() + parsed.bytes).sum();
+        (ENTRY_BYTES + text.len() + of_trees) as u64
     }
 }
 
-impl Weighter<PlanKey, Arc<Plan>> for ByLength {
-    fn weight(&self, key: &PlanKey, _: &Arc<Plan>) -> u64 {
-        (ENTRY_BYTES + key.text.len() + key.values.iter().flatten().map(ScalarValue::size).sum::<usize>())
-            as u64
+impl Weighter<PlanKey, Arc<Plan>> for ByBytes {
+    fn weight(&self, key: &PlanKey, plan: &Arc<Plan>) -> u64 {
+        (ENTRY_BYTES + key.bytes() + plan.bytes) as u64
     }
 }

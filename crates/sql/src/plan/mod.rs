@@ -12,6 +12,7 @@ use std::time::Duration;
 
 use datafusion::common::ScalarValue;
 use datafusion::logical_expr::LogicalPlan;
+use understudy_budget::{measured, with_room_for_copies};
 use understudy_dialect::{Result, ResultColumn, SqlError, SqlType};
 use understudy_rows::{Filter, TableShape};
 use understudy_transaction::LockMode;
@@ -23,6 +24,9 @@ use crate::catalog::{Dependencies, Environment, Scope, Table};
 use crate::keyed::{Compiler, Keyed};
 use crate::syntax::Command;
 
+/// The binder and the optimizer clone trees freely, and name each expression by printing it, constants and all.
+pub const PLAN_COPIES: usize = 3;
+
 #[derive(Debug)]
 pub struct Plan {
     pub environment: Environment,
@@ -33,6 +37,8 @@ pub struct Plan {
     pub route: Route,
     /// How long it waits before it runs, for `pg_sleep`.
     pub pause: Duration,
+    /// The memory that it takes, once it has been measured.
+    pub bytes: usize,
 }
 
 #[derive(Debug)]
@@ -110,7 +116,15 @@ impl Plan {
         Plan::new(&compiler, columns, route.unwrap_or(Route::Unbound))
     }
 
+    /// The plan that `make` gives, with its size. It is charged to whichever sessions keep it, and not to its maker.
+    pub fn measured<E>(make: impl FnOnce() -> Result<Plan, E>) -> Result<Plan, E> {
+        let (plan, bytes) = measured(|| with_room_for_copies(PLAN_COPIES, make));
+        Ok(Plan { bytes, ..plan? })
+    }
+
     fn new(compiler: &Compiler, columns: Option<Arc<[ResultColumn]>>, route: Route) -> Result<Plan> {
+        // Constant folding passes over errors, and may have passed over an order to stop.
+        understudy_dialect::checkpoint()?;
         let mut dependencies = compiler.scope.notes.lock().dependencies.clone();
         dependencies.is_momentary |= compiler.planner.is_momentary();
         let parameter_types = compiler.planner.parameter_types()?.into();
@@ -121,6 +135,7 @@ impl Plan {
             columns,
             route,
             pause: compiler.planner.pause(),
+            bytes: 0,
         })
     }
 

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use understudy_dialect::{Result, SqlError, SqlState};
 
 use super::at_commit::AtCommit;
+use super::memory::Memory;
 use crate::activity::Activity;
 use crate::catalog::{Environment, Identity};
 use crate::interrupt::Interrupt;
@@ -21,6 +22,7 @@ pub struct Client {
     pub at_commit: AtCommit,
     pub interrupt: Arc<Interrupt>,
     pub activity: Arc<Activity>,
+    pub memory: Memory,
 }
 
 impl Client {
@@ -40,8 +42,10 @@ impl Client {
             }
         }
         let identity = Arc::new(identity);
+        let activity = Arc::new(Activity::new(identity.clone(), interrupt.clone(), variables.clone()));
         Ok(Client {
-            activity: Arc::new(Activity::new(identity.clone(), interrupt.clone(), variables.clone())),
+            memory: Memory::new(&activity),
+            activity,
             identity,
             variables,
             requests: Requests::default(),

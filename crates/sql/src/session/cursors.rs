@@ -6,6 +6,7 @@ use std::sync::Arc;
 use arrow::array::RecordBatch;
 use futures::StreamExt;
 use tokio::sync::Mutex;
+use understudy_budget::Charge;
 use understudy_dialect::{Result, ResultColumn, SqlError, SqlState};
 
 use understudy_query::Spool;
@@ -24,6 +25,8 @@ pub(super) struct Cursor {
     columns: Arc<[ResultColumn]>,
     /// Shared with the answers to `FETCH`, which are read after the statement has returned.
     unread: Arc<Mutex<Unread>>,
+    /// The rows that a held cursor has in memory.
+    _spooled: Option<Arc<Charge>>,
 }
 
 struct Unread {
@@ -34,13 +37,21 @@ struct Unread {
 impl Unread {
     async fn take(&mut self, most: u64) -> Result<Option<RecordBatch>> {
         if self.remainder.is_none() {
-            self.remainder = self.batches.next().await.transpose()?;
+            // If the fetch is cancelled, the query must stop too. A savepoint would otherwise keep it running.
+            let mut batches =
+                std::mem::replace(&mut self.batches, futures::stream::repeat_with(unusable).boxed());
+            self.remainder = batches.next().await.transpose()?;
+            self.batches = batches;
         }
         let Some(batch) = self.remainder.take() else { return Ok(None) };
         let taken = most.min(batch.num_rows() as u64) as usize;
         self.remainder = (taken < batch.num_rows()).then(|| batch.slice(taken, batch.num_rows() - taken));
         Ok(Some(batch.slice(0, taken)))
     }
+}
+
+fn unusable() -> Result<RecordBatch> {
+    Err(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE.error("the cursor cannot be read after a failed fetch"))
 }
 
 impl Session {
@@ -56,11 +67,13 @@ impl Session {
             let message = format!("a session can have at most {MOST_CURSORS} cursors open");
             return Err(SqlState::PROGRAM_LIMIT_EXCEEDED.error(message));
         }
+        let mut spooled = None;
         if is_held {
             let mut spool = Spool::new(self.database.engine().state().runtime_env());
             while let Some(batch) = rows.batches.next().await.transpose()? {
                 spool = self.database.plan_aside(move || Ok(spool.push(batch).map(|()| spool)?)).await?;
             }
+            spooled = Some(self.client.memory.keep(spool.bytes_in_memory())?);
             rows.batches = futures::stream::iter(spool.drain()?).map(|batch| Ok(batch?)).boxed();
         }
         let unread = Arc::new(Mutex::new(Unread { remainder: None, batches: rows.batches.fuse().boxed() }));
@@ -71,6 +84,7 @@ impl Session {
             depth: open.depth(),
             columns: rows.columns,
             unread,
+            _spooled: spooled,
         });
         Ok(())
     }

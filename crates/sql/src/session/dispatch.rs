@@ -43,7 +43,7 @@ impl Session {
         if plan.is_none() && !declared.is_empty() {
             return Err(SqlError::unsupported("a parameter in this kind of statement"));
         }
-        Ok(Prepared { statement: parsed.clone(), parameter_types, columns, plan })
+        Ok(Prepared { statement: parsed.clone(), parameter_types, columns, plan, charge: None })
     }
 
     /// `plan` is the one that the statement was prepared with.
@@ -58,6 +58,7 @@ impl Session {
                 let mut work = self.work().await?;
                 let plan = current_plan(&mut work, parsed, plan).await?;
                 work.client.activity.follow(&plan);
+                work.client.memory.use_plan(plan.bytes);
                 if let Command::Select { never_waits: true, .. } = *parsed.command {
                     work.transaction.set_lock_timeout(Some(Duration::ZERO));
                 }

@@ -4,6 +4,7 @@ mod at_commit;
 mod client;
 mod cursors;
 mod dispatch;
+mod memory;
 mod transactions;
 
 use std::sync::Arc;
@@ -11,7 +12,8 @@ use std::sync::Arc;
 use bytes::Bytes;
 use datafusion::common::ScalarValue;
 use foldhash::HashMap;
-use understudy_dialect::{Context, Result, ResultColumn, SqlError, SqlState, SqlType};
+use understudy_budget::{Budget, Charge};
+use understudy_dialect::{Context, Result, ResultColumn, SqlError, SqlState, SqlType, checkpoint};
 
 pub(crate) use client::Client;
 use transactions::Open;
@@ -28,9 +30,6 @@ use crate::response::{Notice, Response};
 use crate::syntax::{Command, Parsed};
 use crate::variables::Variables;
 use crate::{CancelKey, Database};
-
-/// Bounds what a client can make the gateway hold by never closing its statements.
-const MOST_STATEMENTS: usize = 100_000;
 
 /// How often a transaction's first statement is run again, as after waiting for `ALTER TABLE` or `TRUNCATE`.
 const MOST_FRESH_STARTS: usize = 3;
@@ -58,6 +57,8 @@ pub struct Prepared {
     columns: Option<Arc<[ResultColumn]>>,
     /// Of the query or change that it is, or that it wraps.
     plan: Option<Arc<Plan>>,
+    /// Its tree and plan, from when it is named until its last portal is closed.
+    charge: Option<Arc<Charge>>,
 }
 
 impl Prepared {
@@ -102,8 +103,29 @@ impl Session {
         self.activity().termination.clone().cancelled_owned()
     }
 
+    /// Every call on the session should be made under this, or its computing can be neither stopped nor counted.
+    pub fn budget(&self) -> Budget {
+        self.client.memory.budget.clone()
+    }
+
+    /// Gives a way to learn that the client has gone, for a statement that is too busy to read its socket.
+    pub fn watch_connection(&self, has_hung_up: impl Fn() -> bool + Send + Sync + 'static) {
+        self.client.interrupt.watch_connection(has_hung_up);
+    }
+
+    /// Call this before decoding parameters. It fails if the session has no room for another portal.
+    pub fn start_binding(&mut self, portal: &str, prepared: &Prepared) -> Result<()> {
+        self.start_clock();
+        if portal.is_empty() && prepared.statement.command.may_free_memory() {
+            Ok(())
+        } else {
+            self.client.memory.check()
+        }
+    }
+
     /// The client is being told that it may send its next request.
-    pub fn rest(&self) {
+    pub fn rest(&mut self) {
+        self.client.memory.rest();
         self.activity().end_statement(self.database.waits());
         self.activity().rest(self.status(), &self.client.variables);
     }
@@ -135,8 +157,11 @@ impl Session {
 
     /// Splits and parses a query string. Gives at least one statement, which may be the empty one.
     #[expect(clippy::disallowed_methods, reason = "this is a client's statement")]
-    pub fn parse(&self, sql: &str) -> Result<Vec<Parsed>> {
-        self.database.plans().parse(sql)
+    pub fn parse(&mut self, sql: &str) -> Result<Vec<Parsed>> {
+        self.start_clock();
+        let statements = self.database.plans().parse(sql)?;
+        self.client.memory.use_trees(statements.iter().map(|statement| statement.bytes).sum());
+        Ok(statements)
     }
 
     /// Infers the parameter types that the client left open, and the result's columns.
@@ -184,8 +209,17 @@ impl Session {
     fn start_statement(&mut self, parsed: &Parsed) -> Result<Arc<Interrupt>> {
         self.admit(&parsed.command)?;
         self.grant_requests()?;
-        self.client.interrupt.start_statement(self.client.variables.statement_timeout);
+        self.start_clock();
+        // A session that keeps too much must still be able to let go of it.
+        if !parsed.command.may_free_memory() {
+            checkpoint()?;
+            self.client.memory.check()?;
+        }
         Ok(self.client.interrupt.clone())
+    }
+
+    fn start_clock(&self) {
+        self.client.interrupt.start_statement(self.client.variables.statement_timeout);
     }
 
     pub async fn copy_data(&mut self, chunk: Bytes) -> Result<()> {
@@ -205,13 +239,15 @@ impl Session {
     }
 
     /// Names a statement. The protocol and `PREPARE` share these names; only the empty one may be reused.
-    pub fn name_statement(&mut self, name: &str, prepared: Prepared) -> Result<()> {
+    pub fn name_statement(&mut self, name: &str, mut prepared: Prepared) -> Result<()> {
         if !name.is_empty() && self.statements.contains_key(name) {
             let message = format!("prepared statement \"{name}\" already exists");
             return Err(SqlState::DUPLICATE_PREPARED_STATEMENT.error(message));
-        } else if !name.is_empty() && self.statements.len() >= MOST_STATEMENTS {
-            let message = format!("a session can have at most {MOST_STATEMENTS} prepared statements");
-            return Err(SqlState::PROGRAM_LIMIT_EXCEEDED.error(message));
+        }
+        self.statements.remove(name);
+        if !(name.is_empty() && prepared.statement.command.may_free_memory()) {
+            let bytes = prepared.statement.bytes + prepared.plan.as_ref().map_or(0, |plan| plan.bytes);
+            prepared.charge = Some(self.client.memory.keep(bytes)?);
         }
         self.statements.insert(name.to_owned(), prepared);
         Ok(())

@@ -337,6 +337,7 @@ impl Session {
         if !local {
             change(&mut open.variables_to_keep)?;
         }
-        change(&mut self.client.variables)
+        change(&mut self.client.variables)?;
+        self.client.memory.check()
     }
 }

@@ -1,6 +1,7 @@
 //! Which statement comes next, and the grammar of those that concern only the session.
 
 use datafusion::sql::sqlparser::tokenizer::Token;
+use understudy_budget::current_bytes;
 use understudy_dialect::{Result, SqlError};
 use understudy_transaction::LockMode;
 
@@ -16,12 +17,14 @@ impl Reader<'_> {
     }
 
     pub(super) fn parsed(&mut self, step: impl FnOnce(&mut Self) -> Result<Command>) -> Result<Parsed> {
+        let bytes_before = current_bytes();
         let (command, text) = self.with_text(step)?;
         let harmless = match &command {
             Command::Define(definition) => definition.harmless_text(),
             _ => None,
         };
-        Ok(Parsed::new(harmless.as_deref().unwrap_or(text), command))
+        let parsed = Parsed::new(harmless.as_deref().unwrap_or(text), command);
+        Ok(Parsed { bytes: current_bytes().saturating_sub(bytes_before), ..parsed })
     }
 
     fn command(&mut self) -> Result<Command> {

@@ -36,13 +36,15 @@ pub type Name = Vec<String>;
 pub struct Parsed {
     pub(crate) text: Arc<str>,
     pub(crate) command: Arc<Command>,
+    /// The memory that both take, if it was parsed under a budget.
+    pub(crate) bytes: usize,
     /// The identifiers of the whole query string that were too long. Only its first statement has them.
     pub(crate) truncated_names: Vec<String>,
 }
 
 impl Parsed {
     fn new(text: impl Into<Arc<str>>, command: Command) -> Parsed {
-        Parsed { text: text.into(), command: Arc::new(command), truncated_names: Vec::new() }
+        Parsed { text: text.into(), command: Arc::new(command), truncated_names: Vec::new(), bytes: 0 }
     }
 }
 
@@ -126,6 +128,15 @@ impl Command {
         if let Command::Chain(parts) = self { parts } else { &[] }
     }
 
+    /// Whether it is one of the ways in which a session can give memory back.
+    pub fn may_free_memory(&self) -> bool {
+        match self {
+            Command::Control(control) => !matches!(control, Control::Savepoint(_) | Control::Begin { .. }),
+            Command::Deallocate(_) | Command::Discard(_) | Command::Close(_) | Command::Fetch { .. } => true,
+            _ => false,
+        }
+    }
+
     /// The change that gives the statement its tag, if one does.
     pub fn change(&self) -> Option<&Change> {
         match self {
@@ -160,6 +171,7 @@ pub fn parse(sql: &str) -> Result<Vec<Parsed>> {
     let mut reader = Reader::new(sql)?;
     let mut statements = Vec::new();
     while reader.start_statement() {
+        understudy_dialect::checkpoint()?;
         statements.push(reader.statement()?);
         reader.end_statement()?;
     }

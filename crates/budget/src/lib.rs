@@ -1,0 +1,152 @@
+//! What a statement may use of a node: cooperative cancellation and memory accounting.
+//!
+//! All work for a statement runs under a [`Budget`], which the running thread knows without being
+//! passed it. Two things follow from that.
+//!
+//! - The [allocator](Counting) charges every block to the budget under which it was allocated,
+//!   until it is freed, on whichever thread. No code has to report its memory, so none can forget
+//!   to, and that includes the libraries.
+//! - [`check`] is a *checkpoint*. It fails once the statement has been cancelled, has timed out, has
+//!   lost its client, or holds more memory than it may. It costs a few nanoseconds.
+//!
+//! A checkpoint also notices when the statement has kept its thread for too long without
+//! yielding. The thread then hands its other tasks to a new thread (see [`threads`]). Short work
+//! therefore runs where it is, and long work holds up nobody else.
+//!
+//! # What code that works for a statement must do
+//!
+//! - Call [`check`] in any loop whose length the user decides, at least every few milliseconds.
+//! - Call [`reserve`] before making one allocation that may be far larger than its inputs. An
+//!   allocator cannot refuse, so the question has to be asked beforehand.
+//! - Use [`uncounted`] around work that fills a large cache shared with other statements.
+//! - Carry the budget to other threads and tasks with [`Budget::current`].
+//!
+//! Code that carries commits has no checkpoints, so it is never interrupted. Outside any budget,
+//! as in the simulator, every checkpoint passes.
+
+mod allocator;
+mod memory;
+mod scope;
+pub mod threads;
+
+use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use allocator::Account;
+pub use allocator::{Counting, heap_bytes};
+pub use memory::{Charge, KeptBytes, MemoryLimit, OutOfMemory, set_memory_limit};
+pub use scope::{check, current_bytes, measured, reserve, uncounted, with_room_for_copies};
+
+/// Why a statement may not go on.
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum Stopped {
+    #[error("canceling statement due to user request")]
+    Cancelled,
+    #[error("canceling statement due to statement timeout")]
+    TimedOut,
+    /// Whoever was waiting for the result has gone.
+    #[error("canceling statement because nobody is waiting for it")]
+    Abandoned,
+    #[error(transparent)]
+    OutOfMemory(#[from] OutOfMemory),
+}
+
+/// Says whether work must stop, given how long it has kept its thread without yielding.
+type Watcher = Box<dyn Fn(Duration) -> Option<Stopped> + Send + Sync>;
+
+/// The memory that some work holds on this node, and whether it may go on. Clones share both.
+#[derive(Clone)]
+pub struct Budget(Arc<Shared>);
+
+struct Shared {
+    account: Account,
+    /// What the same statement already held under another budget when this one was made.
+    inherited_bytes: usize,
+    is_abandoned: AtomicBool,
+    watcher: Option<Watcher>,
+}
+
+/// Stops the budget's work when it is dropped.
+#[must_use]
+pub struct StopOnDrop(Budget);
+
+impl Budget {
+    /// A budget whose work also stops when `watcher` gives a reason. Checkpoints ask it every few
+    /// milliseconds, and tell it how long the work has run without yielding.
+    pub fn watched(watcher: impl Fn(Duration) -> Option<Stopped> + Send + Sync + 'static) -> Budget {
+        Budget::assemble(0, Some(Box::new(watcher)))
+    }
+
+    /// A budget for work that goes on elsewhere, and only while the result is kept. What the caller's
+    /// own budget holds counts towards its limit.
+    pub fn until_dropped() -> StopOnDrop {
+        StopOnDrop(Budget::assemble(scope::current_bytes(), None))
+    }
+
+    fn assemble(inherited_bytes: usize, watcher: Option<Watcher>) -> Budget {
+        let is_abandoned = AtomicBool::new(false);
+        Budget(Arc::new(Shared { account: Account::new(), inherited_bytes, is_abandoned, watcher }))
+    }
+
+    /// The budget that this thread is working under.
+    pub fn current() -> Option<Budget> {
+        scope::current_budget()
+    }
+
+    /// The bytes that were allocated under this budget, and have not been freed.
+    pub fn bytes(&self) -> usize {
+        self.0.account.bytes()
+    }
+
+    /// Does `work` under this budget.
+    pub fn run<T>(&self, work: impl FnOnce() -> T) -> T {
+        scope::enter(self, work)
+    }
+
+    /// Polls `work` under this budget, on whichever threads it runs.
+    pub async fn attach<F: Future>(self, work: F) -> F::Output {
+        let mut work = std::pin::pin!(work);
+        std::future::poll_fn(|context| self.run(|| work.as_mut().poll(context))).await
+    }
+
+    /// Whether its [`StopOnDrop`] has been dropped.
+    pub fn is_abandoned(&self) -> bool {
+        self.0.is_abandoned.load(Ordering::Acquire)
+    }
+
+    fn reason_to_stop(&self, unyielding: Duration) -> Option<Stopped> {
+        if self.is_abandoned() {
+            return Some(Stopped::Abandoned);
+        }
+        self.0.watcher.as_ref().and_then(|watcher| watcher(unyielding))
+    }
+}
+
+impl StopOnDrop {
+    /// A handle to run the work with, which does not keep it alive.
+    pub fn budget(&self) -> Budget {
+        self.0.clone()
+    }
+}
+
+impl Drop for StopOnDrop {
+    fn drop(&mut self) {
+        self.0.0.is_abandoned.store(true, Ordering::Release);
+    }
+}
+
+/// Runs library code whose callbacks cannot return an error. They stop it with [`or_unwind`] instead.
+/// Whatever `work` changes must be thrown away if it fails.
+pub fn catch_stop<T>(work: impl FnOnce() -> T) -> Result<T, Stopped> {
+    catch_unwind(AssertUnwindSafe(work))
+        .map_err(|payload| *payload.downcast::<Stopped>().unwrap_or_else(|panic| resume_unwind(panic)))
+}
+
+/// Unwinds to the enclosing [`catch_stop`] if a checkpoint has failed. This is no panic, and logs nothing.
+pub fn or_unwind(checkpoint: Result<(), Stopped>) {
+    if let Err(stopped) = checkpoint {
+        resume_unwind(Box::new(stopped));
+    }
+}

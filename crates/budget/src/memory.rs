@@ -1,0 +1,182 @@
+//! How much memory a statement may hold, and how much a session may keep.
+//!
+//! Both limits are *dynamic thresholds*, as a network switch has for its ports: nobody may hold more
+//! than a multiple of what is still free. One statement on a quiet node can so have most of it. Many
+//! greedy ones end up with equal shares, the largest failing first, and some room always remains for
+//! small ones. Nothing has to be divided up beforehand, and the sum cannot pass the node's setting.
+
+use std::sync::OnceLock;
+use std::sync::atomic::{AtomicUsize, Ordering};
+
+use bytesize::ByteSize;
+
+use crate::allocator::heap_growth;
+use crate::{Budget, heap_bytes};
+
+/// A statement may hold this many times what is still free.
+const TIMES_FREE: usize = 4;
+/// No statement is refused this much, so that short ones go on while the node is full.
+const MIN_STATEMENT_BYTES: usize = 512 << 10;
+
+/// A session may keep this fraction of the node's memory, and all of them together the second.
+const SESSION_SHARE: usize = 8;
+const ALL_SESSIONS_SHARE: usize = 3;
+const MIN_SESSION_BYTES: usize = 256 << 10;
+const KEPT_STEP_BYTES: usize = 32 << 10;
+
+/// What is resident is looked at whenever the heap has grown by this fraction of the limit.
+const TRIM_STEPS: usize = 16;
+
+static LIMIT: OnceLock<MemoryLimit> = OnceLock::new();
+static RESERVED_BYTES: AtomicUsize = AtomicUsize::new(0);
+static GROWTH_AT_LAST_TRIM: AtomicUsize = AtomicUsize::new(0);
+static KEPT_BY_ALL_SESSIONS: AtomicUsize = AtomicUsize::new(0);
+
+/// The most that this process's heap may hold, and how to name that in an error.
+#[derive(Debug)]
+pub struct MemoryLimit {
+    pub bytes: usize,
+    pub node: String,
+    pub setting: &'static str,
+    /// Makes the allocator give freed memory back to the system, if more than so many bytes are resident.
+    pub trim_above: fn(usize),
+}
+
+impl MemoryLimit {
+    /// An allocator keeps freed memory for a while, and cannot always use it for blocks of other sizes. So what
+    /// is resident can be several times the heap.
+    fn trim_now_and_then(&self, more: usize) {
+        let (growth, step) = (heap_growth(), self.bytes / TRIM_STEPS);
+        if growth.saturating_sub(GROWTH_AT_LAST_TRIM.load(Ordering::Relaxed)) + more >= step {
+            GROWTH_AT_LAST_TRIM.store(growth, Ordering::Relaxed);
+            (self.trim_above)(self.bytes.saturating_sub(2 * step + more));
+        }
+    }
+}
+
+/// Until this is called there is no limit. Only the first call counts.
+pub fn set_memory_limit(limit: MemoryLimit) {
+    LIMIT.get_or_init(|| limit);
+}
+
+/// A statement or a session has wanted more than its share.
+#[derive(Clone, Debug, thiserror::Error)]
+#[error(
+    "{} is out of memory: this {holder} needs {}, and may have {} of {} ({})",
+    limit.node, size(*needed_bytes), size(*allowed_bytes), limit.setting, size(limit.bytes)
+)]
+pub struct OutOfMemory {
+    holder: &'static str,
+    needed_bytes: usize,
+    allowed_bytes: usize,
+    limit: &'static MemoryLimit,
+}
+
+fn size(bytes: usize) -> ByteSize {
+    ByteSize::b(bytes as u64)
+}
+
+impl OutOfMemory {
+    /// Whether the statement might well fit when the node is quieter.
+    pub fn is_due_to_others(&self) -> bool {
+        self.needed_bytes < self.limit.bytes / 3
+    }
+}
+
+/// Room for an allocation that is about to be made. Without it, many threads could each find the same
+/// room free.
+#[derive(Default)]
+pub(crate) struct Reservation(usize);
+
+impl Drop for Reservation {
+    fn drop(&mut self) {
+        if self.0 > 0 {
+            RESERVED_BYTES.fetch_sub(self.0, Ordering::Relaxed);
+        }
+    }
+}
+
+/// Whether a statement that holds `held` bytes may go on, and allocate `more`.
+pub(crate) fn admit(held: usize, more: usize) -> Result<Reservation, OutOfMemory> {
+    let Some(limit) = LIMIT.get() else { return Ok(Reservation(0)) };
+    // A request that could never be met must not frighten others meanwhile.
+    let reservation = Reservation(if more <= limit.bytes.saturating_sub(heap_bytes()) { more } else { 0 });
+    let reserved_by_others = match reservation.0 {
+        0 => RESERVED_BYTES.load(Ordering::Relaxed),
+        bytes => RESERVED_BYTES.fetch_add(bytes, Ordering::Relaxed),
+    };
+    let held_by_others = heap_bytes().saturating_sub(held) + reserved_by_others;
+    let free_without_it = limit.bytes.saturating_sub(held_by_others);
+    let allowed_bytes = (free_without_it / (TIMES_FREE + 1) * TIMES_FREE).max(MIN_STATEMENT_BYTES);
+    let needed_bytes = held.saturating_add(more);
+    if needed_bytes <= allowed_bytes {
+        limit.trim_now_and_then(more);
+        return Ok(reservation);
+    }
+    Err(OutOfMemory { holder: "statement", needed_bytes, allowed_bytes, limit })
+}
+
+/// One session's part of what all sessions keep between their statements.
+#[derive(Default)]
+pub struct KeptBytes(usize);
+
+impl KeptBytes {
+    /// Records what the session keeps now.
+    pub fn set(&mut self, bytes: usize) {
+        // Small changes are left out, or every statement would write to one shared word.
+        if bytes == 0 || bytes.abs_diff(self.0) >= KEPT_STEP_BYTES {
+            KEPT_BY_ALL_SESSIONS.fetch_add(bytes.wrapping_sub(self.0), Ordering::Relaxed);
+            self.0 = bytes;
+        }
+    }
+
+    /// Fails if that is more than its share.
+    pub fn check(&self) -> Result<(), OutOfMemory> {
+        let Some(limit) = LIMIT.get() else { return Ok(()) };
+        let by_others = KEPT_BY_ALL_SESSIONS.load(Ordering::Relaxed).saturating_sub(self.0);
+        let free_without_it = (limit.bytes / ALL_SESSIONS_SHARE).saturating_sub(by_others);
+        let allowed_bytes = (free_without_it / 2).min(limit.bytes / SESSION_SHARE).max(MIN_SESSION_BYTES);
+        if self.0 <= allowed_bytes {
+            return Ok(());
+        }
+        Err(OutOfMemory { holder: "session", needed_bytes: self.0, allowed_bytes, limit })
+    }
+}
+
+impl Drop for KeptBytes {
+    fn drop(&mut self) {
+        self.set(0);
+    }
+}
+
+/// Counts, against a budget, memory that it keeps alive but did not allocate. Dropping this ends that.
+pub struct Charge {
+    budget: Budget,
+    bytes: isize,
+}
+
+impl Charge {
+    /// Adds `bytes` to what `budget` holds.
+    pub fn new(budget: &Budget, bytes: usize) -> Charge {
+        let bytes = bytes as isize;
+        budget.0.account.adjust(bytes);
+        Charge { budget: budget.clone(), bytes }
+    }
+
+    /// As given to [`Charge::new`].
+    pub fn bytes(&self) -> usize {
+        self.bytes as usize
+    }
+}
+
+impl Drop for Charge {
+    fn drop(&mut self) {
+        self.budget.0.account.adjust(-self.bytes);
+    }
+}
+
+impl std::fmt::Debug for Charge {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(formatter, "Charge({})", self.bytes)
+    }
+}

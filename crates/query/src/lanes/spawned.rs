@@ -1,0 +1,38 @@
+//! Tasks that are started for a statement work under its budget, even those that DataFusion starts.
+
+use std::any::Any;
+
+use datafusion::common::runtime::{JoinSetTracer, set_join_set_tracer};
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use understudy_budget::Budget;
+
+type Output = Box<dyn Any + Send>;
+
+pub(super) fn under_current_budget<F: Future + Send + 'static>(work: F) -> BoxFuture<'static, F::Output> {
+    match Budget::current() {
+        Some(budget) => budget.attach(work).boxed(),
+        None => work.boxed(),
+    }
+}
+
+/// Applies to the whole process.
+pub(super) fn inherit_budgets() {
+    // It fails only if it has been done before.
+    _ = set_join_set_tracer(&InheritBudget);
+}
+
+struct InheritBudget;
+
+impl JoinSetTracer for InheritBudget {
+    fn trace_future(&self, work: BoxFuture<'static, Output>) -> BoxFuture<'static, Output> {
+        under_current_budget(work)
+    }
+
+    fn trace_block(&self, work: Box<dyn FnOnce() -> Output + Send>) -> Box<dyn FnOnce() -> Output + Send> {
+        match Budget::current() {
+            Some(budget) => Box::new(move || budget.run(work)),
+            None => work,
+        }
+    }
+}

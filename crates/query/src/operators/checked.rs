@@ -1,0 +1,191 @@
+//! Checkpoints in DataFusion's operators, which know nothing of a statement's budget.
+//!
+//! An operator can be stopped only where it calls our code. So every batch that leaves one passes through a
+//! [`Checked`] node. That is not enough for a join, which may try billions of pairs without giving a row, so its
+//! filter gets a checkpoint too.
+//!
+//! Between two checkpoints an operator deals with one batch, and may copy it. A batch of *views* can stand for far
+//! more than it occupies, as when a join pairs one long text with thousands of rows. Such a batch is cut up first.
+
+use std::fmt;
+use std::hash::{Hash, Hasher};
+use std::sync::Arc;
+
+use datafusion::arrow::array::RecordBatch;
+use datafusion::arrow::datatypes::{DataType, Schema, SchemaRef};
+use datafusion::common::Result;
+use datafusion::execution::TaskContext;
+use datafusion::logical_expr::ColumnarValue;
+use datafusion::physical_expr::PhysicalExpr;
+use datafusion::physical_expr::expressions::{Column, lit};
+use datafusion::physical_plan::aggregates::{AggregateExec, AggregateMode};
+use datafusion::physical_plan::filter::FilterExec;
+use datafusion::physical_plan::joins::utils::JoinFilter;
+use datafusion::physical_plan::joins::{HashJoinExec, NestedLoopJoinExec};
+use datafusion::physical_plan::projection::ProjectionExec;
+use futures::{Stream, StreamExt};
+use understudy_dialect::{checkpoint, held_bytes, reserve};
+
+use super::{Batches, Expression, Operation, Plan, Sink, with_like_inputs};
+
+/// A batch that stands for more than this, and for much more than it occupies, is cut up.
+const MAX_EXPANDED_BYTES: usize = 4 << 20;
+
+/// For a plan that is about to be run.
+pub(super) fn with_checkpoints(plan: &Plan) -> Result<Plan> {
+    rewrite(plan, false)
+}
+
+/// A sink computes the projections just beneath it by itself, so nothing may come between them.
+fn rewrite(plan: &Plan, is_beneath_sink: bool) -> Result<Plan> {
+    let is_sinks_own = is_beneath_sink && plan.is::<ProjectionExec>();
+    let rewrite_input = |input| rewrite(input, is_sinks_own || Sink::of(plan).is_some());
+    let inputs = plan.children().into_iter().map(rewrite_input).collect::<Result<Vec<_>>>()?;
+    let is_unchanged = plan.children().into_iter().zip(&inputs).all(|(old, new)| Arc::ptr_eq(old, new));
+    let node =
+        with_checked_filter(if is_unchanged { plan.clone() } else { with_like_inputs(plan, inputs)? })?;
+    Ok(if !is_sinks_own && needs_checking(plan) { Checked.in_place_of(plan, vec![node]) } else { node })
+}
+
+/// Whether a node may give more batches than it takes, or ones that stand for more.
+fn needs_checking(plan: &Plan) -> bool {
+    let has_long_values = |position: usize| {
+        let schema = plan.schema();
+        let data_type = schema.field(position).data_type();
+        !data_type.is_primitive() && *data_type != DataType::Boolean
+    };
+    if let Some(projection) = plan.downcast_ref::<ProjectionExec>() {
+        let mut columns = projection.expr().iter().enumerate();
+        columns.any(|(position, column)| !column.expr.is::<Column>() && has_long_values(position))
+    } else if plan.is::<FilterExec>() {
+        // It joins small batches together again.
+        (0..plan.schema().fields().len()).any(has_long_values)
+    } else if let Some(aggregate) = plan.downcast_ref::<AggregateExec>() {
+        // Partial states go straight to one of our nodes, some of which take the aggregate apart.
+        !matches!(aggregate.mode(), AggregateMode::Partial | AggregateMode::PartialReduce)
+    } else {
+        // Our own nodes check themselves.
+        plan.name().ends_with("Exec")
+    }
+}
+
+fn with_checked_filter(plan: Plan) -> Result<Plan> {
+    let checked = |filter: &JoinFilter| {
+        let expression = Arc::new(CheckedFilter(filter.expression().clone()));
+        JoinFilter::new(expression, filter.column_indices().to_vec(), filter.schema().clone())
+    };
+    if let Some(join) = plan.downcast_ref::<HashJoinExec>()
+        && let Some(filter) = join.filter()
+    {
+        return join.builder().with_filter(Some(checked(filter))).reset_state().build_exec();
+    }
+    let Some(join) = plan.downcast_ref::<NestedLoopJoinExec>() else { return Ok(plan) };
+    // Without a filter, a semi-join would still go through every pair.
+    let always = JoinFilter::new(lit(true), Vec::new(), Arc::new(Schema::empty()));
+    Ok(Arc::new(NestedLoopJoinExec::try_new(
+        join.left().clone(),
+        join.right().clone(),
+        Some(checked(join.filter().unwrap_or(&always))),
+        join.join_type(),
+        join.projection().as_deref().map(<[usize]>::to_vec),
+    )?))
+}
+
+/// Passes its input on. Being one of our nodes, it takes turns and gives [safe batches](in_safe_batches).
+#[derive(Debug)]
+pub(super) struct Checked;
+
+impl Operation for Checked {
+    const NAME: &str = "Checked";
+
+    fn run(self: Arc<Self>, inputs: &[Plan], _: SchemaRef, context: Arc<TaskContext>) -> Result<Batches> {
+        Ok(inputs[0].execute(0, context)?)
+    }
+}
+
+impl fmt::Display for Checked {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(Self::NAME)
+    }
+}
+
+/// The same rows, with a checkpoint before each batch, and room in the budget to make a full copy of it.
+pub(crate) fn in_safe_batches(mut batches: Batches) -> impl Stream<Item = Result<RecordBatch>> + Send {
+    // The parts of a batch that are still to come, last first.
+    let mut parts = Vec::new();
+    futures::stream::poll_fn(move |context| {
+        let batch = match parts.pop() {
+            Some(part) => part,
+            None => match batches.poll_next_unpin(context) {
+                std::task::Poll::Ready(Some(Ok(batch))) => batch,
+                other => return other,
+            },
+        };
+        Some(first_safe_part(batch, &mut parts)).into()
+    })
+}
+
+fn first_safe_part(mut batch: RecordBatch, later_parts: &mut Vec<RecordBatch>) -> Result<RecordBatch> {
+    loop {
+        let expanded_bytes: usize = batch.columns().iter().map(|column| held_bytes(column)).sum();
+        if expanded_bytes <= MAX_EXPANDED_BYTES {
+            return Ok(checkpoint().map(|()| batch)?);
+        }
+        // DataFusion charges each part for all the buffers that it shares, so real bytes are left together.
+        if batch.num_rows() == 1 || expanded_bytes <= 2 * batch.get_array_memory_size() {
+            return Ok(reserve(expanded_bytes).map(|()| batch)?);
+        }
+        let half = batch.num_rows() / 2;
+        later_parts.push(batch.slice(half, batch.num_rows() - half));
+        batch = batch.slice(0, half);
+    }
+}
+
+/// A join's filter, with a checkpoint before each batch of pairs.
+#[derive(Debug, Eq)]
+struct CheckedFilter(Expression);
+
+impl PhysicalExpr for CheckedFilter {
+    fn data_type(&self, schema: &Schema) -> Result<DataType> {
+        self.0.data_type(schema)
+    }
+
+    fn nullable(&self, schema: &Schema) -> Result<bool> {
+        self.0.nullable(schema)
+    }
+
+    fn evaluate(&self, pairs: &RecordBatch) -> Result<ColumnarValue> {
+        checkpoint()?;
+        self.0.evaluate(pairs)
+    }
+
+    fn children(&self) -> Vec<&Expression> {
+        vec![&self.0]
+    }
+
+    fn with_new_children(self: Arc<Self>, mut children: Vec<Expression>) -> Result<Expression> {
+        Ok(Arc::new(CheckedFilter(children.remove(0))))
+    }
+
+    fn fmt_sql(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt_sql(formatter)
+    }
+}
+
+impl PartialEq for CheckedFilter {
+    fn eq(&self, other: &CheckedFilter) -> bool {
+        self.0.eq(&other.0)
+    }
+}
+
+impl Hash for CheckedFilter {
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        self.0.hash(state);
+    }
+}
+
+impl fmt::Display for CheckedFilter {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(formatter)
+    }
+}

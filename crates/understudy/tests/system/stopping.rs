@@ -1,0 +1,230 @@
+//! All work can be stopped, judged by the nodes' processor time and not by what the client is told.
+//!
+//! Each statement here would compute for many minutes at least. It is stopped once it is well under way, and the
+//! nodes may then use only a little more processor time before they fall idle. A slow machine passes later.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use tokio::time::sleep;
+use tokio_postgres::{Client, NoTls};
+
+use crate::support::{System, rows, until};
+
+/// The processor time by which a statement is taken to be under way.
+const UNDER_WAY: Duration = Duration::from_millis(400);
+/// For all the nodes together, from when the client knows that the statement has ended.
+const MAX_AFTERWARDS: Duration = Duration::from_secs(2);
+/// The kernel counts processor time in hundredths of a second.
+const TICK: Duration = Duration::from_millis(10);
+
+#[derive(Clone, Copy, Debug)]
+enum Way {
+    Cancel,
+    Timeout,
+    Disconnect,
+}
+
+/// The gateway and the workers.
+struct Nodes(Vec<i64>);
+
+/// The fields of a `stat` file that follow the name, which begin with the state.
+fn stat(path: &str) -> Vec<String> {
+    let text = std::fs::read_to_string(format!("{path}/stat")).unwrap_or_default();
+    text.rsplit_once(") ").map_or("", |(_, fields)| fields).split(' ').map(str::to_owned).collect()
+}
+
+impl Nodes {
+    fn of(system: &System) -> Nodes {
+        let nodes = system.nodes().into_iter();
+        let computing = nodes.filter(|node| !node["name"].as_str().unwrap().starts_with("council"));
+        Nodes(computing.map(|node| node["pid"].as_i64().unwrap()).collect())
+    }
+
+    fn processor_time(&self) -> Duration {
+        let ticks =
+            |pid| stat(&format!("/proc/{pid}"))[11..13].iter().flat_map(|it| it.parse::<u32>()).sum::<u32>();
+        TICK * self.0.iter().map(ticks).sum::<u32>()
+    }
+
+    fn runnable_threads(&self) -> BTreeSet<String> {
+        let threads = self.0.iter().flat_map(|pid| std::fs::read_dir(format!("/proc/{pid}/task")).unwrap());
+        let paths = threads.flatten().map(|thread| thread.path().display().to_string());
+        paths.filter(|path| stat(path)[0] == "R").collect()
+    }
+
+    /// Watches for a moment. A thread that is waiting for a core all that while counts as busy too.
+    async fn are_idle(&self) -> bool {
+        let (before, mut always_runnable) = (self.processor_time(), self.runnable_threads());
+        for _ in 0..4 {
+            sleep(Duration::from_millis(50)).await;
+            always_runnable = &always_runnable & &self.runnable_threads();
+        }
+        always_runnable.is_empty() && self.processor_time() - before <= 3 * TICK
+    }
+
+    async fn use_up(&self, time: Duration) {
+        let before = self.processor_time();
+        while self.processor_time() - before < time {
+            sleep(TICK).await;
+        }
+    }
+}
+
+async fn stops(system: &System, nodes: &Nodes, way: Way, setup: &str, sql: &str) {
+    let shown = format!("{way:?} of {setup}; {sql:.200}");
+    let (client, connection) = tokio_postgres::connect(&system.url(), NoTls).await.unwrap();
+    let connection = tokio::spawn(connection);
+    rows(&client, setup).await;
+    if let Way::Timeout = way {
+        rows(&client, "SET statement_timeout = '500ms'").await;
+    }
+    let stopping = async {
+        nodes.use_up(UNDER_WAY).await;
+        match way {
+            Way::Cancel => client.cancel_token().cancel_query(NoTls).await.unwrap(),
+            Way::Timeout => {}
+            Way::Disconnect => connection.abort(),
+        }
+        std::future::pending().await
+    };
+    let error = tokio::select! {
+        outcome = client.batch_execute(sql) => outcome.expect_err(&shown),
+        never = stopping => never,
+    };
+    match way {
+        Way::Disconnect => assert!(error.is_closed(), "{shown}: {error:?}"),
+        _ => assert_eq!(error.code().map(|code| code.code()), Some("57014"), "{shown}: {error:?}"),
+    }
+    let before = nodes.processor_time();
+    while !nodes.are_idle().await {
+        assert!(nodes.processor_time() - before < MAX_AFTERWARDS, "the nodes are still busy after {shown}");
+    }
+}
+
+/// `r` has many rows with few values, and `kv` has a long text under one key.
+async fn start() -> (System, Client, Nodes) {
+    let system = System::start(&["--workers", "2"]);
+    let client = system.connect().await;
+    rows(&client, "CREATE TABLE r AS SELECT i, i % 6 AS q FROM generate_series(1, 1000000) i").await;
+    rows(&client, "CREATE TABLE kv (k int PRIMARY KEY, v text); INSERT INTO kv VALUES (1, 'a')").await;
+    let nodes = Nodes::of(&system);
+    while !nodes.are_idle().await {}
+    (system, client, nodes)
+}
+
+/// Each statement is stopped in one of the ways, in turn.
+async fn all_stop(system: &System, nodes: &Nodes, setup: &str, statements: &[impl AsRef<str>]) {
+    for (sql, way) in statements.iter().zip([Way::Cancel, Way::Timeout, Way::Disconnect].iter().cycle()) {
+        stops(system, nodes, *way, setup, sql.as_ref()).await;
+    }
+}
+
+/// No pair of rows passes it. It calls none of our functions, which have checkpoints of their own.
+const NEVER: &str = "(a.i < b.i AND b.i < a.i)";
+/// Takes the product of two lengths of a million.
+const SLOW: &str = "translate(repeat(v, 1000000), repeat('é', 1000000), '')";
+
+#[tokio::test(flavor = "multi_thread")]
+async fn joins_that_give_no_rows_stop() {
+    let (system, _client, nodes) = start().await;
+    let mut statements =
+        vec!["SELECT count(*) FROM r a, r b WHERE (a.q + b.q) * (a.q + b.q) % 4 = 2".to_owned()];
+    for condition in [NEVER.to_owned(), format!("a.q = b.q AND {NEVER}")] {
+        for kind in ["INNER", "LEFT", "RIGHT", "FULL"] {
+            statements.push(format!("SELECT count(a.i), count(b.i) FROM r a {kind} JOIN r b ON {condition}"));
+        }
+        for test in ["EXISTS", "NOT EXISTS", "a.q = 9 OR EXISTS"] {
+            statements
+                .push(format!("SELECT count(*) FROM r a WHERE {test} (SELECT FROM r b WHERE {condition})"));
+        }
+    }
+    statements.push("SELECT count(*) FROM r a, r b, r c".to_owned());
+    statements.push(format!("CREATE TABLE pairs AS SELECT a.i FROM r a, r b WHERE {NEVER}"));
+    statements.push(format!("UPDATE r a SET q = 0 FROM r b WHERE {NEVER}"));
+    statements.push(format!("EXPLAIN ANALYZE SELECT a.i FROM r a, r b WHERE {NEVER}"));
+    all_stop(&system, &nodes, "", &statements).await;
+    // These run in tasks that the library for stages has started.
+    all_stop(&system, &nodes, "SET force_plan_shape = exchanging", &statements[4..7]).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn every_other_operator_stops() {
+    let (system, _client, nodes) = start().await;
+    let endless = "generate_series(1, 1000000000000) n";
+    let statements = [
+        format!("SELECT n FROM {endless} WHERE n < 0"),
+        format!("SELECT n % 1000, count(*) FROM {endless} GROUP BY 1"),
+        format!("SELECT DISTINCT n % 7 FROM {endless}"),
+        format!("SELECT n FROM {endless} ORDER BY -n LIMIT 1"),
+        format!("SELECT n FROM {endless} ORDER BY -n OFFSET 1000000000000"),
+        format!("SELECT max(place) FROM (SELECT row_number() OVER () AS place FROM {endless}) places"),
+        format!("SELECT n % 2 FROM {endless} EXCEPT SELECT n % 2 FROM {endless}"),
+        "WITH RECURSIVE t(n) AS (SELECT 1::int8 UNION ALL SELECT n + 1 FROM t) SELECT max(n) FROM t"
+            .to_owned(),
+        "SELECT count(*) FROM r, generate_series(1, 1000000 + q) n WHERE n < 0".to_owned(),
+        "SELECT count(*) FROM r, unnest(string_to_array(repeat(q || ',', 1000), ',')) x, r b".to_owned(),
+        format!("SELECT {SLOW} FROM kv"),
+        format!("SELECT k FROM kv ORDER BY {SLOW}"),
+        format!("SELECT count(*) FROM kv a JOIN (SELECT {SLOW} AS w FROM kv) b ON a.v = b.w"),
+        "SELECT count(*) FROM r WHERE md5(repeat('x', 10000 + q)) = md5(repeat('y', 10000 + q))".to_owned(),
+    ];
+    all_stop(&system, &nodes, "", &statements).await;
+    let setup = format!("BEGIN; DECLARE c CURSOR FOR SELECT n FROM {endless} WHERE n < 0; SAVEPOINT s");
+    stops(&system, &nodes, Way::Cancel, &setup, "FETCH c").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_gateways_own_computing_stops() {
+    let (system, _client, nodes) = start().await;
+    let constant = SLOW.replace("(v,", "('a',");
+    for way in [Way::Cancel, Way::Timeout, Way::Disconnect] {
+        stops(&system, &nodes, way, "", &format!("SELECT {SLOW} FROM kv WHERE k = 1")).await;
+        stops(&system, &nodes, way, "", &format!("SELECT {constant}")).await;
+    }
+    let statements = [
+        format!("UPDATE kv SET v = {SLOW} WHERE k = 1"),
+        format!("INSERT INTO kv VALUES (2, {constant})"),
+        format!("PREPARE p(text) AS SELECT $1; EXECUTE p({constant})"),
+        format!("CREATE TABLE checked (v text CHECK ({SLOW} <> '')); INSERT INTO checked VALUES ('a')"),
+        format!("ALTER TABLE kv ADD w text DEFAULT {constant}"),
+        format!("CREATE VIEW slow AS SELECT {constant}"),
+        "SELECT ltrim(repeat('a', 3000000), repeat('é', 3000000) || 'a')".to_owned(),
+    ];
+    all_stop(&system, &nodes, "", &statements).await;
+}
+
+/// More such statements than there are threads, so that none would be left if each kept one.
+#[tokio::test(flavor = "multi_thread")]
+async fn statements_that_never_yield_hold_up_no_login_commit_or_query() {
+    let (system, client, nodes) = start().await;
+    let threads = std::thread::available_parallelism().unwrap().get();
+    let constant = SLOW.replace("(v,", "('a',");
+    let mut connections = Vec::new();
+    for sql in [
+        format!("SELECT {SLOW} FROM kv WHERE k = 1"),
+        format!("SELECT {SLOW} FROM kv"),
+        format!("SELECT {constant} FROM r"),
+    ] {
+        for _ in 0..=threads {
+            let (hog, connection) = tokio_postgres::connect(&system.url(), NoTls).await.unwrap();
+            let sql = sql.clone();
+            connections.push(tokio::spawn(connection));
+            tokio::spawn(async move { hog.batch_execute(&sql).await });
+        }
+    }
+    let active = "SELECT count(*) FROM pg_stat_activity WHERE query LIKE 'SELECT translate%'";
+    until(&client, active, &[&connections.len().to_string()]).await;
+    nodes.use_up(UNDER_WAY).await;
+
+    let newcomer = system.connect().await;
+    rows(&newcomer, "UPDATE kv SET v = 'b' WHERE k = 1").await;
+    assert_eq!(rows(&newcomer, "SELECT max(v) FROM kv").await, ["b"]);
+
+    connections.iter().for_each(|connection| connection.abort());
+    until(&client, active, &["0"]).await;
+    let before = nodes.processor_time();
+    while !nodes.are_idle().await {
+        assert!(nodes.processor_time() - before < MAX_AFTERWARDS * threads as u32);
+    }
+}
