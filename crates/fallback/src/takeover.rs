@@ -38,7 +38,8 @@ impl<M: Machine> SliceCopy<M> {
                 let asked = node.ask(witness.worker, self.slice.id, Request::Depose(roles));
                 let testimony: Option<WitnessTestimony> =
                     timeout(node.settings.silence, asked).await.ok()?.ok()?;
-                (testimony?, None)
+                // The witness may share this worker's bad network, so the council must see for itself.
+                (testimony?, trouble.needs_corroboration().then_some(self.peer))
             }
             Witness::Council => (self.ask_witness(&roles).await?, Some(self.peer)),
         };

@@ -80,16 +80,16 @@ impl Host {
     }
 
     async fn check(&self, others: &[NodeId]) {
-        if self.has_any_steady_link(others).await {
-            let mut findings = self.self_check.0.lock();
-            (findings.steady_at, findings.late_answer_at) = (Some(Instant::now()), None);
-            return;
-        }
         let ping = |&node: &NodeId| self.round_trip(node, ANSWER_TIMEOUT);
         let answers: FuturesUnordered<_> = others.iter().map(ping).collect();
-        if answers.any(|answer| std::future::ready(answer.is_ok())).await {
+        let is_heard = answers.any(|answer| std::future::ready(answer.is_ok()));
+        let (is_steady, is_heard) = futures::join!(self.has_any_steady_link(others), is_heard);
+        let mut findings = self.self_check.0.lock();
+        if is_steady {
+            (findings.steady_at, findings.late_answer_at) = (Some(Instant::now()), None);
+        } else if is_heard {
             probe!("a node finds that its own network is unsteady");
-            self.self_check.0.lock().late_answer_at = Some(Instant::now());
+            findings.late_answer_at = Some(Instant::now());
         }
     }
 

@@ -127,6 +127,7 @@ impl Plan {
         settings.fallback.missed_change_budget = self.missed_change_budget;
         settings.fallback.disk_reserve = 2 << 10;
         settings.fallback.scrub_rest = self.scrub_rest;
+        settings.fallback.machines = (0..self.workers as u32).map(|worker| worker % self.machines).collect();
         settings.undo_budget = self.undo_budget;
         settings
     }

@@ -93,7 +93,7 @@ impl Detector {
         }
         let mut accusations = self.accusations.lock();
         let is_upheld = accusations.uphold(from, accusation, evidence, Instant::now());
-        if is_upheld && accusations.is_flapping(accused) {
+        if is_upheld && accusations.is_flapping(accused) && !self.is_quarantined(accused) {
             probe!("council: a flapping worker is quarantined");
             let detector = self.clone();
             self.host
