@@ -222,7 +222,7 @@ impl Node {
         let Pulse { incarnation, slowness, stuck_for, busy, disk_space, leaving } = pulse;
         // A commit waits for several syncs in a row, so a disk far slower than this one is given up sooner.
         let own = self.log.slowness().max(self.lateness.worst_lately());
-        let is_outpaced = slowness > self.settings.stall() / 2 && own < slowness / 8;
+        let is_outpaced = slowness > self.settings.stall() / 2 && own < slowness / 8 && !self.is_disk_full();
         let is_slow = is_outpaced || (slowness > self.settings.stall() && self.is_brisk());
         let is_stuck = stuck_for > self.settings.stall() && self.is_brisk();
         // Two workers in quarantine are no better than each other, and two copies are better than one.
@@ -246,9 +246,10 @@ impl Node {
     }
 
     /// Whether this worker's disk and tasks are doing well enough for it to blame another's. When all are
-    /// saturated, evicting a copy helps nobody.
+    /// saturated or full, evicting a copy helps nobody.
     pub fn is_brisk(&self) -> bool {
         self.log.slowness().max(self.lateness.worst_lately()) < self.settings.stall() / 4
+            && !self.is_disk_full()
     }
 
     pub fn serve_heartbeats(self: &Arc<Node>) {
