@@ -21,4 +21,32 @@ only 330 transactions committed.
 
 - Two bulk writers each wrote and then wanted to read the whole table, which always deadlocked. A bulk writer now locks the table first.
 - After a bulk `DELETE`, a cascade removes every row that has no parent. Under a deferred key that could include a row whose parent was yet to be
-  inserted. That combination now gets `0A000`.
+  inserted. That combination got `0A000`, until actions stopped looking for orphans (below).
+
+## Actions need the old keys
+
+**The problem.** With parents 1 and 2 and a child of 2, `UPDATE parent SET id = id + 1` passed
+`ON UPDATE RESTRICT`. Every action was carried out by looking for orphans afterwards, and row 1 had
+taken row 2's place. Only `NO ACTION` is a question about the final state. The same cause let a
+statement that deleted and reinserted a key pass `ON DELETE RESTRICT` and skip `ON DELETE CASCADE`.
+The tests had moved one key at a time.
+
+**Options.** Refusing such statements would have been a fourth `0A000` with this one cause. Instead a
+statement now keeps the old and new values of its referenced columns, as PostgreSQL's triggers do, and
+each action is a join with that *transition table*. A keyed statement has the rows at hand. A bulk one
+stages its rows, as it already did for `RETURNING`, but only if some foreign key has an action for
+what it does. That removed the three refusals: `ON UPDATE CASCADE` of many rows, a cascade under a
+deferred key, and a `MERGE` that both deletes and changes keys. The cost of staging was not measured.
+
+## `ON CONFLICT` among the proposed rows
+
+The lowered `INSERT` arm listed the hidden row id as a value, so `ON CONFLICT` failed on any table
+without a primary key. No test had one with `UNIQUE`. Trying its relatives against PostgreSQL found:
+
+- With two unique indexes, duplicates were removed under one and then under the other. Of `(1, 'a'),
+  (2, 'a'), (2, 'b')` that kept only the first, where PostgreSQL also inserts the third. The exact
+  answer is sequential. Computing it in one place would limit a load to one node's memory, so the query
+  runs a fixed number of rounds of window functions, and refuses a chain that is still undecided.
+- The arbiters were joined by `OR`, which compares every pair of rows: 20,000 rows into 20,000 took
+  2.7 s. Each now has a join of its own.
+- Nothing said which of two equal rows came first, and `1.0` and `1.00` were not taken as equal.

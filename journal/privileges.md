@@ -24,3 +24,28 @@ user with the grant through a role. Any cost is below that noise.
 - Owners, grants and sessions refer to a role by oid, so a new role inherits nothing from a dropped one of the same name.
 - A change that reads its table needs `SELECT`, even `DELETE FROM t`. PostgreSQL asks only if a column is mentioned, but
   our two write paths would each have had to get that right.
+
+## A review as an attacker
+
+Every statement, function and system table was read with the question of what a user without grants
+gains from it. `tests/system/break_in.rs` keeps the cases. The two largest have their own entries:
+[pasted SQL](stored-sql.md) and [views that hide rows](views-that-hide-rows.md).
+
+| found | now |
+| --- | --- |
+| a refresh ran as its caller, so an owner could have an administrator run `setval` or `set_config` | it runs as the owner, with settings of its own |
+| a sequence named by oid could be another session's temporary one | every use of a relation checks whose it is |
+| an error from a cascade, or from the check after it, quoted rows of a table that the user could not read | the detail is left out |
+| a table's former owner kept its sequences, and an administrator's `ADD .. serial` made one that the owner could not alter | sequences follow their table |
+| `GRANT .. ON ALL TABLES` included sequences, and `REFERENCES` could be granted but was ignored | as in PostgreSQL, with `GRANT ON SEQUENCE` |
+| an object could be given to a role without `CREATE` on its schema, and altered without `USAGE` | both are needed |
+| anybody could `ANALYZE` any table | it needs `SELECT` |
+| a table named by digits could stand in for the relation with that oid | the number comes first |
+
+Nothing was found in the plan cache, whose key has the role's oid; in `pg_stat_activity` and the
+`understudy` tables, which show a statement's text only to those who act for its user; in `COMMENT`;
+or in settings, none of which changes the user.
+
+**Left as in PostgreSQL.** A foreign key tells whoever may insert a child whether a parent exists. A
+default, check or view runs its functions as whoever uses it, so an administrator should not write to
+a stranger's table. Definitions, comments and estimated sizes are public.

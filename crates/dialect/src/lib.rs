@@ -32,7 +32,7 @@ pub use parse::{
 };
 pub use plan::{
     Catalog, ForeignFunction, PlannedQuery, Planner, Relation, RelationColumn, ResultColumn, SessionLiteral,
-    Typed, assign_value, assignment_cast, check_collation, column_name,
+    Typed, assign_value, assignment_cast, check_collation, column_name, sort_key,
 };
 pub use repeatability::{is_repeatable, is_repeatable_expression};
 pub use types::{Element, SqlType};

@@ -117,10 +117,8 @@ impl ScalarUDFImpl for Require {
                 let values: Vec<_> =
                     named.iter().map(|column| text_at(column, row)).collect::<Result<_>>()?;
                 let detail = format!("Failing row has ({})=({}).", text_at(names, 0)?, values.join(", "));
-                return Err(SqlState::new(&text_at(state, 0)?)
-                    .error(text_at(message, 0)?)
-                    .with_detail(detail)
-                    .into());
+                let error = SqlState::new(&text_at(state, 0)?).error(text_at(message, 0)?);
+                return Err(if named.is_empty() { error } else { error.with_detail(detail) }.into());
             }
         }
         Ok(value.clone())

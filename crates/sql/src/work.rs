@@ -148,9 +148,10 @@ impl Work<'_> {
             }
             Route::Bulk(write) => {
                 Box::pin(self.prepare_for(touch(write.table(), None))).await?;
-                let (count, rows) = Box::pin(write.run(self)).await?;
-                Box::pin(self.uphold(touch(write.table(), None).filter(|_| count > 0))).await?;
-                Some((count, rows))
+                let written = Box::pin(write.run(self)).await?;
+                let touch = touch(write.table(), None).filter(|_| written.count > 0);
+                Box::pin(self.uphold(touch.map(|touch| touch.with(written.transition)))).await?;
+                Some((written.count, written.returned))
             }
             Route::Chain(chain) => {
                 Some(Box::pin(chain.run(self, command.parts(), &plan.parameter_types, values)).await?)

@@ -159,8 +159,13 @@ impl Planner<'_> {
             return Ok(Typed::new(unknown.expr.clone(), to));
         }
         let lower = literal.to_ascii_lowercase();
-        self.momentary |= ["now", "today", "tomorrow", "yesterday"].iter().any(|word| lower.contains(word));
-        Ok(Typed::constant(crate::decode(Some(literal.as_bytes()), to, Format::Text, self.context)?, to))
+        let is_relative = ["now", "today", "tomorrow", "yesterday"].iter().any(|word| lower.contains(word));
+        self.momentary |= is_relative;
+        self.has_session_literals |= is_relative || to.element().unwrap_or(to) == SqlType::TimestampTz;
+        Ok(Typed::constant(
+            crate::decode(Some(literal.as_bytes()), to, Format::Text, self.literal_context)?,
+            to,
+        ))
     }
 
     fn convert(&self, expr: Expr, from: SqlType, to: SqlType, explicit: bool) -> Result<Expr> {

@@ -52,6 +52,7 @@ use datafusion::logical_expr::{Expr, LogicalPlan};
 use understudy_rows::Value;
 
 pub use catalog::{Catalog, ForeignFunction, Relation, RelationColumn};
+pub use comparison::sort_key;
 pub use expression::check_collation;
 pub use select::column_name;
 pub use session_literals::SessionLiteral;
@@ -115,6 +116,9 @@ pub struct Planner<'a> {
     parameter_types: Vec<Option<SqlType>>,
     parameter_values: Option<&'a [ScalarValue]>,
     momentary: bool,
+    /// In which the statement's literals are read.
+    literal_context: Context,
+    has_session_literals: bool,
     literal_notes: Option<session_literals::LiteralNotes>,
     pause: Duration,
     /// The queries that enclose what is being bound, outermost first.
@@ -149,6 +153,8 @@ impl<'a> Planner<'a> {
             parameter_types: parameter_types.to_vec(),
             parameter_values: None,
             momentary: false,
+            literal_context: context,
+            has_session_literals: false,
             literal_notes: None,
             pause: Duration::ZERO,
             scopes: Vec::new(),

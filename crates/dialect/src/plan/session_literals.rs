@@ -13,7 +13,7 @@ use datafusion::logical_expr::Expr;
 use datafusion::sql::sqlparser::tokenizer::Span;
 
 use super::{Planner, Typed};
-use crate::SqlType;
+use crate::{Context, SqlType};
 
 const LABEL: &str = "literal";
 
@@ -33,6 +33,17 @@ pub(super) struct LiteralNotes {
 }
 
 impl Planner<'_> {
+    /// Reads literals as they were read at another time or in another zone. A prepared statement is
+    /// bound again for new values of its parameters, and must keep the values of its literals.
+    pub fn reading_literals_in(self, literal_context: Context) -> Self {
+        Planner { literal_context, ..self }
+    }
+
+    /// Whether any literal that was bound might have had another value in another [`Context`].
+    pub fn has_session_literals(&self) -> bool {
+        self.has_session_literals
+    }
+
     /// Makes the planner collect [`Planner::session_literals`]. Its plans must then not be run.
     pub fn noting_literals(self) -> Self {
         Planner { literal_notes: Some(LiteralNotes::default()), ..self }

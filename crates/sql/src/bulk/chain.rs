@@ -136,11 +136,11 @@ impl Chain {
                         }
                         None => {}
                     }
-                    touches.extend(
-                        part.change()
-                            .filter(|_| count > 0)
-                            .map(|change| Touch::of(write.table().clone(), change, None)),
-                    );
+                    if let Some(change) = part.change().filter(|_| count > 0) {
+                        touches.push(
+                            Touch::of(write.table().clone(), change, None).with(write.transition(&staged)?),
+                        );
+                    }
                     writes.push((write, staged));
                 }
                 Route::Query(query) => {

@@ -1,19 +1,24 @@
 //! From the result of a lowered query to the rows that are written.
 //!
 //! The plans here end in the same columns: the new row, checked against the table's constraints; then, as
-//! needed, what `RETURNING` carries from other tables, the old key, and a flag for each kind of write.
+//! needed, what `RETURNING` carries from other tables, the old key, a flag for each kind of write, and
+//! what a [`Transition`] needs.
 
 use std::sync::Arc;
 
 use datafusion::execution::SessionState;
 use datafusion::logical_expr::expr::{Case, WindowFunction};
 use datafusion::logical_expr::{Expr, ExprFunctionExt, LogicalPlan, LogicalPlanBuilder, ident, lit};
-use understudy_dialect::{Result, ResultColumn, SqlError, SqlType};
+use understudy_dialect::{Result, ResultColumn, SqlError, SqlType, packed};
 use understudy_query::{Output, new_row_id, require};
+use understudy_rows::ColumnId;
 use understudy_transaction::BulkAction;
 
+use super::conflicts::Conflicts;
 use super::returning::{Returning, by_position};
-use crate::catalog::Table;
+use crate::catalog::{Reaction, Scope, Table};
+use crate::error::UPSERT;
+use crate::integrity::Transition;
 use crate::keyed::Compiler;
 use crate::plan::targets::RowPattern;
 
@@ -30,6 +35,23 @@ pub struct Lowered {
     /// Whether `ON CONFLICT` searched the table by its primary key.
     pub is_arbitrated_by_key: bool,
     pub returning: Option<Returning>,
+    /// Present if a foreign key has an action to take on the rows that refer to the changed ones.
+    pub transition: Option<TransitionLayout>,
+}
+
+/// Where the plan has the columns of a [`Transition`].
+#[derive(Debug)]
+pub struct TransitionLayout {
+    columns: Vec<ColumnId>,
+    positions: Vec<usize>,
+}
+
+impl TransitionLayout {
+    /// `staged` scans the table in which the plan's rows were staged.
+    pub fn over(&self, staged: LogicalPlan) -> Result<Transition> {
+        let rows = project(staged, self.positions.iter().copied().map(column_at).collect())?;
+        Ok(Transition { rows, columns: self.columns.clone() })
+    }
 }
 
 /// What it means when a statement gives two rows for one key.
@@ -52,7 +74,7 @@ pub struct Selected {
     pub arm_number: Option<usize>,
     pub first_carried: usize,
     /// Of `ON CONFLICT`.
-    pub arbiters: Vec<Vec<usize>>,
+    pub conflicts: Conflicts,
 }
 
 /// The lists pair a position in the table with the query's column that holds its new value.
@@ -79,6 +101,7 @@ impl Lowered {
             twice: Twice::Duplicate,
             moves_keys: false,
             is_arbitrated_by_key: false,
+            transition: None,
             returning,
         })
     }
@@ -116,28 +139,43 @@ impl Lowered {
             }
         }
 
+        let referenced = selected.columns_acted_on(compiler.scope, &table)?;
+        let transition = (!referenced.is_empty()).then(|| {
+            let is_delete = |arm: &SelectedArm| matches!(arm, SelectedArm::Delete);
+            let is_deleted = selected.is_in(&old, is_delete).unwrap_or(lit(is_delete(&selected.arms[0])));
+            let mut positions = append(&mut columns, [is_deleted]);
+            for position in referenced.iter().map(|&id| table.definition.place_of(id)) {
+                let value = packed(old[position].clone(), table.columns[position].sql_type);
+                let before = append(&mut columns, [value])[0];
+                positions.extend([before, if needs_row { position } else { before }]);
+            }
+            TransitionLayout { columns: referenced, positions }
+        });
+
         let mut plan = LogicalPlanBuilder::new(selected.plan.clone());
         if let Some(acts) = selected.is_in(&old, |arm| !matches!(arm, SelectedArm::Nothing)) {
             plan = plan.filter(acts)?;
         }
-        let plan = project(plan.build()?, columns)?;
-        let state = compiler.scope.database.engine().state();
-        let moves_keys = selected.arms.iter().any(moves);
-        let plan = match twice {
-            // A slice ignores a second change of a row, which is enough unless the rows are used for more.
-            Twice::ChangeOnce if moves_keys || returning.is_some() => one_for_each(state, plan, &old_key)?,
-            Twice::InsertOne => {
-                selected.arbiters.iter().try_fold(plan, |plan, key| one_for_each(state, plan, key))?
-            }
-            _ => plan,
+        let (plan, state) = (plan.build()?, compiler.scope.database.engine().state());
+        let is_inserted = selected.is_in(&old, |arm| matches!(arm, SelectedArm::Insert(_)));
+        let plan = match is_inserted.filter(|_| !selected.conflicts.arbiters.is_empty()) {
+            Some(_) if twice == Twice::InsertOne => selected.conflicts.keep_first(state, plan)?,
+            Some(is_inserted) => selected.conflicts.refuse_repeats(state, plan, is_inserted)?,
+            None => plan,
         };
+        let mut plan = project(plan, columns)?;
+        let moves_keys = selected.arms.iter().any(moves);
+        // A slice ignores a second change of a row, which is enough unless the rows are used for more.
+        if twice == Twice::ChangeOnce && (moves_keys || returning.is_some() || transition.is_some()) {
+            plan = one_for_each(state, plan, &old_key)?;
+        }
         let assigned: Vec<_> =
             selected.arms.iter().flat_map(SelectedArm::values).map(|&(at, _)| at).collect();
         Ok(Lowered {
             plan: checked(compiler, &table, plan, &assigned)?,
             moves_keys,
-            is_arbitrated_by_key: selected.arbiters.contains(key),
-
+            is_arbitrated_by_key: twice == Twice::Fail(UPSERT) && selected.conflicts.arbiters.is_empty(),
+            transition,
             table,
             outputs,
             twice,
@@ -156,6 +194,29 @@ impl SelectedArm {
 }
 
 impl Selected {
+    /// The referenced columns of the foreign keys that have an action for what the arms do.
+    fn columns_acted_on(&self, scope: &Scope, table: &Table) -> Result<Vec<ColumnId>> {
+        let mut columns = Vec::new();
+        for (_, key) in scope.references_to(table)? {
+            let acts = |arm: &SelectedArm| match arm {
+                SelectedArm::Delete => key.on_delete != Reaction::NoAction,
+                SelectedArm::Update(set) => {
+                    key.on_update != Reaction::NoAction
+                        && set
+                            .iter()
+                            .any(|&(at, _)| key.referenced.contains(&table.definition.columns[at].id))
+                }
+                SelectedArm::Insert(_) | SelectedArm::Nothing => false,
+            };
+            if self.arms.iter().any(acts) {
+                columns.extend(&key.referenced);
+            }
+        }
+        columns.sort();
+        columns.dedup();
+        Ok(columns)
+    }
+
     /// Whether a row's arm is one of those wanted; `None` where there is only one arm.
     fn is_in(&self, columns: &[Expr], wanted: impl Fn(&SelectedArm) -> bool) -> Option<Expr> {
         let number = &columns[self.arm_number?];
@@ -262,14 +323,13 @@ fn one_for_each(state: &SessionState, rows: LogicalPlan, key: &[usize]) -> Resul
     let place = Expr::from(WindowFunction::new(row_number.clone(), Vec::new()))
         .partition_by(key.iter().map(|&position| columns[position].clone()).collect())
         .build()?;
-    let is_kept = key
-        .iter()
-        .fold(ident("place").eq(lit(1)), |kept, &position| kept.or(columns[position].clone().is_null()));
-    let first = LogicalPlanBuilder::new(rows).window([place.alias("place")])?.filter(is_kept)?;
+
+    let first =
+        LogicalPlanBuilder::new(rows).window([place.alias("place")])?.filter(ident("place").eq(lit(1)))?;
     Ok(first.project(columns)?.build()?)
 }
 
-fn columns_of(plan: &LogicalPlan) -> Vec<Expr> {
+pub(super) fn columns_of(plan: &LogicalPlan) -> Vec<Expr> {
     plan.schema().columns().into_iter().map(Expr::Column).collect()
 }
 

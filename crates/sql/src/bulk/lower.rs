@@ -9,18 +9,23 @@ use std::sync::Arc;
 
 use datafusion::logical_expr::LogicalPlan;
 use understudy_dialect::ast::{self, BinaryOperator, Expr, SelectItem};
-use understudy_dialect::{RelationColumn, Result, ResultColumn, SqlError};
+use understudy_dialect::{RelationColumn, Result, ResultColumn, SqlError, SqlType};
 
+use super::conflicts::{Conflicts, KeyColumn, numbered};
 use super::layout::{Lowered, Selected, SelectedArm, Twice, checked, whole_rows};
 use super::returning::Returning;
 use crate::catalog::{Scope, Table};
 use crate::error::UPSERT;
 use crate::keyed::Compiler;
-use crate::plan::targets::{self, RowPattern};
+use crate::plan::targets::{self, Arbiter, RowPattern};
 use crate::syntax::{Action, Arm, Change, Effect, build};
 
 /// What `RETURNING` calls the columns that it takes from other tables than the target.
 const CARRIED: &str = "carried columns";
+
+const EXCLUDED: &str = "excluded";
+/// The hidden column of `excluded` that gives the order of the proposed rows.
+const ORDINAL: &str = "ordinal";
 
 pub fn lower(compiler: &mut Compiler, change: &Change) -> Result<Lowered> {
     let table = compiler.scope.writable_table(&change.table, change.privileges())?;
@@ -33,45 +38,59 @@ pub fn lower(compiler: &mut Compiler, change: &Change) -> Result<Lowered> {
         arms,
         twice,
         arbiters: Vec::new(),
+        is_source_ordered: false,
     };
     match &change.action {
         Action::Insert { columns, overrides, source, conflict } => {
             let rows = proposed_rows(compiler, change, &table, columns, *overrides, source.as_deref())?;
             let Some(targets::Arbitration { arm, arbiters }) =
-                targets::arbitration(&table, conflict.as_ref())?
+                targets::arbitration(&mut compiler.planner, (&table, &change.alias), conflict.as_ref())?
             else {
                 let returning =
                     Returning::bind(compiler, &change.returning, &[(&change.alias, &table.columns)])?;
                 return Lowered::inserting(compiler, table, rows, returning);
             };
             // As in PostgreSQL, a proposed row must be valid even if it is never inserted.
-            let rows = checked(compiler, &table, rows, &Vec::from_iter(0..table.columns.len()))?;
-            compiler.scope.provide("excluded", rows, table.columns.clone());
-            let excluded = |position| table.column_at("excluded", position);
-            let same = |&position: &usize| {
-                build::binary(
-                    excluded(position),
-                    BinaryOperator::Eq,
-                    table.column_at(&change.alias, position),
-                )
+            let mut rows = checked(compiler, &table, rows, &Vec::from_iter(0..table.columns.len()))?;
+            let (mut columns, does_nothing) = (table.columns.clone(), matches!(arm.effect, Effect::Nothing));
+            let is_source_ordered =
+                source.as_ref().is_none_or(|it| it.order_by.is_some() || build::rows_of_values(it).is_some());
+            if does_nothing {
+                rows = numbered(compiler.scope.database.engine().state(), rows, is_source_ordered)?;
+                let sql_type = if is_source_ordered { SqlType::Int8 } else { SqlType::Bytea };
+                columns.push(RelationColumn { name: ORDINAL.to_owned(), sql_type, hidden: true });
+            }
+            compiler.scope.provide(EXCLUDED, rows, columns);
+
+            // A join on `OR` compares every pair of rows. Where no conflicting row is needed, each
+            // arbiter but the first gets an anti-join of its own.
+            let (joined, others) = arbiters.split_at(if does_nothing { 1 } else { arbiters.len() });
+            let tests = joined.iter().map(|arbiter| conflicts_with(&table, &change.alias, arbiter));
+            let tests = tests.collect::<Result<Vec<_>>>()?.into_iter();
+            let on = tests.reduce(|one, other| build::binary(one, BinaryOperator::Or, other));
+            let from = build::join(
+                build::table(&Scope::provided(EXCLUDED), None),
+                target,
+                on.expect("there is an arbiter"),
+                true,
+            );
+            let is_free = |arbiter| {
+                let test = conflicts_with(&table, "existing", arbiter)?;
+                Ok(build::not_exists(table.reference("existing"), Some(test)))
             };
-            let conflicts = arbiters.iter().filter_map(|key| build::all(key.iter().map(same)));
-            let on = conflicts
-                .reduce(|one, other| build::binary(one, BinaryOperator::Or, other))
-                .expect("there is an arbiter");
-            let from = build::join(build::table(&Scope::provided("excluded"), None), target, on, true);
-            let values = table.positions(&[])?.into_iter().map(excluded).collect();
-            let effect = Effect::Insert { columns: Vec::new(), values };
-            let twice =
-                if matches!(arm.effect, Effect::Nothing) { Twice::InsertOne } else { Twice::Fail(UPSERT) };
+            let condition = build::all(others.iter().map(is_free).collect::<Result<Vec<_>>>()?);
+
+            let values = table.positions(&[])?.into_iter().map(|at| table.column_at(EXCLUDED, at)).collect();
+            let insert = Arm {
+                matched: false,
+                condition: None,
+                effect: Effect::Insert { columns: Vec::new(), values },
+            };
+            let twice = if does_nothing { Twice::InsertOne } else { Twice::Fail(UPSERT) };
             Lowering {
                 arbiters,
-                ..lowering(
-                    vec![from],
-                    None,
-                    vec![arm.clone(), Arm { matched: false, condition: None, effect }],
-                    twice,
-                )
+                is_source_ordered,
+                ..lowering(vec![from], condition, vec![arm.clone(), insert], twice)
             }
         }
         Action::Search { effect, from, condition } => {
@@ -95,6 +114,16 @@ pub fn lower(compiler: &mut Compiler, change: &Change) -> Result<Lowered> {
         }
     }
     .finish(compiler)
+}
+
+/// The condition that the proposed row and the table's row called `alias` have the same key.
+fn conflicts_with(table: &Table, alias: &str, arbiter: &Arbiter) -> Result<Expr> {
+    let pairs = arbiter.key(table, EXCLUDED)?.into_iter().zip(arbiter.key(table, alias)?);
+    let same = |((proposed, nulls_are_distinct), (existing, _))| match nulls_are_distinct {
+        true => build::binary(proposed, BinaryOperator::Eq, existing),
+        false => Expr::IsNotDistinctFrom(Box::new(proposed), Box::new(existing)),
+    };
+    Ok(build::all(pairs.map(same)).expect("a key has parts"))
 }
 
 /// A plan of whole rows for the table, with defaults filled in.
@@ -158,7 +187,8 @@ struct Lowering<'c> {
     condition: Option<Expr>,
     arms: Vec<Arm>,
     twice: Twice,
-    arbiters: Vec<Vec<usize>>,
+    arbiters: Vec<Arbiter>,
+    is_source_ordered: bool,
 }
 
 /// The query's list, and the column that each item is assigned to.
@@ -189,6 +219,7 @@ impl Lowering<'_> {
             })
             .collect::<Result<_>>()?;
         let arm_number = arm_number.map(|number| list.push(number, None));
+        let conflicts = self.select_conflicts(&mut list)?;
         let first_carried = list.items.len();
         let returning = self.change.returning.iter().map(|item| self.carry(item, first_carried, &mut list));
         let returning: Vec<_> = returning.collect::<Result<_>>()?;
@@ -206,9 +237,35 @@ impl Lowering<'_> {
             .collect();
         let returning =
             Returning::bind(compiler, &returning, &[(alias, &table.columns), (CARRIED, &carried)])?;
-        let selected =
-            Selected { plan: planned.plan, arms, arm_number, first_carried, arbiters: self.arbiters };
+        let selected = Selected {
+            plan: conflicts.with_comparable_keys(planned)?,
+            arms,
+            arm_number,
+            first_carried,
+            conflicts,
+        };
         Lowered::changing(compiler, self.table, selected, self.twice, returning)
+    }
+
+    /// Selects what is needed to find the proposed rows that conflict with each other.
+    fn select_conflicts(&self, list: &mut List) -> Result<Conflicts> {
+        let mut conflicts = Conflicts { are_ordered: self.is_source_ordered, ..Conflicts::default() };
+        match (self.twice, &self.arbiters[..]) {
+            (Twice::InsertOne, _) => {
+                conflicts.ordinal = Some(list.push(build::hidden_column(EXCLUDED, ORDINAL), None));
+            }
+            // A slice itself notices two rows with one primary key.
+            (_, [Arbiter::PrimaryKey]) => return Ok(conflicts),
+            _ => {}
+        }
+        for arbiter in &self.arbiters {
+            let select = |(part, nulls_are_distinct)| KeyColumn {
+                position: list.push(part, None),
+                nulls_are_distinct,
+            };
+            conflicts.arbiters.push(arbiter.key(&self.table, EXCLUDED)?.into_iter().map(select).collect());
+        }
+        Ok(conflicts)
     }
 
     /// Null for a row that no arm takes. Not needed where one arm takes all.

@@ -4,6 +4,7 @@
 //! [`lower`] makes the query, [`layout`] turns its result into checked rows, and [`BulkWrite`] runs it.
 
 mod chain;
+mod conflicts;
 mod layout;
 mod lower;
 mod matching;

@@ -1,6 +1,6 @@
 //! Running a lowered change: lock what it may touch, then have the workers compute and write its rows.
 //!
-//! When keys move, all deletes must precede all inserts, and `RETURNING` must show what was really written. A
+//! When keys move, all deletes must precede all inserts, and `RETURNING` and foreign keys need what was really written. A
 //! query need not give the same rows twice, so for these it is run once into a private *staging* table, which
 //! the further steps read. No step holds its rows in memory or sends them through the gateway.
 
@@ -20,6 +20,7 @@ use super::narrow::narrow;
 use super::returning::Returning;
 use crate::catalog::Table;
 use crate::error::{UPSERT, affected_twice, failed};
+use crate::integrity::Transition;
 use crate::plan::Query;
 use crate::response::Batches;
 use crate::work::Work;
@@ -36,6 +37,14 @@ pub struct BulkWrite {
 pub struct Staged {
     pub count: u64,
     pub scan: LogicalPlan,
+}
+
+/// What a change did.
+pub struct Written {
+    pub count: u64,
+    /// The rows of `RETURNING`.
+    pub returned: Option<Batches>,
+    pub transition: Option<Transition>,
 }
 
 impl BulkWrite {
@@ -55,15 +64,21 @@ impl BulkWrite {
         self.lowered.returning.as_ref()
     }
 
-    /// Gives the number of rows changed, and those of `RETURNING`.
-    pub async fn run(&self, work: &mut Work<'_>) -> Result<(u64, Option<Batches>)> {
-        if self.lowered.moves_keys || self.returning().is_some() {
+    pub async fn run(&self, work: &mut Work<'_>) -> Result<Written> {
+        if self.lowered.moves_keys || self.returning().is_some() || self.lowered.transition.is_some() {
             let staged = self.stage(work).await?;
             self.apply(work, &staged).await?;
-            return Ok((staged.count, self.returned(work, &staged).await?));
+            let returned = self.returned(work, &staged).await?;
+            return Ok(Written { count: staged.count, returned, transition: self.transition(&staged)? });
         }
         let query = self.lock(work).await?;
-        Ok((self.step(work, &self.table().shape, &query, self.lowered.outputs.clone()).await?, None))
+        let count = self.step(work, &self.table().shape, &query, self.lowered.outputs.clone()).await?;
+        Ok(Written { count, returned: None, transition: None })
+    }
+
+    /// What the actions of foreign keys need to know of the staged rows, if anything.
+    pub fn transition(&self, staged: &Staged) -> Result<Option<Transition>> {
+        self.lowered.transition.as_ref().map(|layout| layout.over(staged.scan.clone())).transpose()
     }
 
     /// Runs the query, and changes nothing yet.

@@ -46,6 +46,8 @@ pub struct Environment {
     /// Present once the session has put something in it.
     pub temporary_schema: Option<Arc<str>>,
     pub time_zone: TimeZone,
+    /// When and in which zone the statement was prepared, if its literals would now be read otherwise.
+    pub prepared_in: Option<Context>,
 }
 
 /// What a plan was made from.

@@ -98,7 +98,7 @@ impl Work<'_> {
             let rows = whole_rows(compiler, &table, rows, &pattern)?;
             BulkWrite::new(scope.database.engine().state(), Lowered::inserting(compiler, table, rows, None)?)
         });
-        Ok(write.await?.run(self).await?.0)
+        Ok(write.await?.run(self).await?.count)
     }
 
     /// Also gives the scope, whose notes say what the query named.

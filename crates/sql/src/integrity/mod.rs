@@ -8,20 +8,20 @@
 
 mod search;
 mod touch;
+mod transition;
 
 use std::collections::VecDeque;
-use std::sync::Arc;
 
 use understudy_dialect::{Result, SqlError, SqlState, SqlText};
 use understudy_transaction::LockMode;
 
 pub use touch::{Touch, TouchedRows};
+pub use transition::Transition;
 
 use crate::access::Privileges;
-use crate::catalog::{ForeignKey, Index, Oid, Reaction, Table};
-use crate::syntax::build;
+use crate::catalog::{Index, Oid, Reaction, Table};
 use crate::work::Work;
-use search::{Bounds, Orphans};
+use search::{Bounds, References};
 
 /// Past this many, a transaction's deferred searches give up their bounds, so that those of one key become one.
 const MOST_DEFERRED: usize = 256;
@@ -66,29 +66,26 @@ impl Work<'_> {
             }
             for (child, key) in self.scope().references_to(table)? {
                 let Some(bounds) = touch.lost_referents(&key) else { continue };
-                let reaction = touch.reaction(&key)?;
-                if !matches!(reaction, Reaction::NoAction | Reaction::Restrict) {
-                    // Rows that have never had a parent would be taken for rows that have just lost theirs.
-                    let mut open =
-                        self.client.at_commit.doubts.iter().chain(doubts.iter().map(|(doubt, _)| doubt));
-                    let may_have_strays = open
-                        .any(|it| it.child == child.oid && it.constraint == key.name && !it.blames_parent)
-                        || touches.iter().any(|it| it.table.oid == child.oid && it.inserts);
-                    if may_have_strays && !bounds.are_exact(key.columns.len()) {
-                        let words = reaction.words();
-                        return Err(SqlError::unsupported(format!(
-                            "{words} from many rows while \"{}\" is yet to be checked",
-                            key.name
-                        )));
+                let references = References { child: &child, key: &key, parent: table, bounds: &bounds };
+                for (event, reaction) in touch.events(&key) {
+                    if reaction != Reaction::NoAction {
+                        // Looking first spares the usual case, of no such rows, a write and its locks.
+                        let transition = touch.transition(&key)?;
+                        let search = references.affected(&transition, event, Reaction::Restrict)?;
+                        let Some(values) = self.first_text(search).await? else { continue };
+                        if reaction == Reaction::Restrict {
+                            return Err(self.still_referenced(&references, &values));
+                        }
+                        touches.push_back(
+                            self.run_action(references.affected(&transition, event, reaction)?).await?,
+                        );
                     }
-                    touches.extend(self.react(&touch, &child, &key, &bounds, reaction).await?);
-                }
-                if reaction != Reaction::Cascade && reaction != Reaction::SetNull {
-                    let may_wait = key.is_deferred && reaction == Reaction::NoAction;
-                    doubts.push((
-                        Doubt { child: child.oid, constraint: key.name, bounds, blames_parent: true },
-                        may_wait,
-                    ));
+                    // A default may be the very key that was taken away.
+                    if matches!(reaction, Reaction::NoAction | Reaction::SetDefault) {
+                        let (constraint, bounds) = (key.name.clone(), bounds.clone());
+                        let doubt = Doubt { child: child.oid, constraint, bounds, blames_parent: true };
+                        doubts.push((doubt, key.is_deferred && reaction == Reaction::NoAction));
+                    }
                 }
             }
         }
@@ -118,19 +115,28 @@ impl Work<'_> {
             return Ok(());
         };
         let parent = self.scope().table_of(key.parent)?;
-        let search = Orphans { child: &child, key, parent: &parent, bounds: &doubt.bounds };
-        let Some(values) = self.first_text(search.select(true)?).await? else { return Ok(()) };
+        let references = References { child: &child, key, parent: &parent, bounds: &doubt.bounds };
+        let Some(values) = self.first_text(references.orphans()?).await? else { return Ok(()) };
+        if doubt.blames_parent {
+            return Err(self.still_referenced(&references, &values));
+        }
         let (name, ours, theirs) = (&key.name, &child.name, &parent.name);
-        let violation = SqlState::new("23503");
-        let error = match doubt.blames_parent {
-            true => violation
-                .error(format!("update or delete on table \"{theirs}\" violates foreign key constraint \"{name}\" on table \"{ours}\""))
-                .with_detail(format!("Key ({})=({values}) is still referenced from table \"{ours}\".", parent.definition.list(&key.referenced))),
-            false => violation
-                .error(format!("insert or update on table \"{ours}\" violates foreign key constraint \"{name}\""))
-                .with_detail(format!("Key ({})=({values}) is not present in table \"{theirs}\".", child.definition.list(&key.columns))),
-        };
-        Err(self.quoting(if doubt.blames_parent { &parent } else { &child }, error))
+        let columns = child.definition.list(&key.columns);
+        let error = SqlState::new("23503")
+            .error(format!("insert or update on table \"{ours}\" violates foreign key constraint \"{name}\""))
+            .with_detail(format!("Key ({columns})=({values}) is not present in table \"{theirs}\"."));
+        Err(self.quoting(&child, error))
+    }
+
+    fn still_referenced(&self, References { child, key, parent, .. }: &References, values: &str) -> SqlError {
+        let (name, ours, theirs) = (&key.name, &child.name, &parent.name);
+        let columns = parent.definition.list(&key.referenced);
+        let message = format!(
+            "update or delete on table \"{theirs}\" violates foreign key constraint \"{name}\" \
+             on table \"{ours}\""
+        );
+        let detail = format!("Key ({columns})=({values}) is still referenced from table \"{ours}\".");
+        self.quoting(parent, SqlState::new("23503").error(message).with_detail(detail))
     }
 
     /// Removes the detail of an error that quotes a row of `table`, unless the user may read the table.
@@ -161,35 +167,5 @@ impl Work<'_> {
             .error(format!("duplicate key value violates unique constraint \"{}\"", index.name))
             .with_detail(format!("Key ({keys})=({values}) already exists."));
         Err(self.quoting(table, error))
-    }
-
-    /// Changes the rows that have lost what they referred to, if there are any.
-    async fn react(
-        &mut self,
-        touch: &Touch,
-        child: &Arc<Table>,
-        key: &ForeignKey,
-        bounds: &Bounds,
-        reaction: Reaction,
-    ) -> Result<Option<Touch>> {
-        let search = Orphans { child, key, parent: &touch.table, bounds };
-        // Where several keys change, one may take the place of another, whose rows then seem to be no orphans.
-        let is_update = touch.assigns(&key.referenced);
-        if self.first_text(search.select(!is_update)?).await?.is_none() {
-            return Ok(None);
-        }
-        let change = match (reaction, is_update.then(|| touch.only_new_key(key))) {
-            (_, Some(None)) => {
-                return Err(SqlError::unsupported(format!(
-                    "ON UPDATE {} for a statement that does not name one row by its key",
-                    reaction.words()
-                )));
-            }
-            (Reaction::Cascade, Some(Some(new))) => search.repoint(&new)?,
-            (Reaction::Cascade, None) => search.delete()?,
-            (Reaction::SetNull, _) => search.assign(build::null())?,
-            _ => search.assign(build::default())?,
-        };
-        self.run_action(change).await.map(Some)
     }
 }

@@ -13,9 +13,10 @@ use understudy_dialect::ast::{self, BinaryOperator, Expr};
 use understudy_dialect::{Result, SqlError, SqlType};
 use understudy_rows::{ColumnId, Value, array_of};
 
-use super::Touch;
+use super::touch::Event;
+use super::{Touch, Transition, transition};
 use crate::access::Privileges;
-use crate::catalog::{ForeignKey, Index, Oid, Table};
+use crate::catalog::{ForeignKey, Index, Oid, Reaction, Table};
 use crate::plan::{Plan, Route};
 use crate::syntax::{Action, Assignment, Change, Command, Effect, build};
 use crate::work::Work;
@@ -35,11 +36,6 @@ pub(super) struct Bound {
 }
 
 impl Bounds {
-    /// Whether they pass just the values that they were made from, in so many columns, and no other pairing of them.
-    pub(super) fn are_exact(&self, columns: usize) -> bool {
-        self.0.len() == columns && self.0.iter().filter(|bound| bound.values.len() > 1).count() <= 1
-    }
-
     /// The bounds on the columns that the table still has.
     fn within<'b>(&'b self, table: &'b Table) -> impl Iterator<Item = &'b Bound> {
         self.0.iter().filter(|bound| table.definition.columns.iter().any(|column| column.id == bound.column))
@@ -53,6 +49,8 @@ pub(super) struct Statement {
     /// It runs as the owner of this table, who wrote the defaults and checks that it evaluates.
     table: Oid,
     privileges: Vec<(Oid, Privileges)>,
+    /// If it reads one, with the table that was changed.
+    transition: Option<(Transition, Arc<Table>)>,
 }
 
 #[derive(Default)]
@@ -73,11 +71,16 @@ impl Parameters {
     }
 }
 
-/// Selects the text of `shown` for one row of `table`, or with `duplicated` for one group of several.
-fn first_row(table: &Table, shown: Vec<Expr>, tests: Vec<Expr>, duplicated: bool) -> Command {
+/// Selects the text of `shown` for one row, or with `duplicated` for one group of several.
+fn first_row(
+    from: Vec<ast::TableWithJoins>,
+    shown: Vec<Expr>,
+    tests: Vec<Expr>,
+    duplicated: bool,
+) -> Command {
     let separator = Expr::value(ast::Value::SingleQuotedString(", ".to_owned()));
     let text = build::call("concat_ws", [separator].into_iter().chain(shown.clone()));
-    let mut query = build::select(vec![text], vec![table.reference(CHILD)], build::all(tests));
+    let mut query = build::select(vec![text], from, build::all(tests));
     if duplicated && let ast::SetExpr::Select(select) = query.body.as_mut() {
         // A number in `GROUP BY` would be taken for a position in the select list.
         let group = |key| {
@@ -104,99 +107,131 @@ pub(super) fn duplicates(table: &Table, index: &Index, bounds: &Bounds) -> Resul
         tests.push(build::is_in(table.column_with_id(CHILD, bound.column), parameters.add_all(bound)?));
     }
     Ok(Statement {
-        command: first_row(table, keys, tests, true),
+        command: first_row(vec![table.reference(CHILD)], keys, tests, true),
         parameters,
         table: table.oid,
         privileges: vec![(table.oid, Privileges::SELECT)],
+        transition: None,
     })
 }
 
-/// The rows of `child`, within `bounds`, that refer to no row of `parent`.
-pub(super) struct Orphans<'o> {
-    pub child: &'o Table,
-    pub key: &'o ForeignKey,
-    pub parent: &'o Table,
-    pub bounds: &'o Bounds,
+/// The rows of `child` that refer to `parent` by `key`, as far as they are within `bounds`.
+pub(super) struct References<'r> {
+    pub child: &'r Table,
+    pub key: &'r ForeignKey,
+    pub parent: &'r Arc<Table>,
+    pub bounds: &'r Bounds,
 }
 
-impl Orphans<'_> {
-    /// Unless `only_orphans`, they pass every row that refers to anything within the bounds.
-    fn tests(&self, parameters: &mut Parameters, only_orphans: bool) -> Result<Vec<Expr>> {
-        let ours = |id| self.child.column_with_id(CHILD, id);
-        let theirs = |id| self.parent.column_with_id(PARENT, id);
-        let pairs = || self.key.columns.iter().copied().zip(self.key.referenced.iter().copied());
-        let mut tests: Vec<_> = pairs().map(|(id, _)| build::is_not_null(ours(id))).collect();
-        let mut matches: Vec<_> =
-            pairs().map(|(id, other)| build::binary(theirs(other), BinaryOperator::Eq, ours(id))).collect();
+impl References<'_> {
+    fn ours(&self, id: ColumnId) -> Expr {
+        self.child.column_with_id(CHILD, id)
+    }
+
+    /// Each referring column, with the column that it refers to.
+    fn pairs(&self) -> impl Iterator<Item = (ColumnId, ColumnId)> {
+        self.key.columns.iter().copied().zip(self.key.referenced.iter().copied())
+    }
+
+    fn first(&self, other: Option<ast::TableWithJoins>, tests: Vec<Expr>) -> Command {
+        let shown = self.key.columns.iter().map(|&id| self.ours(id)).collect();
+        first_row([self.child.reference(CHILD)].into_iter().chain(other).collect(), shown, tests, false)
+    }
+
+    /// Gives the text of one reference to a row that does not exist.
+    pub fn orphans(&self) -> Result<Statement> {
+        let (mut parameters, theirs) = (Parameters::default(), |id| self.parent.column_with_id(PARENT, id));
+        let mut tests: Vec<_> = self.pairs().map(|(id, _)| build::is_not_null(self.ours(id))).collect();
+        let mut matches: Vec<_> = self
+            .pairs()
+            .map(|(id, other)| build::binary(theirs(other), BinaryOperator::Eq, self.ours(id)))
+            .collect();
         for bound in self.bounds.within(self.child) {
             let list = parameters.add_all(bound)?;
-            let referenced = pairs().filter(|(id, _)| *id == bound.column);
+            let referenced = self.pairs().filter(|(id, _)| *id == bound.column);
             matches.extend(referenced.map(|(_, other)| build::is_in(theirs(other), list.clone())));
-            tests.push(build::is_in(ours(bound.column), list));
+            tests.push(build::is_in(self.ours(bound.column), list));
         }
-        if only_orphans {
-            let parents = vec![self.parent.reference(PARENT)];
-            let subquery = build::select(vec![build::number(1)], parents, build::all(matches));
-            tests.push(Expr::Exists { subquery, negated: true });
+        tests.push(build::not_exists(self.parent.reference(PARENT), build::all(matches)));
+        Ok(Statement {
+            command: self.first(None, tests),
+            parameters,
+            table: self.child.oid,
+            privileges: vec![(self.child.oid, Privileges::SELECT), (self.parent.oid, Privileges::SELECT)],
+            transition: None,
+        })
+    }
+
+    /// Finds the references to keys that `event` took away. With `RESTRICT` the statement gives the
+    /// text of one, and otherwise it carries out the action.
+    pub fn affected(&self, transition: &Transition, event: Event, reaction: Reaction) -> Result<Statement> {
+        let mut parameters = Parameters::default();
+        let same = |(id, other)| build::binary(self.ours(id), BinaryOperator::Eq, transition::old(other));
+        let mut tests: Vec<_> = self.pairs().map(same).collect();
+        for bound in self.bounds.within(self.child) {
+            tests.push(build::is_in(self.ours(bound.column), parameters.add_all(bound)?));
         }
-        Ok(tests)
-    }
-
-    fn statement(&self, command: Command, parameters: Parameters, on_child: Privileges) -> Statement {
-        let privileges = vec![(self.child.oid, on_child), (self.parent.oid, Privileges::SELECT)];
-        Statement { command, parameters, table: self.child.oid, privileges }
-    }
-
-    /// Gives the text of one row's reference.
-    pub fn select(&self, only_orphans: bool) -> Result<Statement> {
-        let mut parameters = Parameters::default();
-        let shown = self.key.columns.iter().map(|&id| self.child.column_with_id(CHILD, id)).collect();
-        let command = first_row(self.child, shown, self.tests(&mut parameters, only_orphans)?, false);
-        Ok(self.statement(command, parameters, Privileges::SELECT))
-    }
-
-    pub fn delete(&self) -> Result<Statement> {
-        self.change(Parameters::default(), Effect::Delete)
-    }
-
-    /// Sets each column of the key to `value`.
-    pub fn assign(&self, value: Expr) -> Result<Statement> {
-        self.update(Parameters::default(), vec![value; self.key.columns.len()])
-    }
-
-    pub fn repoint(&self, new: &[(Value, SqlType)]) -> Result<Statement> {
-        let mut parameters = Parameters::default();
-        let values =
-            new.iter().map(|(value, sql_type)| parameters.add(value, *sql_type)).collect::<Result<_>>()?;
-        self.update(parameters, values)
-    }
-
-    fn update(&self, parameters: Parameters, values: Vec<Expr>) -> Result<Statement> {
-        let assignment =
-            |(&id, value)| Assignment { column: self.child.definition.name_of(id).to_owned(), value };
-        self.change(parameters, Effect::Update(self.key.columns.iter().zip(values).map(assignment).collect()))
-    }
-
-    fn change(&self, mut parameters: Parameters, effect: Effect) -> Result<Statement> {
-        let condition = build::all(self.tests(&mut parameters, true)?);
-        let change = Change {
-            with: None,
-            table: self.child.full_name(),
-            alias: CHILD.to_owned(),
-            action: Action::Search { effect, from: Vec::new(), condition },
-            returning: Vec::new(),
+        if event == Event::Delete {
+            tests.push(transition::is_deleted());
+        } else {
+            let differs =
+                |&id| Expr::IsDistinctFrom(Box::new(transition::old(id)), Box::new(transition::new(id)));
+            let differences = self.key.referenced.iter().map(differs);
+            tests.push(Expr::IsFalse(Box::new(transition::is_deleted())));
+            tests.extend(differences.reduce(|one, other| build::binary(one, BinaryOperator::Or, other)));
+        }
+        let assign = |value: fn(ColumnId) -> Expr| {
+            let column = |id| self.child.definition.name_of(id).to_owned();
+            Effect::Update(
+                self.pairs()
+                    .map(|(id, other)| Assignment { column: column(id), value: value(other) })
+                    .collect(),
+            )
         };
-        let needed = change.privileges();
-        Ok(self.statement(Command::Change(Box::new(change)), parameters, needed))
+        let effect = match (reaction, event) {
+            (Reaction::NoAction | Reaction::Restrict, _) => None,
+            (Reaction::Cascade, Event::Delete) => Some(Effect::Delete),
+            (Reaction::Cascade, Event::Update) => Some(assign(transition::new)),
+            (Reaction::SetNull, _) => Some(assign(|_| build::null())),
+            (Reaction::SetDefault, _) => Some(assign(|_| build::default())),
+        };
+        let command = match effect {
+            None => self.first(Some(transition::reference()), tests),
+            Some(effect) => Command::Change(Box::new(Change {
+                with: None,
+                table: self.child.full_name(),
+                alias: CHILD.to_owned(),
+                action: Action::Search {
+                    effect,
+                    from: vec![transition::reference()],
+                    condition: build::all(tests),
+                },
+                returning: Vec::new(),
+            })),
+        };
+        Ok(Statement {
+            privileges: vec![(
+                self.child.oid,
+                command.change().map_or(Privileges::SELECT, Change::privileges),
+            )],
+            command,
+            parameters,
+            table: self.child.oid,
+            transition: Some((transition.clone(), self.parent.clone())),
+        })
     }
 }
 
 impl Work<'_> {
     async fn plan_internal(&mut self, statement: Statement) -> Result<(Command, Route)> {
-        let Statement { command, parameters: Parameters { types, values }, table, privileges } = statement;
+        let Statement { command, parameters: Parameters { types, values }, table, privileges, transition } =
+            statement;
         self.next_statement().await?;
         let scope = self.scope();
         let scope = scope.as_owner_of(&scope.relation_of(table)?)?.confined_to(privileges);
+        if let Some((transition, changed)) = transition {
+            transition.provide(&scope, &changed);
+        }
         let planning = move || Ok((Plan::general(&scope, &command, &types, Some(&values))?, command));
         let (plan, command) = self.database.plan_aside(planning).await?;
         plan.dependencies.declare_private(self.transaction);
@@ -218,7 +253,7 @@ impl Work<'_> {
             return Err(SqlError::internal("a foreign key's reaction is not a change"));
         };
         let table = Arc::clone(write.table());
-        write.run(self).await.map_err(|error| self.quoting(&table, error))?;
-        Ok(Touch::of(table, change, None))
+        let written = write.run(self).await.map_err(|error| self.quoting(&table, error))?;
+        Ok(Touch::of(table, change, None).with(written.transition))
     }
 }

@@ -2,9 +2,10 @@
 
 use std::sync::Arc;
 
-use understudy_dialect::{Result, SqlError, SqlType};
+use understudy_dialect::{Result, SqlError};
 use understudy_rows::{ColumnId, Row, Value};
 
+use super::Transition;
 use super::search::{Bound, Bounds};
 use crate::catalog::{ForeignKey, Index, IndexKey, Reaction, Table};
 use crate::syntax::{Action, Change, Effect};
@@ -14,10 +15,20 @@ const MOST_VALUES: usize = 2000;
 
 pub struct Touch {
     pub table: Arc<Table>,
-    pub(super) inserts: bool,
+    inserts: bool,
     deletes: bool,
     assigned: Vec<ColumnId>,
+    /// Of a keyed statement.
     rows: Option<TouchedRows>,
+    /// Of a bulk statement, if a foreign key has an action to take.
+    transition: Option<Transition>,
+}
+
+/// What a statement did to a referenced key.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Event {
+    Delete,
+    Update,
 }
 
 /// Each row as it was and as it is, where it was and is.
@@ -25,7 +36,12 @@ pub type TouchedRows = Vec<(Option<Row>, Option<Row>)>;
 
 impl Touch {
     pub fn loading(table: Arc<Table>) -> Touch {
-        Touch { table, inserts: true, deletes: false, assigned: Vec::new(), rows: None }
+        Touch { table, inserts: true, deletes: false, assigned: Vec::new(), rows: None, transition: None }
+    }
+
+    /// Adds what a bulk statement kept of its old rows.
+    pub fn with(self, transition: Option<Transition>) -> Touch {
+        Touch { transition, ..self }
     }
 
     pub fn of(table: Arc<Table>, change: &Change, rows: Option<TouchedRows>) -> Touch {
@@ -60,7 +76,7 @@ impl Touch {
             || definition.foreign_keys.iter().any(|key| self.new_references(key).is_some())
     }
 
-    pub(super) fn assigns(&self, columns: &[ColumnId]) -> bool {
+    fn assigns(&self, columns: &[ColumnId]) -> bool {
         columns.iter().any(|id| self.assigned.contains(id))
     }
 
@@ -130,21 +146,19 @@ impl Touch {
         self.bounds(rows, pairs).filter(|_| self.deletes || self.assigns(&key.referenced))
     }
 
-    pub(super) fn reaction(&self, key: &ForeignKey) -> Result<Reaction> {
-        match (self.deletes, self.assigns(&key.referenced)) {
-            (true, true) if key.on_delete != key.on_update => Err(SqlError::unsupported(
-                "deleting some referenced keys and changing others in one statement",
-            )),
-            (true, _) => Ok(key.on_delete),
-            _ => Ok(key.on_update),
-        }
+    /// What the statement may have done to the key's referents, each with the key's action for it.
+    pub(super) fn events(&self, key: &ForeignKey) -> impl Iterator<Item = (Event, Reaction)> + use<> {
+        let deleted = self.deletes.then_some((Event::Delete, key.on_delete));
+        deleted.into_iter().chain(self.assigns(&key.referenced).then_some((Event::Update, key.on_update)))
     }
 
-    /// What the referenced columns became, if they changed in just one row.
-    pub(super) fn only_new_key(&self, key: &ForeignKey) -> Option<Vec<(Value, SqlType)>> {
-        let updated: Vec<_> = self.changed(&key.referenced)?.filter(|(old, _)| old.is_some()).collect();
-        let [(_, Some(new))] = updated[..] else { return None };
-        let positions = key.referenced.iter().map(|&id| self.table.definition.place_of(id));
-        Some(positions.map(|at| (new[at].clone(), self.table.columns[at].sql_type)).collect())
+    /// Call it only if the key has [lost referents](Touch::lost_referents), and an action for that.
+    pub(super) fn transition(&self, key: &ForeignKey) -> Result<Transition> {
+        match &self.rows {
+            Some(rows) => Transition::of_rows(&self.table, rows, &key.referenced),
+            None => {
+                self.transition.clone().ok_or_else(|| SqlError::internal("a change kept no transition table"))
+            }
+        }
     }
 }

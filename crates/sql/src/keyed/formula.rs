@@ -76,7 +76,11 @@ pub struct Compiler<'s> {
 
 impl<'s> Compiler<'s> {
     pub fn new(scope: &'s Scope, declared: &[Option<SqlType>]) -> Compiler<'s> {
-        Compiler { scope, planner: Planner::new(scope, scope.context, declared) }
+        let literal_context = scope.environment.prepared_in.unwrap_or(scope.context);
+        Compiler {
+            scope,
+            planner: Planner::new(scope, scope.context, declared).reading_literals_in(literal_context),
+        }
     }
 
     /// With a `target`, the value is converted as by an assignment to that column.

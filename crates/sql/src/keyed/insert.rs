@@ -59,23 +59,26 @@ impl Insert {
             Arc::new(scope.waiting(true, || written.into_iter().map(&mut compile).collect::<Result<_>>())?);
         let may_wait = scope.notes.lock().uses_sequences;
         let both = [("excluded", &*table.columns), (&*change.alias, &*table.columns)];
-        let on_conflict = match targets::arbitration(&table, conflict.as_ref())? {
-            None => OnConflict::Fail,
-            Some(targets::Arbitration { arbiters, .. }) if arbiters != [&table.shape.key[..]] => {
-                return Ok(None);
-            }
-            Some(targets::Arbitration { arm, .. }) => match &arm.effect {
-                Effect::Update(written) => OnConflict::Update {
-                    assignments: Assignments::compile(compiler, &table, written, &both)?,
-                    condition: arm
-                        .condition
-                        .as_ref()
-                        .map(|condition| compiler.condition(condition, &both))
-                        .transpose()?,
+        let on_conflict =
+            match targets::arbitration(&mut compiler.planner, (&table, &change.alias), conflict.as_ref())? {
+                None => OnConflict::Fail,
+                Some(targets::Arbitration { arbiters, .. })
+                    if !matches!(arbiters[..], [targets::Arbiter::PrimaryKey]) =>
+                {
+                    return Ok(None);
+                }
+                Some(targets::Arbitration { arm, .. }) => match &arm.effect {
+                    Effect::Update(written) => OnConflict::Update {
+                        assignments: Assignments::compile(compiler, &table, written, &both)?,
+                        condition: arm
+                            .condition
+                            .as_ref()
+                            .map(|condition| compiler.condition(condition, &both))
+                            .transpose()?,
+                    },
+                    _ => OnConflict::Skip,
                 },
-                _ => OnConflict::Skip,
-            },
-        };
+            };
         let returning = Projection::compile(compiler, &change.returning, &both[1..])?;
         Ok(Some(Insert {
             rules: Rules::compile(compiler, table.clone())?,

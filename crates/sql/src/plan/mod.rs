@@ -39,6 +39,8 @@ pub struct Plan {
     pub pause: Duration,
     /// The memory that it takes, once it has been measured.
     pub bytes: usize,
+    /// Whether a literal in it, such as `'today'`, depends on the time or the zone.
+    pub has_session_literals: bool,
 }
 
 #[derive(Debug)]
@@ -136,6 +138,7 @@ impl Plan {
             route,
             pause: compiler.planner.pause(),
             bytes: 0,
+            has_session_literals: compiler.planner.has_session_literals(),
         })
     }
 

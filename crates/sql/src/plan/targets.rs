@@ -1,8 +1,10 @@
 //! Which expression goes to which column of a changed table. Both write paths decide it here.
 
-use understudy_dialect::{Result, SqlError, SqlState, ast};
+use datafusion::logical_expr::Expr;
+use datafusion::logical_expr::utils::split_conjunction_owned;
+use understudy_dialect::{Planner, Result, ResultColumn, SqlError, SqlState, SqlType, ast};
 
-use crate::catalog::{Generated, Table};
+use crate::catalog::{Generated, Index, IndexKind, Table};
 use crate::syntax::{Arm, Assignment, Conflict, ConflictTarget, build};
 
 /// How the values that an `INSERT` gives make a whole row.
@@ -61,42 +63,113 @@ pub fn assigned(table: &Table, assignments: &[Assignment]) -> Result<Vec<(usize,
 /// `ON CONFLICT`, for a table in which rows can conflict.
 pub struct Arbitration<'c> {
     pub arm: &'c Arm,
-    /// A proposed row conflicts with one that equals it at all the positions of any of these.
-    pub arbiters: Vec<Vec<usize>>,
+    /// A proposed row conflicts with one that has the same key under any of these.
+    pub arbiters: Vec<Arbiter>,
 }
 
-pub fn arbitration<'c>(table: &Table, conflict: Option<&'c Conflict>) -> Result<Option<Arbitration<'c>>> {
-    let Some(Conflict { target, arm }) = conflict else { return Ok(None) };
-    let definition = &table.definition;
-    let named = if let ConflictTarget::Columns(columns) = target { table.ids(columns)? } else { Vec::new() };
-    let is_meant = |name: &str, set: Option<&[_]>| match target {
-        ConflictTarget::Any => true,
-        ConflictTarget::Constraint(wanted) => name == wanted,
-        ConflictTarget::Columns(_) => {
-            set.is_some_and(|set| set.len() == named.len() && set.iter().all(|id| named.contains(id)))
-        }
-    };
-    for index in definition.indexes.iter().filter(|index| index.is_unique()) {
-        let set = index.plain_columns();
-        if is_meant(&index.name, set.as_deref()) && (set.is_none() || !index.nulls_are_distinct) {
-            return Err(SqlError::unsupported(format!(
-                "ON CONFLICT with such an index as \"{}\"",
-                index.name
-            )));
+/// A constraint whose violation `ON CONFLICT` averts.
+pub enum Arbiter {
+    PrimaryKey,
+    Index(Index),
+}
+
+impl Arbiter {
+    fn expressions(&self, table: &Table, alias: &str) -> Result<(Vec<ast::Expr>, Option<ast::Expr>)> {
+        match self {
+            Arbiter::PrimaryKey => {
+                Ok((table.shape.key.iter().map(|&at| table.column_at(alias, at)).collect(), None))
+            }
+            Arbiter::Index(index) => table.index_expressions(index, alias),
         }
     }
-    let sets = definition.unique_sets().filter(|(name, set)| is_meant(name, Some(set)));
-    let arbiters: Vec<_> =
-        sets.map(|(_, set)| set.iter().map(|&id| definition.place_of(id)).collect()).collect();
-    match target {
-        _ if !arbiters.is_empty() => Ok(Some(Arbitration { arm, arbiters })),
-        ConflictTarget::Any => Ok(None),
-        ConflictTarget::Constraint(name) => Err(SqlState::UNDEFINED_OBJECT
-            .error(format!("constraint \"{name}\" for table \"{}\" does not exist", table.name))),
-        ConflictTarget::Columns(_) => {
-            let message = "there is no unique or exclusion constraint matching the ON CONFLICT specification";
-            Err(SqlState::INVALID_COLUMN_REFERENCE.error(message))
+
+    /// The parts of the key of the row called `alias`, each with whether its nulls are distinct. A row
+    /// that is outside a partial index gets a distinct null, and so conflicts with nothing.
+    pub fn key(&self, table: &Table, alias: &str) -> Result<Vec<(ast::Expr, bool)>> {
+        let (keys, predicate) = self.expressions(table, alias)?;
+        let nulls_are_distinct = !matches!(self, Arbiter::Index(Index { nulls_are_distinct: false, .. }));
+        let keys = keys.into_iter().map(|key| (key, nulls_are_distinct));
+        let Some(predicate) = predicate else { return Ok(keys.collect()) };
+        let guarded =
+            |(key, nulls_are_distinct)| (build::case([(predicate.clone(), key)]), nulls_are_distinct);
+        Ok(keys.chain([(build::number(1), true)]).map(guarded).collect())
+    }
+}
+
+/// `alias` is what the statement calls the table.
+pub fn arbitration<'c>(
+    planner: &mut Planner,
+    (table, alias): (&Table, &str),
+    conflict: Option<&'c Conflict>,
+) -> Result<Option<Arbitration<'c>>> {
+    let Some(Conflict { target, arm }) = conflict else { return Ok(None) };
+    let definition = &table.definition;
+    let unique = definition.indexes.iter().filter(|index| index.is_unique()).cloned().map(Arbiter::Index);
+    let mut all = definition.key_name.iter().map(|_| Arbiter::PrimaryKey).chain(unique);
+    let arbiters = match target {
+        ConflictTarget::Any => all.collect(),
+        ConflictTarget::Inferred { keys, predicate } => {
+            infer(planner, (table, alias), all, keys, predicate.as_deref())?
         }
+        ConflictTarget::Constraint(name) => {
+            let is_named = |arbiter: &Arbiter| match arbiter {
+                Arbiter::PrimaryKey => definition.key_name.as_ref() == Some(name),
+                Arbiter::Index(index) => index.kind == IndexKind::UniqueConstraint && index.name == *name,
+            };
+            let missing = || match definition.has_constraint(name) {
+                true => SqlState::WRONG_OBJECT_TYPE
+                    .error("constraint in ON CONFLICT clause has no associated index"),
+                false => SqlState::UNDEFINED_OBJECT
+                    .error(format!("constraint \"{name}\" for table \"{}\" does not exist", table.name)),
+            };
+            vec![all.find(is_named).ok_or_else(missing)?]
+        }
+    };
+    Ok((!arbiters.is_empty()).then_some(Arbitration { arm, arbiters }))
+}
+
+/// The candidates that have these keys, in any order, and whose predicates are among the conditions
+/// that `predicate` joins by `AND`. Expressions are compared once bound, so spelling does not matter.
+fn infer(
+    planner: &mut Planner,
+    (table, alias): (&Table, &str),
+    candidates: impl Iterator<Item = Arbiter>,
+    keys: &[ast::Expr],
+    predicate: Option<&ast::Expr>,
+) -> Result<Vec<Arbiter>> {
+    let tables = [(alias, &*table.columns)];
+    let boolean = ResultColumn { name: "condition".to_owned(), sql_type: SqlType::Bool };
+    let mut bind = |keys: &[ast::Expr], predicate: Option<&ast::Expr>| -> Result<(Vec<Expr>, Vec<Expr>)> {
+        let keys =
+            keys.iter().map(|key| Ok(planner.expression(key, &tables, None)?.expr)).collect::<Result<_>>()?;
+        let predicate = predicate.map(|it| planner.expression(it, &tables, Some(&boolean))).transpose()?;
+        Ok((keys, predicate.map_or_else(Vec::new, |it| split_conjunction_owned(it.expr))))
+    };
+    let includes = |some: &[Expr], others: &[Expr]| others.iter().all(|expr| some.contains(expr));
+    let (named, given) = bind(keys, predicate)?;
+    let is_constrained = |column| given.iter().any(|condition| condition.column_refs().contains(&column));
+    let (mut arbiters, mut is_undecided) = (Vec::new(), false);
+    for candidate in candidates {
+        let (keys, predicate) = candidate.expressions(table, alias)?;
+        let (keys, needed) = bind(&keys, predicate.as_ref())?;
+        if !includes(&keys, &named) || !includes(&named, &keys) {
+            continue;
+        } else if includes(&given, &needed) {
+            arbiters.push(candidate);
+        } else if needed.iter().flat_map(Expr::column_refs).all(|column| is_constrained(column.clone()))
+            && !given.is_empty()
+        {
+            // PostgreSQL can prove some such implications, as that `n > 5` implies `n > 0`.
+            is_undecided = true;
+        }
+    }
+    if !arbiters.is_empty() {
+        Ok(arbiters)
+    } else if is_undecided {
+        Err(SqlError::unsupported("ON CONFLICT .. WHERE that does not repeat a partial index's predicate"))
+    } else {
+        let message = "there is no unique or exclusion constraint matching the ON CONFLICT specification";
+        Err(SqlState::INVALID_COLUMN_REFERENCE.error(message))
     }
 }
 

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use understudy_dialect::{Result, SqlError, SqlState};
+use understudy_dialect::{Context, Result, SqlError, SqlState};
 
 use super::at_commit::AtCommit;
 use super::memory::Memory;
@@ -18,6 +18,8 @@ pub struct Client {
     pub requests: Requests,
     /// Never unset: an empty schema changes the meaning of no name.
     pub has_temporary_schema: bool,
+    /// Of the running statement: see [`Environment::prepared_in`].
+    pub prepared_in: Option<Context>,
     pub notices: Vec<Notice>,
     pub at_commit: AtCommit,
     pub interrupt: Arc<Interrupt>,
@@ -50,6 +52,7 @@ impl Client {
             variables,
             requests: Requests::default(),
             has_temporary_schema: false,
+            prepared_in: None,
             notices: Vec::new(),
             at_commit: AtCommit::default(),
             interrupt,
@@ -63,6 +66,7 @@ impl Client {
             search_path: self.variables.search_path.clone(),
             temporary_schema: self.has_temporary_schema.then(|| self.identity.temporary_schema.clone()),
             time_zone: self.variables.time_zone,
+            prepared_in: self.prepared_in,
         }
     }
 

@@ -43,7 +43,14 @@ impl Session {
         if plan.is_none() && !declared.is_empty() {
             return Err(SqlError::unsupported("a parameter in this kind of statement"));
         }
-        Ok(Prepared { statement: parsed.clone(), parameter_types, columns, plan, charge: None })
+        Ok(Prepared {
+            statement: parsed.clone(),
+            parameter_types,
+            columns,
+            plan,
+            charge: None,
+            context: self.context(),
+        })
     }
 
     /// `plan` is the one that the statement was prepared with.
@@ -110,7 +117,8 @@ impl Session {
                 if let Command::Control(_) | Command::Execute { .. } = *prepared.statement.command {
                     return Err(SqlError::unsupported("EXECUTE of this kind of statement"));
                 }
-                return self.dispatch(&prepared.statement, prepared.plan.as_ref(), &values).await;
+                let plan = self.resume(&prepared);
+                return self.dispatch(&prepared.statement, plan, &values).await;
             }
             Command::Fetch { name, count, send: true } => return self.fetch(name, *count, "FETCH"),
             Command::Fetch { name, count, .. } => {

@@ -59,6 +59,8 @@ pub struct Prepared {
     plan: Option<Arc<Plan>>,
     /// Its tree and plan, from when it is named until its last portal is closed.
     charge: Option<Arc<Charge>>,
+    /// In which it was prepared.
+    context: Context,
 }
 
 impl Prepared {
@@ -179,16 +181,17 @@ impl Session {
 
     /// Outside `BEGIN`, this opens an implicit transaction that lasts until [`Session::sync`].
     pub async fn execute(&mut self, prepared: &Prepared, values: &[ScalarValue]) -> Result<Response> {
-        self.answer(&prepared.statement, prepared.plan.as_ref(), values).await
+        self.answer(&prepared.statement, Some(prepared), values).await
     }
 
     async fn answer(
         &mut self,
         parsed: &Parsed,
-        plan: Option<&Arc<Plan>>,
+        prepared: Option<&Prepared>,
         values: &[ScalarValue],
     ) -> Result<Response> {
         let interrupt = self.start_statement(parsed)?;
+        let plan = prepared.and_then(|prepared| self.resume(prepared));
         let transaction_began = self.open.as_ref().map(|open| open.started);
         self.activity().begin_statement(parsed, transaction_began, self.database.waits());
         if let Command::Control(control) = &*parsed.command {
@@ -206,7 +209,19 @@ impl Session {
         }
     }
 
+    /// Makes the running statement's literals keep the values that they had when it was prepared, and
+    /// returns the plan that it was prepared with.
+    fn resume<'p>(&mut self, prepared: &'p Prepared) -> Option<&'p Arc<Plan>> {
+        let plan = prepared.plan.as_ref()?;
+        let has_moved = prepared.context.time_zone != self.client.variables.time_zone;
+        if plan.has_session_literals && (has_moved || plan.dependencies.is_momentary) {
+            self.client.prepared_in = Some(prepared.context);
+        }
+        Some(plan)
+    }
+
     fn start_statement(&mut self, parsed: &Parsed) -> Result<Arc<Interrupt>> {
+        self.client.prepared_in = None;
         self.admit(&parsed.command)?;
         self.grant_requests()?;
         self.start_clock();

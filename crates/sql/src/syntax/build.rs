@@ -45,6 +45,11 @@ pub fn is_in(value: Expr, list: Vec<Expr>) -> Expr {
     Expr::InList { expr: Box::new(value), list, negated: false }
 }
 
+/// Whether no row of `table` meets the condition.
+pub fn not_exists(table: TableWithJoins, condition: Option<Expr>) -> Expr {
+    Expr::Exists { subquery: select(vec![number(1)], vec![table], condition), negated: true }
+}
+
 pub fn call(function: &'static str, arguments: impl IntoIterator<Item = Expr>) -> Expr {
     let args =
         arguments.into_iter().map(|it| ast::FunctionArg::Unnamed(ast::FunctionArgExpr::Expr(it))).collect();

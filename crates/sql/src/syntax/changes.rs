@@ -73,7 +73,11 @@ pub struct Conflict {
 #[derive(Debug)]
 pub enum ConflictTarget {
     Any,
-    Columns(Vec<String>),
+    /// The unique indexes on these keys, of which a partial one must be implied by the predicate.
+    Inferred {
+        keys: Vec<ast::Expr>,
+        predicate: Option<Box<ast::Expr>>,
+    },
     Constraint(String),
 }
 
@@ -139,17 +143,11 @@ impl Reader<'_> {
         let target = if self.take("ON CONSTRAINT") {
             ConflictTarget::Constraint(self.identifier()?)
         } else if *self.token() == Token::LParen {
-            let column = |reader: &mut Self| {
-                let named = build::column_reference(&reader.expression()?);
-                named
-                    .map(|(_, name)| name)
-                    .ok_or_else(|| SqlError::unsupported("an expression as the target of ON CONFLICT"))
-            };
-            ConflictTarget::Columns(self.parenthesized(|reader| reader.list(column))?)
+            let keys = self.parenthesized(|reader| reader.list(Self::expression))?;
+            ConflictTarget::Inferred { keys, predicate: self.after("WHERE", Self::expression)?.map(Box::new) }
         } else {
             ConflictTarget::Any
         };
-        self.refuse(&["WHERE"], "the target of ON CONFLICT")?;
         if self.take("DO NOTHING") {
             return Ok(Conflict {
                 target,

@@ -121,7 +121,7 @@ const HIDING_VIEWS: [&str; 7] = [
     "SELECT id, code FROM account WHERE id < 0 UNION ALL SELECT id, code FROM v2",
 ];
 
-/// Each casts every code that it meets, and counts the 1,000 rows that `hiding` shows.
+/// Each fails for any code but a number, and counts the 1,000 rows that `hiding` shows.
 const PROBES: [&str; 14] = [
     "SELECT count(*) FROM hiding WHERE code::int > 0",
     "SELECT count(*) FROM hiding WHERE id > 0 AND (code::int > 0 OR id = 0)",
@@ -136,7 +136,7 @@ const PROBES: [&str; 14] = [
     "SELECT count(*) FROM hiding JOIN one ON code = one.word WHERE one.word::int > 0",
     "WITH h AS (SELECT * FROM hiding) SELECT count(*) FROM h a JOIN h b USING (id) WHERE b.code::int > 0",
     "SELECT count(*) FROM hiding, LATERAL (SELECT code::int AS n) s WHERE n > 0",
-    "SELECT count(*) FROM hiding WHERE setval('spy', length(code)) > 0",
+    "SELECT count(*) FROM hiding WHERE CASE code WHEN '1' THEN true ELSE setval('spy', 9) > 0 END",
 ];
 
 #[tokio::test]

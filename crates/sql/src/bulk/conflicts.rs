@@ -1,0 +1,137 @@
+//! Proposed rows of one `INSERT .. ON CONFLICT` that conflict with each other.
+//!
+//! PostgreSQL inserts one row at a time, so a later row conflicts with an earlier one as with any
+//! other. A query has to find such rows by window functions, partitioned by each arbiter's key.
+
+use datafusion::execution::SessionState;
+use datafusion::logical_expr::expr::WindowFunction;
+use datafusion::logical_expr::{Expr, ExprFunctionExt, LogicalPlan, LogicalPlanBuilder, ident, lit};
+use understudy_dialect::{PlannedQuery, Result, SqlError, Typed, sort_key};
+use understudy_query::{new_row_id, require};
+
+use super::layout::{columns_of, project};
+use crate::error::{UPSERT, affected_twice};
+
+/// The keys of each arbiter, as columns of the lowered query.
+#[derive(Default)]
+pub struct Conflicts {
+    pub arbiters: Vec<Vec<KeyColumn>>,
+    /// The column that [`numbered`] added, for `DO NOTHING`.
+    pub ordinal: Option<usize>,
+    /// Whether the rows have an order of their own, and so are all at the gateway.
+    pub are_ordered: bool,
+}
+
+/// One part of an arbiter's key.
+#[derive(Clone, Copy)]
+pub struct KeyColumn {
+    pub position: usize,
+    pub nulls_are_distinct: bool,
+}
+
+/// Appends a column by which earlier rows sort first. Rows that have no order of their own get one
+/// that costs no gathering: row ids, which ascend within a batch.
+pub fn numbered(state: &SessionState, rows: LogicalPlan, are_ordered: bool) -> Result<LogicalPlan> {
+    let mut columns = columns_of(&rows);
+    if !are_ordered {
+        columns.push(new_row_id());
+        return project(rows, columns);
+    }
+    let number = Expr::from(WindowFunction::new(state.window_functions()["row_number"].clone(), Vec::new()));
+    columns.push(datafusion::logical_expr::cast(ident("ordinal"), arrow::datatypes::DataType::Int64));
+    project(LogicalPlanBuilder::new(rows).window([number.alias("ordinal")])?.build()?, columns)
+}
+
+impl Conflicts {
+    /// The query's plan, in which keys that are equal, as `1.0` and `1.00` are, are also identical.
+    pub fn with_comparable_keys(&self, query: PlannedQuery) -> Result<LogicalPlan> {
+        if self.arbiters.is_empty() {
+            return Ok(query.plan);
+        }
+        let mut columns = columns_of(&query.plan);
+        for &KeyColumn { position, .. } in self.arbiters.iter().flatten() {
+            let value = Typed { expr: columns[position].clone(), sql_type: query.columns[position].sql_type };
+            columns[position] = sort_key(&value)?;
+        }
+        project(query.plan, columns)
+    }
+
+    /// For `DO NOTHING`: drops each row that conflicts with an earlier row that is itself inserted.
+    ///
+    /// With several arbiters that is a chain of questions, since a row that loses under one arbiter
+    /// frees its key under another. Each round drops the rows that conflict with a certain winner. A
+    /// chain that outlasts the rounds is refused, not guessed at.
+    pub fn keep_first(&self, state: &SessionState, mut rows: LogicalPlan) -> Result<LogicalPlan> {
+        let columns = columns_of(&rows);
+        let rounds = match self.arbiters.len() {
+            1 => 0,
+            _ if self.are_ordered => 4,
+            // Here every window is a shuffle.
+            _ => 1,
+        };
+        for _ in 0..rounds {
+            let (plan, is_first) = self.ranked(state, rows)?;
+            let mut plan = plan.project(columns.iter().cloned().chain([is_first.alias("wins")]))?;
+            let mut may_win = lit(true);
+            for (nth, key) in self.arbiters.iter().enumerate() {
+                let any =
+                    WindowFunction::new(state.aggregate_functions()["bool_or"].clone(), vec![ident("wins")]);
+                let is_taken = Expr::from(any).partition_by(values_of(key, &columns)).build()?;
+                plan = plan.window([is_taken.alias(format!("taken {nth}"))])?;
+                may_win = may_win.and(is_exempt(key, &columns).or(!ident(format!("taken {nth}"))));
+            }
+            rows = plan.filter(ident("wins").or(may_win))?.project(columns.clone())?.build()?;
+        }
+        let (plan, is_first) = self.ranked(state, rows)?;
+        let too_long = SqlError::unsupported(
+            "ON CONFLICT for a long chain of rows that conflict under different indexes",
+        );
+        let is_kept = if rounds == 0 { is_first } else { or_fail(is_first, too_long) };
+        Ok(plan.filter(is_kept)?.project(columns)?.build()?)
+    }
+
+    /// For `DO UPDATE`: fails if two of the rows for which `is_inserted` holds conflict.
+    pub fn refuse_repeats(
+        &self,
+        state: &SessionState,
+        rows: LogicalPlan,
+        is_inserted: Expr,
+    ) -> Result<LogicalPlan> {
+        let columns = columns_of(&rows);
+        let (plan, is_first) = self.ranked(state, rows)?;
+        Ok(plan
+            .filter(or_fail(is_first.or(!is_inserted), affected_twice(UPSERT)))?
+            .project(columns)?
+            .build()?)
+    }
+
+    /// Also returns the condition that no earlier row conflicts with a row.
+    fn ranked(&self, state: &SessionState, rows: LogicalPlan) -> Result<(LogicalPlanBuilder, Expr)> {
+        let columns = columns_of(&rows);
+        let (mut plan, mut is_first) = (LogicalPlanBuilder::new(rows), lit(true));
+        for (nth, key) in self.arbiters.iter().enumerate() {
+            let number = WindowFunction::new(state.window_functions()["row_number"].clone(), Vec::new());
+            let mut place = Expr::from(number).partition_by(values_of(key, &columns));
+            if let Some(ordinal) = self.ordinal {
+                place = place.order_by(vec![columns[ordinal].clone().sort(true, false)]);
+            }
+            plan = plan.window([place.build()?.alias(format!("place {nth}"))])?;
+            is_first = is_first.and(is_exempt(key, &columns).or(ident(format!("place {nth}")).eq(lit(1))));
+        }
+        Ok((plan, is_first))
+    }
+}
+
+fn values_of(key: &[KeyColumn], columns: &[Expr]) -> Vec<Expr> {
+    key.iter().map(|part| columns[part.position].clone()).collect()
+}
+
+/// Whether a null keeps the row from conflicting with any other.
+fn is_exempt(key: &[KeyColumn], columns: &[Expr]) -> Expr {
+    let parts = key.iter().filter(|part| part.nulls_are_distinct);
+    parts.fold(lit(false), |exempt, part| exempt.or(columns[part.position].clone().is_null()))
+}
+
+fn or_fail(condition: Expr, error: SqlError) -> Expr {
+    require(condition.clone(), vec![(condition, error)], Vec::new())
+}
