@@ -3,9 +3,13 @@
 //! PostgreSQL inserts one row at a time, so a later row conflicts with an earlier one as with any
 //! other. A query has to find such rows by window functions, partitioned by each arbiter's key.
 
+use datafusion::common::ScalarValue;
 use datafusion::execution::SessionState;
 use datafusion::logical_expr::expr::WindowFunction;
-use datafusion::logical_expr::{Expr, ExprFunctionExt, LogicalPlan, LogicalPlanBuilder, ident, lit};
+use datafusion::logical_expr::{
+    Expr, ExprFuncBuilder, ExprFunctionExt, LogicalPlan, LogicalPlanBuilder, WindowFrame, WindowFrameBound,
+    WindowFrameUnits, ident, lit, when,
+};
 use understudy_dialect::{PlannedQuery, Result, SqlError, Typed, sort_key};
 use understudy_query::{new_row_id, require};
 
@@ -13,11 +17,10 @@ use super::layout::{columns_of, project};
 use crate::error::{UPSERT, affected_twice};
 
 /// The keys of each arbiter, as columns of the lowered query.
-#[derive(Default)]
 pub struct Conflicts {
     pub arbiters: Vec<Vec<KeyColumn>>,
-    /// The column that [`numbered`] added, for `DO NOTHING`.
-    pub ordinal: Option<usize>,
+    /// The column that [`numbered`] added.
+    pub ordinal: usize,
     /// Whether the rows have an order of their own, and so are all at the gateway.
     pub are_ordered: bool,
 }
@@ -45,9 +48,6 @@ pub fn numbered(state: &SessionState, rows: LogicalPlan, are_ordered: bool) -> R
 impl Conflicts {
     /// The query's plan, in which keys that are equal, as `1.0` and `1.00` are, are also identical.
     pub fn with_comparable_keys(&self, query: PlannedQuery) -> Result<LogicalPlan> {
-        if self.arbiters.is_empty() {
-            return Ok(query.plan);
-        }
         let mut columns = columns_of(&query.plan);
         for &KeyColumn { position, .. } in self.arbiters.iter().flatten() {
             let value = Typed { expr: columns[position].clone(), sql_type: query.columns[position].sql_type };
@@ -90,19 +90,35 @@ impl Conflicts {
         Ok(plan.filter(is_kept)?.project(columns)?.build()?)
     }
 
-    /// For `DO UPDATE`: fails if two of the rows for which `is_inserted` holds conflict.
-    pub fn refuse_repeats(
-        &self,
-        state: &SessionState,
-        rows: LogicalPlan,
-        is_inserted: Expr,
-    ) -> Result<LogicalPlan> {
+    /// For `DO UPDATE`: fails if a row conflicts with an earlier one for which `acts` holds, and which
+    /// has therefore been inserted or has updated the row that both conflict with.
+    pub fn refuse_repeats(&self, state: &SessionState, rows: LogicalPlan, acts: Expr) -> Result<LogicalPlan> {
         let columns = columns_of(&rows);
-        let (plan, is_first) = self.ranked(state, rows)?;
-        Ok(plan
-            .filter(or_fail(is_first.or(!is_inserted), affected_twice(UPSERT)))?
-            .project(columns)?
-            .build()?)
+        let mut plan =
+            LogicalPlanBuilder::new(rows).project(columns.iter().cloned().chain([acts.alias("acts")]))?;
+        let mut is_first = lit(true);
+        for (nth, key) in self.arbiters.iter().enumerate() {
+            let [start, end] =
+                [None, Some(1)].map(|rows| WindowFrameBound::Preceding(ScalarValue::UInt64(rows)));
+            let count = WindowFunction::new(
+                state.aggregate_functions()["count"].clone(),
+                vec![when(ident("acts"), lit(1)).end()?],
+            );
+            let earlier = self.over(count, key, &columns).window_frame(WindowFrame::new_bounds(
+                WindowFrameUnits::Rows,
+                start,
+                end,
+            ));
+            plan = plan.window([earlier.build()?.alias(format!("earlier {nth}"))])?;
+            is_first = is_first.and(is_exempt(key, &columns).or(ident(format!("earlier {nth}")).eq(lit(0))));
+        }
+        Ok(plan.filter(or_fail(is_first, affected_twice(UPSERT)))?.project(columns)?.build()?)
+    }
+
+    /// A window over the rows with one key, in the order in which they were proposed.
+    fn over(&self, call: WindowFunction, key: &[KeyColumn], columns: &[Expr]) -> ExprFuncBuilder {
+        let order = columns[self.ordinal].clone().sort(true, false);
+        Expr::from(call).partition_by(values_of(key, columns)).order_by(vec![order])
     }
 
     /// Also returns the condition that no earlier row conflicts with a row.
@@ -111,10 +127,7 @@ impl Conflicts {
         let (mut plan, mut is_first) = (LogicalPlanBuilder::new(rows), lit(true));
         for (nth, key) in self.arbiters.iter().enumerate() {
             let number = WindowFunction::new(state.window_functions()["row_number"].clone(), Vec::new());
-            let mut place = Expr::from(number).partition_by(values_of(key, &columns));
-            if let Some(ordinal) = self.ordinal {
-                place = place.order_by(vec![columns[ordinal].clone().sort(true, false)]);
-            }
+            let place = self.over(number, key, &columns);
             plan = plan.window([place.build()?.alias(format!("place {nth}"))])?;
             is_first = is_first.and(is_exempt(key, &columns).or(ident(format!("place {nth}")).eq(lit(1))));
         }

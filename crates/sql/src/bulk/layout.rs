@@ -32,7 +32,7 @@ pub struct Lowered {
     pub twice: Twice,
     /// Whether rows change their keys, and so are deleted and inserted again.
     pub moves_keys: bool,
-    /// Whether `ON CONFLICT` searched the table by its primary key.
+    /// Whether `ON CONFLICT` leaves it to the slices to notice two rows with one primary key.
     pub is_arbitrated_by_key: bool,
     pub returning: Option<Returning>,
     /// Present if a foreign key has an action to take on the rows that refer to the changed ones.
@@ -74,7 +74,7 @@ pub struct Selected {
     pub arm_number: Option<usize>,
     pub first_carried: usize,
     /// Of `ON CONFLICT`.
-    pub conflicts: Conflicts,
+    pub conflicts: Option<Conflicts>,
 }
 
 /// The lists pair a position in the table with the query's column that holds its new value.
@@ -152,17 +152,15 @@ impl Lowered {
             TransitionLayout { columns: referenced, positions }
         });
 
-        let mut plan = LogicalPlanBuilder::new(selected.plan.clone());
+        let (mut plan, state) = (selected.plan.clone(), compiler.scope.database.engine().state());
         if let Some(acts) = selected.is_in(&old, |arm| !matches!(arm, SelectedArm::Nothing)) {
-            plan = plan.filter(acts)?;
+            let acting = |plan| LogicalPlanBuilder::new(plan).filter(acts.clone())?.build();
+            plan = match &selected.conflicts {
+                Some(conflicts) if twice == Twice::InsertOne => conflicts.keep_first(state, acting(plan)?)?,
+                Some(conflicts) => acting(conflicts.refuse_repeats(state, plan, acts.clone())?)?,
+                None => acting(plan)?,
+            };
         }
-        let (plan, state) = (plan.build()?, compiler.scope.database.engine().state());
-        let is_inserted = selected.is_in(&old, |arm| matches!(arm, SelectedArm::Insert(_)));
-        let plan = match is_inserted.filter(|_| !selected.conflicts.arbiters.is_empty()) {
-            Some(_) if twice == Twice::InsertOne => selected.conflicts.keep_first(state, plan)?,
-            Some(is_inserted) => selected.conflicts.refuse_repeats(state, plan, is_inserted)?,
-            None => plan,
-        };
         let mut plan = project(plan, columns)?;
         let moves_keys = selected.arms.iter().any(moves);
         // A slice ignores a second change of a row, which is enough unless the rows are used for more.
@@ -174,7 +172,7 @@ impl Lowered {
         Ok(Lowered {
             plan: checked(compiler, &table, plan, &assigned)?,
             moves_keys,
-            is_arbitrated_by_key: twice == Twice::Fail(UPSERT) && selected.conflicts.arbiters.is_empty(),
+            is_arbitrated_by_key: twice == Twice::Fail(UPSERT) && selected.conflicts.is_none(),
             transition,
             table,
             outputs,

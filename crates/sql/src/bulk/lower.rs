@@ -53,9 +53,12 @@ pub fn lower(compiler: &mut Compiler, change: &Change) -> Result<Lowered> {
             // As in PostgreSQL, a proposed row must be valid even if it is never inserted.
             let mut rows = checked(compiler, &table, rows, &Vec::from_iter(0..table.columns.len()))?;
             let (mut columns, does_nothing) = (table.columns.clone(), matches!(arm.effect, Effect::Nothing));
-            let is_source_ordered =
-                source.as_ref().is_none_or(|it| it.order_by.is_some() || build::rows_of_values(it).is_some());
-            if does_nothing {
+            let is_source_ordered = source.as_deref().is_none_or(has_order);
+            // A slice itself notices two changes of one primary key, but not a row that `WHERE` passes over.
+            let compares_rows = does_nothing
+                || !matches!(arbiters[..], [Arbiter::PrimaryKey])
+                || (arm.condition.is_some() && is_source_ordered);
+            if compares_rows {
                 rows = numbered(compiler.scope.database.engine().state(), rows, is_source_ordered)?;
                 let sql_type = if is_source_ordered { SqlType::Int8 } else { SqlType::Bytea };
                 columns.push(RelationColumn { name: ORDINAL.to_owned(), sql_type, hidden: true });
@@ -88,7 +91,7 @@ pub fn lower(compiler: &mut Compiler, change: &Change) -> Result<Lowered> {
             };
             let twice = if does_nothing { Twice::InsertOne } else { Twice::Fail(UPSERT) };
             Lowering {
-                arbiters,
+                arbiters: if compares_rows { arbiters } else { Vec::new() },
                 is_source_ordered,
                 ..lowering(vec![from], condition, vec![arm.clone(), insert], twice)
             }
@@ -114,6 +117,20 @@ pub fn lower(compiler: &mut Compiler, change: &Change) -> Result<Lowered> {
         }
     }
     .finish(compiler)
+}
+
+/// Whether a query lists its rows, or sorts them.
+fn has_order(query: &ast::Query) -> bool {
+    fn is_list(mut body: &ast::SetExpr) -> bool {
+        while let ast::SetExpr::SetOperation { left, right, .. } = body {
+            if !is_list(right) {
+                return false;
+            }
+            body = left;
+        }
+        matches!(body, ast::SetExpr::Values(_)) || body.as_select().is_some_and(|it| it.from.is_empty())
+    }
+    query.order_by.is_some() || is_list(&query.body)
 }
 
 /// The condition that the proposed row and the table's row called `alias` have the same key.
@@ -187,6 +204,7 @@ struct Lowering<'c> {
     condition: Option<Expr>,
     arms: Vec<Arm>,
     twice: Twice,
+    /// Those under which the proposed rows must be compared with each other.
     arbiters: Vec<Arbiter>,
     is_source_ordered: bool,
 }
@@ -237,27 +255,21 @@ impl Lowering<'_> {
             .collect();
         let returning =
             Returning::bind(compiler, &returning, &[(alias, &table.columns), (CARRIED, &carried)])?;
-        let selected = Selected {
-            plan: conflicts.with_comparable_keys(planned)?,
-            arms,
-            arm_number,
-            first_carried,
-            conflicts,
+        let plan = match &conflicts {
+            Some(conflicts) => conflicts.with_comparable_keys(planned)?,
+            None => planned.plan,
         };
+        let selected = Selected { plan, arms, arm_number, first_carried, conflicts };
         Lowered::changing(compiler, self.table, selected, self.twice, returning)
     }
 
     /// Selects what is needed to find the proposed rows that conflict with each other.
-    fn select_conflicts(&self, list: &mut List) -> Result<Conflicts> {
-        let mut conflicts = Conflicts { are_ordered: self.is_source_ordered, ..Conflicts::default() };
-        match (self.twice, &self.arbiters[..]) {
-            (Twice::InsertOne, _) => {
-                conflicts.ordinal = Some(list.push(build::hidden_column(EXCLUDED, ORDINAL), None));
-            }
-            // A slice itself notices two rows with one primary key.
-            (_, [Arbiter::PrimaryKey]) => return Ok(conflicts),
-            _ => {}
+    fn select_conflicts(&self, list: &mut List) -> Result<Option<Conflicts>> {
+        if self.arbiters.is_empty() {
+            return Ok(None);
         }
+        let ordinal = list.push(build::hidden_column(EXCLUDED, ORDINAL), None);
+        let mut conflicts = Conflicts { arbiters: Vec::new(), ordinal, are_ordered: self.is_source_ordered };
         for arbiter in &self.arbiters {
             let select = |(part, nulls_are_distinct)| KeyColumn {
                 position: list.push(part, None),
@@ -265,7 +277,7 @@ impl Lowering<'_> {
             };
             conflicts.arbiters.push(arbiter.key(&self.table, EXCLUDED)?.into_iter().map(select).collect());
         }
-        Ok(conflicts)
+        Ok(Some(conflicts))
     }
 
     /// Null for a row that no arm takes. Not needed where one arm takes all.

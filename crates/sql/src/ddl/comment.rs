@@ -19,10 +19,9 @@ impl Work<'_> {
             }
             (None, [relation @ .., column]) if !relation.is_empty() => {
                 let relation = scope.require(relation)?;
-                let found = relation
-                    .column_names()
-                    .into_iter()
-                    .find(|(_, name)| name == column && name != ColumnDefinition::ROW_ID);
+                let is_hidden = relation.table().is_some() && column == ColumnDefinition::ROW_ID;
+                let found =
+                    relation.column_names().into_iter().find(|(_, name)| name == column && !is_hidden);
                 let message =
                     || format!("column \"{column}\" of relation \"{}\" does not exist", relation.name);
                 Subject::Column(

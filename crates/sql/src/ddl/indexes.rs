@@ -1,7 +1,9 @@
 //! Indexes and foreign keys: making them, and keeping them true to the columns and tables that they name.
 
 use understudy_dialect::ast::BinaryOperator;
-use understudy_dialect::{Context, Planner, Result, ResultColumn, SqlError, SqlState, SqlText, TimeZone};
+use understudy_dialect::{
+    Context, Planner, Result, ResultColumn, SqlError, SqlState, SqlText, SqlType, TimeZone,
+};
 use understudy_rows::ColumnId;
 use understudy_transaction::LockMode;
 
@@ -267,6 +269,11 @@ pub(super) fn bind_index(scope: &Scope, table: &Table, spec: &IndexSpec) -> Resu
         let (text, formula) = stored_formula(scope, written, &tables, target)?;
         if formula.is_volatile() || !is_same_in_all_sessions(scope, &text, &tables, target)? {
             return Err(SqlState::new("42P17").error("functions in an index must be marked IMMUTABLE"));
+        }
+        if formula.sql_type == SqlType::Json {
+            return Err(
+                SqlState::UNDEFINED_OBJECT.error("data type json has no equality, and cannot be indexed")
+            );
         }
         columns.extend(formula.columns().into_iter().map(id));
         Ok((rename_columns(&text, |_| None)?, formula.as_column()))

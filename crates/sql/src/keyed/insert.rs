@@ -5,7 +5,7 @@ use std::sync::Arc;
 use foldhash::HashSet;
 use understudy_dialect::Result;
 use understudy_query::row_ids;
-use understudy_rows::{Key, Row, value_at};
+use understudy_rows::{Key, Row, Value, value_at};
 use understudy_transaction::Transaction;
 
 use super::source::rows_of;
@@ -112,10 +112,17 @@ impl Insert {
             }
         }
         if let OnConflict::Update { condition, assignments } = &self.on_conflict {
-            condition.iter().try_for_each(|condition| condition.retain(&mut conflicts, arguments))?;
-            let mut updated = HashSet::default();
-            if !conflicts.iter().all(|pair| updated.insert(shape.key_of(pair))) {
-                return Err(affected_twice(UPSERT));
+            let verdicts = condition.as_ref().map(|it| it.values(&conflicts, arguments)).transpose()?;
+            let (mut updated, mut verdicts) = (HashSet::default(), verdicts.into_iter().flatten());
+            for pair in std::mem::take(&mut conflicts) {
+                // A row that has been updated may not be met again, even if `WHERE` would pass over it.
+                let key = shape.key_of(&pair);
+                if updated.contains(&key) {
+                    return Err(affected_twice(UPSERT));
+                } else if verdicts.next().is_none_or(|verdict| verdict == Value::Boolean(true)) {
+                    updated.insert(key);
+                    conflicts.push(pair);
+                }
             }
             assignments.apply(transaction, &self.rules, &mut conflicts, touched.as_mut(), arguments).await?;
             count += conflicts.len() as u64;

@@ -1,7 +1,7 @@
 //! The grammar of indexes, `UNIQUE`, foreign keys and sequences.
 
 use datafusion::sql::sqlparser::tokenizer::Token;
-use understudy_dialect::{Result, SqlError, SqlText, SqlType, ast};
+use understudy_dialect::{Result, SqlError, SqlState, SqlText, SqlType, ast};
 
 use super::{Alteration, Constraint, Definition, Name, Reader};
 use crate::catalog::{Generated, IndexKind, Reaction};
@@ -79,6 +79,10 @@ impl Reader<'_> {
         let nulls_are_distinct = self.nulls_are_distinct();
         self.refuse(&["USING"], "UNIQUE")?;
         let columns = column.map_or_else(|| self.columns(), |column| Ok(vec![column.to_owned()]))?;
+        if let Some(at) = (0..columns.len()).find(|&at| columns[..at].contains(&columns[at])) {
+            let message = format!("column \"{}\" appears twice in unique constraint", columns[at]);
+            return Err(SqlState::DUPLICATE_COLUMN.error(message));
+        }
         let keys = columns.iter().map(|column| SqlText::default().name(column)).collect();
         let kind = IndexKind::UniqueConstraint;
         Ok(Constraint::Unique(IndexSpec { name, kind, keys, predicate: None, nulls_are_distinct }))
@@ -94,6 +98,9 @@ impl Reader<'_> {
             let reaction = Reaction::ALL.into_iter().find(|reaction| self.take(reaction.words()));
             *(if event == "ON DELETE" { &mut on_delete } else { &mut on_update }) =
                 reaction.ok_or_else(|| self.unexpected())?;
+            if *self.token() == Token::LParen {
+                return Err(SqlError::unsupported("a list of columns in a foreign key's action"));
+            }
         }
         self.take_any(&["DEFERRABLE", "NOT DEFERRABLE"]);
         let is_deferred =
