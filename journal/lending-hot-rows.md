@@ -39,6 +39,24 @@ An independent review then found two wrong answers that 1,500 simulated seeds ha
 passed for the committed `0` and was written back; they are now compared bit for bit. And `SET note = set_config('x', amount::text, false)` carried a
 borrowed value out to the client; a statement with a volatile function no longer borrows. The simulator has no floats and no SQL.
 
+**An aborted value was still acted on.** The rule had been that an *error* must wait for the lenders.
+But success is an answer too: with a balance of 0 and `CHECK (balance >= 0)`, a lender set 1000 and
+aborted, and its borrower's `balance - 900` had answered `UPDATE 1`. The simulator's statements could
+not fail on a value, so it never saw this. Three rules were considered.
+
+| rule | verdict |
+| --- | --- |
+| Never borrow on a table with constraints, or with arithmetic that can overflow | The feed's subtraction can overflow, so it would lose lending. |
+| Try the statement on the committed row too | Wrong with two lenders: the first may commit and the second abort, and leave a third value. |
+| **Try it on every version that the row may turn out to have** | Built (`a7587f1`). There are nine at most, and they are evaluated as one batch. |
+
+If it fails on any, it waits for the lenders and runs on the committed row, so it no longer gets
+`40001` for an error that an aborted value caused. A statement that sets a `UNIQUE` or foreign-key
+column does not borrow, since whether its constraint is searched at all depends on the old value.
+Eight clients of one row in the simulated host made 291 to 301 commits a second before, and 288 to 306
+after, over eight seeds each. The simulator now has an `UPDATE` under a `CHECK`, and catches the old rule
+when it is planted (`TrustLenders`, in 21 of 200 seeds).
+
 **Measured.** `bench day --profile box`, 20 s, on a shared 32-core machine, a few minutes apart:
 
 | | changes/s | basket p50 | basket p99 |

@@ -52,7 +52,28 @@ prints them. For example, unless asking the witness also ends the epoch there:
   With the council deciding, the race that is left is in forgetting: a deposed copy still has the transaction prepared, finds
   no commit on record, and must not take that for an abort.
 
-## What it leaves out
+## A second model, of isolation
+
+The model above has one slice, and no locks or catalog, so it could not see that a transaction was
+shown [half of another](one-snapshot.md), or that two commits [waited for each other](committing-ddl.md).
+Adding those to it would multiply millions of states by millions. `isolation/` instead takes each
+slice for the reliable log that the first model shows it to be. It has two slices, a catalog entry,
+key locks and the deadlock detector. Its transactions are not scripted: each may run any statements
+in any order, because both bugs needed a mixture that nobody had thought to write down.
+
+| statements in each transaction | states | in the tests |
+| --- | --- | --- |
+| 5, 5 | 541,710 | yes |
+| 2, 2, 2 | 3,268,966 | yes; both together take 4 s |
+| 3, 3, 3 | 43,961,677 | with `--ignored`: 65 s on four threads |
+
+Every state keeps four guarantees: one snapshot, serializability, no reader waiting for DDL, and no
+deadlock that the detector cannot see. Each of eight rules is shown to be needed. Two of them are the
+old design. Without `MoveTheCatalogToo` a transaction sees half of another after 10 steps. Without
+`InstallTheCatalogAtTheDecision` a reader waits after 5 steps, and two commits are stuck after 15.
+It has no range locks and no lending, and a failover in the middle of its steps is left to the simulator.
+
+## What the first model leaves out
 
 Locks and loans, the catalog, the horizon, files and compaction, the missed-change record's budget, the council as a witness, and
 Raft itself. Of timestamps it keeps only their order. It is a model of the design, written by hand: that the code does the same is for the simulator to show.

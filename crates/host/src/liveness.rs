@@ -16,7 +16,7 @@ use understudy_placement::{Incarnation, Map, Member, NodeId, SliceId};
 use crate::{Host, STALL, Service, codec};
 
 /// A node that has been silent for this long is down. That is twice what the council takes to evict a worker, and leaves
-/// room under the promised 10 s for a request that first waited out a change to the catalog.
+/// room under the promised 10 s for a request that first waited for something else.
 pub const DOWN_AFTER: Duration = Duration::from_secs(4);
 
 /// How long a slice's only current copy may be absent while the evicted copy is up. That copy must first replay what a

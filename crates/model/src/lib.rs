@@ -13,6 +13,7 @@
 //! any copy may accuse its peer whenever it likes.
 //!
 //! Left out: locks and loans, the horizon, files and compaction, and the council's own replication. The simulator has them.
+//! Locks, a second slice and the catalog have a model of their own, in [`isolation`].
 
 mod commit;
 mod failover;
