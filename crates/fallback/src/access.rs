@@ -84,18 +84,17 @@ impl<M: Machine> SliceCopy<M> {
     }
 
     /// Lasts through any change of roles in which this copy stays the acting primary.
-    async fn wait(&self, ticket: Ticket, mut awaited: Awaited) -> Result<(), NotPrimary> {
+    async fn wait(&self, ticket: Ticket, awaited: Awaited) -> Result<(), NotPrimary> {
         let deposed = NotPrimary(self.slice.id);
         let waiting = {
             let state = &mut *self.state.lock();
-            if awaited == Awaited::Received && state.roles.standby.is_none() && !self.candidates.is_empty() {
-                awaited = Awaited::Counted;
-            }
+            let is_alone = state.roles.standby.is_none();
             let tenure =
                 state.tenure.as_mut().filter(|it| it.opening.epoch == ticket.tenure).ok_or(deposed)?;
             let mark = if awaited == Awaited::Received { &mut tenure.received } else { &mut tenure.counted };
             let Some(waiting) = mark.wait_for(ticket.index) else { return Ok(()) };
-            if awaited == Awaited::Counted && tenure.urgent < ticket.index {
+            let needs_sync = awaited == Awaited::Counted || (awaited == Awaited::Received && is_alone);
+            if needs_sync && tenure.urgent < ticket.index {
                 self.hurry(state);
                 self.settle(state);
             } else if awaited == Awaited::Received && tenure.wanted < ticket.index {

@@ -108,6 +108,7 @@ impl<M: Machine> SliceCopy<M> {
             self.complete_from(&witness.page, roles.epoch).await;
         }
         let Some(own) = self.holding(&roles) else { return Ok(()) };
+        let counted = witness.as_ref().filter(|it| it.vouched).map(|it| roles.floor.max(it.page.last()));
         if node.operator_vouches.load(Relaxed) {
             witness.get_or_insert_default().vouched = true;
         }
@@ -135,8 +136,20 @@ impl<M: Machine> SliceCopy<M> {
         } else {
             appointed
         };
-        let claimed = Roles { acting, standby, witness: appointed, floor: own.last, ..roles };
+        let floor = match counted.filter(|_| standby.is_none()) {
+            Some(counted) => self.lowest_floor(counted, own.last).await,
+            None => own.last,
+        };
+        let claimed = Roles { acting, standby, witness: appointed, floor, ..roles };
         self.submit(claimed, (peer_is_named && peer.is_none()).then_some(self.peer)).await
+    }
+
+    /// The floor for a copy that is about to serve alone. Its last entries may be on no other disk, and a floor that
+    /// covered them would keep the other copy from taking over, although they never counted.
+    pub(crate) async fn lowest_floor(&self, counted: Position, last: Position) -> Position {
+        // The council accepts no floor below what it was once told as a witness.
+        let witnessed = self.node.council.witnessed(self.slice.id).await;
+        witnessed.map_or(last, |witnessed| counted.max(witnessed).min(last))
     }
 
     /// A peer that is still reading its disk is worth waiting for, or the slice would begin with one copy.
@@ -174,7 +187,7 @@ impl<M: Machine> SliceCopy<M> {
             Witness::Council if roles.epoch == Epoch::default() => {}
             Witness::Council => page.secured = node.council.witnessed(slice).await.ok()?,
         }
-        Some(WitnessTestimony { page, vouched: true })
+        Some(WitnessTestimony { page, vouched: true, has_restarted: false })
     }
 
     /// Takes the entries that reached the witness but not this disk. Nobody can tell whether they counted.
@@ -238,7 +251,7 @@ mod tests {
         let witness = witness.map(|(index, vouched)| {
             let mut page = Page::default();
             page.secured = at(index);
-            WitnessTestimony { page, vouched }
+            WitnessTestimony { page, vouched, has_restarted: false }
         });
         judge(&Layout::even(2, 2).unwrap().slices()[0], at(5), own, peer, witness.as_ref())
     }

@@ -178,7 +178,10 @@ impl<M: Machine> SliceCopy<M> {
                 }
             }
             (None, Role::Acting) => {
-                state.tenure = Some(Tenure::begin(&roles, state.last, state.durable));
+                // A standby that takes over leaves the floor as it was, and any other new primary sets it.
+                let counted = if was == Role::Standby { state.durable } else { roles.floor };
+                let tenure = state.tenure.insert(Tenure::begin(&roles, state.last, state.durable, counted));
+                tenure.may_be_taken_over = !self.candidates.is_empty();
                 self.append(state, Body::Blank);
                 self.hurry(state);
             }

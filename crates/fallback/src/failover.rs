@@ -208,7 +208,7 @@ impl Outlook<'_> {
         if joiner.stream.durable < ready_at {
             return None;
         }
-        let passed = joiner.stream.durable >= tenure.received.index;
+        let passed = joiner.stream.durable >= tenure.received.index.max(tenure.secured.index);
         tenure.gate = if passed { Gate::Asked } else { Gate::Promoting };
         let roles = Roles { standby: Some(joiner.member), floor: tenure.secured, ..self.roles };
         passed.then_some(Proposal { roles, reason: Reason::Promote(joiner.member.worker) })

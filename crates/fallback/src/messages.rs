@@ -142,6 +142,8 @@ pub struct Holding {
 pub struct WitnessTestimony {
     pub page: Page,
     pub vouched: bool,
+    /// It has restarted since it was appointed, and so may be answering from an old disk.
+    pub has_restarted: bool,
 }
 
 /// The acting primary keeps the live log after `joined_at` for this session.

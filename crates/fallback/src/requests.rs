@@ -69,6 +69,7 @@ impl<M: Machine> Fallback<M> {
         WitnessTestimony {
             page: book.testify(slice, epoch),
             vouched: book.vouches_as_witness(slice, appointed),
+            has_restarted: appointed != self.node.me.incarnation,
         }
     }
 

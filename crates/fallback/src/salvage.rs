@@ -18,7 +18,7 @@ pub struct Assessment {
     pub last: Position,
     /// How far the council and the witness know the slice's log to have got.
     pub known: Position,
-    /// Whether the witness answered from an intact disk. If not, the log may have gone further than `known`.
+    /// Whether the witness answered and has run all along. If not, the log may have gone further than `known`.
     pub is_witnessed: bool,
     /// Files that the copy's state names and its disk lacks.
     pub missing_files: usize,
@@ -63,7 +63,8 @@ impl<M: Machine> SliceCopy<M> {
         self.follow_third_copies(&roles, Some(known)).await;
         self.complete_from(&witness.page, roles.epoch).await;
         let last = self.holding(&roles).ok_or(SalvageError::Changed)?.last;
-        let (is_witnessed, missing_files) = (witness.vouched, self.lacking_files().len());
+        let (is_witnessed, missing_files) =
+            (witness.vouched && !witness.has_restarted, self.lacking_files().len());
         Ok((roles, Assessment { slice, epoch: roles.epoch, last, known, is_witnessed, missing_files }))
     }
 }

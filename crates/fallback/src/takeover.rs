@@ -17,7 +17,7 @@ use understudy_placement::{Epoch, Position, Roles, Witness, WorkerId};
 
 use crate::entry::Entry;
 use crate::health::Trouble;
-use crate::messages::{Request, WitnessTestimony};
+use crate::messages::{PeerTestimony, Request, WitnessTestimony};
 use crate::third_copy::Span;
 use crate::{FileError, FilePath, Machine, Role, SliceCopy};
 
@@ -44,15 +44,28 @@ impl<M: Machine> SliceCopy<M> {
             Witness::Council => (self.ask_witness(&roles).await?, Some(self.peer)),
         };
         let counted = roles.floor.max(witness.page.last());
+        let on_survivor = roles.floor.max(witness.page.secured);
+        if witness.has_restarted && !self.survivor_has_lost(roles, on_survivor).await {
+            probe!("an evicted copy does not go by a restarted witness's word");
+            return None;
+        }
         self.follow_third_copies(&roles, Some(counted)).await;
         self.complete_from(&witness.page, roles.epoch).await;
         let own =
             self.holding(&roles).filter(|own| witness.vouched && own.has_all_files && own.last >= counted)?;
 
         probe!("an evicted copy takes over");
-        let on_survivor = roles.floor.max(witness.page.secured);
-        self.serve_alone(roles, own.last, on_survivor, accused).await;
+        let floor = self.lowest_floor(counted, own.last).await;
+        self.serve_alone(roles, floor, on_survivor, accused).await;
         Some(())
+    }
+
+    /// Whether the survivor has come back without entries that it had synced. A witness that restarted on an old disk would
+    /// agree with this copy, which is old too. One bad disk must never give a wrong answer, so such a witness is believed
+    /// only once the bad disk is known to be the survivor's.
+    async fn survivor_has_lost(&self, roles: Roles, synced: Position) -> bool {
+        let asked = self.node.ask(self.peer, self.slice.id, Request::AskPeer { from: self.node.me, roles });
+        matches!(asked.await, Ok(PeerTestimony::Restarted(survivor)) if survivor.last < synced)
     }
 
     /// Asks to be the only current copy, and returns once the council has answered. The peer is known to have the log up to

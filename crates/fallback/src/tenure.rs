@@ -110,6 +110,9 @@ pub struct Tenure {
     /// Everything that has ever counted is at or below this position.
     counted_position: Position,
     pub redundancy: Redundancy,
+    /// The slice can have a third worker, so an evicted copy may depose this one. Without a standby, an entry is then
+    /// received only once it counts, or a lock could be granted that the successor knows nothing of.
+    pub may_be_taken_over: bool,
     /// The council has confirmed, in this epoch, that no third worker is to be had.
     pub may_write_to_one_disk: bool,
     /// The third worker could not store the record. It is not tried again until the slice has had two copies.
@@ -132,7 +135,8 @@ pub struct Tenure {
 
 impl Tenure {
     /// A standby named in `roles` has the same log as this copy, durably. The opening entry must come next.
-    pub fn begin(roles: &Roles, last: Position, durable: Position) -> Tenure {
+    /// Whatever counted in earlier tenures is at or below `counted`.
+    pub fn begin(roles: &Roles, last: Position, durable: Position, counted: Position) -> Tenure {
         // Attempts are numbered from the epoch, so that no receipt for an earlier tenure is taken for this one.
         let attempts = roles.epoch.0 << 32;
         let standby =
@@ -145,8 +149,9 @@ impl Tenure {
             received: Mark::default(),
             secured: durable,
             counted: Mark::default(),
-            counted_position: durable,
+            counted_position: counted,
             redundancy: if roles.standby.is_some() { Redundancy::Standby } else { Redundancy::Awaited },
+            may_be_taken_over: false,
             may_write_to_one_disk: false,
             third_copy_abandoned: false,
             announced: 0,
@@ -236,7 +241,7 @@ impl Tenure {
         }
         let standby = self.standby().map(|standby| &standby.stream);
         let secured = durable.min(standby.map_or(u64::MAX, |stream| stream.durable));
-        self.received.raise(standby.map_or(self.last.index, |stream| stream.received));
+        let received = standby.map(|stream| stream.received);
         if secured > self.secured.index && secured >= self.opening.index {
             self.secured = self.position_at(secured);
         }
@@ -245,6 +250,8 @@ impl Tenure {
             self.counted_position = self.position_at(counted);
             self.counted.raise(counted);
         }
+        let alone = if self.may_be_taken_over { self.counted.index } else { self.last.index };
+        self.received.raise(received.unwrap_or(alone));
         let released = self.released();
         while let Some(entry) = self.tail.pop_front_if(|entry| entry.position.index <= released) {
             self.tail_bytes -= entry.bytes();
@@ -284,7 +291,8 @@ impl Tenure {
     /// A copy must be able to complete its log from the witness, which keeps no files. So the witness gets an
     /// entry that names some only once the standby has taken it, and so has shown that it holds them.
     fn may_send_entries_to(&self, witness: Witness) -> bool {
-        witness != Witness::Council && self.received.index >= self.files_named_at
+        witness != Witness::Council
+            && (self.standby().is_none() || self.received.index >= self.files_named_at)
     }
 
     fn owes_witness(&self, witness: Witness) -> bool {
@@ -383,7 +391,7 @@ mod tests {
         let (slice, start, witness) = (SliceId(0), Position::default(), Witness::Worker(member(2)));
         let roles =
             Roles { epoch: Epoch(1), acting: member(0), standby: Some(member(1)), witness, floor: start };
-        let mut tenure = Tenure::begin(&roles, start, start);
+        let mut tenure = Tenure::begin(&roles, start, start, start);
         let append = |tenure: &mut Tenure| {
             tenure.push(Entry::after(tenure.last, roles.epoch, Body::Blank));
             tenure.urgent = tenure.last.index;

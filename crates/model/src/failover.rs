@@ -62,7 +62,9 @@ impl Design {
     /// The council's comparisons. A request that fails one fails it for ever, so it need not wait its turn.
     pub(crate) fn drop_hopeless_requests(&self, state: &mut State) {
         let may_succeed = |Request { from, roles }: &Request| {
-            let current = roles.epoch == state.roles.epoch + 1 && state.roles.names(*from);
+            let is_entitled =
+                state.roles.names(*from) || (roles.acting.side == *from && roles.standby.is_none());
+            let current = roles.epoch == state.roles.epoch + 1 && is_entitled;
             (current || !self.keeps(Rule::CompareEpochs))
                 && roles.copies().all(|copy| copy == state[copy.side].member)
         };

@@ -84,8 +84,12 @@ pub enum Step {
     /// The copy restarts with the log that it gave up when it last rejoined.
     RestoreDivergedDisk(Side),
     LoseWitness,
+    /// The witness restarts on the disk that it had when it was appointed.
+    RestoreWitnessDisk,
     ReclaimByWitness(Side),
     ReclaimByPeer(Side),
+    /// An evicted copy replays the third worker's record, and asks to replace the survivor.
+    TakeOver(Side),
     Join(Side),
     AskToPromote(Side),
 }
@@ -122,8 +126,10 @@ impl Design {
             Step::Crash(side, kept) => self.crash(state, side, kept),
             Step::RestoreDivergedDisk(side) => self.restore_diverged_disk(state, side),
             Step::LoseWitness => self.lose_witness(state),
+            Step::RestoreWitnessDisk => self.restore_witness_disk(state),
             Step::ReclaimByWitness(side) => self.reclaim_by_witness(state, side),
             Step::ReclaimByPeer(side) => self.reclaim_by_peer(state, side),
+            Step::TakeOver(side) => self.take_over(state, side),
             Step::Join(side) => self.join(state, side),
             Step::AskToPromote(side) => self.ask_to_promote(state, side),
         }
@@ -150,14 +156,16 @@ impl Model for Design {
             steps.extend(
                 [AskToServeAlone, AskToHandBack, AskForNewWitness, HearFromCouncil].map(|step| step(side)),
             );
-            steps.extend([ReclaimByWitness, ReclaimByPeer, Join, AskToPromote].map(|step| step(side)));
+            steps.extend(
+                [ReclaimByWitness, ReclaimByPeer, TakeOver, Join, AskToPromote].map(|step| step(side)),
+            );
             steps.extend((0..=state[side].log.len()).map(|kept| Crash(side, kept)));
             steps.push(RestoreDivergedDisk(side));
         }
         steps.extend(Writer::BOTH.map(TakeTimestamp));
         steps.extend(Writer::BOTH.map(Decide));
         steps.extend((0..state.requests.len()).map(Swap));
-        steps.extend([Forget, LoseWitness]);
+        steps.extend([Forget, LoseWitness, RestoreWitnessDisk]);
     }
 
     fn next_state(&self, state: &State, step: Step) -> Option<State> {

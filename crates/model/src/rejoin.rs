@@ -1,4 +1,5 @@
-//! Crashes, and the two ways back from one: catching up with a survivor, or proving that one's disk is current.
+//! Crashes, and the ways back from one: catching up with a survivor, proving that one's disk is current, or
+//! taking over from a survivor with the record that a third worker keeps.
 
 use crate::log::{Entry, Log, Record};
 use crate::state::{Gate, Member, Role, Roles, Side, SliceCopy, State, Witness};
@@ -48,6 +49,15 @@ impl Design {
         Some(())
     }
 
+    /// This uses up the crashes, since at most one disk is ever bad. A restarted witness takes no more notes.
+    pub(crate) fn restore_witness_disk(&self, state: &mut State) -> Taken {
+        require(self.bounds.witness_losses > 0 && state.crashes == 0)?;
+        state.crashes = self.bounds.crashes;
+        let number = state.witness.number;
+        state.witness = Witness { number, sealed_below: u8::MAX, has_old_disk: true, ..Witness::default() };
+        Some(())
+    }
+
     /// A copy that was current before it restarted asks the witness whether its disk is.
     pub(crate) fn reclaim_by_witness(&self, state: &mut State, side: Side) -> Taken {
         let copy = state[side];
@@ -85,7 +95,35 @@ impl Design {
             Some(peer) if peer.side == Side::Primary => (peer, Some(copy.member)),
             _ => (copy.member, equal),
         };
-        self.ask(state, side, Roles { acting, standby, floor: copy.log.end(), ..copy.roles })
+        let is_witnessed = copy.roles.witness == state.witness.number;
+        let floor = match equal.is_none() && is_witnessed && self.keeps(Rule::FloorIsWhatCounted) {
+            true => copy.roles.floor.max(state.witness.log.end()).min(copy.log.end()),
+            false => copy.log.end(),
+        };
+        self.ask(state, side, Roles { acting, standby, floor, ..copy.roles })
+    }
+
+    /// The survivor may be alive and writing. The record is taken to lead on from any log, even an old disk's, which
+    /// allows more takeovers than can really happen.
+    pub(crate) fn take_over(&self, state: &mut State, side: Side) -> Taken {
+        let (copy, witness) = (state[side], state.witness);
+        require(!copy.is_current() && !copy.roles.names(side) && copy.roles.witness == witness.number)?;
+        require(!witness.has_old_disk || !self.keeps(Rule::DistrustRestartedWitness))?;
+        if self.keeps(Rule::FenceTheSurvivor) {
+            state.witness.sealed_below = witness.sealed_below.max(copy.roles.epoch + 1);
+        }
+        let is_kept = copy.log.end() >= witness.secured || self.keeps(Rule::ThirdWorkerKeepsTheRecord);
+        let leads_on = witness.log.continues(&copy.log) || self.keeps(Rule::TruncateBeforeTakeover);
+        if copy.log.end() < witness.log.end() && is_kept && leads_on {
+            state[side].log = witness.log;
+        }
+        state[side].role = Role::Stale;
+        state[side].sync();
+        let floor = copy.roles.floor.max(witness.log.end());
+        if state[side].log.end() >= floor {
+            self.ask(state, side, Roles { acting: copy.member, standby: None, floor, ..copy.roles });
+        }
+        Some(())
     }
 
     /// A returner whose log is a prefix of the survivor's is shipped the rest, from the missed-change record.

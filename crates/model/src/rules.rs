@@ -34,6 +34,16 @@ pub enum Rule {
     SealTheWitness,
     /// A copy that lacks only entries which were on their way takes them from the witness.
     CompleteFromTheWitness,
+    /// While a slice has one copy, the witness keeps every entry that the evicted copy may lack.
+    ThirdWorkerKeepsTheRecord,
+    /// An evicted copy that takes over first ends the survivor's epoch at the witness.
+    FenceTheSurvivor,
+    /// It does not go by the word of a witness that has restarted.
+    DistrustRestartedWitness,
+    /// It gives up a tail that the survivor overwrote, so that the record leads on from its log.
+    TruncateBeforeTakeover,
+    /// A copy that starts to serve alone raises the floor only to what may have counted, which its peer can reach.
+    FloorIsWhatCounted,
     /// A floor is durable on every copy that the new roles name.
     FloorsAreDurable,
     /// Nothing counts between asking for a new witness and the change of epoch.

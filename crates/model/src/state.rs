@@ -145,6 +145,8 @@ pub struct Witness {
     pub log: Log,
     /// It hears nothing more from the epochs below this.
     pub sealed_below: u8,
+    /// It has restarted on an old disk, and cannot tell.
+    pub has_old_disk: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]

@@ -304,9 +304,50 @@ fn a_third_worker_keeps_its_record_through_a_power_cut_of_everything() {
         sleep(seconds(15)).await;
         system.nodes().into_iter().for_each(|node| system.world.cut_power(node));
         system.destroy(SURVIVOR);
-        system.nodes().into_iter().filter(|node| *node != SURVIVOR.into()).for_each(|node| system.boot(node));
+        system.nodes().into_iter().for_each(|node| system.boot(node));
         sleep(seconds(4)).await;
-        system.assert_takes_over(EVICTED).await;
+        assert!(system.stopped_slices().await.is_disjoint(&system.shared()));
+    });
+}
+
+#[test]
+fn a_third_worker_on_an_old_disk_does_not_let_the_evicted_copy_serve() {
+    for survivor_restarts in [false, true] {
+        run_with(1, Layout::even(3, 3).unwrap(), ample_budget(), async |system| {
+            let third = WorkerId(2);
+            system.world.kill(EVICTED);
+            sleep(seconds(1)).await;
+            let old = system.world.disk(third).image();
+            sleep(seconds(1)).await;
+            [SURVIVOR, third].into_iter().for_each(|worker| system.world.kill(worker));
+            system.world.disk(third).restore(old);
+            [EVICTED, third].into_iter().for_each(|worker| system.boot(worker));
+            if survivor_restarts {
+                system.boot(SURVIVOR);
+                system.world.cut(SURVIVOR, third);
+            }
+            sleep(seconds(8)).await;
+            assert!(system.stopped_slices().await.is_superset(&system.shared()));
+        });
+    }
+}
+
+#[test]
+fn a_lock_that_was_waiting_for_the_evicted_copy_goes_on_to_wait_for_the_third_worker() {
+    run_with(1, Layout::even(3, 3).unwrap(), ample_budget(), async |system| {
+        let slice = *system.shared().last().unwrap();
+        let survivor = system.worker(SURVIVOR).unwrap().copy(slice).unwrap().clone();
+        system.world.isolate(EVICTED);
+        system.world.cut(SURVIVOR, WorkerId(2));
+        sleep(milliseconds(300)).await;
+        let ticket = survivor.primary(Default::default()).unwrap().ticket();
+        let waiting = survivor.clone();
+        let locking = tokio::spawn(async move { waiting.received(ticket).await });
+        while system.roles(slice).await.standby.is_some() {
+            sleep(milliseconds(10)).await;
+        }
+        sleep(milliseconds(50)).await;
+        assert!(!locking.is_finished());
     });
 }
 
