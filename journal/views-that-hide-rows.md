@@ -23,9 +23,11 @@ here are made for each user, so the planner can ask whether this reader could re
 directly. If not, and the view filters or joins, it gets a barrier too. The owners of enclosing views
 count as readers. Otherwise one could put a cast over the view and wait for an administrator to run it.
 
-**`EXPLAIN`.** `EXPLAIN ANALYZE .. WHERE code = 'guess'` shows how many rows the scan read, hidden ones
-included. PostgreSQL documents the same leak. For a `security_barrier` view we show such a reader no
-plan. For a plain view we do, since most analysts may have nothing but views, and need their plans.
+**`EXPLAIN`.** The first version hid the plan only for a `security_barrier` view, on the guess that a
+plan tells no more than counts of rows, as in PostgreSQL. Trying it showed otherwise: for a plain view
+of `big JOIN vip USING (ssn)`, `EXPLAIN ANALYZE` printed the runtime filter `ssn in (777, 778)`. So no
+view with a barrier shows a restricted reader how it ran. A plain view still shows its plan, since
+most analysts may have nothing but views. A `security_barrier` view shows neither.
 
 **Not closed.** The time that a query takes still depends on the hidden rows. The cost of the barrier
 to a reader's joins was not measured.

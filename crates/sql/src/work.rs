@@ -12,7 +12,7 @@ use understudy_transaction::{LockMode, Transaction};
 
 use crate::Database;
 use crate::access::Privileges;
-use crate::catalog::{Body, Scope, Table};
+use crate::catalog::{Body, Concealment, Scope, Table};
 use crate::error::{failed, no_parameter};
 use crate::integrity::Touch;
 use crate::keyed::Arguments;
@@ -24,8 +24,8 @@ use crate::syntax::{Change, Name, Parsed};
 /// Up to this length, trying the keyed path costs less than moving to another thread would.
 const LONGEST_INLINE_TEXT: usize = 1024;
 
-/// What is shown in place of a [confidential](crate::catalog::Dependencies::is_confidential) plan.
-pub const CONFIDENTIAL_PLAN: &str = "The plan is not shown, because it reads through a security_barrier view";
+/// What is shown in place of a [concealed](Concealment) plan.
+pub const CONCEALED_PLAN: &str = "The plan is not shown, because it reads through a view that hides rows";
 
 pub struct Work<'s> {
     pub database: &'s Database,
@@ -255,6 +255,8 @@ impl Work<'_> {
     ) -> Result<Response> {
         let verb = statement.command.change().map_or("SELECT", Change::verb);
         let heading = |path| plan.table().map(|table| format!("{path} {verb} on {}", table.name));
+        let forbidding = if analyze { Concealment::Execution } else { Concealment::Everything };
+        let is_concealed = plan.dependencies.concealment >= forbidding;
         let mut lines = match &plan.route {
             Route::Unbound if plan.parameter_types.len() > values.len() => {
                 return Err(no_parameter(values.len() + 1));
@@ -263,7 +265,7 @@ impl Work<'_> {
                 let bound = self.bind(statement, plan, values).await?;
                 return Box::pin(self.explain(statement, &bound, values, analyze)).await;
             }
-            _ if plan.dependencies.is_confidential => vec![CONFIDENTIAL_PLAN.to_owned()],
+            _ if is_concealed => vec![CONCEALED_PLAN.to_owned()],
             Route::Keyed(keyed) => {
                 heading("Keyed").into_iter().chain([format!("  {}", keyed.explain())]).collect()
             }
@@ -280,7 +282,7 @@ impl Work<'_> {
                 return Err(SqlError::unsupported("EXPLAIN of a statement with a change in WITH"));
             }
         };
-        if analyze && (plan.dependencies.is_confidential || !matches!(plan.route, Route::Query(_))) {
+        if analyze && (is_concealed || !matches!(plan.route, Route::Query(_))) {
             let started = tokio::time::Instant::now();
             let tag = self.follow(statement, plan, values).await?.drain().await?;
             lines.push(format!("Result: {tag}"));

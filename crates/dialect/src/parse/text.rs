@@ -7,6 +7,7 @@
 
 use std::fmt;
 
+use datafusion::sql::sqlparser::keywords::Keyword;
 use datafusion::sql::sqlparser::tokenizer::{Location, Span, Token, TokenWithSpan, Tokenizer};
 use serde::{Deserialize, Serialize};
 
@@ -39,7 +40,8 @@ impl SqlText {
     /// Appends an identifier, in quotes if it could otherwise be read as anything else.
     pub fn name(self, name: &str) -> SqlText {
         let is_read_as_name = || {
-            matches!(super::parse_expression(&format!("{name} - 1")),
+            matches!(Token::make_word(name, None), Token::Word(word) if word.keyword == Keyword::NoKeyword)
+                || matches!(super::parse_expression(&format!("{name} - 1")),
                 Ok(ast::Expr::BinaryOp { left, .. }) if matches!(*left, ast::Expr::Identifier(_)))
         };
         match quote_identifier(name) {

@@ -9,10 +9,11 @@ use understudy_transaction::OpenTransaction;
 
 use super::{Activity, Waits};
 use crate::access::{Actor, RoleId};
+use crate::catalog::Concealment;
 use crate::error::failed;
 use crate::plan::Route;
 use crate::session::now;
-use crate::work::CONFIDENTIAL_PLAN;
+use crate::work::CONCEALED_PLAN;
 use crate::{Database, TransactionStatus};
 
 const LONGEST_TEXT: usize = 4096;
@@ -127,7 +128,9 @@ impl Database {
             return Ok(Vec::new());
         };
         let query = match &plan.route {
-            _ if plan.dependencies.is_confidential => return Ok(vec![CONFIDENTIAL_PLAN.to_owned()]),
+            _ if plan.dependencies.concealment == Concealment::Everything => {
+                return Ok(vec![CONCEALED_PLAN.to_owned()]);
+            }
             Route::Keyed(keyed) => {
                 return Ok(vec![format!("Keyed, on {}: {}", keyed.table().name, keyed.explain())]);
             }

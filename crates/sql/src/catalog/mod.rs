@@ -33,7 +33,7 @@ use understudy_transaction::{Catalog, CatalogEntry, Transaction};
 
 pub use links::{ForeignKey, Generated, Index, IndexKey, IndexKind, Reaction, SequenceDefinition};
 pub use objects::{Binding, Body, Check, ColumnDefinition, Oid, Relation, TableDefinition, ViewDefinition};
-pub use scope::{Dependencies, Environment, Identity, Scope};
+pub use scope::{Concealment, Dependencies, Environment, Identity, Scope};
 pub use stored_sql::{next_value_of, oid_literals, rename_columns};
 pub use table::Table;
 pub use views::ViewOptions;

@@ -57,9 +57,19 @@ pub struct Dependencies {
     temporary_tables: Vec<TableId>,
     /// Whether it holds the time, or a fact about the session, as a constant.
     pub is_momentary: bool,
-    /// Whether it reads through a `security_barrier` view what its user may not read directly. The
-    /// plan must then not be shown: its runtime filters and row counts tell of hidden rows.
-    pub is_confidential: bool,
+    /// The most that any view in it hides from its user.
+    pub concealment: Concealment,
+}
+
+/// How much of a plan must not be shown, because it reads through a view what its user may not read.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Concealment {
+    #[default]
+    Nothing,
+    /// How it ran. Its runtime filters hold values of hidden rows, and its counts include them.
+    Execution,
+    /// Its shape too, which follows from the hidden rows' statistics.
+    Everything,
 }
 
 impl Dependencies {

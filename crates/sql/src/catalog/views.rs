@@ -16,7 +16,7 @@ use understudy_transaction::{CatalogEntry, Transaction};
 
 use super::scope::computed;
 use super::table::as_known;
-use super::{Binding, Body, Oid, Relation, Scope, Table, ViewDefinition};
+use super::{Binding, Body, Concealment, Oid, Relation, Scope, Table, ViewDefinition};
 use crate::access::{Entries, RoleId};
 
 /// Also what stops a view that was replaced by one that selects from itself.
@@ -91,9 +91,12 @@ impl Scope {
                 let is_barrier = ViewOptions::of(self, relation.oid)?.security_barrier == Some(true);
                 if is_barrier || (is_restricted && may_drop_rows(&plan)?) {
                     plan = Barrier::over(plan);
-                }
-                if is_barrier && !self.could_read_directly(view, &[])? {
-                    self.notes.lock().dependencies.is_confidential = true;
+                    if !self.could_read_directly(view, &[])? {
+                        let needed =
+                            if is_barrier { Concealment::Everything } else { Concealment::Execution };
+                        let concealment = &mut self.notes.lock().dependencies.concealment;
+                        *concealment = needed.max(*concealment);
+                    }
                 }
                 Ok(computed(plan, as_known(columns, ids, known)))
             }

@@ -187,6 +187,8 @@ async fn no_expression_of_a_reader_meets_a_row_that_a_view_hides() {
         let plan = rows(&ann, &format!("{explain} SELECT * FROM casting WHERE id = 1001")).await.join("\n");
         assert!(plan.contains("not shown") && !plan.contains("rows read"), "{plan}");
     }
+    // A runtime filter would list the contents of `allowed`.
+    assert!(rows(&ann, "EXPLAIN ANALYZE TABLE v2").await[0].contains("not shown"));
     assert!(rows(&root, "EXPLAIN TABLE casting").await.len() > 1);
 }
 
