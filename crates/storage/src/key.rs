@@ -169,7 +169,7 @@ impl Keys {
     }
 
     /// The same, where the first `known` keys are `before` and the answer is probably not much more.
-    pub fn count_on_while(&self, known: usize, before: impl Fn(&[u8]) -> bool) -> usize {
+    pub fn gallop_while(&self, known: usize, before: impl Fn(&[u8]) -> bool) -> usize {
         let (mut low, mut stride) = (known, 1);
         while low + stride <= self.len() && before(self.get(low + stride - 1)) {
             (low, stride) = (low + stride, 2 * stride);
@@ -221,16 +221,16 @@ impl Keys {
 
     /// The distinct keys in order, and where each of the original keys is among them.
     pub fn distinct(&self) -> (Keys, Vec<u32>) {
-        let (mut distinct, mut places) = (Keys::default(), vec![0; self.len()]);
+        let (mut distinct, mut indexes) = (Keys::default(), vec![0; self.len()]);
         let mut previous = None;
         for index in self.sort(0..self.len() as u32) {
             let key = self.get(index as usize);
             if previous.replace(key) != Some(key) {
                 distinct.push(key);
             }
-            places[index as usize] = distinct.len() as u32 - 1;
+            indexes[index as usize] = distinct.len() as u32 - 1;
         }
-        (distinct, places)
+        (distinct, indexes)
     }
 }
 
@@ -245,7 +245,7 @@ mod tests {
         let mut keys = Keys::default();
         (0..20).for_each(|byte| keys.push(&[byte]));
         for (count, known) in (0..=20).flat_map(|count| (0..=count).map(move |known| (count, known))) {
-            assert_eq!(keys.count_on_while(known, |key| usize::from(key[0]) < count), count);
+            assert_eq!(keys.gallop_while(known, |key| usize::from(key[0]) < count), count);
         }
     }
 

@@ -19,7 +19,6 @@
 mod change;
 mod column;
 mod error;
-mod extent;
 mod journal;
 mod key;
 mod maintenance;
@@ -34,6 +33,7 @@ mod snapshot;
 mod store;
 mod tablet;
 mod write;
+mod zone_map;
 
 pub use change::{Change, Rewritten, Written};
 pub use error::{Result, StorageError};
@@ -42,6 +42,6 @@ pub use read::{PartIdentity, PartView, Scan, TableView, passing};
 pub use segment::fuzzing;
 pub use settings::Settings;
 pub use slice::{SliceRows, TableSize, UndoSpace};
-pub use snapshot::{Digest, Snapshot};
+pub use snapshot::{Digest, StateSnapshot};
 pub use store::Store;
 pub use write::{Attempt, BulkAction, Current, Edit, Lookup, Planned, Write};

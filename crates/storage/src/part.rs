@@ -157,7 +157,7 @@ impl Part {
     }
 
     /// Whether it is a segment that costs the undo budget nothing, and that no horizon will alter or remove.
-    pub fn is_at_rest(&self, horizon: Timestamp) -> bool {
+    pub fn is_inactive(&self, horizon: Timestamp) -> bool {
         self.segment().is_some()
             && self.history.len() == 0
             && self.retained_before_images(horizon) == 0

@@ -1,8 +1,8 @@
 //! The parts of one tablet, arranged so that nothing done often has to look at them all.
 //!
 //! A large tablet has tens of thousands. Parts are numbered as they come, and neighbours tend to hold like rows, so
-//! they are put on *shelves* by number, and a shelf's extents rule out all of its parts at once. A shelf never gains
-//! a part and a segment never changes, so those extents stay true.
+//! they are put on *groups* by number, and a group's zone maps rule out all of its parts at once. A group never gains
+//! a part and a segment never changes, so those zone maps stay true.
 //!
 //! Only the parts are replicated. Two copies may have shelved them differently, which changes no result.
 
@@ -14,108 +14,111 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use understudy_placement::Timestamp;
 use understudy_rows::Column;
 
-use crate::extent::Extent;
 use crate::part::{Part, PartId};
+use crate::zone_map::ZoneMap;
 
 type ById = OrdMap<PartId, Arc<Part>>;
 
-/// Beyond this, a shelf holds the square root of the number of parts.
-const LEAST_ON_A_SHELF: usize = 8;
+/// Beyond this, a group holds the square root of the number of parts.
+const MIN_GROUP_PARTS: usize = 8;
 
 #[derive(Clone, Default)]
 pub(crate) struct Parts {
     all: ById,
-    /// In order. Only the parts after the last shelf are on none.
-    shelves: Arc<Vec<Arc<Shelf>>>,
-    /// At least those that are not [at rest](Part::is_at_rest).
-    restless: OrdSet<PartId>,
+    /// In order. Only the parts after the last group are on none.
+    groups: Arc<Vec<Arc<SegmentGroup>>>,
+    /// At least those that are not [at rest](Part::is_inactive).
+    active: OrdSet<PartId>,
 }
 
-pub(crate) struct Shelf {
+pub(crate) struct SegmentGroup {
     ids: RangeInclusive<PartId>,
-    /// Of the columns that all of its parts have extents for.
-    extents: Vec<(Column, Extent)>,
+    /// Of the columns that all of its parts have zone maps for.
+    zone_maps: Vec<(Column, ZoneMap)>,
 }
 
-impl Shelf {
-    fn of(all: &ById, ids: RangeInclusive<PartId>) -> Shelf {
+impl SegmentGroup {
+    fn of(all: &ById, ids: RangeInclusive<PartId>) -> SegmentGroup {
         let extents_of = |part: &Part| {
-            let pairs = part.segment().into_iter().flat_map(|it| it.columns.iter().zip(&it.extents));
-            pairs.map(|(column, extent)| (column.clone(), extent.clone())).collect()
+            let pairs = part.segment().into_iter().flat_map(|it| it.columns.iter().zip(&it.zone_maps));
+            pairs.map(|(column, zone_map)| (column.clone(), zone_map.clone())).collect()
         };
         let mut parts = all.range(ids.clone()).map(|(_, part)| part);
-        let mut extents: Vec<(Column, Extent)> =
+        let mut zone_maps: Vec<(Column, ZoneMap)> =
             parts.next().map(|part| extents_of(part)).unwrap_or_default();
         for part in parts {
-            extents.retain_mut(|(column, extent)| {
-                let next = part.segment().and_then(|segment| segment.extent_of(column));
-                next.map(|next| *extent = extent.followed_by(next)).is_some()
+            zone_maps.retain_mut(|(column, zone_map)| {
+                let next = part.segment().and_then(|segment| segment.zone_map_of(column));
+                next.map(|next| *zone_map = zone_map.followed_by(next)).is_some()
             });
         }
-        Shelf { ids, extents }
+        SegmentGroup { ids, zone_maps }
     }
 
-    pub fn extent_of(&self, column: &Column) -> Option<&Extent> {
-        self.extents.iter().find(|(stored, _)| stored == column).map(|(_, extent)| extent)
+    pub fn zone_map_of(&self, column: &Column) -> Option<&ZoneMap> {
+        self.zone_maps.iter().find(|(stored, _)| stored == column).map(|(_, zone_map)| zone_map)
     }
 }
 
 impl Parts {
-    /// All but those on shelves that are not `wanted`, in order.
-    pub fn on_shelves(&self, wanted: impl Fn(&Shelf) -> bool) -> impl Iterator<Item = (&PartId, &Arc<Part>)> {
-        let shelves = self.shelves.iter().filter(move |shelf| wanted(shelf));
-        shelves.flat_map(|shelf| self.all.range(shelf.ids.clone())).chain(self.unshelved())
+    /// All but those on groups that are not `wanted`, in order.
+    pub fn in_groups(
+        &self,
+        wanted: impl Fn(&SegmentGroup) -> bool,
+    ) -> impl Iterator<Item = (&PartId, &Arc<Part>)> {
+        let groups = self.groups.iter().filter(move |group| wanted(group));
+        groups.flat_map(|group| self.all.range(group.ids.clone())).chain(self.ungrouped())
     }
 
     /// All but some that are at rest, in order.
-    pub fn restless(&self) -> impl Iterator<Item = (PartId, &Arc<Part>)> {
-        self.restless.iter().map(|id| (*id, &self.all[id]))
+    pub fn active(&self) -> impl Iterator<Item = (PartId, &Arc<Part>)> {
+        self.active.iter().map(|id| (*id, &self.all[id]))
     }
 
-    pub fn forget_those_at_rest(&mut self, horizon: Timestamp) {
-        let at_rest = self.restless().filter(|(_, part)| part.is_at_rest(horizon));
-        for id in Vec::from_iter(at_rest.map(|(id, _)| id)) {
-            self.restless.remove(&id);
+    pub fn forget_inactive(&mut self, horizon: Timestamp) {
+        let inactive = self.active().filter(|(_, part)| part.is_inactive(horizon));
+        for id in Vec::from_iter(inactive.map(|(id, _)| id)) {
+            self.active.remove(&id);
         }
     }
 
     /// `id` must be above every earlier one.
     pub fn add(&mut self, id: PartId, part: Arc<Part>) {
-        if !part.is_at_rest(Timestamp(0)) {
-            self.restless.insert(id);
+        if !part.is_inactive(Timestamp(0)) {
+            self.active.insert(id);
         }
         self.all.insert(id, part);
-        let enough = self.all.len().isqrt().max(LEAST_ON_A_SHELF);
-        if self.unshelved().count() >= enough {
-            let first = self.unshelved().next().map_or(id, |(first, _)| *first);
-            Arc::make_mut(&mut self.shelves).push(Arc::new(Shelf::of(&self.all, first..=id)));
+        let enough = self.all.len().isqrt().max(MIN_GROUP_PARTS);
+        if self.ungrouped().count() >= enough {
+            let first = self.ungrouped().next().map_or(id, |(first, _)| *first);
+            Arc::make_mut(&mut self.groups).push(Arc::new(SegmentGroup::of(&self.all, first..=id)));
         }
     }
 
     pub fn remove(&mut self, id: PartId) -> Arc<Part> {
         let part = self.all.remove(&id).expect("a change names only parts that exist");
-        self.restless.remove(&id);
-        let place = self.shelves.partition_point(|shelf| *shelf.ids.end() < id);
-        if let Some(ids) = self.shelves.get(place).map(|shelf| shelf.ids.clone()) {
+        self.active.remove(&id);
+        let index = self.groups.partition_point(|group| *group.ids.end() < id);
+        if let Some(ids) = self.groups.get(index).map(|group| group.ids.clone()) {
             if self.all.range(ids.clone()).next().is_none() {
-                Arc::make_mut(&mut self.shelves).remove(place);
+                Arc::make_mut(&mut self.groups).remove(index);
             } else if part.segment().is_none() {
-                // While the run was there, the shelf could rule out nothing.
-                Arc::make_mut(&mut self.shelves)[place] = Arc::new(Shelf::of(&self.all, ids));
+                // While the run was there, the group could rule out nothing.
+                Arc::make_mut(&mut self.groups)[index] = Arc::new(SegmentGroup::of(&self.all, ids));
             }
         }
         part
     }
 
     pub fn change(&mut self, id: PartId) -> &mut Part {
-        if !self.restless.contains(&id) {
-            self.restless.insert(id);
+        if !self.active.contains(&id) {
+            self.active.insert(id);
         }
         Arc::make_mut(self.all.get_mut(&id).expect("a change names only parts that exist"))
     }
 
-    fn unshelved(&self) -> impl Iterator<Item = (&PartId, &Arc<Part>)> {
-        let start = self.shelves.last().map_or(Bound::Unbounded, |last| Bound::Excluded(*last.ids.end()));
+    fn ungrouped(&self) -> impl Iterator<Item = (&PartId, &Arc<Part>)> {
+        let start = self.groups.last().map_or(Bound::Unbounded, |last| Bound::Excluded(*last.ids.end()));
         self.all.range((start, Bound::Unbounded))
     }
 }

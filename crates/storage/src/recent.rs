@@ -14,11 +14,11 @@ use smallvec::SmallVec;
 use understudy_rows::{Column, Row, TableShape, Value, array_of};
 
 use crate::column::{row_bytes, stored_value};
-use crate::extent::Extent;
+use crate::zone_map::ZoneMap;
 use crate::{key, write};
 
 const TAIL_ROWS: usize = 64;
-const LARGEST_CHUNK_ROWS: usize = 8 << 10;
+const MAX_CHUNK_ROWS: usize = 8 << 10;
 
 /// A row whose values have been checked against its columns.
 pub(crate) type SharedRow = Arc<[Value]>;
@@ -38,7 +38,7 @@ pub(crate) struct Chunk {
     pub rows: usize,
     pub columns: Arc<[Column]>,
     pub arrays: Vec<ArrayRef>,
-    pub extents: Vec<Extent>,
+    pub zone_maps: Vec<ZoneMap>,
 }
 
 impl Run {
@@ -73,7 +73,7 @@ impl Run {
             start: self.tail_start(),
             rows: self.tail.len(),
             columns: self.tail_columns.clone(),
-            extents: arrays.iter().map(|array| Extent::of(array)).collect(),
+            zone_maps: arrays.iter().map(|array| ZoneMap::of(array)).collect(),
             arrays,
         };
         self.tail.clear();
@@ -118,9 +118,7 @@ fn project(stored: &[Column], wanted: &[Column], value: impl Fn(usize) -> Value)
 
 impl Chunk {
     fn should_absorb(&self, next: &Chunk) -> bool {
-        self.rows < 2 * next.rows
-            && self.rows + next.rows <= LARGEST_CHUNK_ROWS
-            && self.columns == next.columns
+        self.rows < 2 * next.rows && self.rows + next.rows <= MAX_CHUNK_ROWS && self.columns == next.columns
     }
 
     fn followed_by(&self, next: &Chunk) -> Chunk {
@@ -131,10 +129,10 @@ impl Chunk {
             rows: self.rows + next.rows,
             columns: self.columns.clone(),
             arrays: self.arrays.iter().zip(&next.arrays).map(join).collect(),
-            extents: self
-                .extents
+            zone_maps: self
+                .zone_maps
                 .iter()
-                .zip(&next.extents)
+                .zip(&next.zone_maps)
                 .map(|(ours, theirs)| ours.followed_by(theirs))
                 .collect(),
         }

@@ -40,7 +40,7 @@ pub struct SliceRows {
     /// The tables in which each unresolved transaction may have a journal.
     written: BTreeMap<TransactionId, BTreeSet<TableId>>,
     /// The tables that have changed since maintenance last looked. This is not replicated state.
-    pub(crate) unsurveyed: Mutex<BTreeSet<TableId>>,
+    pub(crate) changed_tables: Mutex<BTreeSet<TableId>>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -95,8 +95,8 @@ impl SliceRows {
                 written.entry(*transaction).or_default().insert(*table);
             }
         }
-        let unsurveyed = Mutex::new(state.tablets.keys().copied().collect());
-        SliceRows { store, slice, state, run_indexes, written, unsurveyed }
+        let changed_tables = Mutex::new(state.tablets.keys().copied().collect());
+        SliceRows { store, slice, state, run_indexes, written, changed_tables }
     }
 
     pub fn apply(&mut self, change: &Change) {
@@ -122,8 +122,8 @@ impl SliceRows {
                 self.state.horizon = to;
                 for table in self.tables() {
                     let Some(tablet) = self.state.tablets.get_mut(&table) else { continue };
-                    if tablet.parts.restless().any(|(_, part)| part.history.reaches_back_to(to)) {
-                        self.unsurveyed.get_mut().insert(table);
+                    if tablet.parts.active().any(|(_, part)| part.history.reaches_back_to(to)) {
+                        self.changed_tables.get_mut().insert(table);
                     }
                     let removed = tablet.trim_history(to);
                     self.retire(table, removed);
@@ -131,7 +131,7 @@ impl SliceRows {
             }
             Change::AdvanceHorizon(_) => {}
             Change::DropTable(table) => {
-                self.unsurveyed.get_mut().remove(&table);
+                self.changed_tables.get_mut().remove(&table);
                 if let Some(tablet) = self.state.tablets.remove(&table) {
                     self.retire(table, tablet.parts.iter().map(|(id, part)| (*id, part.clone())).collect());
                 }
@@ -145,7 +145,7 @@ impl SliceRows {
         }
         let table = written.shape.id;
         self.state.tablets.entry(table).or_insert_with(|| Tablet::new(written.shape.clone())).write(written);
-        self.unsurveyed.get_mut().insert(table);
+        self.changed_tables.get_mut().insert(table);
         self.written.entry(written.transaction).or_default().insert(table);
         if let Some((run, rows)) = &written.recent {
             self.run_indexes.entry((table, *run)).or_default().append(&written.shape, rows);
@@ -154,7 +154,7 @@ impl SliceRows {
 
     fn alter(&mut self, table: TableId, alter: impl FnOnce(&mut Tablet) -> Removed) {
         let Some(removed) = self.state.tablets.get_mut(&table).map(alter) else { return };
-        self.unsurveyed.get_mut().insert(table);
+        self.changed_tables.get_mut().insert(table);
         self.retire(table, removed);
     }
 
@@ -206,7 +206,7 @@ impl SliceRows {
 
     /// The bytes of journal and retained before-images, for all transactions and snapshots.
     pub fn undo_bytes(&self) -> u64 {
-        let parts = self.state.tablets.values().flat_map(|tablet| tablet.parts.restless());
+        let parts = self.state.tablets.values().flat_map(|tablet| tablet.parts.active());
         let committed = parts.map(|(_, part)| {
             part.history.memory_bytes + part.bytes_of(part.retained_before_images(self.horizon()))
         });

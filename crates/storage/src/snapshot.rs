@@ -18,7 +18,7 @@ use crate::{Result, SliceRows, Store, TableView, key};
 
 /// Cheap to take; encode it off the lock.
 #[derive(Clone)]
-pub struct Snapshot {
+pub struct StateSnapshot {
     pub(crate) store: Arc<Store>,
     pub(crate) slice: SliceId,
     pub(crate) state: State,
@@ -32,17 +32,17 @@ pub struct Digest {
 }
 
 impl SliceRows {
-    pub fn snapshot(&self) -> Snapshot {
-        Snapshot { store: self.store.clone(), slice: self.slice, state: self.state.clone() }
+    pub fn snapshot(&self) -> StateSnapshot {
+        StateSnapshot { store: self.store.clone(), slice: self.slice, state: self.state.clone() }
     }
 
-    /// The inverse of [`Snapshot::encode`]. Reads no segment.
+    /// The inverse of [`StateSnapshot::encode`]. Reads no segment.
     pub fn restore(store: Arc<Store>, slice: SliceId, encoded: &[u8]) -> Result<SliceRows> {
         Ok(SliceRows::from_state(store, slice, postcard::from_bytes(encoded)?))
     }
 }
 
-impl Snapshot {
+impl StateSnapshot {
     pub fn encode(&self) -> Vec<u8> {
         postcard::to_stdvec(&self.state).expect("every list in the state has a known length")
     }

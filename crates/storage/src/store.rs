@@ -57,7 +57,7 @@ impl Piece {
 }
 
 /// How far a read may go for what is not cached.
-pub(crate) trait Reach {
+pub(crate) trait ReadMode {
     type Failure;
 
     fn miss<T>(read: impl FnOnce() -> Result<T>) -> std::result::Result<T, Self::Failure>;
@@ -67,7 +67,7 @@ pub(crate) trait Reach {
 pub(crate) struct CacheOnly;
 pub(crate) struct NotCached;
 
-impl Reach for CacheOnly {
+impl ReadMode for CacheOnly {
     type Failure = NotCached;
 
     fn miss<T>(_: impl FnOnce() -> Result<T>) -> std::result::Result<T, NotCached> {
@@ -75,9 +75,9 @@ impl Reach for CacheOnly {
     }
 }
 
-pub(crate) struct ToDisk;
+pub(crate) struct CacheOrDisk;
 
-impl Reach for ToDisk {
+impl ReadMode for CacheOrDisk {
     type Failure = StorageError;
 
     fn miss<T>(read: impl FnOnce() -> Result<T>) -> Result<T> {
@@ -129,10 +129,10 @@ impl Store {
         settings: Settings,
     ) -> Arc<Store> {
         const TYPICAL_PIECE_BYTES: u64 = 16 << 10;
-        const LEAST_SHARD_BYTES: u64 = 16 << 20;
+        const MIN_SHARD_BYTES: u64 = 16 << 20;
         // The default number of shards depends on the machine, which a replayed simulation must not.
         let options = OptionsBuilder::new()
-            .shards((settings.cache_bytes / LEAST_SHARD_BYTES).clamp(1, 16) as usize)
+            .shards((settings.cache_bytes / MIN_SHARD_BYTES).clamp(1, 16) as usize)
             .weight_capacity(settings.cache_bytes)
             .estimated_items_capacity((settings.cache_bytes / TYPICAL_PIECE_BYTES).max(64) as usize)
             .build()
@@ -199,7 +199,7 @@ impl Store {
         }
     }
 
-    pub(crate) fn load<R: Reach, T: Decoded>(
+    pub(crate) fn load<R: ReadMode, T: Decoded>(
         &self,
         file: FileId,
         piece: &Piece,

@@ -36,7 +36,7 @@ pub(crate) struct Tablet {
     pub latest_commit: Timestamp,
     /// Its address tells a job whether this is the tablet that it started on, and not one restored since.
     #[serde(skip)]
-    pub lineage: Arc<()>,
+    pub instance: Arc<()>,
 }
 
 understudy_rows::checked_when_decoded!(Tablet);
@@ -59,7 +59,7 @@ impl Tablet {
     }
 
     pub fn new(shape: Arc<TableShape>) -> Tablet {
-        let (parts, journals, next_part, lineage) = Default::default();
+        let (parts, journals, next_part, instance) = Default::default();
         Tablet {
             shape,
             parts,
@@ -68,7 +68,7 @@ impl Tablet {
             open_run: None,
             writes: 0,
             latest_commit: Timestamp(0),
-            lineage,
+            instance,
         }
     }
 
@@ -103,7 +103,7 @@ impl Tablet {
             effect.redo(Arc::make_mut(&mut part.hidden));
             part.history.record(at, effect);
         }
-        self.remove_spent(journal.parts.keys().copied().collect(), horizon)
+        self.remove_dead_parts(journal.parts.keys().copied().collect(), horizon)
     }
 
     pub fn undo(&mut self, transaction: TransactionId, from: Statement, horizon: Timestamp) -> Removed {
@@ -115,18 +115,18 @@ impl Tablet {
                 self.journals.insert(transaction, journal);
             }
         }
-        self.remove_spent(touched, horizon)
+        self.remove_dead_parts(touched, horizon)
     }
 
     pub fn trim_history(&mut self, horizon: Timestamp) -> Removed {
-        let ids: Vec<PartId> = self.parts.restless().map(|(id, _)| id).collect();
+        let ids: Vec<PartId> = self.parts.active().map(|(id, _)| id).collect();
         for id in &ids {
             if self.parts[id].history.reaches_back_to(horizon) {
                 self.parts.change(*id).history.trim(horizon);
             }
         }
-        self.parts.forget_those_at_rest(horizon);
-        self.remove_spent(ids, horizon)
+        self.parts.forget_inactive(horizon);
+        self.remove_dead_parts(ids, horizon)
     }
 
     pub fn rewrite(&mut self, rewritten: &Rewritten) -> Removed {
@@ -165,7 +165,7 @@ impl Tablet {
 
     /// Removes those of `candidates` that hold nothing but garbage. This is all the physical undo that a
     /// bulk insert needs, and all the cleaning that a bulk update does.
-    fn remove_spent(&mut self, mut candidates: Vec<PartId>, horizon: Timestamp) -> Removed {
+    fn remove_dead_parts(&mut self, mut candidates: Vec<PartId>, horizon: Timestamp) -> Removed {
         candidates.retain(|id| {
             let part = &self.parts[id];
             part.hidden.len() == u64::from(part.rows())

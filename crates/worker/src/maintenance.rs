@@ -10,7 +10,7 @@ use tokio::time::{Instant, sleep};
 use understudy_fallback::{FileError, NotPrimary, Role, SliceCopy};
 use understudy_host::probe;
 use understudy_placement::Epoch;
-use understudy_storage::{Job, Maintenance, Snapshot};
+use understudy_storage::{Job, Maintenance, StateSnapshot};
 use understudy_transaction::{Entry, SliceState, TransactionError};
 
 use crate::Worker;
@@ -37,7 +37,7 @@ impl Worker {
                 copy.primary(Epoch::default()).ok().map(|state| maintenance.candidates(state.rows())),
                 started.elapsed(),
             );
-            let parts = rows.as_ref().map_or(0, Snapshot::parts);
+            let parts = rows.as_ref().map_or(0, StateSnapshot::parts);
             let choose = move || (rows.and_then(|rows| maintenance.next_job(&rows, now)), maintenance);
             let job;
             (job, maintenance) = self.host.compute_over(parts, choose).await;

@@ -22,17 +22,17 @@ use crate::change::paths;
 use crate::journal::Effect;
 use crate::key::{self, Keys};
 use crate::part::{Body, Part, PartId};
-use crate::read::{Query, Visible};
+use crate::read::{ScanPlan, Visible};
 use crate::segment::{self, CREATED, REPLACED, Segment, Stamps, Unsorted};
 use crate::tablet::Tablet;
-use crate::{Change, Result, Rewritten, SliceRows, Snapshot, Store};
+use crate::{Change, Result, Rewritten, SliceRows, StateSnapshot, Store};
 
 const DROPPED: u32 = u32::MAX;
 
 pub struct Job {
     store: Arc<Store>,
     slice: SliceId,
-    lineage: Arc<()>,
+    instance: Arc<()>,
     shape: TableShape,
     horizon: Timestamp,
     inputs: Vec<Input>,
@@ -47,22 +47,22 @@ struct Input {
 /// Keep it until its change is applied.
 pub struct FinishedJob {
     table: TableId,
-    lineage: Arc<()>,
-    moves: Vec<Moves>,
+    instance: Arc<()>,
+    moves: Vec<Relocation>,
     segments: Vec<Arc<Segment>>,
 }
 
 /// What became of one input.
-struct Moves {
+struct Relocation {
     id: PartId,
     /// How many of its commits the job saw.
     arrivals: u64,
     /// For each position, its place in the outputs taken one after another, or [`DROPPED`].
-    places: Vec<u32>,
+    offsets: Vec<u32>,
 }
 
 impl Job {
-    pub(super) fn new(rows: &Snapshot, tablet: &Tablet, ids: &[PartId]) -> Job {
+    pub(super) fn new(rows: &StateSnapshot, tablet: &Tablet, ids: &[PartId]) -> Job {
         let input = |&id: &PartId| {
             let mut uncommitted = RoaringBitmap::new();
             tablet.entries_of(id).for_each(|(_, entries)| uncommitted |= &entries.total.created);
@@ -71,7 +71,7 @@ impl Job {
         Job {
             store: rows.store.clone(),
             slice: rows.slice,
-            lineage: tablet.lineage.clone(),
+            instance: tablet.instance.clone(),
             shape: tablet.shape_covering(ids.iter().map(|id| &tablet.parts[id])),
             horizon: rows.state.horizon,
             inputs: ids.iter().map(input).collect(),
@@ -91,23 +91,26 @@ impl Job {
             let mut garbage = &*part.hidden - uncommitted;
             garbage.retain(|position| all_stamps[position as usize].replaced == Timestamp(0));
 
-            let mut places = vec![0; all_stamps.len()];
-            garbage.iter().for_each(|position| places[position as usize] = DROPPED);
-            for (place, kept) in places.iter_mut().zip(all_stamps).filter(|(place, _)| **place != DROPPED) {
-                *place = stamps.len() as u32;
+            let mut offsets = vec![0; all_stamps.len()];
+            garbage.iter().for_each(|position| offsets[position as usize] = DROPPED);
+            for (offset, kept) in offsets.iter_mut().zip(all_stamps).filter(|(offset, _)| **offset != DROPPED)
+            {
+                *offset = stamps.len() as u32;
                 stamps.push(kept);
             }
-            moves.push(Moves { id: *id, arrivals: part.history.arrivals, places });
+            moves.push(Relocation { id: *id, arrivals: part.history.arrivals, offsets });
             batches.extend(everything.read(part, Visible::AllBut(Arc::new(garbage)))?);
         }
         let joined = concat_batches(&self.shape.schema(), &batches)?;
         drop(batches);
 
         let built = self.write(joined.columns(), &stamps)?;
-        for place in moves.iter_mut().flat_map(|moves| &mut moves.places).filter(|place| **place != DROPPED) {
-            *place = built.places[*place as usize];
+        for offset in
+            moves.iter_mut().flat_map(|moves| &mut moves.offsets).filter(|offset| **offset != DROPPED)
+        {
+            *offset = built.offsets[*offset as usize];
         }
-        Ok(FinishedJob { table: self.shape.id, lineage: self.lineage, moves, segments: built.segments })
+        Ok(FinishedJob { table: self.shape.id, instance: self.instance, moves, segments: built.segments })
     }
 
     fn write(&self, arrays: &[ArrayRef], stamps: &[Stamps]) -> Result<segment::Built> {
@@ -155,8 +158,8 @@ impl Job {
         Ok(stamps)
     }
 
-    fn query(&self, shape: &TableShape) -> Query {
-        Query::new(&self.store, shape, &Vec::from_iter(0..shape.columns.len()), &Filter::default())
+    fn query(&self, shape: &TableShape) -> ScanPlan {
+        ScanPlan::new(&self.store, shape, &Vec::from_iter(0..shape.columns.len()), &Filter::default())
     }
 }
 
@@ -167,22 +170,23 @@ impl FinishedJob {
     }
 
     /// Where some positions of an input now are, as a set for each output.
-    fn relocate(&self, moves: &Moves, positions: &RoaringBitmap) -> Vec<RoaringBitmap> {
-        let mut places: Vec<u32> = positions.iter().map(|position| moves.places[position as usize]).collect();
+    fn relocate(&self, moves: &Relocation, positions: &RoaringBitmap) -> Vec<RoaringBitmap> {
+        let mut offsets: Vec<u32> =
+            positions.iter().map(|position| moves.offsets[position as usize]).collect();
         // Mostly in order already, since both the input and the outputs are sorted.
-        places.sort();
-        let (mut rest, mut start) = (places.as_slice(), 0);
+        offsets.sort();
+        let (mut rest, mut start) = (offsets.as_slice(), 0);
         let share = |segment: &Arc<Segment>| {
             let ours;
-            (ours, rest) = rest.split_at(rest.partition_point(|&place| place < start + segment.rows));
-            let set = RoaringBitmap::from_sorted_iter(ours.iter().map(|place| place - start));
+            (ours, rest) = rest.split_at(rest.partition_point(|&offset| offset < start + segment.rows));
+            let set = RoaringBitmap::from_sorted_iter(ours.iter().map(|offset| offset - start));
             start += segment.rows;
-            set.expect("no two versions share a place")
+            set.expect("no two versions share an offset")
         };
         self.segments.iter().map(share).collect()
     }
 
-    fn relocate_effect(&self, moves: &Moves, effect: &Effect) -> impl Iterator<Item = (usize, Effect)> {
+    fn relocate_effect(&self, moves: &Relocation, effect: &Effect) -> impl Iterator<Item = (usize, Effect)> {
         let pairs =
             self.relocate(moves, &effect.created).into_iter().zip(self.relocate(moves, &effect.replaced));
         let effects = pairs.map(|(created, replaced)| Effect { created, replaced });
@@ -194,7 +198,7 @@ impl SliceRows {
     /// Turns a job's work into a change to apply at once, or `None` if it has been overtaken: an input has
     /// grown or gone, or the state was restored.
     pub fn finish(&self, job: &FinishedJob) -> Option<Change> {
-        let tablet = self.tablet(job.table).filter(|tablet| Arc::ptr_eq(&tablet.lineage, &job.lineage))?;
+        let tablet = self.tablet(job.table).filter(|tablet| Arc::ptr_eq(&tablet.instance, &job.instance))?;
         let new_part = |(number, segment): (u64, &Arc<Segment>)| {
             (PartId(number), Part::new(Body::Segment(segment.clone())))
         };
@@ -203,7 +207,7 @@ impl SliceRows {
         let mut entries = Vec::new();
         for moves in &job.moves {
             let input =
-                tablet.parts.get(&moves.id).filter(|part| part.rows() as usize == moves.places.len())?;
+                tablet.parts.get(&moves.id).filter(|part| part.rows() as usize == moves.offsets.len())?;
             for ((_, output), hidden) in outputs.iter_mut().zip(job.relocate(moves, &input.hidden)) {
                 *Arc::make_mut(&mut output.hidden) |= hidden;
             }

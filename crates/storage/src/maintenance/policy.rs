@@ -23,7 +23,7 @@ use crate::key::Keys;
 use crate::part::PartId;
 use crate::slice::State;
 use crate::tablet::Tablet;
-use crate::{Settings, SliceRows, Snapshot};
+use crate::{Settings, SliceRows, StateSnapshot};
 
 const FAN_IN: usize = 4;
 const QUIET_AFTER: Duration = Duration::from_secs(2);
@@ -31,65 +31,65 @@ const QUIET_AFTER: Duration = Duration::from_secs(2);
 const BUSY_DEPTH: f64 = 3.0;
 const QUIET_DEPTH: f64 = 1.3;
 /// A table that needed nothing is only flushed, for a second for each this many parts.
-const PARTS_PER_SECOND_OF_REST: usize = 1000;
+const PARTS_PER_SECOND_OF_PAUSE: usize = 1000;
 
 /// Chooses one slice's flushes and compactions. Only the acting primary needs one, and runs one job at a time.
 #[derive(Default)]
 pub struct Maintenance {
     /// The tables that are not at rest, each with its count of writes, and when it was first seen to be that.
     last_written: BTreeMap<TableId, (u64, Duration)>,
-    resting_until: BTreeMap<TableId, Duration>,
+    flush_only_until: BTreeMap<TableId, Duration>,
 }
 
 impl Maintenance {
     /// A snapshot of only the tables that may need a job, so that a slice with thousands of tables
     /// pays nothing for those at rest. They are the ones that have changed, and those that have not
     /// yet been quiet with nothing to do.
-    pub fn candidates(&self, rows: &SliceRows) -> Snapshot {
-        let mut tables = std::mem::take(&mut *rows.unsurveyed.lock());
+    pub fn candidates(&self, rows: &SliceRows) -> StateSnapshot {
+        let mut tables = std::mem::take(&mut *rows.changed_tables.lock());
         tables.extend(self.last_written.keys());
         let tablet = |table| Some((table, rows.state.tablets.get(&table)?.clone()));
         let state =
             State { tablets: tables.into_iter().filter_map(tablet).collect(), horizon: rows.horizon() };
-        Snapshot { store: rows.store.clone(), slice: rows.slice, state }
+        StateSnapshot { store: rows.store.clone(), slice: rows.slice, state }
     }
 
     /// `now` counts from any fixed moment; it only tells which tables have gone quiet.
-    pub fn next_job(&mut self, rows: &Snapshot, now: Duration) -> Option<Job> {
+    pub fn next_job(&mut self, rows: &StateSnapshot, now: Duration) -> Option<Job> {
         self.last_written.retain(|table, _| rows.state.tablets.contains_key(table));
-        self.resting_until.retain(|_, until| *until > now);
-        let mut surveys = Vec::new();
+        self.flush_only_until.retain(|_, until| *until > now);
+        let mut policies = Vec::new();
         for (table, tablet) in &rows.state.tablets {
             let seen = self.last_written.entry(*table).or_insert((tablet.writes, now));
             if seen.0 != tablet.writes {
                 *seen = (tablet.writes, now);
             }
             let quiet = now.saturating_sub(seen.1) >= QUIET_AFTER;
-            let classes = match self.resting_until.contains_key(table) {
+            let classes = match self.flush_only_until.contains_key(table) {
                 true => Default::default(),
-                false => Survey::classes_of(tablet, &rows.store.settings, rows.state.horizon),
+                false => TabletPolicy::classes_of(tablet, &rows.store.settings, rows.state.horizon),
             };
-            surveys.push(Survey { tablet, settings: &rows.store.settings, quiet, classes });
+            policies.push(TabletPolicy { tablet, settings: &rows.store.settings, quiet, classes });
         }
-        let rules = [Survey::flush, Survey::merge, Survey::clean, Survey::order];
+        let rules = [TabletPolicy::flush, TabletPolicy::merge, TabletPolicy::clean, TabletPolicy::order];
         let chosen =
-            rules.iter().find_map(|rule| surveys.iter().find_map(|survey| Some((survey, rule(survey)?))));
+            rules.iter().find_map(|rule| policies.iter().find_map(|policy| Some((policy, rule(policy)?))));
         if chosen.is_none() {
             for (table, tablet) in &rows.state.tablets {
-                let rest = Duration::from_secs((tablet.parts.len() / PARTS_PER_SECOND_OF_REST) as u64);
-                if let Entry::Vacant(fully_surveyed) = self.resting_until.entry(*table) {
-                    fully_surveyed.insert(now + rest);
+                let pause = Duration::from_secs((tablet.parts.len() / PARTS_PER_SECOND_OF_PAUSE) as u64);
+                if let Entry::Vacant(examined) = self.flush_only_until.entry(*table) {
+                    examined.insert(now + pause);
                     if now.saturating_sub(self.last_written[table].1) >= QUIET_AFTER {
                         self.last_written.remove(table);
                     }
                 }
             }
         }
-        chosen.map(|(survey, inputs)| Job::new(rows, survey.tablet, &inputs))
+        chosen.map(|(policy, inputs)| Job::new(rows, policy.tablet, &inputs))
     }
 }
 
-struct Survey<'a> {
+struct TabletPolicy<'a> {
     tablet: &'a Tablet,
     settings: &'a Settings,
     quiet: bool,
@@ -102,16 +102,16 @@ struct Candidate<'a> {
     /// Without its garbage.
     weight: usize,
     dirty: bool,
-    landmarks: &'a Keys,
+    quantiles: &'a Keys,
 }
 
-impl<'a> Survey<'a> {
+impl<'a> TabletPolicy<'a> {
     fn classes_of(tablet: &'a Tablet, settings: &Settings, horizon: Timestamp) -> [Vec<Candidate<'a>>; 2] {
         let mut classes = [Vec::new(), Vec::new()];
         for (&id, part) in tablet.parts.iter() {
             let Some(segment) = part.segment() else { continue };
             let rows = u64::from(segment.rows);
-            let (uncommitted, doomed) =
+            let (uncommitted, being_replaced) =
                 tablet.entries_of(id).fold((0, 0), |(created, replaced), (_, entries)| {
                     (created + entries.total.created.len(), replaced + entries.total.replaced.len())
                 });
@@ -123,25 +123,25 @@ impl<'a> Survey<'a> {
             // rows are merged instead, or they would pile up for as long as a snapshot is held.
             let replaced =
                 part.hidden.len() == rows && !long_history && segment.before_images * 2 < segment.rows;
-            let dying = !undecided && (replaced || doomed * 2 > rows);
-            if !dying {
+            let obsolete = !undecided && (replaced || being_replaced * 2 > rows);
+            if !obsolete {
                 classes[usize::from(undecided)].push(Candidate {
                     id,
                     weight: (part.weight() as u64 * (rows - garbage) / rows) as usize,
                     dirty: garbage * 4 >= rows || long_history,
-                    landmarks: &segment.landmarks,
+                    quantiles: &segment.quantiles,
                 });
             }
         }
         for class in &mut classes {
-            class.sort_by_key(|candidate| candidate.landmarks.get(candidate.landmarks.len() / 2));
+            class.sort_by_key(|candidate| candidate.quantiles.get(candidate.quantiles.len() / 2));
         }
         classes
     }
 
     fn flush(&self) -> Option<Vec<PartId>> {
         let enough = if self.quiet { self.settings.flush_rows / 16 } else { self.settings.flush_rows };
-        let runs = self.tablet.parts.restless().filter(|(_, part)| part.segment().is_none());
+        let runs = self.tablet.parts.active().filter(|(_, part)| part.segment().is_none());
         let ready = runs.filter(|(id, run)| self.tablet.open_run != Some(*id) || run.weight() >= enough);
         Some(self.within_budget(ready.map(|(id, run)| (id, run.weight())))).filter(|runs| !runs.is_empty())
     }
@@ -222,8 +222,8 @@ fn depth(group: &[&Candidate<'_>]) -> f64 {
     let mut overlap = 0.0;
     for (index, one) in group.iter().enumerate() {
         for other in &group[..index] {
-            overlap += share_within(one.landmarks, other.landmarks)
-                .min(share_within(other.landmarks, one.landmarks));
+            overlap += share_within(one.quantiles, other.quantiles)
+                .min(share_within(other.quantiles, one.quantiles));
         }
     }
     1.0 + 2.0 * overlap / group.len() as f64

@@ -6,11 +6,11 @@ use std::sync::Arc;
 use arrow::array::ArrayRef;
 use understudy_rows::Column;
 
-use crate::extent::Extent;
 use crate::part::{Body, Part};
 use crate::recent::{Chunk, Run};
 use crate::segment::{Directory, Segment};
-use crate::store::ToDisk;
+use crate::store::CacheOrDisk;
+use crate::zone_map::ZoneMap;
 use crate::{Result, Store};
 
 /// A part, with its directory if it has one.
@@ -28,7 +28,7 @@ pub(super) enum Block<'a> {
 
 impl Blocks {
     pub fn open(store: &Store, part: &Arc<Part>) -> Result<Blocks> {
-        let directory = part.segment().map(|segment| segment.directory::<ToDisk>(store)).transpose()?;
+        let directory = part.segment().map(|segment| segment.directory::<CacheOrDisk>(store)).transpose()?;
         Ok(Blocks { part: part.clone(), directory })
     }
 
@@ -69,11 +69,11 @@ impl<'a> Block<'a> {
         stored.iter().position(|stored| stored == column)
     }
 
-    pub fn extent(self, index: usize) -> &'a Extent {
-        static UNKNOWN: Extent = Extent::UNKNOWN;
+    pub fn zone_map(self, index: usize) -> &'a ZoneMap {
+        static UNKNOWN: ZoneMap = ZoneMap::UNKNOWN;
         match self {
             Block::Stored { directory, number, .. } => &directory.blocks[number][index].1,
-            Block::Chunk(chunk) => &chunk.extents[index],
+            Block::Chunk(chunk) => &chunk.zone_maps[index],
             Block::Tail(_) => &UNKNOWN,
         }
     }
@@ -81,7 +81,7 @@ impl<'a> Block<'a> {
     pub fn array(self, store: &Store, index: usize) -> Result<ArrayRef> {
         Ok(match self {
             Block::Stored { segment, directory, number } => {
-                ArrayRef::clone(&*segment.open(store, directory).column::<ToDisk>(number, index)?)
+                ArrayRef::clone(&*segment.open(store, directory).column::<CacheOrDisk>(number, index)?)
             }
             Block::Chunk(chunk) => chunk.arrays[index].clone(),
             Block::Tail(run) => run.tail_array(index),

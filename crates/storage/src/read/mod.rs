@@ -7,8 +7,8 @@ mod select;
 mod view;
 mod visible;
 
-pub(crate) use scan::Query;
 pub use scan::Scan;
+pub(crate) use scan::ScanPlan;
 pub use select::passing;
 pub use view::{PartIdentity, PartView, TableView};
 pub(crate) use visible::Visible;

@@ -1,6 +1,6 @@
 //! Filtered, projected scans, which do as little as they can at each step.
 //!
-//! A segment is skipped by its summary, or narrowed by its key index or a secondary one. A block is skipped by its extents,
+//! A segment is skipped by its summary, or narrowed by its key index or a secondary one. A block is skipped by its zone maps,
 //! narrowed by binary search on any ascending column, and only then tested row by row. The projected columns
 //! are read last, and only for a block in which something passed. If that was one unbroken range, they are
 //! slices of the cached arrays, and nothing is copied.
@@ -20,16 +20,16 @@ use super::block::{Block, Blocks};
 use super::visible::{Chosen, Visible};
 use super::{PartView, select};
 use crate::column::{missing_values, take};
-use crate::extent::Passing;
 use crate::key::{self, Keys};
 use crate::part::{Part, PartId};
-use crate::parts::{Parts, Shelf};
+use crate::parts::{Parts, SegmentGroup};
 use crate::segment::Segment;
-use crate::store::ToDisk;
+use crate::store::CacheOrDisk;
+use crate::zone_map::Passing;
 use crate::{Result, Store};
 
 /// A filter that lists more keys than this is scanned for.
-const MOST_PREFIXES: usize = 1024;
+const MAX_PREFIXES: usize = 1024;
 /// Smaller results are joined, since the query engine pays for each batch.
 const SMALL_BATCH_ROWS: usize = 2048;
 
@@ -37,7 +37,7 @@ const SMALL_BATCH_ROWS: usize = 2048;
 type OpenTests<'q> = SmallVec<[(usize, &'q Test); 4]>;
 
 /// A projection and a filter, resolved against a shape.
-pub(crate) struct Query {
+pub(crate) struct ScanPlan {
     store: Arc<Store>,
     projection: Vec<Column>,
     schema: SchemaRef,
@@ -45,50 +45,50 @@ pub(crate) struct Query {
     /// The starts of the only index keys that can pass, and how many of their columns the key filter knows.
     prefixes: Option<(Keys, usize)>,
     /// The values that the filter lists for each column that has a secondary index.
-    sought: Vec<(Column, Keys)>,
+    indexed_values: Vec<(Column, Keys)>,
 }
 
-impl Query {
-    pub fn new(store: &Arc<Store>, shape: &TableShape, projection: &[usize], filter: &Filter) -> Query {
+impl ScanPlan {
+    pub fn new(store: &Arc<Store>, shape: &TableShape, projection: &[usize], filter: &Filter) -> ScanPlan {
         let tests = filter.conditions.iter().filter_map(|condition| {
             Some((shape.columns[shape.position_of(condition.column)?].clone(), condition.test.clone()))
         });
-        Query {
+        ScanPlan {
             store: store.clone(),
             projection: projection.iter().map(|&position| shape.columns[position].clone()).collect(),
             schema: shape.schema_of(projection.iter().copied()),
             tests: tests.collect(),
             prefixes: listed_prefixes(shape, filter),
-            sought: Vec::new(),
+            indexed_values: Vec::new(),
         }
     }
 
-    pub fn testing(store: &Arc<Store>, column: Column, test: Test) -> Query {
+    pub fn testing(store: &Arc<Store>, column: Column, test: Test) -> ScanPlan {
         let schema = Arc::new(Schema::empty());
-        Query {
+        ScanPlan {
             store: store.clone(),
             projection: Vec::new(),
             schema,
             tests: vec![(column, test)],
             prefixes: None,
-            sought: Vec::new(),
+            indexed_values: Vec::new(),
         }
     }
 
     /// The parts that [may match](Self::may_match).
     pub fn possible_among<'p>(&self, parts: &'p Parts) -> impl Iterator<Item = (&'p PartId, &'p Arc<Part>)> {
-        let may_pass = |shelf: &Shelf| {
-            let passing = |(column, test): &(Column, Test)| Some(shelf.extent_of(column)?.passing(test));
+        let may_pass = |group: &SegmentGroup| {
+            let passing = |(column, test): &(Column, Test)| Some(group.zone_map_of(column)?.passing(test));
             self.tests.iter().all(|test| passing(test) != Some(Passing::None))
         };
-        parts.on_shelves(may_pass).filter(|(_, part)| self.may_match(part))
+        parts.in_groups(may_pass).filter(|(_, part)| self.may_match(part))
     }
 
     /// Judges by what is always in memory.
     pub fn may_match(&self, part: &Part) -> bool {
         let Some(segment) = part.segment() else { return true };
-        let may_pass = |(column, test): &(Column, Test)| match segment.extent_of(column) {
-            Some(extent) => extent.passing(test) != Passing::None,
+        let may_pass = |(column, test): &(Column, Test)| match segment.zone_map_of(column) {
+            Some(zone_map) => zone_map.passing(test) != Passing::None,
             None => test.passes(&column.missing),
         };
         self.tests.iter().all(may_pass)
@@ -141,13 +141,13 @@ impl Query {
     /// The only positions that can pass, if an index knows.
     fn candidates(&self, segment: &Segment) -> Result<Option<RoaringBitmap>> {
         if let Some((prefixes, columns)) = &self.prefixes {
-            let found = segment.find_prefixes::<ToDisk>(&self.store, prefixes, *columns)?;
+            let found = segment.find_prefixes::<CacheOrDisk>(&self.store, prefixes, *columns)?;
             return Ok(found.map(RoaringBitmap::from_iter));
         }
-        for (column, values) in &self.sought {
+        for (column, values) in &self.indexed_values {
             // A column that is in order is searched as it lies.
             let stored = segment.columns.iter().position(|stored| stored == column);
-            if let Some(index) = stored.filter(|&index| !segment.extents[index].ascending)
+            if let Some(index) = stored.filter(|&index| !segment.zone_maps[index].ascending)
                 && let Some(found) = segment.find_values(&self.store, index, values)?
             {
                 return Ok(Some(found));
@@ -166,13 +166,13 @@ impl Query {
         Ok(examined >= enough)
     }
 
-    /// The rows of a block that its extents and binary searches leave, and the tests that those must still pass.
+    /// The rows of a block that its zone maps and binary searches leave, and the tests that those must still pass.
     fn search(&self, block: Block<'_>, visible: &Visible) -> Result<Option<(Range<usize>, OpenTests<'_>)>> {
         let mut undecided = OpenTests::new();
         for (column, test) in &self.tests {
             let index = block.index_of(column);
             let absent = || Passing::all_or_none(test.passes(&column.missing));
-            match index.map_or_else(absent, |index| block.extent(index).passing(test)) {
+            match index.map_or_else(absent, |index| block.zone_map(index).passing(test)) {
                 Passing::None => return Ok(None),
                 Passing::Some => undecided.extend(index.map(|index| (index, test))),
                 Passing::All => {}
@@ -181,8 +181,8 @@ impl Query {
         let (mut rows, mut open) = (visible.span_within(block.positions()), OpenTests::new());
         for (index, test) in undecided {
             let mut exact = false;
-            if block.extent(index).ascending && !rows.is_empty() {
-                (rows, exact) = select::narrow(&block.array(&self.store, index)?, test, rows);
+            if block.zone_map(index).ascending && !rows.is_empty() {
+                (rows, exact) = select::search_sorted(&block.array(&self.store, index)?, test, rows);
             }
             open.extend((!exact).then_some((index, test)));
         }
@@ -228,7 +228,7 @@ fn listed_prefixes(shape: &TableShape, filter: &Filter) -> Option<(Keys, usize)>
     let (columns, shortest) = (key::index_columns(shape), key::prefix_columns(shape));
     let (length, listed) = (shortest..=columns.len())
         .rev()
-        .find_map(|length| Some((length, filter.combinations(shape, &columns[..length], MOST_PREFIXES)?)))?;
+        .find_map(|length| Some((length, filter.combinations(shape, &columns[..length], MAX_PREFIXES)?)))?;
     let mut prefixes = Keys::default();
     listed.iter().for_each(|values| prefixes.push_values(values));
     Some((prefixes, if length == columns.len() { length } else { shortest }))
@@ -247,7 +247,7 @@ impl Cursor {
     }
 
     /// The next block in which some visible rows pass.
-    fn advance(&mut self, query: &Query) -> Result<Option<(Block<'_>, Chosen)>> {
+    fn advance(&mut self, query: &ScanPlan) -> Result<Option<(Block<'_>, Chosen)>> {
         while let Some(block) = self.visible.skip_to(self.position).and_then(|at| self.blocks.containing(at))
         {
             self.position = block.positions().end;
@@ -261,7 +261,7 @@ impl Cursor {
 
 /// Non-empty batches, in no promised order. Each step may read the disk; after an error there are no more.
 pub struct Scan {
-    query: Query,
+    query: ScanPlan,
     parts: std::vec::IntoIter<PartView>,
     cursor: Option<Cursor>,
     small: Vec<RecordBatch>,
@@ -269,7 +269,7 @@ pub struct Scan {
 }
 
 impl Scan {
-    pub(super) fn new(query: Query, parts: Vec<PartView>) -> Scan {
+    pub(super) fn new(query: ScanPlan, parts: Vec<PartView>) -> Scan {
         Scan { query, parts: parts.into_iter(), cursor: None, small: Vec::new(), small_rows: 0 }
     }
 
@@ -279,7 +279,7 @@ impl Scan {
             if let Test::OneOf(listed) = test {
                 let mut values = Keys::default();
                 listed.iter().for_each(|value| values.push_values([value]));
-                self.query.sought.push((column.clone(), values));
+                self.query.indexed_values.push((column.clone(), values));
             }
         }
         self

@@ -31,7 +31,7 @@ pub fn passing(array: &dyn Array, test: &Test) -> BooleanBuffer {
 }
 
 /// The part of `within` outside which an ascending array has no value that passes, and whether all inside do.
-pub(super) fn narrow(array: &dyn Array, test: &Test, within: Range<usize>) -> (Range<usize>, bool) {
+pub(super) fn search_sorted(array: &dyn Array, test: &Test, within: Range<usize>) -> (Range<usize>, bool) {
     let (low, high, exact) = match test {
         Test::Between(low, high) => (low.as_ref(), high.as_ref(), true),
         Test::OneOf(values) => match (values.first(), values.last()) {

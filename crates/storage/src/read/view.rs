@@ -11,7 +11,7 @@ use roaring::RoaringBitmap;
 use understudy_placement::{Outcome, Statement, Timestamp, TransactionId};
 use understudy_rows::{Column, ColumnId, Filter, Row, TableShape, Test, Value, rows_of};
 
-use super::{Query, Scan, Visible};
+use super::{Scan, ScanPlan, Visible};
 use crate::journal::{Effect, UndoJournal, common};
 use crate::part::{Part, PartId};
 use crate::parts::Parts;
@@ -176,16 +176,16 @@ impl TableView {
         Ok(rows)
     }
 
-    fn query(&self, projection: &[usize], filter: &Filter) -> Query {
-        Query::new(&self.reader.store, self.shape(), projection, filter)
+    fn query(&self, projection: &[usize], filter: &Filter) -> ScanPlan {
+        ScanPlan::new(&self.reader.store, self.shape(), projection, filter)
     }
 
-    fn parts_for(&self, query: &Query) -> Vec<PartView> {
+    fn parts_for(&self, query: &ScanPlan) -> Vec<PartView> {
         let possible = query.possible_among(&self.parts);
         possible.map(|(&id, part)| PartView { reader: self.reader.clone(), id, part: part.clone() }).collect()
     }
 
-    fn touches(&self, journal: &UndoJournal, query: &Query) -> Result<bool> {
+    fn touches(&self, journal: &UndoJournal, query: &ScanPlan) -> Result<bool> {
         for (id, entries) in &journal.parts {
             let (part, total) = (&self.parts[id], &entries.total);
             if query.may_match(part) && query.matches_any(part, &total.created ^ &total.replaced)? {
@@ -218,24 +218,27 @@ impl PartView {
     /// The least and greatest values stored in a column, if this is a segment and its summary has them.
     pub fn bounds(&self, column: ColumnId) -> Option<(&Value, &Value)> {
         let index = self.part.columns().iter().position(|stored| stored.id == column)?;
-        self.part.segment()?.extents[index].bounds()
+        self.part.segment()?.zone_maps[index].bounds()
     }
 
     /// Exactly the visible rows that pass `filter`, with the schema `shape.schema_of(projection)`. An empty
     /// projection gives row counts.
     pub fn scan(&self, projection: &[usize], filter: &Filter) -> Scan {
-        Scan::new(Query::new(&self.reader.store, &self.reader.shape, projection, filter), vec![self.clone()])
+        Scan::new(
+            ScanPlan::new(&self.reader.store, &self.reader.shape, projection, filter),
+            vec![self.clone()],
+        )
     }
 
     /// Several parts of one table as one [`scan`](Self::scan), which joins their small batches.
     pub fn scan_all(parts: Vec<PartView>, projection: &[usize], filter: &Filter) -> Option<Scan> {
         let Reader { store, shape, .. } = &*parts.first()?.reader;
-        Some(Scan::new(Query::new(store, shape, projection, filter), parts))
+        Some(Scan::new(ScanPlan::new(store, shape, projection, filter), parts))
     }
 
-    /// Whether so many rows are left for a scan to look at, once extents and binary searches have done their work.
+    /// Whether so many rows are left for a scan to look at, once zone maps and binary searches have done their work.
     pub fn examines_at_least(&self, rows: usize, filter: &Filter) -> Result<bool> {
-        Query::new(&self.reader.store, &self.reader.shape, &[], filter).examines_at_least(&self.part, rows)
+        ScanPlan::new(&self.reader.store, &self.reader.shape, &[], filter).examines_at_least(&self.part, rows)
     }
 
     pub(super) fn part(&self) -> &Arc<Part> {
@@ -284,7 +287,7 @@ fn commits_between(
     if part.has_stamps_after(after) {
         let stamp = |at: Timestamp| Value::Integer(i64::try_from(at.0).unwrap_or(i64::MAX));
         let between = Test::Between(Bound::Excluded(stamp(after)), Bound::Included(stamp(upto)));
-        let stamped = |column: Column| Query::testing(store, column, between.clone()).positions(part);
+        let stamped = |column: Column| ScanPlan::testing(store, column, between.clone()).positions(part);
         sum = Effect { created: stamped(CREATED)?, replaced: stamped(REPLACED)? };
     }
     part.history.after(after).take_while(|(at, _)| *at <= upto).for_each(|(_, effect)| sum.add(effect));

@@ -18,12 +18,12 @@ use super::parquet::FileWriter;
 use super::{CREATED, Directory, REPLACED, Segment};
 use crate::Result;
 use crate::column::{decoded_bytes, take};
-use crate::extent::Extent;
 use crate::key::{self, Keys};
 use crate::settings::weight;
 use crate::store::{Piece, Store};
+use crate::zone_map::ZoneMap;
 
-const LANDMARKS: usize = 9;
+const QUANTILES: usize = 9;
 
 /// A version's [`CREATED`] and [`REPLACED`].
 #[derive(Clone, Copy, Default)]
@@ -57,7 +57,7 @@ pub(crate) struct Unsorted<'a> {
 pub(crate) struct Built {
     pub segments: Vec<Arc<Segment>>,
     /// Where each row went, counting through the segments one after another.
-    pub places: Vec<u32>,
+    pub offsets: Vec<u32>,
 }
 
 pub(crate) fn build(store: &Store, slice: SliceId, rows: &Unsorted<'_>) -> Result<Built> {
@@ -69,9 +69,9 @@ pub(crate) fn build(store: &Store, slice: SliceId, rows: &Unsorted<'_>) -> Resul
         let sorted = order_keys.sort(rows.by_key.iter().copied());
         (Cow::Owned(order_keys), Cow::Owned(sorted))
     };
-    let mut places = vec![u32::MAX; rows.keys.len()];
-    for (place, &row) in sorted.iter().enumerate() {
-        places[row as usize] = place as u32;
+    let mut offsets = vec![u32::MAX; rows.keys.len()];
+    for (offset, &row) in sorted.iter().enumerate() {
+        offsets[row as usize] = offset as u32;
     }
 
     let full = store.settings.segment_rows;
@@ -80,19 +80,19 @@ pub(crate) fn build(store: &Store, slice: SliceId, rows: &Unsorted<'_>) -> Resul
     let rows_each = sorted.len().div_ceil(count).max(1);
     let mut indexes = Vec::from_iter((0..count).map(|_| Vec::with_capacity(rows_each)));
     for &row in rows.by_key {
-        let place = places[row as usize] as usize;
-        indexes[place / rows_each].push((row, (place % rows_each) as u32));
+        let offset = offsets[row as usize] as usize;
+        indexes[offset / rows_each].push((row, (offset % rows_each) as u32));
     }
 
     let write = |(sorted, index): (&[u32], &Vec<(u32, u32)>)| {
-        Draft { store, rows, order_keys: &order_keys, sorted, index }.write(slice)
+        SegmentBuilder { store, rows, order_keys: &order_keys, sorted, index }.write(slice)
     };
     let segments = sorted.chunks(rows_each).zip(&indexes).map(write).collect::<Result<_>>()?;
-    Ok(Built { segments, places })
+    Ok(Built { segments, offsets })
 }
 
 /// One segment's share of the rows.
-struct Draft<'a> {
+struct SegmentBuilder<'a> {
     store: &'a Store,
     rows: &'a Unsorted<'a>,
     order_keys: &'a Keys,
@@ -102,7 +102,7 @@ struct Draft<'a> {
     index: &'a [(u32, u32)],
 }
 
-impl Draft<'_> {
+impl SegmentBuilder<'_> {
     fn write(&self, slice: SliceId) -> Result<Arc<Segment>> {
         let stamps = || self.sorted.iter().map(|&row| self.stamps_of(row));
         let newest_stamp = stamps().map(Stamps::latest).max().unwrap_or_default();
@@ -112,7 +112,7 @@ impl Draft<'_> {
 
         let block_rows = self.store.settings.block_rows;
         let blocks: Vec<_> = self.sorted.chunks(block_rows).map(|rows| self.gather(rows, stamped)).collect();
-        let (bytes, directory, extents) = self.encode(&columns, &blocks).map_err(ArrowError::from)?;
+        let (bytes, directory, zone_maps) = self.encode(&columns, &blocks).map_err(ArrowError::from)?;
 
         let mut key_range = Keys::default();
         key_range.push(self.key_of(self.index[0].0));
@@ -124,9 +124,9 @@ impl Draft<'_> {
             decoded_bytes: blocks.iter().flatten().map(|(array, _)| decoded_bytes(array)).sum(),
             block_rows: block_rows as u32,
             columns,
-            extents,
+            zone_maps,
             key_range,
-            landmarks: self.landmarks(),
+            quantiles: self.quantiles(),
             newest_stamp,
             before_images: stamps().filter(|stamps| stamps.is_replaced()).count() as u32,
             directory,
@@ -134,7 +134,7 @@ impl Draft<'_> {
         self.store.write(segment, &bytes)
     }
 
-    fn gather(&self, rows: &[u32], stamped: bool) -> Vec<(ArrayRef, Extent)> {
+    fn gather(&self, rows: &[u32], stamped: bool) -> Vec<(ArrayRef, ZoneMap)> {
         let indices = UInt32Array::from(rows.to_vec());
         let mut arrays: Vec<ArrayRef> = self.rows.arrays.iter().map(|array| take(array, &indices)).collect();
         if stamped {
@@ -142,27 +142,28 @@ impl Draft<'_> {
             arrays.push(Arc::new(Int64Array::from_iter_values(stamps().map(|of| of.created.0 as i64))));
             arrays.push(Arc::new(Int64Array::from_iter_values(stamps().map(|of| of.replaced.0 as i64))));
         }
-        arrays.into_iter().map(|array| (array.clone(), Extent::of(&array))).collect()
+        arrays.into_iter().map(|array| (array.clone(), ZoneMap::of(&array))).collect()
     }
 
-    /// The file, where its directory is, and the extent of each whole column.
+    /// The file, where its directory is, and the zone map of each whole column.
     fn encode(
         &self,
         columns: &[Column],
-        blocks: &[Vec<(ArrayRef, Extent)>],
-    ) -> parquet::errors::Result<(Vec<u8>, Piece, Vec<Extent>)> {
+        blocks: &[Vec<(ArrayRef, ZoneMap)>],
+    ) -> parquet::errors::Result<(Vec<u8>, Piece, Vec<ZoneMap>)> {
         let whole = |column: usize| {
             blocks[1..]
                 .iter()
                 .fold(blocks[0][column].1.clone(), |all, block| all.followed_by(&block[column].1))
         };
-        let extents: Vec<Extent> = (0..columns.len()).map(whole).collect();
-        let mut writer = FileWriter::new(columns.iter().zip(extents.iter().map(|extent| extent.has_nulls)))?;
+        let zone_maps: Vec<ZoneMap> = (0..columns.len()).map(whole).collect();
+        let mut writer =
+            FileWriter::new(columns.iter().zip(zone_maps.iter().map(|zone_map| zone_map.has_nulls)))?;
 
         let mut listed_blocks = Vec::new();
         for block in blocks {
-            let (arrays, extents): (Vec<_>, Vec<_>) = block.iter().cloned().unzip();
-            listed_blocks.push(writer.write_block(&arrays)?.into_iter().zip(extents).collect());
+            let (arrays, zone_maps): (Vec<_>, Vec<_>) = block.iter().cloned().unzip();
+            listed_blocks.push(writer.write_block(&arrays)?.into_iter().zip(zone_maps).collect());
         }
 
         let (mut index_pages, mut last_key_of_page, mut bytes) = (Vec::new(), Keys::default(), Vec::new());
@@ -177,7 +178,7 @@ impl Draft<'_> {
         let directory = Directory { blocks: listed_blocks, index_pages, last_key_of_page, filter };
         let directory =
             writer.write_piece(&postcard::to_stdvec(&directory).expect("it has a known length"))?;
-        Ok((writer.finish()?, directory, extents))
+        Ok((writer.finish()?, directory, zone_maps))
     }
 
     fn entry(&self, row: u32, position: u32) -> (&[u8], Entry) {
@@ -201,13 +202,13 @@ impl Draft<'_> {
     }
 
     /// Taken from the middle of equal shares, so that a few stray rows at either end do not count.
-    fn landmarks(&self) -> Keys {
-        let mut landmarks = Keys::default();
-        for share in 0..LANDMARKS {
-            let row = self.sorted[(2 * share + 1) * self.sorted.len() / (2 * LANDMARKS)];
-            landmarks.push(&[self.order_keys.get(row as usize), self.key_of(row)].concat());
+    fn quantiles(&self) -> Keys {
+        let mut quantiles = Keys::default();
+        for share in 0..QUANTILES {
+            let row = self.sorted[(2 * share + 1) * self.sorted.len() / (2 * QUANTILES)];
+            quantiles.push(&[self.order_keys.get(row as usize), self.key_of(row)].concat());
         }
-        landmarks
+        quantiles
     }
 
     fn key_of(&self, row: u32) -> &[u8] {

@@ -12,10 +12,10 @@ use understudy_placement::Timestamp;
 use super::filter::KeyFilter;
 use super::{OpenSegment, Segment};
 use crate::key::{self, Keys};
-use crate::store::{DecodeResult, Decoded, Reach, Store};
+use crate::store::{DecodeResult, Decoded, ReadMode, Store};
 
 /// A prefix with more pages than this is found sooner by scanning its columns.
-const MOST_PAGES_PER_PREFIX: usize = 4;
+const MAX_PAGES_PER_PREFIX: usize = 4;
 
 #[derive(Clone, Copy)]
 pub(super) struct Entry {
@@ -112,15 +112,15 @@ impl Segment {
 
     /// The versions of some sorted, distinct keys that can matter to a writer, in order of position: those
     /// that the file does not know to be replaced, and the latest that it does.
-    pub fn find_keys<R: Reach>(&self, store: &Store, keys: &Keys) -> Result<Vec<Hit>, R::Failure> {
+    pub fn find_keys<R: ReadMode>(&self, store: &Store, keys: &Keys) -> Result<Vec<Hit>, R::Failure> {
         let directory = self.directory::<R>(store)?;
         let mut cursor = Cursor::new::<R>(self.open(store, &directory))?;
         let mut hits = Vec::new();
         for index in self.within_range(keys) {
             let key = keys.get(index);
             // While one key after another is found, the next probably will be too.
-            let is_on_a_roll = hits.last().is_some_and(|last: &Hit| last.key as usize + 1 == index);
-            if is_on_a_roll || cursor.filter.may_hold(key) {
+            let previous_was_found = hits.last().is_some_and(|last: &Hit| last.key as usize + 1 == index);
+            if previous_was_found || cursor.filter.may_hold(key) {
                 cursor.visit::<R>(key, |Entry { position, replaced, stamp }| {
                     hits.push(Hit { key: index as u32, position, stamp });
                     !replaced
@@ -133,7 +133,7 @@ impl Segment {
 
     /// The positions of all versions whose keys start with one of some sorted prefixes, each at least
     /// `filtered_columns` long; or `None` if they are too many for the index to help.
-    pub fn find_prefixes<R: Reach>(
+    pub fn find_prefixes<R: ReadMode>(
         &self,
         store: &Store,
         prefixes: &Keys,
@@ -147,7 +147,7 @@ impl Segment {
                 continue;
             }
             let last_keys = &directory.last_key_of_page;
-            let far_page = last_keys.count_while(|last| last < prefix) + MOST_PAGES_PER_PREFIX;
+            let far_page = last_keys.count_while(|last| last < prefix) + MAX_PAGES_PER_PREFIX;
             if far_page < last_keys.len() && last_keys.get(far_page).starts_with(prefix) {
                 return Ok(None);
             }
@@ -170,21 +170,21 @@ struct Cursor<'a> {
 }
 
 impl<'a> Cursor<'a> {
-    fn new<R: Reach>(open: OpenSegment<'a>) -> Result<Cursor<'a>, R::Failure> {
+    fn new<R: ReadMode>(open: OpenSegment<'a>) -> Result<Cursor<'a>, R::Failure> {
         let OpenSegment { store, segment, directory } = open;
         let filter = store.load::<R, _>(segment.file, &directory.filter, |bytes| Ok(KeyFilter(bytes)))?;
         Ok(Cursor { open, filter, page: None, start: (0, 0) })
     }
 
     /// Shows `visitor` the entries whose keys start with `prefix`, for as long as it returns true.
-    fn visit<R: Reach>(
+    fn visit<R: ReadMode>(
         &mut self,
         prefix: &[u8],
         mut visitor: impl FnMut(Entry) -> bool,
     ) -> Result<(), R::Failure> {
         let last_keys = &self.open.directory.last_key_of_page;
         let first_page = match self.page {
-            Some(_) => last_keys.count_on_while(self.start.0, |last| last < prefix),
+            Some(_) => last_keys.gallop_while(self.start.0, |last| last < prefix),
             None => last_keys.count_while(|last| last < prefix),
         };
         if first_page == last_keys.len() {
@@ -193,7 +193,7 @@ impl<'a> Cursor<'a> {
         let passed = (self.start.0 == first_page && self.page.is_some()).then_some(self.start.1);
         let keys = &self.page::<R>(first_page)?.keys;
         let mut first = match passed {
-            Some(passed) => keys.count_on_while(passed, |key| key < prefix),
+            Some(passed) => keys.gallop_while(passed, |key| key < prefix),
             None => keys.count_while(|key| key < prefix),
         };
         self.start = (first_page, first);
@@ -208,7 +208,7 @@ impl<'a> Cursor<'a> {
         Ok(())
     }
 
-    fn page<R: Reach>(&mut self, number: usize) -> Result<&Page, R::Failure> {
+    fn page<R: ReadMode>(&mut self, number: usize) -> Result<&Page, R::Failure> {
         let OpenSegment { store, segment, directory } = self.open;
         let page = match self.page.take() {
             Some((held, page)) if held == number => page,

@@ -30,9 +30,9 @@ pub(crate) use build::{Built, Stamps, Unsorted, build};
 pub(crate) use index::Hit;
 
 use crate::column::stored_value;
-use crate::extent::Extent;
 use crate::key::Keys;
-use crate::store::{Decoded, FileId, Piece, Reach, Store};
+use crate::store::{Decoded, FileId, Piece, ReadMode, Store};
+use crate::zone_map::ZoneMap;
 
 /// When a version was committed, or zero if that was behind the horizon or is not recorded in the file.
 pub(crate) const CREATED: Column = stamp_column(u32::MAX);
@@ -52,11 +52,11 @@ pub(crate) struct Segment {
     pub decoded_bytes: usize,
     pub block_rows: u32,
     pub columns: Vec<Column>,
-    pub extents: Vec<Extent>,
+    pub zone_maps: Vec<ZoneMap>,
     /// The least and the greatest index key.
     key_range: Keys,
     /// The sort keys of a few evenly spaced rows, by which compaction judges overlap.
-    pub landmarks: Keys,
+    pub quantiles: Keys,
     pub newest_stamp: Timestamp,
     /// How many versions have a [`REPLACED`] stamp.
     pub before_images: u32,
@@ -66,7 +66,7 @@ pub(crate) struct Segment {
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Directory {
     /// For each block, an entry for each column.
-    pub blocks: Vec<Vec<(Piece, Extent)>>,
+    pub blocks: Vec<Vec<(Piece, ZoneMap)>>,
     index_pages: Vec<Piece>,
     last_key_of_page: Keys,
     filter: Piece,
@@ -99,14 +99,14 @@ impl Segment {
     fn flaw(&self) -> Option<&'static str> {
         if self.block_rows == 0 {
             Some("a segment's blocks hold no rows")
-        } else if self.extents.len() != self.columns.len() {
-            Some("a segment lacks an extent for each column")
+        } else if self.zone_maps.len() != self.columns.len() {
+            Some("a segment lacks a zone map for each column")
         } else {
             None
         }
     }
 
-    pub fn directory<R: Reach>(&self, store: &Store) -> Result<Arc<Directory>, R::Failure> {
+    pub fn directory<R: ReadMode>(&self, store: &Store) -> Result<Arc<Directory>, R::Failure> {
         store.load::<R, _>(self.file, &self.directory, |bytes| Ok(postcard::from_bytes(&bytes)?))
     }
 
@@ -114,15 +114,20 @@ impl Segment {
         OpenSegment { store, segment: self, directory }
     }
 
-    pub fn extent_of(&self, column: &Column) -> Option<&Extent> {
-        self.extents.get(self.columns.iter().position(|stored| stored == column)?)
+    pub fn zone_map_of(&self, column: &Column) -> Option<&ZoneMap> {
+        self.zone_maps.get(self.columns.iter().position(|stored| stored == column)?)
     }
 
     pub fn rows_in_block(&self, block: usize) -> usize {
         (self.rows as usize - block * self.block_rows as usize).min(self.block_rows as usize)
     }
 
-    pub fn row<R: Reach>(&self, store: &Store, columns: &[Column], position: u32) -> Result<Row, R::Failure> {
+    pub fn row<R: ReadMode>(
+        &self,
+        store: &Store,
+        columns: &[Column],
+        position: u32,
+    ) -> Result<Row, R::Failure> {
         let directory = self.directory::<R>(store)?;
         let open = self.open(store, &directory);
         let (block, offset) = ((position / self.block_rows) as usize, (position % self.block_rows) as usize);
@@ -135,10 +140,10 @@ impl Segment {
 }
 
 impl OpenSegment<'_> {
-    pub fn column<R: Reach>(&self, block: usize, index: usize) -> Result<Arc<ArrayRef>, R::Failure> {
+    pub fn column<R: ReadMode>(&self, block: usize, index: usize) -> Result<Arc<ArrayRef>, R::Failure> {
         let OpenSegment { store, segment, directory } = self;
         store.load::<R, _>(segment.file, &directory.blocks[block][index].0, |bytes| {
-            let nullable = segment.extents[index].has_nulls;
+            let nullable = segment.zone_maps[index].has_nulls;
             parquet::decode(bytes, &segment.columns[index], nullable, segment.rows_in_block(block))
         })
     }

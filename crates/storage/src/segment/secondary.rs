@@ -9,7 +9,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::Segment;
 use crate::Result;
 use crate::key::Keys;
-use crate::store::{Decoded, Store, ToDisk};
+use crate::store::{CacheOrDisk, Decoded, Store};
 
 /// Where more than one row in so many is found, testing them all is quicker.
 const ROWS_PER_CANDIDATE: usize = 64;
@@ -49,9 +49,9 @@ impl Segment {
 
     fn postings(&self, store: &Store, column: usize) -> Result<Postings> {
         let (directory, mut postings) =
-            (self.directory::<ToDisk>(store)?, Vec::with_capacity(self.rows as usize));
+            (self.directory::<CacheOrDisk>(store)?, Vec::with_capacity(self.rows as usize));
         for block in 0..directory.blocks.len() {
-            let array = self.open(store, &directory).column::<ToDisk>(block, column)?;
+            let array = self.open(store, &directory).column::<CacheOrDisk>(block, column)?;
             let (values, start) = (Keys::of_columns([&*array], array.len()), postings.len() as u64);
             postings.extend(values.iter().zip(start..).map(|(value, position)| hash(value) | position));
         }

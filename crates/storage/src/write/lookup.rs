@@ -7,13 +7,13 @@ use understudy_placement::{Timestamp, TransactionId};
 use understudy_rows::{Key, Row, TableShape};
 
 use super::Attempt;
+use super::bounds::KeyBounds;
 use super::search::Search;
-use super::spans::Spans;
 use crate::key::{self, Keys};
 use crate::part::Body;
 use crate::segment::Segment;
 use crate::slice::check_horizon;
-use crate::store::{CacheOnly, FileId, ToDisk};
+use crate::store::{CacheOnly, CacheOrDisk, FileId};
 use crate::{Result, SliceRows, Store};
 
 /// A search for the current rows of some keys, which may take several [`Attempt`]s.
@@ -46,10 +46,11 @@ impl Lookup {
         }
         let (distinct, asked) = encoded.distinct();
         let table = &*shape;
-        let spans = Spans::of_values(table, |at| keys.iter().filter_map(move |key| table.key_value(key, at)));
+        let bounds =
+            KeyBounds::of_values(table, |at| keys.iter().filter_map(move |key| table.key_value(key, at)));
         Lookup {
             shape,
-            search: Search::new(distinct, spans),
+            search: Search::new(distinct, bounds),
             asked,
             fetched: BTreeMap::new(),
             cold_rows: Vec::new(),
@@ -71,7 +72,7 @@ impl Lookup {
             self.cold_rows.extend(current.map(|hit| (store.clone(), segment.clone(), hit.position)));
         }
         for (store, segment, position) in self.cold_rows.drain(..) {
-            let row = segment.row::<ToDisk>(&store, &self.shape.columns, position)?;
+            let row = segment.row::<CacheOrDisk>(&store, &self.shape.columns, position)?;
             self.fetched.insert((segment.file, position), row);
         }
         Ok(())

@@ -3,11 +3,11 @@
 //! Both are decided under the slice's lock, yet may need segments that are not cached. So each is a value
 //! that remembers what it has learned of immutable files, and is tried until it has learned enough.
 
+mod bounds;
 mod lookup;
 mod plan;
 mod request;
 mod search;
-mod spans;
 
 pub use lookup::{Current, Lookup};
 pub use plan::Planned;

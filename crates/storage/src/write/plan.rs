@@ -11,7 +11,7 @@ use understudy_rows::TableShape;
 
 use super::Attempt;
 use super::request::{After, Bulk, Content, KeyedEdit};
-use super::search::Findings;
+use super::search::FoundVersions;
 use crate::journal::Effect;
 use crate::part::PartId;
 use crate::recent::SharedRow;
@@ -50,19 +50,19 @@ impl SliceRows {
         write.refuse_conflicts(&findings)?;
 
         let tablet = self.tablet(write.shape.id);
-        let mut draft = Draft::new(tablet, self.store.settings.flush_rows);
+        let mut builder = WriteBuilder::new(tablet, self.store.settings.flush_rows);
         let (affected, repeated, absent) = match &write.content {
             Content::Edits(edits) => {
-                draft.edit(edits, write.search.keys.len(), &findings);
+                builder.edit(edits, write.search.keys.len(), &findings);
                 (edits.len() as u64, 0, 0)
             }
             Content::Bulk(bulk) => {
-                draft.bulk(bulk, &findings);
-                bulk.counts(&findings, tablet.map_or(0, |tablet| draft.rewritten(tablet, transaction)))
+                builder.bulk(bulk, &findings);
+                bulk.counts(&findings, tablet.map_or(0, |tablet| builder.rewritten(tablet, transaction)))
             }
         };
         Ok(Attempt::Ready(Planned {
-            change: draft.into_change(write.shape.clone(), transaction),
+            change: builder.into_change(write.shape.clone(), transaction),
             affected,
             repeated,
             absent,
@@ -71,7 +71,7 @@ impl SliceRows {
 }
 
 impl Write {
-    fn refuse_conflicts(&self, findings: &Findings) -> Result<()> {
+    fn refuse_conflicts(&self, findings: &FoundVersions) -> Result<()> {
         let inserting = matches!(self.content, Content::Bulk(Bulk { action: BulkAction::Insert, .. }));
         if let Some(&(key, by)) = findings.pending.first() {
             Err(StorageError::Pending { key: self.key_values(key), by })
@@ -87,7 +87,7 @@ impl Write {
 
 impl Bulk {
     /// The rows affected, repeated and absent, given how many of the before-images this same statement created.
-    fn counts(&self, findings: &Findings, rewritten: u64) -> (u64, u64, u64) {
+    fn counts(&self, findings: &FoundVersions, rewritten: u64) -> (u64, u64, u64) {
         let (keys, present) = (
             self.by_key.len() as u64,
             findings.replaceable.iter().map(|found| found.positions.len()).sum::<u64>(),
@@ -98,7 +98,7 @@ impl Bulk {
 }
 
 /// A [`Written`] in the making.
-struct Draft {
+struct WriteBuilder {
     next_part: PartId,
     /// The run that takes new rows, and the position of the first.
     run: (PartId, u32),
@@ -107,17 +107,17 @@ struct Draft {
     entries: BTreeMap<(PartId, Statement), Effect>,
 }
 
-impl Draft {
-    fn new(tablet: Option<&Tablet>, flush_rows: usize) -> Draft {
+impl WriteBuilder {
+    fn new(tablet: Option<&Tablet>, flush_rows: usize) -> WriteBuilder {
         let next_part = tablet.map_or(PartId(0), |tablet| tablet.next_part);
         let open = tablet.and_then(|tablet| tablet.open_run.map(|id| (id, &tablet.parts[&id])));
         let run = open
             .filter(|(_, run)| run.weight() < flush_rows)
             .map_or((next_part, 0), |(id, run)| (id, run.rows()));
-        Draft { next_part, run, rows: Vec::new(), segments: Vec::new(), entries: BTreeMap::new() }
+        WriteBuilder { next_part, run, rows: Vec::new(), segments: Vec::new(), entries: BTreeMap::new() }
     }
 
-    fn edit(&mut self, edits: &[KeyedEdit], keys: usize, findings: &Findings) {
+    fn edit(&mut self, edits: &[KeyedEdit], keys: usize, findings: &FoundVersions) {
         let mut addresses = vec![None; keys];
         for (id, hit) in findings.current() {
             addresses[hit.key as usize] = Some((id, hit.position));
@@ -132,7 +132,7 @@ impl Draft {
         }
     }
 
-    fn bulk(&mut self, bulk: &Bulk, findings: &Findings) {
+    fn bulk(&mut self, bulk: &Bulk, findings: &FoundVersions) {
         for found in &findings.replaceable {
             self.effect(found.part, bulk.statement).replaced = found.positions.clone();
         }

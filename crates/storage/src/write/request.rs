@@ -12,8 +12,8 @@ use serde::{Deserialize, Serialize};
 use understudy_placement::{SliceId, Statement, TransactionId};
 use understudy_rows::{ColumnType, Key, Row, TableShape, Value, ValueError};
 
+use super::bounds::KeyBounds;
 use super::search::Search;
-use super::spans::Spans;
 use crate::change::paths;
 use crate::column::{decoded_bytes, stored_value};
 use crate::key::{self, Keys};
@@ -92,19 +92,19 @@ impl Write {
                 }
             }
         }
-        let (distinct, places) = keys.distinct();
+        let (distinct, key_indexes) = keys.distinct();
         let table = &*shape;
-        let spans = Spans::of_values(table, |position| {
+        let bounds = KeyBounds::of_values(table, |position| {
             edits.iter().filter_map(move |(_, edit)| match edit {
                 Edit::Put(row) => row.get(position),
                 Edit::Delete(key) => table.key_value(key, position),
             })
         });
-        let keyed = edits.into_iter().zip(places).map(|((statement, edit), key)| match edit {
+        let keyed = edits.into_iter().zip(key_indexes).map(|((statement, edit), key)| match edit {
             Edit::Put(row) => KeyedEdit { statement, key, after: After::Row(row.into()) },
             Edit::Delete(values) => KeyedEdit { statement, key, after: After::Deleted(values) },
         });
-        Ok(Write { shape, search: Search::new(distinct, spans), content: Content::Edits(keyed.collect()) })
+        Ok(Write { shape, search: Search::new(distinct, bounds), content: Content::Edits(keyed.collect()) })
     }
 
     /// Lets it replace the versions of these unresolved transactions. The writer may then commit only after they
@@ -155,10 +155,10 @@ impl Write {
                 segments = segment::build(store, slice, &unsorted)?.segments;
             }
         }
-        let spans = Spans::of_arrays(&shape, |position| array_of(&position));
+        let bounds = KeyBounds::of_arrays(&shape, |position| array_of(&position));
         let repeated = (keys.len() - by_key.len()) as u64;
         let bulk = Bulk { statement, action, key_arrays, by_key, rows, segments, repeated };
-        Ok(Write { shape, search: Search::new(distinct, spans), content: Content::Bulk(bulk) })
+        Ok(Write { shape, search: Search::new(distinct, bounds), content: Content::Bulk(bulk) })
     }
 
     /// The files that must be synced on both copies before the change is logged.

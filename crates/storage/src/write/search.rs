@@ -12,25 +12,25 @@ use smallvec::SmallVec;
 use understudy_placement::{Timestamp, TransactionId};
 use understudy_rows::TableId;
 
-use super::spans::Spans;
+use super::bounds::KeyBounds;
 use crate::journal::common;
 use crate::key::Keys;
 use crate::part::{Part, PartId};
 use crate::recent::RunIndex;
 use crate::segment::{Hit, Segment};
-use crate::store::{CacheOnly, FileId, ToDisk};
+use crate::store::{CacheOnly, CacheOrDisk, FileId};
 use crate::tablet::Tablet;
 use crate::{Result, SliceRows, Store};
 
 /// More keys than this are searched for off the lock, even in cached segments.
-const MOST_KEYS_UNDER_LOCK: usize = 512;
+const MAX_KEYS_UNDER_LOCK: usize = 512;
 /// A binary search of very many keys, in probes of a hash table.
 const SEARCH_COST: usize = 8;
 
 pub(super) struct Search {
     /// Sorted and distinct. Findings refer to them by index.
     pub keys: Keys,
-    spans: Spans,
+    bounds: KeyBounds,
     hits: BTreeMap<FileId, Option<Arc<Hits>>>,
     /// The segments that the last attempt could not search.
     pub cold: Vec<(Arc<Store>, Arc<Part>)>,
@@ -54,7 +54,7 @@ pub(super) struct Replaceable {
 }
 
 #[derive(Default)]
-pub(super) struct Findings {
+pub(super) struct FoundVersions {
     /// At most one version of each key.
     pub replaceable: Vec<Replaceable>,
     /// Keys that other transactions have unresolved changes to.
@@ -64,8 +64,8 @@ pub(super) struct Findings {
 }
 
 impl Search {
-    pub fn new(keys: Keys, spans: Spans) -> Search {
-        Search { keys, spans, hits: BTreeMap::new(), cold: Vec::new(), built_on: Vec::new() }
+    pub fn new(keys: Keys, bounds: KeyBounds) -> Search {
+        Search { keys, bounds, hits: BTreeMap::new(), cold: Vec::new(), built_on: Vec::new() }
     }
 
     /// `None` if some segments must be fetched first.
@@ -75,13 +75,13 @@ impl Search {
         table: TableId,
         transaction: TransactionId,
         snapshot: Timestamp,
-    ) -> Option<Findings> {
-        let mut findings = Findings::default();
+    ) -> Option<FoundVersions> {
+        let mut findings = FoundVersions::default();
         let Some(tablet) = rows.tablet(table) else { return Some(findings) };
         self.cold.clear();
-        let on_shelves =
-            tablet.parts.on_shelves(|shelf| self.spans.may_meet(|column| shelf.extent_of(column)));
-        let possible: SmallVec<[_; 32]> = on_shelves.collect();
+        let in_groups =
+            tablet.parts.in_groups(|group| self.bounds.may_overlap(|column| group.zone_map_of(column)));
+        let possible: SmallVec<[_; 32]> = in_groups.collect();
         for &(_, part) in &possible {
             if part.segment().is_some_and(|segment| !self.search_cached(&rows.store, segment)) {
                 self.cold.push((rows.store.clone(), part.clone()));
@@ -105,7 +105,7 @@ impl Search {
 
     pub fn fetch(&mut self) -> Result<()> {
         for (store, segment) in self.cold.iter().filter_map(|(store, part)| Some((store, part.segment()?))) {
-            self.hits.insert(segment.file, Hits::of(segment.find_keys::<ToDisk>(store, &self.keys)?));
+            self.hits.insert(segment.file, Hits::of(segment.find_keys::<CacheOrDisk>(store, &self.keys)?));
         }
         Ok(())
     }
@@ -116,14 +116,14 @@ impl Search {
 
     /// Returns whether the segment's hits are now known.
     fn search_cached(&mut self, store: &Store, segment: &Segment) -> bool {
-        if !self.spans.may_meet(|column| segment.extent_of(column)) {
+        if !self.bounds.may_overlap(|column| segment.zone_map_of(column)) {
             return true;
         }
         let possible = segment.within_range(&self.keys).len();
         if possible == 0 || self.hits.contains_key(&segment.file) {
             return true;
         }
-        let cheap = possible <= MOST_KEYS_UNDER_LOCK;
+        let cheap = possible <= MAX_KEYS_UNDER_LOCK;
         let hits = cheap.then(|| segment.find_keys::<CacheOnly>(store, &self.keys).ok()).flatten();
         hits.map(|hits| self.hits.insert(segment.file, Hits::of(hits))).is_some()
     }
@@ -166,7 +166,7 @@ impl Hits {
     }
 }
 
-impl Findings {
+impl FoundVersions {
     /// The replaceable versions one by one, in order of address.
     pub fn current(&self) -> impl Iterator<Item = (PartId, Hit)> {
         self.replaceable.iter().flat_map(|Replaceable { part, positions, among }| {

@@ -176,7 +176,7 @@ impl SliceState {
 }
 
 pub struct Snapshot {
-    rows: understudy_storage::Snapshot,
+    rows: understudy_storage::StateSnapshot,
     locks: Locks,
     ledger: Ledger,
 }

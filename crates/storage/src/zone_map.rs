@@ -8,18 +8,18 @@ use understudy_rows::{Test, Value};
 use crate::column::{Native, stored_value};
 
 /// Longer bounds would make a segment's summary grow with the width of its rows.
-const LONGEST_BOUND_BYTES: usize = 128;
+const MAX_BOUND_BYTES: usize = 128;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Extent {
-    span: Span,
+pub(crate) struct ZoneMap {
+    bounds: Bounds,
     pub has_nulls: bool,
     /// No value is null or less than the one before it, so a range can be found by binary search.
     pub ascending: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-enum Span {
+enum Bounds {
     OnlyNulls,
     Between(Value, Value),
     Unknown,
@@ -38,17 +38,17 @@ impl Passing {
     }
 }
 
-impl Extent {
-    pub const UNKNOWN: Extent = Extent { span: Span::Unknown, has_nulls: true, ascending: false };
+impl ZoneMap {
+    pub const UNKNOWN: ZoneMap = ZoneMap { bounds: Bounds::Unknown, has_nulls: true, ascending: false };
 
     pub fn bounds(&self) -> Option<(&Value, &Value)> {
-        match &self.span {
-            Span::Between(least, greatest) => Some((least, greatest)),
-            Span::OnlyNulls | Span::Unknown => None,
+        match &self.bounds {
+            Bounds::Between(least, greatest) => Some((least, greatest)),
+            Bounds::OnlyNulls | Bounds::Unknown => None,
         }
     }
 
-    pub fn of(array: &dyn Array) -> Extent {
+    pub fn of(array: &dyn Array) -> ZoneMap {
         let has_nulls = array.null_count() > 0;
         let (ends, ascending) = match Native::of(array) {
             Native::I16(values) if !has_nulls => measure(values, |n| Value::Integer(n.into())),
@@ -63,36 +63,38 @@ impl Extent {
                 measure(&present.map(|index| stored_value(array, index)).collect::<Vec<_>>(), |value| value)
             }
         };
-        let span = match ends {
-            None => Span::OnlyNulls,
-            Some((least, greatest)) if is_long(&least) || is_long(&greatest) => Span::Unknown,
-            Some((least, greatest)) => Span::Between(least, greatest),
+        let bounds = match ends {
+            None => Bounds::OnlyNulls,
+            Some((least, greatest)) if is_long(&least) || is_long(&greatest) => Bounds::Unknown,
+            Some((least, greatest)) => Bounds::Between(least, greatest),
         };
-        Extent { span, has_nulls, ascending: ascending && !has_nulls }
+        ZoneMap { bounds, has_nulls, ascending: ascending && !has_nulls }
     }
 
-    /// The extent of these values followed by `next`.
-    pub fn followed_by(&self, next: &Extent) -> Extent {
-        let (span, in_order) = match (&self.span, &next.span) {
-            (Span::Between(least, greatest), Span::Between(next_least, next_greatest)) => (
-                Span::Between(least.min(next_least).clone(), greatest.max(next_greatest).clone()),
+    /// The zone map of these values followed by `next`.
+    pub fn followed_by(&self, next: &ZoneMap) -> ZoneMap {
+        let (bounds, in_order) = match (&self.bounds, &next.bounds) {
+            (Bounds::Between(least, greatest), Bounds::Between(next_least, next_greatest)) => (
+                Bounds::Between(least.min(next_least).clone(), greatest.max(next_greatest).clone()),
                 greatest <= next_least,
             ),
-            (Span::OnlyNulls, span) | (span, Span::OnlyNulls) => (span.clone(), false),
-            _ => (Span::Unknown, false),
+            (Bounds::OnlyNulls, bounds) | (bounds, Bounds::OnlyNulls) => (bounds.clone(), false),
+            _ => (Bounds::Unknown, false),
         };
-        Extent {
-            span,
+        ZoneMap {
+            bounds,
             has_nulls: self.has_nulls || next.has_nulls,
             ascending: self.ascending && next.ascending && in_order,
         }
     }
 
     pub fn passing(&self, test: &Test) -> Passing {
-        match &self.span {
-            Span::OnlyNulls => Passing::None,
-            Span::Between(least, greatest) if !test.may_pass_within(least, greatest) => Passing::None,
-            Span::Between(least, greatest) if !self.has_nulls && test.passes_all_within(least, greatest) => {
+        match &self.bounds {
+            Bounds::OnlyNulls => Passing::None,
+            Bounds::Between(least, greatest) if !test.may_pass_within(least, greatest) => Passing::None,
+            Bounds::Between(least, greatest)
+                if !self.has_nulls && test.passes_all_within(least, greatest) =>
+            {
                 Passing::All
             }
             _ => Passing::Some,
@@ -112,8 +114,8 @@ fn measure<T: Ord + Clone>(values: &[T], wrap: impl Fn(T) -> Value) -> (Option<(
 
 fn is_long(value: &Value) -> bool {
     match value {
-        Value::Text(text) => text.len() > LONGEST_BOUND_BYTES,
-        Value::Bytes(bytes) => bytes.len() > LONGEST_BOUND_BYTES,
+        Value::Text(text) => text.len() > MAX_BOUND_BYTES,
+        Value::Bytes(bytes) => bytes.len() > MAX_BOUND_BYTES,
         _ => false,
     }
 }

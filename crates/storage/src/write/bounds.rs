@@ -1,0 +1,55 @@
+//! Passing over segments, and groups of them, by each column of a key.
+//!
+//! Where a table is stored by date and keyed by store and receipt, every segment's range of keys covers every new
+//! key, and each one's filter would have to be read. But receipts are numbered as they come, so the zone map of that
+//! column, which is always in memory, rules out all but the segments of one day.
+
+use std::mem::discriminant;
+
+use arrow::array::ArrayRef;
+use understudy_rows::{Column, TableShape, Value};
+
+use crate::key;
+use crate::zone_map::ZoneMap;
+
+/// The least and the greatest value that some keys have in each column.
+pub(super) struct KeyBounds(Vec<(Column, Value, Value)>);
+
+impl KeyBounds {
+    /// `values` gives the keys' values at a position of the table.
+    pub fn of_values<'v, Values>(shape: &TableShape, values: impl Fn(usize) -> Values) -> KeyBounds
+    where
+        Values: Iterator<Item = &'v Value>,
+    {
+        KeyBounds::of(shape, |position| {
+            Some((values(position).min()?.clone(), values(position).max()?.clone()))
+        })
+    }
+
+    pub fn of_arrays<'a>(shape: &TableShape, array: impl Fn(usize) -> &'a ArrayRef) -> KeyBounds {
+        KeyBounds::of(shape, |position| {
+            let zone_map = ZoneMap::of(array(position));
+            zone_map
+                .bounds()
+                .filter(|_| !zone_map.has_nulls)
+                .map(|(least, greatest)| (least.clone(), greatest.clone()))
+        })
+    }
+
+    fn of(shape: &TableShape, ends: impl Fn(usize) -> Option<(Value, Value)>) -> KeyBounds {
+        let column_bounds = |position: usize| {
+            let (least, greatest) = ends(position)?;
+            Some((shape.columns[position].clone(), least, greatest))
+        };
+        KeyBounds(key::index_columns(shape).into_iter().filter_map(column_bounds).collect())
+    }
+
+    pub fn may_overlap<'e>(&self, zone_map_of: impl Fn(&Column) -> Option<&'e ZoneMap>) -> bool {
+        self.0.iter().all(|(column, least, greatest)| {
+            let Some((first, last)) = zone_map_of(column).and_then(ZoneMap::bounds) else { return true };
+            // Values of different kinds, null among them, do not compare as their keys do.
+            let is_alike = |value| discriminant(value) == discriminant(first);
+            !is_alike(least) || !is_alike(greatest) || (least <= last && first <= greatest)
+        })
+    }
+}
