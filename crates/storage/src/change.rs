@@ -10,7 +10,8 @@ use understudy_placement::{Outcome, Statement, Timestamp, TransactionId};
 use understudy_rows::{TableId, TableShape};
 
 use crate::journal::Effect;
-use crate::part::{Part, PartId};
+use crate::part::Part;
+use crate::part_id::PartId;
 use crate::recent::SharedRow;
 use crate::segment::Segment;
 

@@ -5,7 +5,7 @@ use arrow::datatypes::{
     DataType, Date32Type, Decimal128Type, Int16Type, Int32Type, Int64Type, Time64MicrosecondType,
     TimestampMicrosecondType,
 };
-use understudy_rows::{Column, Value, array_of, value_at};
+use understudy_rows::{Column, ColumnType, Value, ValueError, array_of, value_at};
 
 /// An array as the machine sees it, for the loops that must not build a [`Value`] for each row.
 #[derive(Clone, Copy)]
@@ -66,4 +66,34 @@ pub(crate) fn row_bytes(row: &[Value]) -> usize {
         _ => 8,
     };
     row.iter().map(bytes).sum()
+}
+
+/// Applying a change cannot fail, so a value that an array could not hold is refused here.
+pub(crate) fn check_types(
+    values: &[Value],
+    types: impl ExactSizeIterator<Item = ColumnType>,
+) -> crate::Result<()> {
+    use ColumnType::*;
+    if values.len() != types.len() {
+        return Err(ValueError::WrongWidth { found: values.len(), expected: types.len() }.into());
+    }
+    let fits = |value: &Value, column_type: ColumnType| match (value, column_type) {
+        (Value::Integer(integer), Int16) => i16::try_from(*integer).is_ok(),
+        (Value::Integer(integer), Int32 | Date) => i32::try_from(*integer).is_ok(),
+        (Value::Numeric(unscaled), Numeric { precision, .. }) => {
+            10_u128.checked_pow(precision.into()).is_none_or(|limit| unscaled.unsigned_abs() < limit)
+        }
+        (Value::Null, _)
+        | (Value::Integer(_), Int64 | Time | Timestamp | TimestampTz)
+        | (Value::Boolean(_), Boolean)
+        | (Value::Float(_), Float32 | Float64)
+        | (Value::Text(_), Text)
+        | (Value::Bytes(_), Bytes)
+        | (Value::Interval(_), Interval) => true,
+        _ => false,
+    };
+    match values.iter().zip(types).find(|(value, column_type)| !fits(value, *column_type)) {
+        Some((value, column_type)) => Err(ValueError::WrongType { value: value.clone(), column_type }.into()),
+        None => Ok(()),
+    }
 }

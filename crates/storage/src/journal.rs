@@ -13,7 +13,7 @@ use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 use understudy_placement::Statement;
 
-use crate::part::PartId;
+use crate::part_id::PartId;
 
 /// Set operations rewrite a whole container of up to 4,096 positions, which a few single edits beat.
 const FEW_POSITIONS: u64 = 32;

@@ -19,10 +19,12 @@
 mod change;
 mod column;
 mod error;
+mod file;
 mod journal;
 mod key;
 mod maintenance;
 mod part;
+mod part_id;
 mod parts;
 mod read;
 mod recent;

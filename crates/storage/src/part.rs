@@ -21,10 +21,6 @@ use crate::recent::Run;
 use crate::segment::{CREATED, REPLACED, Segment};
 use crate::settings::weight;
 
-/// Names a part within its tablet. Never reused there.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) struct PartId(pub u64);
-
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Body {
     Recent(Run),

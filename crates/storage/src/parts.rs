@@ -14,7 +14,8 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use understudy_placement::Timestamp;
 use understudy_rows::Column;
 
-use crate::part::{Part, PartId};
+use crate::part::Part;
+use crate::part_id::PartId;
 use crate::zone_map::ZoneMap;
 
 type ById = OrdMap<PartId, Arc<Part>>;

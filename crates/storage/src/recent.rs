@@ -13,9 +13,9 @@ use serde::{Deserialize, Deserializer, Serialize, Serializer};
 use smallvec::SmallVec;
 use understudy_rows::{Column, Row, TableShape, Value, array_of};
 
-use crate::column::{row_bytes, stored_value};
+use crate::column::{check_types, row_bytes, stored_value};
+use crate::key;
 use crate::zone_map::ZoneMap;
-use crate::{key, write};
 
 const TAIL_ROWS: usize = 64;
 const MAX_CHUNK_ROWS: usize = 8 << 10;
@@ -155,7 +155,7 @@ impl<'de> Deserialize<'de> for Run {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Run, D::Error> {
         let mut run = Run::default();
         for (columns, rows) in Vec::<(Vec<Column>, Vec<SharedRow>)>::deserialize(deserializer)? {
-            let check = |row: &SharedRow| write::check(row, columns.iter().map(|column| column.column_type));
+            let check = |row: &SharedRow| check_types(row, columns.iter().map(|column| column.column_type));
             rows.iter().try_for_each(check).map_err(serde::de::Error::custom)?;
             run.append(&columns, &rows);
         }

@@ -11,7 +11,8 @@ use understudy_placement::{Outcome, SliceId, Statement, Timestamp, TransactionId
 use understudy_rows::TableId;
 
 use crate::change::{Written, paths};
-use crate::part::{Body, PartId};
+use crate::part::Body;
+use crate::part_id::PartId;
 use crate::recent::RunIndex;
 use crate::segment::Segment;
 use crate::tablet::{Removed, Tablet};

@@ -97,7 +97,8 @@ mod tests {
     use understudy_rows::{Column, ColumnId, ColumnType, Value};
 
     use super::*;
-    use crate::part::{Body, Part, PartId};
+    use crate::part::{Body, Part};
+    use crate::part_id::PartId;
     use crate::tablet::Tablet;
 
     fn is_refused(spoil: fn(&mut Tablet)) -> bool {

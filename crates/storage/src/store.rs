@@ -9,7 +9,6 @@
 
 use std::any::Any;
 use std::collections::{BTreeMap, BTreeSet};
-use std::fmt;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::sync::{Arc, Weak};
 
@@ -18,43 +17,12 @@ use foldhash::fast::FixedState;
 use parking_lot::Mutex;
 use quick_cache::sync::{Cache, DefaultLifecycle};
 use quick_cache::{OptionsBuilder, Weighter};
-use serde::{Deserialize, Serialize};
 use understudy_host::Disk;
 use understudy_placement::{Incarnation, SliceId, WorkerId};
 use xxhash_rust::xxh3::xxh3_64;
 
-use crate::segment::{self, Segment};
+use crate::file::{FileId, Piece, is_intact};
 use crate::{Result, Settings, StorageError};
-
-/// Names a file by its slice and the process that wrote it. Displays as its path.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
-pub(crate) struct FileId {
-    slice: SliceId,
-    worker: WorkerId,
-    incarnation: Incarnation,
-    number: u64,
-}
-
-impl fmt::Display for FileId {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let FileId { slice, worker, incarnation, number } = self;
-        write!(formatter, "{slice}/{}-{incarnation}-{number:06}.parquet", worker.0)
-    }
-}
-
-/// A stretch of a file that is read, checked, decoded and cached as one.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) struct Piece {
-    offset: u64,
-    pub length: usize,
-    checksum: u64,
-}
-
-impl Piece {
-    pub fn new(offset: usize, bytes: &[u8]) -> Piece {
-        Piece { offset: offset as u64, length: bytes.len(), checksum: xxh3_64(bytes) }
-    }
-}
 
 /// How far a read may go for what is not cached.
 pub(crate) trait ReadMode {
@@ -90,6 +58,11 @@ pub(crate) trait Decoded: Any + Send + Sync {
     fn memory_bytes(&self) -> usize;
 }
 
+/// A value through which a file can be read. The file is in use for as long as the value lives.
+pub(crate) trait FileUser: Send + Sync + 'static {
+    fn file(&self) -> FileId;
+}
+
 pub(crate) type DecodeResult<T> = std::result::Result<T, Box<dyn std::error::Error>>;
 
 type CacheKey = (FileId, u64);
@@ -116,8 +89,8 @@ pub struct Store {
     incarnation: Incarnation,
     files_named: AtomicU64,
     cache: Cache<CacheKey, Cached, ByBytes, FixedState>,
-    /// Whoever can read a file holds its [`Segment`], so a file is in use while one of these is alive.
-    users: Mutex<BTreeMap<SliceId, Vec<Weak<Segment>>>>,
+    /// Whoever can read a file holds its segment, so a file is in use while one of these is alive.
+    users: Mutex<BTreeMap<SliceId, Vec<Weak<dyn FileUser>>>>,
     dropped: Mutex<Vec<FileId>>,
 }
 
@@ -147,7 +120,7 @@ impl Store {
     pub fn files_in_use(&self, slice: SliceId) -> Vec<String> {
         let mut files = BTreeSet::new();
         let mut note =
-            |user: &Weak<Segment>| user.upgrade().map(|segment| files.insert(segment.file)).is_some();
+            |user: &Weak<dyn FileUser>| user.upgrade().map(|user| files.insert(user.file())).is_some();
         self.users.lock().entry(slice).or_default().retain(|user| note(user));
         files.iter().map(FileId::to_string).collect()
     }
@@ -155,14 +128,14 @@ impl Store {
     /// Reads a whole file from disk and checks it. Fails with [`StorageError::Damaged`].
     pub fn verify(&self, path: &str) -> Result<()> {
         match self.disk.read(path).map_err(|error| damaged(path, error))? {
-            Some(bytes) if segment::is_intact(&bytes) => Ok(()),
+            Some(bytes) if is_intact(&bytes) => Ok(()),
             Some(_) => Err(damaged(path, "its checksum does not match")),
             None => Err(damaged(path, "it is missing")),
         }
     }
 
-    pub(crate) fn note_user(&self, segment: &Arc<Segment>) {
-        self.users.lock().entry(segment.file.slice).or_default().push(Arc::downgrade(segment));
+    pub(crate) fn note_user<U: FileUser>(&self, user: &Arc<U>) {
+        self.users.lock().entry(user.file().slice).or_default().push(Arc::<U>::downgrade(user));
     }
 
     pub(crate) fn note_dropped(&self, files: impl Iterator<Item = FileId>) {
@@ -186,11 +159,11 @@ impl Store {
         FileId { slice, worker: self.worker, incarnation: self.incarnation, number }
     }
 
-    pub(crate) fn write(&self, segment: Segment, bytes: &[u8]) -> Result<Arc<Segment>> {
-        let (path, segment) = (segment.file.to_string(), Arc::new(segment));
-        self.note_user(&segment);
+    pub(crate) fn write<U: FileUser>(&self, user: U, bytes: &[u8]) -> Result<Arc<U>> {
+        let (path, user) = (user.file().to_string(), Arc::new(user));
+        self.note_user(&user);
         match self.disk.create(&path).and_then(|created| created.write_at(0, bytes)) {
-            Ok(()) => Ok(segment),
+            Ok(()) => Ok(user),
             Err(source) => {
                 // The usual cause is a full disk, which half a file would keep full.
                 let _ = self.disk.remove(&path);

@@ -13,7 +13,8 @@ use understudy_rows::TableShape;
 
 use crate::change::{Rewritten, Written};
 use crate::journal::{Entries, UndoJournal, insert_all};
-use crate::part::{Body, Part, PartId};
+use crate::part::{Body, Part};
+use crate::part_id::PartId;
 use crate::parts::Parts;
 use crate::recent::Run;
 

@@ -20,7 +20,7 @@ use understudy_rows::TableId;
 
 use super::Job;
 use crate::key::Keys;
-use crate::part::PartId;
+use crate::part_id::PartId;
 use crate::slice::State;
 use crate::tablet::Tablet;
 use crate::{Settings, SliceRows, StateSnapshot};

@@ -12,12 +12,13 @@ use understudy_placement::{Outcome, Statement, Timestamp, TransactionId};
 use understudy_rows::{Column, ColumnId, Filter, Row, TableShape, Test, Value, rows_of};
 
 use super::{Scan, ScanPlan, Visible};
+use crate::file::FileId;
 use crate::journal::{Effect, UndoJournal, common};
-use crate::part::{Part, PartId};
+use crate::part::Part;
+use crate::part_id::PartId;
 use crate::parts::Parts;
 use crate::segment::{CREATED, REPLACED};
 use crate::slice::{State, check_horizon};
-use crate::store::FileId;
 use crate::{Result, SliceRows, Store};
 
 /// Immutable, cheap to clone, and used off the lock.

@@ -18,9 +18,10 @@ use super::parquet::FileWriter;
 use super::{CREATED, Directory, REPLACED, Segment};
 use crate::Result;
 use crate::column::{decoded_bytes, take};
+use crate::file::Piece;
 use crate::key::{self, Keys};
 use crate::settings::weight;
-use crate::store::{Piece, Store};
+use crate::store::Store;
 use crate::zone_map::ZoneMap;
 
 const QUANTILES: usize = 9;

@@ -2,7 +2,8 @@
 
 use understudy_host::codec::exercise;
 
-use super::{Directory, index, is_intact};
+use super::{Directory, index};
+use crate::file::is_intact;
 
 pub fn pieces(bytes: &[u8]) {
     is_intact(bytes);

@@ -24,14 +24,14 @@ use arrow::array::{Array, ArrayRef};
 use serde::{Deserialize, Serialize};
 use understudy_placement::Timestamp;
 use understudy_rows::{Column, ColumnId, ColumnType, Row, Value};
-use xxhash_rust::xxh3::xxh3_64;
 
 pub(crate) use build::{Built, Stamps, Unsorted, build};
 pub(crate) use index::Hit;
 
 use crate::column::stored_value;
+use crate::file::{FileId, Piece};
 use crate::key::Keys;
-use crate::store::{Decoded, FileId, Piece, ReadMode, Store};
+use crate::store::{Decoded, FileUser, ReadMode, Store};
 use crate::zone_map::ZoneMap;
 
 /// When a version was committed, or zero if that was behind the horizon or is not recorded in the file.
@@ -95,6 +95,12 @@ pub(crate) struct OpenSegment<'a> {
 
 understudy_rows::checked_when_decoded!(Segment);
 
+impl FileUser for Segment {
+    fn file(&self) -> FileId {
+        self.file
+    }
+}
+
 impl Segment {
     fn flaw(&self) -> Option<&'static str> {
         if self.block_rows == 0 {
@@ -147,16 +153,4 @@ impl OpenSegment<'_> {
             parquet::decode(bytes, &segment.columns[index], nullable, segment.rows_in_block(block))
         })
     }
-}
-
-const MAGIC: &[u8] = b"PAR1";
-/// The magic, and a checksum of all that follows the header.
-const HEADER_BYTES: usize = MAGIC.len() + size_of::<u64>();
-
-fn header_for(body: &[u8]) -> Vec<u8> {
-    [MAGIC, &xxh3_64(body).to_le_bytes()].concat()
-}
-
-pub(crate) fn is_intact(file: &[u8]) -> bool {
-    file.split_at_checked(HEADER_BYTES).is_some_and(|(header, body)| header == header_for(body))
 }

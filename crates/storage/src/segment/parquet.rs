@@ -20,8 +20,8 @@ use parquet::file::properties::{EnabledStatistics, WriterProperties};
 use parquet::schema::types::ColumnPath;
 use understudy_rows::{Column, ColumnType};
 
-use super::{HEADER_BYTES, MAGIC, header_for};
-use crate::store::{DecodeResult, Piece};
+use crate::file::{HEADER_BYTES, MAGIC, Piece, header_for};
+use crate::store::DecodeResult;
 
 const COMPRESSION: Compression = Compression::LZ4_RAW;
 /// Parquet's own interval keeps only milliseconds, so ours is stored as its bytes.

@@ -9,11 +9,12 @@ use understudy_rows::{Key, Row, TableShape};
 use super::Attempt;
 use super::bounds::KeyBounds;
 use super::search::Search;
+use crate::file::FileId;
 use crate::key::{self, Keys};
 use crate::part::Body;
 use crate::segment::Segment;
 use crate::slice::check_horizon;
-use crate::store::{CacheOnly, CacheOrDisk, FileId};
+use crate::store::{CacheOnly, CacheOrDisk};
 use crate::{Result, SliceRows, Store};
 
 /// A search for the current rows of some keys, which may take several [`Attempt`]s.

@@ -11,7 +11,6 @@ mod search;
 
 pub use lookup::{Current, Lookup};
 pub use plan::Planned;
-pub(crate) use request::check;
 pub use request::{BulkAction, Edit, Write};
 
 /// The answer to a call made under the slice's lock.

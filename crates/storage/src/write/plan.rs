@@ -13,7 +13,7 @@ use super::Attempt;
 use super::request::{After, Bulk, Content, KeyedEdit};
 use super::search::FoundVersions;
 use crate::journal::Effect;
-use crate::part::PartId;
+use crate::part_id::PartId;
 use crate::recent::SharedRow;
 use crate::segment::Segment;
 use crate::slice::check_horizon;

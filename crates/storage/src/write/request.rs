@@ -15,7 +15,7 @@ use understudy_rows::{ColumnType, Key, Row, TableShape, Value, ValueError};
 use super::bounds::KeyBounds;
 use super::search::Search;
 use crate::change::paths;
-use crate::column::{decoded_bytes, stored_value};
+use crate::column::{check_types, decoded_bytes, stored_value};
 use crate::key::{self, Keys};
 use crate::recent::SharedRow;
 use crate::segment::{self, Segment, Unsorted};
@@ -83,11 +83,11 @@ impl Write {
         for (_, edit) in &edits {
             match edit {
                 Edit::Put(row) => {
-                    check(row, shape.columns.iter().map(|column| column.column_type))?;
+                    check_types(row, shape.columns.iter().map(|column| column.column_type))?;
                     keys.push_values(columns.iter().map(|&position| &row[position]));
                 }
                 Edit::Delete(key) => {
-                    check(key, shape.key.iter().map(|&position| shape.columns[position].column_type))?;
+                    check_types(key, shape.key.iter().map(|&position| shape.columns[position].column_type))?;
                     keys.push_values(columns.iter().filter_map(|&position| shape.key_value(key, position)));
                 }
             }
@@ -219,31 +219,4 @@ fn join(batches: &[RecordBatch], types: impl ExactSizeIterator<Item = ColumnType
         Ok(joined)
     };
     types.enumerate().map(column).collect()
-}
-
-/// Applying a change cannot fail, so a value that an array could not hold is refused here.
-pub(crate) fn check(values: &[Value], types: impl ExactSizeIterator<Item = ColumnType>) -> Result<()> {
-    use ColumnType::*;
-    if values.len() != types.len() {
-        return Err(ValueError::WrongWidth { found: values.len(), expected: types.len() }.into());
-    }
-    let fits = |value: &Value, column_type: ColumnType| match (value, column_type) {
-        (Value::Integer(integer), Int16) => i16::try_from(*integer).is_ok(),
-        (Value::Integer(integer), Int32 | Date) => i32::try_from(*integer).is_ok(),
-        (Value::Numeric(unscaled), Numeric { precision, .. }) => {
-            10_u128.checked_pow(precision.into()).is_none_or(|limit| unscaled.unsigned_abs() < limit)
-        }
-        (Value::Null, _)
-        | (Value::Integer(_), Int64 | Time | Timestamp | TimestampTz)
-        | (Value::Boolean(_), Boolean)
-        | (Value::Float(_), Float32 | Float64)
-        | (Value::Text(_), Text)
-        | (Value::Bytes(_), Bytes)
-        | (Value::Interval(_), Interval) => true,
-        _ => false,
-    };
-    match values.iter().zip(types).find(|(value, column_type)| !fits(value, *column_type)) {
-        Some((value, column_type)) => Err(ValueError::WrongType { value: value.clone(), column_type }.into()),
-        None => Ok(()),
-    }
 }

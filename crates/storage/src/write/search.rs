@@ -13,12 +13,14 @@ use understudy_placement::{Timestamp, TransactionId};
 use understudy_rows::TableId;
 
 use super::bounds::KeyBounds;
+use crate::file::FileId;
 use crate::journal::common;
 use crate::key::Keys;
-use crate::part::{Part, PartId};
+use crate::part::Part;
+use crate::part_id::PartId;
 use crate::recent::RunIndex;
 use crate::segment::{Hit, Segment};
-use crate::store::{CacheOnly, CacheOrDisk, FileId};
+use crate::store::{CacheOnly, CacheOrDisk};
 use crate::tablet::Tablet;
 use crate::{Result, SliceRows, Store};
 

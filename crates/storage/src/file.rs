@@ -1,0 +1,49 @@
+//! The names and checksums of segment files.
+
+use std::fmt;
+
+use serde::{Deserialize, Serialize};
+use understudy_placement::{Incarnation, SliceId, WorkerId};
+use xxhash_rust::xxh3::xxh3_64;
+
+/// Names a file by its slice and the process that wrote it. Displays as its path.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub(crate) struct FileId {
+    pub slice: SliceId,
+    pub worker: WorkerId,
+    pub incarnation: Incarnation,
+    pub number: u64,
+}
+
+impl fmt::Display for FileId {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let FileId { slice, worker, incarnation, number } = self;
+        write!(formatter, "{slice}/{}-{incarnation}-{number:06}.parquet", worker.0)
+    }
+}
+
+/// A stretch of a file that is read, checked, decoded and cached as one.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Piece {
+    pub offset: u64,
+    pub length: usize,
+    pub checksum: u64,
+}
+
+impl Piece {
+    pub fn new(offset: usize, bytes: &[u8]) -> Piece {
+        Piece { offset: offset as u64, length: bytes.len(), checksum: xxh3_64(bytes) }
+    }
+}
+
+pub(crate) const MAGIC: &[u8] = b"PAR1";
+/// The magic, and a checksum of all that follows the header.
+pub(crate) const HEADER_BYTES: usize = MAGIC.len() + size_of::<u64>();
+
+pub(crate) fn header_for(body: &[u8]) -> Vec<u8> {
+    [MAGIC, &xxh3_64(body).to_le_bytes()].concat()
+}
+
+pub(crate) fn is_intact(file: &[u8]) -> bool {
+    file.split_at_checked(HEADER_BYTES).is_some_and(|(header, body)| header == header_for(body))
+}
