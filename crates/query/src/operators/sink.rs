@@ -98,7 +98,8 @@ impl Operation for Sink {
             // With less memory the rows go in smaller batches, which is slower but as right.
             let reservation = MemoryConsumer::new(Self::NAME).register(context.memory_pool());
             let mut buffer_bytes = MOST_BUFFERED_BYTES.min(node.settings.memory_bytes / BUFFER_SHARE);
-            while reservation.try_grow(buffer_bytes).is_err() {
+            // A statement that has been stopped is refused even nothing.
+            while buffer_bytes > 0 && reservation.try_grow(buffer_bytes).is_err() {
                 buffer_bytes /= 2;
             }
             let grant = self.grant.clone();
