@@ -136,7 +136,8 @@ impl Gateway {
         let sequence = self.last_sequence.fetch_add(1, Relaxed) + 1;
         let transaction = TransactionId { gateway: self.id, incarnation: self.incarnation, sequence };
         let participants = (0..PARTICIPANTS).map(SliceId).collect();
-        let ruling = self.client.commit(Proposal { transaction, participants, when }).await?;
+        let ruling =
+            self.client.commit(Proposal { transaction, participants, used: Vec::new(), when }).await?;
         anyhow::ensure!(matches!(ruling, Ruling::Committed(_)), "{ruling:?}");
         self.client.forget(transaction, Watermark::new(sequence.saturating_sub(MOST_OPEN), []));
         Ok(())

@@ -47,6 +47,8 @@ pub struct CatalogView {
     charges: Charges,
     commits: u64,
     newest: Timestamp,
+    /// It holds a backdated commit, and may lack one that was decided earlier.
+    has_gaps: bool,
 }
 
 type Stored = (CatalogEntry, Author);
@@ -64,7 +66,12 @@ impl CatalogView {
             .take_while(move |(key, _)| key.starts_with(prefix))
     }
 
-    /// Two views of equal version hold the same entries, so this can key a cache.
+    /// Whether it shows a backdated commit out of turn, so that its version does not identify it.
+    pub fn has_gaps(&self) -> bool {
+        self.has_gaps
+    }
+
+    /// Two views of equal version, and without gaps, hold the same entries, so this can key a cache.
     pub fn version(&self) -> CatalogVersion {
         CatalogVersion(self.commits)
     }
@@ -93,7 +100,10 @@ impl CatalogView {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 struct Commit {
+    /// When it was decided. Conflicts go by this.
     timestamp: Timestamp,
+    /// The first snapshot that sees it. This is earlier only if the commit was backdated.
+    visible_from: Timestamp,
     changes: Arc<[CatalogChange]>,
     author: Author,
     /// The catalog's version once this commit was in it.
@@ -143,6 +153,10 @@ impl Catalog {
             if commit.timestamp <= snapshot {
                 view.newest = commit.timestamp;
                 break;
+            } else if commit.visible_from <= snapshot {
+                // No commit that is undone after this one has changed its keys, or it would have failed.
+                view.has_gaps = true;
+                continue;
             }
             for (change, before) in commit.changes.iter().zip(before_images.iter()).rev() {
                 view.replace(&change.key, before.clone());
@@ -150,6 +164,13 @@ impl Catalog {
             view.commits -= 1;
         }
         Ok(view)
+    }
+
+    /// The changes that `snapshot` sees although they were decided after it was issued.
+    pub fn backdated_changes(&self, snapshot: Timestamp) -> Vec<CatalogChange> {
+        let later = self.recent.iter().rev().take_while(|commit| commit.timestamp > snapshot);
+        let backdated = later.filter(|commit| commit.visible_from <= snapshot);
+        backdated.flat_map(|commit| commit.changes.iter().cloned()).collect()
     }
 
     /// Fails if one of the keys changed in `(snapshot, upto]`. A key that ends in `*` stands for
@@ -188,12 +209,18 @@ impl Catalog {
         }
     }
 
-    /// Installs the changes of a transaction that commits at `timestamp`.
-    pub fn commit(&mut self, timestamp: Timestamp, changes: Vec<CatalogChange>, author: Author) {
+    /// Installs the changes of a transaction that is decided at `timestamp`.
+    pub fn commit(
+        &mut self,
+        timestamp: Timestamp,
+        visible_from: Timestamp,
+        changes: Vec<CatalogChange>,
+        author: Author,
+    ) {
         if !changes.is_empty() {
             assert!(timestamp > self.latest.newest, "catalog commits come in timestamp order");
             let version = CatalogVersion(self.version().0 + 1);
-            self.push(Commit { timestamp, changes: changes.into(), author, version });
+            self.push(Commit { timestamp, visible_from, changes: changes.into(), author, version });
         }
     }
 

@@ -15,6 +15,15 @@ pub enum CouncilError {
     /// The transaction was given up for dead before it had committed (40001).
     #[error("transaction {0} was aborted while its gateway was silent")]
     Aborted(TransactionId),
+    /// The transaction's reads have been overwritten, and it cannot commit at its snapshot (40001).
+    #[error(
+        "could not serialize access: rows that this transaction read have changed, and another \
+         transaction may have used a table that it writes"
+    )]
+    TargetUsed,
+    /// A backdated commit came in behind the transaction while it validated its reads (40001).
+    #[error("could not serialize access: a concurrent transaction changed a table that this one used")]
+    Overtaken,
     /// Every participant has logged this transaction's outcome: look at the slice again.
     #[error("the outcome of transaction {0} is no longer kept")]
     Forgotten(TransactionId),

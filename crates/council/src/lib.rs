@@ -28,3 +28,4 @@ pub use protocol::{
     Accusation, Change, Commit, Decision, MemberState, MemberStatus, Proposal, Refusal, Ruling, Stamp,
     Verdict, When,
 };
+pub use state::Resource;

@@ -14,6 +14,7 @@ use understudy_rows::TableId;
 use crate::CatalogVersion;
 use crate::catalog::CatalogDelta;
 use crate::quarantine::Quarantine;
+use crate::state::Reservation;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Interest {
@@ -27,6 +28,8 @@ pub(crate) enum Interest {
 pub(crate) struct Cursor {
     pub map: MapVersion,
     pub catalog: CatalogVersion,
+    /// Counts the changes to the reservations.
+    pub reservations: u64,
     /// Counts the changes to any gateway's [`Standing`].
     pub gateways: u64,
     /// Counts the tables dropped.
@@ -59,13 +62,16 @@ pub(crate) struct News {
     pub horizon: Timestamp,
     pub roles: Vec<(SliceId, Roles)>,
     pub catalog: Option<CatalogDelta>,
+    /// All of them, if any has changed.
+    pub reservations: Option<Vec<Reservation>>,
     pub gateways: BTreeMap<GatewayId, Standing>,
     pub dropped: Vec<TableId>,
     pub quarantine: Option<Quarantine>,
 }
 
 impl News {
-    /// The horizon always moves, so it is not worth waking anybody for.
+    /// The horizon always moves, and reservations matter only to later timestamps, which bring them.
+    /// So neither is worth waking anybody for.
     pub fn is_empty(&self) -> bool {
         self.roles.is_empty()
             && self.catalog.is_none()

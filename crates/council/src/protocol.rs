@@ -16,7 +16,7 @@ use understudy_rows::TableId;
 
 use crate::member::Vote;
 use crate::news::{Cursor, Interest, News};
-use crate::state::{Command, Run};
+use crate::state::{Command, Resource, Run};
 use crate::{CatalogChange, CatalogVersion, CouncilError};
 
 /// How long the leader keeps a [`Question::Watch`] that it has no news for.
@@ -76,6 +76,10 @@ pub(crate) enum Question {
     Outcome(TransactionId),
     /// Gives the [`Commit`]s that are kept for the earlier runs of this gateway, each with its transaction.
     LeftBehind(Run),
+    /// Gives the [`Run`] of each gateway that may have been issued a timestamp after this one.
+    GatewaysActiveSince(Timestamp),
+    /// Gives whether the transaction could be backdated to this snapshot just now.
+    CanBackdate(TransactionId, Timestamp),
     /// Goes into the log as it is, and gives what the command gives.
     Propose(Command),
 }
@@ -163,6 +167,8 @@ pub enum Refusal {
 pub struct Proposal {
     pub transaction: TransactionId,
     pub participants: Vec<SliceId>,
+    /// What it has read or written. No later commit to these may be backdated to before this one.
+    pub used: Vec<Resource>,
     pub when: When,
 }
 
@@ -185,6 +191,15 @@ pub enum When {
     /// It has checked its reads at this timestamp. It cannot change the catalog, which later
     /// snapshots may have read already.
     At(Timestamp),
+    /// It is backdated to its snapshot, if nobody has used the targets that it has reserved. The
+    /// other fields are as in `Now`.
+    AtSnapshot {
+        snapshot: Timestamp,
+        catalog_keys: Vec<String>,
+        catalog_changes: Vec<CatalogChange>,
+        author: crate::Author,
+        written: Vec<TableId>,
+    },
 }
 
 /// Kept until every participant has logged it.

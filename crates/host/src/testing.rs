@@ -14,12 +14,14 @@ pub enum Bug {
     TrustLenders,
     /// A writer does not abort the prepared transactions that have read its rows.
     IgnoreReadSets,
+    /// Readers do not declare their reads, so a commit can be backdated to before one that missed it.
+    HideReads,
     /// A last copy does not wait for the third worker, so an evicted copy may take over without its commits.
     AcknowledgeBeforeThirdCopy,
 }
 
 impl Bug {
-    pub const ALL: [Bug; 9] = [
+    pub const ALL: [Bug; 10] = [
         Bug::AcknowledgeBeforeFallbackSyncs,
         Bug::ServeBeforeCatchUp,
         Bug::SkipReadCheck,
@@ -28,6 +30,7 @@ impl Bug {
         Bug::KeepOldCatalog,
         Bug::TrustLenders,
         Bug::IgnoreReadSets,
+        Bug::HideReads,
         Bug::AcknowledgeBeforeThirdCopy,
     ];
 }

@@ -77,6 +77,11 @@ fn catches_skipping_the_read_check() {
 }
 
 #[test]
+fn catches_backdating_a_commit_past_a_read() {
+    catches(Bug::HideReads);
+}
+
+#[test]
 fn catches_skipping_one_undo() {
     catches(Bug::SkipOneUndo);
 }

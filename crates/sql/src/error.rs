@@ -1,14 +1,20 @@
 //! Errors that more than one kind of statement reports.
 
 use understudy_dialect::{SqlError, SqlState};
-use understudy_transaction::TransactionError;
+use understudy_transaction::{CouncilError, TransactionError};
 
 pub const UPSERT: &str = "ON CONFLICT DO UPDATE";
 
 /// An error of the layers below, as the client sees it.
 pub fn failed(error: impl Into<TransactionError>) -> SqlError {
     let error = error.into();
-    SqlState::new(error.sqlstate()).error(error.to_string())
+    let reported = SqlState::new(error.sqlstate()).error(error.to_string());
+    match error {
+        TransactionError::Council(CouncilError::TargetUsed) => reported.with_hint(
+            "Fill a temporary table in a transaction of its own, and then copy that into the table.",
+        ),
+        _ => reported,
+    }
 }
 
 pub fn affected_twice(command: &str) -> SqlError {

@@ -8,8 +8,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use understudy_dialect::{RelationColumn, Result, SqlState};
-use understudy_rows::TableShape;
-use understudy_transaction::{CatalogEntry, Transaction};
+use understudy_rows::{Filter, TableShape};
+use understudy_transaction::{CatalogEntry, ReadView, Transaction};
 
 use crate::catalog::{self, Body, TEMPORARY_PREFIX, Table};
 use crate::error::failed;
@@ -36,15 +36,25 @@ pub struct NamedTable {
 
 impl Database {
     /// Everything but temporary relations, at one snapshot. The transaction is not to be committed.
-    pub async fn begin_backup(&self) -> Result<(Image, Tables)> {
-        let mut transaction = self.coordinator().begin();
-        transaction.next_statement().await.map_err(failed)?;
-        ddl::remove_within(&mut transaction, |schema| schema.starts_with(TEMPORARY_PREFIX))?;
-        let entries =
-            transaction.catalog().scan("").map(|(key, entry)| (key.to_owned(), entry.value.clone()));
-        let entries = entries.collect();
-        let next_id = self.council().allocate_ids(1).await.map_err(failed)?.end;
-        Ok((Image { entries, next_id }, tables_of(transaction)?))
+    pub async fn begin_backup(&self) -> Result<(Image, Tables, ReadView)> {
+        loop {
+            let mut transaction = self.coordinator().begin();
+            transaction.next_statement().await.map_err(failed)?;
+            ddl::remove_within(&mut transaction, |schema| schema.starts_with(TEMPORARY_PREFIX))?;
+            let catalog = transaction.catalog();
+            let entries = catalog.scan("").map(|(key, entry)| (key.to_owned(), entry.value.clone()));
+            let entries = Vec::from_iter(entries);
+            // A backup is a reader like any other: no commit may be backdated behind its back.
+            entries.iter().for_each(|(key, _)| catalog.rely_on(key));
+            let mut all = tables_of(transaction)?;
+            let reads =
+                Vec::from_iter(all.tables.iter().map(|table| (table.shape.clone(), Filter::default())));
+            let view = all.transaction.view(&reads).await;
+            if !all.transaction.take_catalog_refresh() {
+                let next_id = self.council().allocate_ids(1).await.map_err(failed)?.end;
+                return Ok((Image { entries, next_id }, all, view.map_err(failed)?));
+            }
+        }
     }
 
     /// A transaction that has made the image's objects, with no rows yet.

@@ -72,7 +72,12 @@ impl TransactionError {
             Self::DiskFull(_) => "53100",
             Self::Damaged { .. } => "XX001",
             Self::Cancelled => "57014",
-            Self::Council(CouncilError::Conflict { .. } | CouncilError::Aborted(_)) => "40001",
+            Self::Council(
+                CouncilError::Conflict { .. }
+                | CouncilError::Aborted(_)
+                | CouncilError::TargetUsed
+                | CouncilError::Overtaken,
+            ) => "40001",
             Self::Council(CouncilError::SnapshotTooOld { .. }) => "72000",
             Self::Council(CouncilError::EntryTooLarge { .. }) => "54000",
             Self::Council(CouncilError::UserQuota | CouncilError::CatalogFull) => "53400",

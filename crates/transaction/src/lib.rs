@@ -12,6 +12,9 @@
 //! 3. The outcome is decided in one place, the council, by compare-and-swap. Anyone may propose an
 //!    abort there, so nothing waits for ever on a gateway.
 //!
+//! A backdated commit bends the first rule: its timestamp is its snapshot, and it goes ahead only if
+//! no later reader has looked at its tables yet. See `coordinator/backdating.rs`.
+//!
 //! No clock is needed for any of them. `docs/design/transactions.md` has the whole story.
 
 mod bulk;
@@ -24,10 +27,12 @@ mod protocol;
 mod router;
 
 pub use bulk::{BulkGrant, BulkWriter};
-pub use coordinator::{Catalog, Coordinator, OpenTransaction, Savepoint, Transaction, VersionTest};
+pub use coordinator::{
+    Audience, Catalog, Coordinator, LockPolicy, OpenTransaction, Savepoint, Transaction, VersionTest,
+};
 pub use error::{Result, TransactionError};
 pub use outcomes::Outcomes;
 pub use participant::{Budgets, Entry, Participant, SliceState, UndoUsage};
 pub use protocol::{LockMode, ReadView};
-pub use understudy_council::{CatalogEntry, CatalogVersion};
+pub use understudy_council::{CatalogEntry, CatalogVersion, CouncilError};
 pub use understudy_storage::{BulkAction, TableSize};

@@ -3,14 +3,17 @@
 //! Every request may be sent again, to the same copy or to its successor, with the same effect. No request
 //! blocks for long: one that must wait for another transaction says for whom, and is asked again.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
+use understudy_council::Resource;
 use understudy_host::{Service, codec};
-use understudy_placement::{Epoch, Member, Outcome, SliceId, Statement, Timestamp, TransactionId, Watermark};
+use understudy_placement::{
+    Epoch, Incarnation, Member, Outcome, SliceId, Statement, Timestamp, TransactionId, Watermark,
+};
 use understudy_rows::{Filter, Key, Row, TableId, TableShape};
 use understudy_storage::{BulkAction, Edit, TableSize};
 
@@ -278,6 +281,9 @@ pub struct Blocker {
 pub enum Question {
     /// Answered with a [`Fate`] for each, for a reader at this snapshot.
     Fates(Vec<TransactionId>, Timestamp),
+    /// Answered with a bound on the snapshots at which others have read these resources through
+    /// this run of the gateway, or with nothing if that is unknown.
+    LastRead { incarnation: Incarnation, resources: BTreeSet<Resource>, except: TransactionId },
     /// Answered with an optional [`Waiter`] for each.
     Waits(Vec<TransactionId>),
     /// A bulk writer is about to send rows to these slices. Answered with the snapshot, or with nothing if the

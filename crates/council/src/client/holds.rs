@@ -28,6 +28,13 @@ impl Holds {
     }
 }
 
+impl Hold {
+    /// The snapshot that is held.
+    pub fn snapshot(&self) -> Timestamp {
+        self.snapshot
+    }
+}
+
 impl Drop for Hold {
     fn drop(&mut self) {
         if let Entry::Occupied(mut holders) = self.holds.0.lock().entry(self.snapshot) {

@@ -3,11 +3,12 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 use roaring::RoaringTreemap;
 use tokio::sync::watch;
 use understudy_placement::{GatewayId, Layout, Map, MapVersion, Roles, SliceId, Timestamp};
 
+use super::reservations::Reservations;
 use crate::catalog::Catalog;
 use crate::news::{Cursor, Interest, News, Standing};
 use crate::quarantine::Quarantine;
@@ -15,6 +16,7 @@ use crate::quarantine::Quarantine;
 pub(super) struct Knowledge {
     pub map: watch::Sender<Arc<Map>>,
     pub catalog: RwLock<Catalog>,
+    pub reservations: Mutex<Reservations>,
     pub rest: RwLock<Rest>,
 }
 
@@ -35,6 +37,7 @@ impl Knowledge {
         Knowledge {
             map: watch::Sender::new(Arc::new(Map::initial(layout))),
             catalog: RwLock::default(),
+            reservations: Mutex::default(),
             rest: RwLock::default(),
         }
     }
@@ -42,20 +45,32 @@ impl Knowledge {
     pub fn cursor(&self, interest: Interest) -> Cursor {
         let whole_map = self.map.borrow().version;
         let catalog = self.catalog.read().version();
+        let reservations = self.reservations.lock().version();
         let rest = self.rest.read();
         let map = if let Interest::Worker(_) = interest { whole_map.max(rest.own_slices) } else { whole_map };
         let quarantine = rest.quarantine.version;
-        Cursor { map, catalog, gateways: rest.gateway_changes, dropped: rest.dropped_count, quarantine }
+        Cursor {
+            map,
+            catalog,
+            reservations,
+            gateways: rest.gateway_changes,
+            dropped: rest.dropped_count,
+            quarantine,
+        }
     }
 
     pub fn learn(&self, interest: Interest, news: News) {
-        let News { cursor, horizon, roles, catalog, gateways, dropped, quarantine } = news;
+        let News { cursor, horizon, roles, catalog, reservations, gateways, dropped, quarantine } = news;
         let whole_map = !matches!(interest, Interest::Worker(_));
         self.learn_roles(&roles, whole_map.then_some(cursor.map));
         let mut known = self.catalog.write();
         catalog.into_iter().for_each(|delta| known.learn(delta));
         known.settle(horizon);
         drop(known);
+        if let Some(reservations) = reservations {
+            // After the map and the catalog: a reader that finds a reservation gone needs its commit.
+            self.reservations.lock().learn(cursor.reservations, reservations);
+        }
         let mut rest = self.rest.write();
         rest.horizon = rest.horizon.max(horizon);
         if cursor.gateways > rest.gateway_changes {

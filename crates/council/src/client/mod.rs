@@ -7,6 +7,7 @@ mod commits;
 mod holds;
 mod knowledge;
 mod link;
+mod reservations;
 mod shortcut;
 
 use std::ops::Range;
@@ -38,7 +39,10 @@ use crate::protocol::{
     HOLD_PER_WATCHER, Question, REPORT_PERIOD, Request, StampsIssued, StampsWanted, WATCH_HOLD,
 };
 use crate::state::{Command, Registration, fingerprint};
-use crate::{Accusation, CatalogView, Change, Config, CouncilError, Decision, MemberStatus, Stamp, Verdict};
+use crate::{
+    Accusation, CatalogChange, CatalogView, Change, Config, CouncilError, Decision, MemberStatus, Stamp,
+    Verdict,
+};
 
 /// Clones share everything. Every call finds the leader and retries by itself, and gives
 /// [`CouncilError::Unavailable`] after 8 seconds, but only if a majority is down.
@@ -259,6 +263,11 @@ impl Client {
         self.propose(Command::DiscardTables(tables)).await
     }
 
+    /// The catalog changes that were backdated to `snapshot` or before, after it had been issued.
+    pub fn backdated_changes(&self, snapshot: Timestamp) -> Vec<CatalogChange> {
+        self.knowledge.catalog.read().backdated_changes(snapshot)
+    }
+
     /// The catalog as of a timestamp no later than one that this client has obtained.
     pub fn catalog_at(&self, snapshot: Timestamp) -> Result<CatalogView, CouncilError> {
         self.knowledge.catalog.read().at(snapshot)
@@ -340,6 +349,8 @@ impl Client {
         while let Some(stamp) = self.stamps.call(Vec::new()).await {
             let oldest = self.holds.oldest().map_or(taken[0], |held| held.min(taken[0]));
             self.link.ask::<()>(Question::Report { gateway, incarnation, oldest }).await;
+            let horizon = self.horizon();
+            self.knowledge.reservations.lock().forget_before(horizon);
             taken = [taken[1], stamp.timestamp];
             let client = self.clone();
             self.link.host.spawn(async move { client.finish_forgetting().await });
@@ -366,6 +377,7 @@ async fn fetch_stamps(
             None => link.ask(Question::Timestamps(wanted)).await,
         };
     shortcut.learn(under);
+    knowledge.reservations.lock().note_start(first);
     commits.learn(committed, Timestamp(first.0 + u64::from(count) - 1));
     let (map_version, catalog_version) = (news.cursor.map, news.cursor.catalog);
     knowledge.learn(Interest::MapAndCatalog, news);

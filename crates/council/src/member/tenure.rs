@@ -8,6 +8,7 @@
 //! anything before the question was asked. The round reads one word of memory on each member. It involves no
 //! disk, no lease and no clock, and all the questions that are waiting share it.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
@@ -31,7 +32,7 @@ use super::{Leader, RETRY_PAUSE, Seat};
 use crate::batcher::Batcher;
 use crate::news::{Cursor, Interest};
 use crate::protocol::{Question, REPORT_PERIOD, StampsIssued, StampsWanted};
-use crate::state::{Changes, Command, SPAN, State};
+use crate::state::{Changes, Command, Run, SPAN, State};
 use crate::{Accusation, Change, Refusal, Verdict};
 
 const CONFIRM_TIMEOUT: Duration = Duration::from_secs(2);
@@ -48,6 +49,8 @@ pub(super) struct Tenure {
     running_low: Notify,
     /// The commits that took their timestamps from memory, and all before this tenure.
     changes: Mutex<Changes>,
+    /// The last timestamp that each run of a gateway may have been issued, by this leader or another.
+    issued_to: Mutex<BTreeMap<Run, Timestamp>>,
     confirmations: Batcher<(), ()>,
     proposals: Arc<Batcher<Command, Bytes>>,
     detector: Arc<Detector>,
@@ -100,7 +103,13 @@ impl Tenure {
         proposals.call(Command::NewSpan).await?;
         let (proposals, members) = (Arc::new(proposals), seat.remote_members().map(NodeId::from).collect());
         let detector = Detector::new(&seat.host, seat.machine.clone(), proposals.clone(), members);
+        let issued_to = {
+            let state = seat.machine.state();
+            let runs = state.nodes.gateways().iter().map(|(&gateway, it)| (gateway, it.incarnation));
+            runs.map(|run| (run, Timestamp(state.timestamps.floor))).collect()
+        };
         Some(Tenure {
+            issued_to: Mutex::new(issued_to),
             seat: seat.clone(),
             vote,
             last_issued: AtomicU64::default(),
@@ -154,6 +163,16 @@ impl Tenure {
                 let commits = state.decisions.commits_of(gateway);
                 Some(encode(&Vec::from_iter(commits.filter(|(id, _)| id.incarnation < incarnation))))
             }
+            Question::GatewaysActiveSince(snapshot) => {
+                self.confirmations.call(()).await?;
+                let issued_to = self.issued_to.lock();
+                let active = issued_to.iter().filter(|(_, last)| **last > snapshot);
+                Some(encode(&Vec::from_iter(active.map(|(run, _)| run))))
+            }
+            Question::CanBackdate(transaction, snapshot) => {
+                self.confirmations.call(()).await?;
+                Some(encode(&machine.state().usage.can_backdate(transaction, snapshot)))
+            }
             Question::Report { gateway, incarnation, oldest } => {
                 self.gateways.lock().report(gateway, incarnation, oldest);
                 Some(encode(&()))
@@ -179,6 +198,7 @@ impl Tenure {
         let mut changes = self.changes.lock();
         let first = self.issue(&state, wanted.count.into())?;
         changes.note(&wanted.changing, self.last_issued(&state));
+        self.issued_to.lock().extend(wanted.commits.map(|(run, _)| (run, self.last_issued(&state))));
         drop(changes);
         let issued = StampsIssued {
             first,

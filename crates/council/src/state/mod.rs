@@ -8,7 +8,9 @@ mod decisions;
 mod nodes;
 mod slices;
 mod timestamps;
+mod usage;
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use bytes::Bytes;
@@ -28,6 +30,9 @@ pub(crate) use self::nodes::Registration;
 use self::slices::Slices;
 pub(crate) use self::timestamps::SPAN;
 use self::timestamps::Span;
+pub(crate) use self::usage::Reservation;
+pub use self::usage::Resource;
+use self::usage::Usage;
 use crate::catalog::Catalog;
 use crate::news::{Cursor, Interest, News};
 use crate::quarantine::Quarantine;
@@ -62,6 +67,10 @@ pub(crate) enum Command {
         proposals: Vec<Proposal>,
         forget: Vec<(TransactionId, Watermark)>,
     },
+    /// Reserves the targets of a transaction that may commit at its snapshot.
+    Reserve(Reservation),
+    /// A reader is about to use what these transactions have reserved.
+    Revoke(BTreeSet<TransactionId>),
     DiscardTables(Vec<TableId>),
     SetLapsed {
         gateway: GatewayId,
@@ -84,6 +93,7 @@ pub(crate) struct State {
     pub catalog: Catalog,
     pub decisions: Decisions,
     pub changes: Changes,
+    pub usage: Usage,
     pub horizon: Timestamp,
     pub timestamps: Span,
     last_id: u64,
@@ -100,6 +110,7 @@ impl State {
             catalog: Catalog::default(),
             decisions: Decisions::default(),
             changes: Changes::default(),
+            usage: Usage::default(),
             horizon: Timestamp::default(),
             timestamps: Span::default(),
             last_id: 0,
@@ -135,6 +146,10 @@ impl State {
                 }
                 return encode(&rulings);
             }
+            // One that has lapsed with the horizon must not come back without the reads that it missed.
+            Command::Reserve(reservation) if reservation.since < self.horizon => {}
+            Command::Reserve(reservation) => self.usage.reserve(reservation),
+            Command::Revoke(holders) => holders.into_iter().for_each(|holder| self.usage.revoke(holder)),
             Command::DiscardTables(tables) => self.dropped.extend(tables),
             Command::SetLapsed { gateway, incarnation, lapsed } => {
                 self.nodes.set_lapsed(gateway, incarnation, lapsed)
@@ -142,6 +157,7 @@ impl State {
             Command::SetQuarantined { workers, quarantined } => self.quarantine.set(workers, quarantined),
             Command::AdvanceHorizon(horizon) => {
                 self.horizon = self.horizon.max(horizon);
+                self.usage.forget_before(self.horizon);
                 self.dropped.extend(self.catalog.settle(self.horizon));
             }
         }
@@ -152,6 +168,7 @@ impl State {
         Cursor {
             map: self.slices.version(),
             catalog: self.catalog.version(),
+            reservations: self.usage.version(),
             gateways: self.nodes.gateway_changes(),
             dropped: self.dropped.len(),
             quarantine: self.quarantine.version,
@@ -167,6 +184,7 @@ impl State {
             horizon: self.horizon,
             roles: self.slices.changed_since(known.map, worker),
             catalog: wants_catalog.then(|| self.catalog.delta_since(known.catalog)).flatten(),
+            reservations: wants_catalog.then(|| self.usage.reservations_unless(known.reservations)).flatten(),
             gateways: self.nodes.gateways_changed_since(known.gateways),
             dropped: dropped.unwrap_or_default().to_vec(),
             quarantine: (self.quarantine.version > known.quarantine).then(|| self.quarantine.clone()),
@@ -201,12 +219,12 @@ impl State {
         }
     }
 
-    fn rule_on(&mut self, Proposal { transaction, participants, when }: Proposal) -> Ruling {
+    fn rule_on(&mut self, Proposal { transaction, participants, used, when }: Proposal) -> Ruling {
         match self.decisions.of(transaction) {
             Decision::Decided(Outcome::Committed(timestamp)) => return Ruling::Committed(timestamp),
             Decision::Decided(Outcome::Aborted) => {
                 // The first ruling may have been lost with its leader, and its reason is the one to give.
-                let reason = self.check_catalog(&when).err();
+                let reason = self.validate(transaction, &used, &when).err();
                 return Ruling::Refused(reason.unwrap_or(CouncilError::Aborted(transaction)));
             }
             Decision::Forgotten => return Ruling::Forgotten,
@@ -219,7 +237,7 @@ impl State {
                 return Ruling::Deferred;
             }
         }
-        if let Err(error) = self.check_catalog(&when) {
+        if let Err(error) = self.validate(transaction, &used, &when) {
             self.decisions.decide(transaction, None);
             return Ruling::Refused(error);
         }
@@ -228,19 +246,49 @@ impl State {
             When::Now { written, catalog_changes, author, .. } => {
                 let timestamp = self.timestamps.stamp();
                 self.changes.note(&written, timestamp);
-                self.catalog.commit(timestamp, catalog_changes, author);
+                self.catalog.commit(timestamp, timestamp, catalog_changes, author);
                 timestamp
             }
+            When::AtSnapshot { snapshot, written, catalog_changes, author, .. } => {
+                let now = self.timestamps.stamp();
+                self.changes.note(&written, now);
+                self.catalog.commit(now, snapshot, catalog_changes, author);
+                self.usage.note_backdated(transaction, now);
+                snapshot
+            }
         };
+        self.usage.note_commit(transaction, &used, timestamp);
         self.decisions.decide(transaction, Some(Commit { timestamp, participants }));
         Ruling::Committed(timestamp)
+    }
+
+    fn validate(
+        &self,
+        transaction: TransactionId,
+        used: &[Resource],
+        when: &When,
+    ) -> Result<(), CouncilError> {
+        self.check_catalog(when)?;
+        match *when {
+            When::At(timestamp) if self.usage.was_backdated_past(used, timestamp) => {
+                Err(CouncilError::Overtaken)
+            }
+            When::AtSnapshot { snapshot, .. } if !self.usage.can_backdate(transaction, snapshot) => {
+                Err(CouncilError::TargetUsed)
+            }
+            _ => Ok(()),
+        }
     }
 
     /// Fails if an entry that the proposal has read or would change is newer than its snapshot, or
     /// if its changes are over quota. A proposal that brings its own timestamp has been checked there
     /// by its gateway.
     fn check_catalog(&self, when: &When) -> Result<(), CouncilError> {
-        let When::Now { snapshot, catalog_keys, catalog_changes, author, .. } = when else { return Ok(()) };
+        let (When::Now { snapshot, catalog_keys, catalog_changes, author, .. }
+        | When::AtSnapshot { snapshot, catalog_keys, catalog_changes, author, .. }) = when
+        else {
+            return Ok(());
+        };
         if catalog_keys.is_empty() && catalog_changes.is_empty() {
             return Ok(());
         }

@@ -41,7 +41,7 @@ fn changing(snapshot: Timestamp, catalog_changes: Vec<CatalogChange>) -> When {
 }
 
 async fn propose(client: &Client, transaction: TransactionId, when: When) -> Ruling {
-    client.commit(Proposal { transaction, participants: Vec::new(), when }).await.unwrap()
+    client.commit(Proposal { transaction, participants: Vec::new(), used: Vec::new(), when }).await.unwrap()
 }
 
 fn after_lenders(lenders: &[TransactionId]) -> When {

@@ -191,7 +191,10 @@ fn a_new_leader_does_not_call_a_table_unchanged() {
             lenders: Vec::new(),
             written: vec![TableId(2)],
         };
-        let ruling = writer.commit(Proposal { transaction, participants: Vec::new(), when }).await.unwrap();
+        let ruling = writer
+            .commit(Proposal { transaction, participants: Vec::new(), used: Vec::new(), when })
+            .await
+            .unwrap();
         let Ruling::Committed(stamped) = ruling else { panic!("{ruling:?}") };
         assert_eq!(reader.last_changed(tables.clone()).await.unwrap(), [changes[0], stamped]);
 

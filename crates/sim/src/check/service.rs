@@ -103,6 +103,7 @@ fn is_fair(error: &TransactionError, kind: Kind, plan: &Plan) -> bool {
     match error {
         Conflict { .. } | Deadlock => kind == Kind::Contended,
         Council(CouncilError::Conflict { .. }) => kind != Kind::Uncontended,
+        Council(CouncilError::TargetUsed | CouncilError::Overtaken) if kind == Kind::Contended => true,
         // A correction may take a key that a batch was about to insert.
         DuplicateKey { .. } => kind == Kind::Contended,
         Misuse(_) | ChangedTwice { .. } | TryOtherCopy { .. } | Cancelled => false,

@@ -3,6 +3,7 @@
 //! Work costs real time and waiting does not. So clients run flat out around each fault, where the bugs
 //! are, and only tick over in between.
 
+mod fills;
 mod medley;
 mod migrations;
 mod session;
@@ -13,6 +14,7 @@ use std::time::Duration;
 
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout};
+use understudy_council::Resource;
 use understudy_placement::SliceId;
 use understudy_rows::{TableId, Value};
 use understudy_transaction::{Coordinator, Result};
@@ -93,6 +95,9 @@ async fn ask_what_has_changed(system: Arc<System>, gateway: Coordinator) {
     let (mut pace, council) = (system.tempo.0.subscribe(), gateway.council());
     while next_turn(&system, &mut pace, 6_000).await {
         let Ok(snapshot) = council.timestamp().await else { continue };
+        if council.declare_reads(None, &FIXED.map(Resource::table), snapshot.timestamp).await.is_err() {
+            continue;
+        }
         let changed = council.last_changed(FIXED.to_vec()).await.into_iter().flatten();
         let claim = |(table, after)| Unchanged { table, after, upto: snapshot.timestamp };
         system.unchanged.lock().extend(FIXED.into_iter().zip(changed).map(claim));

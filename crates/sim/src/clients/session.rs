@@ -8,7 +8,7 @@ use tokio::time::timeout;
 use understudy_placement::WorkerId;
 use understudy_rows::{Key, Row, TableId, Value};
 use understudy_transaction::{
-    BulkAction, CatalogEntry, Coordinator, LockMode, Result, Savepoint, Transaction,
+    BulkAction, CatalogEntry, Coordinator, LockMode, LockPolicy, Result, Savepoint, Transaction,
 };
 
 use crate::dice::Dice;
@@ -46,6 +46,23 @@ impl Session {
     /// Begins a transaction in another session of the same gateway.
     pub fn begin_another(&self, kind: Kind) -> Session {
         Session::begin(&self.system, &self.gateway, kind)
+    }
+
+    /// As for a user who may only `SELECT` from the tables that it reads.
+    pub fn forbid_read_locks(&mut self) {
+        self.transaction.restrict_locks(&(Arc::new(|_: &_, _: &_| false) as LockPolicy));
+    }
+
+    /// Starts an `INSERT .. SELECT`, whose source is to be read next.
+    pub async fn begin_bulk(&mut self, table: TableId) -> Result<()> {
+        self.transaction.next_statement().await?;
+        self.transaction.bulk_grant(&shape(table)).await.map(drop)
+    }
+
+    /// As SQL does before it answers. If the catalog is refreshed, what is read from it next is right.
+    async fn declare_catalog_reads(&mut self) -> Result<()> {
+        let declared = self.transaction.declare_catalog_reads().await;
+        if self.transaction.take_catalog_refresh() { Ok(()) } else { declared }
     }
 
     pub fn expect_contention(&self) {
@@ -215,6 +232,8 @@ impl Session {
     /// The table that the catalog has under this name.
     pub async fn look_up(&mut self, name: i64) -> Result<Option<TableId>> {
         self.transaction.next_statement().await?;
+        self.transaction.catalog().rely_on(&name.to_string());
+        self.declare_catalog_reads().await?;
         let table = self.transaction.catalog().get(&name.to_string()).and_then(|entry| entry.table);
         let items = table.map(|table| Item::new(name, 0, table.0 as i64));
         self.note_read(CATALOG, Selection::Keys(vec![name]), items.into_iter().collect());
@@ -224,8 +243,9 @@ impl Session {
     /// As a query of `pg_class` does.
     pub async fn list_tables(&mut self) -> Result<()> {
         self.transaction.next_statement().await?;
+        self.transaction.catalog().note_listing("");
+        self.declare_catalog_reads().await?;
         let catalog = self.transaction.catalog();
-        catalog.note_listing("");
         let item = |(name, entry): (&str, &CatalogEntry)| {
             Some(Item::new(name.parse().ok()?, 0, entry.table?.0 as i64))
         };

@@ -4,6 +4,7 @@ use tokio::time::timeout;
 use understudy_rows::TableId;
 use understudy_transaction::{BulkAction, LockMode, Result, TransactionError};
 
+use super::fills::{act_on_totals, compare, fill_totals, fill_unshared, refill};
 use super::medley::medley;
 use super::migrations::{cross_commits, migrate, replace_hot_table};
 use super::session::Session;
@@ -32,6 +33,8 @@ pub enum Workload {
     Medley,
     /// Mixes DDL, locking reads and writes in one transaction: rows and the catalog as one snapshot.
     Migrations,
+    /// Fills tables from the accounts without locking them, and commits at the snapshot: read-only anomalies.
+    Fills,
 }
 
 /// One kind of transaction.
@@ -52,10 +55,15 @@ pub enum Program {
     Migrate,
     ReplaceHotTable,
     CrossCommits,
+    FillTotals,
+    Refill,
+    FillUnshared,
+    Compare,
+    ActOnTotals,
 }
 
 impl Workload {
-    pub const ALL: [Workload; 8] = [
+    pub const ALL: [Workload; 9] = [
         Self::Lists,
         Self::Bank,
         Self::Shifts,
@@ -64,6 +72,7 @@ impl Workload {
         Self::Catalog,
         Self::Medley,
         Self::Migrations,
+        Self::Fills,
     ];
 
     pub fn programs(self) -> &'static [Program] {
@@ -77,6 +86,19 @@ impl Workload {
             Self::Catalog => &[Create, UseTable, UseTable],
             Self::Medley => &[Medley, Medley, Medley, Rota],
             Self::Migrations => &[Migrate, Migrate, Migrate, ReplaceHotTable, CrossCommits],
+            Self::Fills => &[
+                FillTotals,
+                FillTotals,
+                Refill,
+                Create,
+                FillUnshared,
+                Compare,
+                Compare,
+                ActOnTotals,
+                Transfer,
+                Transfer,
+                Transfer,
+            ],
         }
     }
 }
@@ -84,7 +106,12 @@ impl Workload {
 impl Program {
     pub fn kind(self) -> Kind {
         match self {
-            Self::ReadLists | Self::Total | Self::Report | Self::Linger => Kind::Uncontended,
+            Self::ReadLists
+            | Self::Total
+            | Self::Report
+            | Self::Linger
+            | Self::FillUnshared
+            | Self::Compare => Kind::Uncontended,
             Self::Create => Kind::Creating,
             _ => Kind::Contended,
         }
@@ -103,6 +130,11 @@ impl Program {
             Self::Linger => linger(session).await,
             Self::Create => create(session).await,
             Self::UseTable => use_table(session).await,
+            Self::FillTotals => fill_totals(session).await,
+            Self::Refill => refill(session).await,
+            Self::FillUnshared => fill_unshared(session).await,
+            Self::Compare => compare(session).await,
+            Self::ActOnTotals => act_on_totals(session).await,
             Self::Medley => medley(session).await,
             Self::Migrate => migrate(session).await,
             Self::CrossCommits => cross_commits(session).await,

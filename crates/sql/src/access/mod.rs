@@ -12,6 +12,7 @@
 //! running a statement costs a few more look-ups in the catalog. The administrator has no entry and costs none.
 
 mod checks;
+mod locks;
 mod login;
 mod rights;
 mod roles;
@@ -25,6 +26,7 @@ use understudy_dialect::{Result, SqlError, SqlState};
 use understudy_host::codec;
 use understudy_transaction::{Catalog, CatalogEntry, Transaction};
 
+pub use locks::lock_policy;
 pub use login::Account;
 pub use rights::{Object, Privileges, Rights};
 pub use roles::{ADMINISTRATOR, Actor, Role, RoleId, all_roles};

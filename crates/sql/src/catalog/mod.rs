@@ -29,7 +29,7 @@ mod views;
 use understudy_dialect::{Result, SqlError, parse_name};
 use understudy_host::codec;
 use understudy_rows::ColumnId;
-use understudy_transaction::{Catalog, CatalogEntry, Transaction};
+use understudy_transaction::{Audience, Catalog, CatalogEntry, Transaction};
 
 pub use links::{ForeignKey, Generated, Index, IndexKey, IndexKind, Reaction, SequenceDefinition};
 pub use objects::{Binding, Body, Check, ColumnDefinition, Oid, Relation, TableDefinition, ViewDefinition};
@@ -57,8 +57,13 @@ fn members_prefix(schema: &str) -> String {
     format!("name/{}.", quote_identifier(schema))
 }
 
-fn relation_key(oid: Oid) -> String {
+pub fn relation_key(oid: Oid) -> String {
     format!("relation/{}", oid.0)
+}
+
+/// The relation whose entry has this key, if it is the key of one.
+pub fn oid_in_key(key: &str) -> Option<Oid> {
+    key.strip_prefix("relation/")?.parse().ok().map(Oid)
 }
 
 fn uses_prefix(used: Oid) -> String {
@@ -169,24 +174,45 @@ pub fn add_schema(transaction: &mut Transaction, schema: &str, oid: Oid) {
 /// Adds a relation, or changes one that keeps its name.
 pub fn store(transaction: &mut Transaction, relation: &Relation) {
     let name = CatalogEntry { value: codec::encode(&relation.oid), table: None };
-    transaction.change_catalog(name_key(&relation.schema, &relation.name), Some(name));
+    transaction.change_catalog_for(
+        audience(relation),
+        name_key(&relation.schema, &relation.name),
+        Some(name),
+    );
     set_uses(transaction, relation, Some(CatalogEntry { value: Default::default(), table: None }));
     let table = relation.table().map(|table| table.id);
-    transaction.change_catalog(
+    transaction.change_catalog_for(
+        audience(relation),
         relation_key(relation.oid),
         Some(CatalogEntry { value: codec::encode(relation), table }),
     );
 }
 
 pub fn remove(transaction: &mut Transaction, relation: &Relation) {
-    transaction.change_catalog(name_key(&relation.schema, &relation.name), None);
-    transaction.change_catalog(relation_key(relation.oid), None);
+    transaction.change_catalog_for(audience(relation), name_key(&relation.schema, &relation.name), None);
+    transaction.change_catalog_for(audience(relation), relation_key(relation.oid), None);
     set_uses(transaction, relation, None);
 }
 
 fn set_uses(transaction: &mut Transaction, relation: &Relation, entry: Option<CatalogEntry>) {
     let Some(view) = relation.view() else { return };
     for binding in &view.bindings {
-        transaction.change_catalog(format!("{}{}", uses_prefix(binding.oid), relation.oid.0), entry.clone());
+        transaction.change_catalog_for(
+            audience(relation),
+            format!("{}{}", uses_prefix(binding.oid), relation.oid.0),
+            entry.clone(),
+        );
     }
+}
+
+fn audience(relation: &Relation) -> Audience {
+    if relation.is_temporary() { Audience::OwnSession } else { Audience::Everybody }
+}
+
+/// Gives a table other rows, and changes nothing else about it.
+pub fn store_new_rows(transaction: &mut Transaction, relation: &Relation) {
+    let audience = if relation.is_temporary() { Audience::OwnSession } else { Audience::Users };
+    let entry =
+        CatalogEntry { value: codec::encode(relation), table: relation.table().map(|table| table.id) };
+    transaction.change_catalog_for(audience, relation_key(relation.oid), Some(entry));
 }

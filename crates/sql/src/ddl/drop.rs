@@ -127,7 +127,7 @@ impl Work<'_> {
                 emptied.push(child.oid);
             }
             relation.table_mut()?.id = self.new_table_id(&table.schema).await?;
-            self.store(&relation);
+            catalog::store_new_rows(self.transaction, &relation);
             for mut sequence in if restart { self.sequences_of(oid, None)? } else { Vec::new() } {
                 self.scope().must_own_relation(&relation)?;
                 self.restart(&mut sequence, None).await?;

@@ -7,7 +7,7 @@
 use understudy_dialect::Result;
 use understudy_transaction::LockMode;
 
-use crate::catalog::Table;
+use crate::catalog::{self, Table, relation_key};
 use crate::error::failed;
 use crate::syntax::{Kind, Name};
 use crate::work::Work;
@@ -29,9 +29,11 @@ impl Work<'_> {
                 .map(|()| plan)
         });
         let rows = binding.await?;
+        self.transaction.reserve_catalog_entry(&relation_key(relation.oid)).await.map_err(failed)?;
         let table = relation.table_mut()?;
         (table.id, table.is_populated) = (self.transaction.create_table().await.map_err(failed)?, true);
         self.fill(Table::new(relation.clone())?, rows).await?;
+        catalog::store_new_rows(self.transaction, &relation);
         self.prove_links(&relation).await
     }
 }

@@ -3,9 +3,11 @@
 use std::sync::Arc;
 
 use understudy_dialect::{Context, Result, SqlError, SqlState};
+use understudy_transaction::LockPolicy;
 
 use super::at_commit::AtCommit;
 use super::memory::Memory;
+use crate::access::lock_policy;
 use crate::activity::Activity;
 use crate::catalog::{Environment, Identity};
 use crate::interrupt::Interrupt;
@@ -14,6 +16,7 @@ use crate::variables::{Requests, Variables};
 
 pub struct Client {
     pub identity: Arc<Identity>,
+    pub lock_policy: Option<LockPolicy>,
     pub variables: Variables,
     pub requests: Requests,
     /// Never unset: an empty schema changes the meaning of no name.
@@ -48,6 +51,7 @@ impl Client {
         Ok(Client {
             memory: Memory::new(&activity),
             activity,
+            lock_policy: lock_policy(&identity.role),
             identity,
             variables,
             requests: Requests::default(),

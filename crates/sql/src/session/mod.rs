@@ -199,10 +199,17 @@ impl Session {
         }
         let mut fresh_starts = 0..MOST_FRESH_STARTS;
         loop {
-            let answer = interrupt.guard(self.dispatch(parsed, plan, values)).await;
+            let answering = async {
+                let answer = self.dispatch(parsed, plan, values).await;
+                self.declare_catalog_reads().await.and(answer)
+            };
+            let answer = interrupt.guard(answering).await;
             let conflicts =
                 answer.as_ref().is_err_and(|error| error.state == SqlState::SERIALIZATION_FAILURE);
-            if !(conflicts && fresh_starts.next().is_some() && self.start_afresh()) {
+            if !(conflicts
+                && fresh_starts.next().is_some()
+                && (self.start_afresh() || self.can_repeat(&parsed.command)))
+            {
                 self.note_answer();
                 return answer;
             }

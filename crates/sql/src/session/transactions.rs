@@ -161,6 +161,7 @@ impl Session {
             unreachable!("it was just opened")
         };
         open.transaction.set_lock_timeout(client.variables.lock_timeout);
+        client.lock_policy.iter().for_each(|policy| open.transaction.restrict_locks(policy));
         let mut work = Work { database, transaction: &mut open.transaction, client, context };
         work.next_statement().await?;
         Ok(work)
@@ -171,6 +172,21 @@ impl Session {
         let unseen = self.open.as_mut().filter(|open| !open.has_answered && open.savepoints.is_empty());
         let session = self.client.identity.process_id;
         unseen.map(|open| open.transaction = self.database.coordinator().begin_for(session)).is_some()
+    }
+
+    /// Even a statement that reads no rows, or fails, tells its client something about the catalog.
+    pub(super) async fn declare_catalog_reads(&mut self) -> Result<()> {
+        let Some(open) = &mut self.open else { return Ok(()) };
+        open.transaction.declare_catalog_reads().await.map_err(failed)
+    }
+
+    /// Whether a statement that conflicted can be run again in the same transaction. It can if it
+    /// only came late to a table that a backdated commit has replaced, and has changed nothing.
+    pub(super) fn can_repeat(&mut self, command: &Command) -> bool {
+        let only_reads = matches!(command, Command::Select { .. } | Command::Declare { .. });
+        self.open.as_mut().is_some_and(|Open { transaction, .. }| {
+            transaction.take_catalog_refresh() && (only_reads || !transaction.has_written())
+        })
     }
 
     pub(super) fn note_answer(&mut self) {

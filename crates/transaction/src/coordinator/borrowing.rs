@@ -67,6 +67,10 @@ impl Lenders {
 pub struct Loans(BTreeMap<TableId, Loan>);
 
 impl Loans {
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
     pub fn add(&mut self, table: &Arc<TableShape>, key: Key, row: Option<Row>) {
         let new = || Loan { table: table.clone(), rows: BTreeMap::new() };
         self.0.entry(table.id).or_insert_with(new).rows.insert(key, row);

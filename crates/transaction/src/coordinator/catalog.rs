@@ -13,10 +13,11 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use understudy_council::{
-    Author, CatalogChange, CatalogEntry, CatalogVersion, CatalogView, Client, CouncilError,
+    Author, CatalogChange, CatalogEntry, CatalogVersion, CatalogView, Client, CouncilError, Resource,
     check_catalog_changes,
 };
 use understudy_placement::Timestamp;
+use understudy_rows::TableId;
 
 /// Cheap to clone. A clone does not see changes made after it was taken.
 #[derive(Clone, Debug, Default)]
@@ -36,6 +37,8 @@ struct CatalogReads {
     used: KeysByTimestamp,
     /// The parts of the catalog that were listed for the client.
     listed: KeysByTimestamp,
+    /// The entries of `used` that the transaction has yet to declare as read.
+    newly_used: Vec<Resource>,
 }
 
 /// Keys, under the latest timestamp at which they are known to have been as they were read. A key
@@ -44,11 +47,10 @@ struct CatalogReads {
 struct KeysByTimestamp(BTreeMap<Timestamp, BTreeSet<String>>);
 
 impl KeysByTimestamp {
-    fn add(&mut self, read_at: Timestamp, key: &str) {
+    /// Says whether the key is new at this timestamp.
+    fn add(&mut self, read_at: Timestamp, key: &str) -> bool {
         let keys = self.0.entry(read_at).or_default();
-        if !keys.contains(key) {
-            keys.insert(key.to_owned());
-        }
+        !keys.contains(key) && keys.insert(key.to_owned())
     }
 
     fn check(&self, council: &Client, upto: Timestamp) -> Result<(), CouncilError> {
@@ -77,7 +79,10 @@ impl Catalog {
 
     /// Notes the use of an entry that was taken from a cache.
     pub fn rely_on(&self, key: &str) {
-        self.reads.lock().used.add(self.snapshot, key);
+        let mut reads = self.reads.lock();
+        if reads.used.add(self.snapshot, key) {
+            reads.newly_used.push(Resource::catalog_key(key));
+        }
     }
 
     /// Notes that the transaction relies on no entry under `prefix` being added, changed or removed.
@@ -89,7 +94,10 @@ impl Catalog {
     /// past a change to them, but unlike [`rely_on_all`](Self::rely_on_all) this cannot fail the
     /// commit. Otherwise no tool that lists tables before it writes could commit on a busy system.
     pub fn note_listing(&self, prefix: &str) {
-        self.reads.lock().listed.add(self.snapshot, &format!("{prefix}*"));
+        let mut reads = self.reads.lock();
+        if reads.listed.add(self.snapshot, &format!("{prefix}*")) {
+            reads.newly_used.push(Resource::LISTING);
+        }
     }
 
     /// Fails if the transaction's own changes are too large ever to commit.
@@ -113,7 +121,7 @@ impl Catalog {
 
     /// A key for caches: equal versions hold equal entries. `None` once the transaction has changed any.
     pub fn version(&self) -> Option<CatalogVersion> {
-        self.own.is_empty().then(|| self.committed.version())
+        (self.own.is_empty() && !self.committed.has_gaps()).then(|| self.committed.version())
     }
 
     pub(super) fn used(&self) -> Vec<String> {
@@ -132,13 +140,50 @@ impl Catalog {
 
     /// Moves to a later snapshot, unless something that has been read is different there.
     pub(super) fn advance(&mut self, council: &Client, snapshot: Timestamp) -> Result<(), CouncilError> {
-        let CatalogReads { used, listed } = &mut *self.reads.lock();
+        let CatalogReads { used, listed, .. } = &mut *self.reads.lock();
         used.check(council, snapshot)?;
         listed.check(council, snapshot)?;
         (self.committed, self.snapshot) = (council.catalog_at(snapshot)?, snapshot);
         used.advance(snapshot);
         listed.advance(snapshot);
         Ok(())
+    }
+
+    pub(super) fn take_newly_used(&self) -> Vec<Resource> {
+        std::mem::take(&mut self.reads.lock().newly_used)
+    }
+
+    /// Fails if this view lacks a backdated change that `snapshot` should see, and the change is to an
+    /// entry in use or the transaction `lists` the catalog.
+    pub(super) fn check_backdated(
+        &self,
+        council: &Client,
+        snapshot: Timestamp,
+        lists: bool,
+    ) -> Result<(), CouncilError> {
+        let is_used = |key| lists || self.reads.lock().used.0.values().any(|keys| keys.contains(key));
+        let changes = council.backdated_changes(snapshot);
+        let missed =
+            changes.iter().find(|it| self.committed.get(&it.key) != it.entry.as_ref() && is_used(&it.key));
+        missed.map_or(Ok(()), |change| Err(CouncilError::Conflict { key: change.key.clone() }))
+    }
+
+    /// Takes in the commits that have been backdated to before the snapshot since it was read.
+    pub(super) fn refresh(&mut self, council: &Client) -> Result<(), CouncilError> {
+        self.committed = council.catalog_at(self.snapshot)?;
+        Ok(())
+    }
+
+    /// The key of the entry that owns a table, which the transaction must have looked up to use it.
+    pub(super) fn key_of_table(&self, table: TableId) -> Option<String> {
+        let owns = |key: &&String| self.committed.get(key).is_some_and(|entry| entry.table == Some(table));
+        self.reads.lock().used.0.values().flatten().find(owns).cloned()
+    }
+
+    /// The keys whose entries the transaction has made different.
+    pub(super) fn changed_keys(&self) -> impl Iterator<Item = &str> {
+        let changed = self.own.iter().filter(|(key, entry)| self.committed.get(key) != entry.as_ref());
+        changed.map(|(key, _)| key.as_str())
     }
 
     pub(super) fn changes(&self) -> Vec<CatalogChange> {

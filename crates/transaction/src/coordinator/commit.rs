@@ -10,6 +10,7 @@
 //!   snapshot reads the catalog. It sends its read set with the prepare instead. The slices then
 //!   abort it if anybody is about to change those rows (forward validation), so the council can
 //!   again stamp and decide it in one step.
+//! - If its reads have been overwritten it may still commit at its snapshot: see `backdating`.
 //!
 //! Until the council has been asked the coordinator may abort on its own word, since nobody else
 //! ever proposes a commit.
@@ -23,6 +24,7 @@ use understudy_placement::{Outcome, Timestamp, TransactionId};
 use understudy_rows::TableId;
 
 use super::Transaction;
+use super::backdating::blame_target;
 use super::borrowing::Lenders;
 use super::ending::Ending;
 use super::stage::Stage;
@@ -108,18 +110,26 @@ impl Transaction {
             self.check_catalog(self.snapshot)?;
         }
 
-        let validates_forward = must_validate && changes_catalog;
+        // A borrowed row is newer than any snapshot.
+        let may_backdate = must_validate && self.loans.is_empty() && self.may_backdate();
+        // Forward validation cannot be tried first, because a failure of it is final.
+        let backdates = may_backdate && changes_catalog && Box::pin(self.ready_to_backdate()).await?;
+        let validates_forward = must_validate && changes_catalog && !backdates;
         let mut read_sets = BTreeMap::new();
         if validates_forward && !self.coordinator.host().planted(Bug::SkipReadCheck) {
             read_sets = self.reads.by_slice(&self.coordinator.council().map().layout);
             read_sets.keys().for_each(|&slice| _ = edits.entry(slice).or_default());
         }
         self.coordinator.registry().set_stage(id, Stage::Preparing);
-        let prepared = Prepared { floor: self.coordinator.newest_timestamp(), lends };
-        let answers = self.send_edits(edits, Some(prepared), read_sets).await?;
+        let floor =
+            if may_backdate { Timestamp(self.snapshot.0 - 1) } else { self.coordinator.newest_timestamp() };
+        let answers = self.send_edits(edits, Some(Prepared { floor, lends }), read_sets).await;
+        let answers = answers.map_err(|error| if may_backdate { blame_target(error) } else { error })?;
         let lenders = self.await_lenders(answers, !must_validate).await?;
-        if must_validate && !validates_forward {
-            return Box::pin(self.check_and_decide(id)).await.map(Some);
+        if backdates {
+            return Box::pin(self.backdate(id)).await.map(Some);
+        } else if must_validate && !validates_forward {
+            return Box::pin(self.check_and_decide(id, may_backdate)).await.map(Some);
         }
         if !lends {
             // An unknown outcome is costly for a bulk load or DDL, so fail early if the council is down.
@@ -128,14 +138,17 @@ impl Transaction {
         match (self.propose(id, lenders).await, self.reads.first_table()) {
             // The council does not record why a slice asked it to abort the transaction.
             (Err(TransactionError::Council(CouncilError::Aborted(_))), Some(table)) if validates_forward => {
-                Err(TransactionError::Conflict { table })
+                Err(if may_backdate {
+                    CouncilError::TargetUsed.into()
+                } else {
+                    TransactionError::Conflict { table }
+                })
             }
             (result, _) => result.map(Some),
         }
     }
 
-    async fn propose(&self, id: TransactionId, mut lenders: Lenders) -> Result<Timestamp> {
-        let council = self.coordinator.council();
+    async fn propose(&mut self, id: TransactionId, mut lenders: Lenders) -> Result<Timestamp> {
         loop {
             let catalog_changes = self.catalog.changes();
             let relies_on_catalog = self.wrote_shared || !catalog_changes.is_empty();
@@ -148,10 +161,11 @@ impl Transaction {
                 lenders: lenders.uncommitted()?,
                 written: self.written.iter().copied().collect(),
             };
+            let proposal = self.proposal(id, when);
             // Readers must know before the council does, and borrowers only once it is ahead of them in line.
             let ruling = {
                 let mut registry = self.coordinator.registry();
-                let ruling = council.commit(self.proposal(id, when));
+                let ruling = self.coordinator.council().commit(proposal);
                 registry.set_stage(id, Stage::Proposed);
                 ruling
             };
@@ -165,7 +179,7 @@ impl Transaction {
         }
     }
 
-    async fn check_and_decide(&self, id: TransactionId) -> Result<Timestamp> {
+    async fn check_and_decide(&mut self, id: TransactionId, may_backdate: bool) -> Result<Timestamp> {
         self.coordinator.registry().set_stage(id, Stage::Stamping);
         let timestamp =
             self.coordinator.timestamp_for_changes(self.written.iter().copied().collect()).await?;
@@ -173,14 +187,43 @@ impl Transaction {
 
         self.check_catalog(timestamp)?;
         if !self.coordinator.host().planted(Bug::SkipReadCheck) {
-            self.check_reads(timestamp).await?;
+            match self.check_reads(timestamp).await {
+                Err(TransactionError::Conflict { .. }) if may_backdate => {
+                    // Whoever reads its targets from now on dooms it, and so need not wait for it.
+                    self.coordinator.registry().set_stage(id, Stage::Preparing);
+                    return match self.ready_to_backdate().await? {
+                        true => self.backdate(id).await,
+                        false => Err(CouncilError::TargetUsed.into()),
+                    };
+                }
+                checked => checked?,
+            }
         }
-        let ruling = self.coordinator.council().commit(self.proposal(id, When::At(timestamp))).await;
+        self.decide(id, When::At(timestamp)).await
+    }
+
+    async fn backdate(&mut self, id: TransactionId) -> Result<Timestamp> {
+        probe!("transaction: a commit is backdated");
+        self.coordinator.registry().set_stage(id, Stage::Stamped(self.snapshot));
+        let when = When::AtSnapshot {
+            snapshot: self.snapshot,
+            catalog_keys: self.catalog.used(),
+            catalog_changes: self.catalog.changes(),
+            author: self.catalog.author,
+            written: self.written.iter().copied().collect(),
+        };
+        self.decide(id, when).await
+    }
+
+    async fn decide(&mut self, id: TransactionId, when: When) -> Result<Timestamp> {
+        let proposal = self.proposal(id, when);
+        let ruling = self.coordinator.council().commit(proposal).await;
         Ok(ruled(id, ruling)?.expect("a proposal with a timestamp is never deferred"))
     }
 
-    fn proposal(&self, transaction: TransactionId, when: When) -> Proposal {
-        Proposal { transaction, participants: self.slices.keys().copied().collect(), when }
+    fn proposal(&mut self, transaction: TransactionId, when: When) -> Proposal {
+        let (participants, used) = (self.slices.keys().copied().collect(), self.resources_used());
+        Proposal { transaction, participants, used, when }
     }
 
     /// Leaves in `created` only the tables that no catalog entry owns.

@@ -61,6 +61,7 @@ impl Transaction {
             self.flush().await?;
         }
         self.settle_loans_of(table.id, keys).await?;
+        self.declare_reads(&[table.id]).await?;
         let mut locked = self.take_locks(table, keys, succeeds_on.is_some()).await?;
         if !locked.possible_versions.is_empty()
             && succeeds_on.is_some_and(|succeeds_on| !succeeds_on(&locked.possible_versions))
@@ -106,6 +107,7 @@ impl Transaction {
             if self.reads.is_empty() {
                 // With no reads to check, this seldom needs a message.
                 self.move_snapshot(newest).await?;
+                self.backdating.snapshot_is_shared = true;
             } else {
                 self.move_snapshot(self.coordinator.timestamp().await?).await?;
             }
@@ -194,6 +196,8 @@ impl Transaction {
 
     /// Locks every row that passes `filter`, now or later, until the transaction ends. Later reads see the
     /// newest of them. Bulk `Replace` and `Delete` need an exclusive lock on the rows that they change.
+    /// A shared lock that the [policy](Self::restrict_locks) forbids is not taken: reads of those
+    /// rows are then validated like any that no lock covers.
     pub async fn lock_where(
         &mut self,
         table: &Arc<TableShape>,
@@ -201,7 +205,7 @@ impl Transaction {
         mode: LockMode,
     ) -> Result<()> {
         self.require_snapshot()?;
-        if self.is_guarded(table.id, filter, mode) {
+        if self.is_guarded(table.id, filter, mode) || (mode == LockMode::Shared && !self.may_lock(table.id)) {
             return Ok(());
         }
         let id = self.identify();

@@ -3,6 +3,7 @@
 //! A coordinator keeps nothing on disk. It runs no task and sends no message for a transaction that is idle,
 //! and a transaction that only reads is known to nobody else, but for the hold on its snapshot.
 
+mod backdating;
 mod borrowing;
 mod buffer;
 mod catalog;
@@ -30,10 +31,11 @@ use understudy_host::{Host, Service, codec};
 use understudy_placement::{Incarnation, NodeId, Timestamp, TransactionId};
 use understudy_rows::TableId;
 
+pub use backdating::LockPolicy;
 pub use borrowing::VersionTest;
 pub use catalog::Catalog;
 pub use registry::OpenTransaction;
-pub use transaction::Transaction;
+pub use transaction::{Audience, Transaction};
 pub use writing::Savepoint;
 
 use crate::Result;
@@ -126,6 +128,9 @@ impl Coordinator {
         match question {
             Question::Fates(transactions, snapshot) => {
                 codec::encode(&self.fates(&transactions, snapshot).await)
+            }
+            Question::LastRead { incarnation, resources, except } => {
+                codec::encode(&self.last_read_here(incarnation, &resources, except).await)
             }
             Question::Waits(transactions) => codec::encode(&self.registry().waiters(&transactions)),
             Question::Enlist { transaction, statement, slices, rows } => {

@@ -32,7 +32,11 @@ impl Reads {
         self.0.keys().next().copied()
     }
 
-    fn add(&mut self, table: &Arc<TableShape>, filter: Filter) {
+    pub fn tables(&self) -> impl Iterator<Item = TableId> {
+        self.0.keys().copied()
+    }
+
+    pub fn add(&mut self, table: &Arc<TableShape>, filter: Filter) {
         let (shape, filters) = self.0.entry(table.id).or_insert_with(|| (table.clone(), IndexSet::new()));
         // After a change of columns, no one shape need have all those that the filters name.
         let whole = filter.passes_all() || filters.len() >= MAX_FILTERS || shape != table;
@@ -98,14 +102,17 @@ impl Transaction {
     /// The rows with these keys at the snapshot, under all of this transaction's changes so far.
     pub async fn get(&mut self, table: &Arc<TableShape>, keys: &[Key]) -> Result<Vec<Option<Row>>> {
         self.require_snapshot()?;
-        if self.reads_lock && !self.is_guarded(table.id, &Filter::default(), LockMode::Shared) {
+        if self.reads_lock
+            && !self.is_guarded(table.id, &Filter::default(), LockMode::Shared)
+            && self.may_lock(table.id)
+        {
             return self.lock(table, keys).await;
         }
         self.settle_loans_of(table.id, keys).await?;
         if let Some(rows) = self.buffer.all_of(table.id, keys) {
             return Ok(rows);
         }
-        let view = self.view_before(self.statement.next()).await?;
+        let view = self.view_before(self.statement.next(), &[table.id]).await?;
         keys.iter().for_each(|key| self.note_read(table, &Filter::for_key(table, key)));
         let spread = Spread::new(&self.coordinator.council().map().layout, table, keys);
         let get = |(slice, keys)| (slice, Request::Get { view: view.clone(), table: table.clone(), keys });
@@ -128,7 +135,7 @@ impl Transaction {
         limit: usize,
     ) -> Result<Option<Vec<Row>>> {
         self.ready_to_scan(table, filter).await?;
-        let view = self.view_before(self.statement.next()).await?;
+        let view = self.view_before(self.statement.next(), &[table.id]).await?;
         self.note_read(table, filter);
         let slices = self.coordinator.council().map().layout.slices_for_filter(table, filter);
         let scan = |slice| {
@@ -151,7 +158,8 @@ impl Transaction {
         for (table, filter) in reads {
             self.ready_to_scan(table, filter).await?;
         }
-        let view = self.view_before(self.statement_began).await?;
+        let tables = Vec::from_iter(reads.iter().map(|(table, _)| table.id));
+        let view = self.view_before(self.statement_began, &tables).await?;
         reads.iter().for_each(|(table, filter)| self.note_read(table, filter));
         Ok(view)
     }
@@ -167,7 +175,8 @@ impl Transaction {
         Ok(())
     }
 
-    async fn view_before(&mut self, statement: Statement) -> Result<ReadView> {
+    async fn view_before(&mut self, statement: Statement, tables: &[TableId]) -> Result<ReadView> {
+        self.prepare_snapshot_for(tables).await?;
         if self.snapshot_is_behind {
             self.catch_up().await?;
         } else if self.map_is_behind {
@@ -175,6 +184,7 @@ impl Transaction {
             self.coordinator.timestamp().await?;
         }
         self.map_is_behind = false;
+        self.declare_reads(tables).await?;
         let own = self.id.filter(|_| self.has_sent_rows()).map(|id| (id, statement));
         let outcomes = self.coordinator.registry().outcomes(self.coordinator.council(), self.snapshot);
         Ok(ReadView { snapshot: self.snapshot, own, outcomes })
@@ -190,7 +200,7 @@ impl Transaction {
     pub(super) async fn catch_up(&mut self) -> Result<()> {
         let now = self.coordinator.timestamp().await?;
         if self.catalog.check_listed(self.coordinator.council(), now).is_ok() {
-            self.move_snapshot(now).await?;
+            self.move_snapshot_or_pin(now).await?;
         } else {
             // Any DDL at all pins the snapshot of a transaction that has listed the catalog. The
             // old snapshot will do, if the locked rows are no newer than it.
@@ -208,6 +218,7 @@ impl Transaction {
     pub(super) async fn move_snapshot(&mut self, to: Timestamp) -> Result<()> {
         assert!(to > self.snapshot, "a snapshot only moves forward");
         probe!("transaction: a snapshot moves");
+        self.declare_move(to).await?;
         if !self.reads.is_empty() {
             self.check_reads(to).await?;
         }
@@ -217,7 +228,7 @@ impl Transaction {
             self.coordinator.host().planted(Bug::KeepOldCatalog).then(|| self.catalog.committed.clone());
         self.catalog.advance(self.coordinator.council(), to)?;
         old_catalog.into_iter().for_each(|old| self.catalog.committed = old);
-        self.snapshot = to;
+        (self.snapshot, self.backdating.snapshot_is_shared) = (to, false);
         if let Some(id) = self.id.filter(|_| self.granted_bulk) {
             self.coordinator.registry().update(id, |standing| {
                 standing.bulk.iter_mut().for_each(|bulk| bulk.snapshot = to);
@@ -230,7 +241,7 @@ impl Transaction {
         self.check_unchanged(&self.reads, upto).await
     }
 
-    async fn check_unchanged(&self, reads: &Reads, upto: Timestamp) -> Result<()> {
+    pub(super) async fn check_unchanged(&self, reads: &Reads, upto: Timestamp) -> Result<()> {
         let check =
             |(slice, reads)| (slice, Request::Check { checker: self.id, after: self.snapshot, upto, reads });
         let reads = reads.by_slice(&self.coordinator.council().map().layout);

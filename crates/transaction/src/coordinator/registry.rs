@@ -78,6 +78,10 @@ impl Registry {
         Registry { gateway, incarnation, next_sequence: 0, open: BTreeMap::new() }
     }
 
+    pub fn incarnation(&self) -> Incarnation {
+        self.incarnation
+    }
+
     pub fn len(&self) -> usize {
         self.open.len()
     }

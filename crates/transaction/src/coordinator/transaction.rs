@@ -13,6 +13,7 @@ use understudy_council::{CatalogEntry, Hold};
 use understudy_placement::{MapVersion, SliceId, Statement, Timestamp, TransactionId};
 use understudy_rows::{Filter, TableId, TableShape};
 
+use super::backdating::Backdating;
 use super::borrowing::Loans;
 use super::buffer::Buffer;
 use super::reading::Reads;
@@ -46,6 +47,7 @@ pub struct Transaction {
     pub(super) reads: Reads,
     pub(super) ranges: Vec<(Arc<TableShape>, Filter, LockMode)>,
     pub(super) reads_lock: bool,
+    pub(super) backdating: Backdating,
     pub(super) lock_timeout: Option<Duration>,
 
     /// What the next write is stamped with. It may move several times within one statement of SQL.
@@ -73,6 +75,17 @@ pub struct Transaction {
     pub(super) created: BTreeSet<TableId>,
 }
 
+/// Who can notice a change to a catalog entry.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Audience {
+    /// Even somebody who only lists the catalog.
+    Everybody,
+    /// Only those who use the entry, as when `TRUNCATE` gives a table new storage.
+    Users,
+    /// No other session, as with a temporary table.
+    OwnSession,
+}
+
 /// A slice that may hold the transaction's locks or rows.
 #[derive(Default)]
 pub(super) struct Touched {
@@ -96,6 +109,7 @@ impl Transaction {
             reads: Reads::default(),
             ranges: Vec::new(),
             reads_lock: false,
+            backdating: Backdating::default(),
             lock_timeout: None,
             statement: Statement::default(),
             statement_began: Statement::default(),
@@ -154,7 +168,15 @@ impl Transaction {
 
     /// Sets or removes a catalog entry. Of two transactions that change one, the later to commit gets 40001.
     pub fn change_catalog(&mut self, key: String, entry: Option<CatalogEntry>) {
-        self.wrote_shared |= self.catalog.committed.get(&key).is_some();
+        self.change_catalog_for(Audience::Everybody, key, entry);
+    }
+
+    /// The same, for a change that fewer transactions can notice, and so fewer conflict with.
+    pub fn change_catalog_for(&mut self, audience: Audience, key: String, entry: Option<CatalogEntry>) {
+        self.wrote_shared |= audience != Audience::OwnSession && self.catalog.committed.get(&key).is_some();
+        if audience == Audience::Everybody && self.catalog.peek(&key) != entry.as_ref() {
+            self.backdating.listed_changes.insert(key.clone());
+        }
         self.catalog.rely_on(&key);
         Arc::make_mut(&mut self.catalog.own).insert(key, entry);
         self.catalog_changed = true;
@@ -192,6 +214,11 @@ impl Transaction {
         let misuse = || TransactionError::Misuse("a transaction was used before its first statement".into());
         self.hold.as_ref().ok_or_else(misuse)?;
         self.check_catalog(self.snapshot)
+    }
+
+    /// The horizon stays at or below this for as long as the transaction runs.
+    pub(super) fn first_snapshot(&self) -> Timestamp {
+        self.hold.as_ref().map_or(self.snapshot, Hold::snapshot)
     }
 
     pub(super) fn advance_statement(&mut self) -> Statement {

@@ -38,13 +38,14 @@ impl Transaction {
     }
 
     /// Lets any node write to `table` in bulk, until the next statement. Call it *before* [`view`](Self::view):
-    /// from now on the transaction's reads lock what they read, unless it writes only private tables.
+    /// from now on the transaction's reads lock what they read, where they may, unless it writes only private tables.
     pub async fn bulk_grant(&mut self, table: &Arc<TableShape>) -> Result<BulkGrant> {
         self.require_snapshot()?;
         self.flush().await?;
         self.note_write(table.id);
         self.reads_lock |= self.wrote_shared;
-        if self.snapshot_is_behind {
+        self.backdating.wrote_in_bulk = true;
+        if self.snapshot_is_behind || self.backdating.is_pinned {
             self.catch_up().await?;
         }
         self.coordinator.forget_size(table.id);
@@ -138,6 +139,11 @@ impl Transaction {
         }
         self.doubtful_from = None;
         self.release_open_call().await
+    }
+
+    /// Whether it has begun to write any rows, or has changed the catalog.
+    pub fn has_written(&self) -> bool {
+        !self.written.is_empty() || !self.catalog.own.is_empty()
     }
 
     pub(super) fn has_sent_rows(&self) -> bool {

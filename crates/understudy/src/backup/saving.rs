@@ -25,9 +25,9 @@ const PATIENCE: Duration = Duration::from_secs(10);
 const PAUSE: Duration = Duration::from_millis(500);
 
 pub async fn run(database: &Database, to: &Path, progress: &Mutex<Progress>) -> Result<()> {
-    let (image, Tables { mut transaction, tables }) =
+    // The transaction holds the snapshot until the backup ends.
+    let (image, Tables { transaction: _transaction, tables }, view) =
         database.begin_backup().await.map_err(database_error)?;
-    let view = transaction.view(&[]).await.map_err(database_error)?;
     let (mut manifest, layout) = (Manifest::new(image), database.council().map().layout.clone());
     let total_files = (tables.len() * layout.slices().len()) as u64;
     *progress.lock() = Progress { tables: tables.len(), total_files, ..Progress::default() };

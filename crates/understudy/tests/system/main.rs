@@ -11,6 +11,7 @@ mod commands;
 mod constraints;
 mod copy;
 mod faults;
+mod fills;
 mod isolation;
 mod lending;
 mod logins;

@@ -1,0 +1,155 @@
+//! A gateway's part in backdating: reserving resources, and declaring reads of them.
+//!
+//! `state::usage` explains the scheme. A reservation only hears of the reads that are declared
+//! after a gateway has learned of it. For earlier ones each gateway keeps, in memory, the latest
+//! snapshot at which it read each resource.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use understudy_host::probe;
+use understudy_placement::{GatewayId, Incarnation, Timestamp, TransactionId};
+
+use super::Client;
+use crate::protocol::Question;
+use crate::state::{Command, Reservation};
+use crate::{CouncilError, Resource};
+
+/// The reservations that a gateway has heard of, and the reads that it has served.
+#[derive(Default)]
+pub(super) struct Reservations {
+    version: u64,
+    /// Who has reserved each resource, and since when.
+    holders: BTreeMap<Resource, Vec<(TransactionId, Timestamp)>>,
+    reads: BTreeMap<Resource, LatestReads>,
+    /// An earlier run of this gateway may have read anything up to here.
+    started: Timestamp,
+}
+
+/// The two latest readers of a resource, so that a transaction can leave out its own reads.
+#[derive(Clone, Copy, Default)]
+struct LatestReads {
+    latest: Timestamp,
+    reader: Option<TransactionId>,
+    by_another: Timestamp,
+}
+
+impl LatestReads {
+    fn note(&mut self, reader: Option<TransactionId>, at: Timestamp) {
+        if reader == self.reader {
+            self.latest = self.latest.max(at);
+        } else if at > self.latest {
+            *self = LatestReads { latest: at, reader, by_another: self.latest };
+        } else {
+            self.by_another = self.by_another.max(at);
+        }
+    }
+
+    fn except(&self, transaction: TransactionId) -> Timestamp {
+        if self.reader == Some(transaction) { self.by_another } else { self.latest }
+    }
+}
+
+impl Reservations {
+    pub fn version(&self) -> u64 {
+        self.version
+    }
+
+    pub fn learn(&mut self, version: u64, reservations: Vec<Reservation>) {
+        if version <= self.version {
+            return;
+        }
+        (self.version, self.holders) = (version, BTreeMap::new());
+        for Reservation { transaction, since, resources } in reservations {
+            for resource in resources {
+                self.holders.entry(resource).or_default().push((transaction, since));
+            }
+        }
+    }
+
+    /// Called with every timestamp. Only the first of this run has any effect.
+    pub fn note_start(&mut self, first: Timestamp) {
+        if self.started == Timestamp::default() {
+            self.started = first;
+        }
+    }
+
+    pub fn forget_before(&mut self, horizon: Timestamp) {
+        self.reads.retain(|_, reads| reads.latest > horizon);
+    }
+
+    /// Gives the transactions that could be ordered before these reads, and so must be revoked.
+    fn note_reads(
+        &mut self,
+        reader: Option<TransactionId>,
+        resources: &[Resource],
+        at: Timestamp,
+    ) -> BTreeSet<TransactionId> {
+        resources.iter().for_each(|&resource| self.reads.entry(resource).or_default().note(reader, at));
+        let holders = resources.iter().filter_map(|resource| self.holders.get(resource)).flatten();
+        holders.filter(|&&(holder, since)| since < at && Some(holder) != reader).map(|it| it.0).collect()
+    }
+}
+
+impl Client {
+    /// Reserves resources for a transaction that may want to commit at its snapshot. It must hold
+    /// the horizon at or below `since`, and give the same `since` each time.
+    pub async fn reserve(
+        &self,
+        transaction: TransactionId,
+        since: Timestamp,
+        resources: BTreeSet<Resource>,
+    ) -> Result<(), CouncilError> {
+        self.propose(Command::Reserve(Reservation { transaction, since, resources })).await
+    }
+
+    /// Must be called before anything is read at `at`, a timestamp that this client obtained. On
+    /// return no further commit to these resources can be backdated to before `at`, and the map
+    /// and the catalog are as new as those that were. It sends nothing unless one is reserved.
+    pub async fn declare_reads(
+        &self,
+        reader: Option<TransactionId>,
+        resources: &[Resource],
+        at: Timestamp,
+    ) -> Result<(), CouncilError> {
+        let holders = self.knowledge.reservations.lock().note_reads(reader, resources, at);
+        if !holders.is_empty() {
+            probe!("council: a reader revokes a reservation");
+            let revoke = async {
+                self.propose::<()>(Command::Revoke(holders)).await?;
+                self.timestamp().await
+            };
+            Box::pin(revoke).await?;
+        }
+        Ok(())
+    }
+
+    /// Whether the council would now let the transaction commit at `snapshot`. Once false, it stays so.
+    pub async fn can_backdate(
+        &self,
+        transaction: TransactionId,
+        snapshot: Timestamp,
+    ) -> Result<bool, CouncilError> {
+        self.ask(Question::CanBackdate(transaction, snapshot)).await
+    }
+
+    /// The gateways that may have been given a timestamp after `snapshot` before this call began.
+    pub async fn gateways_active_since(
+        &self,
+        snapshot: Timestamp,
+    ) -> Result<Vec<(GatewayId, Incarnation)>, CouncilError> {
+        self.ask(Question::GatewaysActiveSince(snapshot)).await
+    }
+
+    /// A bound on the snapshots at which others have read these resources through this gateway.
+    /// Any read that it leaves out will find the reservations made before this call began.
+    pub async fn last_read(
+        &self,
+        resources: &BTreeSet<Resource>,
+        except: TransactionId,
+    ) -> Result<Timestamp, CouncilError> {
+        self.timestamp().await?;
+        let known = self.knowledge.reservations.lock();
+        let reads = resources.iter().filter_map(|resource| known.reads.get(resource));
+        Ok(reads.map(|reads| reads.except(except)).fold(known.started, Timestamp::max))
+    }
+}

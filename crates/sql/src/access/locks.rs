@@ -1,0 +1,25 @@
+//! Whose reads may take locks. A lock delays a table's writers, so it is for those who could have
+//! delayed them by writing. This goes by the session's own user, even inside a view or a constraint.
+
+use std::sync::Arc;
+
+use understudy_dialect::Result;
+use understudy_transaction::{Catalog, LockPolicy};
+
+use super::{ADMINISTRATOR, Actor, Object, Privileges, RoleId};
+use crate::catalog::oid_in_key;
+
+const WRITING: [Privileges; 4] =
+    [Privileges::INSERT, Privileges::UPDATE, Privileges::DELETE, Privileges::TRUNCATE];
+
+/// The policy for this role's transactions. The administrator needs none.
+pub fn lock_policy(role: &RoleId) -> Option<LockPolicy> {
+    let role = (role.name != ADMINISTRATOR).then(|| role.clone())?;
+    Some(Arc::new(move |catalog, key| may_write(catalog, &role, key).unwrap_or(false)))
+}
+
+fn may_write(catalog: &Catalog, role: &RoleId, key: &str) -> Result<bool> {
+    let Some(table) = oid_in_key(key) else { return Ok(false) };
+    let held = Actor::of(catalog, role)?.holds(&Object::Relation(table).rights(catalog)?);
+    Ok(WRITING.into_iter().any(|privilege| held.include(privilege)))
+}

@@ -1,0 +1,292 @@
+//! Committing at the snapshot, so that reading a table never has to hold up its writers.
+//!
+//! A transaction that fills one table from another, which keeps changing, can never validate its
+//! reads at a later timestamp. It could lock its source, but only a user who may write a table is
+//! allowed to delay its writers. Instead the transaction is *backdated*: it takes its place in the
+//! serial order at its snapshot, and its rows are stamped with that timestamp. This is correct if
+//! nobody who is ordered later has already read or written its targets without seeing its changes.
+//!
+//! - Every transaction declares what it is about to read, and at what snapshot, to its gateway.
+//! - A transaction that may be backdated reserves its targets at the council. From then on a reader
+//!   of a target revokes the reservation before it reads. Writers are seen by the council anyway.
+//! - If it has read nothing yet, it moves its snapshot past the reservation. Otherwise it asks the
+//!   gateways whether anybody has read the targets since its snapshot.
+//! - The council commits it only if the reservation still stands.
+//!
+//! A reader whose snapshot is later, and who comes to a target only after that commit, finds the new
+//! rows there, as it should. If the commit replaced a catalog entry, the reader takes the new one.
+//!
+//! No worker holds any of this, so it does not matter which copy or cache served a read.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::try_join_all;
+use tokio::sync::oneshot;
+use tokio::time::{sleep, timeout};
+use understudy_council::{CouncilError, Resource};
+use understudy_host::{Bug, NetworkError, Service, probe};
+use understudy_placement::{GatewayId, Incarnation, Timestamp, TransactionId};
+use understudy_rows::TableId;
+
+use super::reading::Reads;
+use super::{Catalog, Coordinator, Transaction};
+use crate::protocol::{LockMode, Question};
+use crate::{Result, TransactionError};
+
+/// A gateway that says nothing for this long is taken to have served a read of the targets.
+const INQUIRY_TIMEOUT: Duration = Duration::from_secs(10);
+const INQUIRY_RETRY_INTERVAL: Duration = Duration::from_millis(200);
+
+/// Says whether a transaction's user may delay the writers of a table, given the table's catalog key.
+pub type LockPolicy = Arc<dyn Fn(&Catalog, &str) -> bool + Send + Sync>;
+
+/// What a transaction has used, for the sake of others that may be backdated, and its own claim to be.
+#[derive(Default)]
+pub(super) struct Backdating {
+    /// Without one, it may lock anything.
+    policy: Option<LockPolicy>,
+    may_lock: BTreeMap<TableId, bool>,
+    pub wrote_in_bulk: bool,
+
+    /// The shared tables and the catalog entries that it has read.
+    used: BTreeSet<Resource>,
+    /// Those of `used` that the gateway has not been told of.
+    undeclared: Vec<Resource>,
+    catalog_was_refreshed: bool,
+
+    /// The keys whose changes a listing of the catalog would show.
+    pub listed_changes: BTreeSet<String>,
+    reserved: BTreeSet<Resource>,
+    /// Each gives a bound on others' reads from before a reservation, or nothing if that is unknown.
+    inquiries: Vec<oneshot::Receiver<Timestamp>>,
+    /// Its reads have been overwritten, so its snapshot can never move.
+    pub is_pinned: bool,
+    /// Its snapshot is another's commit timestamp, which its own commit must not share.
+    pub snapshot_is_shared: bool,
+}
+
+impl Transaction {
+    /// Keeps the transaction from locking, merely to read them, the tables that `policy` refuses.
+    pub fn restrict_locks(&mut self, policy: &LockPolicy) {
+        self.backdating.policy.get_or_insert_with(|| policy.clone());
+    }
+
+    /// Declares the catalog entries that have been looked up since the last read of rows. Call it
+    /// before showing the client anything that depends on them, even an error.
+    pub async fn declare_catalog_reads(&mut self) -> Result<()> {
+        self.declare_reads(&[]).await
+    }
+
+    /// Whether a statement has just failed only because its catalog lacked a backdated commit. The
+    /// catalog has it now, so a statement that wrote nothing can be run again.
+    pub fn take_catalog_refresh(&mut self) -> bool {
+        std::mem::take(&mut self.backdating.catalog_was_refreshed)
+    }
+
+    /// Reserves an entry that the transaction will change only after a long read. It would be
+    /// reserved at commit in any case, but then the failure of any gateway meanwhile would be fatal.
+    pub async fn reserve_catalog_entry(&mut self, key: &str) -> Result<()> {
+        self.require_snapshot()?;
+        self.reserve(BTreeSet::from([Resource::catalog_key(key)])).await
+    }
+
+    pub(super) fn may_lock(&mut self, table: TableId) -> bool {
+        let Backdating { policy: Some(policy), may_lock, .. } = &mut self.backdating else { return true };
+        let decide = || self.catalog.key_of_table(table).is_some_and(|key| policy(&self.catalog, &key));
+        self.private.contains(&table)
+            || self.written.contains(&table)
+            || *may_lock.entry(table).or_insert_with(decide)
+    }
+
+    /// Whether to try backdating if its reads have been overwritten. A small transaction that could
+    /// have locked what it read simply fails then, since a retry costs it less.
+    pub(super) fn may_backdate(&mut self) -> bool {
+        let tables = Vec::from_iter(self.reads.tables());
+        !self.backdating.snapshot_is_shared
+            && tables.into_iter().any(|table| self.backdating.wrote_in_bulk || !self.may_lock(table))
+    }
+
+    /// Must be called before the transaction reads these tables, with or without a lock.
+    pub(super) async fn declare_reads(&mut self, tables: &[TableId]) -> Result<()> {
+        self.note_use(tables);
+        if !self.backdating.undeclared.is_empty() {
+            self.declare_at(&self.backdating.undeclared, self.snapshot).await?;
+            let lists = std::mem::take(&mut self.backdating.undeclared).contains(&Resource::LISTING);
+            if let Err(outdated) =
+                self.catalog.check_backdated(self.coordinator.council(), self.snapshot, lists)
+            {
+                probe!("transaction: a reader takes a backdated catalog entry");
+                self.catalog.refresh(self.coordinator.council())?;
+                self.backdating.catalog_was_refreshed = true;
+                return Err(outdated.into());
+            }
+        }
+        Ok(())
+    }
+
+    /// Moving the snapshot is like reading everything again at `to`, so this must come first.
+    pub(super) async fn declare_move(&mut self, to: Timestamp) -> Result<()> {
+        if self.coordinator.newest_timestamp() < to {
+            self.coordinator.timestamp().await?;
+        }
+        self.note_use(&[]);
+        self.declare_at(&Vec::from_iter(self.backdating.used.iter().copied()), to).await?;
+        let lists = self.backdating.used.contains(&Resource::LISTING);
+        Ok(self.catalog.check_backdated(self.coordinator.council(), to, lists)?)
+    }
+
+    async fn declare_at(&self, resources: &[Resource], at: Timestamp) -> Result<(), CouncilError> {
+        if self.coordinator.host().planted(Bug::HideReads) {
+            return Ok(());
+        }
+        self.coordinator.council().declare_reads(self.id, resources, at).await
+    }
+
+    fn note_use(&mut self, tables: &[TableId]) {
+        let tables = tables.iter().filter(|table| !self.private.contains(table));
+        let Backdating { used, undeclared, .. } = &mut self.backdating;
+        let resources = tables.copied().map(Resource::table).chain(self.catalog.take_newly_used());
+        undeclared.extend(resources.filter(|&resource| used.insert(resource)));
+    }
+
+    /// Everything shared that it has read or written, if its commit gives it a new place in the order.
+    pub(super) fn resources_used(&mut self) -> Vec<Resource> {
+        if !self.wrote_shared {
+            return Vec::new();
+        }
+        self.note_use(&Vec::from_iter(self.written.iter().copied()));
+        // A listing need not hold at commit: see `Catalog::note_listing`.
+        self.backdating.used.iter().copied().filter(|&used| used != Resource::LISTING).collect()
+    }
+
+    /// Readies the snapshot for a read of these tables that no lock may cover.
+    pub(super) async fn prepare_snapshot_for(&mut self, tables: &[TableId]) -> Result<()> {
+        if self.reads_lock
+            && (tables.iter().any(|&table| !self.may_lock(table)) || !self.backdating.reserved.is_empty())
+        {
+            Box::pin(self.reserve_targets()).await?;
+        }
+        // This is the last moment at which it can surely get a timestamp of its own.
+        self.snapshot_is_behind |=
+            self.backdating.snapshot_is_shared && self.reads.is_empty() && !tables.is_empty();
+        Ok(())
+    }
+
+    /// Moves the snapshot to `now` or, if its reads have been overwritten and it may still be
+    /// backdated, leaves it where it is. The ranges that it has locked are then read as they were.
+    pub(super) async fn move_snapshot_or_pin(&mut self, now: Timestamp) -> Result<()> {
+        if !self.backdating.is_pinned {
+            match self.move_snapshot(now).await {
+                Err(TransactionError::Conflict { .. }) if self.may_backdate() => {}
+                moved => return moved,
+            }
+            probe!("transaction: a snapshot is pinned by overwritten reads");
+            self.backdating.is_pinned = true;
+        }
+        // Its own changes can only be shown on top of the rows that they replaced, and rows that it
+        // has asked to lock for update must be the newest.
+        let mut current = Reads::default();
+        for (table, filter, mode) in &self.ranges {
+            if *mode == LockMode::Exclusive || self.written.contains(&table.id) {
+                current.add(table, filter.clone());
+            }
+        }
+        self.check_unchanged(&current, now).await.map_err(blame_target)
+    }
+
+    async fn reserve_targets(&mut self) -> Result<()> {
+        let tables = self.written.difference(&self.private).copied().map(Resource::table);
+        let entries = self.catalog.changed_keys().map(Resource::catalog_key);
+        let is_listed = self.catalog.changed_keys().any(|key| self.backdating.listed_changes.contains(key));
+        let targets = tables.chain(entries).chain(is_listed.then_some(Resource::LISTING)).collect();
+        self.reserve(targets).await
+    }
+
+    async fn reserve(&mut self, mut targets: BTreeSet<Resource>) -> Result<()> {
+        targets.retain(|target| !self.backdating.reserved.contains(target));
+        if targets.is_empty() {
+            return Ok(());
+        }
+        let (id, coordinator) = (self.identify(), self.coordinator.clone());
+        coordinator.council().reserve(id, self.first_snapshot(), targets.clone()).await?;
+        let now = coordinator.timestamp().await?;
+        if self.reads.is_empty() && self.catalog.check_listed(coordinator.council(), now).is_ok() {
+            self.move_snapshot(now).await?;
+        } else {
+            probe!("transaction: gateways are asked who has read a target");
+            let ((sender, receiver), snapshot, targets) =
+                (oneshot::channel(), self.snapshot, targets.clone());
+            self.coordinator.host().spawn(async move {
+                if let Ok(Some(last)) =
+                    timeout(INQUIRY_TIMEOUT, coordinator.last_read(id, snapshot, targets)).await
+                {
+                    _ = sender.send(last);
+                }
+            });
+            self.backdating.inquiries.push(receiver);
+        }
+        self.backdating.reserved.extend(targets);
+        Ok(())
+    }
+
+    /// Reserves the rest of its targets, and says whether all now depends on the council's ruling.
+    pub(super) async fn ready_to_backdate(&mut self) -> Result<bool> {
+        assert!(!self.reads.is_empty(), "without reads its snapshot could move during the commit");
+        self.reserve_targets().await?;
+        for inquiry in std::mem::take(&mut self.backdating.inquiries) {
+            if !inquiry.await.is_ok_and(|last_read| last_read <= self.snapshot) {
+                return Ok(false);
+            }
+        }
+        let id = self.identify();
+        Ok(self.coordinator.council().can_backdate(id, self.snapshot).await?)
+    }
+}
+
+/// The error to give for a conflict of a transaction that could otherwise have been backdated.
+pub(super) fn blame_target(error: TransactionError) -> TransactionError {
+    if let TransactionError::Conflict { .. } = error { CouncilError::TargetUsed.into() } else { error }
+}
+
+impl Coordinator {
+    /// A bound on the snapshots after `since` at which others have read the resources, through any
+    /// gateway. `None` if a gateway that may have served such a read has died.
+    async fn last_read(
+        &self,
+        except: TransactionId,
+        since: Timestamp,
+        resources: BTreeSet<Resource>,
+    ) -> Option<Timestamp> {
+        let ask = async |(gateway, incarnation): (GatewayId, Incarnation)| {
+            let question = Question::LastRead { incarnation, resources: resources.clone(), except };
+            if self.host().node == gateway.into() {
+                return self.last_read_here(incarnation, &resources, except).await.ok_or(());
+            }
+            loop {
+                let answer: Result<Option<Timestamp>, _> =
+                    self.host().call(gateway.into(), Service::Coordinator, &question).await;
+                match answer {
+                    Ok(answer) => return answer.ok_or(()),
+                    Err(NetworkError::Refused(_)) => return Err(()),
+                    Err(_) => sleep(INQUIRY_RETRY_INTERVAL).await,
+                }
+            }
+        };
+        let gateways = self.council().gateways_active_since(since).await.ok()?;
+        let answers = try_join_all(gateways.into_iter().map(ask)).await.ok()?;
+        Some(answers.into_iter().fold(since, Timestamp::max))
+    }
+
+    /// `None` if the question is for another run of this gateway, or the council is down.
+    pub(super) async fn last_read_here(
+        &self,
+        incarnation: Incarnation,
+        resources: &BTreeSet<Resource>,
+        except: TransactionId,
+    ) -> Option<Timestamp> {
+        let is_this_run = incarnation == self.registry().incarnation();
+        self.council().last_read(resources, except).await.ok().filter(|_| is_this_run)
+    }
+}

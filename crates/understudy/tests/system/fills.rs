@@ -1,0 +1,236 @@
+//! Filling a table from one that the feed is writing. The filler must not hold up the feed, must
+//! commit if nobody else uses its target, and must never be seen out of order.
+
+use tokio_postgres::Client;
+
+use crate::roles::{denied, url_for};
+use crate::support::{System, connect, rows};
+
+/// The feed fails at once if it must wait for a lock. Ann may only read `sales`, and owns the rest.
+struct Shop {
+    system: System,
+    feed: Client,
+    ann: Client,
+}
+
+const TOTAL: &str = "SELECT sum(amount) FROM sales";
+const FILL: &str = "INSERT INTO totals SELECT 1, sum(amount) FROM sales";
+
+/// Each leaves in `totals` one row, which holds the total of the sales.
+const FILLS: &[&str] = &[
+    FILL,
+    "INSERT INTO totals SELECT 1, sum(amount) FROM sales_view",
+    "TRUNCATE totals; INSERT INTO totals SELECT 1, sum(amount) FROM sales",
+    "DELETE FROM totals; INSERT INTO totals SELECT 1, sum(amount) FROM sales",
+    "SELECT count(*) FROM sales; DELETE FROM totals; INSERT INTO totals SELECT 1, sum(amount) FROM sales",
+    "INSERT INTO other SELECT id, amount FROM sales; TRUNCATE totals; \
+     INSERT INTO totals SELECT 1, sum(amount) FROM other",
+    "INSERT INTO other SELECT id, 0 FROM sales; UPDATE other SET amount = s.amount FROM sales s \
+     WHERE s.id = other.id; DELETE FROM other USING sales s WHERE s.id = other.id AND s.amount = 0; \
+     INSERT INTO totals SELECT 1, sum(amount) FROM other",
+    "MERGE INTO totals t USING (SELECT 1 AS id, sum(amount) AS amount FROM sales) s ON t.id = s.id \
+     WHEN NOT MATCHED THEN INSERT VALUES (s.id, s.amount)",
+    "INSERT INTO totals SELECT 1, sum(amount) FROM sales ON CONFLICT (id) DO UPDATE SET amount = 0",
+    "WITH moved AS (INSERT INTO other SELECT id, amount FROM sales RETURNING amount) \
+     INSERT INTO totals SELECT 1, sum(amount) FROM moved",
+    "INSERT INTO other SELECT i, 0 FROM generate_series(1, 9) i; SELECT amount FROM sales WHERE id = 1; \
+     COPY sales TO STDOUT; INSERT INTO totals SELECT 1, sum(amount) FROM sales",
+    "CREATE TEMP TABLE stage ON COMMIT DROP AS SELECT * FROM sales; \
+     INSERT INTO totals SELECT 1, sum(amount) FROM stage",
+    "DROP TABLE totals; CREATE TABLE totals AS SELECT 1 AS id, sum(amount)::bigint AS amount FROM sales; \
+     ALTER TABLE totals ADD PRIMARY KEY (id)",
+    "CREATE TABLE next (LIKE totals INCLUDING ALL); INSERT INTO next SELECT 1, sum(amount) FROM sales; \
+     DROP TABLE totals; ALTER TABLE next RENAME TO totals",
+];
+
+impl Shop {
+    async fn open(options: &[&str]) -> Shop {
+        let system = System::start(&[&["--gateways=2"], options].concat());
+        let feed = system.connect().await;
+        let schema = "CREATE TABLE sales (id int PRIMARY KEY, amount bigint); \
+                      INSERT INTO sales SELECT i, 1 FROM generate_series(1, 100) i; \
+                      CREATE USER ann; CREATE SCHEMA ann AUTHORIZATION ann; GRANT SELECT ON sales TO ann; \
+                      SET lock_timeout = 1";
+        rows(&feed, schema).await;
+        let ann = connect(&url_for(&system, "ann")).await;
+        let own = "CREATE TABLE totals (id int PRIMARY KEY, amount bigint); \
+                   CREATE TABLE other (id int PRIMARY KEY, amount bigint); \
+                   CREATE VIEW sales_view AS SELECT * FROM sales";
+        rows(&ann, own).await;
+        Shop { system, feed, ann }
+    }
+
+    /// A session at the other gateway, which finds Ann's tables by their bare names.
+    async fn reader(&self) -> Client {
+        let port = |offset| format!(":{}/", self.system.port + offset);
+        let reader = connect(&self.system.url().replace(&port(0), &port(1))).await;
+        rows(&reader, "SET search_path = ann, public").await;
+        reader
+    }
+
+    /// Gives the total as it was before the sale.
+    async fn sell(&self) -> Vec<String> {
+        let before = rows(&self.feed, TOTAL).await;
+        rows(&self.feed, "UPDATE sales SET amount = amount + 1 WHERE id = 1").await;
+        before
+    }
+
+    /// Runs the statements in a transaction that stays open, with a sale after each once the sales
+    /// have been read. Gives the total that was read.
+    async fn begin(&self, filler: &Client, statements: &str) -> Vec<String> {
+        rows(filler, "TRUNCATE totals, other").await;
+        rows(filler, "BEGIN").await;
+        let mut total = None;
+        for statement in statements.split("; ") {
+            if statement.starts_with("COPY") {
+                drop(filler.copy_out(statement).await.unwrap());
+            } else {
+                rows(filler, statement).await;
+            }
+            if total.is_some() || statement.contains("sales") {
+                let before = self.sell().await;
+                total.get_or_insert(before);
+            }
+        }
+        total.expect("a fill reads the sales")
+    }
+
+    async fn commit_is_refused(&self, why: &str) {
+        let error = self.ann.simple_query("COMMIT").await.expect_err(why);
+        let error = error.as_db_error().unwrap();
+        assert_eq!(error.code().code(), "40001", "{why}: {error:?}");
+        assert!(error.hint().is_some_and(|hint| hint.contains("temporary table")), "{why}: {error:?}");
+    }
+}
+
+#[tokio::test]
+async fn a_fill_holds_up_no_writer_and_is_seen_by_whoever_sees_a_later_sale() {
+    let shop = Shop::open(&["--workers=4"]).await;
+    let reader = shop.reader().await;
+    for fill in FILLS {
+        let total = shop.begin(&shop.ann, fill).await;
+        // This snapshot has sales that the filler missed, so it is ordered after the filler.
+        rows(&reader, &format!("BEGIN; {TOTAL}")).await;
+        shop.ann.simple_query("COMMIT").await.unwrap_or_else(|error| panic!("{fill}: {error:?}"));
+        assert_eq!(rows(&reader, "SELECT amount FROM totals; COMMIT").await, total, "{fill}");
+    }
+
+    rows(&shop.ann, "CREATE MATERIALIZED VIEW summary AS SELECT sum(amount) FROM sales").await;
+    rows(&shop.ann, "CREATE TEMP TABLE scratch (amount numeric)").await;
+    for (fill, table) in [
+        ("REFRESH MATERIALIZED VIEW summary", "summary"),
+        ("TRUNCATE scratch; INSERT INTO scratch SELECT sum(amount) FROM sales", "scratch"),
+    ] {
+        rows(&shop.ann, &format!("BEGIN; {fill}")).await;
+        let total = shop.sell().await;
+        rows(&reader, "SELECT count(*) FROM pg_class").await;
+        assert_eq!(rows(&shop.ann, &format!("COMMIT; SELECT * FROM {table}")).await, total, "{fill}");
+    }
+
+    rows(&shop.ann, "BEGIN; SELECT count(*) FROM sales; INSERT INTO totals VALUES (2, 0)").await;
+    shop.sell().await;
+    rows(&shop.ann, "COMMIT").await;
+
+    // A user who may write the sales locks them, but not if the fill began with a plain read.
+    let total = rows(&reader, &format!("BEGIN; {TOTAL}")).await;
+    shop.sell().await;
+    let fill = format!("DELETE FROM totals; {FILL}; COMMIT; SELECT amount FROM totals");
+    assert_eq!(rows(&reader, &fill).await, total);
+}
+
+#[tokio::test]
+async fn a_fill_fails_if_somebody_has_used_its_target_after_a_later_sale() {
+    let shop = Shop::open(&["--workers=4"]).await;
+    let reader = shop.reader().await;
+    let join = "SELECT count(*) FROM sales JOIN totals USING (id)";
+    for other in [
+        "SELECT * FROM totals",
+        "SELECT * FROM totals WHERE id = 7",
+        "BEGIN; SELECT * FROM totals WHERE id = 7 FOR UPDATE; ROLLBACK",
+        "INSERT INTO totals VALUES (7, 0)",
+        // By then the gateway has the small table in its cache.
+        join,
+    ] {
+        // The target is reserved before the other uses it, and then after.
+        shop.begin(&shop.ann, FILL).await;
+        rows(&reader, other).await;
+        shop.commit_is_refused(other).await;
+
+        shop.begin(&shop.ann, TOTAL).await;
+        rows(&reader, other).await;
+        rows(&shop.ann, FILL).await;
+        shop.commit_is_refused(other).await;
+        rows(&reader, &[join; 3].join(";")).await;
+    }
+
+    shop.begin(&shop.ann, &format!("TRUNCATE totals; {FILL}")).await;
+    rows(&reader, "SELECT * FROM totals").await;
+    shop.commit_is_refused("a reader of the rows that were truncated").await;
+
+    // Write skew: the other read the target first, but is ordered at its commit.
+    rows(&shop.ann, "TRUNCATE totals").await;
+    rows(&reader, "BEGIN; SELECT * FROM totals").await;
+    rows(&shop.ann, &format!("BEGIN; {FILL}")).await;
+    rows(&reader, "UPDATE sales SET amount = 0 WHERE id = 2; COMMIT").await;
+    shop.commit_is_refused("a writer of the source that has read the target").await;
+
+    // If the source has not changed, others may use the target as they like.
+    rows(&shop.ann, &format!("BEGIN; TRUNCATE totals; {FILL}")).await;
+    rows(&reader, "SELECT * FROM totals").await;
+    rows(&shop.ann, "COMMIT").await;
+
+    // A gateway that has died cannot say what it has read.
+    shop.begin(&shop.ann, TOTAL).await;
+    rows(&reader, "SELECT * FROM totals").await;
+    shop.system.kill("gateway-1");
+    rows(&shop.ann, FILL).await;
+    shop.commit_is_refused("a read through a gateway that has died").await;
+}
+
+#[tokio::test]
+async fn a_fill_commits_through_the_loss_of_a_worker_a_gateway_and_the_leader() {
+    let shop = Shop::open(&["--workers=4"]).await;
+    let total = shop.begin(&shop.ann, &format!("TRUNCATE totals; {FILL}")).await;
+    let leader = shop.system.nodes().into_iter().find(|node| node["leader"] == true).unwrap();
+    for node in ["worker-1", "gateway-1", leader["name"].as_str().unwrap()] {
+        shop.system.kill(node);
+    }
+    assert_eq!(rows(&shop.ann, "COMMIT; SELECT amount FROM totals").await, total);
+
+    // The gateway that died earlier need not be asked about this one.
+    let total = shop.begin(&shop.ann, &format!("{TOTAL}; {FILL}")).await;
+    assert_eq!(rows(&shop.ann, "COMMIT; SELECT amount FROM totals").await, total);
+}
+
+#[tokio::test]
+async fn select_alone_gives_no_way_to_lock() {
+    let shop = Shop::open(&["--workers=2"]).await;
+    denied(
+        &shop.ann,
+        "SELECT * FROM sales FOR SHARE; SELECT * FROM sales WHERE id = 1 FOR UPDATE; \
+         SELECT * FROM sales_view FOR UPDATE; SELECT * FROM totals, sales FOR UPDATE OF totals; \
+         WITH s AS (SELECT * FROM sales) SELECT * FROM s FOR UPDATE; \
+         CREATE TABLE child (id int REFERENCES sales); CREATE INDEX ON sales (amount); TRUNCATE sales",
+    )
+    .await;
+    for mode in ["SHARE", "SHARE ROW EXCLUSIVE", "EXCLUSIVE", "ACCESS EXCLUSIVE"] {
+        rows(&shop.ann, "BEGIN").await;
+        denied(&shop.ann, &format!("LOCK sales IN {mode} MODE")).await;
+        rows(&shop.ann, "ROLLBACK").await;
+    }
+
+    // The check of a foreign key reads the parent, with its owner's privileges.
+    let child =
+        "CREATE TABLE refund (id int PRIMARY KEY, sale int REFERENCES sales); GRANT INSERT ON refund TO ann";
+    rows(&shop.feed, child).await;
+    for statement in [
+        "INSERT INTO refund SELECT i, 1 FROM generate_series(1, 50) i",
+        "LOCK sales IN ROW EXCLUSIVE MODE",
+        "CREATE VIEW another AS SELECT * FROM sales",
+        "DECLARE open CURSOR FOR SELECT * FROM sales",
+    ] {
+        rows(&shop.ann, &format!("BEGIN; INSERT INTO other SELECT 1, 1 FROM totals; {statement}")).await;
+        shop.sell().await;
+        shop.ann.simple_query("COMMIT").await.unwrap_or_else(|error| panic!("{statement}: {error:?}"));
+    }
+}
