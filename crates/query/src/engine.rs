@@ -230,7 +230,8 @@ impl Engine {
         let (sender, batches) = futures::channel::mpsc::channel(0);
         // It runs whether or not its rows are read, so that it can tell when its client has stalled.
         let (running, budget) = (self.query(plan, view).run(sender).into_stream(), Budget::until_dropped());
-        let outcome = budget.budget().run(|| self.0.node.lanes.stream(Lane::Quick, running));
+        let start = || self.1.user.run(|| self.0.node.lanes.stream(Lane::Quick, running));
+        let outcome = budget.budget().run(start);
         let batches = batches.map(Ok).chain(outcome.filter_map(async |ended| ended.err().map(Err)));
         Rows { batches: batches.fuse().boxed(), budget }
     }
@@ -302,7 +303,7 @@ impl Engine {
         work: impl Future<Output = Result<T, Failure>> + Send + 'static,
     ) -> Result<T, Failure> {
         let budget = Budget::until_dropped();
-        budget.budget().attach(self.0.node.lanes.run(Lane::Quick, work)).await
+        budget.budget().attach(self.1.user.attach(self.0.node.lanes.run(Lane::Quick, work))).await
     }
 
     fn query(&self, plan: LogicalPlan, view: ReadView) -> Query {

@@ -27,6 +27,7 @@ mod running;
 mod serving;
 mod spill;
 mod transport;
+mod users;
 
 pub use engine::{Engine, Reuse, Rows, Tuning, WriteError};
 pub use node::Settings;
@@ -35,3 +36,4 @@ pub use planning::{StoredTable, filter_of, reads};
 pub use row_functions::{new_row_id, require, required_value, row_ids};
 pub use running::{Queueing, Spool};
 pub use serving::{Serving, serve};
+pub use users::UserId;

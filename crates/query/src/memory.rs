@@ -2,14 +2,24 @@
 //!
 //! Operators that can spill are refused first, which leaves room for joins, which cannot. Joins are refused
 //! before the pool is empty, which leaves room for short queries.
+//!
+//! Memory cannot be taken back from an operator, so one user's queries could still fill the pool. A
+//! user who holds less than another may therefore overdraw it, by up to a quarter. While it is
+//! overdrawn the larger user is refused everything, and so spills or starts again with less.
 
+use std::collections::HashMap;
 use std::fmt;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use datafusion::common::{DataFusionError, Result};
-use datafusion::execution::memory_pool::{MemoryLimit, MemoryPool, MemoryReservation, human_readable_size};
+use datafusion::execution::memory_pool::{
+    MemoryConsumer, MemoryLimit, MemoryPool, MemoryReservation, human_readable_size,
+};
+use parking_lot::Mutex;
 use understudy_dialect::{CROWDED_OUT, SqlError, checkpoint};
 use understudy_placement::NodeId;
+
+use crate::UserId;
 
 /// Whether an error of 53200 was for a share of the pool that might be had at a quieter time.
 pub(crate) fn was_crowded_out(error: &SqlError) -> bool {
@@ -21,11 +31,30 @@ pub(crate) struct Pool {
     node: NodeId,
     capacity: usize,
     reserved: AtomicUsize,
+    /// The user and the bytes of each consumer, by its id.
+    consumers: Mutex<HashMap<usize, (UserId, usize)>>,
 }
 
 impl Pool {
     pub fn new(node: NodeId, capacity: usize) -> Pool {
-        Pool { node, capacity, reserved: AtomicUsize::new(0) }
+        Pool { node, capacity, reserved: AtomicUsize::new(0), consumers: Mutex::default() }
+    }
+
+    /// How far past its ceiling the reservation may take the pool: as far as the user who holds most
+    /// has filled it, unless this reservation's user would then be that one.
+    fn overdraft(&self, reservation: &MemoryReservation, additional: usize) -> usize {
+        let consumers = self.consumers.lock();
+        let Some(&(user, _)) = consumers.get(&reservation.consumer().id()) else { return 0 };
+        let mut held = HashMap::<UserId, usize>::new();
+        consumers.values().for_each(|&(user, bytes)| *held.entry(user).or_default() += bytes);
+        let own = held.remove(&user).unwrap_or_default().saturating_add(additional);
+        held.into_values().filter(|&other| other > own).max().unwrap_or_default().min(self.capacity / 4)
+    }
+
+    fn account(&self, reservation: &MemoryReservation, change: impl FnOnce(usize) -> usize) {
+        if let Some((_, bytes)) = self.consumers.lock().get_mut(&reservation.consumer().id()) {
+            *bytes = change(*bytes);
+        }
     }
 
     /// How full the pool may get by giving this reservation more.
@@ -46,22 +75,38 @@ impl MemoryPool for Pool {
         if matches!(self.node, NodeId::Worker(_)) { "worker_memory" } else { "gateway_memory" }
     }
 
-    fn grow(&self, _: &MemoryReservation, additional: usize) {
-        self.reserved.fetch_add(additional, Ordering::Relaxed);
+    fn register(&self, consumer: &MemoryConsumer) {
+        // The table outlives the statement, which must not be charged for it.
+        understudy_budget::uncounted(|| self.consumers.lock().insert(consumer.id(), (UserId::current(), 0)));
     }
 
-    fn shrink(&self, _: &MemoryReservation, released: usize) {
+    fn unregister(&self, consumer: &MemoryConsumer) {
+        self.consumers.lock().remove(&consumer.id());
+    }
+
+    fn grow(&self, reservation: &MemoryReservation, additional: usize) {
+        self.reserved.fetch_add(additional, Ordering::Relaxed);
+        self.account(reservation, |bytes| bytes + additional);
+    }
+
+    fn shrink(&self, reservation: &MemoryReservation, released: usize) {
         self.reserved.fetch_sub(released, Ordering::Relaxed);
+        self.account(reservation, |bytes| bytes - released);
     }
 
     fn try_grow(&self, reservation: &MemoryReservation, additional: usize) -> Result<()> {
         // The only call that some operators make to our code for a long time.
         checkpoint()?;
         let ceiling = self.ceiling(reservation, additional);
-        let grown = |reserved: usize| {
-            reserved.checked_add(additional).filter(|&total| total <= ceiling || additional == 0)
+        let grow_upto = |ceiling: usize| {
+            let grown = |reserved: usize| {
+                reserved.checked_add(additional).filter(|&total| total <= ceiling || additional == 0)
+            };
+            self.reserved.try_update(Ordering::Relaxed, Ordering::Relaxed, grown)
         };
-        self.reserved.try_update(Ordering::Relaxed, Ordering::Relaxed, grown).map(drop).map_err(|_| {
+        let grown =
+            grow_upto(ceiling).or_else(|_| grow_upto(ceiling + self.overdraft(reservation, additional)));
+        grown.map(|_| self.account(reservation, |bytes| bytes + additional)).map_err(|_| {
             let is_modest = reservation.size().saturating_add(additional) < self.capacity / 2;
             let blame = if is_modest { CROWDED_OUT } else { "and one operator wants most of it" };
             DataFusionError::ResourcesExhausted(format!(
@@ -85,5 +130,28 @@ impl fmt::Display for Pool {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let (reserved, capacity) = (human_readable_size(self.reserved()), human_readable_size(self.capacity));
         write!(formatter, "{reserved} of {capacity} in use")
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use understudy_placement::WorkerId;
+
+    use super::*;
+
+    #[test]
+    fn a_user_who_has_filled_the_pool_shuts_out_only_itself() {
+        let pool: Arc<dyn MemoryPool> = Arc::new(Pool::new(WorkerId(0).into(), 128_000));
+        let reserve = |user, bytes| {
+            let reservation = UserId(user).run(|| MemoryConsumer::new("a join").register(&pool));
+            reservation.try_grow(bytes).ok().map(|()| reservation)
+        };
+        let _hog = Vec::from_iter(std::iter::from_fn(|| reserve(1, 1_000)));
+        assert_eq!(pool.reserved(), 128_000);
+        let _others = Vec::from_iter((2..).map_while(|user| reserve(user, 1_000)));
+        assert_eq!(pool.reserved(), 160_000);
+        assert!(reserve(1, 1).is_none());
     }
 }

@@ -6,7 +6,7 @@ use arrow::array::{ArrayRef, RecordBatch, StringViewArray};
 use datafusion::common::ScalarValue;
 use futures::StreamExt;
 use understudy_dialect::{Context, Result, ResultColumn, SqlError, SqlState, SqlType};
-use understudy_query::{Engine, Reuse, Tuning};
+use understudy_query::{Engine, Reuse, Tuning, UserId};
 use understudy_rows::Filter;
 use understudy_transaction::{LockMode, Transaction};
 
@@ -62,7 +62,7 @@ impl Work<'_> {
             _ => self.database.engine(),
         };
         let queueing = self.client.activity.queueing.holding_locks(self.transaction.may_hold_locks());
-        engine.watched(&queueing).with_reuse(reuse)
+        engine.watched(&queueing.of_user(UserId(self.client.identity.role.oid.0))).with_reuse(reuse)
     }
 
     pub fn can_use(&self, plan: &Plan) -> bool {

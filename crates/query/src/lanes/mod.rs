@@ -9,10 +9,13 @@
 //! Work can move only when it yields. If it does not, its [checkpoints](understudy_budget::threads) give the lane a
 //! new thread instead.
 //!
+//! Below the quick lane, each lane's threads are [shared](turns) between users.
+//!
 //! A lane starts its threads when it is first used, so an idle worker has none.
 
 mod solo;
 mod spawned;
+mod turns;
 
 use std::cell::Cell;
 use std::panic::AssertUnwindSafe;
@@ -32,6 +35,7 @@ use understudy_host::real::Priority;
 use crate::failure::Failure;
 use solo::Solo;
 use spawned::under_current_budget;
+use turns::RunQueue;
 
 /// How long work may keep a thread before it lets others in its lane have a turn.
 const TURN: Duration = Duration::from_micros(500);
@@ -97,7 +101,7 @@ impl Lanes {
         Arc::new(Lanes { threads, quick_allowance, quick: Solo::new(threads), runtimes: Default::default() })
     }
 
-    /// Starts `work` under the caller's budget.
+    /// Starts `work` under the caller's budget, and for the caller's user.
     pub fn spawn(self: &Arc<Self>, lane: Lane, work: impl Future<Output = ()> + Send + 'static) -> Work {
         let (handle, registration) = AbortHandle::new_pair();
         self.enter(lane, under_current_budget(Abortable::new(work, registration).map(drop)));
@@ -177,11 +181,15 @@ impl Lanes {
 
     fn runtime(&self, lane: Lane) -> &Runtime {
         self.runtimes[lane as usize - Lane::Steady as usize].get_or_init(|| {
+            let run_queue = RunQueue::new(self.threads);
             Builder::new_multi_thread()
                 .worker_threads(self.threads)
                 .thread_name(format!("{lane:?}-lane").to_lowercase())
                 .thread_stack_size(STACK_BYTES)
-                .on_thread_start(move || lane.adopt())
+                .on_thread_start(move || {
+                    lane.adopt();
+                    run_queue.adopt_thread();
+                })
                 // Work arrives from other threads, and must not wait while long work takes turn after turn.
                 .global_queue_interval(1)
                 .event_interval(4)

@@ -1,4 +1,4 @@
-//! Tasks that are started for a statement work under its budget, even those that DataFusion starts.
+//! Tasks that are started for a statement work under its budget and for its user, even those that DataFusion starts.
 
 use std::any::Any;
 
@@ -7,9 +7,14 @@ use futures::FutureExt;
 use futures::future::BoxFuture;
 use understudy_budget::Budget;
 
+use super::turns::in_turns_of;
+use crate::UserId;
+
 type Output = Box<dyn Any + Send>;
 
 pub(super) fn under_current_budget<F: Future + Send + 'static>(work: F) -> BoxFuture<'static, F::Output> {
+    let user = UserId::current();
+    let work = in_turns_of(user, user.attach(work));
     match Budget::current() {
         Some(budget) => budget.attach(work).boxed(),
         None => work.boxed(),
@@ -30,9 +35,10 @@ impl JoinSetTracer for InheritBudget {
     }
 
     fn trace_block(&self, work: Box<dyn FnOnce() -> Output + Send>) -> Box<dyn FnOnce() -> Output + Send> {
+        let user = UserId::current();
         match Budget::current() {
-            Some(budget) => Box::new(move || budget.run(work)),
-            None => work,
+            Some(budget) => Box::new(move || budget.run(|| user.run(work))),
+            None => Box::new(move || user.run(work)),
         }
     }
 }

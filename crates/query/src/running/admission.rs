@@ -7,6 +7,8 @@
 //!
 //! A transaction that holds locks has places apart, or everybody who wants its rows would be waiting for the readers too.
 //!
+//! Each kind of place is [shared fairly](super::fair_queue) between users.
+//!
 //! A query that runs out of memory is not refused for that. It runs again with less, and at last by itself.
 
 use std::collections::BTreeMap;
@@ -14,9 +16,12 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
+use futures::future::join_all;
 use tokio::sync::oneshot::{self, Sender};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use understudy_host::Host;
+
+use super::fair_queue::FairQueue;
+use crate::UserId;
 
 /// Where workers have this much memory, only joins, sorts and large groupings wait.
 const AMPLE_BYTES: u64 = 1 << 30;
@@ -32,7 +37,8 @@ pub(crate) enum Room {
     Ample,
     /// It has run out, so large joins go through the disk, and the query waits with the heavy ones.
     Cramped,
-    /// It has run out again, so the query takes every place but those of short queries.
+    /// It has run out again, so the query runs beside none of its user's others but short ones. It also
+    /// waits a while for other users' to end, but never holds those up.
     Alone,
 }
 
@@ -49,23 +55,8 @@ pub(crate) enum Demand {
 
 pub(crate) struct Admission {
     /// For each demand that has to wait.
-    for_readers: BTreeMap<Demand, Places>,
-    for_lock_holders: BTreeMap<Demand, Places>,
-}
-
-struct Places {
-    free: Arc<Semaphore>,
-    count: u32,
-}
-
-impl Places {
-    fn new(count: u64) -> Places {
-        Places { free: Arc::new(Semaphore::new(count as usize)), count: count as u32 }
-    }
-
-    async fn take(&self, count: u32) -> OwnedSemaphorePermit {
-        self.free.clone().acquire_many_owned(count).await.expect("the semaphore is never closed")
-    }
+    for_readers: BTreeMap<Demand, FairQueue>,
+    for_lock_holders: BTreeMap<Demand, FairQueue>,
 }
 
 /// Given up when dropped.
@@ -76,6 +67,7 @@ pub(crate) struct Place(#[expect(dead_code)] Sender<()>);
 pub struct Queueing {
     waiting: Arc<AtomicUsize>,
     holds_locks: bool,
+    pub(crate) user: UserId,
 }
 
 struct InQueue<'q>(&'q Queueing);
@@ -83,6 +75,11 @@ struct InQueue<'q>(&'q Queueing);
 impl Queueing {
     pub fn holding_locks(&self, holds_locks: bool) -> Queueing {
         Queueing { holds_locks, ..self.clone() }
+    }
+
+    /// The same, for queries that count against this user's shares.
+    pub fn of_user(self, user: UserId) -> Queueing {
+        Queueing { user, ..self }
     }
 
     pub fn is_waiting(&self) -> bool {
@@ -125,7 +122,8 @@ impl Admission {
             let most = (MOST_SLIGHT_TASKS / workers).max(8);
             counts.entry(Demand::Slight).and_modify(|count| *count = most.min(*count)).or_insert(most);
         }
-        let places = || counts.iter().map(|(&demand, &count)| (demand, Places::new(count))).collect();
+        let places =
+            || counts.iter().map(|(&demand, &count)| (demand, FairQueue::new(count as usize))).collect();
         Admission { for_readers: places(), for_lock_holders: places() }
     }
 
@@ -133,21 +131,25 @@ impl Admission {
         self.for_readers.contains_key(&demand)
     }
 
-    /// Waits in order of arrival. The queue is bounded by the gateway's connections.
+    /// Waits for a place. The queue is bounded by the gateway's connections.
     pub async fn enter(&self, host: &Host, demand: Demand, room: Room, queueing: &Queueing) -> Option<Place> {
         let places = if queueing.holds_locks { &self.for_lock_holders } else { &self.for_readers };
         let wanted = match (room, demand) {
             (Room::Alone, _) => {
                 let large = [&self.for_readers, &self.for_lock_holders]
                     .map(|all| all.range(Demand::Scanning..).rev());
-                large.into_iter().flatten().map(|(_, all)| (all, all.count)).collect()
+                large.into_iter().flatten().map(|(_, queue)| queue).collect()
             }
-            (Room::Cramped, Demand::Steady) => vec![(places.get(&Demand::Heavy)?, 1)],
-            _ => vec![(places.get(&demand)?, 1)],
+            (Room::Cramped, Demand::Steady) => vec![places.get(&Demand::Heavy)?],
+            _ => vec![places.get(&demand)?],
         };
-        let (_in_queue, mut permits) = (queueing.join(), Vec::new());
-        for (places, count) in wanted {
-            permits.push(places.take(count).await);
+        let (_in_queue, user, mut permits) = (queueing.join(), queueing.user, Vec::new());
+        if room == Room::Alone {
+            let others_are_idle = join_all(wanted.iter().map(|queue| queue.others_are_idle(user)));
+            _ = tokio::time::timeout(LAPSE, others_are_idle).await;
+        }
+        for queue in wanted {
+            permits.push(queue.acquire(user, room == Room::Alone).await);
         }
         let (place, given_up) = oneshot::channel();
         host.spawn(async move {

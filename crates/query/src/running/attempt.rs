@@ -67,7 +67,7 @@ impl Attempt {
         executes: bool,
     ) -> Arc<Attempt> {
         let node = gateway.node.clone();
-        let query = QueryId { gateway: node.host.node, number: node.host.random() };
+        let query = QueryId { gateway: node.host.node, number: node.host.random(), user: queueing.user };
         gateway.live.lock().insert(query);
         let (layout, progress) = (node.council.map().layout.clone(), Mutex::default());
         let line = Line { node, query, tally: Arc::default() };

@@ -17,6 +17,7 @@ mod attempt;
 mod delivery;
 mod direct;
 mod explain;
+mod fair_queue;
 mod fan;
 mod kept;
 mod premises;

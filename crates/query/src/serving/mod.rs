@@ -204,7 +204,8 @@ impl Server {
         batches: Batches,
     ) -> BoxFuture<'static, Answer> {
         let pages = paginate(batches, page_bytes, held.tally.clone(), (fragment, self.worker.id()));
-        self.ledger.keep_pages(held.ticket, held.budget.run(|| self.node.lanes.stream(lane, pages)));
+        let start = || held.ticket.query.user.run(|| self.node.lanes.stream(lane, pages));
+        self.ledger.keep_pages(held.ticket, held.budget.run(start));
         self.ledger.next_page(held.ticket, self.worker.id()).boxed()
     }
 

@@ -118,6 +118,8 @@ impl Server {
             drop(INSTALLING.scope(running, installing).await?);
             Ok(Reply::Done)
         };
-        budget.attach(async move { lanes.run(Lane::Quick, installing).await }).boxed()
+        budget
+            .attach(ticket.query.user.attach(async move { lanes.run(Lane::Quick, installing).await }))
+            .boxed()
     }
 }

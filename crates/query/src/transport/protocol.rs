@@ -11,6 +11,7 @@ use understudy_rows::TableShape;
 use understudy_transaction::ReadView;
 
 use super::{Address, ParcelName, Postmark};
+use crate::UserId;
 use crate::failure::Failure;
 use crate::lanes::Lane;
 use crate::planning::Sample;
@@ -20,6 +21,8 @@ use crate::planning::Sample;
 pub(crate) struct QueryId {
     pub gateway: NodeId,
     pub number: u64,
+    /// Whose share of a worker its tasks use.
+    pub user: UserId,
 }
 
 /// Names work that a worker keeps for a caller. The caller chooses it, and so can close it before any reply.

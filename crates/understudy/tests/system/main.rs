@@ -10,6 +10,7 @@ mod clients;
 mod commands;
 mod constraints;
 mod copy;
+mod fair_shares;
 mod faults;
 mod fills;
 mod isolation;

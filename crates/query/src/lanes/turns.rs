@@ -1,0 +1,144 @@
+//! Sharing a lane's threads between users, however many tasks each has.
+//!
+//! A lane runs its ready tasks in rotation, so a user with a hundred tasks would get a hundred times
+//! the processor time of a user with one. While a lane has work of more than one user, each user may
+//! therefore have only as many tasks in its run queue as it has threads. The rest wait outside it.
+
+use std::cell::OnceCell;
+use std::collections::HashMap;
+use std::pin::pin;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::task::ready;
+
+use futures::FutureExt;
+use futures::future::{BoxFuture, poll_fn};
+use parking_lot::Mutex;
+use tokio::sync::Semaphore;
+
+use crate::UserId;
+
+thread_local! {
+    static THIS_LANE: OnceCell<Arc<RunQueue>> = const { OnceCell::new() };
+}
+
+/// The users who have tasks in one lane.
+pub(super) struct RunQueue {
+    threads: usize,
+    /// Each user's places in the run queue. Every task of that user holds a clone.
+    places: Mutex<HashMap<UserId, Arc<Semaphore>>>,
+    is_contended: AtomicBool,
+}
+
+/// One task's presence in a lane.
+struct Member {
+    lane: Arc<RunQueue>,
+    user: UserId,
+    /// Taken only when it is dropped.
+    places: Option<Arc<Semaphore>>,
+}
+
+impl RunQueue {
+    pub fn new(threads: usize) -> Arc<RunQueue> {
+        Arc::new(RunQueue { threads, places: Mutex::default(), is_contended: AtomicBool::new(false) })
+    }
+
+    /// Makes the tasks that run on the calling thread take turns in this queue.
+    pub fn adopt_thread(self: &Arc<Self>) {
+        THIS_LANE.with(|lane| _ = lane.set(self.clone()));
+    }
+
+    fn join(self: &Arc<Self>, user: UserId) -> Member {
+        let mut places = self.places.lock();
+        let own = places.entry(user).or_insert_with(|| Arc::new(Semaphore::new(self.threads))).clone();
+        self.is_contended.store(places.len() > 1, Ordering::Relaxed);
+        Member { lane: self.clone(), user, places: Some(own) }
+    }
+}
+
+impl Member {
+    /// What the task must wait for before its next turn, if other users have tasks in the lane.
+    fn wait_for_turn(&self) -> Option<BoxFuture<'static, ()>> {
+        let places = self.places.as_ref().filter(|_| self.lane.is_contended.load(Ordering::Relaxed))?.clone();
+        let waiting = async move {
+            // It is not held during the turn itself, so a turn that never yields stalls nobody.
+            let _place = places.acquire().await;
+            tokio::task::yield_now().await;
+        };
+        Some(waiting.boxed())
+    }
+}
+
+impl Drop for Member {
+    fn drop(&mut self) {
+        let mut places = self.lane.places.lock();
+        if self.places.take().is_some_and(|own| Arc::strong_count(&own) == 2) {
+            places.remove(&self.user);
+        }
+        self.lane.is_contended.store(places.len() > 1, Ordering::Relaxed);
+    }
+}
+
+/// Polls `work` in `user`'s turns, in whichever lanes it comes to run.
+pub(super) async fn in_turns_of<F: Future>(user: UserId, work: F) -> F::Output {
+    let mut work = pin!(work);
+    // Declared in this order so that a wait, which also holds the user's places, is dropped first.
+    let mut member = None::<Member>;
+    let mut waiting = None;
+    poll_fn(|context| {
+        if waiting.is_none() {
+            THIS_LANE.with(|lane| {
+                if member.as_ref().map(|it| Arc::as_ptr(&it.lane)) != lane.get().map(Arc::as_ptr) {
+                    member = lane.get().map(|lane| lane.join(user));
+                }
+            });
+            waiting = member.as_ref().and_then(Member::wait_for_turn);
+        }
+        if let Some(turn) = &mut waiting {
+            ready!(turn.poll_unpin(context));
+            waiting = None;
+        }
+        work.as_mut().poll(context)
+    })
+    .await
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::atomic::AtomicUsize;
+
+    use super::*;
+
+    /// On one thread the order of turns is fixed, so they can be counted.
+    #[tokio::test]
+    async fn a_user_with_many_tasks_gets_no_more_turns_than_a_user_with_one() {
+        let lane = RunQueue::new(1);
+        lane.adopt_thread();
+        let hog_turns = Arc::new(AtomicUsize::new(0));
+        let spin = |turns: Arc<AtomicUsize>| async move {
+            loop {
+                turns.fetch_add(1, Ordering::Relaxed);
+                tokio::task::yield_now().await;
+            }
+        };
+        let hogs =
+            Vec::from_iter((0..50).map(|_| tokio::spawn(in_turns_of(UserId(1), spin(hog_turns.clone())))));
+        let modest = in_turns_of(UserId(2), async move {
+            let before = hog_turns.load(Ordering::Relaxed);
+            for _ in 0..100 {
+                tokio::task::yield_now().await;
+            }
+            hog_turns.load(Ordering::Relaxed) - before
+        });
+        let turns_of_hog = tokio::spawn(modest).await.unwrap();
+        assert!(
+            (50..=300).contains(&turns_of_hog),
+            "{turns_of_hog} turns against 100, and 5,000 if unshared"
+        );
+        for hog in hogs {
+            hog.abort();
+            _ = hog.await;
+        }
+        assert!(lane.places.lock().is_empty());
+    }
+}
