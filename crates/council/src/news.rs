@@ -62,8 +62,8 @@ pub(crate) struct News {
     pub horizon: Timestamp,
     pub roles: Vec<(SliceId, Roles)>,
     pub catalog: Option<CatalogDelta>,
-    /// All of them, if any has changed.
-    pub reservations: Option<Vec<Reservation>>,
+    /// Those that have changed. One that has ended has no resources.
+    pub reservations: Vec<Reservation>,
     pub gateways: BTreeMap<GatewayId, Standing>,
     pub dropped: Vec<TableId>,
     pub quarantine: Option<Quarantine>,

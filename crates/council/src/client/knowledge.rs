@@ -67,7 +67,7 @@ impl Knowledge {
         catalog.into_iter().for_each(|delta| known.learn(delta));
         known.settle(horizon);
         drop(known);
-        if let Some(reservations) = reservations {
+        if interest == Interest::MapAndCatalog {
             // After the map and the catalog: a reader that finds a reservation gone needs its commit.
             self.reservations.lock().learn(cursor.reservations, reservations);
         }

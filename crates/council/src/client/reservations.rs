@@ -4,6 +4,7 @@
 //! after a gateway has learned of it. For earlier ones each gateway keeps, in memory, the latest
 //! snapshot at which it read each resource.
 
+use std::collections::btree_map::Entry;
 use std::collections::{BTreeMap, BTreeSet};
 
 use understudy_host::probe;
@@ -18,8 +19,9 @@ use crate::{CouncilError, Resource};
 #[derive(Default)]
 pub(super) struct Reservations {
     version: u64,
-    /// Who has reserved each resource, and since when.
-    holders: BTreeMap<Resource, Vec<(TransactionId, Timestamp)>>,
+    standing: BTreeMap<TransactionId, Reservation>,
+    /// An index of `standing`: who has reserved each resource, and since when.
+    holders: BTreeMap<Resource, BTreeMap<TransactionId, Timestamp>>,
     reads: BTreeMap<Resource, LatestReads>,
     /// An earlier run of this gateway may have read anything up to here.
     started: Timestamp,
@@ -58,10 +60,26 @@ impl Reservations {
         if version <= self.version {
             return;
         }
-        (self.version, self.holders) = (version, BTreeMap::new());
-        for Reservation { transaction, since, resources } in reservations {
-            for resource in resources {
-                self.holders.entry(resource).or_default().push((transaction, since));
+        self.version = version;
+        for reservation in reservations {
+            let Reservation { transaction, since, ref resources } = reservation;
+            self.remove(transaction);
+            for &resource in resources {
+                self.holders.entry(resource).or_default().insert(transaction, since);
+            }
+            if !resources.is_empty() {
+                self.standing.insert(transaction, reservation);
+            }
+        }
+    }
+
+    fn remove(&mut self, transaction: TransactionId) {
+        for resource in self.standing.remove(&transaction).into_iter().flat_map(|it| it.resources) {
+            if let Entry::Occupied(mut holders) = self.holders.entry(resource) {
+                holders.get_mut().remove(&transaction);
+                if holders.get().is_empty() {
+                    holders.remove();
+                }
             }
         }
     }
@@ -73,7 +91,10 @@ impl Reservations {
         }
     }
 
+    /// The council drops reservations by the same rule, and sends no news of that.
     pub fn forget_before(&mut self, horizon: Timestamp) {
+        let lapsed = self.standing.values().filter(|it| it.since < horizon).map(|it| it.transaction);
+        Vec::from_iter(lapsed).into_iter().for_each(|transaction| self.remove(transaction));
         self.reads.retain(|_, reads| reads.latest > horizon);
     }
 
@@ -86,7 +107,8 @@ impl Reservations {
     ) -> BTreeSet<TransactionId> {
         resources.iter().for_each(|&resource| self.reads.entry(resource).or_default().note(reader, at));
         let holders = resources.iter().filter_map(|resource| self.holders.get(resource)).flatten();
-        holders.filter(|&&(holder, since)| since < at && Some(holder) != reader).map(|it| it.0).collect()
+        let precedes = |(&holder, &since)| (since < at && Some(holder) != reader).then_some(holder);
+        holders.filter_map(precedes).collect()
     }
 }
 

@@ -149,7 +149,9 @@ impl State {
             // One that has lapsed with the horizon must not come back without the reads that it missed.
             Command::Reserve(reservation) if reservation.since < self.horizon => {}
             Command::Reserve(reservation) => self.usage.reserve(reservation),
-            Command::Revoke(holders) => holders.into_iter().for_each(|holder| self.usage.revoke(holder)),
+            Command::Revoke(holders) => {
+                holders.into_iter().for_each(|holder| drop(self.usage.revoke(holder)))
+            }
             Command::DiscardTables(tables) => self.dropped.extend(tables),
             Command::SetLapsed { gateway, incarnation, lapsed } => {
                 self.nodes.set_lapsed(gateway, incarnation, lapsed)
@@ -184,7 +186,11 @@ impl State {
             horizon: self.horizon,
             roles: self.slices.changed_since(known.map, worker),
             catalog: wants_catalog.then(|| self.catalog.delta_since(known.catalog)).flatten(),
-            reservations: wants_catalog.then(|| self.usage.reservations_unless(known.reservations)).flatten(),
+            reservations: if wants_catalog {
+                self.usage.changed_since(known.reservations)
+            } else {
+                Vec::new()
+            },
             gateways: self.nodes.gateways_changed_since(known.gateways),
             dropped: dropped.unwrap_or_default().to_vec(),
             quarantine: (self.quarantine.version > known.quarantine).then(|| self.quarantine.clone()),

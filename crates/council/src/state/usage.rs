@@ -51,9 +51,9 @@ pub(crate) struct Reservation {
 /// The part of the council's state that decides whether a transaction may be backdated.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Usage {
-    reservations: BTreeMap<TransactionId, Reservation>,
-    /// Each with its `since`. They are remembered so that a repeated request cannot renew one.
-    revoked: BTreeMap<TransactionId, Timestamp>,
+    /// Each with the version of its last change. One that has ended is kept, with no resources, so
+    /// that gateways hear of its end and a repeated request cannot renew it.
+    reservations: BTreeMap<TransactionId, (Reservation, u64)>,
     /// Counts the changes to `reservations`.
     version: u64,
     /// The latest place in the serial order of a committed writer that used each resource.
@@ -69,38 +69,50 @@ impl Usage {
         self.version
     }
 
-    /// All reservations, unless a client that knows this version has them already.
-    pub fn reservations_unless(&self, known: u64) -> Option<Vec<Reservation>> {
-        (known < self.version).then(|| self.reservations.values().cloned().collect())
+    /// The reservations that have changed since this version.
+    pub fn changed_since(&self, known: u64) -> Vec<Reservation> {
+        if known >= self.version {
+            return Vec::new();
+        }
+        let changed = self.reservations.values().filter(|(_, version)| *version > known);
+        changed.map(|(reservation, _)| reservation.clone()).collect()
     }
 
-    /// Makes or widens a reservation, unless the transaction has had one revoked.
+    /// Makes or widens a reservation, unless the transaction has had one that ended.
     pub fn reserve(&mut self, wanted: Reservation) {
-        if !self.revoked.contains_key(&wanted.transaction) {
-            let empty = || Reservation { resources: BTreeSet::new(), ..wanted };
-            let reservation = self.reservations.entry(wanted.transaction).or_insert_with(empty);
-            reservation.resources.extend(wanted.resources);
-            self.version += 1;
+        self.version += 1;
+        match self.reservations.get_mut(&wanted.transaction) {
+            None => _ = self.reservations.insert(wanted.transaction, (wanted, self.version)),
+            Some((ended, _)) if ended.resources.is_empty() => {}
+            Some((reservation, version)) => {
+                reservation.resources.extend(wanted.resources);
+                *version = self.version;
+            }
         }
     }
 
-    pub fn revoke(&mut self, transaction: TransactionId) {
-        if let Some(reservation) = self.reservations.remove(&transaction) {
-            self.revoked.insert(transaction, reservation.since);
-            self.version += 1;
-        }
+    /// Ends the transaction's reservation, if it has one, and gives what it had reserved.
+    pub fn revoke(&mut self, transaction: TransactionId) -> BTreeSet<Resource> {
+        let Some((reservation, version)) = self.reservations.get_mut(&transaction) else {
+            return BTreeSet::new();
+        };
+        self.version += 1;
+        *version = self.version;
+        std::mem::take(&mut reservation.resources)
     }
 
     /// Whether nobody ordered after `snapshot` has used what the transaction reserved.
     pub fn can_backdate(&self, transaction: TransactionId, snapshot: Timestamp) -> bool {
         let is_unused = |resource| self.last_used.get(resource).is_none_or(|&used| used <= snapshot);
-        self.reservations.get(&transaction).is_some_and(|reserved| reserved.resources.iter().all(is_unused))
+        self.reservations.get(&transaction).is_some_and(|(Reservation { resources, .. }, _)| {
+            !resources.is_empty() && resources.iter().all(is_unused)
+        })
     }
 
     /// Records that the transaction was backdated, by a decision taken at `now`.
     pub fn note_backdated(&mut self, transaction: TransactionId, now: Timestamp) {
-        let resources = self.reservations.get(&transaction).into_iter().flat_map(|it| &it.resources);
-        self.last_backdated.extend(resources.map(|&resource| (resource, now)));
+        let resources = self.revoke(transaction);
+        self.last_backdated.extend(resources.into_iter().map(|resource| (resource, now)));
     }
 
     /// Whether a commit may have been backdated past `checked_at` since that timestamp was issued.
@@ -116,15 +128,13 @@ impl Usage {
             let last = self.last_used.entry(resource).or_default();
             *last = at.max(*last);
         }
-        self.version += u64::from(self.reservations.remove(&transaction).is_some());
+        self.revoke(transaction);
     }
 
     /// A transaction holds the horizon at or below its `since` for as long as it runs. So this is
     /// also what clears away the reservations of those that rolled back or lost their gateway.
     pub fn forget_before(&mut self, horizon: Timestamp) {
-        let ended = self.reservations.extract_if(.., |_, reservation| reservation.since < horizon);
-        self.version += ended.count() as u64;
-        self.revoked.retain(|_, since| *since >= horizon);
+        self.reservations.retain(|_, (reservation, _)| reservation.since >= horizon);
         self.last_used.retain(|_, used| *used > horizon);
         let forgotten = self.last_backdated.extract_if(.., |_, at| *at <= horizon);
         self.forgotten_upto = forgotten.map(|(_, at)| at).fold(self.forgotten_upto, Timestamp::max);

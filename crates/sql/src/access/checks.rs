@@ -200,6 +200,10 @@ impl Change {
             Action::Insert { .. } if self.returning.is_empty() => Privileges::INSERT,
             Action::Insert { .. } => Privileges::INSERT.with(Privileges::SELECT),
             Action::Search { effect, .. } => of(effect),
+            // It would change nothing, but it locks the rows that it matches, as `FOR UPDATE` does.
+            Action::Merge { arms, .. } if arms.iter().all(|arm| matches!(arm.effect, Effect::Nothing)) => {
+                Privileges::SELECT.with(Privileges::UPDATE)
+            }
             Action::Merge { arms, .. } => {
                 arms.iter().map(|arm| of(&arm.effect)).fold(Privileges::SELECT, Privileges::with)
             }

@@ -38,6 +38,8 @@ use crate::{Result, TransactionError};
 /// A gateway that says nothing for this long is taken to have served a read of the targets.
 const INQUIRY_TIMEOUT: Duration = Duration::from_secs(10);
 const INQUIRY_RETRY_INTERVAL: Duration = Duration::from_millis(200);
+/// Every gateway is sent each reservation, so a transaction with more targets is not backdated.
+const MAX_TARGETS: usize = 1_024;
 
 /// Says whether a transaction's user may delay the writers of a table, given the table's catalog key.
 pub type LockPolicy = Arc<dyn Fn(&Catalog, &str) -> bool + Send + Sync>;
@@ -59,6 +61,7 @@ pub(super) struct Backdating {
     /// The keys whose changes a listing of the catalog would show.
     pub listed_changes: BTreeSet<String>,
     reserved: BTreeSet<Resource>,
+    has_too_many_targets: bool,
     /// Each gives a bound on others' reads from before a reservation, or nothing if that is unknown.
     inquiries: Vec<oneshot::Receiver<Timestamp>>,
     /// Its reads have been overwritten, so its snapshot can never move.
@@ -206,7 +209,8 @@ impl Transaction {
 
     async fn reserve(&mut self, mut targets: BTreeSet<Resource>) -> Result<()> {
         targets.retain(|target| !self.backdating.reserved.contains(target));
-        if targets.is_empty() {
+        self.backdating.has_too_many_targets |= self.backdating.reserved.len() + targets.len() > MAX_TARGETS;
+        if targets.is_empty() || self.backdating.has_too_many_targets {
             return Ok(());
         }
         let (id, coordinator) = (self.identify(), self.coordinator.clone());
@@ -235,6 +239,9 @@ impl Transaction {
     pub(super) async fn ready_to_backdate(&mut self) -> Result<bool> {
         assert!(!self.reads.is_empty(), "without reads its snapshot could move during the commit");
         self.reserve_targets().await?;
+        if self.backdating.has_too_many_targets {
+            return Ok(false);
+        }
         for inquiry in std::mem::take(&mut self.backdating.inquiries) {
             if !inquiry.await.is_ok_and(|last_read| last_read <= self.snapshot) {
                 return Ok(false);

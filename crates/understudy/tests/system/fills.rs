@@ -210,6 +210,7 @@ async fn select_alone_gives_no_way_to_lock() {
         "SELECT * FROM sales FOR SHARE; SELECT * FROM sales WHERE id = 1 FOR UPDATE; \
          SELECT * FROM sales_view FOR UPDATE; SELECT * FROM totals, sales FOR UPDATE OF totals; \
          WITH s AS (SELECT * FROM sales) SELECT * FROM s FOR UPDATE; \
+         MERGE INTO sales USING totals ON true WHEN MATCHED THEN DO NOTHING; \
          CREATE TABLE child (id int REFERENCES sales); CREATE INDEX ON sales (amount); TRUNCATE sales",
     )
     .await;
