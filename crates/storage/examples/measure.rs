@@ -138,7 +138,8 @@ impl Slice {
         self.commit();
         let (rows, committing) = (rows.len(), started.elapsed());
         println!(
-            "{name:44} {rows} rows: build {building:.0?}, search {planning:.0?}, commit {committing:.0?}, undo {undo} bytes"
+            "{name:44} {rows} rows: build {building:.0?}, search {planning:.0?}, \
+             commit {committing:.0?}, undo {undo} bytes"
         );
     }
 

@@ -1,7 +1,9 @@
-//! What the log carries for storage.
+//! The log records of storage.
 //!
-//! A change states results, not requests: addresses already found, and files already written. Applying one
-//! therefore needs no search, no setting and no disk, and must be done to the state that it was planned on.
+//! A change is a physical record: it states results, such as addresses that have been found and
+//! files that have been written, and not the request that led to them. Applying one therefore needs
+//! no search, no setting and no disk, and gives the same state on both copies. In return, it must
+//! be applied to exactly the state on which it was planned.
 
 use std::sync::Arc;
 
@@ -15,25 +17,35 @@ use crate::part_id::PartId;
 use crate::recent::SharedRow;
 use crate::segment::Segment;
 
-/// The only way in which rows change. Logged, and applied alike by both copies.
+/// A log record, which is the only way in which stored rows change.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Change {
-    /// From [`SliceRows::plan`](crate::SliceRows::plan).
+    /// Adds uncommitted versions and journals them. [`SliceRows::plan`](crate::SliceRows::plan)
+    /// makes it.
     Write(Box<Written>),
-    /// From [`SliceRows::finish`](crate::SliceRows::finish).
+    /// Installs the result of a flush or a compaction.
+    /// [`SliceRows::finish`](crate::SliceRows::finish) makes it.
     Rewrite(Box<Rewritten>),
-    /// Commits or aborts. Does nothing if the transaction has nothing pending here.
+    /// Commits or aborts a transaction. It does nothing if the transaction has no unresolved
+    /// changes here, so it may be repeated.
     Resolve {
+        /// The transaction whose undo journals are to be resolved, in every table.
         transaction: TransactionId,
+        /// The decision, with the commit timestamp if it committed.
         outcome: Outcome,
     },
-    /// Undoes the statements numbered `from` and above.
+    /// Rolls back to a savepoint. The transaction stays open.
     Undo {
+        /// The transaction that is rolling back.
         transaction: TransactionId,
+        /// The first statement to undo. All later ones are undone too.
         from: Statement,
     },
-    /// Gives up the history that only snapshots older than this need. Never moves back.
+    /// Discards the history that only snapshots older than this timestamp need. The horizon never
+    /// moves back, so an earlier timestamp is ignored.
     AdvanceHorizon(Timestamp),
+    /// Removes a table at once, with its history and journals. The caller must know that no
+    /// snapshot will read it again.
     DropTable(TableId),
 }
 
@@ -42,7 +54,7 @@ pub enum Change {
 pub struct Written {
     pub(crate) shape: Arc<TableShape>,
     pub(crate) transaction: TransactionId,
-    /// Rows to append to a run, which may be a new one.
+    /// Rows to append to a run. If the id is not that of the open run, a new run is started.
     pub(crate) recent: Option<(PartId, Vec<SharedRow>)>,
     pub(crate) segments: Vec<(PartId, Arc<Segment>)>,
     pub(crate) entries: Vec<(PartId, Statement, Effect)>,
@@ -54,12 +66,13 @@ pub struct Rewritten {
     pub(crate) table: TableId,
     pub(crate) inputs: Vec<PartId>,
     pub(crate) outputs: Vec<(PartId, Part)>,
-    /// What becomes of the journal entries that referred to the inputs.
+    /// The journal entries that referred to the inputs, translated to addresses in the outputs.
     pub(crate) entries: Vec<(TransactionId, PartId, Statement, Effect)>,
 }
 
 impl Change {
-    /// The paths of the new files that it names.
+    /// The paths of the new files that the change refers to. A copy must have them before it
+    /// applies the change.
     pub fn files(&self) -> Vec<String> {
         paths(self.segments())
     }

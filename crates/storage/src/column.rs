@@ -7,7 +7,8 @@ use arrow::datatypes::{
 };
 use understudy_rows::{Column, ColumnType, Value, ValueError, array_of, value_at};
 
-/// An array as the machine sees it, for the loops that must not build a [`Value`] for each row.
+/// The values of an array as a plain slice, for loops that cannot afford to build a [`Value`] for
+/// each row.
 #[derive(Clone, Copy)]
 pub(crate) enum Native<'a> {
     I16(&'a [i16]),
@@ -42,13 +43,14 @@ pub(crate) fn take(array: &dyn Array, indices: &UInt32Array) -> ArrayRef {
     arrow::compute::take(array, indices, None).expect("every stored type can be gathered")
 }
 
-/// What `rows` rows written without `column` hold in it.
+/// The values of `column` in `rows` rows that were written before the column was added.
 pub(crate) fn missing_values(column: &Column, rows: usize) -> crate::Result<ArrayRef> {
     let one = array_of(column.column_type, [&column.missing])?;
     Ok(take(&one, &UInt32Array::from_value(0, rows)))
 }
 
-/// The bytes of the array's own values, whatever larger buffers it shares.
+/// The size of the array's own values. Arrow's measure would count all of any buffer that the array
+/// shares with others.
 pub(crate) fn decoded_bytes(array: &dyn Array) -> usize {
     const VIEW_BYTES: usize = size_of::<u128>();
     match array.data_type() {
@@ -58,7 +60,7 @@ pub(crate) fn decoded_bytes(array: &dyn Array) -> usize {
     }
 }
 
-/// About what [`decoded_bytes`] will be for this row.
+/// An estimate of what this row will add to [`decoded_bytes`] once it is in arrays.
 pub(crate) fn row_bytes(row: &[Value]) -> usize {
     let bytes = |value: &Value| match value {
         Value::Text(text) => 16 + text.len(),
@@ -68,7 +70,8 @@ pub(crate) fn row_bytes(row: &[Value]) -> usize {
     row.iter().map(bytes).sum()
 }
 
-/// Applying a change cannot fail, so a value that an array could not hold is refused here.
+/// Refuses values that arrays of these types could not hold. This has to be found out before a
+/// write is logged, because applying a change cannot fail.
 pub(crate) fn check_types(
     values: &[Value],
     types: impl ExactSizeIterator<Item = ColumnType>,

@@ -1,4 +1,8 @@
 //! The names and checksums of segment files.
+//!
+//! A file has two kinds of checksum. The one in its header covers the whole file, and is used to
+//! check a file without knowing anything else about it. Each [`Piece`] also has its own, so that a
+//! read need fetch and check only what it uses.
 
 use std::fmt;
 
@@ -6,7 +10,8 @@ use serde::{Deserialize, Serialize};
 use understudy_placement::{Incarnation, SliceId, WorkerId};
 use xxhash_rust::xxh3::xxh3_64;
 
-/// Names a file by its slice and the process that wrote it. Displays as its path.
+/// Names a file by its slice and by the process that wrote it, so that two processes never choose
+/// the same name. It displays as its path.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub(crate) struct FileId {
     pub slice: SliceId,
@@ -22,7 +27,7 @@ impl fmt::Display for FileId {
     }
 }
 
-/// A stretch of a file that is read, checked, decoded and cached as one.
+/// A range of a file's bytes that is read, checked, decoded and cached as a unit.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct Piece {
     pub offset: u64,
@@ -37,7 +42,7 @@ impl Piece {
 }
 
 pub(crate) const MAGIC: &[u8] = b"PAR1";
-/// The magic, and a checksum of all that follows the header.
+/// The header holds Parquet's magic number, and then a checksum of all that follows the header.
 pub(crate) const HEADER_BYTES: usize = MAGIC.len() + size_of::<u64>();
 
 pub(crate) fn header_for(body: &[u8]) -> Vec<u8> {

@@ -1,11 +1,21 @@
-//! The undo journal: what each transaction created and which before-images it replaced, by reference.
+//! The undo journal: the versions that a transaction has created, and the before-images that it has
+//! replaced.
 //!
-//! Old versions stay where they are, so the journal holds only their positions: a few bytes for a small
-//! change, and at most a bit a row for a bulk one. Until it commits, a transaction's new versions are hidden
-//! and its before-images are not, so undoing a statement, or all of them, is forgetting its entries.
+//! A conventional undo log copies each old value, because the new one overwrites it. Here old
+//! versions stay where they are, so the journal holds only their positions, as compressed bitmaps.
+//! That costs a few bytes for a small change, and at most one bit for each row in a bulk change.
 //!
-//! Within one transaction a position is created at most once and replaced at most once. That is why the
-//! effect of some statements can be subtracted from the total.
+//! Until a transaction commits, its new versions are hidden and its before-images are not. Undoing
+//! a statement, or the whole transaction, is therefore just forgetting the journal's entries. It
+//! touches no row, takes one log record, and cannot be left half done by a crash.
+//!
+//! The journal keeps each statement's [`Effect`] as well as the total, for savepoints and because a
+//! statement must not see its own changes. Within one transaction a position is created at most
+//! once and replaced at most once, which is why the effect of some statements can be subtracted
+//! from the total. [`UndoJournal::record`] asserts this.
+//!
+//! The journal has no file of its own. It is part of the slice's state, which the log and the
+//! checkpoints make durable.
 
 use std::collections::BTreeMap;
 
@@ -15,7 +25,8 @@ use understudy_placement::Statement;
 
 use crate::part_id::PartId;
 
-/// Set operations rewrite a whole container of up to 4,096 positions, which a few single edits beat.
+/// An operation on two bitmaps rewrites a whole container of up to 4,096 positions. For up to this
+/// many positions, handling them one at a time is quicker.
 const FEW_POSITIONS: u64 = 32;
 
 pub(crate) fn insert_all(set: &mut RoaringBitmap, positions: &RoaringBitmap) {
@@ -26,6 +37,7 @@ pub(crate) fn insert_all(set: &mut RoaringBitmap, positions: &RoaringBitmap) {
     }
 }
 
+/// The intersection of two sets, of which the first is often tiny.
 pub(crate) fn common(positions: &RoaringBitmap, set: &RoaringBitmap) -> RoaringBitmap {
     if positions.len() <= FEW_POSITIONS {
         positions.iter().filter(|&position| set.contains(position)).collect()
@@ -45,6 +57,7 @@ fn remove_all(set: &mut RoaringBitmap, positions: &RoaringBitmap) {
 /// What some changes did to one part.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Effect {
+    /// The new versions.
     pub created: RoaringBitmap,
     /// The before-images: versions that were replaced by another, or deleted.
     pub replaced: RoaringBitmap,
@@ -74,7 +87,7 @@ impl Effect {
         &self.created | &self.replaced
     }
 
-    /// Those of `positions` that it created or replaced.
+    /// Those of `positions` that were created or replaced.
     pub fn touched_among<'a>(&'a self, positions: &'a RoaringBitmap) -> impl Iterator<Item = u32> + 'a {
         let sets = [&self.created, &self.replaced].into_iter();
         sets.filter(|set| !set.is_disjoint(positions)).flat_map(move |set| set & positions)
@@ -92,7 +105,8 @@ impl Effect {
         insert_all(hidden, &self.created);
     }
 
-    /// An estimate that does not depend on how the sets happen to be represented, so both copies agree on it.
+    /// An estimate of the memory used. It does not depend on how the sets happen to be represented,
+    /// so that both copies of a slice arrive at the same figure.
     pub fn memory_bytes(&self) -> u64 {
         const OVERHEAD_BYTES: u64 = 160;
         let bytes = |set: &RoaringBitmap| (2 * set.len()).min(u64::from(set.max().unwrap_or(0)) / 8 + 2);
@@ -110,16 +124,26 @@ pub(crate) struct UndoJournal {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Entries {
     pub by_statement: BTreeMap<Statement, Effect>,
+    /// The union of the statements' effects.
     pub total: Effect,
 }
 
 impl UndoJournal {
     pub fn record(&mut self, part: PartId, statement: Statement, effect: &Effect) {
         let entries = self.parts.entry(part).or_default();
+        assert!(
+            common(&effect.created, &entries.total.created).is_empty(),
+            "a transaction created a version twice"
+        );
+        assert!(
+            common(&effect.replaced, &entries.total.replaced).is_empty(),
+            "a transaction replaced a version twice"
+        );
         entries.by_statement.entry(statement).or_default().add(effect);
         entries.total.add(effect);
     }
 
+    /// Forgets the entries of statement `first` and of all later ones.
     pub fn undo_from(&mut self, first: Statement) {
         self.parts.retain(|_, entries| {
             for undone in entries.by_statement.split_off(&first).values() {

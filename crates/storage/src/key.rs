@@ -1,11 +1,13 @@
-//! Keys as byte strings that compare as their values do.
+//! Order-preserving key encoding: keys as byte strings that compare as their values do.
 //!
-//! Each value is self-delimiting, so the encoding of a key's leading columns is a prefix of the key's, and of
-//! no key that differs in them. Integers take only the bytes that they need, which keeps most keys within the
-//! sixteen bytes that are sorted in registers.
+//! Each value is self-delimiting. The encoding of a key's leading columns is therefore a prefix of
+//! the encoding of the whole key, and is not a prefix of any key that differs in those columns.
+//! Integers take only the bytes that they need, which keeps most keys within the sixteen bytes that
+//! [`Keys::sort`] can compare in registers.
 //!
-//! An *index key* is a table's key with its distribution columns moved to the front, so that one index finds
-//! both a row and everything that is placed with it, such as the lines of a receipt.
+//! An *index key* is a table's primary key with the distribution columns moved to the front. One
+//! index can then find both a single row and all the rows that share its distribution values, such
+//! as the lines of a receipt.
 
 use arrow::array::ArrayRef;
 use serde::{Deserialize, Serialize};
@@ -14,7 +16,8 @@ use understudy_rows::{TableShape, Value};
 use crate::column::{Native, stored_value};
 
 const BYTES_TAG: u8 = 0x01;
-/// An integer's tag is this plus its length, or one less than this minus its length if it is negative.
+/// The first byte of an integer is this plus its length. For a negative integer it is one less than
+/// this, minus its length. Either way, the tags sort as the integers do.
 const ZERO_TAG: u8 = 0x80;
 const NULL_TAG: u8 = 0xff;
 
@@ -68,7 +71,8 @@ fn integer_tag(negative: bool, length: u8) -> u8 {
     if negative { ZERO_TAG - 1 - length } else { ZERO_TAG + length }
 }
 
-/// Ends in two zeros, which an escape keeps out of the body.
+/// Ends the string with two zero bytes. A zero inside it is followed by 0xff, so that it cannot be
+/// taken for the end.
 fn encode_bytes(bytes: &[u8], into: &mut Vec<u8>) {
     into.push(BYTES_TAG);
     for piece in bytes.split_inclusive(|&byte| byte == 0) {
@@ -163,12 +167,13 @@ impl Keys {
         (0..self.len()).map(|index| self.get(index))
     }
 
-    /// How many keys at the start of a sorted list are `before`.
+    /// How many keys at the start of a sorted list satisfy `before`, by binary search.
     pub fn count_while(&self, before: impl Fn(&[u8]) -> bool) -> usize {
         self.bisect(0, self.len(), before)
     }
 
-    /// The same, where the first `known` keys are `before` and the answer is probably not much more.
+    /// Like [`count_while`](Self::count_while), by exponential search. The first `known` keys are
+    /// known to satisfy `before`, and the answer is expected to be not much more.
     pub fn gallop_while(&self, known: usize, before: impl Fn(&[u8]) -> bool) -> usize {
         let (mut low, mut stride) = (known, 1);
         while low + stride <= self.len() && before(self.get(low + stride - 1)) {
@@ -219,7 +224,7 @@ impl Keys {
         entries.into_iter().map(|(_, _, index)| index).collect()
     }
 
-    /// The distinct keys in order, and where each of the original keys is among them.
+    /// The distinct keys in order, and for each original key its index among them.
     pub fn distinct(&self) -> (Keys, Vec<u32>) {
         let (mut distinct, mut indexes) = (Keys::default(), vec![0; self.len()]);
         let mut previous = None;

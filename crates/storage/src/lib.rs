@@ -1,20 +1,66 @@
-//! The rows of one copy of a slice: recent rows, segments and the undo journal.
+//! The storage engine: multi-version concurrency control (MVCC) over a log-structured column store.
 //!
-//! A table's rows lie in *parts*: runs of recent rows in memory, and immutable segments on disk. A version
-//! of a row is written once, at an address (part, position), and never overwritten. Changing a row appends a
-//! new version and notes the address of the old one, its *before-image*, in the transaction's undo journal.
-//! Commit, rollback, snapshot reads and the check at commit are all arithmetic on those sets of addresses.
+//! This crate holds the rows of one copy of one slice. It is synchronous and deterministic.
 //!
-//! Two rules shape the interface:
+//! # Versions and before-images
 //!
-//! - State changes only by [`SliceRows::apply`], which is deterministic and cannot fail. The acting primary
-//!   does the thinking beforehand ([`SliceRows::plan`], [`SliceRows::finish`]) and both copies apply the
-//!   resulting [`Change`].
-//! - Methods of [`SliceRows`] run under the slice's lock and never touch the disk. Whatever may is a method
-//!   of a value that outlives the lock: [`Lookup::fetch`], [`Write::bulk`], [`Write::fetch`], [`Job::run`]
-//!   and everything on a [`TableView`].
+//! A table's rows in one slice form a *tablet*, and a tablet consists of *parts*. A part is either
+//! a *run* of recent rows in memory (a memtable) or an immutable *segment* on disk. Each version of
+//! a row is written once, at an *address* that consists of a part and a position in it, and is
+//! never overwritten.
 //!
-//! There is no log here, and no locks, prepares or decisions. `docs/design/storage.md` gives the tour.
+//! Changing a row appends the new version and records two addresses in the transaction's *undo
+//! journal*: that of the new version, and that of the version it replaces, which is called its
+//! *before-image*. The before-image itself is not copied, because it is still where it was.
+//!
+//! Each part has a *hidden set*: the positions that the newest committed state does not show. A new
+//! version starts in that set. Commit takes the transaction's new versions out of it, puts the
+//! before-images in, and keeps both sets in the part's *history* under the commit timestamp.
+//! Rollback only forgets the journal. A reader at an older snapshot starts from the hidden set and
+//! undoes the later commits.
+//!
+//! ```text
+//!                        position 0    position 1    hidden    journal or history
+//! committed at 10        (k, 'old')                  {}
+//! T updates k            (k, 'old')    (k, 'new')    {1}       T:  created {1}, replaced {0}
+//! T commits at 20        (k, 'old')    (k, 'new')    {0}       20: created {1}, replaced {0}
+//! a reader at 15 undoes commit 20, and so hides      {1}
+//! the horizon passes 20  garbage       (k, 'new')    {0}
+//! ```
+//!
+//! The *horizon* is the oldest snapshot that may still be read. History behind it is discarded, and
+//! compaction then reclaims the versions that only that history could show.
+//!
+//! # Invariants
+//!
+//! 1. A version is hidden from the moment that it is written until its transaction commits. No
+//!    failure during a rollback can therefore expose it.
+//! 2. A transaction creates a position at most once, and replaces it at most once.
+//! 3. A commit replaces only versions that the committed state shows. Changes to one key therefore
+//!    commit in the order in which they were made.
+//! 4. A flush or a compaction changes the addresses of versions, and never what a reader sees.
+//! 5. The id of a part and the name of a file are never reused.
+//!
+//! The `tablet` and `journal` modules assert the first three, the row count that the fourth
+//! implies, and the order of part ids. The model test in `tests/model` checks what readers see.
+//!
+//! # Two rules for callers
+//!
+//! - The state changes only through [`SliceRows::apply`], which is deterministic and cannot fail.
+//!   The acting primary makes every choice beforehand, in [`SliceRows::plan`] or
+//!   [`SliceRows::finish`], and both copies apply the resulting [`Change`].
+//! - The methods of [`SliceRows`] run under the slice's lock, so they never touch the disk.
+//!   Whatever may read or write a file is a method of a value that outlives the lock:
+//!   [`Lookup::fetch`], [`Write::bulk`], [`Write::fetch`], [`Job::run`], and everything on a
+//!   [`TableView`].
+//!
+//! # What is left to others
+//!
+//! The write-ahead log, replication, and the syncing and deleting of files belong to the `fallback`
+//! crate. Locks, two-phase commit and the choice of the horizon belong to `transaction`.
+//! `docs/design/storage.md` gives the overview.
+
+#![warn(missing_docs)]
 
 mod change;
 mod column;

@@ -1,10 +1,15 @@
-//! A part of a table: some stored versions, which of them are current, and how that came to be.
+//! A part of a table: stored versions, the set of those that are hidden, and the history of that
+//! set.
 //!
-//! `hidden` describes the newest committed state. An older snapshot is reached by undoing the commits after
-//! it, so a fresh one, which is nearly every one, pays almost nothing. The history is the undo journal of
-//! committed transactions. It is trimmed at the horizon, and moves into the file when the part is rewritten.
+//! `hidden` describes the newest committed state. A reader reaches an older snapshot by undoing the
+//! commits after it. Nearly every snapshot is recent, and so has almost nothing to undo.
 //!
-//! A hidden version is thus one of: not yet committed, a before-image that some snapshot needs, or garbage.
+//! The history is what remains of the undo journals of committed transactions. It is trimmed at the
+//! horizon. When the part is rewritten, its history moves out of memory and into the new file, as
+//! *stamps*: the commit timestamps at which each version was created and replaced.
+//!
+//! A hidden version is therefore one of three things: an uncommitted version, a before-image that
+//! some snapshot may still read, or garbage.
 
 use std::ops::Bound;
 use std::sync::Arc;
@@ -21,6 +26,7 @@ use crate::recent::Run;
 use crate::segment::{CREATED, REPLACED, Segment};
 use crate::settings::weight;
 
+/// Where a part's versions are stored.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Body {
     Recent(Run),
@@ -30,19 +36,24 @@ pub(crate) enum Body {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Part {
     pub body: Body,
+    /// The positions that the newest committed state does not show.
     pub hidden: Arc<RoaringBitmap>,
     pub history: History,
 }
 
+/// What each commit ahead of the horizon did to one part.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct History {
-    /// By timestamp and then by arrival. Commits arrive only roughly in order of timestamp.
+    /// Ordered by timestamp and then by arrival, since commits arrive only roughly in the order of
+    /// their timestamps.
     #[serde(deserialize_with = "understudy_host::codec::untrusting_map")]
     commits: OrdMap<(Timestamp, u64), Arc<Effect>>,
     /// How many commits have ever arrived.
     pub arrivals: u64,
-    /// A sum over all of them, which tells one set of commits from another.
+    /// A sum of hashes of every commit that has ever arrived, which tells one set of commits from
+    /// another.
     fingerprint: u64,
+    /// How many versions the commits in the history replaced.
     pub before_images: u64,
     pub memory_bytes: u64,
 }
@@ -63,6 +74,7 @@ impl History {
         self.commits.len()
     }
 
+    /// Whether advancing the horizon to `horizon` would trim anything.
     pub fn reaches_back_to(&self, horizon: Timestamp) -> bool {
         self.commits.get_min().is_some_and(|((at, _), _)| *at <= horizon)
     }
@@ -84,11 +96,13 @@ impl History {
         later.into_iter().flatten().map(|((at, _), effect)| (*at, &**effect))
     }
 
+    /// The commits that were recorded after [`arrivals`](Self::arrivals) had the given value.
     pub fn arrived_since(&self, arrivals: u64) -> impl Iterator<Item = (Timestamp, &Effect)> {
         let newer = self.commits.iter().filter(move |((_, arrival), _)| *arrival >= arrivals);
         newer.map(|((at, _), effect)| (*at, &**effect))
     }
 
+    /// The fingerprint of the commits that `snapshot` sees.
     pub fn fingerprint_at(&self, snapshot: Timestamp) -> u64 {
         self.after(snapshot).fold(self.fingerprint, |sum, (at, _)| sum.wrapping_sub(fingerprint_of(at)))
     }
@@ -116,6 +130,11 @@ impl Part {
             Body::Recent(run) => run.rows,
             Body::Segment(segment) => segment.rows,
         }
+    }
+
+    /// How many of its versions the newest committed state shows.
+    pub fn live_rows(&self) -> u64 {
+        u64::from(self.rows()) - self.hidden.len()
     }
 
     pub fn weight(&self) -> usize {
@@ -152,7 +171,8 @@ impl Part {
         self.segment().is_some_and(|segment| segment.newest_stamp > snapshot)
     }
 
-    /// Whether it is a segment that costs the undo budget nothing, and that no horizon will alter or remove.
+    /// Whether this is a segment that holds no undo information, and that no advance of the horizon
+    /// will alter or remove.
     pub fn is_inactive(&self, horizon: Timestamp) -> bool {
         self.segment().is_some()
             && self.history.len() == 0

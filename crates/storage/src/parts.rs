@@ -1,10 +1,15 @@
-//! The parts of one tablet, arranged so that nothing done often has to look at them all.
+//! The parts of one tablet, indexed so that frequent operations need not visit them all.
 //!
-//! A large tablet has tens of thousands. Parts are numbered as they come, and neighbours tend to hold like rows, so
-//! they are put on *groups* by number, and a group's zone maps rule out all of its parts at once. A group never gains
-//! a part and a segment never changes, so those zone maps stay true.
+//! A large tablet has tens of thousands of parts. They are numbered as they are made, and
+//! neighbours tend to hold similar rows. Consecutive parts are therefore gathered into *segment
+//! groups*, whose zone maps let a search skip a whole group at once. A group never gains a part and
+//! a segment never changes, so those zone maps stay true.
 //!
-//! Only the parts are replicated. Two copies may have shelved them differently, which changes no result.
+//! Advancing the horizon concerns only the parts that have been changed lately. Those are listed
+//! separately, as the *active* parts.
+//!
+//! Only the parts themselves are replicated. Two copies may group them differently, which changes
+//! no result.
 
 use std::ops::{Bound, Deref, RangeInclusive};
 use std::sync::Arc;
@@ -20,21 +25,21 @@ use crate::zone_map::ZoneMap;
 
 type ById = OrdMap<PartId, Arc<Part>>;
 
-/// Beyond this, a group holds the square root of the number of parts.
+/// A group holds the square root of the number of parts, but at least this many.
 const MIN_GROUP_PARTS: usize = 8;
 
 #[derive(Clone, Default)]
 pub(crate) struct Parts {
     all: ById,
-    /// In order. Only the parts after the last group are on none.
+    /// In order of id. Only the parts after the last group belong to none.
     groups: Arc<Vec<Arc<SegmentGroup>>>,
-    /// At least those that are not [at rest](Part::is_inactive).
+    /// Every part that is not [inactive](Part::is_inactive), and perhaps some that are.
     active: OrdSet<PartId>,
 }
 
 pub(crate) struct SegmentGroup {
     ids: RangeInclusive<PartId>,
-    /// Of the columns that all of its parts have zone maps for.
+    /// Only for the columns for which every part in the group has a zone map.
     zone_maps: Vec<(Column, ZoneMap)>,
 }
 
@@ -62,7 +67,7 @@ impl SegmentGroup {
 }
 
 impl Parts {
-    /// All but those on groups that are not `wanted`, in order.
+    /// The parts in order, leaving out those in groups that are not `wanted`.
     pub fn in_groups(
         &self,
         wanted: impl Fn(&SegmentGroup) -> bool,
@@ -71,7 +76,7 @@ impl Parts {
         groups.flat_map(|group| self.all.range(group.ids.clone())).chain(self.ungrouped())
     }
 
-    /// All but some that are at rest, in order.
+    /// The active parts, in order. Some may have become inactive since they were listed.
     pub fn active(&self) -> impl Iterator<Item = (PartId, &Arc<Part>)> {
         self.active.iter().map(|id| (*id, &self.all[id]))
     }
@@ -104,13 +109,14 @@ impl Parts {
             if self.all.range(ids.clone()).next().is_none() {
                 Arc::make_mut(&mut self.groups).remove(index);
             } else if part.segment().is_none() {
-                // While the run was there, the group could rule out nothing.
+                // A run has no zone maps, so the group has had none. It may have some now.
                 Arc::make_mut(&mut self.groups)[index] = Arc::new(SegmentGroup::of(&self.all, ids));
             }
         }
         part
     }
 
+    /// Gives access to a part in order to change it, which makes it active.
     pub fn change(&mut self, id: PartId) -> &mut Part {
         if !self.active.contains(&id) {
             self.active.insert(id);

@@ -1,7 +1,10 @@
-//! Recent rows: an append-only run of versions in memory, which a flush will turn into a segment.
+//! Recent rows (the memtable): an append-only run of versions in memory, which a flush will turn
+//! into a segment.
 //!
-//! The last few are kept as rows. Before them lie Arrow chunks, merged as a binary counter carries, so a run
-//! is a handful of chunks that scan as a segment's blocks do, and a reader's copy of it is a few pointers.
+//! The last few versions are kept as rows, in the *tail*. A full tail becomes a *chunk* of Arrow
+//! arrays, and chunks of similar size are merged, as the digits of a binary counter carry. A run is
+//! therefore a handful of chunks. A scan reads them as it does a segment's blocks, and a reader can
+//! take its own copy of the run by copying a few pointers.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -83,7 +86,7 @@ impl Run {
         self.chunks.push(Arc::new(chunk));
     }
 
-    /// `None` for a position in the tail.
+    /// The chunk that holds `position`, or `None` if the position is in the tail.
     pub fn chunk_containing(&self, position: u32) -> Option<&Chunk> {
         let earlier = self.chunks.partition_point(|chunk| chunk.start + chunk.rows as u32 <= position);
         self.chunks.get(earlier).map(Arc::as_ref)
@@ -163,7 +166,8 @@ impl<'de> Deserialize<'de> for Run {
     }
 }
 
-/// Finds a run's versions by key. Only writers use it, under the slice's lock, so it is never copied.
+/// A hash index from each key to its versions in a run. Only writers use it, and they hold the
+/// slice's lock, so it is never copied.
 #[derive(Default)]
 pub(crate) struct RunIndex {
     newest: HashMap<SmallVec<[u8; 16]>, u32, FixedState>,
@@ -195,7 +199,7 @@ impl RunIndex {
         self.previous.push(self.newest.insert(SmallVec::from_slice(buffer), position));
     }
 
-    /// In no order.
+    /// The distinct keys of the run, in no particular order.
     pub fn keys(&self) -> impl ExactSizeIterator<Item = &[u8]> {
         self.newest.keys().map(SmallVec::as_slice)
     }

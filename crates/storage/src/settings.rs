@@ -1,21 +1,25 @@
 //! The sizes that storage aims for.
 //!
-//! They guide plans and never `apply`, so two copies need not agree on them. Wide rows count as several (see
-//! [`weight`]), so each limit on rows is also a limit on memory.
+//! They affect only how changes are planned and never how they are applied, so two copies need not
+//! agree on them. A wide row counts as several (see [`weight`]), so each limit on rows is also a
+//! limit on memory.
 
+/// The sizes of one worker's cache, blocks, runs and segments.
 #[derive(Clone, Debug)]
 pub struct Settings {
     /// The budget for decoded columns, directories and key indexes.
     pub cache_bytes: u64,
-    /// The rows of a segment that are decoded, cached and skipped together.
+    /// The number of rows in a block, which is the unit in which a segment is decoded, cached and
+    /// skipped.
     pub block_rows: usize,
-    /// The entries of a key index that are decoded together.
+    /// The number of entries in a page of a key index, which is decoded as a unit.
     pub index_page_keys: usize,
     /// A run of recent rows is closed and flushed at this size.
     pub flush_rows: usize,
-    /// A bulk write of this many rows bypasses the log and the recent rows.
+    /// A bulk write of at least this many rows goes straight to segments, so that its rows pass
+    /// through neither the log nor a run.
     pub bulk_rows: usize,
-    /// The size of a full-grown segment. A compaction holds about four in memory.
+    /// The size of a full segment. A compaction holds about four of them in memory.
     pub segment_rows: usize,
 }
 
@@ -33,8 +37,9 @@ impl Default for Settings {
 }
 
 impl Settings {
-    /// Half of a worker's memory is the cache, less what any process needs. Where it has little, segments are small
-    /// enough for the compactions of several slices to fit beside that.
+    /// Scales the sizes to a worker's memory. The cache gets half of it, less what any process
+    /// needs. On a small worker the segments shrink, so that the compactions of several slices fit
+    /// beside the cache.
     pub fn fit_to(&mut self, worker_bytes: u64) {
         const BYTES_PER_SEGMENT_ROW: u64 = 4 << 10;
         /// Threads, connections and the allocator's partly used pages, as measured.
@@ -58,7 +63,8 @@ impl Settings {
     }
 }
 
-/// The size of some rows, in rows of ordinary width.
+/// The size of some rows for the purpose of [`Settings`]: their number, or if they are wide, the
+/// number of ordinary rows that would take as much memory.
 pub(crate) fn weight(rows: usize, decoded_bytes: usize) -> usize {
     const ORDINARY_ROW_BYTES: usize = 128;
     rows.max(decoded_bytes / ORDINARY_ROW_BYTES)

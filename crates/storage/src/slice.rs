@@ -1,6 +1,8 @@
 //! One copy of one slice: a tablet for each table, changed only by [`SliceRows::apply`].
 //!
-//! [`State`] is what is replicated and checkpointed. The rest can be derived from it, or is this process's own.
+//! This is the state machine that the log drives. [`State`] is the part that is replicated and
+//! checkpointed. Everything else in [`SliceRows`] can be derived from it, or belongs to this
+//! process alone.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -33,6 +35,8 @@ impl State {
     }
 }
 
+/// The rows of every table in one copy of a slice. The caller keeps it behind the slice's lock, and
+/// none of its methods touches the disk.
 pub struct SliceRows {
     pub(crate) store: Arc<Store>,
     pub(crate) slice: SliceId,
@@ -44,26 +48,31 @@ pub struct SliceRows {
     pub(crate) changed_tables: Mutex<BTreeSet<TableId>>,
 }
 
+/// The size of one table in one copy of a slice.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct TableSize {
-    /// Committed rows.
+    /// The rows that the newest committed state shows.
     pub rows: u64,
-    /// Segments on disk and recent rows in memory.
+    /// The bytes of segments on disk and of runs in memory, hidden versions included.
     pub bytes: u64,
+    /// The number of files.
     pub segments: u64,
+    /// The versions that are in memory and have yet to be flushed.
     pub recent_rows: u64,
 }
 
-/// What a copy spends on being able to undo, and on what has been undone.
+/// The space that a copy spends on rollback and on old snapshots.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct UndoSpace {
-    /// The sets of positions, of open transactions and of commits ahead of the horizon.
+    /// The memory of the undo journals of open transactions, and of the histories of commits ahead
+    /// of the horizon.
     pub journal_bytes: u64,
-    /// The before-images that those sets name.
+    /// The before-images that those journals and histories refer to, and so keep from being
+    /// reclaimed.
     pub pinned_bytes: u64,
     /// The new versions of open transactions.
     pub undecided_bytes: u64,
-    /// Versions that nobody can see, and that lie among others until a compaction.
+    /// Versions that no reader can see, and that take up space until their part is compacted.
     pub dead_rows: u64,
 }
 
@@ -77,6 +86,7 @@ impl std::ops::AddAssign for UndoSpace {
 }
 
 impl SliceRows {
+    /// An empty slice, whose files will be kept in `store`.
     pub fn new(store: Arc<Store>, slice: SliceId) -> SliceRows {
         SliceRows::from_state(store, slice, State::default())
     }
@@ -100,6 +110,13 @@ impl SliceRows {
         SliceRows { store, slice, state, run_indexes, written, changed_tables }
     }
 
+    /// Applies one log record. Copies that apply the same changes in the same order reach the same
+    /// state.
+    ///
+    /// # Panics
+    ///
+    /// If the change was planned on a different state, or would break one of the crate's
+    /// invariants. To carry on would be to give wrong answers.
     pub fn apply(&mut self, change: &Change) {
         change.segments().into_iter().for_each(|segment| self.store.note_user(segment));
         let horizon = self.state.horizon;
@@ -159,6 +176,7 @@ impl SliceRows {
         self.retire(table, removed);
     }
 
+    /// Releases what this process holds for parts that have left the state.
     fn retire(&mut self, table: TableId, removed: Removed) {
         for (id, part) in removed {
             self.run_indexes.remove(&(table, id));
@@ -171,6 +189,7 @@ impl SliceRows {
         self.state.horizon
     }
 
+    /// The tables that have been written here and not dropped, in order of id.
     pub fn tables(&self) -> Vec<TableId> {
         self.state.tablets.keys().copied().collect()
     }
@@ -180,10 +199,11 @@ impl SliceRows {
         self.tablet(table).map(|tablet| tablet.journals.keys().copied().collect()).unwrap_or_default()
     }
 
+    /// Measures a table from what is in memory. A table that was never written here has size zero.
     pub fn size(&self, table: TableId) -> TableSize {
         let mut size = TableSize::default();
         for part in self.tablet(table).into_iter().flat_map(|tablet| tablet.parts.values()) {
-            size.rows += u64::from(part.rows()) - part.hidden.len();
+            size.rows += part.live_rows();
             size.bytes += part.stored_bytes();
             match part.body {
                 Body::Recent(_) => size.recent_rows += u64::from(part.rows()),
@@ -205,7 +225,8 @@ impl SliceRows {
         runs.count() > BACKLOG_RUNS
     }
 
-    /// The bytes of journal and retained before-images, for all transactions and snapshots.
+    /// What counts against the undo budget: the journals, the histories, and the before-images that
+    /// they retain.
     pub fn undo_bytes(&self) -> u64 {
         let parts = self.state.tablets.values().flat_map(|tablet| tablet.parts.active());
         let committed = parts.map(|(_, part)| {
@@ -214,7 +235,8 @@ impl SliceRows {
         committed.chain(self.written.keys().map(|transaction| self.undo_bytes_of(*transaction))).sum()
     }
 
-    /// [`undo_bytes`](Self::undo_bytes) taken apart, for an operator.
+    /// A breakdown of [`undo_bytes`](Self::undo_bytes) for an operator, together with uncommitted
+    /// and dead versions. It visits every part.
     pub fn undo_space(&self) -> UndoSpace {
         let mut space = UndoSpace::default();
         for tablet in self.state.tablets.values() {
@@ -236,6 +258,7 @@ impl SliceRows {
         space
     }
 
+    /// One unresolved transaction's share of [`undo_bytes`](Self::undo_bytes).
     pub fn undo_bytes_of(&self, transaction: TransactionId) -> u64 {
         let mut bytes = 0;
         for tablet in
@@ -250,12 +273,12 @@ impl SliceRows {
         bytes
     }
 
-    /// The paths of the files that the state names.
+    /// The paths of the segments in the current state.
     pub fn files(&self) -> Vec<String> {
         paths(self.state.segments())
     }
 
-    /// Those, and the rest of [`Store::files_in_use`].
+    /// The paths of the slice's files that must not be deleted yet. See [`Store::files_in_use`].
     pub fn files_in_use(&self) -> Vec<String> {
         self.store.files_in_use(self.slice)
     }

@@ -1,6 +1,7 @@
-//! The whole state of a slice's rows at one moment, for checkpoints, catch-up and comparing copies.
+//! A copy of a slice's whole state at one moment, for checkpoints, for catch-up and for comparing
+//! copies.
 //!
-//! It holds the recent rows and undo journals by value and the segments by name.
+//! It holds the recent rows and the undo journals by value, and the segments by name.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -16,7 +17,9 @@ use crate::column::stored_value;
 use crate::slice::State;
 use crate::{Result, SliceRows, Store, TableView, key};
 
-/// Cheap to take; encode it off the lock.
+/// The state of a [`SliceRows`] at one point in its log, uncommitted changes included. It shares
+/// its memory with the slice, so it is cheap to take under the lock. Encode it after releasing the
+/// lock.
 #[derive(Clone)]
 pub struct StateSnapshot {
     pub(crate) store: Arc<Store>,
@@ -24,14 +27,17 @@ pub struct StateSnapshot {
     pub(crate) state: State,
 }
 
-/// Equal for equal rows, however they are laid out.
+/// A checksum of a table's rows. It is equal for equal rows, however they are divided among parts.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Digest {
+    /// The number of rows.
     pub rows: u64,
+    /// The sum of their hashes.
     pub hash: u64,
 }
 
 impl SliceRows {
+    /// Captures the current state. Its files stay in use for as long as the result lives.
     pub fn snapshot(&self) -> StateSnapshot {
         StateSnapshot { store: self.store.clone(), slice: self.slice, state: self.state.clone() }
     }
@@ -43,6 +49,8 @@ impl SliceRows {
 }
 
 impl StateSnapshot {
+    /// The bytes from which [`SliceRows::restore`] rebuilds the state, given the same
+    /// [`files`](Self::files).
     pub fn encode(&self) -> Vec<u8> {
         postcard::to_stdvec(&self.state).expect("every list in the state has a known length")
     }
@@ -52,11 +60,13 @@ impl StateSnapshot {
         self.state.tablets.values().map(|tablet| tablet.parts.len()).sum()
     }
 
+    /// The paths of the segments that must be kept, or sent, with the encoded state.
     pub fn files(&self) -> Vec<String> {
         paths(self.state.segments())
     }
 
-    /// Reads every row committed by `at`. Tables without any are left out.
+    /// The digest of each table at the snapshot `at`. It reads every row. Tables that have no rows
+    /// are left out.
     pub fn digests(&self, at: Timestamp) -> Result<BTreeMap<TableId, Digest>> {
         let mut digests = BTreeMap::<_, Digest>::new();
         for (table, tablet) in &self.state.tablets {
@@ -112,7 +122,8 @@ mod tests {
         postcard::from_bytes::<State>(&postcard::to_stdvec(&state).unwrap()).is_err()
     }
 
-    /// The fuzzer found the first. It is built here, because a file of its bytes would not outlast their format.
+    /// The fuzzer found the first of these cases. It is built in code, because a file of its bytes
+    /// would stop testing anything as soon as the format changed.
     #[test]
     fn a_state_that_names_what_it_lacks_is_not_decoded() {
         assert!(!is_refused(|_| {}));

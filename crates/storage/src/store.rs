@@ -1,11 +1,12 @@
-//! A worker's segment files, and the one bounded cache through which all of its slices read them.
+//! A worker's segment files, and the block cache through which all of its slices read them.
 //!
-//! A file is written once, under a name that no other file ever has, so nothing cached can go stale. Every
-//! read names the checksum that it expects, and that comes from the replicated state or from a piece already
-//! checked. No file is held open, so a damaged one is repaired just by putting the other copy's in its place.
+//! A file is written once, under a name that no other file ever has, so nothing in the cache can go
+//! stale. Every read names the checksum that it expects, which comes from the replicated state or
+//! from a piece that has already been checked. No file is held open, so a damaged file is repaired
+//! just by putting the other copy's file in its place.
 //!
-//! Each slice's files lie in a directory named after it. The store neither syncs nor deletes files: only the
-//! layer that logs changes knows when to.
+//! Each slice's files lie in a directory named after it. The store does not sync files, and deletes
+//! only one that it failed to write: only the layer that logs changes knows when either is due.
 
 use std::any::Any;
 use std::collections::{BTreeMap, BTreeSet};
@@ -24,14 +25,15 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::file::{FileId, Piece, is_intact};
 use crate::{Result, Settings, StorageError};
 
-/// How far a read may go for what is not cached.
+/// What a read does when a piece is not in the cache. It is a type parameter so that code under the
+/// slice's lock cannot reach the disk by mistake.
 pub(crate) trait ReadMode {
     type Failure;
 
     fn miss<T>(read: impl FnOnce() -> Result<T>) -> std::result::Result<T, Self::Failure>;
 }
 
-/// For reads under the slice's lock.
+/// Fails on a cache miss. It is for reads under the slice's lock.
 pub(crate) struct CacheOnly;
 pub(crate) struct NotCached;
 
@@ -43,6 +45,7 @@ impl ReadMode for CacheOnly {
     }
 }
 
+/// Reads the disk on a cache miss.
 pub(crate) struct CacheOrDisk;
 
 impl ReadMode for CacheOrDisk {
@@ -82,6 +85,7 @@ impl Weighter<CacheKey, Cached> for ByBytes {
     }
 }
 
+/// The disk and the cache that all the slices of one worker share.
 pub struct Store {
     pub(crate) settings: Settings,
     disk: Arc<dyn Disk>,
@@ -89,12 +93,16 @@ pub struct Store {
     incarnation: Incarnation,
     files_named: AtomicU64,
     cache: Cache<CacheKey, Cached, ByBytes, FixedState>,
-    /// Whoever can read a file holds its segment, so a file is in use while one of these is alive.
+    /// Whoever can read a file holds its segment, so a file is in use for as long as one of these
+    /// is alive.
     users: Mutex<BTreeMap<SliceId, Vec<Weak<dyn FileUser>>>>,
+    /// Files that have left a slice's state, but whose pieces may still be cached.
     dropped: Mutex<Vec<FileId>>,
 }
 
 impl Store {
+    /// The names of new files include `worker` and `incarnation`, so no two stores may be given the
+    /// same pair.
     pub fn new(
         disk: Arc<dyn Disk>,
         worker: WorkerId,
@@ -115,8 +123,11 @@ impl Store {
         Arc::new(Store { settings, disk, worker, incarnation, files_named, cache, users, dropped })
     }
 
-    /// The files of a slice that some state, snapshot, view, write or job in this process still needs. A new
-    /// file is among them from before it is created, so list the directory first and ask this second.
+    /// The files of a slice that some state, snapshot, view, write or job in this process still
+    /// needs.
+    ///
+    /// A new file is listed from before it is created. To find the files that can be deleted, list
+    /// the directory first and call this second.
     pub fn files_in_use(&self, slice: SliceId) -> Vec<String> {
         let mut files = BTreeSet::new();
         let mut note =
@@ -142,12 +153,14 @@ impl Store {
         self.dropped.lock().extend(files);
     }
 
+    /// Whether [`evict_dropped_files`](Self::evict_dropped_files) has anything to do.
     pub fn has_dropped_files(&self) -> bool {
         !self.dropped.lock().is_empty()
     }
 
-    /// Frees the cache of files that states have dropped, which would otherwise linger as if hot. It looks at
-    /// everything that is cached, so it is not for a thread that holds a slice's lock.
+    /// Removes from the cache the pieces of files that have been dropped, which the cache would
+    /// otherwise go on treating as popular. It visits the whole cache, so do not call it under a
+    /// slice's lock.
     pub fn evict_dropped_files(&self) {
         let mut files = std::mem::take(&mut *self.dropped.lock());
         files.sort_unstable();
@@ -159,6 +172,7 @@ impl Store {
         FileId { slice, worker: self.worker, incarnation: self.incarnation, number }
     }
 
+    /// Writes, without syncing it, the file that `user` names.
     pub(crate) fn write<U: FileUser>(&self, user: U, bytes: &[u8]) -> Result<Arc<U>> {
         let (path, user) = (user.file().to_string(), Arc::new(user));
         self.note_user(&user);
@@ -191,7 +205,8 @@ impl Store {
         })
     }
 
-    /// Something that is computed from a file, and cached as if it were its `number`th piece from the end.
+    /// Caches something that is computed from a file. It is keyed by an offset that no real piece
+    /// has, counted back from the greatest by `number`.
     pub(crate) fn derive<T: Decoded>(
         &self,
         file: FileId,

@@ -1,8 +1,21 @@
-//! One table's share of one slice: its parts, and the undo journals of the transactions now changing it.
+//! A tablet: one table's rows in one slice, with the undo journals of the transactions that are
+//! changing them.
 //!
-//! Everything here is shared by pointer and copied on write, so a view or a snapshot costs a few counts.
-//! Every part that a journal names exists. The unresolved changes to a key form a chain, each replacing the
-//! version of the one before, and commit in that order.
+//! This is where the MVCC state changes. A write adds hidden versions and journals them. A commit
+//! applies the journal to the hidden sets and moves it into the parts' histories. A rollback
+//! forgets the journal. A rewrite exchanges some parts for others.
+//!
+//! Everything here is shared by pointer and copied on write, so a reader's view or a checkpoint
+//! costs only a few reference counts.
+//!
+//! # Invariants
+//!
+//! - Every part that a journal names exists, and a new part's id is greater than every earlier one.
+//! - A transaction's new versions stay hidden until it commits.
+//! - A commit replaces only versions that are not hidden. With early lock release, several
+//!   unresolved transactions may have changed one key, each replacing the version of the one
+//!   before. They must then commit in that order, which the `transaction` crate sees to.
+//! - A rewrite leaves the number of committed rows unchanged.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -12,7 +25,7 @@ use understudy_placement::{Statement, Timestamp, TransactionId};
 use understudy_rows::TableShape;
 
 use crate::change::{Rewritten, Written};
-use crate::journal::{Entries, UndoJournal, insert_all};
+use crate::journal::{Entries, UndoJournal, common, insert_all};
 use crate::part::{Body, Part};
 use crate::part_id::PartId;
 use crate::parts::Parts;
@@ -33,9 +46,11 @@ pub(crate) struct Tablet {
     pub open_run: Option<PartId>,
     /// Counts writes, so that maintenance can tell when they have stopped.
     pub writes: u64,
-    /// The greatest timestamp of any commit. Unlike the parts' histories, it outlasts the horizon.
+    /// The greatest timestamp of any commit. Unlike the parts' histories, it is kept when the
+    /// horizon passes it.
     pub latest_commit: Timestamp,
-    /// Its address tells a job whether this is the tablet that it started on, and not one restored since.
+    /// A job compares this pointer to tell whether the tablet is the one that it started on, and
+    /// not one that has since been restored from a checkpoint with the same part ids.
     #[serde(skip)]
     pub instance: Arc<()>,
 }
@@ -89,6 +104,8 @@ impl Tablet {
             self.add(*id, Part::new(Body::Segment(segment.clone())));
         }
         for (id, statement, effect) in &written.entries {
+            let last = effect.created.max().max(effect.replaced.max());
+            assert!(last < Some(self.parts[id].rows()), "a write journals a version that does not exist");
             if !effect.created.is_empty() {
                 insert_all(Arc::make_mut(&mut self.parts.change(*id).hidden), &effect.created);
             }
@@ -101,12 +118,22 @@ impl Tablet {
         let journal = self.journals.remove(&transaction).unwrap_or_default();
         for (id, entries) in &journal.parts {
             let (part, effect) = (self.parts.change(*id), entries.total.net());
+            assert!(
+                common(&effect.created, &part.hidden).len() == effect.created.len(),
+                "a version was visible before transaction {transaction} committed it"
+            );
+            assert!(
+                common(&effect.replaced, &part.hidden).is_empty(),
+                "transaction {transaction} replaced a version that is not the committed one"
+            );
             effect.redo(Arc::make_mut(&mut part.hidden));
             part.history.record(at, effect);
         }
         self.remove_dead_parts(journal.parts.keys().copied().collect(), horizon)
     }
 
+    /// Undoes the statements from `from` on. Their versions are hidden already, and become garbage
+    /// once no journal names them.
     pub fn undo(&mut self, transaction: TransactionId, from: Statement, horizon: Timestamp) -> Removed {
         let Some(mut journal) = self.journals.remove(&transaction) else { return Removed::new() };
         let touched: Vec<PartId> = journal.parts.keys().copied().collect();
@@ -131,6 +158,11 @@ impl Tablet {
     }
 
     pub fn rewrite(&mut self, rewritten: &Rewritten) -> Removed {
+        assert_eq!(
+            rewritten.inputs.iter().map(|id| self.parts[id].live_rows()).sum::<u64>(),
+            rewritten.outputs.iter().map(|(_, part)| part.live_rows()).sum::<u64>(),
+            "a rewrite changed the number of committed rows"
+        );
         for journal in self.journals.values_mut() {
             if rewritten.inputs.iter().any(|id| journal.parts.contains_key(id)) {
                 Arc::make_mut(journal).parts.retain(|id, _| !rewritten.inputs.contains(id));
@@ -152,8 +184,9 @@ impl Tablet {
             .filter_map(move |(transaction, journal)| Some((*transaction, journal.parts.get(&id)?)))
     }
 
-    /// The latest shape, widened to every column that any of `parts` stores. A worker is never told that a
-    /// column was dropped, and an old snapshot may yet read it.
+    /// The latest shape, widened to every column that any of `parts` stores. A rewrite must keep
+    /// them all, because a worker is never told that a column was dropped, and an old snapshot may
+    /// still read it.
     pub fn shape_covering<'p>(&self, parts: impl IntoIterator<Item = &'p Arc<Part>>) -> TableShape {
         let mut shape = TableShape::clone(&self.shape);
         for column in parts.into_iter().flat_map(|part| part.columns()) {
@@ -164,8 +197,9 @@ impl Tablet {
         shape
     }
 
-    /// Removes those of `candidates` that hold nothing but garbage. This is all the physical undo that a
-    /// bulk insert needs, and all the cleaning that a bulk update does.
+    /// Removes those of `candidates` that hold nothing but garbage. This is how the files of an
+    /// aborted bulk insert, and the old files of a committed bulk update, are reclaimed without a
+    /// compaction.
     fn remove_dead_parts(&mut self, mut candidates: Vec<PartId>, horizon: Timestamp) -> Removed {
         candidates.retain(|id| {
             let part = &self.parts[id];

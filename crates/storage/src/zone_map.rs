@@ -1,5 +1,8 @@
-//! What is known of some values of one column without reading them, so that a filter can skip them all or
-//! pass them all.
+//! Zone maps: the least and greatest values of one column in some rows.
+//!
+//! A zone map often shows that none of the rows can pass a filter, or that all of them do, so that
+//! the column need not be read. There is one for each column of each block, of each segment, and of
+//! each group of segments.
 
 use arrow::array::Array;
 use serde::{Deserialize, Serialize};
@@ -7,7 +10,8 @@ use understudy_rows::{Test, Value};
 
 use crate::column::{Native, stored_value};
 
-/// Longer bounds would make a segment's summary grow with the width of its rows.
+/// Longer bounds are not kept, because a segment's summary stays in memory and must not grow with
+/// the width of its rows.
 const MAX_BOUND_BYTES: usize = 128;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -25,6 +29,7 @@ enum Bounds {
     Unknown,
 }
 
+/// How many of the values pass a test. `Some` means that they must be read to find out.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Passing {
     None,
@@ -102,6 +107,7 @@ impl ZoneMap {
     }
 }
 
+/// The least and greatest of `values`, and whether they are in ascending order.
 fn measure<T: Ord + Clone>(values: &[T], wrap: impl Fn(T) -> Value) -> (Option<(Value, Value)>, bool) {
     let ascending = values.is_sorted();
     let ends = if ascending {

@@ -1,12 +1,23 @@
-//! Rewriting parts while transactions go on changing them.
+//! Online compaction: rewriting parts while transactions go on changing them.
 //!
-//! A job works from a copy of its inputs, and keeps every version that anyone could still come to see: the
-//! current ones, the before-images ahead of the horizon, and those not yet committed. The history that it
-//! saw goes into the new files as stamps. It remembers where each version went, so that when it finishes,
-//! under the lock, whatever refers to the inputs *then* can be moved to the outputs: the hidden sets, the
-//! commits that arrived meanwhile, and the undo journals. No writer waits for a job, or aborts one.
+//! A job has three steps:
 //!
-//! A file never says whether a version is committed, so undecided versions may lie among decided ones.
+//! 1. It starts from a copy of its input parts, as they were at one moment.
+//! 2. Without the slice's lock, [`Job::run`] writes every version that a reader could still come to
+//!    see: the current ones, the uncommitted ones, and the before-images ahead of the horizon. The
+//!    history that it knows goes into the new files as stamps. It remembers the new address of each
+//!    version.
+//! 3. Under the lock, [`SliceRows::finish`] translates whatever refers to the inputs by then into
+//!    addresses in the outputs: the hidden sets, the commits that arrived meanwhile, and the undo
+//!    journals.
+//!
+//! # Invariants
+//!
+//! - Every snapshot from the horizon on sees the same rows before and after the rewrite.
+//! - No writer waits for a job, and no job aborts a transaction. A job is discarded only if one of
+//!   its inputs has grown or gone, or the state has been restored.
+//! - A file never says that a version is uncommitted. Only the hidden set and the journals do, so
+//!   uncommitted versions may be stored among committed ones, and a commit rewrites nothing.
 
 use std::cmp::Reverse;
 use std::sync::Arc;
@@ -28,8 +39,11 @@ use crate::segment::{self, CREATED, REPLACED, Segment, Stamps, Unsorted};
 use crate::tablet::Tablet;
 use crate::{Change, Result, Rewritten, SliceRows, StateSnapshot, Store};
 
+/// The offset of a version that was garbage, and so is in no output.
 const DROPPED: u32 = u32::MAX;
 
+/// A flush or a compaction that [`Maintenance`](crate::Maintenance) has chosen, and that has yet to
+/// run.
 pub struct Job {
     store: Arc<Store>,
     slice: SliceId,
@@ -45,7 +59,8 @@ struct Input {
     uncommitted: RoaringBitmap,
 }
 
-/// Keep it until its change is applied.
+/// The files that a [`Job`] wrote, and the new address of each version. Keep it until its change
+/// has been applied, because it keeps those files in use.
 pub struct FinishedJob {
     table: TableId,
     instance: Arc<()>,
@@ -58,7 +73,7 @@ struct Relocation {
     id: PartId,
     /// How many of its commits the job saw.
     arrivals: u64,
-    /// For each position, its place in the outputs taken one after another, or [`DROPPED`].
+    /// For each position, its offset in the concatenation of the outputs, or [`DROPPED`].
     offsets: Vec<u32>,
 }
 
@@ -79,11 +94,13 @@ impl Job {
         }
     }
 
+    /// Whether the inputs are runs, so that the job will free memory.
     pub fn is_flush(&self) -> bool {
         self.inputs.iter().any(|input| input.part.segment().is_none())
     }
 
-    /// Writes new segments (unsynced). Slow.
+    /// Reads the inputs and writes new segments, which are not yet synced. Call it without the
+    /// slice's lock.
     pub fn run(self) -> Result<FinishedJob> {
         let everything = self.query(&self.shape);
         let (mut batches, mut stamps, mut moves) = (Vec::new(), Vec::new(), Vec::new());
@@ -104,6 +121,7 @@ impl Job {
         }
         let joined = concat_batches(&self.shape.schema(), &batches)?;
         drop(batches);
+        assert_eq!(joined.num_rows(), stamps.len(), "a job reads exactly the versions that it keeps");
 
         let built = self.write(joined.columns(), &stamps)?;
         for offset in
@@ -121,7 +139,8 @@ impl Job {
         for versions in
             by_key.chunk_by_mut(|&left, &right| keys.get(left as usize) == keys.get(right as usize))
         {
-            // The order that the key index promises: unreplaced first, then from newest to oldest.
+            // The key index promises this order: first the versions that have not been replaced,
+            // and then the rest from newest to oldest.
             versions.sort_by_key(|&row| {
                 let replaced = stamps[row as usize].replaced;
                 (replaced != Timestamp(0), Reverse(replaced))
@@ -174,7 +193,7 @@ impl FinishedJob {
     fn relocate(&self, moves: &Relocation, positions: &RoaringBitmap) -> Vec<RoaringBitmap> {
         let mut offsets: Vec<u32> =
             positions.iter().map(|position| moves.offsets[position as usize]).collect();
-        // Mostly in order already, since both the input and the outputs are sorted.
+        // These are mostly in order already, since both the input and the outputs are sorted.
         offsets.sort();
         let (mut rest, mut start) = (offsets.as_slice(), 0);
         let share = |segment: &Arc<Segment>| {
@@ -196,8 +215,9 @@ impl FinishedJob {
 }
 
 impl SliceRows {
-    /// Turns a job's work into a change to apply at once, or `None` if it has been overtaken: an input has
-    /// grown or gone, or the state was restored.
+    /// Turns a finished job into a change, which must be applied before the lock is released.
+    /// Returns `None` if the job is out of date, because an input has grown or gone, or the state
+    /// has been restored.
     pub fn finish(&self, job: &FinishedJob) -> Option<Change> {
         let tablet = self.tablet(job.table).filter(|tablet| Arc::ptr_eq(&tablet.instance, &job.instance))?;
         let new_part = |(number, segment): (u64, &Arc<Segment>)| {

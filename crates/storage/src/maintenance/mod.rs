@@ -1,5 +1,9 @@
-//! Flushes and compactions. They are one operation: read some parts, and write what is still needed of them
-//! as sorted segments. [`Maintenance`] picks the parts and a [`Job`] rewrites them.
+//! Flushes and compactions, as in a log-structured merge tree.
+//!
+//! Both are the same operation: read some parts, and write the versions that are still needed as
+//! sorted segments. [`Maintenance`] chooses the parts and a [`Job`] rewrites them. Only the acting
+//! primary does either. The other copy receives the files and applies the same log record, so both
+//! copies have the same parts.
 
 mod job;
 mod policy;

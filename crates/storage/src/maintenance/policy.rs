@@ -1,15 +1,18 @@
-//! Which parts to rewrite next. In order of urgency:
+//! The compaction policy, which is size-tiered. Its rules, in order of urgency, are:
 //!
 //! 1. **Flush** runs that are full, to free memory.
-//! 2. **Merge** small segments four of a size at a time, so a row is rewritten about twice as it grows up.
-//! 3. **Clean** a segment that is a quarter garbage, or whose history has outgrown its place in memory.
-//! 4. **Order** full-grown segments that cover the same range, as after a load of unsorted rows.
+//! 2. **Merge** small segments of similar size, four at a time. A row is rewritten about twice
+//!    before it reaches a full segment.
+//! 3. **Clean** a segment that is a quarter garbage, or whose history takes too much memory.
+//! 4. **Order** full segments that cover the same range, as they do after a load of unsorted rows.
 //!
-//! Full-grown segments that do not overlap are never touched again, however large the table. Once writes to
-//! a table stop, the thresholds fall, since work done then is not about to be done again.
+//! Full segments that do not overlap and do not change are never rewritten, however large the
+//! table. Once a table is *quiet*, which means that writes to it have stopped, the thresholds fall,
+//! since work done then will not soon have to be done again.
 //!
-//! The segments of an undecided bulk change are merged only with one another, and those that it is replacing
-//! are left alone: either way the outcome can still dispose of whole files.
+//! The segments of an uncommitted bulk change are merged only with one another, and those that it
+//! is replacing are left alone. Whether it commits or aborts, the versions that become garbage then
+//! fill whole files, which can simply be dropped.
 
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
@@ -27,24 +30,28 @@ use crate::{Settings, SliceRows, StateSnapshot};
 
 const FAN_IN: usize = 4;
 const QUIET_AFTER: Duration = Duration::from_secs(2);
-/// How many segments a typical row's range must be spread over for sorting them together to pay.
+/// The [`depth`] of overlap above which it pays to sort segments together, while the table is being
+/// written and once it is quiet.
 const BUSY_DEPTH: f64 = 3.0;
 const QUIET_DEPTH: f64 = 1.3;
-/// A table that needed nothing is only flushed, for a second for each this many parts.
+/// Examining a large table is costly. After finding nothing to do in one, the policy considers only
+/// flushes there, for one second for each this many parts.
 const PARTS_PER_SECOND_OF_PAUSE: usize = 1000;
 
-/// Chooses one slice's flushes and compactions. Only the acting primary needs one, and runs one job at a time.
+/// Chooses one slice's flushes and compactions. Only the acting primary needs one. It must finish
+/// or discard each job before it asks for the next.
 #[derive(Default)]
 pub struct Maintenance {
-    /// The tables that are not at rest, each with its count of writes, and when it was first seen to be that.
+    /// For each table that may still need a job, its count of writes and the time at which that
+    /// count was first seen.
     last_written: BTreeMap<TableId, (u64, Duration)>,
     flush_only_until: BTreeMap<TableId, Duration>,
 }
 
 impl Maintenance {
-    /// A snapshot of only the tables that may need a job, so that a slice with thousands of tables
-    /// pays nothing for those at rest. They are the ones that have changed, and those that have not
-    /// yet been quiet with nothing to do.
+    /// A snapshot of only the tables that may need a job, to pass to [`next_job`](Self::next_job).
+    /// They are those that have changed, and those that have not yet been found quiet with nothing
+    /// to do. A slice with thousands of idle tables therefore pays nothing for them.
     pub fn candidates(&self, rows: &SliceRows) -> StateSnapshot {
         let mut tables = std::mem::take(&mut *rows.changed_tables.lock());
         tables.extend(self.last_written.keys());
@@ -54,7 +61,8 @@ impl Maintenance {
         StateSnapshot { store: rows.store.clone(), slice: rows.slice, state }
     }
 
-    /// `now` counts from any fixed moment; it only tells which tables have gone quiet.
+    /// The most urgent job, if there is any. Call it without the slice's lock. `now` may count from
+    /// any fixed moment, since only differences matter.
     pub fn next_job(&mut self, rows: &StateSnapshot, now: Duration) -> Option<Job> {
         self.last_written.retain(|table, _| rows.state.tablets.contains_key(table));
         self.flush_only_until.retain(|_, until| *until > now);
@@ -89,17 +97,19 @@ impl Maintenance {
     }
 }
 
+/// The four rules, applied to one tablet. Each returns the parts that it would rewrite.
 struct TabletPolicy<'a> {
     tablet: &'a Tablet,
     settings: &'a Settings,
     quiet: bool,
-    /// The segments that may be rewritten, in the order of their middle rows: the decided, and the undecided.
+    /// The segments that may be rewritten, in the order of their median keys. The first class holds
+    /// those that are mostly committed, and the second those that are mostly not.
     classes: [Vec<Candidate<'a>>; 2],
 }
 
 struct Candidate<'a> {
     id: PartId,
-    /// Without its garbage.
+    /// The weight that it would have without its garbage.
     weight: usize,
     dirty: bool,
     quantiles: &'a Keys,
@@ -119,8 +129,10 @@ impl<'a> TabletPolicy<'a> {
                 part.hidden.len().saturating_sub(uncommitted + part.retained_before_images(horizon));
             let undecided = uncommitted * 2 > rows;
             let long_history = part.history.len() >= settings.flush_rows;
-            // A segment replaced wholesale will go by itself when the horizon passes. The old versions of hot
-            // rows are merged instead, or they would pile up for as long as a snapshot is held.
+            // A segment whose rows have all been replaced will be dropped when the horizon passes,
+            // so rewriting it would be wasted. The old versions of frequently updated rows are
+            // merged all the same, or their segments would pile up for as long as an old snapshot
+            // is held.
             let replaced =
                 part.hidden.len() == rows && !long_history && segment.before_images * 2 < segment.rows;
             let obsolete = !undecided && (replaced || being_replaced * 2 > rows);
@@ -196,7 +208,8 @@ impl<'a> TabletPolicy<'a> {
     }
 }
 
-/// The most of the smallest segments that can be merged without mainly copying the largest of them.
+/// The largest set of the smallest segments that can be merged without most of the work being a
+/// copy of the largest one.
 fn of_comparable_size<'c, 'a>(mut small: Vec<&'c Candidate<'a>>) -> Option<Vec<&'c Candidate<'a>>> {
     small.sort_by_key(|candidate| candidate.weight);
     while let [rest @ .., largest] = &small[..] {
@@ -210,12 +223,14 @@ fn of_comparable_size<'c, 'a>(mut small: Vec<&'c Candidate<'a>>) -> Option<Vec<&
     None
 }
 
-/// One for segments that do not overlap, and nearly their number for segments that cover the same range.
-/// A wide segment barely counts as overlapping a narrow one: merging the two would leave it as wide.
+/// The number of segments over which a typical key's range is spread. It is one for segments that
+/// do not overlap, and nearly their number for segments that cover the same range. A wide segment
+/// barely counts as overlapping a narrow one, because merging the two would leave it as wide.
 fn depth(group: &[&Candidate<'_>]) -> f64 {
     let share_within = |inner: &Keys, outer: &Keys| {
         let (first, last) = (outer.get(0), outer.get(outer.len() - 1));
-        // Half open, so that the versions of one key, cut into two segments, do not overlap for ever.
+        // The range is half open. Otherwise the versions of one key, cut into two segments, would
+        // count as overlapping however often they were merged.
         (inner.count_while(|key| key < last) - inner.count_while(|key| key < first)) as f64
             / inner.len() as f64
     };

@@ -1,4 +1,5 @@
-//! One way to read a part's blocks, whether they are row groups on disk, chunks in memory or a run's tail.
+//! One interface to a part's blocks, whether they are row groups on disk, chunks in memory or the
+//! tail of a run.
 
 use std::ops::Range;
 use std::sync::Arc;

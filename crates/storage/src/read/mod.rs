@@ -1,5 +1,5 @@
-//! Reading: a [`TableView`] decides which versions a reader sees, and a [`Scan`] fetches those that pass a
-//! filter, block by block.
+//! Reading. A [`TableView`] decides which versions a reader sees, and a [`Scan`] fetches those that
+//! pass a filter, block by block.
 
 mod block;
 mod scan;

@@ -1,9 +1,15 @@
-//! Filtered, projected scans, which do as little as they can at each step.
+//! Scans with predicate pushdown and late materialization.
 //!
-//! A segment is skipped by its summary, or narrowed by its key index or a secondary one. A block is skipped by its zone maps,
-//! narrowed by binary search on any ascending column, and only then tested row by row. The projected columns
-//! are read last, and only for a block in which something passed. If that was one unbroken range, they are
-//! slices of the cached arrays, and nothing is copied.
+//! A scan rules out rows by the cheapest means first:
+//!
+//! 1. It skips a segment by its zone maps, or picks candidate rows from its key index or a
+//!    secondary index.
+//! 2. It skips a block by the block's zone maps.
+//! 3. It finds the range of rows by binary search, in any tested column that is in ascending order.
+//! 4. It tests the remaining rows one by one.
+//!
+//! The projected columns are read last, and only for a block in which some row passed. If the rows
+//! that passed are consecutive, the result shares the cached arrays and nothing is copied.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -29,9 +35,9 @@ use crate::store::CacheOrDisk;
 use crate::zone_map::Passing;
 use crate::{Result, Store};
 
-/// A filter that lists more keys than this is scanned for.
+/// If a filter lists more keys than this, scanning is quicker than the key index.
 const MAX_PREFIXES: usize = 1024;
-/// Smaller results are joined, since the query engine pays for each batch.
+/// Smaller batches are concatenated, because the query engine has a fixed cost for each batch.
 const SMALL_BATCH_ROWS: usize = 2048;
 
 /// Tests, each with the index of the block's array that it applies to.
@@ -43,7 +49,8 @@ pub(crate) struct ScanPlan {
     projection: Vec<Column>,
     schema: SchemaRef,
     tests: Vec<(Column, Test)>,
-    /// The starts of the only index keys that can pass, and how many of their columns the key filter knows.
+    /// The prefixes of the only index keys that can pass, and how many of their columns to look up
+    /// in the Bloom filter.
     prefixes: Option<(Keys, usize)>,
     /// The values that the filter lists for each column that has a secondary index.
     indexed_values: Vec<(Column, Keys)>,
@@ -64,6 +71,7 @@ impl ScanPlan {
         }
     }
 
+    /// A plan that applies one test and projects no columns.
     pub fn testing(store: &Arc<Store>, column: Column, test: Test) -> ScanPlan {
         let schema = Arc::new(Schema::empty());
         ScanPlan {
@@ -85,7 +93,7 @@ impl ScanPlan {
         parts.in_groups(may_pass).filter(|(_, part)| self.may_match(part))
     }
 
-    /// Judges by what is always in memory.
+    /// Whether some row of the part might pass, judging only by what is always in memory.
     pub fn may_match(&self, part: &Part) -> bool {
         let Some(segment) = part.segment() else { return true };
         let may_pass = |(column, test): &(Column, Test)| match segment.zone_map_of(column) {
@@ -146,7 +154,7 @@ impl ScanPlan {
             return Ok(found.map(RoaringBitmap::from_iter));
         }
         for (column, values) in &self.indexed_values {
-            // A column that is in order is searched as it lies.
+            // A column in ascending order needs no index, because binary search does as well.
             let stored = segment.columns.iter().position(|stored| stored == column);
             if let Some(index) = stored.filter(|&index| !segment.zone_maps[index].ascending)
                 && let Some(found) = segment.find_values(&self.store, index, values)?
@@ -167,7 +175,8 @@ impl ScanPlan {
         Ok(examined >= enough)
     }
 
-    /// The rows of a block that its zone maps and binary searches leave, and the tests that those must still pass.
+    /// Applies a block's zone maps and binary searches. Returns the rows that remain, and the tests
+    /// that they must still pass.
     fn search(&self, block: Block<'_>, visible: &Visible) -> Result<Option<(Range<usize>, OpenTests<'_>)>> {
         let mut undecided = OpenTests::new();
         for (column, test) in &self.tests {
@@ -224,7 +233,7 @@ impl ScanPlan {
     }
 }
 
-/// The longest leading columns of the index key for which the filter lists values.
+/// The longest prefixes of the index key for which the filter lists values in every column.
 fn listed_prefixes(shape: &TableShape, filter: &Filter) -> Option<(Keys, usize)> {
     let (columns, shortest) = (key::index_columns(shape), key::prefix_columns(shape));
     let (length, listed) = (shortest..=columns.len())
@@ -235,7 +244,7 @@ fn listed_prefixes(shape: &TableShape, filter: &Filter) -> Option<(Keys, usize)>
     Some((prefixes, if length == columns.len() { length } else { shortest }))
 }
 
-/// A place in one part.
+/// The progress of a scan through one part.
 struct Cursor {
     blocks: Blocks,
     visible: Visible,
@@ -260,7 +269,8 @@ impl Cursor {
     }
 }
 
-/// Non-empty batches, in no promised order. Each step may read the disk; after an error there are no more.
+/// An iterator over the visible rows that pass a filter, as non-empty batches in no particular
+/// order. Each step may read the disk. After an error it yields nothing more.
 pub struct Scan {
     query: ScanPlan,
     parts: std::vec::IntoIter<PartView>,
@@ -274,7 +284,8 @@ impl Scan {
         Scan { query, parts: parts.into_iter(), cursor: None, small: Vec::new(), small_rows: 0 }
     }
 
-    /// Finds the listed values of these columns through secondary indexes. The rows are the same.
+    /// Uses secondary indexes on these columns, where the filter lists values for them. This
+    /// changes only the speed of the scan.
     pub fn indexed_by(mut self, columns: &[ColumnId]) -> Scan {
         for (column, test) in self.query.tests.iter().filter(|(column, _)| columns.contains(&column.id)) {
             if let Test::OneOf(listed) = test {

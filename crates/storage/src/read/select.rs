@@ -1,4 +1,5 @@
-//! A filter's tests applied to arrays. These loops are where a selective scan spends its time.
+//! Vectorized evaluation of a filter's tests. These loops are where a selective scan spends its
+//! time.
 
 use std::ops::{Bound, Range, RangeBounds};
 
@@ -11,7 +12,7 @@ use crate::column::{Native, stored_value};
 /// Up to this many values, comparing with each is quicker than a binary search.
 const SHORT_LIST: usize = 8;
 
-/// Which of the array's values pass.
+/// A bit for each value of the array, which is set if the value passes. Null passes no test.
 pub fn passing(array: &dyn Array, test: &Test) -> BooleanBuffer {
     let specialised = match Native::of(array) {
         Native::I16(values) => passing_integers(values, test, i16::MIN, i16::MAX),
@@ -30,7 +31,8 @@ pub fn passing(array: &dyn Array, test: &Test) -> BooleanBuffer {
     }
 }
 
-/// The part of `within` outside which an ascending array has no value that passes, and whether all inside do.
+/// Binary search in an ascending array. Returns the range of `within` outside which no value
+/// passes, and whether every value inside it does.
 pub(super) fn search_sorted(array: &dyn Array, test: &Test, within: Range<usize>) -> (Range<usize>, bool) {
     let (low, high, exact) = match test {
         Test::Between(low, high) => (low.as_ref(), high.as_ref(), true),
@@ -84,7 +86,8 @@ fn passing_integers<T: Copy + Ord + TryFrom<i128>>(
     })
 }
 
-/// Tests a word's worth into bytes, which the compiler does in vector registers, and then packs them.
+/// Tests 64 values at a time into bytes, which the compiler can vectorize, and then packs the bytes
+/// into one word.
 fn bits<T: Copy>(values: &[T], passes: impl Fn(T) -> bool) -> BooleanBuffer {
     /// Multiplying eight bytes of zero or one by this gathers their low bits in the top byte.
     const GATHER: u64 = 0x0102_0408_1020_4080;
@@ -130,7 +133,8 @@ fn passing_texts(texts: &StringViewArray, test: &Test) -> Option<BooleanBuffer> 
     })
 }
 
-/// A view holds a short text whole, and of a long one the length, the first bytes and the place.
+/// Compares Arrow's 16-byte string views without following them where it can. A view holds all of a
+/// short text. Of a long one it holds the length, the first four bytes and the location.
 fn equal_texts(texts: &StringViewArray, wanted: &str) -> BooleanBuffer {
     let (views, ours) = (texts.views(), make_view(wanted.as_bytes(), 0, 0));
     if wanted.len() <= MAX_INLINE_VIEW_LEN as usize {
@@ -140,7 +144,7 @@ fn equal_texts(texts: &StringViewArray, wanted: &str) -> BooleanBuffer {
     let Some(first) = alike.set_indices().find(|&row| texts.value(row) == wanted) else {
         return BooleanBuffer::new_unset(views.len());
     };
-    // Equal texts that were decoded from a dictionary are all in one place.
+    // Equal texts that were decoded from a dictionary share one location, and so have equal views.
     let same_place = bits(views, |view| view == views[first]);
     if same_place == alike {
         return alike;

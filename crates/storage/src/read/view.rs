@@ -1,8 +1,21 @@
-//! A table as one reader sees it.
+//! Snapshot reads: the MVCC visibility rule.
 //!
-//! A part's hidden versions are those of the newest committed state. A view undoes the commits after its
-//! snapshot, then redoes those that it has learned of but that are not yet resolved here, then its own
-//! transaction's earlier statements. Nobody else's unresolved changes need any work: they are hidden already.
+//! A part's hidden set describes the newest committed state. To find what one reader sees, a view
+//! starts from that set and takes three steps:
+//!
+//! 1. It undoes the commits after its snapshot, using the part's history and its file's stamps.
+//! 2. It redoes the transactions that it has *learned* of: those that committed at or before the
+//!    snapshot, but whose decision has not yet been applied to this slice.
+//! 3. It redoes the earlier statements of the reader's own transaction.
+//!
+//! The unresolved changes of all other transactions need no work, because they are hidden already.
+//!
+//! The second step exists because of two-phase commit. A transaction that is prepared here may
+//! already have committed elsewhere. The view *watches* such transactions and reports those that
+//! touch the rows being read. It is the caller that finds out their outcomes.
+//!
+//! The same sets serve optimistic validation: [`TableView::changed`] runs a read's filter over just
+//! the versions that were created or replaced between two timestamps.
 
 use std::ops::Bound;
 use std::sync::Arc;
@@ -21,7 +34,8 @@ use crate::segment::{CREATED, REPLACED};
 use crate::slice::{State, check_horizon};
 use crate::{Result, SliceRows, Store};
 
-/// Immutable, cheap to clone, and used off the lock.
+/// One table in one slice, as one reader sees it. Later changes to the slice do not affect it. It
+/// is cheap to clone, and is used without the slice's lock.
 #[derive(Clone)]
 pub struct TableView {
     reader: Arc<Reader>,
@@ -38,7 +52,8 @@ struct Reader {
     shape: Arc<TableShape>,
     snapshot: Timestamp,
     own: Option<(Arc<UndoJournal>, Statement)>,
-    /// Committed by the snapshot, though unresolved here. In the order of their commits.
+    /// The transactions that committed at or before the snapshot but are unresolved here, in the
+    /// order of their commits.
     learned: Vec<(Timestamp, Arc<UndoJournal>)>,
 }
 
@@ -50,14 +65,17 @@ pub struct PartView {
     part: Arc<Part>,
 }
 
-/// A file, and the set of commits that have been applied to it.
+/// Identifies the visible rows of a segment by its file and the set of commits that have changed
+/// it. It is the key under which results computed from those rows can be cached.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct PartIdentity(FileId, u64);
 
 impl SliceRows {
-    /// The table at `snapshot`, with the changes of `own` transaction's statements before the given one.
-    /// Other unresolved transactions are invisible; those that `watch` picks (the prepared ones) can be asked
-    /// about and learned of.
+    /// The table at `snapshot`, together with the changes that the `own` transaction made before
+    /// the given statement.
+    ///
+    /// Other unresolved transactions are invisible. Those for which `watch` is true, which should
+    /// be the prepared ones, can be passed to [`TableView::learn`].
     pub fn view(
         &self,
         shape: Arc<TableShape>,
@@ -96,11 +114,14 @@ impl TableView {
         Ok(TableView { reader, parts, horizon: state.horizon, latest_resolved, watched: Vec::new() })
     }
 
+    /// The columns that the reader asked for, which need not be those that the rows were written
+    /// with.
     pub fn shape(&self) -> &Arc<TableShape> {
         &self.reader.shape
     }
 
-    /// The watched transactions, not yet learned of, that wrote or replaced a row that passes `filter`.
+    /// The watched transactions whose outcomes the reader must learn before it scans with `filter`,
+    /// because they created or replaced a row that passes it.
     pub fn undecided(&self, filter: &Filter) -> Result<Vec<TransactionId>> {
         let mut undecided = Vec::new();
         if !self.watched.is_empty() {
@@ -114,7 +135,8 @@ impl TableView {
         Ok(undecided)
     }
 
-    /// Shows a watched transaction's changes if it committed by the snapshot.
+    /// Records the outcome of a watched transaction. Its changes become visible if it committed at
+    /// or before the snapshot.
     pub fn learn(&mut self, transaction: TransactionId, outcome: Outcome) {
         let Some(index) = self.watched.iter().position(|(watched, _)| *watched == transaction) else {
             return;
@@ -128,8 +150,8 @@ impl TableView {
         }
     }
 
-    /// Whether a commit after `after` and by the view's snapshot, learned ones included, wrote or replaced a
-    /// row that passes `filter`.
+    /// Whether a row that passes `filter` was created or replaced by a commit later than `after`
+    /// and no later than the view's snapshot. Commits that the view has learned of count too.
     pub fn changed(&self, filter: &Filter, after: Timestamp) -> Result<bool> {
         check_horizon(after, self.horizon)?;
         let (query, Reader { store, snapshot, learned, .. }) = (self.query(&[], filter), &*self.reader);
@@ -146,29 +168,32 @@ impl TableView {
         Ok(false)
     }
 
-    /// No commit that the view shows is later than this. It may itself be later than the snapshot.
+    /// An upper bound on the timestamps of the commits that the view shows. It may be later than
+    /// the snapshot.
     pub fn latest_commit(&self) -> Timestamp {
         self.reader.learned.iter().map(|(at, _)| *at).fold(self.latest_resolved, Timestamp::max)
     }
 
-    /// The parts that may hold rows that pass `filter`. Reads nothing.
+    /// The parts that may hold rows that pass `filter`. It reads no file.
     pub fn parts(&self, filter: &Filter) -> Vec<PartView> {
         self.parts_for(&self.query(&[], filter))
     }
 
-    /// Every part's [`PartView::scan`], one after another.
+    /// The visible rows of the whole table that pass `filter`, as [`PartView::scan`] gives them for
+    /// one part.
     pub fn scan(&self, projection: &[usize], filter: &Filter) -> Scan {
         let query = self.query(projection, filter);
         let parts = self.parts_for(&query);
         Scan::new(query, parts)
     }
 
+    /// Whether any visible row passes `filter`.
     pub fn has_any(&self, filter: &Filter) -> Result<bool> {
         let mut counts = self.scan(&[], filter).map(|batch| batch.map(|batch| batch.num_rows()));
         counts.find(|count| !matches!(count, Ok(0))).transpose().map(|found| found.is_some())
     }
 
-    /// Whole rows, for reads of a few.
+    /// The visible rows that pass `filter`, as values. It is meant for reads of a few rows.
     pub fn rows(&self, filter: &Filter) -> Result<Vec<Row>> {
         let mut rows = Vec::new();
         for batch in self.scan(&Vec::from_iter(0..self.shape().columns.len()), filter) {
@@ -198,7 +223,8 @@ impl TableView {
 }
 
 impl PartView {
-    /// Stays equal for as long as the visible rows do. `None` where that cannot be told cheaply.
+    /// A value that is equal for two views only if they see the same rows in this part. It is
+    /// `None` where that cannot be told cheaply.
     pub fn identity(&self) -> Option<PartIdentity> {
         let snapshot = self.reader.snapshot;
         let settled = !self.part.has_stamps_after(snapshot) && self.unresolved().next().is_none();
@@ -231,13 +257,15 @@ impl PartView {
         )
     }
 
-    /// Several parts of one table as one [`scan`](Self::scan), which joins their small batches.
+    /// Scans several parts of one view as one [`scan`](Self::scan), so that their small batches are
+    /// concatenated. Returns `None` if there are no parts.
     pub fn scan_all(parts: Vec<PartView>, projection: &[usize], filter: &Filter) -> Option<Scan> {
         let Reader { store, shape, .. } = &*parts.first()?.reader;
         Some(Scan::new(ScanPlan::new(store, shape, projection, filter), parts))
     }
 
-    /// Whether so many rows are left for a scan to look at, once zone maps and binary searches have done their work.
+    /// Whether a scan with `filter` would still have at least `rows` rows to examine after using
+    /// zone maps and binary search.
     pub fn examines_at_least(&self, rows: usize, filter: &Filter) -> Result<bool> {
         ScanPlan::new(&self.reader.store, &self.reader.shape, &[], filter).examines_at_least(&self.part, rows)
     }
@@ -246,7 +274,7 @@ impl PartView {
         &self.part
     }
 
-    /// The visible versions, out of `candidates` if there are any.
+    /// The versions that the reader sees, limited to `candidates` if those are given.
     pub(super) fn visible(&self, candidates: Option<RoaringBitmap>) -> Result<Visible> {
         let Reader { store, snapshot, .. } = &*self.reader;
         let mut hidden = match &candidates {
@@ -277,7 +305,8 @@ impl PartView {
     }
 }
 
-/// What the commits after `after` and by `upto` did to a part, from its history and its file's stamps.
+/// The combined effect on a part of the commits later than `after` and no later than `upto`, from
+/// its history and from its file's stamps.
 fn commits_between(
     store: &Arc<Store>,
     part: &Arc<Part>,

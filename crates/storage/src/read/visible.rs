@@ -20,7 +20,7 @@ pub(super) enum Chosen {
 }
 
 impl Visible {
-    /// The first position from `position` on that is worth a look.
+    /// The first position from `position` on that may be visible.
     pub(super) fn skip_to(&self, position: u32) -> Option<u32> {
         match self {
             Visible::AllBut(_) => Some(position),
@@ -28,7 +28,7 @@ impl Visible {
         }
     }
 
-    /// The rows of a block outside which none is visible.
+    /// A range of the block's rows that includes all the visible ones.
     pub(super) fn span_within(&self, block: Range<u32>) -> Range<usize> {
         match self {
             Visible::AllBut(hidden) if hidden.contains_range(block.clone()) => 0..0,
@@ -41,7 +41,7 @@ impl Visible {
         }
     }
 
-    /// Those of `rows`, in the block at `start`, that are visible and among the `passing`.
+    /// Those of `rows`, in the block that begins at `start`, that are both visible and `passing`.
     pub(super) fn keep(
         &self,
         start: u32,

@@ -1,8 +1,8 @@
-//! Turns rows in memory into segments: for a bulk write, a flush and a compaction alike.
+//! Writing segments from rows in memory. Bulk writes, flushes and compactions all end here.
 //!
-//! The caller has already put the rows in order of key, to find duplicates or versions. A stable sort by the
-//! table's order then gives the order of the file, and the order by key becomes the index. Rows that would
-//! overfill one segment are cut into several that do not overlap.
+//! The caller has already sorted the rows by key, in order to find duplicates or versions. That
+//! order becomes the key index. A stable sort by the table's sort order then gives the order of the
+//! file. Rows that would overfill one segment are cut into several that do not overlap.
 
 use std::borrow::Cow;
 use std::sync::Arc;
@@ -43,6 +43,7 @@ impl Stamps {
     }
 }
 
+/// The rows to be written, which are not yet in the table's sort order.
 pub(crate) struct Unsorted<'a> {
     pub shape: &'a TableShape,
     /// An array for each column of the shape.
@@ -51,13 +52,13 @@ pub(crate) struct Unsorted<'a> {
     pub keys: &'a Keys,
     /// The rows to write, in the order of the index.
     pub by_key: &'a [u32],
-    /// For each row, or empty if none has any.
+    /// The stamps of each row. It may be empty if no row has any.
     pub stamps: &'a [Stamps],
 }
 
 pub(crate) struct Built {
     pub segments: Vec<Arc<Segment>>,
-    /// Where each row went, counting through the segments one after another.
+    /// For each row, its offset in the concatenation of the segments.
     pub offsets: Vec<u32>,
 }
 
@@ -92,7 +93,7 @@ pub(crate) fn build(store: &Store, slice: SliceId, rows: &Unsorted<'_>) -> Resul
     Ok(Built { segments, offsets })
 }
 
-/// One segment's share of the rows.
+/// Writes one segment's share of the rows.
 struct SegmentBuilder<'a> {
     store: &'a Store,
     rows: &'a Unsorted<'a>,
@@ -105,6 +106,7 @@ struct SegmentBuilder<'a> {
 
 impl SegmentBuilder<'_> {
     fn write(&self, slice: SliceId) -> Result<Arc<Segment>> {
+        assert_eq!(self.index.len(), self.sorted.len(), "the key index lists each version once");
         let stamps = || self.sorted.iter().map(|&row| self.stamps_of(row));
         let newest_stamp = stamps().map(Stamps::latest).max().unwrap_or_default();
         let stamped = newest_stamp != Timestamp(0);
@@ -146,7 +148,8 @@ impl SegmentBuilder<'_> {
         arrays.into_iter().map(|array| (array.clone(), ZoneMap::of(&array))).collect()
     }
 
-    /// The file, where its directory is, and the zone map of each whole column.
+    /// Returns the bytes of the file, the location of its directory, and the zone map of each whole
+    /// column.
     fn encode(
         &self,
         columns: &[Column],
@@ -202,7 +205,8 @@ impl SegmentBuilder<'_> {
         KeyFilter::of(&hashes)
     }
 
-    /// Taken from the middle of equal shares, so that a few stray rows at either end do not count.
+    /// Takes each key from the middle of an equal share of the rows, so that a few outliers at
+    /// either end do not count.
     fn quantiles(&self) -> Keys {
         let mut quantiles = Keys::default();
         for share in 0..QUANTILES {

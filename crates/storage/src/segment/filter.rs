@@ -1,7 +1,7 @@
-//! A Bloom filter over a segment's index keys and their distribution prefixes.
+//! A blocked Bloom filter over a segment's index keys and their distribution prefixes.
 //!
-//! All of a key's bits fall in one word, so a probe costs one cache miss. It is what lets the check for a
-//! duplicate pass over a segment whose range of keys happens to cover a new key.
+//! All the bits of a key fall in one word, so a probe costs one cache miss. The filter lets the
+//! check for a duplicate skip a segment whose range of keys happens to cover a new key.
 
 use bytes::Bytes;
 use xxhash_rust::xxh3::xxh3_64;

@@ -1,8 +1,9 @@
-//! A segment's key index: every version's index key, in order, with its position.
+//! A segment's primary key index: the index key of every version, in order, with its position.
 //!
-//! A search narrows through the summary's range of keys, then the filter, and only then reads a page. Among
-//! the versions of one key, those not yet replaced come first and the rest follow from newest to oldest, so
-//! a writer never wades through the past of a hot row.
+//! A search first checks the segment's range of keys, then its Bloom filter, and only then reads a
+//! page of the index. Among the versions of one key, those that have not been replaced come first
+//! and the rest follow from newest to oldest. A writer can therefore stop early, however many old
+//! versions a row has.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -30,7 +31,7 @@ pub(super) struct Entry {
 pub(crate) struct Hit {
     pub key: u32,
     pub position: u32,
-    /// Its latest change that is recorded in a file, or zero.
+    /// The timestamp of its latest change that is recorded in a file, or zero.
     pub stamp: Timestamp,
 }
 
@@ -40,7 +41,7 @@ pub(super) struct Page {
     entries: Vec<Entry>,
 }
 
-/// Each key is given as its difference from the one before, and each position likewise.
+/// Encodes entries with prefix compression for the keys and delta encoding for the positions.
 pub(super) fn encode_page<'k>(entries: impl Iterator<Item = (&'k [u8], Entry)>, into: &mut Vec<u8>) {
     let (mut previous_key, mut previous_position): (&[u8], u32) = (&[], 0);
     for (key, entry) in entries {
@@ -110,15 +111,17 @@ impl Segment {
             ..keys.count_while(|key| key <= greatest)
     }
 
-    /// The versions of some sorted, distinct keys that can matter to a writer, in order of position: those
-    /// that the file does not know to be replaced, and the latest that it does.
+    /// The versions of some sorted, distinct keys that can matter to a writer, in order of
+    /// position. They are the versions that the file does not record as replaced, and the newest
+    /// one that it does.
     pub fn find_keys<R: ReadMode>(&self, store: &Store, keys: &Keys) -> Result<Vec<Hit>, R::Failure> {
         let directory = self.directory::<R>(store)?;
         let mut cursor = Cursor::new::<R>(self.open(store, &directory))?;
         let mut hits = Vec::new();
         for index in self.within_range(keys) {
             let key = keys.get(index);
-            // While one key after another is found, the next probably will be too.
+            // When the previous key was found, this one probably will be too, so the Bloom filter
+            // would only add to the cost.
             let previous_was_found = hits.last().is_some_and(|last: &Hit| last.key as usize + 1 == index);
             if previous_was_found || cursor.filter.may_hold(key) {
                 cursor.visit::<R>(key, |Entry { position, replaced, stamp }| {
@@ -131,8 +134,9 @@ impl Segment {
         Ok(hits)
     }
 
-    /// The positions of all versions whose keys start with one of some sorted prefixes, each at least
-    /// `filtered_columns` long; or `None` if they are too many for the index to help.
+    /// The positions of all versions whose keys start with one of some sorted prefixes, or `None`
+    /// if they are too many for the index to help. Each prefix has at least `filtered_columns`
+    /// columns.
     pub fn find_prefixes<R: ReadMode>(
         &self,
         store: &Store,
@@ -160,7 +164,8 @@ impl Segment {
     }
 }
 
-/// Goes through the index once, for ascending keys, so that a search for very many is a merge.
+/// Moves forward through the index as it is given ascending keys, so that a search for very many
+/// keys becomes a merge.
 struct Cursor<'a> {
     open: OpenSegment<'a>,
     filter: Arc<KeyFilter>,

@@ -1,15 +1,27 @@
-//! Segments: immutable files of rows, sorted by the table's order and then by key.
+//! Segments: immutable columnar files, sorted by the table's sort order and then by key.
 //!
 //! ```text
 //! PAR1 | checksum | row groups ... | key index pages ... | key filter | directory | Parquet footer
 //! ```
 //!
-//! A segment is a valid Parquet file whose row groups are our *blocks*, with more of our own between the
-//! last of them and the footer. Only the [`Segment`] summary stays in memory. It locates the [`Directory`],
-//! which locates every other piece and gives its checksum, so the footer is there only for other tools.
+//! A segment is a valid Parquet file. Its row groups are called *blocks* here. Between the last
+//! block and the footer lie a key index, a Bloom filter and a directory, which other Parquet
+//! readers skip.
 //!
-//! A segment may hold several versions of a row. Its hidden [`CREATED`] and [`REPLACED`] columns then say
-//! which snapshots see which; a snapshot from `newest_stamp` on has no need to read them.
+//! Only the summary, [`Segment`], stays in memory. It locates the [`Directory`], which locates
+//! every other piece. We never read the footer, which is there for other tools.
+//!
+//! A segment may hold several versions of a row. It then has two extra columns of *stamps*,
+//! [`CREATED`] and [`REPLACED`], which say which snapshots see each version. A snapshot from
+//! `newest_stamp` on has no need to read them.
+//!
+//! # Invariants
+//!
+//! - A file never changes after it is written. Deleting a row changes only the part's hidden set.
+//! - No byte is decoded before it has been checked. The replicated summary holds the checksum of
+//!   the directory, and the directory holds those of the other pieces. A damaged file therefore
+//!   gives an error and never a wrong row.
+//! - The key index has exactly one entry for each stored version.
 
 mod build;
 mod filter;
@@ -34,15 +46,18 @@ use crate::key::Keys;
 use crate::store::{Decoded, FileUser, ReadMode, Store};
 use crate::zone_map::ZoneMap;
 
-/// When a version was committed, or zero if that was behind the horizon or is not recorded in the file.
+/// The timestamp at which a version was committed. It is zero if that was behind the horizon, or
+/// had not happened when the file was written.
 pub(crate) const CREATED: Column = stamp_column(u32::MAX);
-/// When a version's successor, or its deletion, was committed; or zero.
+/// The timestamp at which a version's successor or deletion was committed. It is zero if that had
+/// not happened when the file was written.
 pub(crate) const REPLACED: Column = stamp_column(u32::MAX - 1);
 
 const fn stamp_column(id: u32) -> Column {
     Column { id: ColumnId(id), column_type: ColumnType::Int64, missing: Value::Integer(0) }
 }
 
+/// The summary of a segment file, which is kept in memory and is part of the replicated state.
 #[derive(Debug, Serialize, Deserialize)]
 #[serde(remote = "Self")]
 pub(crate) struct Segment {
@@ -55,7 +70,8 @@ pub(crate) struct Segment {
     pub zone_maps: Vec<ZoneMap>,
     /// The least and the greatest index key.
     key_range: Keys,
-    /// The sort keys of a few evenly spaced rows, by which compaction judges overlap.
+    /// The sort keys of a few evenly spaced rows, from which compaction estimates how much segments
+    /// overlap.
     pub quantiles: Keys,
     pub newest_stamp: Timestamp,
     /// How many versions have a [`REPLACED`] stamp.
@@ -63,6 +79,7 @@ pub(crate) struct Segment {
     directory: Piece,
 }
 
+/// The location and checksum of every other piece of a segment.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Directory {
     /// For each block, an entry for each column.
@@ -86,7 +103,7 @@ impl Decoded for ArrayRef {
     }
 }
 
-/// A segment whose directory is at hand.
+/// A segment whose directory has been loaded.
 pub(crate) struct OpenSegment<'a> {
     store: &'a Store,
     segment: &'a Segment,

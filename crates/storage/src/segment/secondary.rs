@@ -1,7 +1,8 @@
-//! Secondary indexes: where in a segment each value of one column lies.
+//! Secondary indexes: hash indexes from the values of one column to their positions in a segment.
 //!
-//! An index is derived from the column when a scan first asks for it, and lives in the cache beside the decoded blocks.
-//! So it costs writers nothing, is never logged or copied, and cannot go stale, since a segment never changes.
+//! An index is built from the column when a scan first asks for it, and lives in the cache beside
+//! the decoded blocks. It therefore costs writers nothing and is never logged or copied. It cannot
+//! go stale, because a segment never changes.
 
 use roaring::RoaringBitmap;
 use xxhash_rust::xxh3::xxh3_64;
@@ -11,10 +12,10 @@ use crate::Result;
 use crate::key::Keys;
 use crate::store::{CacheOrDisk, Decoded, Store};
 
-/// Where more than one row in so many is found, testing them all is quicker.
+/// If the index finds more than one row in this many, testing every row is quicker.
 const ROWS_PER_CANDIDATE: usize = 64;
 
-/// For each row, half of its value's hash and then its position. Sorted.
+/// A sorted list with a word for each row: 32 bits of its value's hash, and then its position.
 struct Postings(Vec<u64>);
 
 impl Decoded for Postings {
@@ -28,7 +29,8 @@ fn hash(value: &[u8]) -> u64 {
 }
 
 impl Segment {
-    /// Positions that include all at which the stored `column` has one of `values`, unless those are too many to help.
+    /// The positions at which the stored `column` may have one of `values`, or `None` if they are
+    /// too many to help. Hashes can collide, so the caller must still test the rows.
     pub fn find_values(&self, store: &Store, column: usize, values: &Keys) -> Result<Option<RoaringBitmap>> {
         let most = (self.rows as usize).div_ceil(ROWS_PER_CANDIDATE);
         if values.len() > most {

@@ -1,8 +1,9 @@
-//! Passing over segments, and groups of them, by each column of a key.
+//! Skipping segments and segment groups in a search for keys, by the zone map of each key column.
 //!
-//! Where a table is stored by date and keyed by store and receipt, every segment's range of keys covers every new
-//! key, and each one's filter would have to be read. But receipts are numbered as they come, so the zone map of that
-//! column, which is always in memory, rules out all but the segments of one day.
+//! Suppose that a table is sorted by date and keyed by store and receipt. Every segment's range of
+//! keys then covers every new key, so each segment's Bloom filter would have to be read. But
+//! receipts are numbered in order of time, so the zone maps of that column, which are always in
+//! memory, rule out all but the segments of one day.
 
 use std::mem::discriminant;
 
@@ -44,6 +45,7 @@ impl KeyBounds {
         KeyBounds(key::index_columns(shape).into_iter().filter_map(column_bounds).collect())
     }
 
+    /// Whether rows with these zone maps might include one of the keys.
     pub fn may_overlap<'e>(&self, zone_map_of: impl Fn(&Column) -> Option<&'e ZoneMap>) -> bool {
         self.0.iter().all(|(column, least, greatest)| {
             let Some((first, last)) = zone_map_of(column).and_then(ZoneMap::bounds) else { return true };

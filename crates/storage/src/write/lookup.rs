@@ -1,4 +1,4 @@
-//! The current rows of some keys, for a writer that has locked them.
+//! Point lookups: the current rows of some keys, for a writer that has locked them.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -23,12 +23,13 @@ pub struct Lookup {
     search: Search,
     /// For each key asked for, its index in the search.
     asked: Vec<u32>,
-    /// Rows read off the lock. They are kept here because the cache may not keep them.
+    /// Rows that were read without the lock. They are kept here because the cache might evict them
+    /// before the next attempt.
     fetched: BTreeMap<(FileId, u32), Row>,
     cold_rows: Vec<(Arc<Store>, Arc<Segment>, u32)>,
 }
 
-/// What a key holds now.
+/// The state of one key, as a writer finds it.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Current {
     /// The asking transaction's own latest version, or else the newest committed one.
@@ -40,6 +41,7 @@ pub struct Current {
 }
 
 impl Lookup {
+    /// Prepares a lookup of these primary keys, which may repeat and may come in any order.
     pub fn new(shape: Arc<TableShape>, keys: &[Key]) -> Lookup {
         let (columns, mut encoded) = (key::index_columns(&shape), Keys::default());
         for key in keys {
@@ -58,14 +60,17 @@ impl Lookup {
         }
     }
 
-    /// Takes the changes of these unresolved transactions as made.
+    /// Treats the changes of these unresolved transactions as if they had committed. This serves
+    /// early lock release, in which a writer reads the uncommitted row of the one before it.
     pub fn build_on(&mut self, writers: &[TransactionId]) {
         self.search.built_on = writers.to_vec();
     }
 
+    /// Reads from disk what the last attempt lacked. Call it without the slice's lock.
     pub fn fetch(&mut self) -> Result<()> {
         self.search.fetch()?;
-        // Reading the rows that were current a moment ago usually saves another trip.
+        // The rows that were current a moment ago probably still are, so reading them now usually
+        // saves a further attempt.
         for (store, part) in &self.search.cold {
             let Some(segment) = part.segment() else { continue };
             let current =
@@ -94,7 +99,8 @@ impl Lookup {
 }
 
 impl SliceRows {
-    /// What each of the lookup's keys holds, in their order.
+    /// The state of each of the lookup's keys, in the order in which they were given, as
+    /// `transaction` finds it. `snapshot` affects only [`Current::changed_at`].
     pub fn look_up(
         &self,
         lookup: &mut Lookup,

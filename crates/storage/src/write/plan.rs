@@ -1,7 +1,8 @@
-//! From a [`Write`] to a [`Change`], under the slice's lock.
+//! Planning: turning a [`Write`] into a [`Change`], under the slice's lock.
 //!
-//! Planning finds the before-images, refuses to replace one that the writer has no right to, and gives the
-//! new versions their addresses. It changes nothing, so a refused write leaves no trace but unlogged files.
+//! Planning finds the before-images, refuses the write if it conflicts with another transaction,
+//! and gives the new versions their addresses. It changes no state, so a refused write leaves
+//! behind at most some files that no log record names.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -20,11 +21,14 @@ use crate::slice::check_horizon;
 use crate::tablet::Tablet;
 use crate::{BulkAction, Change, Result, SliceRows, StorageError, Write, Written};
 
+/// A write that is ready to be logged, with the counts that its statement reports.
 #[derive(Debug)]
 pub struct Planned {
-    /// Apply it before releasing the lock, and before planning another write to the same table.
+    /// The log record. Apply it before releasing the lock, and before planning another write to the
+    /// same table, because both would be given the same addresses.
     pub change: Change,
-    /// For a bulk write, the rows inserted, replaced or deleted, each key counted once a statement.
+    /// For a bulk write, the rows inserted, replaced or deleted, counting each key once in a
+    /// statement. Otherwise, the number of edits.
     pub affected: u64,
     /// The rows of a bulk `Replace` or `Delete` whose key the same statement had already written.
     pub repeated: u64,
@@ -33,9 +37,11 @@ pub struct Planned {
 }
 
 impl SliceRows {
-    /// Fails with [`StorageError::Pending`] if another transaction has an unresolved change to one of the
-    /// keys, and with [`StorageError::ChangedSince`] if one was changed after `unchanged_since`. A failed
-    /// write can be planned again.
+    /// Plans `write` on behalf of `transaction`.
+    ///
+    /// It fails with [`StorageError::Pending`] if another transaction has an unresolved change to
+    /// one of the keys, and with [`StorageError::ChangedSince`] if one of them was changed after
+    /// `unchanged_since`. A write that has failed can be planned again.
     pub fn plan(
         &self,
         write: &mut Write,
@@ -86,7 +92,8 @@ impl Write {
 }
 
 impl Bulk {
-    /// The rows affected, repeated and absent, given how many of the before-images this same statement created.
+    /// The counts for [`Planned`]: affected, repeated and absent. `rewritten` is the number of
+    /// before-images that the same statement created.
     fn counts(&self, findings: &FoundVersions, rewritten: u64) -> (u64, u64, u64) {
         let (keys, present) = (
             self.by_key.len() as u64,
@@ -97,10 +104,10 @@ impl Bulk {
     }
 }
 
-/// A [`Written`] in the making.
+/// Collects the contents of a [`Written`].
 struct WriteBuilder {
     next_part: PartId,
-    /// The run that takes new rows, and the position of the first.
+    /// The run that takes the new rows, and the position that the first of them will have.
     run: (PartId, u32),
     rows: Vec<SharedRow>,
     segments: Vec<(PartId, Arc<Segment>)>,

@@ -1,7 +1,7 @@
-//! A request to write, made ready for planning.
+//! Preparing a write, before the slice's lock is taken.
 //!
-//! Whatever is slow and does not depend on the slice's state happens here, off the lock: checking types,
-//! sorting keys, finding a key given twice, and building segments.
+//! Whatever is slow and does not depend on the slice's state is done here: checking types, sorting
+//! keys, finding keys that are given twice, and building segments.
 
 use std::sync::Arc;
 
@@ -22,6 +22,7 @@ use crate::segment::{self, Segment, Unsorted};
 use crate::settings::weight;
 use crate::{Result, StorageError, Store};
 
+/// A change to one row, which is identified by its primary key.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Edit {
     /// Inserts the row, or replaces the one with its key.
@@ -30,17 +31,21 @@ pub enum Edit {
     Delete(Key),
 }
 
+/// What a bulk write does with the rows in its batches.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum BulkAction {
-    /// Fails with [`StorageError::DuplicateKey`] if a key exists or is given twice.
+    /// Inserts them. It fails with [`StorageError::DuplicateKey`] if a key exists or is given
+    /// twice.
     Insert,
     /// Inserts or replaces. Of two rows with one key the later wins.
     Replace,
-    /// The batches hold only the key columns, in the key's order.
+    /// Deletes the rows with these keys. The batches hold only the key columns, in the key's order.
     Delete,
 }
 
-/// A write to one table on its way to becoming a [`Change`](crate::Change). Keep it until that is applied.
+/// A write to one table, from which [`SliceRows::plan`](crate::SliceRows::plan) makes a
+/// [`Change`](crate::Change). Keep it until that has been applied, because it keeps its new files
+/// in use.
 pub struct Write {
     pub(super) shape: Arc<TableShape>,
     pub(super) search: Search,
@@ -67,17 +72,18 @@ pub(super) enum After {
 pub(super) struct Bulk {
     pub statement: Statement,
     pub action: BulkAction,
-    /// The key columns as given, and the row of each of the search's keys, to name one in an error.
+    /// The key columns as they were given, so that an error can name a key.
     key_arrays: Vec<ArrayRef>,
+    /// For each of the search's keys, its row in the arrays.
     pub by_key: Vec<u32>,
-    /// The new versions are one or the other, as they are few or many.
+    /// The new versions are in `rows` if they are few, and in `segments` if they are many.
     pub rows: Vec<SharedRow>,
     pub segments: Vec<Arc<Segment>>,
     pub repeated: u64,
 }
 
 impl Write {
-    /// Edits in the order in which they were made. Cheap.
+    /// A write of single rows, given in the order in which they were changed. It touches no file.
     pub fn edits(shape: Arc<TableShape>, edits: Vec<(Statement, Edit)>) -> Result<Write> {
         let (columns, mut keys) = (key::index_columns(&shape), Keys::default());
         for (_, edit) in &edits {
@@ -107,13 +113,14 @@ impl Write {
         Ok(Write { shape, search: Search::new(distinct, bounds), content: Content::Edits(keyed.collect()) })
     }
 
-    /// Lets it replace the versions of these unresolved transactions. The writer may then commit only after they
-    /// all have, and at a later timestamp.
+    /// Lets the write replace the uncommitted versions of these transactions, for early lock
+    /// release. The writer may then commit only after they all have, and at a later timestamp.
     pub fn build_on(&mut self, writers: &[TransactionId]) {
         self.search.built_on = writers.to_vec();
     }
 
-    /// Sorts the rows and, if they are many, writes them to segments (unsynced). Slow.
+    /// A write of whole batches. It sorts the rows and, if they are many, writes them to segments
+    /// that are not yet synced, so call it without the slice's lock.
     pub fn bulk(
         store: &Store,
         slice: SliceId,
@@ -177,6 +184,7 @@ impl Write {
         self.search.keys.position(encoded.get(0)).is_some()
     }
 
+    /// Reads from disk what the last attempt to plan it lacked. Call it without the slice's lock.
     pub fn fetch(&mut self) -> Result<()> {
         self.search.fetch()
     }

@@ -1,8 +1,10 @@
-//! Finds every version of some keys that matters to a writer, and what has happened to each.
+//! Finding the versions of some keys, and detecting write-write conflicts on them.
 //!
-//! Where a key lies in a file never changes, so that can be found off the lock and kept. Whether the version
-//! there is current, replaced or claimed by someone else is judged under the lock, afresh at each attempt,
-//! by intersecting sets of positions. A compaction in between costs only a search of its new segments.
+//! The search has two steps. The first finds where the keys lie in each segment. That never
+//! changes, so it can be done without the lock and remembered. The second decides whether each
+//! version found is current, has been replaced, or is being changed by another transaction. It is
+//! done under the lock, afresh at each attempt, by intersecting sets of positions. If a compaction
+//! comes between two attempts, only its new segments have to be searched.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -24,23 +26,25 @@ use crate::store::{CacheOnly, CacheOrDisk};
 use crate::tablet::Tablet;
 use crate::{Result, SliceRows, Store};
 
-/// More keys than this are searched for off the lock, even in cached segments.
+/// A search for more keys than this is made without the lock even if the segment is cached, so that
+/// the lock is never held for long.
 const MAX_KEYS_UNDER_LOCK: usize = 512;
-/// A binary search of very many keys, in probes of a hash table.
+/// The cost of a binary search among very many keys, measured in probes of a hash table.
 const SEARCH_COST: usize = 8;
 
 pub(super) struct Search {
-    /// Sorted and distinct. Findings refer to them by index.
+    /// Sorted and distinct. Results refer to a key by its index here.
     pub keys: Keys,
     bounds: KeyBounds,
     hits: BTreeMap<FileId, Option<Arc<Hits>>>,
     /// The segments that the last attempt could not search.
     pub cold: Vec<(Arc<Store>, Arc<Part>)>,
-    /// The unresolved transactions whose changes count as made.
+    /// The unresolved transactions whose changes are treated as committed.
     pub built_on: Vec<TransactionId>,
 }
 
-/// One part's versions of the keys, made ready so that judging them takes no step for each.
+/// The versions of the keys in one part. The bitmap and the latest stamp let the second step deal
+/// with them all at once.
 struct Hits {
     /// In order of position.
     list: Vec<Hit>,
@@ -70,7 +74,8 @@ impl Search {
         Search { keys, bounds, hits: BTreeMap::new(), cold: Vec::new(), built_on: Vec::new() }
     }
 
-    /// `None` if some segments must be fetched first.
+    /// Searches using only what is in memory. Returns `None` if some segments must be fetched
+    /// first.
     pub fn attempt(
         &mut self,
         rows: &SliceRows,
@@ -141,7 +146,8 @@ impl Search {
                 }
             }
         };
-        // This is done under the lock, so a batch looks for the run's few keys among its many.
+        // The lock is held, so take the cheaper direction: a large write looks for the run's few
+        // keys among its own many.
         if index.keys().len() * SEARCH_COST < self.keys.len() {
             for bytes in index.keys() {
                 self.keys.position(bytes).into_iter().for_each(|key| note(key as u32, bytes));
@@ -189,7 +195,8 @@ impl FoundVersions {
         let key_at = |position: u32| hits[hits.partition_point(|hit| hit.position < position)].key;
 
         let mut hidden = common(positions, &part.hidden);
-        // One writer's version may have been replaced by the next, and they come in no order.
+        // One writer's version may have been replaced by the next writer, and the journals are not
+        // in that order. So the replaced versions are subtracted only at the end.
         let mut replaced = RoaringBitmap::new();
         for (transaction, entries) in tablet.entries_of(id) {
             if counts(transaction) {
