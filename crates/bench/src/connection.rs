@@ -5,25 +5,18 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use foldhash::HashMap;
-use serde::{Deserialize, Serialize};
 use tokio::net::TcpStream;
 use tokio_postgres::config::Host;
 use tokio_postgres::types::ToSql;
 use tokio_postgres::{Client, Config, Row, SimpleQueryMessage, SimpleQueryRow, Statement};
 use tokio_util::task::AbortOnDropHandle;
 
+use crate::engine::Engine;
 use crate::error::{BenchError, Failure};
 use crate::sql::{Parameter, Prepared};
 use crate::tls::Tls;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(30);
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Engine {
-    Understudy,
-    Postgres,
-}
 
 /// What PostgreSQL is asked for. Understudy is always serializable.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, clap::ValueEnum)]

@@ -3,15 +3,15 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use crate::args::{Options, TargetOptions};
+use crate::args::Options;
 use crate::connection::Server;
-use crate::drive::cost::Cost;
-use crate::drive::plan::Plan;
 use crate::error::BenchError;
+use crate::grocery::Grocery;
 use crate::grocery::sums::DataSet;
-use crate::grocery::{self, Grocery};
-use crate::target::Target;
-use crate::{drive, parallel};
+use crate::plan::Plan;
+use crate::record::Cost;
+use crate::target::{Target, TargetOptions};
+use crate::{drive, load, parallel};
 
 const TIME_FOR_EACH_KIND: Duration = Duration::from_secs(3);
 
@@ -78,7 +78,7 @@ async fn measure(
     let say = |text: &str| _ = (!quiet).then(|| eprintln!("{text}"));
     let target = Target::sized(target, workers, data.grocery.size, options.loaders(), say).await?;
     let server = Server::identify_at(&target.urls, options.postgres_isolation).await?;
-    grocery::load::load(&server, data, options.loading(plan.tables())).await?;
+    load::load(&server, data, options.loading(plan.tables())).await?;
     target.settle(&server).await?;
     let plan = Plan { processes: target.processes().await?, ..plan.clone() };
     let report = drive::measure(&server, data, &plan, target.system.as_ref(), true).await?;

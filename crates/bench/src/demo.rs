@@ -8,13 +8,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use crate::connection::Server;
-use crate::drive::plan::{Arrivals, FaultKind, FaultPlan, Plan, Script};
 use crate::error::BenchError;
 use crate::feed::Stream;
-use crate::grocery::load::{Loading, load};
 use crate::grocery::schema::Table;
 use crate::grocery::sums::DataSet;
 use crate::grocery::{Grocery, Size};
+use crate::load::{Loading, load};
+use crate::plan::{Arrivals, FaultKind, FaultPlan, Plan, Script};
 use crate::profile::Profile;
 use crate::report::Report;
 use crate::target::System;

@@ -18,16 +18,21 @@
 
 mod args;
 mod check;
+mod class;
+mod command;
 mod connection;
 mod cost;
 pub mod demo;
 mod differential;
 mod drive;
+mod engine;
 mod error;
 mod faults;
 mod feed;
 mod grocery;
+mod load;
 mod parallel;
+mod plan;
 mod profile;
 mod query;
 mod random;
@@ -45,15 +50,16 @@ use std::sync::Arc;
 
 use tokio::signal::unix::{SignalKind, signal};
 
-pub use self::args::Args;
-use self::args::{Command, Workload};
+use self::args::Workload;
+pub use self::command::Args;
+use self::command::Command;
 use self::connection::Server;
 use self::drive::night;
 pub use self::error::{BenchError, Failure};
 use self::grocery::Grocery;
 use self::grocery::sums::DataSet;
 pub use self::report::Report;
-use self::target::{Target, temporary_dir};
+use self::target::temporary_dir;
 
 /// Runs one workload and prints its report. Fails if any answer was wrong or any request failed.
 pub async fn run(args: Args) -> Result<(), BenchError> {
@@ -76,12 +82,12 @@ async fn run_workload(workload: Workload) -> Result<(), BenchError> {
         }
     };
     raise_open_file_limit()?;
-    let target = Target::open(options, &plan, &say).await?;
+    let target = options.open_target(&plan, &say).await?;
     let server = Server::identify_at(&target.urls, options.postgres_isolation).await?;
     let grocery = Grocery::new(options.size()?, options.seed());
     say(&format!("Generating {} sale lines from seed {}", grocery.size.sale_lines, grocery.seed));
     let data = Arc::new(parallel::aside(|| DataSet::new(grocery)).await);
-    let loaded = grocery::load::load(&server, &data, options.loading(plan.tables())).await?;
+    let loaded = load::load(&server, &data, options.loading(plan.tables())).await?;
     target.settle(&server).await?;
 
     let mut copied = None;

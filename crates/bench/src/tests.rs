@@ -10,12 +10,11 @@ use clap::Parser;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::{TcpListener, TcpStream};
 
-use crate::args::Command;
+use crate::command::Command;
 use crate::connection::Server;
 use crate::grocery::Grocery;
-use crate::grocery::load::load;
 use crate::grocery::sums::DataSet;
-use crate::target::Target;
+use crate::load::load;
 use crate::{Args, BenchError, Report, drive};
 
 #[derive(Parser)]
@@ -44,7 +43,7 @@ async fn run_through_proxy(workload: &str, trick: Trick) -> Report {
         panic!("{line} is no workload")
     };
     let (options, plan) = (workload.options(), workload.plan().unwrap());
-    let target = Target::open(options, &plan, |_| {}).await.unwrap();
+    let target = options.open_target(&plan, |_| {}).await.unwrap();
     let data = Arc::new(DataSet::new(Grocery::new(options.size().unwrap(), options.seed())));
     let server = Server::identify(&target.urls).await.unwrap();
     load(&server, &data, options.loading(plan.tables())).await.unwrap();

@@ -3,13 +3,14 @@
 use std::time::{Duration, SystemTime};
 
 use super::{FeedShape, NightOptions, Options, ProfileName, Workload};
-use crate::drive::plan::{Arrivals, Batches, FaultKind, FaultPlan, Plan, Script};
 use crate::error::BenchError;
 use crate::feed::Stream;
-use crate::grocery::load::Loading;
 use crate::grocery::schema::Table;
 use crate::grocery::{REGIONS, Size};
+use crate::load::Loading;
+use crate::plan::{Arrivals, Batches, FaultKind, FaultPlan, Plan, Script};
 use crate::profile::Profile;
+use crate::target::Target;
 
 impl Workload {
     pub fn options(&self) -> &Options {
@@ -127,6 +128,12 @@ impl Options {
         })
     }
 
+    /// Finds the server, or starts a temporary one that is large enough for `plan`.
+    pub async fn open_target(&self, plan: &Plan, say: impl Fn(&str)) -> Result<Target, BenchError> {
+        let connections = plan.connections() + self.loaders();
+        Target::sized(&self.target, self.profile().workers, self.size()?, connections, say).await
+    }
+
     pub fn profile(&self) -> Profile {
         match self.profile {
             ProfileName::Small => Profile::SMALL,
@@ -175,61 +182,6 @@ impl Options {
             reuse: self.data.reuse,
             stock_by_store: self.data.stock_by_store,
             quiet: self.output.quiet,
-        }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use clap::Parser;
-
-    use crate::args::{Args, Command};
-
-    #[derive(Parser)]
-    struct Bench {
-        #[command(flatten)]
-        args: Args,
-    }
-
-    fn is_accepted(line: &str) -> bool {
-        let words = ["bench"].into_iter().chain(line.split(' '));
-        let command = Bench::try_parse_from(words).map(|bench| bench.args.command);
-        matches!(command, Ok(Command::Workload(workload)) if workload.plan().is_ok())
-    }
-
-    #[test]
-    fn published_command_lines_keep_working() {
-        for line in [
-            "day",
-            "day --profile box --seed 1 --duration 2m --feed basket --json --plot day.svg",
-            "day --dir system --fault kill --fault-at 10s --fault-for 20s --victim worker-3",
-            "day --url postgresql://localhost/grocery --seed 1 --reuse",
-            "day --postgres --postgres-isolation read-committed",
-            "day --dashboards text --feed-style upsert --neighbours hostile",
-            "stampede --postgres --analysts 100 --set work_mem=1GB",
-            "night --workers 16 --batch commit --fault pause --victim each-cluster",
-            "night --profile box --rollbacks 5 --crash --copy-rows 5000000 --duckdb python",
-        ] {
-            assert!(is_accepted(line), "{line}");
-        }
-    }
-
-    #[test]
-    fn an_option_that_would_have_no_effect_is_refused() {
-        for line in [
-            "day --postgres --fault kill",
-            "day --postgres --dir system",
-            "day --dir system --workers 4",
-            "day --fault-at 5s",
-            "day --fault cut-off --victim worker-1",
-            "day --fault kill --victim worker-1 --cut true --heal true",
-            "day --fault kill --fault-at 2m",
-            "day --seed 1 --reuse",
-            "stampede --queries-per-second 5",
-            "night --postgres --crash",
-            "night --batch commit --rollbacks 2",
-        ] {
-            assert!(!is_accepted(line), "{line}");
         }
     }
 }

@@ -9,29 +9,9 @@ use clap::value_parser;
 use humantime::parse_duration;
 
 use crate::connection::Isolation;
-use crate::drive::neighbours::Neighbour;
-use crate::drive::plan::{Batches, DashboardStyle, FaultKind, FeedStyle};
-
-/// Run a grocery chain's workload against Understudy or PostgreSQL, and check every answer.
-#[derive(Debug, clap::Args)]
-pub struct Args {
-    #[command(subcommand)]
-    pub(crate) command: Command,
-}
-
-#[derive(Debug, clap::Subcommand)]
-pub enum Command {
-    #[command(flatten)]
-    Workload(Box<Workload>),
-    /// Record what clients send and get back while nodes fail, and check the record against each promise.
-    Faults(Box<crate::faults::Options>),
-    /// Send random queries and changes to Understudy and to PostgreSQL, and compare the answers.
-    Differential(crate::differential::Options),
-    /// Measure the server's processor time for each kind of small request, at several numbers of workers.
-    Cost(Box<crate::cost::CostOptions>),
-    /// Time the 22 queries of TPC-H, warm and one at a time, and check their answers.
-    Tpch(Box<crate::tpch::Options>),
-}
+use crate::feed::FeedStyle;
+use crate::plan::{Batches, DashboardStyle, FaultKind, Neighbour};
+use crate::target::TargetOptions;
 
 #[derive(Debug, clap::Subcommand)]
 pub enum Workload {
@@ -105,44 +85,6 @@ enum ProfileName {
     Box,
     /// The same load on 3,200 workers, 3.2 billion sale lines and 4 billion rows of stock.
     Full,
-}
-
-#[derive(Clone, Debug, Default, clap::Args)]
-#[command(next_help_heading = "Server (by default, a temporary Understudy system)")]
-pub struct TargetOptions {
-    /// A running server, Understudy or PostgreSQL. Repeat for several gateways.
-    #[arg(long, group = "server")]
-    pub url: Vec<String>,
-    /// The directory of a running Understudy system.
-    #[arg(long, group = "server")]
-    pub dir: Option<PathBuf>,
-    /// A temporary, tuned PostgreSQL with a synchronous standby.
-    #[arg(long, group = "server")]
-    pub postgres: bool,
-    /// Where PostgreSQL's programs are [default: the newest installed]
-    #[arg(long, value_name = "DIR", requires = "postgres")]
-    pub postgres_bin: Option<PathBuf>,
-    /// The Understudy program that starts and inspects the system [default: this one]
-    #[arg(long, value_name = "FILE", conflicts_with_all = ["url", "postgres"])]
-    pub program: Option<PathBuf>,
-    /// Workers in the temporary system.
-    #[arg(long, value_name = "N", conflicts_with = "server")]
-    pub workers: Option<u32>,
-    /// Workers in each of its clusters.
-    #[arg(long, value_name = "K", conflicts_with = "server")]
-    pub cluster_size: Option<u32>,
-    /// Its gateways.
-    #[arg(long, value_name = "G", conflicts_with = "server")]
-    pub gateways: Option<u32>,
-    /// Give the temporary system credentials, so that its nodes and its clients all use TLS.
-    #[arg(long, conflicts_with = "server")]
-    pub tls: bool,
-    /// A setting of the temporary server, of either kind.
-    #[arg(long, value_name = "KEY=VALUE", conflicts_with_all = ["url", "dir"])]
-    pub set: Vec<String>,
-    /// Where the temporary server keeps its files; it should be a real disk [default: $TMPDIR]
-    #[arg(long, value_name = "DIR", conflicts_with_all = ["url", "dir"])]
-    pub temp_dir: Option<PathBuf>,
 }
 
 #[derive(Debug, clap::Args)]

@@ -4,12 +4,12 @@
 //! most one row of the answer: a feed transaction belongs to one store, and so to one region, on one day.
 //! The snapshot search relies on this to treat the rows as separate, small problems.
 
-use super::{digest, loaded};
+use super::loaded;
 use crate::feed::Change;
 use crate::grocery::calendar::{FIRST_KEPT, MERGED, TODAY, year};
 use crate::grocery::history::Line;
-use crate::grocery::region;
 use crate::grocery::sums::DataSet;
+use crate::grocery::{digest, region};
 use crate::query::Query;
 use crate::record::Work;
 use crate::totals::Totals;

@@ -2,10 +2,9 @@
 
 use std::cmp::Reverse;
 
-use super::digest;
 use crate::grocery::calendar::{DAYS, FIRST_KEPT, MERGED, Period, TODAY, year};
 use crate::grocery::sums::{DataSet, DaySums};
-use crate::grocery::{AISLES, CATEGORIES, REGIONS, region};
+use crate::grocery::{AISLES, CATEGORIES, REGIONS, digest, region};
 use crate::query::Query;
 use crate::totals::{Rows, Totals, grouped, listed};
 

@@ -8,7 +8,6 @@
 //!
 //! Left out: whether two overlapping queries agree on the order of commits that overlapped them both.
 
-pub mod digest;
 mod effect;
 mod loaded;
 mod snapshot;

@@ -7,14 +7,13 @@ use std::collections::BTreeSet;
 
 use foldhash::HashMap;
 
-use super::digest;
 use crate::connection::Connection;
 use crate::error::{BenchError, Failure};
 use crate::feed::Change;
 use crate::grocery::calendar::{DAYS, FIRST_KEPT, MERGED, TODAY};
-use crate::grocery::region;
 use crate::grocery::schema::Table;
 use crate::grocery::sums::DataSet;
+use crate::grocery::{digest, region};
 use crate::query::answer::Cell::{Category, Date, Money, Number, Region, Text};
 use crate::query::answer::Shape;
 use crate::record::{Commit, Work};

@@ -6,13 +6,13 @@
 use std::sync::LazyLock;
 use std::time::Duration;
 
-use super::{Checked, answers, digest, tables};
+use super::{Checked, answers, tables};
 use crate::feed::{Change, Stream, Transactions};
 use crate::grocery::calendar::{Period, TODAY};
 use crate::grocery::history::Line;
 use crate::grocery::schema::Table;
 use crate::grocery::sums::DataSet;
-use crate::grocery::{Grocery, Size, region};
+use crate::grocery::{Grocery, Size, digest, region};
 use crate::query::Query;
 use crate::random::{Purpose, Random};
 use crate::record::{Answer, Commit, NEVER, Tally, Work};

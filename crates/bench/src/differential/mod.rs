@@ -18,11 +18,10 @@ use tokio_postgres::{Client, NoTls};
 
 use self::statement::{Generator, Statement};
 use self::verdict::{Answer, Verdict};
-use crate::args::TargetOptions;
 use crate::error::{BenchError, Failure};
 use crate::profile::Profile;
 use crate::random::{Purpose, Random};
-use crate::target::{Postgres, System};
+use crate::target::{Postgres, System, TargetOptions};
 
 const STATEMENTS_IN_ROUND: u64 = 200;
 /// Tables this small would never be sifted or exchanged, so some rounds ask for that.

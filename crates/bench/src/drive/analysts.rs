@@ -7,17 +7,18 @@ use std::time::Duration;
 use futures::future::join_all;
 
 use super::attempts::Attempts;
-use super::plan::{Arrivals, DashboardStyle, Script};
 use super::pool::{Order, Pool};
 use super::run::{Launcher, Run};
+use crate::class::Class;
 use crate::connection::{Connection, Server};
 use crate::error::{BenchError, Failure};
 use crate::parallel;
+use crate::plan::{Arrivals, DashboardStyle, Script};
 use crate::query::Query;
 use crate::query::mix::Mix;
 use crate::query::text::{SCRATCH, Sql, dashboard_statements};
 use crate::random::{Purpose, Random, hash};
-use crate::record::{Answer, Class, Request};
+use crate::record::{Answer, Request};
 use crate::totals::Rows;
 
 pub async fn connect(server: &Arc<Server>, analysts: u32) -> Result<Arc<Pool>, BenchError> {

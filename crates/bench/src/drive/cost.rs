@@ -9,15 +9,16 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use futures::future::join_all;
-use serde::Serialize;
 
-use super::plan::{DashboardStyle, FeedStyle};
 use super::pool::{Order, Pool};
 use super::run::Run;
 use super::{analysts, feeders};
 use crate::error::BenchError;
+use crate::feed::FeedStyle;
 use crate::feed::{Stream, Transaction, Transactions};
+use crate::plan::DashboardStyle;
 use crate::query::mix::Mix;
+use crate::record::Cost;
 
 const CLIENTS: u32 = 4;
 /// These give today's dashboards live rows to read, and the same number on every server.
@@ -26,13 +27,6 @@ const DASHBOARDS: [&str; 6] =
     ["receipt", "stock level", "store day", "store week", "product today", "chain today"];
 /// Linux reports processor time in hundredths of a second, whatever its timer's rate.
 const MILLISECONDS_PER_TICK: f64 = 10.0;
-
-#[derive(Debug, Serialize)]
-pub struct Cost {
-    pub request: String,
-    pub processor_milliseconds: f64,
-    pub wait_milliseconds: f64,
-}
 
 /// `processes` are the server's. Their descendants count too.
 pub async fn measure(run: &Run, processes: &[i32]) -> Result<Vec<Cost>, BenchError> {

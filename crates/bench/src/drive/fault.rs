@@ -10,11 +10,11 @@ use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 use tokio::time::sleep;
 
-use super::catch_up::CatchUp;
-use super::plan::{FaultKind, FaultPlan, Plan};
 use super::run::Run;
 use crate::error::BenchError;
+use crate::plan::{FaultKind, FaultPlan, Plan};
 use crate::record::Phase;
+use crate::record::catch_up::CatchUp;
 use crate::target::{Node, System, output};
 
 /// How much of an outage counts as the failure itself: enough for detection, failover and their backlog.

@@ -11,11 +11,11 @@ use foldhash::HashMap;
 use tokio::sync::oneshot;
 
 use super::attempts::Attempts;
-use super::plan::FeedStyle;
 use super::pool::Pool;
 use super::run::Run;
 use crate::connection::Connection;
 use crate::error::Failure;
+use crate::feed::FeedStyle;
 use crate::feed::statements::Write;
 use crate::feed::{Stream, Till, Transaction, Transactions};
 use crate::record::{Commit, NEVER, Request, Work};

@@ -7,14 +7,13 @@
 
 mod analysts;
 mod attempts;
-pub mod catch_up;
-pub mod cost;
+mod catch_up;
+mod cost;
 mod fault;
 mod feeders;
 mod hostile;
-pub mod neighbours;
+mod neighbours;
 pub mod night;
-pub mod plan;
 mod pool;
 mod run;
 mod ticker;
@@ -24,13 +23,13 @@ use std::sync::Arc;
 use futures::future::{OptionFuture, join_all};
 use tokio::time::sleep;
 
-use self::night::Night;
-use self::plan::{Plan, Script};
 use self::pool::{Order, Pool};
 use self::run::Run;
 use crate::connection::Server;
 use crate::error::BenchError;
 use crate::grocery::sums::DataSet;
+use crate::plan::{Plan, Script};
+use crate::record::night::Night;
 use crate::record::{NEVER, Phase, Record};
 use crate::report::{Findings, Report};
 use crate::target::System;

@@ -9,28 +9,13 @@ use std::time::Duration;
 
 use futures::TryStreamExt;
 use futures::future::join_all;
-use serde::Serialize;
 use tokio::time::sleep;
 
 use super::run::Run;
 use crate::error::Failure;
+use crate::plan::Neighbour;
 
 const PAUSE: Duration = Duration::from_millis(100);
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, clap::ValueEnum)]
-#[serde(rename_all = "snake_case")]
-pub enum Neighbour {
-    /// Reads once in a transaction that it never ends.
-    HeldSnapshot,
-    /// Changes a store and a product, and neither commits nor rolls back.
-    IdleTransaction,
-    /// Asks for every sale line, and takes ten a second.
-    SlowReader,
-    /// Compares every sale of a product with every other.
-    RunawayJoin,
-    /// A user who may only read, and tries every known way to stop the others, one after another.
-    Hostile,
-}
 
 pub async fn disturb(run: &Run) -> Infallible {
     let keep_on = async |neighbour: &Neighbour| {

@@ -7,10 +7,10 @@ use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 
-use super::plan::Plan;
 use crate::connection::Server;
 use crate::grocery::sums::DataSet;
 use crate::parallel;
+use crate::plan::Plan;
 use crate::record::{Phase, Record};
 
 /// How long after the end a server that has fallen behind may still be sent its backlog.

@@ -6,7 +6,8 @@ use std::time::Duration;
 use tokio::time::{Instant, interval_at};
 
 use super::run::Run;
-use crate::record::{Class, Request};
+use crate::class::Class;
+use crate::record::Request;
 use crate::report::Wait;
 
 pub async fn show_each_second(run: &Run) -> Infallible {

@@ -11,7 +11,7 @@ use std::time::{Duration, Instant, SystemTime};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-use crate::connection::Engine;
+use crate::engine::Engine;
 use crate::error::BenchError;
 
 pub type Micros = u64;

@@ -7,7 +7,7 @@ use clap::value_parser;
 use humantime::parse_duration;
 
 use super::nemesis::Kind;
-use crate::args::TargetOptions;
+use crate::target::TargetOptions;
 
 #[derive(Debug, clap::Args)]
 #[group(id = "fault_options")]

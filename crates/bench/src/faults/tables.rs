@@ -4,7 +4,8 @@ use std::sync::Arc;
 
 use super::Options;
 use super::history::{ListId, Setup};
-use crate::connection::{Engine, Server};
+use crate::connection::Server;
+use crate::engine::Engine;
 use crate::error::BenchError;
 
 pub const ACCOUNTS: i64 = 48;

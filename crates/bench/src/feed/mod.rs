@@ -11,10 +11,10 @@ use std::time::Duration;
 use foldhash::{HashMap, HashSet};
 use serde::Serialize;
 
+use crate::class::Class;
 use crate::grocery::Grocery;
 use crate::grocery::history::Line;
 use crate::random::{Purpose, Random};
-use crate::record::Class;
 
 /// Above every receipt of history. Each stream takes its ids from a multiple of this.
 pub const FIRST_RECEIPT: i64 = 1_000_000_000_000;
@@ -46,6 +46,20 @@ impl Stream {
             Self::LinesOnly => Class::LinesOnly,
         }
     }
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, clap::ValueEnum)]
+#[serde(rename_all = "snake_case")]
+pub enum FeedStyle {
+    /// Prepared statements with parameters.
+    #[default]
+    Prepared,
+    /// The same statements with their values written in.
+    Text,
+    /// A small COPY for the sale lines, and text for the stock.
+    Copy,
+    /// Text with ON CONFLICT: DO NOTHING for the sale lines, and DO UPDATE for the stock.
+    Upsert,
 }
 
 /// What a transaction does to one store's sales today. A correction removes a line and adds its new form.

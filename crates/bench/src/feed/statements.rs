@@ -11,8 +11,8 @@ use futures::SinkExt;
 
 use super::Change;
 use crate::connection::Connection;
-use crate::drive::plan::FeedStyle;
 use crate::error::Failure;
+use crate::feed::FeedStyle;
 use crate::grocery::calendar::{TODAY, date};
 use crate::grocery::history::Line;
 use crate::sql::Parameter::{BigInt, Cents, Date, Int};

@@ -5,9 +5,7 @@
 //! The feed and the analysts know nothing of districts, and choose among all the stores by one law.
 
 use super::Grocery;
-use super::calendar::{TODAY, date};
 use super::schema::Table;
-use crate::feed::Stream;
 
 impl Grocery {
     /// The store of the first district that `store` is like, and the number of its own district, from zero.
@@ -36,16 +34,4 @@ impl Grocery {
         let others = format!("generate_series(1, {last}) AS others (district)");
         (last > 0).then(|| format!("INSERT INTO {name} SELECT {columns} FROM {name} CROSS JOIN {others}"))
     }
-}
-
-/// The statement that puts back what an earlier run's feed sold, which is quicker than making all the stock again.
-pub fn unsell() -> String {
-    format!(
-        "UPDATE stock SET on_hand = stock.on_hand + sold.units FROM (SELECT store_id, sku, sum(quantity) AS units \
-         FROM sale_line WHERE sold_on = DATE '{}' AND receipt_id >= {} AND receipt_id < {} GROUP BY store_id, sku) sold \
-         WHERE sold.store_id = stock.store_id AND sold.sku = stock.sku",
-        date(TODAY),
-        Stream::Basket.first_receipt(),
-        Stream::LinesOnly.first_receipt()
-    )
 }

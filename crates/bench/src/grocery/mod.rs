@@ -5,9 +5,9 @@
 //! recomputed in a microsecond.
 
 pub mod calendar;
+pub mod digest;
 mod districts;
 pub mod history;
-pub mod load;
 pub mod schema;
 pub mod sums;
 

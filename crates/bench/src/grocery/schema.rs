@@ -3,7 +3,7 @@
 //! Columns and keys are the same everywhere. Understudy is told how to distribute and order rows;
 //! PostgreSQL gets the indexes and free space that its administrator would give it.
 
-use crate::connection::Engine;
+use crate::engine::Engine;
 
 /// An empty table whose presence says that the others are the bench's to drop.
 pub const MARKER: &str = "grocery_bench";

@@ -6,7 +6,7 @@
 use super::calendar::{DAYS, Day, PROVISIONAL, Period, TODAY};
 use super::history::Line;
 use super::{AISLES, CATEGORIES, Grocery, REGIONS, region};
-use crate::check::digest;
+use crate::grocery::digest;
 use crate::parallel;
 use crate::totals::{Rows, Totals};
 

@@ -8,9 +8,8 @@ use rust_decimal::Decimal;
 use tokio_postgres::types::Type;
 use tokio_postgres::{Row, SimpleQueryRow};
 
-use crate::check::digest;
 use crate::error::Failure;
-use crate::grocery::{CATEGORIES, REGIONS, calendar};
+use crate::grocery::{CATEGORIES, REGIONS, calendar, digest};
 use crate::totals::{Rows, Totals};
 
 /// What a column holds, and so how it becomes an integer.

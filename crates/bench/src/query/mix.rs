@@ -83,8 +83,8 @@ mod tests {
     use std::collections::HashMap;
 
     use super::*;
+    use crate::class::Class;
     use crate::profile::Profile;
-    use crate::record::Class;
 
     #[test]
     fn a_long_day_keeps_the_classes_shares_and_never_repeats_a_third_of_its_queries() {

@@ -8,8 +8,8 @@ pub mod mix;
 pub mod text;
 mod tools;
 
+use crate::class::Class;
 use crate::grocery::calendar::Period;
-use crate::record::Class;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Query {

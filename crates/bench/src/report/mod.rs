@@ -14,15 +14,17 @@ use serde::Serialize;
 pub use self::waits::Wait;
 use self::waits::{Waits, longest_stall, phase_of, worst_window_p99};
 use crate::check::Checked;
-use crate::connection::{Engine, Server};
-use crate::drive::catch_up::CatchUp;
-use crate::drive::night::Night;
-use crate::drive::plan::Plan;
+use crate::class::Class;
+use crate::connection::Server;
+use crate::engine::Engine;
 use crate::error::BenchError;
-use crate::grocery::load::Loaded;
 use crate::grocery::{Grocery, Size};
+use crate::load::Loaded;
+use crate::plan::Plan;
 use crate::query::Query;
-use crate::record::{Class, Phase, Record, Request, Tally};
+use crate::record::catch_up::CatchUp;
+use crate::record::night::Night;
+use crate::record::{Phase, Record, Request, Tally};
 
 /// Prints as a table for people, and serializes as JSON.
 #[derive(Serialize)]
@@ -48,7 +50,7 @@ pub struct Report {
     failovers: Option<u64>,
     pub(crate) night: Option<Night>,
     #[serde(skip)]
-    pub(crate) costs: Vec<crate::drive::cost::Cost>,
+    pub(crate) costs: Vec<crate::record::Cost>,
     /// Requests that were still waiting their turn well after the end, because the server fell behind.
     unsent: usize,
     errors: BTreeMap<String, Tally>,

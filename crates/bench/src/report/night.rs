@@ -5,8 +5,8 @@ use std::fmt::{self, Formatter};
 use indicatif::{HumanBytes, HumanCount};
 
 use super::table::{count, seconds};
-use crate::connection::Engine;
-use crate::drive::night::{Batch, Night};
+use crate::engine::Engine;
+use crate::record::night::{Batch, Night};
 
 pub fn write(night: &Night, engine: Engine, out: &mut Formatter<'_>) -> fmt::Result {
     writeln!(out)?;

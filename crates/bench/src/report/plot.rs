@@ -7,8 +7,9 @@ use plotters::coord::Shift;
 use plotters::prelude::*;
 
 use super::{Report, Waits};
+use crate::class::Class;
 use crate::error::BenchError;
-use crate::record::{Class, Phase, Request};
+use crate::record::{Phase, Request};
 
 const WIDTH: u32 = 1100;
 const PANEL_HEIGHT: u32 = 190;

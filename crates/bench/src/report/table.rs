@@ -6,9 +6,9 @@ use std::time::Duration;
 use indicatif::{DecimalBytes, HumanCount};
 
 use super::{Report, Wait, Waits};
-use crate::connection::Engine;
-use crate::drive::catch_up::CatchUp;
-use crate::drive::plan::Arrivals;
+use crate::engine::Engine;
+use crate::plan::Arrivals;
+use crate::record::catch_up::CatchUp;
 
 const PROGRESS_LINES: usize = 8;
 

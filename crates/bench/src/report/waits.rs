@@ -116,7 +116,7 @@ pub fn phase_of(request: &Request, phases: &[(Duration, Phase)]) -> Phase {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::record::Class;
+    use crate::class::Class;
 
     fn request(due_ms: u64, done_ms: u64) -> Request {
         let (due, done) = (Duration::from_millis(due_ms), Duration::from_millis(done_ms));

@@ -1,5 +1,6 @@
 //! The server under test: found, or started for the run and removed after it.
 
+mod options;
 mod postgres;
 mod system;
 
@@ -10,11 +11,10 @@ use std::sync::Arc;
 
 use tempfile::TempDir;
 
+pub use self::options::TargetOptions;
 pub use self::postgres::Postgres;
 pub use self::system::{Node, System};
-use crate::args::{Options, TargetOptions};
 use crate::connection::Server;
-use crate::drive::plan::Plan;
 use crate::error::BenchError;
 use crate::grocery::Size;
 
@@ -26,11 +26,6 @@ pub struct Target {
 }
 
 impl Target {
-    pub async fn open(options: &Options, plan: &Plan, say: impl Fn(&str)) -> Result<Self, BenchError> {
-        let connections = plan.connections() + options.loaders();
-        Self::sized(&options.target, options.profile().workers, options.size()?, connections, say).await
-    }
-
     /// The sizes are those of a temporary server, should one be needed.
     pub async fn sized(
         target: &TargetOptions,

@@ -13,8 +13,7 @@ use std::time::Duration;
 use nix::unistd::{Uid, User};
 use tempfile::TempDir;
 
-use super::{Ports, output, temporary_dir};
-use crate::args::TargetOptions;
+use super::{Ports, TargetOptions, output, temporary_dir};
 use crate::connection::Server;
 use crate::error::BenchError;
 use crate::grocery::Size;

@@ -6,8 +6,7 @@ use std::process::Command;
 use serde::Deserialize;
 use tempfile::TempDir;
 
-use super::{Ports, output, temporary_dir};
-use crate::args::TargetOptions;
+use super::{Ports, TargetOptions, output, temporary_dir};
 use crate::error::BenchError;
 use crate::parallel;
 

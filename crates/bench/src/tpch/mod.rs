@@ -15,13 +15,13 @@ use serde::Deserialize;
 
 use self::queries::Answer;
 use self::report::{Outcome, Report, Times};
-use crate::args::TargetOptions;
-use crate::connection::{Connection, Engine, Server};
+use crate::connection::{Connection, Server};
+use crate::engine::Engine;
 use crate::error::{BenchError, Failure};
 use crate::grocery::Size;
 use crate::parallel;
 use crate::profile::Profile;
-use crate::target::{Target, temporary_dir};
+use crate::target::{Target, TargetOptions, temporary_dir};
 
 #[derive(Debug, clap::Args)]
 #[group(id = "tpch")]

@@ -11,7 +11,8 @@ use bytes::Bytes;
 use futures::{SinkExt, StreamExt, TryStreamExt, stream};
 use tpchgen::{csv, generators};
 
-use crate::connection::{Connection, Engine, Server};
+use crate::connection::{Connection, Server};
+use crate::engine::Engine;
 use crate::error::{BenchError, Failure};
 use crate::parallel;
 

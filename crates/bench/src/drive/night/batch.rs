@@ -2,15 +2,15 @@
 
 use std::time::Duration;
 
-use serde::Serialize;
-
-use super::space::{self, Space};
-use crate::connection::{Connection, Engine};
+use super::space;
+use crate::connection::Connection;
 use crate::drive::attempts::Attempts;
 use crate::drive::feeders::{commit, expect_rows};
 use crate::drive::run::Run;
+use crate::engine::Engine;
 use crate::error::{BenchError, Failure};
 use crate::grocery::calendar::{FIRST_KEPT, MERGED, date};
+use crate::record::night::{Batch, Space};
 use crate::record::{Commit, NEVER, Phase, Work};
 
 const MOST_ATTEMPTS: u32 = 6;
@@ -32,24 +32,6 @@ pub fn merge_summaries() -> String {
 
 pub fn delete_expired() -> String {
     format!("DELETE FROM sale_line WHERE sold_on < DATE '{}'", date(FIRST_KEPT))
-}
-
-/// The parts are those of the last attempt; the whole includes every attempt.
-#[derive(Debug, Default, Serialize)]
-pub struct Batch {
-    pub attempts: u32,
-    pub rows: u64,
-    pub rows_per_second: f64,
-    pub seconds: f64,
-    pub update_seconds: f64,
-    pub merge_seconds: f64,
-    pub delete_seconds: f64,
-    /// `COMMIT` or `ROLLBACK`.
-    pub end_seconds: f64,
-    /// Just before a rollback, on Understudy.
-    pub space: Option<Space>,
-    /// The most private memory that any worker had meanwhile, if the workers are within reach.
-    pub most_worker_memory_bytes: Option<u64>,
 }
 
 /// Commits if the phase is [`Phase::Batch`], and otherwise rolls back.

@@ -8,28 +8,19 @@ use std::time::Instant;
 
 use bytes::Bytes;
 use futures::SinkExt;
-use serde::Serialize;
 
 use crate::connection::{Connection, Server};
 use crate::drive::feeders::expect_rows;
 use crate::error::{BenchError, Failure};
 use crate::grocery::calendar::DAYS;
-use crate::grocery::load::csv_of_day;
 use crate::grocery::schema::Table;
 use crate::grocery::sums::DataSet;
+use crate::load::csv_of_day;
 use crate::parallel;
+use crate::record::night::Copied;
 
 const TABLE: &str = "grocery_bench_copy";
 const MESSAGE_BYTES: usize = 128 << 10;
-
-#[derive(Debug, Serialize)]
-pub struct Copied {
-    pub rows: u64,
-    pub bytes: u64,
-    /// Through commit.
-    pub seconds: f64,
-    pub rows_per_second: f64,
-}
 
 /// Copies the fewest whole days of history that hold `least_rows`, or all of it.
 pub async fn one_stream(

@@ -2,7 +2,6 @@
 
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
-use serde::Serialize;
 
 use super::batch::RESTOCK;
 use super::{space, write_again};
@@ -11,16 +10,8 @@ use crate::drive::run::Run;
 use crate::error::BenchError;
 use crate::query::Query;
 use crate::record::Phase;
+use crate::record::night::Crashes;
 use crate::target::{Node, System};
-
-/// The times run from the kill until all of `stock` has been read, and rows on every worker written.
-#[derive(Debug, Serialize)]
-pub struct Crashes {
-    pub served_after_seconds: f64,
-    /// What background undo had yet to delete at the second crash.
-    pub left_to_undo_bytes: u64,
-    pub served_again_after_seconds: f64,
-}
 
 pub async fn twice(run: &Run, system: &System) -> Result<Crashes, BenchError> {
     let nodes = system.status().await?.nodes;

@@ -8,14 +8,14 @@ use std::process::Command;
 use serde::Deserialize;
 use serde_json::json;
 
-use super::Batch;
 use super::batch::{RESTOCK, delete_expired, merge_summaries};
 use crate::error::BenchError;
 use crate::grocery::calendar::{FIRST_KEPT, MERGED};
-use crate::grocery::load::{csv_of_day, csv_of_units, extent};
 use crate::grocery::schema::Table;
 use crate::grocery::sums::DataSet;
+use crate::load::{csv_of_day, csv_of_units, extent};
 use crate::parallel;
+use crate::record::night::Batch;
 use crate::target::output;
 
 const RUNS: u32 = 3;

@@ -12,55 +12,26 @@ mod space;
 
 use std::time::Duration;
 
-use serde::Serialize;
 use tokio::time::sleep;
 
-pub use self::batch::Batch;
 use self::batch::batch;
-use self::copy::Copied;
-use self::crash::Crashes;
 use self::space::Memory;
 use super::analysts;
 use super::attempts::Attempts;
 use super::fault::{self, Fault};
 use super::feeders::expect_rows;
-use super::plan::Batches;
 use super::run::Run;
-use crate::connection::{Connection, Engine};
+use crate::connection::Connection;
+use crate::engine::Engine;
 use crate::error::BenchError;
+use crate::plan::Batches;
 use crate::query::Query;
 use crate::record::Phase;
+use crate::record::night::{Night, RolledBack};
 use crate::target::System;
 
 /// With no earlier batch to go by, a fault is aimed as if the batch took this long.
 const UNKNOWN_LENGTH: Duration = Duration::from_millis(300);
-
-#[derive(Debug, Default, Serialize)]
-pub struct Night {
-    pub copy: Option<Copied>,
-    /// All but the last, if the batch was rolled back several times.
-    pub rolled_back_earlier: Vec<RolledBack>,
-    pub rolled_back: Option<RolledBack>,
-    pub committed: Option<Batch>,
-    /// The time of the batch that met the fault, over the median of those before it.
-    pub fault_slowdown: Option<f64>,
-    pub crashes: Option<Crashes>,
-    pub duckdb: Vec<Batch>,
-}
-
-#[derive(Debug, Serialize)]
-pub struct RolledBack {
-    pub batch: Batch,
-    /// From sending `ROLLBACK` until a write to rows that the batch had changed has committed.
-    pub writable_after_seconds: f64,
-    /// Two scans are made on each side of the batch, since the second of any two finds the processors' caches warm.
-    pub first_scan_before_seconds: f64,
-    pub scan_before_seconds: f64,
-    pub scan_after_seconds: f64,
-    pub second_scan_after_seconds: f64,
-    /// Until nine tenths of what it wrote had left the disks, if that was within half a minute.
-    pub space_back_after_seconds: Option<f64>,
-}
 
 pub async fn night(
     run: &Run,

@@ -2,30 +2,18 @@
 
 use std::time::Duration;
 
-use serde::Serialize;
 use tokio::time::{sleep, timeout};
 
-use super::Batch;
 use crate::connection::Connection;
 use crate::drive::run::Run;
 use crate::error::{BenchError, Failure};
+use crate::record::night::{Batch, Space};
 use crate::target::System;
 
 const MEMORY_INTERVAL: Duration = Duration::from_millis(10);
 /// Seldom, because asking troubles every worker during what should be a quiet stretch.
 const CLEANUP_INTERVAL: Duration = Duration::from_millis(500);
 const CLEANUP_PATIENCE: Duration = Duration::from_secs(30);
-
-/// Summed over all workers, so every row counts on both of its copies. The feed's share is included.
-#[derive(Clone, Copy, Debug, Serialize)]
-pub struct Space {
-    pub journal_bytes: u64,
-    pub pinned_bytes: u64,
-    pub undecided_bytes: u64,
-    /// Left out of the batch's time.
-    #[serde(skip)]
-    pub asking_seconds: f64,
-}
 
 pub async fn in_use(run: &Run) -> Result<Space, Failure> {
     let sql = "SELECT sum(journal_bytes), sum(pinned_bytes), sum(undecided_bytes) FROM understudy.journals";

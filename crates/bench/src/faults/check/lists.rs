@@ -10,7 +10,7 @@ use foldhash::HashMap;
 
 use super::cycles::{Graph, Reason};
 use super::{Breaches, Promise};
-use crate::connection::Engine;
+use crate::engine::Engine;
 use crate::faults::history::{Fact, History, ListId, TransactionId};
 
 /// What one transaction, by its place in the history, found that others had written.

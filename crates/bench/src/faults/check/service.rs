@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use super::{Breaches, Promise};
-use crate::connection::Engine;
+use crate::engine::Engine;
 use crate::faults::history::{Ending, Fact, Fault, History, Micros, Severity, Transaction, Work};
 
 const REFUSAL_LIMIT: Micros = Duration::from_secs(10).as_micros() as Micros;

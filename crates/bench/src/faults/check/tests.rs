@@ -2,7 +2,7 @@
 
 use super::Promise::{self, Available, Durable, Serializable};
 use super::breaches;
-use crate::connection::Engine;
+use crate::engine::Engine;
 use crate::faults::history::*;
 use crate::faults::tables::{ACCOUNTS, BATCHES, OPENING_BALANCE};
 

@@ -19,7 +19,8 @@ use tokio_util::sync::CancellationToken;
 use self::session::{Outcome, Session};
 use super::Options;
 use super::history::{Ending, Recorder, Setup, Work};
-use crate::connection::{Engine, Server};
+use crate::connection::Server;
+use crate::engine::Engine;
 use crate::random::{Purpose, Random};
 
 /// What all the clients of a run share.

@@ -4,12 +4,16 @@
 //! is sent, and a time after it once the reply has arrived, so every recorded interval contains the real
 //! one, and a slow client can make the checker more lenient but never wrong.
 
+pub mod catch_up;
+pub mod night;
+
 use std::collections::BTreeMap;
 use std::time::Duration;
 
 use serde::Serialize;
 
-use crate::drive::catch_up::CatchUp;
+use self::catch_up::CatchUp;
+use crate::class::Class;
 use crate::feed::Change;
 use crate::query::Query;
 use crate::totals::Totals;
@@ -24,40 +28,9 @@ pub struct Record {
     /// Every error that a client saw, even if a retry then succeeded, by SQLSTATE.
     pub errors: BTreeMap<String, Tally>,
     pub catch_up: Option<CatchUp>,
-    pub costs: Vec<crate::drive::cost::Cost>,
+    pub costs: Vec<Cost>,
     pub failed: Tally,
     pub wrong: Tally,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
-#[serde(rename_all = "snake_case")]
-pub enum Class {
-    Dashboard,
-    Report,
-    AdHoc,
-    Basket,
-    Upload,
-    LinesOnly,
-}
-
-impl Class {
-    pub const ALL: [Self; 6] =
-        [Self::Dashboard, Self::Report, Self::AdHoc, Self::Basket, Self::Upload, Self::LinesOnly];
-
-    pub fn is_query(self) -> bool {
-        self <= Self::AdHoc
-    }
-
-    pub fn label(self) -> &'static str {
-        match self {
-            Self::Dashboard => "dashboard",
-            Self::Report => "report",
-            Self::AdHoc => "ad hoc",
-            Self::Basket => "basket",
-            Self::Upload => "upload",
-            Self::LinesOnly => "lines only",
-        }
-    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
@@ -139,6 +112,14 @@ pub const NEVER: Duration = Duration::MAX;
 pub enum Work {
     Feed(Change),
     Batch,
+}
+
+/// What one kind of request costs the server, on average.
+#[derive(Debug, Serialize)]
+pub struct Cost {
+    pub request: String,
+    pub processor_milliseconds: f64,
+    pub wait_milliseconds: f64,
 }
 
 /// How often something happened, with the first few cases.

@@ -16,14 +16,14 @@ use parking_lot::Mutex;
 use serde::Serialize;
 use tokio::task::JoinSet;
 
-use super::calendar::{DAYS, Day, PROVISIONAL, TODAY, date};
-use super::schema::{MARKER, Table};
-use super::sums::DataSet;
-use super::{CATEGORIES, REGIONS, districts, region};
 use crate::check::tables;
 use crate::connection::{Connection, Server};
 use crate::error::{BenchError, Failure};
-use crate::feed::FIRST_RECEIPT;
+use crate::feed::{FIRST_RECEIPT, Stream};
+use crate::grocery::calendar::{DAYS, Day, PROVISIONAL, TODAY, date};
+use crate::grocery::schema::{MARKER, Table};
+use crate::grocery::sums::DataSet;
+use crate::grocery::{CATEGORIES, REGIONS, region};
 use crate::parallel;
 use crate::sql::Money;
 
@@ -142,7 +142,7 @@ async fn restore(
     let is_slow = |table: &Table| *table == Table::SaleLine || data.grocery.multiply(*table).is_some();
     let slow: Vec<Table> = existing.iter().copied().filter(is_slow).collect();
     if slow.contains(&Table::Stock) {
-        connection.set_up(&districts::unsell()).await?;
+        connection.set_up(&restore_stock_sql()).await?;
     }
     let today = date(TODAY);
     connection
@@ -157,6 +157,18 @@ async fn restore(
         }
     }
     Ok(kept)
+}
+
+/// The statement that puts back what an earlier run's feed sold, which is quicker than making all the stock again.
+fn restore_stock_sql() -> String {
+    format!(
+        "UPDATE stock SET on_hand = stock.on_hand + sold.units FROM (SELECT store_id, sku, sum(quantity) AS units \
+         FROM sale_line WHERE sold_on = DATE '{}' AND receipt_id >= {} AND receipt_id < {} GROUP BY store_id, sku) sold \
+         WHERE sold.store_id = stock.store_id AND sold.sku = stock.sku",
+        date(TODAY),
+        Stream::Basket.first_receipt(),
+        Stream::LinesOnly.first_receipt()
+    )
 }
 
 /// How many units of a table are sent, and how many rows.

@@ -4,8 +4,7 @@ use std::time::Duration;
 
 use serde::{Serialize, Serializer};
 
-use super::neighbours::Neighbour;
-use crate::feed::Stream;
+use crate::feed::{FeedStyle, Stream};
 use crate::grocery::schema::Table;
 
 #[derive(Clone, Debug, Serialize)]
@@ -45,20 +44,6 @@ pub enum DashboardStyle {
     Prepared,
     /// 23 shapes of text with the values written in, as from BI tools.
     Text,
-}
-
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, clap::ValueEnum)]
-#[serde(rename_all = "snake_case")]
-pub enum FeedStyle {
-    /// Prepared statements with parameters.
-    #[default]
-    Prepared,
-    /// The same statements with their values written in.
-    Text,
-    /// A small COPY for the sale lines, and text for the stock.
-    Copy,
-    /// Text with ON CONFLICT: DO NOTHING for the sale lines, and DO UPDATE for the stock.
-    Upsert,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
@@ -109,6 +94,21 @@ pub enum FaultKind {
     EmptyDisk,
     /// The command given as --cut, and later the one given as --heal.
     CutOff,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, clap::ValueEnum)]
+#[serde(rename_all = "snake_case")]
+pub enum Neighbour {
+    /// Reads once in a transaction that it never ends.
+    HeldSnapshot,
+    /// Changes a store and a product, and neither commits nor rolls back.
+    IdleTransaction,
+    /// Asks for every sale line, and takes ten a second.
+    SlowReader,
+    /// Compares every sale of a product with every other.
+    RunawayJoin,
+    /// A user who may only read, and tries every known way to stop the others, one after another.
+    Hostile,
 }
 
 impl Plan {
