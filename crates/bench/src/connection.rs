@@ -146,7 +146,7 @@ impl Connection {
     }
 
     /// Closes the socket. The next request opens another.
-    pub fn hang_up(&mut self) {
+    pub fn close(&mut self) {
         self.link = None;
     }
 

@@ -46,7 +46,7 @@ pub async fn run(CostOptions { sizes, no_peer, options }: CostOptions) -> Result
         servers.extend(sizes.into_iter().map(sized));
     }
     let grocery = Grocery::new(options.size()?, options.seed());
-    let data = Arc::new(parallel::aside(|| DataSet::new(grocery)).await);
+    let data = Arc::new(parallel::blocking(|| DataSet::new(grocery)).await);
     let mut columns = Vec::new();
     for (name, target) in servers {
         columns.push((name, measure(&options, &target, &data, &plan).await?));

@@ -51,7 +51,7 @@ impl Demo {
     pub async fn load(dir: &Path) -> Result<Self, BenchError> {
         let system = System::running(dir, None)?;
         let server = Server::identify(&system.status().await?.sql).await?;
-        let data = Arc::new(parallel::aside(|| DataSet::new(Grocery::new(SIZE, SEED))).await);
+        let data = Arc::new(parallel::blocking(|| DataSet::new(Grocery::new(SIZE, SEED))).await);
         load(
             &server,
             &data,
@@ -90,7 +90,7 @@ impl Demo {
             processes: Vec::new(),
             neighbours: Vec::new(),
             heavy_share: 1.0,
-            patience: Duration::from_secs(60),
+            request_timeout: Duration::from_secs(60),
             rollbacks: 0,
             crashes: false,
             fault: Some(FaultPlan {

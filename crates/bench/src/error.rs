@@ -71,7 +71,7 @@ impl Failure {
     }
 
     /// Whether a commit that ended this way may still have happened.
-    pub(crate) fn leaves_doubt(&self) -> bool {
+    pub(crate) fn leaves_outcome_unknown(&self) -> bool {
         let code = self.code();
         matches!(code, "connection" | "timeout" | "40003")
             || code.starts_with("08")
@@ -79,7 +79,7 @@ impl Failure {
     }
 
     pub(crate) fn is_worth_retrying(&self) -> bool {
-        self.is_conflict() || self.leaves_doubt() || self.code() == "58000"
+        self.is_conflict() || self.leaves_outcome_unknown() || self.code() == "58000"
     }
 }
 

@@ -86,7 +86,7 @@ async fn run_workload(workload: Workload) -> Result<(), BenchError> {
     let server = Server::identify_at(&target.urls, options.postgres_isolation).await?;
     let grocery = Grocery::new(options.size()?, options.seed());
     say(&format!("Generating {} sale lines from seed {}", grocery.size.sale_lines, grocery.seed));
-    let data = Arc::new(parallel::aside(|| DataSet::new(grocery)).await);
+    let data = Arc::new(parallel::blocking(|| DataSet::new(grocery)).await);
     let loaded = load::load(&server, &data, options.loading(plan.tables())).await?;
     target.settle(&server).await?;
 
@@ -104,7 +104,7 @@ async fn run_workload(workload: Workload) -> Result<(), BenchError> {
             say("Running DuckDB");
             let directory = temporary_dir(options.target.temp_dir.as_deref())?;
             let measure = move || night::duckdb::measure(&python, directory.path(), &data);
-            night.duckdb = parallel::aside(measure).await?;
+            night.duckdb = parallel::blocking(measure).await?;
         }
     }
     if options.output.json {

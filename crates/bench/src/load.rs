@@ -62,7 +62,7 @@ struct Piece {
 
 pub async fn load(server: &Arc<Server>, data: &Arc<DataSet>, loading: Loading) -> Result<Loaded, BenchError> {
     let mut connection = server.connect().await?;
-    let existing = claim_tables(&mut connection).await?;
+    let existing = existing_tables(&mut connection).await?;
     let kept = if loading.reuse { restore(&mut connection, data, &existing).await? } else { Vec::new() };
     let is_replaced = |table: &Table| !kept.contains(table);
     for table in existing.into_iter().filter(is_replaced) {
@@ -75,7 +75,7 @@ pub async fn load(server: &Arc<Server>, data: &Arc<DataSet>, loading: Loading) -
 
     let bar = if loading.quiet { ProgressBar::hidden() } else { ProgressBar::no_length() };
     bar.set_style(ProgressStyle::with_template(BAR).expect("the template is fixed"));
-    bar.set_length(tables.iter().map(|table| extent(data, *table).1).sum());
+    bar.set_length(tables.iter().map(|table| units_and_rows(data, *table).1).sum());
     let started = Instant::now();
     let pieces: Vec<Piece> = tables.iter().flat_map(|table| pieces(data, *table, loading.streams)).collect();
     copy_all(server, data, pieces, loading.streams, &bar).await?;
@@ -106,7 +106,7 @@ pub async fn load(server: &Arc<Server>, data: &Arc<DataSet>, loading: Loading) -
 }
 
 /// Finds the tables left by an earlier load, and refuses to go on if they might be someone's own.
-async fn claim_tables(connection: &mut Connection) -> Result<Vec<Table>, BenchError> {
+async fn existing_tables(connection: &mut Connection) -> Result<Vec<Table>, BenchError> {
     let mut existing = Vec::new();
     for table in Table::NIGHT {
         if exists(connection, table.name()).await? {
@@ -172,7 +172,7 @@ fn restore_stock_sql() -> String {
 }
 
 /// How many units of a table are sent, and how many rows.
-pub fn extent(data: &DataSet, table: Table) -> (u64, u64) {
+pub fn units_and_rows(data: &DataSet, table: Table) -> (u64, u64) {
     let size = data.grocery.size;
     let (stores, products) = (size.district_stores() as u64, size.products as u64);
     match table {
@@ -192,7 +192,7 @@ pub fn extent(data: &DataSet, table: Table) -> (u64, u64) {
 }
 
 fn pieces(data: &DataSet, table: Table, streams: usize) -> impl Iterator<Item = Piece> {
-    let (units, rows) = extent(data, table);
+    let (units, rows) = units_and_rows(data, table);
     let rows_each = rows.div_ceil(streams as u64).clamp(ROWS_PER_COPY.start, ROWS_PER_COPY.end);
     let count = rows.div_ceil(rows_each).min(units);
     (0..count).map(move |index| Piece { table, units: units * index / count..units * (index + 1) / count })
@@ -238,7 +238,7 @@ async fn copy(
     let mut sent = 0;
     while !units.is_empty() {
         let data = data.clone();
-        let (text, rest) = parallel::aside(move || {
+        let (text, rest) = parallel::blocking(move || {
             let mut text = Vec::with_capacity(2 * MESSAGE_BYTES);
             while text.len() < MESSAGE_BYTES
                 && let Some(unit) = units.next()

@@ -26,7 +26,7 @@ pub struct Plan {
     pub tills: u32,
     pub neighbours: Vec<Neighbour>,
     #[serde(rename = "patience_seconds", serialize_with = "seconds")]
-    pub patience: Duration,
+    pub request_timeout: Duration,
     pub fault: Option<FaultPlan>,
     /// At night: how often the batch is rolled back, if it is, and whether every process is killed at the end.
     pub rollbacks: u32,

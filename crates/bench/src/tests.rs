@@ -54,14 +54,14 @@ async fn run_through_proxy(workload: &str, trick: Trick) -> Report {
     tokio::spawn(async move {
         let commits = Arc::new(AtomicU32::new(0));
         while let Ok((client, _)) = listener.accept().await {
-            tokio::spawn(relay(client, port, trick, commits.clone()));
+            tokio::spawn(proxy(client, port, trick, commits.clone()));
         }
     });
     drive::measure(&Server::identify(&[url]).await.unwrap(), &data, &plan, None, true).await.unwrap()
 }
 
 /// Replacements keep a message's length, so the proxy need not understand the protocol.
-async fn relay(
+async fn proxy(
     mut client: TcpStream,
     port: u16,
     trick: Trick,

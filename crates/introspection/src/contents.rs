@@ -54,11 +54,11 @@ pub struct Access {
     pub variables: Vec<RoleVariables>,
     pub database: Vec<&'static str>,
     /// Without the temporary ones.
-    pub schemas: BTreeMap<String, Standing>,
-    pub relations: BTreeMap<Oid, Standing>,
+    pub schemas: BTreeMap<String, ObjectAccess>,
+    pub relations: BTreeMap<Oid, ObjectAccess>,
 }
 
-pub struct Standing {
+pub struct ObjectAccess {
     pub owner: Oid,
     pub privileges: Vec<&'static str>,
 }

@@ -12,7 +12,7 @@ use understudy_dialect::{self as dialect, quote_identifier};
 
 use crate::table::Source;
 use crate::{
-    Access, Column, Contents, Index, Kind, Oid, Relation, Role, Schema, Standing, SystemTable, tables,
+    Access, Column, Contents, Index, Kind, ObjectAccess, Oid, Relation, Role, Schema, SystemTable, tables,
 };
 
 /// The schemas that hold system tables.
@@ -187,7 +187,7 @@ impl Inventory {
         FIRST_HASHED + offset
     }
 
-    pub(crate) fn owner(&self, object: Option<&Standing>) -> &Role {
+    pub(crate) fn owner(&self, object: Option<&ObjectAccess>) -> &Role {
         let roles = &self.access.roles;
         object.and_then(|object| roles.iter().find(|role| role.oid == object.owner)).unwrap_or(&roles[0])
     }

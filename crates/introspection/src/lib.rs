@@ -16,8 +16,8 @@ mod tables;
 
 pub use cell::Cell;
 pub use contents::{
-    Access, Column, Constraint, Contents, Index, Kind, Oid, Reference, Relation, Role, RoleVariables, Rule,
-    Schema, Sequence, Standing,
+    Access, Column, Constraint, Contents, Index, Kind, ObjectAccess, Oid, Reference, Relation, Role,
+    RoleVariables, Rule, Schema, Sequence,
 };
 pub use function::{Arguments, function};
 pub use functions::catalog_function;

@@ -20,7 +20,7 @@ impl Inventory {
             name if SYSTEM_SCHEMAS.contains(&name) => self.holds_any(&["USAGE"], arguments, first),
             name if self.is_others_temporary(name) => self.holds_any(&[], arguments, first),
             name if self.schemas.contains_key(name) => match self.access.schemas.get(name) {
-                Some(standing) => self.holds_any(&standing.privileges, arguments, first),
+                Some(access) => self.holds_any(&access.privileges, arguments, first),
                 None => self.holds_any(&["USAGE", "CREATE"], arguments, first),
             },
             name => Err(SqlState::INVALID_SCHEMA_NAME.error(format!("schema \"{name}\" does not exist"))),

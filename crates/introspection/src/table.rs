@@ -1,4 +1,4 @@
-//! A system table: a list of things, and for each column a way to read it from one of them.
+//! A system table: a list of rows, and for each column a way to read it from one of them.
 //!
 //! ```
 //! # use understudy_dialect::SqlType::{Int4, Text};
@@ -81,7 +81,7 @@ impl<T: Send + 'static> Table<T> {
         read: impl Fn(&T) -> C + Send + Sync + 'static,
     ) -> Table<T> {
         self.columns.push(RelationColumn { name: name.to_owned(), sql_type, hidden: false });
-        self.readers.push(Box::new(move |thing| read(thing).text()));
+        self.readers.push(Box::new(move |row| read(row).text()));
         self
     }
 
@@ -114,13 +114,13 @@ impl<T: Send> SystemTable for Table<T> {
     }
 
     async fn read(&self, inventory: Arc<Inventory>, columns: &[usize]) -> Result<RecordBatch> {
-        let things = (self.list)(inventory).await?;
+        let rows = (self.list)(inventory).await?;
         let array = |&position: &usize| {
-            cell::array(self.columns[position].sql_type, things.iter().map(&self.readers[position]).map(Ok))
+            cell::array(self.columns[position].sql_type, rows.iter().map(&self.readers[position]).map(Ok))
         };
         let arrays = columns.iter().map(array).collect::<Result<_>>()?;
         let schema = Arc::new(arrow_schema(&self.columns).project(columns)?);
-        let options = RecordBatchOptions::new().with_row_count(Some(things.len()));
+        let options = RecordBatchOptions::new().with_row_count(Some(rows.len()));
         Ok(RecordBatch::try_new_with_options(schema, arrays, &options)?)
     }
 }

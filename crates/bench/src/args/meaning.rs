@@ -87,7 +87,7 @@ impl Workload {
             feed_style: load.feed_style,
             processes: Vec::new(),
             neighbours: load.neighbours.clone(),
-            patience: load.patience.unwrap_or(Duration::from_secs(if is_night { 7200 } else { 300 })),
+            request_timeout: load.patience.unwrap_or(Duration::from_secs(if is_night { 7200 } else { 300 })),
             rollbacks: self.extras().map_or(0, |extras| extras.rollbacks.unwrap_or(1)),
             crashes: self.extras().is_some_and(|extras| extras.crash),
             fault: fault.fault.map(|kind| FaultPlan {
@@ -120,7 +120,7 @@ impl Options {
             feeders: 0,
             tills: self.load.tills,
             neighbours: self.load.neighbours.clone(),
-            patience: self.load.patience.unwrap_or(Duration::from_secs(300)),
+            request_timeout: self.load.patience.unwrap_or(Duration::from_secs(300)),
             fault: None,
             rollbacks: 0,
             crashes: false,

@@ -45,9 +45,10 @@ pub struct Checked {
 }
 
 /// Adds the answers that no snapshot explains to those already known to be `wrong`.
-pub fn answers(data: &DataSet, mut answers: Vec<Answer>, ledger: &[Commit], wrong: Tally) -> Checked {
+pub fn answers(data: &DataSet, mut answers: Vec<Answer>, commit_log: &[Commit], wrong: Tally) -> Checked {
     answers.sort_by_key(|answer| answer.asked);
-    let mut replay = Replay::new(data, ledger, answers.iter().filter_map(|answer| Window::of(answer.query)));
+    let mut replay =
+        Replay::new(data, commit_log, answers.iter().filter_map(|answer| Window::of(answer.query)));
     let mut checked = Checked { answers: answers.len(), wrong, ..Checked::default() };
     for answers in answers.chunks(ANSWERS_AT_ONCE) {
         let pasts: Vec<Past> = answers.iter().map(|answer| replay.at(answer)).collect();
@@ -65,7 +66,7 @@ pub fn answers(data: &DataSet, mut answers: Vec<Answer>, ledger: &[Commit], wron
     checked
 }
 
-/// The ledger as it stood when one query was asked.
+/// The commit log as it stood when one query was asked.
 #[derive(Default)]
 struct Past<'a> {
     /// The effect of everything acknowledged by then.
@@ -74,7 +75,7 @@ struct Past<'a> {
     overlapping: Vec<&'a Commit>,
 }
 
-/// Steps through the ledger in time, keeping running totals for the windows that some query looked through.
+/// Steps through the commit log in time, keeping running totals for the windows that some query looked through.
 struct Replay<'a> {
     data: &'a DataSet,
     settled: HashMap<Window, Rows>,
@@ -84,9 +85,9 @@ struct Replay<'a> {
 }
 
 impl<'a> Replay<'a> {
-    fn new(data: &'a DataSet, ledger: &'a [Commit], windows: impl Iterator<Item = Window>) -> Self {
+    fn new(data: &'a DataSet, commit_log: &'a [Commit], windows: impl Iterator<Item = Window>) -> Self {
         let in_order = |time: fn(&Commit) -> Duration| {
-            let mut commits: Vec<&Commit> = ledger.iter().collect();
+            let mut commits: Vec<&Commit> = commit_log.iter().collect();
             commits.sort_by_key(|commit| time(commit));
             commits.into_iter()
         };

@@ -1,4 +1,4 @@
-//! Comparing the tables, once nothing is changing them, with the data loaded plus the ledger.
+//! Comparing the tables, once nothing is changing them, with the data loaded plus the commit log.
 //!
 //! The server reduces each day or store to a count, a total and a sum of row digests, so a hundred million
 //! rows are compared by one scan, and a difference says where to look.
@@ -23,13 +23,13 @@ use crate::totals::{Rows, Totals, grouped};
 pub async fn differences(
     connection: &mut Connection,
     data: &DataSet,
-    ledger: &[Commit],
+    commit_log: &[Commit],
     table: Table,
 ) -> Result<Vec<String>, BenchError> {
     let (sql, shape) = reduction(table);
     let reply =
         connection.query_text(&sql).await.map_err(BenchError::sql(format!("read back {}", table.name())))?;
-    Ok(compare(table, &expected(data, ledger, table), shape.read(&reply)))
+    Ok(compare(table, &expected(data, commit_log, table), shape.read(&reply)))
 }
 
 fn reduction(table: Table) -> (String, Shape) {
@@ -77,10 +77,10 @@ pub(super) fn compare(table: Table, expected: &Rows, stored: Result<Rows, Failur
     keys.into_iter().filter_map(difference).collect()
 }
 
-pub(super) fn expected(data: &DataSet, ledger: &[Commit], table: Table) -> Rows {
+pub(super) fn expected(data: &DataSet, commit_log: &[Commit], table: Table) -> Rows {
     let grocery = &data.grocery;
-    let batch_committed = ledger.iter().any(|commit| matches!(commit.work, Work::Batch));
-    let changes = ledger
+    let batch_committed = commit_log.iter().any(|commit| matches!(commit.work, Work::Batch));
+    let changes = commit_log
         .iter()
         .filter_map(|commit| if let Work::Feed(change) = &commit.work { Some(change) } else { None });
     let by_store = |row: &dyn Fn(i32, i32) -> Totals| {

@@ -99,13 +99,13 @@ fn answer(query: Query, rows: Rows, asked: u64, answered: u64) -> Answer {
     Answer { query, asked, answered, rows: rows.into_iter().collect() }
 }
 
-fn check(given: Vec<Answer>, ledger: &[Commit]) -> Checked {
-    answers(&DATA, given, ledger, Tally::default())
+fn check(given: Vec<Answer>, commit_log: &[Commit]) -> Checked {
+    answers(&DATA, given, commit_log, Tally::default())
 }
 
 /// Whether these rows pass as the answer to a query that ran from 100 ms to 200 ms.
-fn passes(query: Query, rows: Rows, ledger: &[Commit]) -> bool {
-    check(vec![answer(query, rows, 100, 200)], ledger).wrong.count == 0
+fn passes(query: Query, rows: Rows, commit_log: &[Commit]) -> bool {
+    check(vec![answer(query, rows, 100, 200)], commit_log).wrong.count == 0
 }
 
 #[test]
@@ -132,9 +132,9 @@ fn a_stale_answer_is_caught() {
 #[test]
 fn a_stale_answer_is_caught_even_when_a_later_commit_makes_up_the_numbers() {
     let (lost, later) = (sale(1, 0), [sale(1, 1), sale(1, 2), sale(1, 3)]);
-    let mut ledger = vec![commit(&lost, 90, 99)];
-    ledger.extend(later.iter().map(|change| commit(change, 120, 180)));
-    assert!(!passes(Query::ChainToday, scan(Query::ChainToday, &later.each_ref()), &ledger));
+    let mut commit_log = vec![commit(&lost, 90, 99)];
+    commit_log.extend(later.iter().map(|change| commit(change, 120, 180)));
+    assert!(!passes(Query::ChainToday, scan(Query::ChainToday, &later.each_ref()), &commit_log));
 }
 
 #[test]
@@ -149,14 +149,14 @@ fn uncommitted_and_rolled_back_rows_are_caught() {
 #[test]
 fn part_of_a_transaction_is_caught() {
     let change = sale(1, 0);
-    let ledger = [commit(&change, 150, 160)];
+    let commit_log = [commit(&change, 150, 160)];
     let some_lines = Change { added: change.added[1..].to_vec(), ..change.clone() };
     let [chain, _, store, receipt, _, reconciliation] = queries_showing(&change);
     for query in [chain, store, receipt, reconciliation] {
-        assert!(!passes(query, scan(query, &[&some_lines]), &ledger), "{query:?}");
+        assert!(!passes(query, scan(query, &[&some_lines]), &commit_log), "{query:?}");
     }
     let lines_without_stock = Change { adjusts_stock: false, ..change.clone() };
-    assert!(!passes(reconciliation, scan(reconciliation, &[&lines_without_stock]), &ledger));
+    assert!(!passes(reconciliation, scan(reconciliation, &[&lines_without_stock]), &commit_log));
 }
 
 #[test]
@@ -205,12 +205,12 @@ fn one_cent_and_one_row_are_caught_in_every_query_of_the_mix() {
 #[test]
 fn part_of_the_batch_is_caught() {
     let query = Query::BatchProgress { store: 3 };
-    let ledger = [Commit { work: Work::Batch, ..commit(&sale(1, 0), 150, 160) }];
+    let commit_log = [Commit { work: Work::Batch, ..commit(&sale(1, 0), 150, 160) }];
     let before = super::loaded::answer(&DATA, query)[&0];
     let (_, whole) = super::Window::BatchProgress(3).effect(&DATA, &Work::Batch).unwrap();
     for tables in 0..8 {
         let part = Totals(std::array::from_fn(|table| whole.0[table] * (tables >> table & 1)));
-        assert_eq!(passes(query, listed([before + part]), &ledger), tables == 0 || tables == 7);
+        assert_eq!(passes(query, listed([before + part]), &commit_log), tables == 0 || tables == 7);
     }
 }
 
@@ -219,7 +219,7 @@ fn a_busy_history_passes_exactly_and_fails_once_any_snapshot_lacks_one_old_commi
     // A transaction becomes visible each millisecond, and is in flight for up to 25 ms on either side.
     let mut random = Random::new(1, Purpose::Arrivals, 0);
     let changes: Vec<Change> = feed().take(600).collect();
-    let ledger: Vec<Commit> = (changes.iter().zip(100..))
+    let commit_log: Vec<Commit> = (changes.iter().zip(100..))
         .map(|(change, visible)| commit(change, visible - random.below(25), visible + random.below(25)))
         .collect();
     let (mut right, mut stale) = (Vec::new(), Vec::new());
@@ -236,20 +236,20 @@ fn a_busy_history_passes_exactly_and_fails_once_any_snapshot_lacks_one_old_commi
         visible.remove(lost);
         stale.push(answer(Query::ChainToday, scan(Query::ChainToday, &visible), asked, answered));
     }
-    let checked = check(right, &ledger);
+    let checked = check(right, &commit_log);
     assert_eq!((checked.wrong.examples, checked.within_bounds_only), (Vec::new(), 0));
     assert!(checked.racing > 500);
-    assert_eq!(check(stale, &ledger).wrong.count, 100);
+    assert_eq!(check(stale, &commit_log).wrong.count, 100);
 }
 
 #[test]
 fn a_stall_too_wide_to_search_is_still_held_to_its_bounds() {
     let changes: Vec<Change> = (0..60).map(|skip| sale(1, skip)).collect();
-    let ledger: Vec<Commit> = changes.iter().map(|change| commit(change, 50, 900)).collect();
+    let commit_log: Vec<Commit> = changes.iter().map(|change| commit(change, 50, 900)).collect();
     let every_other: Vec<&Change> = changes.iter().step_by(2).collect();
-    assert!(passes(Query::ChainToday, scan(Query::ChainToday, &every_other), &ledger));
+    assert!(passes(Query::ChainToday, scan(Query::ChainToday, &every_other), &commit_log));
     let too_many: Vec<&Change> = changes.iter().chain(&changes[..1]).collect();
-    assert!(!passes(Query::ChainToday, scan(Query::ChainToday, &too_many), &ledger));
+    assert!(!passes(Query::ChainToday, scan(Query::ChainToday, &too_many), &commit_log));
 }
 
 #[test]
@@ -257,16 +257,16 @@ fn tables_that_lost_a_commit_or_swapped_two_values_are_caught() {
     let change = sale(1, 0);
     let mut swapped = change.clone();
     (swapped.added[0].sku, swapped.added[1].sku) = (change.added[1].sku, change.added[0].sku);
-    let ledger = [commit(&change, 1, 2)];
+    let commit_log = [commit(&change, 1, 2)];
     let differences = |table, stored: &[Commit]| {
         tables::compare(
             table,
-            &tables::expected(&DATA, &ledger, table),
+            &tables::expected(&DATA, &commit_log, table),
             Ok(tables::expected(&DATA, stored, table)),
         )
         .len()
     };
-    assert_eq!(differences(Table::SaleLine, &ledger), 0);
+    assert_eq!(differences(Table::SaleLine, &commit_log), 0);
     assert_eq!(differences(Table::SaleLine, &[]), 1);
     assert_eq!(differences(Table::Stock, &[]), 1);
     assert_eq!(differences(Table::SaleLine, &[commit(&swapped, 1, 2)]), 1);

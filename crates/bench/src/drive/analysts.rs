@@ -23,7 +23,7 @@ use crate::totals::Rows;
 
 pub async fn connect(server: &Arc<Server>, analysts: u32) -> Result<Arc<Pool>, BenchError> {
     let statements = dashboard_statements();
-    Pool::connect(server, analysts, Order::InTurn, async |connection: &mut Connection| {
+    Pool::connect(server, analysts, Order::RoundRobin, async |connection: &mut Connection| {
         connection.declare_reads_only(true).await?;
         for statement in &statements {
             connection.prepare(statement).await?;

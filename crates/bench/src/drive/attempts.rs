@@ -22,12 +22,14 @@ pub struct Attempts<'a> {
 
 impl<'a> Attempts<'a> {
     pub fn new(run: &'a Run, name: &'static str) -> Self {
-        Self { run, name, deadline: Instant::now() + run.plan.patience, count: 0 }
+        Self { run, name, deadline: Instant::now() + run.plan.request_timeout, count: 0 }
     }
 
     pub async fn make<T>(&mut self, attempt: impl Future<Output = Result<T, Failure>>) -> Result<T, Failure> {
         self.count += 1;
-        timeout_at(self.deadline, attempt).await.unwrap_or(Err(Failure::Timeout(self.run.plan.patience)))
+        timeout_at(self.deadline, attempt)
+            .await
+            .unwrap_or(Err(Failure::Timeout(self.run.plan.request_timeout)))
     }
 
     /// Records a failure, leaves the connection outside any transaction, and says whether to try again.
@@ -45,10 +47,10 @@ impl<'a> Attempts<'a> {
                 }
             }
         }
-        if failure.leaves_doubt()
+        if failure.leaves_outcome_unknown()
             || !matches!(timeout_at(self.deadline, connection.roll_back()).await, Ok(Ok(())))
         {
-            connection.hang_up();
+            connection.close();
         }
         if again && !failure.is_conflict() {
             sleep(PAUSE_AFTER_OUTAGE).await;

@@ -49,7 +49,7 @@ impl CatchUp {
                 self.stored_bytes = victims.map(|node| node.stored_bytes).sum();
                 return Ok(());
             };
-            if run.now() > returned + run.plan.patience {
+            if run.now() > returned + run.plan.request_timeout {
                 return Err(BenchError::Fault(format!("{} is still {}", late.name, late.state)));
             }
             self.progress.extend(Progress::of(&nodes, run.now() - returned));

@@ -30,7 +30,7 @@ const MILLISECONDS_PER_TICK: f64 = 10.0;
 
 /// `processes` are the server's. Their descendants count too.
 pub async fn measure(run: &Run, processes: &[i32]) -> Result<Vec<Cost>, BenchError> {
-    let pool = Pool::connect(&run.server, CLIENTS, Order::Warmest, async |_| Ok(())).await?;
+    let pool = Pool::connect(&run.server, CLIENTS, Order::MostRecent, async |_| Ok(())).await?;
     let readers = analysts::connect(&run.server, CLIENTS).await?;
     let mut costs = Vec::new();
     let sales = [Stream::Basket, Stream::Upload].map(|stream| {

@@ -28,7 +28,7 @@ pub struct Fault<'a> {
 
 impl<'a> Fault<'a> {
     /// Chooses the victims before the run, so that the signal is not delayed by asking who they are.
-    pub async fn aim(
+    pub async fn prepare(
         plan: &'a Plan,
         system: Option<&'a System>,
         seed: u64,
@@ -97,7 +97,7 @@ fn shell(command: &str) -> Result<(), BenchError> {
 
 /// Carries out the fault, if there is one, during something expected to take `span`. Returns once every node
 /// is serving again.
-pub async fn strike(fault: Option<Fault<'_>>, run: &Run, span: Duration) -> Result<(), BenchError> {
+pub async fn inject(fault: Option<Fault<'_>>, run: &Run, span: Duration) -> Result<(), BenchError> {
     let Some(fault) = fault else { return Ok(()) };
     let (plan, names) = (fault.plan, fault.names().join(", "));
     sleep(plan.at.unwrap_or(span / 3)).await;

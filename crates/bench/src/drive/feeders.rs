@@ -1,7 +1,7 @@
-//! Sending the feed, and keeping the ledger of what was committed when.
+//! Sending the feed, and keeping the commit log of what was committed when.
 //!
 //! If the reply to `COMMIT` is lost, the transaction is simply sent again. Its first statement can succeed
-//! only once, so either that commits it or the refusal proves that the first try did. The ledger therefore
+//! only once, so either that commits it or the refusal proves that the first try did. The commit log therefore
 //! ends with no outcome unknown, unless the server never came back.
 
 use std::sync::Arc;
@@ -90,7 +90,11 @@ pub async fn request(
         rows_changed: change.rows() as u32,
     });
     let acknowledged = if succeeded { done } else { NEVER };
-    record.ledger.extend(sending.sent.map(|sent| Commit { work: Work::Feed(change), sent, acknowledged }));
+    record.commit_log.extend(sending.sent.map(|sent| Commit {
+        work: Work::Feed(change),
+        sent,
+        acknowledged,
+    }));
     succeeded
 }
 
@@ -131,7 +135,7 @@ pub async fn commit(
     let earlier = *sent;
     *sent = earlier.or(Some(run.now()));
     let outcome = connection.commit().await;
-    if outcome.as_ref().is_err_and(|failure| !failure.leaves_doubt()) {
+    if outcome.as_ref().is_err_and(|failure| !failure.leaves_outcome_unknown()) {
         *sent = earlier;
     }
     outcome

@@ -46,9 +46,9 @@ pub async fn measure(
     let analysts = analysts::connect(server, plan.analysts).await?;
     let mut feeders = Vec::new();
     for _ in &plan.feed {
-        feeders.push(Pool::connect(server, plan.feeders, Order::Warmest, async |_| Ok(())).await?);
+        feeders.push(Pool::connect(server, plan.feeders, Order::MostRecent, async |_| Ok(())).await?);
     }
-    let fault = fault::Fault::aim(plan, system, data.grocery.seed).await?;
+    let fault = fault::Fault::prepare(plan, system, data.grocery.seed).await?;
     let failovers_before = OptionFuture::from(system.map(System::failovers)).await.transpose()?;
 
     let run = Arc::new(Run::new(server.clone(), data.clone(), plan.clone(), quiet));
@@ -88,9 +88,9 @@ pub async fn measure(
         }
     }
     let data = data.clone();
-    let (record, checked) = parallel::aside(move || {
+    let (record, checked) = parallel::blocking(move || {
         let (answers, wrong) = (std::mem::take(&mut record.answers), std::mem::take(&mut record.wrong));
-        let checked = check::answers(&data, answers, &record.ledger, wrong);
+        let checked = check::answers(&data, answers, &record.commit_log, wrong);
         (record, checked)
     })
     .await;
@@ -110,7 +110,7 @@ async fn script(
         Script::Day => {
             // The load stays on until the victim has caught up, since catching up under load is the point.
             let (_, fault) =
-                tokio::join!(sleep(run.plan.duration), fault::strike(fault, run, run.plan.duration));
+                tokio::join!(sleep(run.plan.duration), fault::inject(fault, run, run.plan.duration));
             fault.map(|()| None)
         }
         Script::Cost => {
@@ -124,21 +124,21 @@ async fn script(
 
 /// Says whether the comparison could be made. Differences are added to the record's wrong answers.
 async fn compare_tables(run: &Run, record: &mut Record) -> bool {
-    if record.ledger.iter().any(|commit| commit.acknowledged == NEVER) {
+    if record.commit_log.iter().any(|commit| commit.acknowledged == NEVER) {
         return false;
     }
     let compared = async {
         let mut connection = run.server.connect().await?;
         for table in run.plan.tables() {
             for difference in
-                check::tables::differences(&mut connection, &run.data, &record.ledger, *table).await?
+                check::tables::differences(&mut connection, &run.data, &record.commit_log, *table).await?
             {
                 record.wrong.add(|| difference);
             }
         }
         Ok::<_, BenchError>(())
     };
-    let failure = match tokio::time::timeout(run.plan.patience, compared).await {
+    let failure = match tokio::time::timeout(run.plan.request_timeout, compared).await {
         Ok(Ok(())) => return true,
         Ok(Err(error)) => error.to_string(),
         Err(_) => "the tables could not be read back in time".into(),

@@ -17,9 +17,9 @@ const CONNECTING_AT_ONCE: usize = 16;
 #[derive(Clone, Copy)]
 pub enum Order {
     /// Every connection gets used, as when each belongs to a different person.
-    InTurn,
+    RoundRobin,
     /// The one used last, as in an application's pool.
-    Warmest,
+    MostRecent,
 }
 
 pub struct Pool {
@@ -45,37 +45,37 @@ impl Pool {
         Ok(Arc::new(Self { idle, available: Semaphore::new(size as usize), order }))
     }
 
-    pub async fn borrow(&self) -> Loan<'_> {
+    pub async fn borrow(&self) -> PooledConnection<'_> {
         let permit = self.available.acquire().await.expect("the semaphore is never closed");
-        Loan { connection: self.idle.lock().pop_front(), pool: self, _permit: permit }
+        PooledConnection { connection: self.idle.lock().pop_front(), pool: self, _permit: permit }
     }
 }
 
-pub struct Loan<'a> {
+pub struct PooledConnection<'a> {
     connection: Option<Connection>,
     pool: &'a Pool,
     _permit: SemaphorePermit<'a>,
 }
 
-impl Deref for Loan<'_> {
+impl Deref for PooledConnection<'_> {
     type Target = Connection;
     fn deref(&self) -> &Connection {
         self.connection.as_ref().expect("there is a connection for each permit")
     }
 }
 
-impl DerefMut for Loan<'_> {
+impl DerefMut for PooledConnection<'_> {
     fn deref_mut(&mut self) -> &mut Connection {
         self.connection.as_mut().expect("there is a connection for each permit")
     }
 }
 
-impl Drop for Loan<'_> {
+impl Drop for PooledConnection<'_> {
     fn drop(&mut self) {
         if let Some(connection) = self.connection.take() {
             match self.pool.order {
-                Order::InTurn => self.pool.idle.lock().push_back(connection),
-                Order::Warmest => self.pool.idle.lock().push_front(connection),
+                Order::RoundRobin => self.pool.idle.lock().push_back(connection),
+                Order::MostRecent => self.pool.idle.lock().push_front(connection),
             }
         }
     }

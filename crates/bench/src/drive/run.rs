@@ -94,7 +94,7 @@ impl Run {
     pub async fn on_schedule(self: &Arc<Self>, schedule: impl FnOnce(&Launcher) + Send + 'static) {
         let backlog = Arc::new(Semaphore::new(BACKLOG as usize));
         let launcher = Launcher { run: self.clone(), backlog: backlog.clone(), runtime: Handle::current() };
-        parallel::aside(move || schedule(&launcher)).await;
+        parallel::blocking(move || schedule(&launcher)).await;
         drop(backlog.acquire_many(BACKLOG).await);
     }
 }

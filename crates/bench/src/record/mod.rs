@@ -22,7 +22,7 @@ use crate::totals::Totals;
 pub struct Record {
     pub requests: Vec<Request>,
     pub answers: Vec<Answer>,
-    pub ledger: Vec<Commit>,
+    pub commit_log: Vec<Commit>,
     /// When each phase began, in order.
     pub phases: Vec<(Duration, Phase)>,
     /// Every error that a client saw, even if a retry then succeeded, by SQLSTATE.
@@ -95,7 +95,7 @@ pub struct Answer {
     pub rows: Vec<(i64, Totals)>,
 }
 
-/// A transaction that committed, or may have. Those that were rolled back are not in the ledger, so
+/// A transaction that committed, or may have. Those that were rolled back are not in the commit log, so
 /// nothing can explain an answer that shows one.
 #[derive(Clone)]
 pub struct Commit {

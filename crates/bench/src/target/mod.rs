@@ -81,7 +81,7 @@ pub fn temporary_dir(parent: Option<&Path>) -> Result<TempDir, BenchError> {
 struct Ports {
     first: u16,
     /// The last port of their block, which a run binds before it uses the rest.
-    _claim: TcpListener,
+    _reservation: TcpListener,
 }
 
 impl Ports {
@@ -89,15 +89,15 @@ impl Ports {
 
     /// They lie below the range that the kernel gives to outgoing connections, one of which could otherwise take a
     /// killed node's port before it returns. The consoles of their gateways lie above them all.
-    fn claim(count: u16) -> Result<Ports, BenchError> {
+    fn reserve(count: u16) -> Result<Ports, BenchError> {
         let is_free = |port| TcpStream::connect(("127.0.0.1", port)).is_err();
-        let claim = |first| {
-            let _claim = TcpListener::bind(("127.0.0.1", first + Self::BLOCK - 1)).ok()?;
-            (first..first + count).all(is_free).then_some(Ports { first, _claim })
+        let reserve = |first| {
+            let _reservation = TcpListener::bind(("127.0.0.1", first + Self::BLOCK - 1)).ok()?;
+            (first..first + count).all(is_free).then_some(Ports { first, _reservation })
         };
         let none_free = std::io::Error::from(std::io::ErrorKind::AddrInUse);
-        let claimed = (12_000..14_800).step_by(Self::BLOCK.into()).find_map(claim);
-        claimed.ok_or(none_free).map_err(BenchError::io("find a free port"))
+        let reserved = (12_000..14_800).step_by(Self::BLOCK.into()).find_map(reserve);
+        reserved.ok_or(none_free).map_err(BenchError::io("find a free port"))
     }
 }
 

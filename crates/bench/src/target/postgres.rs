@@ -34,7 +34,7 @@ impl Postgres {
         let postgres = Self {
             programs: options.postgres_bin.clone().map_or_else(installed_programs, Ok)?,
             dir: temporary_dir(options.temp_dir.as_deref())?,
-            ports: Ports::claim(2)?,
+            ports: Ports::reserve(2)?,
             user: unprivileged_user()?,
         };
         if let Some(user) = &postgres.user {

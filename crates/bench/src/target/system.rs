@@ -77,7 +77,7 @@ impl System {
         let mut system = Self::running(&parent.path().join("system"), options.program.as_deref())?;
         let credentials = parent.path().join("credentials");
         system.temporary = Some(parent);
-        let port = system.ports.insert(Ports::claim(options.gateways.unwrap_or(1).min(100) as u16)?).first;
+        let port = system.ports.insert(Ports::reserve(options.gateways.unwrap_or(1).min(100) as u16)?).first;
         let mut up = system.command("up");
         up.args(["--detach", "--no-restart"]);
         let numbers = [
@@ -109,14 +109,14 @@ impl System {
 
     pub async fn status(&self) -> Result<Status, BenchError> {
         let mut status = self.command("status");
-        let json = parallel::aside(move || output(status.arg("--json"))).await?;
+        let json = parallel::blocking(move || output(status.arg("--json"))).await?;
         serde_json::from_str(&json).map_err(BenchError::io("understand the system's status"))
     }
 
     pub async fn start(&self, nodes: &[&str]) -> Result<(), BenchError> {
         let mut start = self.command("start");
         start.args(nodes);
-        parallel::aside(move || output(&mut start)).await.map(drop)
+        parallel::blocking(move || output(&mut start)).await.map(drop)
     }
 
     /// How often a copy has been left alone, as counted by the workers that are running.
@@ -127,7 +127,7 @@ impl System {
     /// Fails unless the two copies of every slice agree.
     pub async fn check(&self) -> Result<(), BenchError> {
         let mut check = self.command("check");
-        parallel::aside(move || output(&mut check)).await.map(drop)
+        parallel::blocking(move || output(&mut check)).await.map(drop)
     }
 
     /// Leaves a temporary system's files and logs behind when it is stopped, and says where.

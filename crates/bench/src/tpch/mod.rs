@@ -110,7 +110,7 @@ pub async fn run(options: &Options) -> Result<(), BenchError> {
         say("Running DuckDB");
         let (directory, runs) = (temporary_dir(options.target.temp_dir.as_deref())?, options.runs);
         let measure = move || duckdb::measure(&python, directory.path(), scale, &texts, runs);
-        theirs = Some(parallel::aside(measure).await?);
+        theirs = Some(parallel::blocking(measure).await?);
     }
 
     let report = judge(&server, scale, &ours, theirs.as_deref());

@@ -152,7 +152,7 @@ impl Piece {
     }
 
     async fn copy(self, connection: &mut Connection) -> Result<u64, Failure> {
-        let mut text = Bytes::from(parallel::aside(move || self.csv()).await);
+        let mut text = Bytes::from(parallel::blocking(move || self.csv()).await);
         let statement = format!("COPY {SCHEMA}.{} FROM STDIN WITH (FORMAT csv)", self.table.name);
         let mut sink = pin!(connection.client().await?.copy_in::<_, Bytes>(&statement).await?);
         while !text.is_empty() {

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use understudy_dialect::SqlType::{Bool, Int2, Int2Vector, Int4, Int8, Letter, Name, Oid, Text};
 
-use super::{Constrained, Tables};
+use super::{TableConstraint, Tables};
 use crate::inventory::Class;
 use crate::table::Table;
 use crate::{Index, Inventory, Kind, Sequence, SystemTable};
@@ -46,11 +46,11 @@ fn indexes() -> Arc<dyn SystemTable> {
 
 fn constraints() -> Arc<dyn SystemTable> {
     let list = |all: &Arc<Inventory>| {
-        let with_index = |it: Constrained| match (it.reference(), it.condition()) {
+        let with_index = |it: TableConstraint| match (it.reference(), it.condition()) {
             (Some(reference), _) => (all.referenced_index(reference).map_or(0, |index| index.oid), it),
             (None, condition) => (condition.map_or(it.oid(), |_| 0), it),
         };
-        Constrained::all(all.classes_where(|_| true)).into_iter().map(with_index).collect()
+        TableConstraint::all(all.classes_where(|_| true)).into_iter().map(with_index).collect()
     };
     let letter = |reaction: Option<&str>| match reaction {
         Some("NO ACTION") => "a",

@@ -56,15 +56,16 @@ impl Attribute {
 
 /// One constraint of a table.
 #[derive(Clone)]
-struct Constrained {
+struct TableConstraint {
     class: Arc<Class>,
     position: usize,
 }
 
-impl Constrained {
-    fn all(classes: Vec<Arc<Class>>) -> Vec<Constrained> {
+impl TableConstraint {
+    fn all(classes: Vec<Arc<Class>>) -> Vec<TableConstraint> {
         let of = |class: Arc<Class>| {
-            (0..class.constraints.len()).map(move |position| Constrained { class: class.clone(), position })
+            (0..class.constraints.len())
+                .map(move |position| TableConstraint { class: class.clone(), position })
         };
         classes.into_iter().flat_map(of).collect()
     }

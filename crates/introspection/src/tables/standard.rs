@@ -6,7 +6,7 @@ use std::sync::Arc;
 use understudy_dialect::SqlType::{self, Int4, Name, Text};
 
 use super::types::catalog_name;
-use super::{Attribute, Constrained, Tables};
+use super::{Attribute, TableConstraint, Tables};
 use crate::inventory::Class;
 use crate::{Inventory, Kind, SystemTable, Table};
 
@@ -50,7 +50,7 @@ impl<T: Send + 'static> Table<(String, T)> {
             .column("table_name", Name, move |(_, row)| class(row).name.clone())
     }
 
-    fn constraint_name(self, of: fn(&T) -> &Constrained) -> Self {
+    fn constraint_name(self, of: fn(&T) -> &TableConstraint) -> Self {
         self.database("constraint_catalog")
             .column("constraint_schema", Name, move |(_, row)| of(row).class.schema.clone())
             .column("constraint_name", Name, move |(_, row)| of(row).constraint().name.clone())
@@ -194,7 +194,7 @@ fn digits_of_second(sql_type: SqlType) -> Option<u32> {
 }
 
 fn table_constraints() -> Arc<dyn SystemTable> {
-    listing("information_schema.table_constraints", |all| Constrained::all(shown(all)))
+    listing("information_schema.table_constraints", |all| TableConstraint::all(shown(all)))
         .constraint_name(|it| it)
         .table_name(|it| &it.class)
         .column("constraint_type", Text, |(_, it)| it.kind().1)
@@ -205,14 +205,15 @@ fn table_constraints() -> Arc<dyn SystemTable> {
         .finish()
 }
 
-/// A constraint, and a column's place among those that it uses.
-struct Usage(Constrained, usize);
+/// A constraint, and a column's position among those that it uses.
+struct Usage(TableConstraint, usize);
 
 impl Usage {
     fn all(inventory: &Inventory) -> Vec<Usage> {
-        let of =
-            |it: Constrained| (0..it.constraint().columns.len()).map(move |place| Usage(it.clone(), place));
-        Constrained::all(shown(inventory)).into_iter().flat_map(of).collect()
+        let of = |it: TableConstraint| {
+            (0..it.constraint().columns.len()).map(move |position| Usage(it.clone(), position))
+        };
+        TableConstraint::all(shown(inventory)).into_iter().flat_map(of).collect()
     }
 
     fn column_name(&self) -> Option<String> {
@@ -235,15 +236,15 @@ fn key_columns() -> Arc<dyn SystemTable> {
 /// For a foreign key these are the columns that it refers to.
 fn constraint_columns() -> Arc<dyn SystemTable> {
     let list = |all: &Inventory| {
-        let used = |Usage(it, place)| match it.reference() {
+        let used = |Usage(it, position)| match it.reference() {
             Some(reference) => {
-                Some((all.classes.get(&reference.table)?.clone(), reference.columns[place], it.clone()))
+                Some((all.classes.get(&reference.table)?.clone(), reference.columns[position], it.clone()))
             }
-            None => Some((it.class.clone(), it.constraint().columns[place], it)),
+            None => Some((it.class.clone(), it.constraint().columns[position], it)),
         };
         Usage::all(all).into_iter().filter_map(used).collect()
     };
-    listing::<(Arc<Class>, usize, Constrained)>("information_schema.constraint_column_usage", list)
+    listing::<(Arc<Class>, usize, TableConstraint)>("information_schema.constraint_column_usage", list)
         .table_name(|(table, ..)| table)
         .column("column_name", Name, |(_, (table, number, _))| {
             table.column(*number).map(|column| column.name.clone())
@@ -254,13 +255,13 @@ fn constraint_columns() -> Arc<dyn SystemTable> {
 
 fn references() -> Arc<dyn SystemTable> {
     let list = |all: &Inventory| {
-        let with_index = |it: Constrained| {
+        let with_index = |it: TableConstraint| {
             all.referenced_index(it.reference()?)
                 .map(|index| (it.clone(), index.schema.clone(), index.name.clone()))
         };
-        Constrained::all(shown(all)).into_iter().filter_map(with_index).collect()
+        TableConstraint::all(shown(all)).into_iter().filter_map(with_index).collect()
     };
-    listing::<(Constrained, String, String)>("information_schema.referential_constraints", list)
+    listing::<(TableConstraint, String, String)>("information_schema.referential_constraints", list)
         .constraint_name(|(it, ..)| it)
         .database("unique_constraint_catalog")
         .column("unique_constraint_schema", Name, |(_, (_, schema, _))| schema.clone())
@@ -290,9 +291,9 @@ fn sequences() -> Arc<dyn SystemTable> {
 
 fn checks() -> Arc<dyn SystemTable> {
     let list = |all: &Inventory| {
-        Constrained::all(shown(all)).into_iter().filter(|it| it.condition().is_some()).collect()
+        TableConstraint::all(shown(all)).into_iter().filter(|it| it.condition().is_some()).collect()
     };
-    listing::<Constrained>("information_schema.check_constraints", list)
+    listing::<TableConstraint>("information_schema.check_constraints", list)
         .constraint_name(|it| it)
         .column("check_clause", Text, |(_, it)| it.condition().map(|condition| format!("(({condition}))")))
         .finish()

@@ -11,7 +11,7 @@ use crate::catalog::{self, BUILT_IN_SCHEMAS, Relation};
 pub fn shown_access(catalog: &Catalog, user: &RoleId, relations: &[Relation]) -> Result<Access> {
     let actor = Actor::of(catalog, user)?;
     let standing = |object: Object, kind| {
-        object.rights(catalog).map(|rights| shown::Standing {
+        object.rights(catalog).map(|rights| shown::ObjectAccess {
             owner: rights.owner.oid.0,
             privileges: actor.holds(&rights).names(kind),
         })
@@ -49,7 +49,7 @@ pub fn shown_access(catalog: &Catalog, user: &RoleId, relations: &[Relation]) ->
     }
     for relation in relations {
         let standing = match relation.is_temporary() {
-            true => shown::Standing {
+            true => shown::ObjectAccess {
                 owner: user.oid.0,
                 privileges: Privileges::ALL.names(Privileges::OF_TABLES),
             },

@@ -13,7 +13,7 @@ use crate::grocery::calendar::{FIRST_KEPT, MERGED, date};
 use crate::record::night::{Batch, Space};
 use crate::record::{Commit, NEVER, Phase, Work};
 
-const MOST_ATTEMPTS: u32 = 6;
+const MAX_ATTEMPTS: u32 = 6;
 
 pub const RESTOCK: &str = "UPDATE stock SET on_hand = stock.on_hand + d.quantity FROM delivery d \
                            WHERE d.store_id = stock.store_id AND d.sku = stock.sku";
@@ -42,14 +42,14 @@ pub async fn batch(run: &Run, connection: &mut Connection, phase: Phase) -> Resu
     let mut sent = None;
     let outcome = loop {
         match attempts.make(attempt(run, connection, phase == Phase::Batch, &mut sent)).await {
-            Err(failure)
-                if attempts.recover(&failure, connection).await && attempts.count < MOST_ATTEMPTS => {}
+            Err(failure) if attempts.recover(&failure, connection).await && attempts.count < MAX_ATTEMPTS => {
+            }
             outcome => break outcome,
         }
     };
     let done = run.now();
     let acknowledged = if outcome.is_ok() { done } else { NEVER };
-    run.record.lock().ledger.extend(sent.map(|sent| Commit { work: Work::Batch, sent, acknowledged }));
+    run.record.lock().commit_log.extend(sent.map(|sent| Commit { work: Work::Batch, sent, acknowledged }));
     let batch = outcome.map_err(BenchError::sql(format!("run the batch in {} attempts", attempts.count)))?;
     let seconds = (done - started).as_secs_f64() - batch.space.map_or(0.0, |space| space.asking_seconds);
     Ok(Batch { attempts: attempts.count, seconds, rows_per_second: batch.rows as f64 / seconds, ..batch })

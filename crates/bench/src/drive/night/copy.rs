@@ -30,7 +30,8 @@ pub async fn one_stream(
 ) -> Result<Copied, BenchError> {
     let days = (1..DAYS).find(|day| data.grocery.lines_before(*day) >= least_rows).unwrap_or(DAYS);
     let source = data.clone();
-    let texts = parallel::aside(move || parallel::map(days as usize, |day| csv_of_day(&source, day as i32)));
+    let texts =
+        parallel::blocking(move || parallel::map(days as usize, |day| csv_of_day(&source, day as i32)));
     let texts: Vec<Bytes> = texts.await.into_iter().map(Bytes::from).collect();
     let rows = texts.iter().map(|text| text.iter().filter(|byte| **byte == b'\n').count() as u64).sum();
 

@@ -15,10 +15,10 @@ use crate::target::{Node, System};
 
 pub async fn twice(run: &Run, system: &System) -> Result<Crashes, BenchError> {
     let nodes = system.status().await?.nodes;
-    let mut doomed = run.server.connect().await?;
+    let mut writer = run.server.connect().await?;
     run.enter(Phase::Crashes);
-    doomed.set_up("BEGIN").await?;
-    doomed.set_up(RESTOCK).await?;
+    writer.set_up("BEGIN").await?;
+    writer.set_up(RESTOCK).await?;
     let served_after_seconds = crash(run, system, &nodes).await?;
 
     let nodes = system.status().await?.nodes;

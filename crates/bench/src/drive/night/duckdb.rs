@@ -13,7 +13,7 @@ use crate::error::BenchError;
 use crate::grocery::calendar::{FIRST_KEPT, MERGED};
 use crate::grocery::schema::Table;
 use crate::grocery::sums::DataSet;
-use crate::load::{csv_of_day, csv_of_units, extent};
+use crate::load::{csv_of_day, csv_of_units, units_and_rows};
 use crate::parallel;
 use crate::record::night::Batch;
 use crate::target::output;
@@ -59,7 +59,7 @@ fn write_files(directory: &Path, data: &DataSet) -> std::io::Result<()> {
     let days: Vec<_> = (0..FIRST_KEPT).chain(MERGED).collect();
     let mut saved = parallel::map(days.len(), |nth| save(Table::SaleLine, nth, csv_of_day(data, days[nth])));
     for table in [Table::Stock, Table::Delivery, Table::DailySummary] {
-        let (units, _) = extent(data, table);
+        let (units, _) = units_and_rows(data, table);
         let start = |nth: usize| units * nth as u64 / FILES_PER_TABLE;
         let piece = |nth| save(table, nth, csv_of_units(data, table, start(nth)..start(nth + 1)));
         saved.extend(parallel::map(FILES_PER_TABLE as usize, piece));

@@ -1,7 +1,7 @@
 //! The nightly batch: one transaction that restocks every shelf, merges summaries and deletes expired days.
 //!
 //! It runs with quiet stretches around it. First it is rolled back, once or several times, and timed until its
-//! rows can be written again. Then it commits, and goes in the ledger like any other transaction, so the readers'
+//! rows can be written again. Then it commits, and goes in the commit log like any other transaction, so the readers'
 //! answers are checked for all of it or none. Last, if asked for, every process is killed in the middle of it.
 
 mod batch;
@@ -47,7 +47,7 @@ pub async fn night(
     for nth in 1..=rollbacks {
         let fault = fault.take_if(|_| batches == Batches::Rollback && nth == rollbacks);
         let (is_struck, usual) = (fault.is_some(), median(&healthy_seconds));
-        let (rolled_back, struck) = tokio::join!(roll_back(run, &memory), strike(fault, run, usual));
+        let (rolled_back, struck) = tokio::join!(roll_back(run, &memory), inject(fault, run, usual));
         struck?;
         let (mut rolled_back, ended) = rolled_back?;
         let seconds = rolled_back.batch.seconds;
@@ -67,7 +67,7 @@ pub async fn night(
             batch
         };
         let (is_struck, usual) = (fault.is_some(), median(&healthy_seconds));
-        let (committed, struck) = tokio::join!(committed, strike(fault, run, usual));
+        let (committed, struck) = tokio::join!(committed, inject(fault, run, usual));
         struck?;
         let seconds = night.committed.insert(committed?).seconds;
         night.fault_slowdown = usual.filter(|_| is_struck).map(|usual| seconds / usual);
@@ -82,8 +82,8 @@ pub async fn night(
     Ok(night)
 }
 
-async fn strike(fault: Option<Fault<'_>>, run: &Run, usual_seconds: Option<f64>) -> Result<(), BenchError> {
-    fault::strike(fault, run, usual_seconds.map_or(UNKNOWN_LENGTH, Duration::from_secs_f64)).await
+async fn inject(fault: Option<Fault<'_>>, run: &Run, usual_seconds: Option<f64>) -> Result<(), BenchError> {
+    fault::inject(fault, run, usual_seconds.map_or(UNKNOWN_LENGTH, Duration::from_secs_f64)).await
 }
 
 fn median(values: &[f64]) -> Option<f64> {

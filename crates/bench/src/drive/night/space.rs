@@ -13,7 +13,7 @@ use crate::target::System;
 const MEMORY_INTERVAL: Duration = Duration::from_millis(10);
 /// Seldom, because asking troubles every worker during what should be a quiet stretch.
 const CLEANUP_INTERVAL: Duration = Duration::from_millis(500);
-const CLEANUP_PATIENCE: Duration = Duration::from_secs(30);
+const CLEANUP_TIMEOUT: Duration = Duration::from_secs(30);
 
 pub async fn in_use(run: &Run) -> Result<Space, Failure> {
     let sql = "SELECT sum(journal_bytes), sum(pinned_bytes), sum(undecided_bytes) FROM understudy.journals";
@@ -38,7 +38,7 @@ pub async fn returned(run: &Run, used: Option<Space>) -> Option<Duration> {
             }
         }
     };
-    timeout(CLEANUP_PATIENCE, waiting).await.ok()
+    timeout(CLEANUP_TIMEOUT, waiting).await.ok()
 }
 
 async fn numbers<const N: usize>(connection: &mut Connection, sql: &str) -> Result<[u64; N], Failure> {

@@ -61,7 +61,7 @@ impl Session {
 
     async fn connect(&mut self) -> Result<(), Failure> {
         if self.connection.client().await?.is_closed() || self.random.chance(CHANCE_OF_MOVING) {
-            self.connection.hang_up();
+            self.connection.close();
             self.connection.client().await?;
         }
         Ok(())
@@ -83,7 +83,7 @@ impl Session {
         let ending = outcome.unwrap_or_else(|failure| {
             failed(
                 &failure,
-                !self.is_open && (failure.leaves_doubt() || matches!(failure, Failure::Wrong(_))),
+                !self.is_open && (failure.leaves_outcome_unknown() || matches!(failure, Failure::Wrong(_))),
             )
         });
         self.record(work, ending.clone());
@@ -96,7 +96,7 @@ impl Session {
             }
         };
         if !is_usable {
-            self.connection.hang_up();
+            self.connection.close();
         }
         ending
     }
