@@ -1,11 +1,8 @@
 //! What the SQL layer tells this crate: the objects that one statement can see, and who is looking.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 
 use understudy_dialect::SqlType;
-
-use crate::SystemTable;
 
 /// Zero is no object.
 pub type Oid = u64;
@@ -21,8 +18,6 @@ pub struct Contents {
     pub search_path: Vec<String>,
     pub temporary_schema: String,
     pub settings: Vec<(String, String)>,
-    /// Tables besides this crate's own. One with the same name as a table here replaces it.
-    pub system_tables: Vec<Arc<dyn SystemTable>>,
 }
 
 #[derive(Clone)]

@@ -12,7 +12,7 @@ use understudy_dialect::SqlType::{
 use understudy_dialect::{ForeignFunction, Result, SqlError, SqlState, parse_name, quote_identifier};
 
 use crate::inventory::Class;
-use crate::{Arguments, Cell, Inventory, Kind, Oid, Rule, function, tables};
+use crate::{Arguments, Cell, Inventory, Kind, Oid, Rule, SystemCatalog, function, tables};
 
 const OID: SqlType = SqlType::Oid;
 
@@ -99,12 +99,12 @@ const DEFINITIONS: &[Definition] = &[
 pub fn catalog_function(
     name: &str,
     arguments: usize,
-    inventory: impl FnOnce() -> Result<Arc<Inventory>>,
+    catalog: impl FnOnce() -> Result<Arc<SystemCatalog>>,
 ) -> Result<Option<ForeignFunction>> {
     let found = DEFINITIONS.iter().filter(|definition| definition.0.split(' ').any(|known| known == name));
     let found = found.min_by_key(|definition| definition.1.len().abs_diff(arguments));
     let Some(&Definition(_, parameters, optional, returns, run)) = found else { return Ok(None) };
-    let inventory = inventory()?;
+    let inventory = catalog()?.inventory.clone();
     Ok(Some(function(name, (parameters, optional), returns, Volatility::Stable, move |arguments| {
         run(&inventory, arguments)
     })))
@@ -140,11 +140,6 @@ impl Inventory {
 
     fn role_name(&self, oid: &Arguments) -> Option<&str> {
         self.access.roles.iter().find(|role| role.oid == oid.oid(0)).map(|role| role.name.as_str())
-    }
-
-    /// Whether the name finds a relation of any kind, an index included.
-    pub fn has_relation(&self, name: &[String]) -> bool {
-        self.find(name).is_some()
     }
 
     fn relation_named(&self, text: &str) -> Result<Option<Oid>> {

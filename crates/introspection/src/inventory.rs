@@ -8,12 +8,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Deref;
 use std::sync::Arc;
 
-use understudy_dialect::{self as dialect, quote_identifier};
+use understudy_dialect::{RelationColumn, SqlType, quote_identifier};
 
-use crate::table::Source;
-use crate::{
-    Access, Column, Contents, Index, Kind, ObjectAccess, Oid, Relation, Role, Schema, SystemTable, tables,
-};
+use crate::{Access, Column, Contents, Index, Kind, ObjectAccess, Oid, Relation, Role, Schema};
 
 /// The schemas that hold system tables.
 pub const SYSTEM_SCHEMAS: [&str; 3] = ["pg_catalog", "information_schema", "understudy"];
@@ -40,6 +37,9 @@ const WELL_KNOWN_TABLES: [(Oid, &str); 7] = [
 /// Hashed oids lie between this and its double: above those handed out, and within what Java's `int` holds.
 const FIRST_HASHED: Oid = 1 << 30;
 
+/// The name of a system table's schema, and its own.
+pub(crate) type TableName = (&'static str, &'static str);
+
 pub struct Inventory {
     pub database: String,
     pub user: String,
@@ -52,7 +52,6 @@ pub struct Inventory {
     /// The table of each constraint.
     pub(crate) constrained: BTreeMap<Oid, Oid>,
     by_name: BTreeMap<(String, String), Oid>,
-    system_tables: BTreeMap<(&'static str, &'static str), Arc<dyn SystemTable>>,
     hashed: BTreeSet<Oid>,
     referenced: BTreeSet<Oid>,
 }
@@ -78,11 +77,14 @@ impl Deref for Class {
 }
 
 impl Inventory {
-    pub fn new(contents: Contents) -> Arc<Inventory> {
+    /// `system_tables` gives the schema, name and columns of each, since they are listed too.
+    pub(crate) fn new<'t>(
+        contents: Contents,
+        system_tables: impl Iterator<Item = (TableName, &'t [RelationColumn])>,
+    ) -> Inventory {
         let built_in =
             BUILT_IN_SCHEMAS.map(|(oid, name)| Schema { oid, name: name.to_owned(), comment: None });
         let schemas = built_in.into_iter().chain(contents.schemas);
-        let system_tables = tables::built_in_tables().iter().cloned().chain(contents.system_tables);
         let mut inventory = Inventory {
             database: contents.database,
             user: contents.user,
@@ -94,30 +96,17 @@ impl Inventory {
             classes: BTreeMap::new(),
             constrained: BTreeMap::new(),
             by_name: BTreeMap::new(),
-            system_tables: system_tables.map(|table| (table.name(), table)).collect(),
             hashed: BTreeSet::new(),
             referenced: contents.relations.iter().flat_map(Relation::references).map(|it| it.table).collect(),
         };
-        for table in inventory.system_tables.clone().into_values() {
-            inventory.add_system_table(&*table);
+        for (name, columns) in system_tables {
+            inventory.add_system_table(name, columns);
         }
         contents.relations.into_iter().for_each(|relation| inventory.add(relation));
-        Arc::new(inventory)
+        inventory
     }
 
-    /// A system table, for the planner.
-    pub fn table(self: &Arc<Self>, schema: &str, name: &str) -> Option<dialect::Relation> {
-        let (_, table) = self.system_tables.iter().find(|(key, _)| **key == (schema, name))?;
-        Some(Source { table: table.clone(), inventory: self.clone() }.into_relation())
-    }
-
-    /// What `pg_get_keywords()` gives.
-    pub fn keywords(self: &Arc<Self>) -> dialect::Relation {
-        Source { table: tables::keywords(), inventory: self.clone() }.into_relation()
-    }
-
-    fn add_system_table(&mut self, table: &dyn SystemTable) {
-        let (schema, name) = table.name();
+    fn add_system_table(&mut self, (schema, name): TableName, columns: &[RelationColumn]) {
         let known = WELL_KNOWN_TABLES.iter().find(|known| known.1 == name);
         let oid = known.map_or_else(|| self.hashed_oid(&format!("{schema}.{name}")), |known| known.0);
         self.add(Relation {
@@ -126,11 +115,7 @@ impl Inventory {
             schema: schema.to_owned(),
             name: name.to_owned(),
             kind: if schema == "pg_catalog" { Kind::Table } else { Kind::SystemView },
-            columns: table
-                .columns()
-                .iter()
-                .map(|column| Column::new(&column.name, column.sql_type))
-                .collect(),
+            columns: columns.iter().map(|column| Column::new(&column.name, column.sql_type)).collect(),
             constraints: Vec::new(),
             indexes: Vec::new(),
             comment: None,
@@ -269,7 +254,7 @@ impl Class {
 }
 
 fn index(table: &Relation, key: &Index, oid: Oid) -> Relation {
-    let computed = Column::new("expr", dialect::SqlType::Text);
+    let computed = Column::new("expr", SqlType::Text);
     let columns = key.columns.iter().map(|&number| table.column(number).unwrap_or(&computed));
     Relation {
         rows: None,

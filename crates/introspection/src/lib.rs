@@ -5,6 +5,7 @@
 //! primary key; and every [`SystemTable`] and catalog function is computed from that, on the gateway. So they
 //! show a transaction its own uncommitted tables and nobody else's, and any query over them has its true answer.
 
+mod catalog;
 mod cell;
 mod contents;
 mod function;
@@ -14,6 +15,7 @@ mod privileges;
 mod table;
 mod tables;
 
+pub use catalog::SystemCatalog;
 pub use cell::Cell;
 pub use contents::{
     Access, Column, Constraint, Contents, Index, Kind, ObjectAccess, Oid, Reference, Relation, Role,

@@ -7,7 +7,7 @@
 use std::sync::Arc;
 
 use understudy_dialect::{self as dialect, ForeignFunction, Result, SqlText, ast};
-use understudy_introspection::{self as shown, Contents, Inventory, Rule, SYSTEM_SCHEMAS};
+use understudy_introspection::{self as shown, Contents, Rule, SYSTEM_SCHEMAS, SystemCatalog};
 use understudy_rows::ColumnId;
 
 use super::{
@@ -56,12 +56,12 @@ impl Scope {
         }
     }
 
-    pub(super) fn inventory(&self) -> Result<Arc<Inventory>> {
+    pub(super) fn inventory(&self) -> Result<Arc<SystemCatalog>> {
         if let Some(inventory) = &self.notes.lock().inventory {
             return Ok(inventory.clone());
         }
         LISTED_PREFIXES.iter().for_each(|prefix| self.catalog.note_listing(prefix));
-        let inventory = Inventory::new(self.contents()?);
+        let inventory = SystemCatalog::new(self.contents()?, self.live_tables());
         let mut notes = self.notes.lock();
         notes.dependencies.is_momentary = true;
         Ok(notes.inventory.insert(inventory).clone())
@@ -89,7 +89,6 @@ impl Scope {
             temporary_schema: self.identity.temporary_schema.to_string(),
             settings: self.variables.all().map(|(name, value)| (name.to_owned(), value.to_owned())).collect(),
             access,
-            system_tables: self.live_tables(),
         })
     }
 

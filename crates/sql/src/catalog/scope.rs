@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 use understudy_dialect::{
     self as dialect, Context, RelationColumn, Result, SqlError, SqlState, SqlType, TimeZone,
 };
-use understudy_introspection::Inventory;
+use understudy_introspection::SystemCatalog;
 use understudy_rows::TableId;
 use understudy_transaction::{Catalog, Transaction};
 
@@ -113,7 +113,7 @@ pub struct Notes {
     /// What is being compiled will run on a thread that carries commits, and so must not call a sequence.
     pub cannot_wait: bool,
     pub uses_sequences: bool,
-    pub(super) inventory: Option<Arc<Inventory>>,
+    pub(super) inventory: Option<Arc<SystemCatalog>>,
 }
 
 impl Scope {

@@ -1,0 +1,47 @@
+//! The system tables that one statement can name, each bound to the inventory that it will read.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use understudy_dialect::Relation;
+
+use crate::contents::Contents;
+use crate::inventory::{Inventory, TableName};
+use crate::table::{Source, SystemTable};
+use crate::tables;
+
+/// The system tables as one statement sees them.
+pub struct SystemCatalog {
+    pub(crate) inventory: Arc<Inventory>,
+    tables: BTreeMap<TableName, Arc<dyn SystemTable>>,
+}
+
+impl SystemCatalog {
+    /// `live_tables` are added to this crate's own tables, and replace any of the same name.
+    pub fn new(contents: Contents, live_tables: Vec<Arc<dyn SystemTable>>) -> Arc<SystemCatalog> {
+        let all = tables::built_in_tables().iter().cloned().chain(live_tables);
+        let tables: BTreeMap<_, _> = all.map(|table| (table.name(), table)).collect();
+        let listed = tables.iter().map(|(name, table)| (*name, table.columns()));
+        Arc::new(SystemCatalog { inventory: Arc::new(Inventory::new(contents, listed)), tables })
+    }
+
+    /// The system table with this name, in the form that the planner needs.
+    pub fn table(&self, schema: &str, name: &str) -> Option<Relation> {
+        let (_, table) = self.tables.iter().find(|(key, _)| **key == (schema, name))?;
+        Some(self.bind(table.clone()))
+    }
+
+    /// The result of `pg_get_keywords()`.
+    pub fn keywords(&self) -> Relation {
+        self.bind(tables::keywords())
+    }
+
+    /// Whether the name refers to a relation of any kind, including an index.
+    pub fn has_relation(&self, name: &[String]) -> bool {
+        self.inventory.find(name).is_some()
+    }
+
+    fn bind(&self, table: Arc<dyn SystemTable>) -> Relation {
+        Source { table, inventory: self.inventory.clone() }.into_relation()
+    }
+}
