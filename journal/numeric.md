@@ -24,7 +24,7 @@ makes no difference, since their scale follows from the operands' types. A quoti
 
 `numeric(p, s)` is a 128-bit decimal. So is every result whose scale is known when planning: sums, differences, products,
 remainders, `round(x, 2)`, `extract`. When both operands fit 64 bits, as money does, a product is one machine multiplication
-and cannot overflow; other batches take a checked path, and beyond 38 digits get `22003`. DataFusion's own `sum` wraps, so
+and cannot overflow; other batches take a checked path, and beyond 38 digits get `0A000`. DataFusion's own `sum` wraps, so
 it is used only where the type leaves ten digits to spare, and `exact_sum` otherwise.
 
 Everything else is unconstrained `numeric`: a big integer and a scale, held as bytes that sort as the numbers do, with the

@@ -14,6 +14,8 @@ mod optimizer;
 mod packing;
 mod parse;
 mod plan;
+mod postgres_names;
+mod regexp;
 mod repeatability;
 mod types;
 mod values;
@@ -34,6 +36,7 @@ pub use plan::{
     Catalog, ForeignFunction, PlannedQuery, Planner, Relation, RelationColumn, ResultColumn, SessionLiteral,
     Typed, assign_value, assignment_cast, check_collation, column_name, sort_key,
 };
+pub use postgres_names::PostgresSetting;
 pub use repeatability::{is_repeatable, is_repeatable_expression};
 pub use types::{Element, SqlType};
 pub use values::numeric::Numeric;

@@ -14,7 +14,7 @@ use datafusion::optimizer::simplify_expressions::SimplifyExpressions;
 use datafusion::optimizer::{ApplyOrder, OptimizerConfig, OptimizerRule};
 
 use crate::Barrier;
-use crate::functions::{EXACT_SUM, GATHER, GATHER_FRAME, scalar_functions};
+use crate::functions::{FOLDS, GATHER, GATHER_FRAME, scalar_functions};
 
 /// Registers the functions and rules that plans from [`Planner`](crate::Planner) need. Call it after
 /// `with_default_features` and `with_config`, on gateways and workers alike.
@@ -23,7 +23,7 @@ pub fn install(mut builder: SessionStateBuilder) -> SessionStateBuilder {
     builder
         .aggregate_functions()
         .get_or_insert_default()
-        .extend([&EXACT_SUM, &GATHER, &GATHER_FRAME].map(|it| Arc::clone(it)));
+        .extend(FOLDS.iter().chain([&*GATHER, &*GATHER_FRAME]).cloned());
     // The check fails where the logical plan knows, and the physical one does not, that `x IS FALSE` is never null.
     builder.config().get_or_insert_default().options_mut().execution.skip_physical_aggregate_schema_check =
         true;

@@ -60,9 +60,10 @@ pub fn rounded(value: Expr, precision: u8) -> Expr {
 }
 
 pub fn round_column(values: &ArrayRef, precision: u8) -> Result<ArrayRef> {
+    let sql_type = SqlType::from_arrow(values.data_type())?;
     let plain = cast(values, &DataType::Int64)?;
     let rounded: Int64Array =
-        plain.as_primitive::<Int64Type>().unary(|value| round_microseconds(value, precision));
+        plain.as_primitive::<Int64Type>().unary(|value| round_microseconds(value, sql_type, precision));
     Ok(rounded
         .to_data()
         .into_builder()
@@ -71,10 +72,10 @@ pub fn round_column(values: &ArrayRef, precision: u8) -> Result<ArrayRef> {
         .map(arrow::array::make_array)?)
 }
 
-/// A time of day is told from a timestamp by being within the first day of 1970.
-pub fn round_microseconds(value: i64, precision: u8) -> i64 {
+/// A time or a timestamp, as it is held.
+pub fn round_microseconds(value: i64, sql_type: SqlType, precision: u8) -> i64 {
     let unit = 10_i64.pow(6 - u32::from(precision));
-    let rounds_down = value < ORIGIN && !(0..=86_400 * SECOND).contains(&value);
+    let rounds_down = value < ORIGIN && sql_type != SqlType::Time;
     let raised = value.saturating_add((unit - i64::from(rounds_down)) / 2);
     if Timestamp(value).is_finite() { raised.saturating_sub(raised.rem_euclid(unit)) } else { value }
 }

@@ -19,14 +19,26 @@ use datafusion::logical_expr::{
 };
 
 use crate::Barrier;
-use crate::functions::EXACT_SUM;
 
 /// A function that is marked volatile only to keep the optimizer from taking it for a constant.
 pub(crate) const VARYING: &str = "varying";
 
 /// Aggregates whose result does not depend on the order of their input, unless that holds floats.
-const COMMUTATIVE_AGGREGATES: [&str; 9] =
-    ["sum", "min", "max", "bool_and", "bool_or", "bit_and", "bit_or", "bit_xor", "grouping"];
+const COMMUTATIVE_AGGREGATES: [&str; 13] = [
+    "sum",
+    "min",
+    "max",
+    "bool_and",
+    "bool_or",
+    "bit_and",
+    "bit_or",
+    "bit_xor",
+    "grouping",
+    "exact_sum",
+    "frame_bit_and",
+    "frame_bit_or",
+    "frame_bit_xor",
+];
 
 /// Window functions that give every row of a tie the same result.
 const RANKINGS: [&str; 4] = ["rank", "dense_rank", "percent_rank", "cume_dist"];
@@ -149,6 +161,6 @@ fn windowed(window: &Window, wanted: &Positions) -> Option<Vec<Expr>> {
 
 fn ignores_order(aggregate: &str, arguments: &[Expr], input: &DFSchema) -> bool {
     let is_exact = |argument: &Expr| argument.get_type(input).is_ok_and(|held| !held.is_floating());
-    let is_commutative = COMMUTATIVE_AGGREGATES.contains(&aggregate) || aggregate == EXACT_SUM.name();
+    let is_commutative = COMMUTATIVE_AGGREGATES.contains(&aggregate);
     aggregate == "count" || (is_commutative && arguments.iter().all(is_exact))
 }

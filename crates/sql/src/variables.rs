@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use understudy_dialect::{Result, SqlError, SqlState, TimeZone};
+use understudy_dialect::{PostgresSetting, Result, SqlError, SqlState, TimeZone};
 
 use understudy_dialect::quote_identifier;
 
@@ -30,6 +30,7 @@ enum Rule {
 }
 
 /// The name, the default, whether the client is told of changes, and the rule.
+#[derive(Clone, Copy)]
 struct Variable(&'static str, &'static str, bool, Rule);
 
 const LEVELS: Rule =
@@ -84,21 +85,6 @@ const VARIABLES: &[Variable] = &[
     Variable("TimeZone", "UTC", true, Rule::TimeZone),
     Variable("transaction_isolation", "serializable", false, LEVELS),
     Variable("transaction_read_only", "off", false, Rule::Boolean),
-    Variable("effective_cache_size", "4GB", false, Rule::Tuning),
-    Variable("enable_hashagg", "on", false, Rule::Tuning),
-    Variable("enable_hashjoin", "on", false, Rule::Tuning),
-    Variable("enable_indexscan", "on", false, Rule::Tuning),
-    Variable("enable_mergejoin", "on", false, Rule::Tuning),
-    Variable("enable_nestloop", "on", false, Rule::Tuning),
-    Variable("enable_seqscan", "on", false, Rule::Tuning),
-    Variable("from_collapse_limit", "8", false, Rule::Tuning),
-    Variable("join_collapse_limit", "8", false, Rule::Tuning),
-    Variable("maintenance_work_mem", "64MB", false, Rule::Tuning),
-    Variable("max_parallel_workers_per_gather", "2", false, Rule::Tuning),
-    Variable("plan_cache_mode", "auto", false, Rule::Tuning),
-    Variable("random_page_cost", "4", false, Rule::Tuning),
-    Variable("temp_buffers", "8MB", false, Rule::Tuning),
-    Variable("work_mem", "4MB", false, Rule::Tuning),
 ];
 
 /// Cheap to clone, so that a transaction or a savepoint can remember the values to go back to.
@@ -131,7 +117,7 @@ impl Variables {
     pub fn get<'v>(&'v self, name: &'v str) -> Result<(&'v str, &'v str)> {
         let changed = self.changed.get(&name.to_ascii_lowercase()).map(String::as_str);
         match (find(name), changed) {
-            (Some(&Variable(name, default, ..)), _) => Ok((name, changed.unwrap_or(default))),
+            (Some(Variable(name, default, ..)), _) => Ok((name, changed.unwrap_or(default))),
             (None, Some(value)) => Ok((name, value)),
             (None, None) => Err(unrecognized(name)),
         }
@@ -177,6 +163,8 @@ impl Variables {
         };
         // As in PostgreSQL, a name with a dot is the application's own.
         let rule = find(&name).map(|variable| variable.3).or(name.contains('.').then_some(Rule::Any));
+        let rule = rule
+            .or_else(|| (PostgresSetting::named(&name)? == PostgresSetting::Server).then_some(Rule::Fixed));
         let value = match rule.ok_or_else(|| unrecognized(&name))? {
             Rule::Any | Rule::Tuning => value.to_owned(),
             Rule::Fixed => {
@@ -200,7 +188,13 @@ impl Variables {
             }
             Rule::TimeZone => {
                 self.time_zone = TimeZone::parse(value)?;
-                if lower == "utc" { "UTC".to_owned() } else { value.to_owned() }
+                // A POSIX zone is shown as it was written, and any other by its own name.
+                let name = self.time_zone.to_string();
+                if name.starts_with('<') && value.parse::<f64>().is_err() {
+                    value.to_ascii_uppercase()
+                } else {
+                    name
+                }
             }
         };
         if name == "search_path" {
@@ -260,8 +254,12 @@ pub fn validate_default(name: &str, value: &str) -> Result<String> {
     Ok(trial.get(name)?.0.to_owned())
 }
 
-fn find(name: &str) -> Option<&'static Variable> {
-    VARIABLES.iter().find(|variable| variable.0.eq_ignore_ascii_case(name))
+fn find(name: &str) -> Option<Variable> {
+    let tuning = || match PostgresSetting::named(&name.to_ascii_lowercase())? {
+        PostgresSetting::Tuning { name, default } => Some(Variable(name, default, false, Rule::Tuning)),
+        _ => None,
+    };
+    VARIABLES.iter().find(|variable| variable.0.eq_ignore_ascii_case(name)).copied().or_else(tuning)
 }
 
 pub fn has_no_effect(name: &str) -> bool {
@@ -269,6 +267,9 @@ pub fn has_no_effect(name: &str) -> bool {
 }
 
 fn unrecognized(name: &str) -> SqlError {
+    if PostgresSetting::named(&name.to_ascii_lowercase()).is_some() {
+        return SqlError::unsupported(format!("the setting {name}"));
+    }
     SqlState::UNDEFINED_OBJECT.error(format!("unrecognized configuration parameter \"{name}\""))
 }
 

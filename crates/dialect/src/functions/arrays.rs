@@ -1,5 +1,5 @@
 //! Functions of one-dimensional arrays, among them those that finish an aggregate which first gathers its
-//! group into an array, and those that make the rows of `generate_series`.
+//! group into an array.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -12,11 +12,10 @@ use arrow::datatypes::{DataType, Field};
 use super::columns::check_batch;
 use super::text::joined;
 use super::{Call, Input, Library, Output, Returns};
-use crate::values::calendar::{Instant, Timestamp};
+use crate::values::decimal::Shape;
 use crate::values::interval::Interval;
-use crate::{Numeric, Result, SqlError, SqlState, SqlType, TimeZone};
-
-const MAX_SERIES_LENGTH: usize = 20_000_000;
+use crate::values::primitive::fit_text;
+use crate::{Numeric, Result, SqlState, SqlType};
 
 /// A `text[]`.
 pub struct Texts(pub Vec<Option<String>>);
@@ -36,6 +35,11 @@ impl Texts {
         let items = self.0.iter().map(|text| text.as_ref().map_or("NULL".to_owned(), quoted));
         format!("{{{}}}", Vec::from_iter(items).join(","))
     }
+}
+
+/// Padded with spaces, or cut short.
+fn padded(text: &str, width: usize) -> String {
+    text.chars().chain(std::iter::repeat(' ')).take(width).collect()
 }
 
 fn split(text: &str, delimiter: &str) -> Result<Texts> {
@@ -84,6 +88,21 @@ pub(super) fn declare(library: &mut Library) {
         "nulls_made"(texts: Texts, null: &str) -> Texts {
             Texts(texts.0.into_iter().map(|part| part.filter(|part| part != null)).collect())
         }
+        "padded_to"(texts: Texts, width: i32) -> Texts {
+            check_batch(texts.0.len() * width as usize)?;
+            Texts(texts.0.into_iter().map(|text| Some(padded(&text?, width as usize))).collect())
+        }
+        "fit_elements"(texts: Texts, type_name: &str) -> Texts {
+            let sql_type = SqlType::from_name(type_name)?;
+            let fit = |text: String| Ok(match sql_type {
+                SqlType::Decimal { precision, scale } => {
+                    Numeric::new(Shape { precision, scale }.parse(text.as_bytes())?, scale as u32).to_string()
+                }
+                SqlType::Char(Some(width)) => crate::checkpoint().map(|()| padded(&text, width as usize))?,
+                _ => fit_text(&text, sql_type, true)?.to_owned(),
+            });
+            Texts(texts.0.into_iter().map(|text| text.map(fit).transpose()).collect::<Result<_>>()?)
+        }
         "characters_of"(text: &str) -> Texts { Texts::of(text.split_inclusive(|_| true))? }
         "nulls_filled"(texts: Texts, filling: &str) -> Texts {
             Texts(texts.0.into_iter().map(|text| text.or_else(|| Some(filling.to_owned()))).collect())
@@ -101,10 +120,6 @@ pub(super) fn declare(library: &mut Library) {
         })
     });
     library.internal("array_followed_by", Returns::LikeFirst, concatenate);
-    library.internal("array_ordinals", Returns::Always(SqlType::Int8.array()), |call| {
-        let (_, range) = elements(call, 0);
-        series(call, |row| Ok((1..=range(row).len() as i64).map(Ok)))
-    });
     library.internal("array_joined", Returns::Always(SqlType::Text), |call| {
         let ((texts, range), delimiter) = (elements(call, 0), call.argument::<&str>(1)?);
         let text = |index| texts.is_valid(index).then(|| texts.as_string_view().value(index));
@@ -123,6 +138,13 @@ pub(super) fn declare(library: &mut Library) {
             numerics,
             nulls,
         )))
+    });
+    library.internal("array_order", Returns::Always(SqlType::Bytea), |call| {
+        let arrays = call.column(0)?;
+        let options = arrow::compute::SortOptions { descending: false, nulls_first: false };
+        let field = arrow::row::SortField::new_with_options(arrays.data_type().clone(), options);
+        let rows = arrow::row::RowConverter::new(vec![field])?.convert_columns(&[arrays])?;
+        call.rows(|row| Ok(Some(rows.row(row).data().to_vec())))
     });
     library.internal("array_holds", Returns::Always(SqlType::Bool), holds);
     library.internal("array_place_of", Returns::Always(SqlType::Int4), |call| {
@@ -145,7 +167,6 @@ pub(super) fn declare(library: &mut Library) {
         call.column(0)
     });
     declare_finishers(library);
-    declare_series(library);
 }
 
 /// The elements of every row of an array argument, and where each row's are among them.
@@ -312,84 +333,4 @@ fn interpolate<'c, T: Input<'c> + Output + Copy>(
             (value(range.start + place.floor() as usize), value(range.start + place.ceil() as usize));
         Ok(Some(if place.fract() == 0.0 { low } else { between(low, high, place.fract())? }))
     })
-}
-
-/// Each takes the first value, the bound and the step.
-fn declare_series(library: &mut Library) {
-    library.internal("integer_series", Returns::ArrayOfFirst, |call| {
-        let [start, stop, step] =
-            [call.argument::<i64>(0)?, call.argument::<i64>(1)?, call.argument::<i64>(2)?];
-        series(call, |row| {
-            let (stop, step) = (stop(row), step(row));
-            steps(
-                start(row),
-                step.signum(),
-                move |value| value.cmp(&stop),
-                move |value| value.checked_add(step).map(Ok),
-            )
-        })
-    });
-    library.internal("numeric_series", Returns::ArrayOfFirst, |call| {
-        let [start, stop, step] =
-            [call.argument::<Numeric>(0)?, call.argument::<Numeric>(1)?, call.argument::<Numeric>(2)?];
-        series(call, |row| {
-            let (stop, step) = (stop(row), step(row));
-            steps(
-                start(row),
-                step.signum().into(),
-                move |value| value.compare(&stop),
-                move |value| Some(value.plus(&step)),
-            )
-        })
-    });
-    library.internal("time_series", Returns::ArrayOfFirst, |call| {
-        let (start, stop) = (call.argument::<Timestamp>(0)?, call.argument::<Timestamp>(1)?);
-        let (step, zone) = (call.argument::<Interval>(2)?, call.argument::<TimeZone>(3)?(0));
-        series(call, |row| {
-            let (stop, step) = (Instant(stop(row).0), step(row));
-            let direction = step.total_microseconds().signum() as i64;
-            steps(
-                Instant(start(row).0),
-                direction,
-                move |value| value.cmp(&stop),
-                move |value| Some(value.plus(step, zone)),
-            )
-        })
-    });
-}
-
-fn steps<T>(
-    start: T,
-    direction: i64,
-    against_stop: impl Fn(&T) -> std::cmp::Ordering,
-    next: impl Fn(&T) -> Option<Result<T>>,
-) -> Result<impl Iterator<Item = Result<T>>> {
-    if direction == 0 {
-        return Err(SqlError::invalid_parameter("step size cannot equal zero"));
-    }
-    let values = std::iter::successors(Some(Ok(start)), move |value: &Result<T>| next(value.as_ref().ok()?));
-    Ok(values.take_while(move |value| {
-        value.as_ref().map_or(true, |value| against_stop(value) as i64 != direction)
-    }))
-}
-
-/// An array for each row: empty if an argument is null.
-fn series<T: Output, I: Iterator<Item = Result<T>>>(
-    call: &Call,
-    of_row: impl Fn(usize) -> Result<I>,
-) -> Result<ArrayRef> {
-    let DataType::List(element) = call.result else { return Err(SqlError::internal("a series is an array")) };
-    let (mut values, mut lengths) = (Vec::new(), vec![0; call.length]);
-    for row in (0..call.length).filter(|&row| call.arguments.iter().all(|argument| !argument.is_null(row))) {
-        for value in of_row(row)? {
-            if values.len() == MAX_SERIES_LENGTH {
-                return Err(SqlState::PROGRAM_LIMIT_EXCEEDED
-                    .error(format!("a computed series is limited to {MAX_SERIES_LENGTH} values")));
-            }
-            values.push(value?);
-            lengths[row] += 1;
-        }
-    }
-    let mut values = values.into_iter();
-    Ok(list(T::collect(values.len(), element.data_type(), |_| Ok(values.next()))?, lengths, None))
 }

@@ -168,7 +168,7 @@ impl<'a> Input<'a> for Numeric {
 impl<'a> Input<'a> for TimeZone {
     const TYPE: SqlType = SqlType::Unknown;
     fn reader(array: &'a ArrayRef) -> Result<impl Fn(usize) -> Self> {
-        let zone = TimeZone::named(array.as_string_view().value(0))?;
+        let zone = TimeZone::parse(array.as_string_view().value(0))?;
         Ok(move |_| zone)
     }
 }

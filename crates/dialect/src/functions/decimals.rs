@@ -1,11 +1,11 @@
 //! Exact arithmetic on fixed-scale decimals. The planner chooses each result's scale by PostgreSQL's rules and
-//! passes it as the type of the last argument. A result that needs more than 38 digits is an error.
+//! passes it as the type of the last argument. A result that needs more than 38 digits is refused.
 
 use arrow::array::{Array, ArrayRef};
 use arrow::datatypes::{DataType, Decimal128Type};
 
 use super::{Call, Kernel, Library, Returns};
-use crate::values::decimal::{POWERS_OF_TEN, Shape};
+use crate::values::decimal::{POWERS_OF_TEN, within_38_digits};
 use crate::values::numeric::Rounding;
 use crate::{Numeric, Result, SqlError, SqlType};
 
@@ -60,9 +60,8 @@ fn unary(call: &Call, compute: impl Fn(i128) -> Result<i128>) -> Result<ArrayRef
 }
 
 fn binary(call: &Call, compute: impl Fn(i128, i128) -> Option<i128>) -> Result<ArrayRef> {
-    let (left, right, shape) =
-        (call.argument::<i128>(0)?, call.argument::<i128>(1)?, Call::shape(call.result));
-    call.rows(|row| Shape { precision: 38, ..shape }.check(compute(left(row), right(row))).map(Some))
+    let (left, right) = (call.argument::<i128>(0)?, call.argument::<i128>(1)?);
+    call.rows(|row| within_38_digits(compute(left(row), right(row))).map(Some))
 }
 
 /// What brings each operand to the result's scale.
@@ -105,12 +104,12 @@ fn multiply(call: &Call) -> Result<ArrayRef> {
 }
 
 fn modulo(call: &Call) -> Result<ArrayRef> {
-    let ([left_factor, right_factor], shape) = (factors(call), Call::shape(call.result));
+    let [left_factor, right_factor] = factors(call);
     let (left, right) = (call.argument::<i128>(0)?, call.argument::<i128>(1)?);
     call.rows(|row| match (left(row).checked_mul(left_factor), right(row).checked_mul(right_factor)) {
         (_, Some(0)) => Err(SqlError::division_by_zero()),
         (dividend, divisor) => {
-            shape.check(dividend.zip(divisor).map(|(dividend, divisor)| dividend % divisor)).map(Some)
+            within_38_digits(dividend.zip(divisor).map(|(dividend, divisor)| dividend % divisor)).map(Some)
         }
     })
 }

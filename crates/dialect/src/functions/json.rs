@@ -9,7 +9,7 @@ use crate::values::json::{
     as_text, at_path, contains, element, elements, kind, member, normalized, pairs, quoted,
 };
 use crate::values::json_edits::{Edit, edited, joined, pretty, sort_key, without, without_nulls};
-use crate::{Result, SqlError, SqlState, SqlType};
+use crate::{Result, SqlError, SqlType};
 
 macro_rules! held_as_text {
     ($($name:ident)*) => {$(
@@ -38,13 +38,19 @@ macro_rules! held_as_text {
 
 held_as_text!(Json Jsonb);
 
+/// A scalar of `jsonb` is its own only element.
+fn element_of<'j, T: Input<'j>>(json: &'j str, index: i32) -> Option<&'j str> {
+    let is_own = T::TYPE == SqlType::Jsonb && matches!(index, -1 | 0) && !json.starts_with(['[', '{']);
+    if is_own { Some(json) } else { element(json, index) }
+}
+
 macro_rules! for_either {
     ($library:ident, $type:ident, $typeof:literal, $length:literal, $elements:literal, $texts:literal) => {
         functions! { $library;
             "json_part"(json: $type<&str>, name: &str) -> $type<&str> { member(json.0, name).map($type) }
-            "json_part"(json: $type<&str>, index: i32) -> $type<&str> { element(json.0, index).map($type) }
+            "json_part"(json: $type<&str>, index: i32) -> $type<&str> { element_of::<$type<&str>>(json.0, index).map($type) }
             "json_part_text"(json: $type<&str>, name: &str) -> String { member(json.0, name).and_then(as_text) }
-            "json_part_text"(json: $type<&str>, index: i32) -> String { element(json.0, index).and_then(as_text) }
+            "json_part_text"(json: $type<&str>, index: i32) -> String { element_of::<$type<&str>>(json.0, index).and_then(as_text) }
             "json_path"(json: $type<&str>, path: Texts) -> $type<&str> { at_path(json.0, &path.0).map($type) }
             "json_path_text"(json: $type<&str>, path: Texts) -> String { at_path(json.0, &path.0).and_then(as_text) }
             $typeof(json: $type<&str>) -> &str { kind(json.0) }
@@ -157,7 +163,7 @@ pub(super) fn declare(library: &mut Library) {
 fn members(texts: &[Option<&str>], colon: &str, comma: &str) -> Result<String> {
     let member = |pair: &[Option<&str>]| match pair[0] {
         Some(name) => Ok(format!("{name}{colon}{}", pair[1].unwrap_or("null"))),
-        None => Err(SqlState::NULL_VALUE_NOT_ALLOWED.error("null value not allowed for object key")),
+        None => Err(SqlError::invalid_parameter("null value not allowed for object key")),
     };
     Ok(texts.chunks(2).map(member).collect::<Result<Vec<_>>>()?.join(comma))
 }

@@ -33,8 +33,10 @@ mod fields;
 mod gathering;
 mod json;
 mod kernel;
+mod moments;
 mod numbers;
 mod patterns;
+mod series;
 mod templates;
 mod temporal;
 mod text;
@@ -52,7 +54,7 @@ pub use gathering::{GATHER, GATHER_FRAME, held_bytes};
 use kernel::{Call, Kernel, Returns};
 pub use patterns::LIKE_PIECES;
 pub use text::quote_identifier;
-pub use total::EXACT_SUM;
+pub use total::{FOLDS, fold};
 
 use crate::{Result, SqlType};
 
@@ -69,8 +71,10 @@ static LIBRARY: LazyLock<Library> = LazyLock::new(|| {
         decimals::declare,
         fields::declare,
         json::declare,
+        moments::declare,
         numbers::declare,
         patterns::declare,
+        series::declare,
         temporal::declare,
         templates::declare,
         text::declare,

@@ -64,6 +64,8 @@ pub(super) fn declare(library: &mut Library) {
     float_operators!(library, f32);
     float_operators!(library, f64);
     functions! { library;
+        "shift_left"(value: i16, bits: i32) -> i16 { i32::from(value).wrapping_shl(bits as u32) as i16 }
+        "shift_right"(value: i16, bits: i32) -> i16 { i32::from(value).wrapping_shr(bits as u32) as i16 }
         "shift_left"(value: i32, bits: i32) -> i32 { value.wrapping_shl(bits as u32) }
         "shift_left"(value: i64, bits: i32) -> i64 { value.wrapping_shl(bits as u32) }
         "shift_right"(value: i32, bits: i32) -> i32 { value.wrapping_shr(bits as u32) }
@@ -113,12 +115,16 @@ fn declare_floats(library: &mut Library) {
         "tanh"(value: f64) -> f64 { value.tanh() }
         "width_bucket"(value: f64, first: f64, last: f64, count: i32) -> i32 {
             check_buckets(count, !value.is_nan() && first.is_finite() && last.is_finite() && first != last)?;
-            (f64::from(count) * (value - first) / (last - first)).floor().clamp(-1.0, count.into()) as i32 + 1
+            match (value == last || (value > last) == (last > first), value != first && (value < first) == (first < last)) {
+                (true, _) => count + 1,
+                (_, true) => 0,
+                _ => (f64::from(count) * (value - first) / (last - first) + 1.0) as i32,
+            }
         }
         // Integers that order as the floats do, for `min` and `max`, whose own kernels lose NaN and the infinities.
         "float_rank"(value: f64) -> i64 { flip_negative(value.to_bits() as i64) }
         "float_of_rank"(rank: i64) -> f64 { f64::from_bits(flip_negative(rank) as u64) }
-        "float_result"(value: f64) -> f64 { value }
+        "checked_total"(total: f64, largest: f64) -> f64 { check_float(total.abs().min(f64::INFINITY), largest.is_finite(), false).map(|_| total)? }
     }
 }
 

@@ -1,9 +1,12 @@
 //! Arithmetic on dates, times and intervals, and making them from their parts.
 
 use super::Library;
-use crate::values::calendar::{DAY, Date, HOUR, Instant, MINUTE, Time, Timestamp, out_of_range};
+use crate::values::calendar::{
+    DAY, Date, HOUR, Instant, MINUTE, SECOND, Time, Timestamp, WIRE_EPOCH_DAYS, out_of_range,
+};
+use crate::values::calendar_input;
 use crate::values::calendar_text::checked_time;
-use crate::values::interval::Interval;
+use crate::values::interval::{Interval, Unit};
 use crate::{Result, SqlError, TimeZone};
 
 pub(super) fn declare(library: &mut Library) {
@@ -41,6 +44,9 @@ pub(super) fn declare(library: &mut Library) {
         "divide"(span: Interval, divisor: f64) -> Interval {
             if divisor == 0.0 { Err(SqlError::division_by_zero())? } else { span.scaled(|part| part / divisor)? }
         }
+        "fit_interval "(span: Interval, last_field: &str, precision: i32) -> Interval {
+            Unit::parse(last_field).filter(|&unit| unit > Unit::Second).map_or(span, |unit| span.truncate(unit)).round(precision as u32)?
+        }
         "key"(span: Interval) -> Interval { span.key()? }
         "justify_hours"(span: Interval) -> Interval { span.justify_hours()? }
         "justify_days"(span: Interval) -> Interval { span.justify_days()? }
@@ -48,6 +54,21 @@ pub(super) fn declare(library: &mut Library) {
 
         "age"(local: Timestamp, earlier: Timestamp) -> Interval { local.age(earlier)? }
         "age"(instant: Instant, earlier: Instant, zone: TimeZone) -> Interval { zone.local(instant).age(zone.local(earlier))? }
+        "isfinite"(_span: Interval) -> bool { true }
+        "zone_offset "(span: Interval) -> Interval {
+            if (span.months, span.days) != (0, 0) {
+                return Err(SqlError::invalid_parameter("interval time zone must not include months or days"));
+            }
+            Interval { microseconds: span.microseconds / SECOND * SECOND, ..span }
+        }
+        // DataFusion takes a frame to be unbounded where it cannot add an offset, as to an infinity.
+        "frame_measure "(local: Timestamp) -> Timestamp {
+            const FAR: i64 = 200_000 * 365 * DAY;
+            if local.is_finite() && local.0 > FAR / 2 {
+                return Err(SqlError::unsupported("RANGE with an offset after the year 100,000"));
+            }
+            Timestamp(local.0.clamp(-FAR, FAR))
+        }
         "isfinite"(date: Date) -> bool { date.is_finite() }
         "isfinite"(local: Timestamp) -> bool { local.is_finite() }
         "isfinite"(instant: Instant) -> bool { Timestamp(instant.0).is_finite() }
@@ -59,7 +80,7 @@ pub(super) fn declare(library: &mut Library) {
         }
 
         "clock_timestamp"() -> Instant { Instant(chrono::Utc::now().timestamp_micros()) }
-        "to_timestamp"(seconds: f64) -> Instant { Instant(Timestamp::checked(microseconds(seconds).into())?.0) }
+        "to_timestamp"(seconds: f64) -> Instant { since_epoch(seconds)? }
         "make_date"(year: i32, month: i32, day: i32) -> Date { date(year, month, day)? }
         "make_time"(hour: i32, minute: i32, seconds: f64) -> Time { time(hour, minute, seconds)? }
         "make_timestamp"(year: i32, month: i32, day: i32, hour: i32, minute: i32, seconds: f64) -> Timestamp {
@@ -70,10 +91,12 @@ pub(super) fn declare(library: &mut Library) {
         }
         "make_timestamptz"(year: i32, month: i32, day: i32, hour: i32, minute: i32, seconds: f64, zone: &str) -> Instant {
             // Here alone a bare offset counts east.
-            let zone = match zone.split_at_checked(1) {
-                Some(("+", offset)) => TimeZone::named(&format!("-{offset}"))?,
-                Some(("-", offset)) => TimeZone::named(&format!("+{offset}"))?,
-                _ => TimeZone::named(zone)?,
+            let zone = match calendar_input::offset(zone) {
+                Ok(zone) => zone,
+                Err(_) if zone.starts_with(|first: char| first.is_ascii_digit() || matches!(first, '+' | '-')) => {
+                    return Err(SqlError::invalid_parameter(format!("invalid numeric time zone: \"{zone}\"")));
+                }
+                Err(_) => TimeZone::named(zone)?,
             };
             zone.instant(date(year, month, day)?.midnight()?.later(time(hour, minute, seconds)?.0.into())?)
         }
@@ -89,6 +112,16 @@ pub(super) fn declare(library: &mut Library) {
         "date_above"(local: Timestamp) -> Date { local.date().plus((local.0 % DAY != 0).into())? }
         "date_equal"(local: Timestamp) -> Date { if local.0 % DAY == 0 || !local.is_finite() { local.date() } else { Date(i32::MAX - 1) } }
     }
+}
+
+fn since_epoch(seconds: f64) -> Result<Instant> {
+    if seconds.is_infinite() {
+        return Ok(Instant(seconds as i64));
+    }
+    // PostgreSQL rounds after it has moved to its own epoch, which can change the last digit.
+    let epoch = i64::from(WIRE_EPOCH_DAYS) * DAY;
+    let from_epoch = microseconds(seconds - (epoch / SECOND) as f64);
+    Ok(Instant(Timestamp::checked(i128::from(from_epoch) + i128::from(epoch))?.0))
 }
 
 /// NaN becomes too large for any type.

@@ -30,7 +30,7 @@ pub(super) fn declare(library: &mut Library) {
         }
         "overlay"(text: &str, new: &str, start: i32) -> String { overlay(text, new, start, length(new))? }
         "overlay"(text: &str, new: &str, start: i32, count: i32) -> String { overlay(text, new, start, count.into())? }
-        "strpos"(text: &str, sought: &str) -> i32 { text.find(sought).map_or(0, |at| length(&text[..at]) as i32 + 1) }
+        "strpos" | "position"(text: &str, sought: &str) -> i32 { text.find(sought).map_or(0, |at| length(&text[..at]) as i32 + 1) }
         "starts_with"(text: &str, prefix: &str) -> bool { text.starts_with(prefix) }
         "btrim"(text: &str) -> &str { text.trim_matches(' ') }
         "ltrim"(text: &str) -> &str { text.trim_start_matches(' ') }
@@ -54,6 +54,9 @@ pub(super) fn declare(library: &mut Library) {
         "split_part"(text: &str, delimiter: &str, field: i32) -> &str { split_part(text, delimiter, field)? }
         "ascii"(text: &str) -> i32 { text.chars().next().map_or(0, |first| first as i32) }
         "chr"(code: i32) -> String {
+            if code < 0 {
+                return Err(SqlError::invalid_parameter("character number must be positive"));
+            }
             let character = char::from_u32(code as u32).filter(|&character| character != '\0');
             character.ok_or_else(|| SqlState::PROGRAM_LIMIT_EXCEEDED.error("requested character is not valid"))?.to_string()
         }
@@ -87,6 +90,7 @@ pub(super) fn declare(library: &mut Library) {
             let word = nibbles.into_iter().chain([0; 16]).take(16).fold(0, |word, nibble| word << 4 | u64::from(nibble));
             (word >> (64 - count)) as i64
         }
+        "leading_bytes"(text: &str, count: i32) -> &str { &text[..text.floor_char_boundary(count as usize)] }
         "low_bits"(bits: i64) -> i32 { bits as i32 }
         "row_count"(count: i64, clause: &str) -> i64 {
             let state = if clause == "LIMIT" { SqlState::INVALID_ROW_COUNT_IN_LIMIT_CLAUSE } else { SqlState::INVALID_ROW_COUNT_IN_OFFSET_CLAUSE };
@@ -241,7 +245,7 @@ fn split_part<'t>(text: &'t str, delimiter: &str, field: i32) -> Result<&'t str>
 pub fn quote_identifier(name: &str) -> String {
     let plain = name.starts_with(|c| matches!(c, 'a'..='z' | '_'))
         && name.chars().all(|c| matches!(c, 'a'..='z' | '0'..='9' | '_'))
-        && !crate::reserved_words().any(|reserved| reserved == name);
+        && !crate::postgres_names::is_keyword(name);
     if plain { name.to_owned() } else { format!("\"{}\"", name.replace('"', "\"\"")) }
 }
 

@@ -1,14 +1,16 @@
-//! `exact_sum`: the sum of wide decimals, unconstrained numerics and intervals.
+//! Aggregates that fold a group with one associative operation, so that merging is folding too.
 //!
-//! DataFusion's own sum wraps around, so the planner uses it only where the result's type leaves ten digits
-//! to spare. This one fails instead. A partial sum has the type of its inputs, so merging is adding.
+//! They stand in for DataFusion's wherever those would answer differently from PostgreSQL: its sums
+//! wrap around or become infinite, and over a moving frame it subtracts the rows that leave, which
+//! cannot undo a NaN or a rounding. Nothing here is ever subtracted.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::fmt::Debug;
 use std::sync::{Arc, LazyLock};
 
-use arrow::array::{Array, ArrayRef, BooleanArray};
-use arrow::datatypes::DataType;
+use arrow::array::{Array, ArrayRef, AsArray, BooleanArray};
+use arrow::buffer::NullBuffer;
+use arrow::datatypes::{DataType, Float32Type, Float64Type};
 use datafusion::common::{Result as EngineResult, ScalarValue};
 use datafusion::logical_expr::function::AccumulatorArgs;
 use datafusion::logical_expr::utils::AggregateOrderSensitivity;
@@ -16,32 +18,89 @@ use datafusion::logical_expr::{
     Accumulator, AggregateUDF, AggregateUDFImpl, EmitTo, GroupsAccumulator, Signature, Volatility,
 };
 
+use super::moments::Moments;
+use super::numbers::check_float;
 use super::{Input, Output};
-use crate::values::decimal::Shape;
+use crate::values::decimal::within_38_digits;
 use crate::values::interval::Interval;
-use crate::{Numeric, Result};
+use crate::{Numeric, Result, SqlError};
 
-pub static EXACT_SUM: LazyLock<Arc<AggregateUDF>> = LazyLock::new(|| {
-    Arc::new(AggregateUDF::new_from_impl(ExactSum(Signature::any(1, Volatility::Immutable))))
+/// A frame or a batch of up to so many floats is folded from its first value to its last, and so has
+/// exactly the digits that PostgreSQL gives. It covers a year of days.
+const MAX_ROWS_IN_ORDER: usize = 400;
+
+const NAMES: [&str; 8] = [
+    "exact_sum",
+    "moments",
+    "paired_moments",
+    "least_interval",
+    "greatest_interval",
+    "frame_bit_and",
+    "frame_bit_or",
+    "frame_bit_xor",
+];
+
+pub static FOLDS: LazyLock<[Arc<AggregateUDF>; NAMES.len()]> = LazyLock::new(|| {
+    let signature = Signature::variadic_any(Volatility::Immutable);
+    NAMES.map(|name| Arc::new(AggregateUDF::new_from_impl(Folding { name, signature: signature.clone() })))
 });
 
-#[derive(Debug, PartialEq, Eq, Hash)]
-struct ExactSum(Signature);
+/// The aggregate with this name, which the planner's own code supplies. None takes `DISTINCT`.
+pub fn fold(name: &str) -> Arc<AggregateUDF> {
+    FOLDS
+        .iter()
+        .find(|known| known.name() == name)
+        .unwrap_or_else(|| panic!("no fold is named {name}"))
+        .clone()
+}
 
-impl AggregateUDFImpl for ExactSum {
+#[derive(Debug, PartialEq, Eq, Hash)]
+struct Folding {
+    name: &'static str,
+    signature: Signature,
+}
+
+/// Evaluates `$make` with `$fold` standing for the operation that a call asks for.
+macro_rules! with_fold {
+    ($name:expr, $data_type:expr, $fold:ident => $make:expr) => {
+        with_fold!(@ ($name, $data_type), $fold, $make;
+            ("exact_sum", DataType::Decimal128(..)) => Sum<i128>,
+            ("exact_sum", DataType::Interval(_)) => Sum<Interval>,
+            ("exact_sum", DataType::Float32) => Sum<f32>,
+            ("exact_sum", DataType::Float64) => Sum<f64>,
+            ("exact_sum", _) => Sum<Numeric>,
+            ("moments", _) => Spread<false>,
+            ("paired_moments", _) => Spread<true>,
+            ("least_interval", _) => Extreme<false>,
+            ("greatest_interval", _) => Extreme<true>,
+            ("frame_bit_and", _) => Bits<'&'>,
+            ("frame_bit_or", _) => Bits<'|'>,
+            _ => Bits<'^'>)
+    };
+    (@ $call:expr, $fold:ident, $make:expr; $($pattern:pat => $type:ty),*) => {
+        match $call {
+            $($pattern => {
+                type $fold = $type;
+                Box::new($make)
+            })*
+        }
+    };
+}
+
+impl AggregateUDFImpl for Folding {
     fn name(&self) -> &str {
-        "exact_sum"
+        self.name
     }
 
     fn signature(&self) -> &Signature {
-        &self.0
+        &self.signature
     }
 
     fn return_type(&self, types: &[DataType]) -> EngineResult<DataType> {
-        Ok(if let DataType::Decimal128(_, scale) = types[0] {
-            DataType::Decimal128(38, scale)
-        } else {
-            types[0].clone()
+        Ok(match types[0] {
+            _ if self.name.ends_with("moments") => DataType::BinaryView,
+            DataType::Decimal128(_, scale) => DataType::Decimal128(38, scale),
+            _ => types[0].clone(),
         })
     }
 
@@ -50,25 +109,20 @@ impl AggregateUDFImpl for ExactSum {
     }
 
     fn accumulator(&self, arguments: AccumulatorArgs) -> EngineResult<Box<dyn Accumulator>> {
+        if arguments.is_distinct {
+            return Err(SqlError::internal(format!("{} cannot take DISTINCT", self.name)).into());
+        }
         let data_type = arguments.return_type().clone();
-        Ok(match data_type {
-            DataType::Decimal128(..) => Box::new(Totals::<i128> { data_type, totals: vec![None] }),
-            DataType::Interval(_) => Box::new(Totals::<Interval> { data_type, totals: vec![None] }),
-            _ => Box::new(Totals::<Numeric> { data_type, totals: vec![None] }),
-        })
+        Ok(with_fold!(self.name, &data_type, F => Totals::<F> { data_type, totals: vec![None] }))
     }
 
     fn create_sliding_accumulator(&self, arguments: AccumulatorArgs) -> EngineResult<Box<dyn Accumulator>> {
         let data_type = arguments.return_type().clone();
-        Ok(match data_type {
-            DataType::Decimal128(..) => Box::new(Frame::<i128>::new(data_type)),
-            DataType::Interval(_) => Box::new(Frame::<Interval>::new(data_type)),
-            _ => Box::new(Frame::<Numeric>::new(data_type)),
-        })
+        Ok(with_fold!(self.name, &data_type, F => Frame::<F>::new(data_type)))
     }
 
-    fn groups_accumulator_supported(&self, _: AccumulatorArgs) -> bool {
-        true
+    fn groups_accumulator_supported(&self, arguments: AccumulatorArgs) -> bool {
+        !arguments.is_distinct
     }
 
     fn create_groups_accumulator(
@@ -76,99 +130,170 @@ impl AggregateUDFImpl for ExactSum {
         arguments: AccumulatorArgs,
     ) -> EngineResult<Box<dyn GroupsAccumulator>> {
         let data_type = arguments.return_type().clone();
-        Ok(match data_type {
-            DataType::Decimal128(..) => Box::new(Totals::<i128> { data_type, totals: Vec::new() }),
-            DataType::Interval(_) => Box::new(Totals::<Interval> { data_type, totals: Vec::new() }),
-            _ => Box::new(Totals::<Numeric> { data_type, totals: Vec::new() }),
+        Ok(with_fold!(self.name, &data_type, F => Totals::<F> { data_type, totals: Vec::new() }))
+    }
+}
+
+trait Fold: Debug + 'static {
+    type Value: for<'a> Input<'a> + Output + Clone + Debug + Send + Sync;
+    /// Whether the order in which values are combined can change the last digits.
+    const ROUNDS: bool = false;
+
+    fn combine(earlier: &Self::Value, later: &Self::Value) -> Result<Self::Value>;
+
+    /// Reads the arguments, or the partial results.
+    fn reader(columns: &[ArrayRef]) -> Result<impl Fn(usize) -> Self::Value> {
+        Self::Value::reader(&columns[0])
+    }
+
+    /// The total of a whole column, if there is a quicker way to it than value by value.
+    fn at_once(_: &ArrayRef) -> Option<Self::Value> {
+        None
+    }
+
+    fn scalar(mut value: Option<Self::Value>, data_type: &DataType) -> EngineResult<ScalarValue> {
+        ScalarValue::try_from_array(&Self::Value::collect(1, data_type, |_| Ok(value.take()))?, 0)
+    }
+
+    #[inline]
+    fn add(total: &mut Option<Self::Value>, value: Self::Value) -> Result<()> {
+        match total {
+            Some(total) => *total = Self::combine(total, &value)?,
+            None => *total = Some(value),
+        }
+        Ok(())
+    }
+}
+
+#[derive(Debug)]
+struct Sum<T>(std::marker::PhantomData<T>);
+
+impl Fold for Sum<i128> {
+    type Value = i128;
+    fn combine(earlier: &i128, later: &i128) -> Result<i128> {
+        within_38_digits(earlier.checked_add(*later))
+    }
+}
+
+impl Fold for Sum<Numeric> {
+    type Value = Numeric;
+    fn combine(earlier: &Numeric, later: &Numeric) -> Result<Numeric> {
+        earlier.plus(later)
+    }
+}
+
+impl Fold for Sum<Interval> {
+    type Value = Interval;
+    fn combine(earlier: &Interval, later: &Interval) -> Result<Interval> {
+        earlier.plus(*later)
+    }
+}
+
+macro_rules! float_sums {
+    ($($float:ty: $arrow:ty),*) => {$(
+        impl Fold for Sum<$float> {
+            type Value = $float;
+            const ROUNDS: bool = true;
+            #[inline]
+            fn combine(earlier: &$float, later: &$float) -> Result<$float> {
+                let sum = earlier + later;
+                if sum.is_infinite() {
+                    check_float(sum.into(), earlier.is_finite() && later.is_finite(), false)?;
+                }
+                Ok(sum)
+            }
+
+            /// A total that is not finite is computed again, to learn whether it overflowed.
+            fn at_once(column: &ArrayRef) -> Option<$float> {
+                let long = Some(column.as_primitive::<$arrow>()).filter(|values| values.len() > MAX_ROWS_IN_ORDER);
+                arrow::compute::sum(long?).filter(|sum| sum.is_finite())
+            }
+
+            fn scalar(value: Option<$float>, _: &DataType) -> EngineResult<ScalarValue> {
+                Ok(value.map(|sum| if sum.is_nan() { <$float>::NAN } else { sum }).into())
+            }
+        }
+    )*};
+}
+
+float_sums!(f32: Float32Type, f64: Float64Type);
+
+#[derive(Debug)]
+struct Spread<const IS_PAIRED: bool>;
+
+impl<const IS_PAIRED: bool> Fold for Spread<IS_PAIRED> {
+    type Value = Moments;
+    const ROUNDS: bool = true;
+
+    fn combine(earlier: &Moments, later: &Moments) -> Result<Moments> {
+        earlier.merge::<IS_PAIRED>(later)
+    }
+
+    fn reader(columns: &[ArrayRef]) -> Result<impl Fn(usize) -> Moments> {
+        let is_partial = *columns[0].data_type() == DataType::BinaryView;
+        let partial = is_partial.then(|| Moments::reader(&columns[0])).transpose()?;
+        let floats = |column| (!is_partial).then(|| f64::reader(column)).transpose();
+        let (y, x) = (floats(&columns[0])?, floats(&columns[columns.len() - 1])?);
+        Ok(move |row| match (&partial, &x, &y) {
+            (Some(partial), ..) => partial(row),
+            (_, Some(x), Some(y)) => Moments::of(x(row), y(row)),
+            _ => unreachable!("the columns are either partial results or floats"),
         })
     }
 }
 
-trait Summand: for<'a> Input<'a> + Output + Clone + Debug + Send + Sync + 'static {
-    fn add(&mut self, other: Self) -> Result<()>;
+/// Of equal intervals, such as `1 day` and `24:00`, PostgreSQL keeps the later.
+#[derive(Debug)]
+struct Extreme<const IS_GREATEST: bool>;
 
-    /// `None` for a value that adding cannot take away again.
-    fn opposite(self) -> Option<Self>;
-
-    fn scale(&self) -> u32 {
-        0
-    }
-
-    fn with_scale(self, _: u32) -> Self {
-        self
+impl<const IS_GREATEST: bool> Fold for Extreme<IS_GREATEST> {
+    type Value = Interval;
+    fn combine(earlier: &Interval, later: &Interval) -> Result<Interval> {
+        let order = earlier.total_microseconds().cmp(&later.total_microseconds());
+        Ok(if order.is_ne() && order.is_gt() == IS_GREATEST { *earlier } else { *later })
     }
 }
 
-impl Summand for i128 {
-    fn opposite(self) -> Option<i128> {
-        self.checked_neg()
-    }
-    fn add(&mut self, other: i128) -> Result<()> {
-        Shape { precision: 38, scale: 0 }.check(self.checked_add(other)).map(|sum| *self = sum)
+#[derive(Debug)]
+struct Bits<const OPERATOR: char>;
+
+impl<const OPERATOR: char> Fold for Bits<OPERATOR> {
+    type Value = i64;
+    fn combine(earlier: &i64, later: &i64) -> Result<i64> {
+        Ok(match OPERATOR {
+            '&' => earlier & later,
+            '|' => earlier | later,
+            _ => earlier ^ later,
+        })
     }
 }
 
-impl Summand for Numeric {
-    fn opposite(self) -> Option<Numeric> {
-        self.is_finite().then(|| self.negate())
-    }
-
-    fn scale(&self) -> u32 {
-        Numeric::scale(self)
-    }
-
-    fn with_scale(self, scale: u32) -> Numeric {
-        if Numeric::scale(&self) == scale { self } else { self.round(scale as i32) }
-    }
-    fn add(&mut self, other: Numeric) -> Result<()> {
-        self.plus(&other).map(|sum| *self = sum)
-    }
+/// The rows to leave out: those with a null argument, and those for which the filter is not true.
+fn absent(columns: &[ArrayRef], filter: Option<&BooleanArray>) -> Option<NullBuffer> {
+    let rejected =
+        filter.and_then(|filter| NullBuffer::union(Some(&filter.values().clone().into()), filter.nulls()));
+    columns.iter().fold(rejected, |absent, column| NullBuffer::union(absent.as_ref(), column.nulls()))
 }
 
-impl Summand for Interval {
-    fn opposite(self) -> Option<Interval> {
-        self.negate().ok()
-    }
-    fn add(&mut self, other: Interval) -> Result<()> {
-        self.plus(other).map(|sum| *self = sum)
+fn each_present(
+    absent: Option<NullBuffer>,
+    length: usize,
+    each: impl FnMut(usize) -> Result<()>,
+) -> Result<()> {
+    match absent {
+        Some(absent) => absent.valid_indices().try_for_each(each),
+        None => (0..length).try_for_each(each),
     }
 }
 
 /// A total for each group; none until the group has a value.
 #[derive(Debug)]
-struct Totals<T> {
+struct Totals<F: Fold> {
     data_type: DataType,
-    totals: Vec<Option<T>>,
+    totals: Vec<Option<F::Value>>,
 }
 
-impl<T: Summand> Totals<T> {
-    fn add(&mut self, values: &ArrayRef, groups: impl Iterator<Item = usize>) -> Result<()> {
-        let (value, nulls) = (T::reader(values)?, values.nulls());
-        for (row, group) in
-            groups.enumerate().filter(|(row, _)| nulls.is_none_or(|nulls| nulls.is_valid(*row)))
-        {
-            match &mut self.totals[group] {
-                Some(total) => total.add(value(row))?,
-                empty => *empty = Some(value(row)),
-            }
-        }
-        Ok(())
-    }
-
-    fn array(&self, totals: &[Option<T>]) -> Result<ArrayRef> {
-        T::collect(totals.len(), &self.data_type, |group| Ok(totals[group].clone()))
-    }
-}
-
-/// The values, with null wherever the filter is not true.
-fn filtered(values: &ArrayRef, filter: Option<&BooleanArray>) -> EngineResult<ArrayRef> {
-    let Some(filter) = filter else { return Ok(values.clone()) };
-    let kept =
-        filter.nulls().map_or_else(|| filter.values().clone(), |nulls| filter.values() & nulls.inner());
-    Ok(arrow::compute::nullif(values, &BooleanArray::new(!&kept, None))?)
-}
-
-impl<T: Summand> GroupsAccumulator for Totals<T> {
+impl<F: Fold> GroupsAccumulator for Totals<F> {
     fn update_batch(
         &mut self,
         values: &[ArrayRef],
@@ -177,7 +302,10 @@ impl<T: Summand> GroupsAccumulator for Totals<T> {
         count: usize,
     ) -> EngineResult<()> {
         self.totals.resize(count, None);
-        Ok(self.add(&filtered(&values[0], filter)?, groups.iter().copied())?)
+        let value = F::reader(values)?;
+        Ok(each_present(absent(values, filter), groups.len(), |row| {
+            F::add(&mut self.totals[groups[row]], value(row))
+        })?)
     }
 
     fn merge_batch(&mut self, values: &[ArrayRef], groups: &[usize], count: usize) -> EngineResult<()> {
@@ -185,8 +313,8 @@ impl<T: Summand> GroupsAccumulator for Totals<T> {
     }
 
     fn evaluate(&mut self, emit_to: EmitTo) -> EngineResult<ArrayRef> {
-        let emitted = emit_to.take_needed(&mut self.totals);
-        Ok(self.array(&emitted)?)
+        let mut emitted = emit_to.take_needed(&mut self.totals);
+        Ok(F::Value::collect(emitted.len(), &self.data_type, |group| Ok(emitted[group].take()))?)
     }
 
     fn state(&mut self, emit_to: EmitTo) -> EngineResult<Vec<ArrayRef>> {
@@ -198,17 +326,25 @@ impl<T: Summand> GroupsAccumulator for Totals<T> {
         values: &[ArrayRef],
         filter: Option<&BooleanArray>,
     ) -> EngineResult<Vec<ArrayRef>> {
-        Ok(vec![arrow::compute::cast(&filtered(&values[0], filter)?, &self.data_type)?])
+        let (value, absent) = (F::reader(values)?, absent(values, filter));
+        let present = |row| Ok(absent.as_ref().is_none_or(|absent| absent.is_valid(row)).then(|| value(row)));
+        Ok(vec![F::Value::collect(values[0].len(), &self.data_type, present)?])
     }
 
     fn size(&self) -> usize {
-        self.totals.capacity() * size_of::<Option<T>>()
+        self.totals.capacity() * size_of::<Option<F::Value>>()
     }
 }
 
-impl<T: Summand> Accumulator for Totals<T> {
+impl<F: Fold> Accumulator for Totals<F> {
     fn update_batch(&mut self, values: &[ArrayRef]) -> EngineResult<()> {
-        Ok(self.add(&values[0], std::iter::repeat_n(0, values[0].len()))?)
+        if let Some(total) = F::at_once(&values[0]) {
+            return Ok(F::add(&mut self.totals[0], total)?);
+        }
+        let (value, mut total) = (F::reader(values)?, self.totals[0].take());
+        each_present(absent(values, None), values[0].len(), |row| F::add(&mut total, value(row)))?;
+        self.totals[0] = total;
+        Ok(())
     }
 
     fn merge_batch(&mut self, states: &[ArrayRef]) -> EngineResult<()> {
@@ -216,7 +352,7 @@ impl<T: Summand> Accumulator for Totals<T> {
     }
 
     fn evaluate(&mut self) -> EngineResult<ScalarValue> {
-        ScalarValue::try_from_array(&self.array(&self.totals)?, 0)
+        F::scalar(self.totals[0].clone(), &self.data_type)
     }
 
     fn state(&mut self) -> EngineResult<Vec<ScalarValue>> {
@@ -224,36 +360,57 @@ impl<T: Summand> Accumulator for Totals<T> {
     }
 
     fn size(&self) -> usize {
-        size_of::<Self>() + size_of::<Option<T>>()
+        size_of::<Self>() + size_of::<Option<F::Value>>()
     }
 }
 
-/// The values in a moving window frame, and their sum.
+/// The values in a moving window frame, folded in constant amortized time as a queue of two stacks.
 #[derive(Debug)]
-struct Frame<T> {
+struct Frame<F: Fold> {
     data_type: DataType,
-    values: VecDeque<T>,
-    /// Of the first `counted` values. It starts again where one that leaves cannot be subtracted.
-    total: Option<T>,
+    values: VecDeque<F::Value>,
+    /// For the oldest values: the last entry is the total of all of them, and each earlier entry
+    /// leaves out one more of the oldest. `None` once a value has left that was not among them.
+    older: Option<Vec<F::Value>>,
+    /// The total of the values after those, up to the position `counted`.
+    newer: Option<F::Value>,
     counted: usize,
-    /// How many values have each scale. The sum's is the greatest of those now in the frame.
-    scales: BTreeMap<u32, usize>,
 }
 
-impl<T> Frame<T> {
-    fn new(data_type: DataType) -> Frame<T> {
-        Frame { data_type, values: VecDeque::new(), total: None, counted: 0, scales: BTreeMap::new() }
+impl<F: Fold> Frame<F> {
+    fn new(data_type: DataType) -> Frame<F> {
+        Frame { data_type, values: VecDeque::new(), older: None, newer: None, counted: 0 }
+    }
+
+    fn total(&mut self) -> Result<Option<F::Value>> {
+        crate::checkpoint()?;
+        let mut total = None;
+        if F::ROUNDS && self.values.len() <= MAX_ROWS_IN_ORDER {
+            self.values.iter().try_for_each(|value| F::add(&mut total, value.clone()))?;
+            return Ok(total);
+        }
+        if self.older.is_none() {
+            let mut older: Vec<F::Value> = Vec::with_capacity(self.values.len());
+            for value in self.values.iter().rev() {
+                older.push(older.last().map_or_else(|| Ok(value.clone()), |later| F::combine(value, later))?);
+            }
+            (self.counted, self.older, self.newer) = (older.len(), Some(older), None);
+        }
+        self.values.range(self.counted..).try_for_each(|value| F::add(&mut self.newer, value.clone()))?;
+        self.counted = self.values.len();
+        let parts = self.older.iter().filter_map(|older| older.last()).chain(&self.newer);
+        parts.cloned().try_for_each(|part| F::add(&mut total, part))?;
+        Ok(total)
     }
 }
 
-impl<T: Summand> Accumulator for Frame<T> {
+impl<F: Fold> Accumulator for Frame<F> {
     fn update_batch(&mut self, values: &[ArrayRef]) -> EngineResult<()> {
-        let present = (0..values[0].len()).filter(|&row| values[0].is_valid(row));
-        for value in present.map(T::reader(&values[0])?) {
-            *self.scales.entry(value.scale()).or_default() += 1;
-            self.values.push_back(value);
-        }
-        Ok(())
+        let value = F::reader(values)?;
+        Ok(each_present(absent(values, None), values[0].len(), |row| {
+            self.values.push_back(value(row));
+            Ok(())
+        })?)
     }
 
     fn supports_retract_batch(&self) -> bool {
@@ -261,34 +418,18 @@ impl<T: Summand> Accumulator for Frame<T> {
     }
 
     fn retract_batch(&mut self, values: &[ArrayRef]) -> EngineResult<()> {
-        for value in self.values.drain(..values[0].len() - values[0].null_count()) {
-            self.scales.entry(value.scale()).and_modify(|count| *count -= 1);
-            let is_subtracted = self.counted > 1
-                && value
-                    .opposite()
-                    .zip(self.total.as_mut())
-                    .is_some_and(|(opposite, total)| total.add(opposite).is_ok());
-            (self.total, self.counted) =
-                if is_subtracted { (self.total.take(), self.counted - 1) } else { (None, 0) };
+        let leaving = values[0].len() - absent(values, None).map_or(0, |absent| absent.null_count());
+        self.values.drain(..leaving);
+        self.counted = self.counted.saturating_sub(leaving);
+        match &mut self.older {
+            Some(older) if leaving <= older.len() => older.truncate(older.len() - leaving),
+            older => *older = None,
         }
         Ok(())
     }
 
     fn evaluate(&mut self) -> EngineResult<ScalarValue> {
-        for value in self.values.range(self.counted..).cloned() {
-            match &mut self.total {
-                Some(total) => total.add(value)?,
-                none => *none = Some(value),
-            }
-        }
-        self.counted = self.values.len();
-        self.scales.retain(|_, count| *count > 0);
-        let mut total = self
-            .total
-            .clone()
-            .zip(self.scales.keys().next_back())
-            .map(|(total, &scale)| total.with_scale(scale));
-        ScalarValue::try_from_array(&T::collect(1, &self.data_type, |_| Ok(total.take()))?, 0)
+        F::scalar(self.total()?, &self.data_type)
     }
 
     fn merge_batch(&mut self, states: &[ArrayRef]) -> EngineResult<()> {
@@ -300,6 +441,7 @@ impl<T: Summand> Accumulator for Frame<T> {
     }
 
     fn size(&self) -> usize {
-        size_of::<Self>() + self.values.capacity() * size_of::<T>()
+        let entries = self.values.capacity() + self.older.as_ref().map_or(0, Vec::capacity);
+        size_of::<Self>() + entries * size_of::<F::Value>()
     }
 }

@@ -58,11 +58,18 @@ impl Dialect for Grammar {
     }
 
     fn get_next_precedence(&self, parser: &Parser) -> Option<Result<u8, ParserError>> {
-        POSTGRESQL.get_next_precedence(parser)
+        if super::expressions::continues_escape(parser) {
+            return Some(parser.expected("the end of ESCAPE", parser.peek_token()));
+        }
+        super::expressions::precedence(parser).map(Ok).or_else(|| POSTGRESQL.get_next_precedence(parser))
     }
 
-    fn parse_prefix(&self, _: &mut Parser) -> Option<Result<Expr, ParserError>> {
-        (!take_step()).then_some(Err(ParserError::RecursionLimitExceeded))
+    fn parse_prefix(&self, parser: &mut Parser) -> Option<Result<Expr, ParserError>> {
+        if take_step() {
+            super::expressions::operand(parser)
+        } else {
+            Some(Err(ParserError::RecursionLimitExceeded))
+        }
     }
 
     /// Every `SELECT` asks, so one without an expression in it takes a step too.

@@ -5,10 +5,12 @@
 
 mod depth;
 mod effort;
+mod expressions;
 mod grammar;
 mod left_out;
 mod names;
 mod precedence;
+mod respelling;
 mod text;
 mod tokens;
 

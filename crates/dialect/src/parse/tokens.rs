@@ -7,8 +7,9 @@ use understudy_budget::{catch_stop, or_unwind};
 
 use super::effort::Effort;
 use super::grammar::Grammar;
+use super::respelling::respelled;
 use super::{depth, precedence, with_position};
-use crate::{Result, SqlError, SqlState, ast};
+use crate::{Result, SqlError, ast};
 
 /// The tokens of one text, which may hold several statements.
 pub struct Tokens<'t> {
@@ -24,15 +25,11 @@ pub struct Tokens<'t> {
 
 impl<'t> Tokens<'t> {
     pub fn new(text: &'t str) -> Result<Tokens<'t>> {
-        let mut tokens = tokenize(text)?;
-        tokens.retain(|token| !matches!(token.token, Token::Whitespace(_)));
+        let mut tokens = respelled(tokenize(text)?)?;
         let truncated_names = super::names::truncate_names(&mut tokens);
-        precedence::disguise_listed_subqueries(&mut tokens);
-        precedence::spell_out_isnull(&mut tokens);
         free_names(&mut tokens);
         respell(&mut tokens);
         strengthen_row_locks(&mut tokens);
-        split_off_signs(&mut tokens);
         let mut may_be_deep = false;
         for statement in tokens.split(|token| token.token == Token::SemiColon) {
             may_be_deep |= depth::check_tokens(statement)?;
@@ -74,11 +71,7 @@ impl<'t> Tokens<'t> {
 
     /// A syntax error, or `0A000` if the statement has a spelling that is valid but cannot be read.
     pub fn explaining(&self, error: SqlError) -> SqlError {
-        if error.state == SqlState::SYNTAX_ERROR {
-            super::left_out::explaining(error, &self.parser)
-        } else {
-            error
-        }
+        super::left_out::explaining(error, &self.parser, self.text)
     }
 }
 
@@ -97,19 +90,6 @@ fn tokenize(text: &str) -> Result<Vec<TokenWithSpan>> {
     catch_stop(|| tokenizer.tokenize_with_location_into_buf_with_mapper(&mut tokens, counted))?
         .map_err(|error| with_position(error.into(), text))?;
     Ok(tokens)
-}
-
-/// `sqlparser` takes the `->>-` of `list->>-1` for one operator, as PostgreSQL would only if it had a rarer character.
-fn split_off_signs(tokens: &mut Vec<TokenWithSpan>) {
-    for at in (0..tokens.len()).rev() {
-        let Token::CustomBinaryOperator(symbol) = &tokens[at].token else { continue };
-        tokens[at].token = match symbol.as_str() {
-            "->-" => Token::Arrow,
-            "->>-" => Token::LongArrow,
-            _ => continue,
-        };
-        tokens.insert(at + 1, TokenWithSpan::new(Token::Minus, tokens[at].span));
-    }
 }
 
 /// `sqlparser` knows neither `FOR NO KEY UPDATE` nor `FOR KEY SHARE`. Each is read as the next stronger lock.
@@ -147,18 +127,21 @@ fn free_names(tokens: &mut [TokenWithSpan]) {
 
 /// Phrases that `sqlparser` cannot read, and that mean the same with some of their words left out or exchanged.
 fn respell(tokens: &mut Vec<TokenWithSpan>) {
-    use Keyword::{ANY, ASYMMETRIC, BETWEEN, FOR, FROM, JOIN, ONLY, READ, VALUES};
+    use Keyword::{ASYMMETRIC, BETWEEN, FOR, FROM, JOIN, ONLY, READ};
     let keyword =
         |token: &TokenWithSpan| if let Token::Word(word) = &token.token { Some(word.keyword) } else { None };
     for at in 0..tokens.len() {
         let word = |ahead: usize| tokens.get(at + ahead).and_then(keyword);
         let dropped = match (word(0), word(1)) {
+            (Some(FROM | JOIN), Some(ONLY))
+                if tokens.get(at + 2).is_some_and(|next| *next == Token::LParen) =>
+            {
+                let end = tokens.iter().skip(at).take(9).position(|token| *token == Token::RParen);
+                end.into_iter().for_each(|end| tokens[at + end] = TokenWithSpan::new_eof());
+                1..3
+            }
             (Some(FROM | JOIN), Some(ONLY)) | (Some(BETWEEN), Some(ASYMMETRIC)) => 1..2,
             (Some(FOR), Some(READ)) if word(2) == Some(ONLY) => 0..3,
-            (None, Some(ANY)) if tokens[at] == Token::Eq && word(3) == Some(VALUES) => {
-                tokens[at].token = Token::make_keyword("IN");
-                1..2
-            }
             _ => continue,
         };
         tokens[at..][dropped].fill(TokenWithSpan::new_eof());

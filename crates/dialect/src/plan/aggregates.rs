@@ -6,8 +6,7 @@
 
 use std::sync::Arc;
 
-use datafusion::functions_aggregate::first_last::first_value_udaf;
-use datafusion::functions_aggregate::{all_default_aggregate_functions, average, count, min_max, sum};
+use datafusion::functions_aggregate::{all_default_aggregate_functions, count, min_max, sum};
 use datafusion::logical_expr::expr::{AggregateFunction, Case};
 use datafusion::logical_expr::{AggregateUDF, Expr, SortExpr, lit};
 
@@ -16,11 +15,12 @@ use super::comparison::{key, sort_key};
 use super::nodes::{self, text};
 use super::overloads::no_function;
 use super::scales::Padded;
-use super::scope::Clause;
+use super::scope::{Clause, ScopeColumn};
+use super::statistics::statistic;
 use super::windows::Window;
 use super::{Planner, Typed};
 use crate::ast::{self, FunctionArg, FunctionArgExpr, FunctionArgumentClause, FunctionArguments};
-use crate::functions::{EXACT_SUM, GATHER, GATHER_FRAME, call};
+use crate::functions::{GATHER, GATHER_FRAME, call, fold};
 use crate::{Result, SqlError, SqlState, SqlType};
 
 /// DataFusion's sum of decimals adds this many digits, and is used only where they fit.
@@ -34,7 +34,7 @@ pub fn is_aggregate(name: &str) -> bool {
     NAMES.split(' ').any(|known| known == name)
 }
 
-pub fn built_in(name: &str) -> Arc<AggregateUDF> {
+fn built_in(name: &str) -> Arc<AggregateUDF> {
     let is_named = |function: &Arc<AggregateUDF>| {
         function.name() == name || function.aliases().iter().any(|alias| alias == name)
     };
@@ -54,7 +54,7 @@ impl Gathering {
     pub(super) fn of(&self, function: Arc<AggregateUDF>, arguments: Vec<Expr>) -> Expr {
         let gathers = function == *GATHER;
         let function = if gathers && self.window.is_some() { GATHER_FRAME.clone() } else { function };
-        let order = if gathers || function.name() == "first_value" { self.order.clone() } else { Vec::new() };
+        let order = if gathers { self.order.clone() } else { Vec::new() };
         match (&self.window, self.filter.clone()) {
             (Some(window), None) => window.over(function.into(), arguments),
             // A window's own filter is lost when DataFusion sends its plan to a worker.
@@ -119,36 +119,86 @@ impl Gathering {
 
 impl Planner<'_> {
     pub(super) fn aggregate_or_window(&mut self, name: &str, function: &ast::Function) -> Result<Typed> {
-        let FunctionArguments::List(list) = &function.args else { return Err(no_function(name, &[])) };
         let clause = self.scope().clause;
-        let inner_clause = match (&function.over, clause) {
-            (Some(_), Clause::Results) => Clause::Having,
-            (None, Clause::Results | Clause::Having) => Clause::Plain("the arguments of an aggregate"),
-            (Some(_), _) => {
-                return Err(SqlState::WINDOWING_ERROR
-                    .error(format!("window functions are not allowed in {}", clause.name())));
-            }
-            (None, _) => {
-                return Err(SqlState::GROUPING_ERROR
-                    .error(format!("aggregate functions are not allowed in {}", clause.name())));
-            }
+        let misplaced = |state: SqlState, kind| {
+            Err(state.error(format!("{kind} functions are not allowed in {}", clause.name())))
         };
+        if function.over.is_some() {
+            return match clause {
+                Clause::Results => self.aggregate_call(name, function, Clause::Having),
+                _ => misplaced(SqlState::WINDOWING_ERROR, "window"),
+            };
+        }
+        let is_allowed = matches!(clause, Clause::Results | Clause::Having);
+        if is_allowed || self.scopes.len() > 1 {
+            let bound =
+                self.aggregate_call(name, function, Clause::Plain("the arguments of an aggregate"))?;
+            if let Some(level) = self.outer_level_of(&bound.expr) {
+                return self.outer_aggregate(level, name, function);
+            } else if is_allowed {
+                return Ok(bound);
+            }
+        }
+        misplaced(SqlState::GROUPING_ERROR, "aggregate")
+    }
+
+    /// An aggregate belongs to the innermost query whose columns it uses anywhere, even in a subquery
+    /// or its `FILTER`. This gives that query's position among the scopes, unless it is the current one.
+    fn outer_level_of(&self, aggregate: &Expr) -> Option<usize> {
+        let current = self.scopes.len() - 1;
+        if current == 0 || !(aggregate.contains_outer() || super::subquery::has_subquery(aggregate)) {
+            return None;
+        }
+        let is_used = |known: &ScopeColumn| {
+            let names_it = |part: &Expr| matches!(part, Expr::Column(column) | Expr::OuterReferenceColumn(_, column) if *column == known.column);
+            nodes::contains(aggregate, names_it)
+                || self.subqueries_use(std::slice::from_ref(aggregate), &known.column)
+        };
+        self.scopes
+            .iter()
+            .rposition(|scope| scope.columns.iter().any(is_used))
+            .filter(|&level| level < current)
+    }
+
+    /// The outer query computes it as one more column, to which this one refers like any other.
+    fn outer_aggregate(&mut self, level: usize, name: &str, function: &ast::Function) -> Result<Typed> {
+        let inner = self.scopes.split_off(level + 1);
+        let bound = self.aggregate_or_window(name, function);
+        self.scopes.extend(inner);
+        let (Typed { expr, sql_type }, column) = (bound?, self.fresh(name));
+        let misplaced = || {
+            SqlState::GROUPING_ERROR
+                .error("aggregate functions are not allowed in FROM clause of their own query level")
+        };
+        self.scopes[level]
+            .aggregates_for_subqueries
+            .as_mut()
+            .ok_or_else(misplaced)?
+            .push(nodes::named(expr, &column));
+        let field = Arc::new(arrow::datatypes::Field::new("", sql_type.arrow(), true));
+        Ok(Typed::new(Expr::OuterReferenceColumn(field, column), sql_type))
+    }
+
+    fn aggregate_call(
+        &mut self,
+        name: &str,
+        function: &ast::Function,
+        inner_clause: Clause,
+    ) -> Result<Typed> {
+        let FunctionArguments::List(list) = &function.args else { return Err(no_function(name, &[])) };
         self.in_clause(inner_clause, |planner| {
             let (arguments, starts_with_record) = planner.aggregate_arguments(name, &list.args)?;
             let gathering = planner.gathering(function, list)?;
             if super::windows::is_window_function(name) {
+                super::query::refuse(&[(!function.within_group.is_empty(), "a hypothetical-set aggregate")])?;
                 let needs_over = || {
                     SqlState::WRONG_OBJECT_TYPE
                         .error(format!("window function {name} requires an OVER clause"))
                 };
-                if gathering.filter.is_some() || !function.within_group.is_empty() {
-                    return Err(SqlError::unsupported(format!("{name} with FILTER or WITHIN GROUP")));
+                if gathering.filter.is_some() {
+                    return Err(SqlError::unsupported(format!("{name} with FILTER")));
                 }
                 return planner.window_function(name, arguments, &gathering.window.ok_or_else(needs_over)?);
-            }
-            let mentions = |test: fn(&Expr) -> bool| arguments.iter().any(|argument| test(&argument.expr));
-            if function.over.is_none() && mentions(Expr::contains_outer) && !mentions(Expr::any_column_refs) {
-                return Err(SqlError::unsupported("an aggregate of only an outer query's columns"));
             }
             let padded = match (name, list.args.as_slice()) {
                 ("sum" | "avg", [written]) if !gathering.distinct => {
@@ -258,9 +308,10 @@ impl Planner<'_> {
             ("count", []) => gathering.count(&value)?,
             ("sum", []) if summable => self.sum(value, gathering)?,
             ("avg", []) if sql_type.is_float() => {
-                let average =
-                    gathering.of(average::avg_udaf(), vec![self.coerce(value, SqlType::Float8)?.expr]);
-                Typed::new(call("float_result_float8", [average]), SqlType::Float8)
+                let value = self.coerce(value, SqlType::Float8)?;
+                let (count, total) = (gathering.count(&value)?, self.sum(value, gathering)?);
+                let average = self.call("divide", &[total, count])?;
+                self.call("key", &[average])?
             }
             ("avg", []) if summable => {
                 let (count, total) = (gathering.count(&value)?, self.sum(value, gathering)?);
@@ -275,12 +326,19 @@ impl Planner<'_> {
                 let as_number = Typed::new(call("cast_bool_int4", [value.expr]), SqlType::Int4);
                 Typed::boolean(self.extreme_of(name == "bool_or", as_number, gathering)?.expr.eq(lit(1)))
             }
+            ("bit_and" | "bit_or" | "bit_xor", []) if sql_type.is_integer() && gathering.window.is_some() => {
+                let bits = gathering
+                    .of(fold(&format!("frame_{name}")), vec![self.coerce(value, SqlType::Int8)?.expr]);
+                self.cast(Typed::new(bits, SqlType::Int8), sql_type, Coercion::Explicit)?
+            }
             ("bit_and" | "bit_or" | "bit_xor", []) if sql_type.is_integer() => {
                 Typed::new(gathering.of(built_in(name), vec![value.expr]), sql_type)
             }
             ("array_agg", []) => {
-                let pads = matches!(sql_type, SqlType::Char(_)) && !gathering.distinct;
-                let gathered = gathering.array(&if pads { self.element(value)? } else { value })?;
+                let mut gathered = gathering.array(&value)?;
+                if let SqlType::Char(Some(width)) = sql_type {
+                    gathered = call("padded_to_text_int4", [gathered, lit(width as i32)]);
+                }
                 match sql_type {
                     SqlType::Decimal { .. } => {
                         Typed::new(call("numerics_of_decimals", [gathered]), sql_type.array())
@@ -314,13 +372,7 @@ impl Planner<'_> {
                 refuse_distinct(name, gathering)?;
                 match name {
                     "regr_count" => gathering.without_nulls(&first.expr).count(&second)?,
-                    _ => Typed::new(
-                        call(
-                            "float_result_float8",
-                            [gathering.of(built_in(name), vec![first.expr, second.expr])],
-                        ),
-                        SqlType::Float8,
-                    ),
+                    _ => statistic(name, gathering.of(fold("paired_moments"), vec![first.expr, second.expr])),
                 }
             }
             _ => return Ok(None),
@@ -347,8 +399,15 @@ impl Planner<'_> {
                 Typed::new(plain(self.coerce(value, SqlType::Int8)?), SqlType::Int8)
             }
             (float @ (SqlType::Float4 | SqlType::Float8), _) => {
-                let total = call("float_result_float8", [plain(self.coerce(value, SqlType::Float8)?)]);
-                self.cast(Typed::new(total, SqlType::Float8), float, Coercion::Explicit)?
+                if !gathering.distinct {
+                    return Ok(Typed::new(gathering.of(fold("exact_sum"), vec![value.expr]), float));
+                }
+                let value = self.coerce(value, SqlType::Float8)?;
+                let size = self.call("abs", std::slice::from_ref(&value))?;
+                let parts =
+                    [Typed::new(plain(value), SqlType::Float8), self.extreme_of(true, size, gathering)?];
+                let total = self.call("checked_total", &parts)?;
+                self.cast(total, float, Coercion::Explicit)?
             }
             (_, Some((whole, scale))) if whole + scale + SPARE_DIGITS <= crate::types::MAX_PRECISION => {
                 // The optimiser may split the sum in two, which widens it again, so its type is pinned.
@@ -369,7 +428,7 @@ impl Planner<'_> {
             }
             (sql_type, shape) => {
                 let result = shape.map_or(sql_type, |(_, scale)| decimal(crate::types::MAX_PRECISION, scale));
-                Typed::new(gathering.of(EXACT_SUM.clone(), vec![value.expr]), result)
+                Typed::new(gathering.of(fold("exact_sum"), vec![value.expr]), result)
             }
         })
     }
@@ -387,12 +446,9 @@ impl Planner<'_> {
                     Coercion::Explicit,
                 )?
             }
-            SqlType::Interval if gathering.window.is_some() => {
-                Typed::new(extreme(key(&value)?), SqlType::Interval)
-            }
             SqlType::Interval => {
-                let ordered = Gathering { order: vec![key(&value)?.sort(!greatest, false)], ..gathering };
-                Typed::new(ordered.of(first_value_udaf(), vec![value.expr]), SqlType::Interval)
+                let function = fold(if greatest { "greatest_interval" } else { "least_interval" });
+                Typed::new(gathering.of(function, vec![value.expr]), SqlType::Interval)
             }
             SqlType::Array(_) => return Err(SqlError::unsupported("the least or greatest array")),
             SqlType::Varchar(_) => Typed::new(extreme(value.expr), SqlType::Text),

@@ -17,6 +17,7 @@ use crate::{Result, SqlType};
 /// computed in 38 digits, which real values of the operands' types all but never exceed.
 const MAX_NOMINAL_DIGITS: u8 = 50;
 const MAX_CROWDED_SCALE: u8 = 12;
+const MAX_CROWDED_CONSTANT: u8 = 10;
 
 impl Planner<'_> {
     /// `None` leaves the choice to the overloads.
@@ -83,8 +84,14 @@ impl Planner<'_> {
             "modulo" | "mod" => ("modulo", ours.0.max(theirs.0), ours.1.max(theirs.1)),
             _ => return Ok(None),
         };
-        if whole + scale > MAX_PRECISION && (whole + scale > MAX_NOMINAL_DIGITS || scale > MAX_CROWDED_SCALE)
-        {
+        // A constant has all the digits of its type, so one that is large makes an overflow likely.
+        let is_large =
+            |value: &Typed, whole| value.expr.as_literal().is_some() && whole > MAX_CROWDED_CONSTANT;
+        let is_crowded = whole + scale > MAX_NOMINAL_DIGITS
+            || scale > MAX_CROWDED_SCALE
+            || is_large(&left, ours.0)
+            || is_large(&right, theirs.0);
+        if whole + scale > MAX_PRECISION && is_crowded {
             return Ok(None);
         }
         let (left, right) =

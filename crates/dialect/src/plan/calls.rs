@@ -13,6 +13,16 @@ use crate::{Result, SqlError, SqlState, SqlType};
 const BARE: [&str; 6] =
     ["current_schema", "current_role", "current_catalog", "current_user", "session_user", "user"];
 
+/// The grammar reads these itself, so PostgreSQL's catalog has no functions for them.
+const SPELLED_LIKE_CALLS: [&str; 7] =
+    ["row", "rollup", "cube", "current_time", "xmlconcat", "xmlforest", "treat"];
+
+pub fn is_called_without_parentheses(name: &str) -> bool {
+    const CLOCKS: [&str; 5] =
+        ["current_date", "current_time", "current_timestamp", "localtime", "localtimestamp"];
+    BARE.contains(&name) || CLOCKS.contains(&name)
+}
+
 pub fn unnamed(argument: &FunctionArg) -> Result<&ast::Expr> {
     match argument {
         FunctionArg::Unnamed(FunctionArgExpr::Expr(expr)) => Ok(expr),
@@ -62,6 +72,10 @@ impl Planner<'_> {
         if function.null_treatment.is_some() || function.parameters != FunctionArguments::None {
             return Err(SqlError::unsupported(format!("the call {function}")));
         }
+        // Their arguments or clauses would be refused first, and for the wrong reason.
+        if matches!(name.as_str(), "normalize" | "xmlagg" | "range_agg" | "range_intersect_agg") {
+            return Err(SqlError::unsupported(format!("the function {name}")));
+        }
         if let ("array", FunctionArguments::Subquery(query)) = (name.as_str(), &function.args) {
             return self.array_subquery(query);
         }
@@ -82,11 +96,22 @@ impl Planner<'_> {
         let arguments = self.padding_scale(self.may_pad_scale && keeps_scale, |planner| {
             planner.bind_all(plain_arguments(function)?)
         })?;
+        // The planner's own functions, such as `add` and `key`, are not for statements to call.
+        if !functions::overloads(&name).is_empty() && !crate::postgres_names::has_function_named(&name) {
+            return Err(no_function(&name, &arguments));
+        }
         self.scalar_call(&name, arguments)
     }
 
     pub(super) fn scalar_call(&mut self, name: &str, arguments: Vec<Typed>) -> Result<Typed> {
-        if let Some(result) = self.special_form(name, &arguments)? {
+        // A form that cannot convert an argument is, to the caller, a function that does not take it.
+        let reworded = |error: SqlError| match error.state {
+            SqlState::DATATYPE_MISMATCH if crate::postgres_names::has_function_named(name) => {
+                no_function(name, &arguments)
+            }
+            _ => error,
+        };
+        if let Some(result) = self.special_form(name, &arguments).map_err(reworded)? {
             return Ok(result);
         }
         if let Some(result) = self.arithmetic(name, &arguments)? {
@@ -98,9 +123,11 @@ impl Planner<'_> {
         if let ([value], Ok(sql_type)) = (arguments.as_slice(), SqlType::from_name(name)) {
             return self.cast(value.clone(), sql_type, super::Coercion::Explicit);
         }
-        self.foreign_call(name, &arguments)?.ok_or_else(|| match is_left_out(name) {
-            true => SqlError::unsupported(format!("the function {name}")),
-            false => no_function(name, &arguments),
+        self.foreign_call(name, &arguments)?.ok_or_else(|| {
+            match SPELLED_LIKE_CALLS.contains(&name) || name.starts_with("information_schema._pg_") {
+                true => SqlError::unsupported(format!("{} here", name.to_ascii_uppercase())),
+                false => no_function(name, &arguments),
+            }
         })
     }
 
@@ -179,7 +206,7 @@ impl Planner<'_> {
             Form::Overlay { expr, overlay_what, overlay_from, overlay_for } => {
                 ("overlay", vec![Some(expr), Some(overlay_what), Some(overlay_from), overlay_for.as_deref()])
             }
-            Form::Position { expr, r#in } => ("strpos", vec![Some(r#in), Some(expr)]),
+            Form::Position { expr, r#in } => ("position", vec![Some(r#in), Some(expr)]),
             Form::Ceil { expr, field: DateTimeField(NoDateTime) } => ("ceil", vec![Some(expr)]),
             Form::Floor { expr, field: DateTimeField(NoDateTime) } => ("floor", vec![Some(expr)]),
             Form::AtTimeZone { timestamp, time_zone } => ("timezone", vec![Some(time_zone), Some(timestamp)]),
@@ -190,10 +217,4 @@ impl Planner<'_> {
             self.padding_scale(false, |planner| planner.bind_all(operands.into_iter().flatten()))?;
         self.scalar_call(name, arguments)
     }
-}
-
-/// PostgreSQL has these; "does not exist" would mislead.
-fn is_left_out(name: &str) -> bool {
-    const FAMILIES: &str = "json to_json row array_ regexp_ xml to_ts ts_ nextval currval setval lastval pg_ current_time rollup cube setseed sha convert normalize txid_ timeofday inet_ hash daterange tsrange tstzrange int4range int8range numrange trim_array get_b set_b";
-    functions::overloads(name).is_empty() && FAMILIES.split(' ').any(|family| name.starts_with(family))
 }

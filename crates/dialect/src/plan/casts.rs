@@ -136,6 +136,9 @@ impl Planner<'_> {
                 to.unconstrained()
             )));
         }
+        if matches!((from, to), (SqlType::Letter, SqlType::Int4) | (SqlType::Int4, SqlType::Letter)) {
+            return Err(crate::SqlError::unsupported(format!("converting {from} to {to}")));
+        }
         if value.is_null() {
             return Ok(Typed::null(to));
         }

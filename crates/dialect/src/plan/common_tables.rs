@@ -42,7 +42,7 @@ pub fn work_table(name: &str, first: &LogicalPlan) -> Arc<dyn TableSource> {
 
 impl Planner<'_> {
     pub(super) fn declare_common_tables(&mut self, query: &ast::Query) -> Result<()> {
-        let first = self.common_tables.len();
+        let (first, mut mentioned) = (self.common_tables.len(), std::collections::BTreeSet::new());
         for (table, recursive) in
             query.with.iter().flat_map(|with| with.cte_tables.iter().map(|table| (table, with.recursive)))
         {
@@ -50,6 +50,16 @@ impl Planner<'_> {
             if self.common_tables[first..].iter().any(|earlier| earlier.name == name) {
                 return Err(SqlState::DUPLICATE_ALIAS
                     .error(format!("WITH query name \"{name}\" specified more than once")));
+            }
+            if recursive {
+                refuse(&[(
+                    mentioned.contains([name.clone()].as_slice()),
+                    "a WITH query that names a later one",
+                )])?;
+                _ = ast::visit_relations(&table.query, |relation| {
+                    mentioned.insert(crate::name_parts(relation));
+                    std::ops::ControlFlow::<()>::Continue(())
+                });
             }
             let definition =
                 Definition::Query { table: Rc::new(table.clone()), recursive, scopes: self.scopes.len() };

@@ -52,13 +52,14 @@ pub fn key(value: &Typed) -> Result<Expr> {
     })
 }
 
-/// As [`key`], for sorting, in which Arrow would put a float's two zeros apart.
+/// As [`key`], for sorting. Arrow would put a float's two zeros apart, and an array's null elements
+/// wherever null arrays go, when they are greater than any other.
 pub fn sort_key(value: &Typed) -> Result<Expr> {
-    if value.sql_type.is_float() {
-        Ok(call(&format!("key_{}", value.sql_type.name()), [value.expr.clone()]))
-    } else {
-        key(value)
-    }
+    Ok(match value.sql_type {
+        float if float.is_float() => call(&format!("key_{}", float.name()), [value.expr.clone()]),
+        SqlType::Array(_) => call("array_order", [key(value)?]),
+        _ => key(value)?,
+    })
 }
 
 /// The same for every row: a literal, or a parameter that will become one.
@@ -198,6 +199,9 @@ impl Planner<'_> {
             };
             return Err(no_operator(&symbol.to_string().replace("!=", "<>"), &[left, right]));
         }
+        if ours == SqlType::Json || ours == SqlType::Void {
+            return Err(no_operator(&operator.to_string().replace("!=", "<>"), &[left, right]));
+        }
         // From here on it is the right side that gives way.
         let gives_way = |value: &Typed| (is_constant(value), value.sql_type == SqlType::Numeric);
         let (left, operator, right) = match gives_way(&left) > gives_way(&right) {
@@ -261,6 +265,7 @@ impl Planner<'_> {
                 _ => theirs.unconstrained(),
             },
         };
+        let key = if common.element().is_some() && neighbour(operator) != "equal" { sort_key } else { key };
         Ok((key(&self.coerce(left, common)?)?, key(&self.coerce(right, common)?)?))
     }
 
@@ -277,22 +282,37 @@ impl Planner<'_> {
     }
 
     pub(super) fn in_list(&mut self, value: &ast::Expr, list: &[ast::Expr]) -> Result<Expr> {
-        let value = self.fields(value)?;
+        let mut value = self.fields(value)?;
         let mut items = list.iter().map(|item| self.fields(item)).collect::<Result<Vec<_>>>()?;
-        // Several constants take the value's type, so that trailing spaces do not count. One alone would not. Here a
-        // constant is whatever uses no column of this very query.
-        if matches!(value[..], [Typed { sql_type: SqlType::Char(_), .. }]) {
-            let own = self.scope().columns.clone();
+        // Several constants first take the type that they have in common with the value, which one alone would
+        // not. Here a constant is whatever uses no column of this very query.
+        let is_affected =
+            |sql_type| matches!(sql_type, SqlType::Char(_) | SqlType::Float4 | SqlType::Unknown);
+        if let [value] = &mut value[..]
+            && (is_affected(value.sql_type) || items.iter().flatten().any(|item| is_affected(item.sql_type)))
+        {
+            let own = &self.scopes.last().expect("expressions are bound within a scope").columns;
             let varies = |expr: &Expr| {
                 expr.any_column_refs()
-                    || own.iter().any(|known| self.subqueries_use(std::slice::from_ref(expr), &known.column))
+                    || (super::subquery::has_subquery(expr)
+                        && own
+                            .iter()
+                            .any(|known| self.subqueries_use(std::slice::from_ref(expr), &known.column)))
             };
             let constants: Vec<_> = items.iter_mut().flatten().filter(|item| !varies(&item.expr)).collect();
-            let are_several = constants.len() > 1;
-            for constant in
-                constants.into_iter().filter(|constant| are_several && constant.sql_type == SqlType::Text)
+            let all =
+                Vec::from_iter([&*value].into_iter().chain(constants.iter().map(|constant| &**constant)));
+            let common = self.common_type(&all, "IN").ok().filter(|_| constants.len() > 1).map(compared_as);
+            for side in
+                constants.into_iter().chain(Some(value).filter(|value| value.sql_type == SqlType::Unknown))
             {
-                constant.sql_type = SqlType::Char(None);
+                match (common, side.sql_type) {
+                    (Some(SqlType::Char(_)), SqlType::Text) => side.sql_type = SqlType::Char(None),
+                    (Some(common), SqlType::Unknown) | (Some(common @ SqlType::Float4), _) => {
+                        *side = self.coerce(side.clone(), common)?;
+                    }
+                    _ => {}
+                }
             }
         }
         let tests = items.into_iter().map(|item| self.compare_rows(value.clone(), Operator::Eq, item));
@@ -309,6 +329,9 @@ impl Planner<'_> {
     ) -> Result<Typed> {
         let symbol = written.to_string();
         let Some(operator) = operator(&symbol) else {
+            if matches!(right, ast::Expr::Subquery(_)) {
+                return Err(SqlError::unsupported(format!("{symbol} with ANY or ALL of a subquery")));
+            }
             let (value, patterns) = (self.bind(left)?, self.bind(right)?);
             let patterns = literal_elements(&self.coerce(patterns, SqlType::TEXT_ARRAY)?)?;
             let (Some(matching), Some(patterns)) =
@@ -362,7 +385,11 @@ impl Planner<'_> {
         self.compare(value.clone(), operator, Typed::null(element))?;
         super::query::refuse(&[(element == SqlType::Jsonb, "searching an array of such a type")])?;
         let common = self.common_type(&[&value, &Typed::null(element)], "ANY")?.unconstrained();
-        let common = if common.is_text() { SqlType::Text } else { common };
+        let common = match common {
+            _ if common.is_text() => SqlType::Text,
+            SqlType::Float4 if ![element, SqlType::Unknown].contains(&value.sql_type) => SqlType::Float8,
+            _ => common,
+        };
         let signs = if operator == Operator::NotEq { "<>".to_owned() } else { operator.to_string() };
         let arguments = [
             self.coerce(array, common.array())?.expr,

@@ -44,7 +44,16 @@ impl Planner<'_> {
     #[recursive::recursive]
     pub(super) fn bind(&mut self, expr: &ast::Expr) -> Result<Typed> {
         crate::checkpoint()?;
+        let pause = self.pause;
         let bound = self.bind_form(expr)?;
+        if matches!(expr, ast::Expr::Case { .. })
+            && nodes::contains(&bound.expr, |part| matches!(part, Expr::Unnest(_)))
+        {
+            return Err(SqlError::unsupported("a set-returning function in CASE"));
+        }
+        if self.pause != pause && matches!(bound.expr, Expr::Case(_) | Expr::BinaryExpr(_)) {
+            return Err(SqlError::unsupported("pg_sleep under a condition"));
+        }
         if !matches!(expr, ast::Expr::Value(_) | ast::Expr::Identifier(_) | ast::Expr::Nested(_)) {
             check_size(&bound.expr)?;
         }
@@ -147,7 +156,7 @@ impl Planner<'_> {
                     Form::ILike { .. } => Matching::LikeInAnyCase,
                     _ => Matching::Similar,
                 };
-                let escape = escape_char.as_ref().and_then(|escape| escape.value.clone().into_string());
+                let escape = escape_char.as_ref().map(|escape| self.literal(&escape.value)).transpose()?;
                 Ok(negated_if(*negated, self.matches(operand, matching, pattern, escape)?))
             }
             Form::Like { negated, any: true, expr, pattern, escape_char: None } => {
@@ -190,6 +199,10 @@ impl Planner<'_> {
             UnaryOperator::Minus => "negate",
             UnaryOperator::BitwiseNot => "bitwise_not",
             UnaryOperator::PGAbs => "abs",
+            UnaryOperator::PGSquareRoot if operand.sql_type.is_number() => {
+                let float = self.coerce(operand, SqlType::Float8)?;
+                return self.call("sqrt", &[float]);
+            }
             UnaryOperator::PGSquareRoot => "sqrt",
             UnaryOperator::PGCubeRoot => "cbrt",
             _ => "",
@@ -237,9 +250,8 @@ impl Planner<'_> {
             "?|" => "jsonb_exists_any",
             "?&" => "jsonb_exists_all",
             "#-" => "jsonb_delete_path",
-            "&&" => "",
             "^@" => "starts_with",
-            _ => return Err(SqlError::unsupported(format!("the operator {symbol}"))),
+            _ => "",
         };
         let operands = self.bind_all([left, right])?;
         let is_array = |operand: &Typed| operand.sql_type.element().is_some();
@@ -266,7 +278,7 @@ impl Planner<'_> {
         operand: &ast::Expr,
         matching: Matching,
         pattern: &ast::Expr,
-        escape: Option<String>,
+        escape: Option<Typed>,
     ) -> Result<Expr> {
         let (operand, pattern) = (self.bind(operand)?, self.bind(pattern)?);
         self.match_values(operand, matching, pattern, escape)
@@ -277,7 +289,7 @@ impl Planner<'_> {
         operand: Typed,
         matching: Matching,
         pattern: Typed,
-        escape: Option<String>,
+        escape: Option<Typed>,
     ) -> Result<Expr> {
         if [&operand, &pattern]
             .iter()
@@ -296,8 +308,9 @@ impl Planner<'_> {
         // Arrow is as quick with one piece, and the optimiser knows its `LIKE`.
         let has_pieces = |text: &str| !text.contains('_') && text.trim_matches('%').contains('%');
         let is_pieces = has_no_escapes && pattern.text().is_some_and(has_pieces);
-        let (pattern, escape) =
-            (self.coerce(pattern, SqlType::Text)?.expr, text(escape.unwrap_or_else(|| "\\".to_owned())));
+        let pattern = self.coerce(pattern, SqlType::Text)?.expr;
+        let escape =
+            escape.map_or(Ok(text("\\")), |escape| self.coerce(escape, SqlType::Text).map(|it| it.expr))?;
         Ok(match matching {
             Matching::Like if is_pieces => call(crate::LIKE_PIECES, [operand, pattern]),
             Matching::Like | Matching::LikeInAnyCase => {

@@ -1,7 +1,8 @@
 //! What only the catalog can answer: its functions, and the aliases of `oid` such as `regclass`.
 //!
 //! An alias is held as its number. It is turned from and into a name by the catalog's functions, `regclassin`
-//! and `regclassout` for example, and so it reaches the client as text.
+//! and `regclassout` for example, and so it reaches the client as text. Only `regtype` keeps its type:
+//! there are no types but ours, so its names need no catalog.
 
 use datafusion::common::ScalarValue;
 
@@ -43,6 +44,10 @@ impl Planner<'_> {
         let is_name = |sql_type: SqlType| sql_type.is_text() || sql_type == SqlType::Unknown;
         let step = match (from.element(), to.element()) {
             (None, None) if is_name(from) => self.convert_name(to.name(), "in", value)?,
+            (None, None) if is_name(to) && from == SqlType::RegType => {
+                let arguments = [value.expr, super::nodes::text(from.name()), self.zone()];
+                Typed::new(crate::functions::call("text_of", arguments), SqlType::Text)
+            }
             (None, None) if is_name(to) => self.convert_name(from.name(), "out", value)?,
             (None, None) if from.is_alias() => Typed::new(value.expr, SqlType::Oid),
             (None, None) => return Ok(Typed::new(self.cast(value, SqlType::Oid, coercion)?.expr, to)),

@@ -132,8 +132,15 @@ impl Planner<'_> {
             let scope = rows.scope(Some(bare));
             return Ok((rows.plan, scope));
         }
-        let missing =
-            || SqlState::UNDEFINED_TABLE.error(format!("relation \"{}\" does not exist", name.join(".")));
+        let missing = || match name.join(".") {
+            name if crate::postgres_names::has_relation(&name) => {
+                SqlError::unsupported(format!("the system catalog {name}"))
+            }
+            name if super::calls::is_called_without_parentheses(&name) => {
+                SqlError::unsupported(format!("{name} in FROM"))
+            }
+            name => SqlState::UNDEFINED_TABLE.error(format!("relation \"{name}\" does not exist")),
+        };
         self.relation(
             self.catalog.relation(name)?.ok_or_else(missing)?,
             name.last().map_or("", String::as_str),

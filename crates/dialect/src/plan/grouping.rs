@@ -132,6 +132,53 @@ impl Planner<'_> {
         Ok((!items.is_empty()).then(|| Grouping { sets: (sets.len() > 1).then_some(sets), ..grouping }))
     }
 
+    /// Two results with the same value are two keys if grouping sets name both, and one may then be null
+    /// where the other is not. So each but the first is given an expression of its own.
+    pub(super) fn separate_twin_keys(
+        &mut self,
+        clause: &ast::GroupByExpr,
+        results: &mut [Output],
+    ) -> Result<()> {
+        use ast::Expr::{Cube, GroupingSets, Rollup, Tuple};
+        let ast::GroupByExpr::Expressions(items, _) = clause else { return Ok(()) };
+        let first_with =
+            |results: &[Output], value: &Typed| results.iter().position(|output| output.value == *value);
+        if !items.iter().any(|item| matches!(item, Cube(_) | GroupingSets(_) | Rollup(_)))
+            || (0..results.len()).all(|at| first_with(results, &results[at].value) == Some(at))
+        {
+            return Ok(());
+        }
+        let (mut unvisited, mut named) = (items.clone(), std::collections::BTreeSet::new());
+        while let Some(item) = unvisited.pop() {
+            match (nested_sets(std::slice::from_ref(&item))?, item) {
+                (Some((_, lists)), _) | (_, Cube(lists) | GroupingSets(lists) | Rollup(lists)) => {
+                    unvisited.extend(lists.into_iter().flatten());
+                }
+                (_, Tuple(list)) => unvisited.extend(list),
+                (_, key) => named.extend(match unparenthesized(&key) {
+                    ast::Expr::Value(position) => {
+                        position.to_string().parse::<usize>().ok().and_then(|it| it.checked_sub(1))
+                    }
+                    ast::Expr::Identifier(name)
+                        if self.scope().find(None, &crate::identifier(name))?.is_none() =>
+                    {
+                        results.iter().position(|output| output.name == crate::identifier(name))
+                    }
+                    _ => first_with(results, &self.group_key(&key, &[])?),
+                }),
+            }
+        }
+        named.retain(|&at| at < results.len());
+        for &at in named.iter().rev() {
+            if named.range(..at).any(|&earlier| results[earlier].value == results[at].value) {
+                let Typed { expr, sql_type } = self.known(results[at].value.clone())?;
+                let marked = crate::functions::named("unchanged").unfolded(vec![expr, lit(at as u64)]);
+                results[at].value = Typed::new(marked, sql_type);
+            }
+        }
+        Ok(())
+    }
+
     /// Here, unlike in `ORDER BY`, an input column's name outranks a result's.
     fn group_key(&mut self, expr: &ast::Expr, results: &[Output]) -> Result<Typed> {
         let is_input = match unparenthesized(expr) {
@@ -152,6 +199,8 @@ impl Planner<'_> {
 
     /// `GROUPING (..)`, whose arguments are matched with the keys when the node is built.
     pub(super) fn grouping(&mut self, arguments: &[Typed]) -> Result<Typed> {
+        let is_outer = arguments.iter().any(|argument| argument.expr.contains_outer());
+        super::query::refuse(&[(is_outer, "GROUPING of an outer query's columns")])?;
         let clause = self.scope().clause;
         if !matches!(clause, Clause::Results | Clause::Having) {
             return Err(SqlState::GROUPING_ERROR

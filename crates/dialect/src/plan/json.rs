@@ -85,6 +85,11 @@ impl Planner<'_> {
 
     /// The texts of a name and its value.
     pub(super) fn json_member(&mut self, name: &Typed, value: &Typed) -> Result<[Expr; 2]> {
+        if name.sql_type.element().is_some() || matches!(name.sql_type, SqlType::Json | SqlType::Jsonb) {
+            return Err(SqlError::invalid_parameter(
+                "key value must be scalar, not array, composite, or json",
+            ));
+        }
         let name = match name.sql_type.is_number() || name.sql_type == SqlType::Bool {
             true => self.cast(name.clone(), SqlType::Text, Coercion::Explicit)?,
             false => name.clone(),

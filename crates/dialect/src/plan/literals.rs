@@ -8,6 +8,7 @@ use super::nodes::{text, witness};
 use super::{Planner, Typed};
 use crate::functions::call;
 use crate::values::interval::{Interval, Unit};
+use crate::values::interval_input::Fields;
 use crate::{Numeric, Result, SqlError, SqlState, SqlType, ast};
 
 const MAX_PARAMETERS: usize = u16::MAX as usize;
@@ -34,9 +35,11 @@ impl Planner<'_> {
             Value::SingleQuotedString(string)
             | Value::EscapedStringLiteral(string)
             | Value::UnicodeStringLiteral(string)
-            | Value::NationalStringLiteral(string)
             | Value::DollarQuotedString(ast::DollarQuotedString { value: string, .. }) => {
                 Ok(Typed::new(text(crate::values::primitive::utf8(string.as_bytes())?), SqlType::Unknown))
+            }
+            Value::NationalStringLiteral(string) => {
+                Ok(Typed::new(text(crate::values::primitive::utf8(string.as_bytes())?), SqlType::Char(None)))
             }
             Value::Placeholder(name) => self.parameter(name),
             other => Err(SqlError::unsupported(format!("the constant {other}"))),
@@ -59,30 +62,37 @@ impl Planner<'_> {
         }
     }
 
-    /// `INTERVAL '..' [field [TO field]]`. The last field is the unit of a bare number, and what is kept.
+    /// `INTERVAL '..' [field [TO field]]`.
     pub(super) fn interval(&mut self, interval: &ast::Interval) -> Result<Typed> {
-        let value = self.bind(&interval.value)?;
-        if interval.leading_precision.is_some() || interval.fractional_seconds_precision.is_some() {
-            return Err(SqlError::unsupported("an interval with a precision"));
-        }
-        let Some(field) = interval.last_field.as_ref().or(interval.leading_field.as_ref()) else {
+        let fields =
+            [&interval.leading_field, &interval.last_field].into_iter().flatten().map(ToString::to_string);
+        let precision = interval.leading_precision.or(interval.fractional_seconds_precision);
+        self.as_interval(&interval.value, &Vec::from_iter(fields).join(" TO "), precision)
+    }
+
+    /// The last of the `fields` is the unit of a bare number in a constant, and the smallest that is kept.
+    fn as_interval(&mut self, operand: &ast::Expr, fields: &str, precision: Option<u64>) -> Result<Typed> {
+        let (value, fields) = (self.bind(operand)?, fields.to_ascii_lowercase());
+        if fields.is_empty() && precision.is_none() {
             return self.cast(value, SqlType::Interval, Coercion::Explicit);
-        };
-        // Only the singular words are fields: in `interval '1' days`, PostgreSQL would see a column's alias.
-        let word = field.to_string().to_ascii_lowercase();
-        let is_field = ["year", "month", "day", "hour", "minute", "second"].contains(&word.as_str());
-        let (Some(unit), Some(string)) = (Unit::parse(&word).filter(|_| is_field), value.text()) else {
-            return Err(SqlError::syntax(format!("syntax error at or near \"{word}\"")));
-        };
-        if interval.last_field.is_some() && interval.leading_field == Some(ast::DateTimeField::Minute) {
-            return Err(SqlError::unsupported("INTERVAL MINUTE TO SECOND"));
         }
-        let span = Interval::parse(string, unit)?.truncate(if unit == Unit::Second {
-            Unit::Microsecond
-        } else {
-            unit
-        });
-        Ok(Typed::constant(ScalarValue::IntervalMonthDayNano(Some(span.into())), SqlType::Interval))
+        let (first, last) = fields.split_once(" to ").unwrap_or((&fields, &fields));
+        let fields = match (Unit::parse(first), Unit::parse(last)) {
+            (None, None) => Fields::ALL,
+            (Some(first), Some(last)) if first >= last && (first >= Unit::Month) == (last >= Unit::Month) => {
+                Fields { first, last }
+            }
+            _ => return Err(SqlError::syntax(format!("syntax error at or near \"{last}\""))),
+        };
+        let span = match value.text().filter(|_| value.sql_type == SqlType::Unknown) {
+            Some(text) => {
+                let span = ScalarValue::IntervalMonthDayNano(Some(Interval::parse(text, fields)?.into()));
+                Typed::constant(span, SqlType::Interval)
+            }
+            None => self.cast(value, SqlType::Interval, Coercion::Explicit)?,
+        };
+        let precision = Typed::new(lit(precision.map_or(6, |digits| digits.min(6) as i32)), SqlType::Int4);
+        self.call("fit_interval ", &[span, Typed::new(text(last), SqlType::Text), precision])
     }
 
     pub(super) fn written_cast(&mut self, operand: &ast::Expr, data_type: &ast::DataType) -> Result<Typed> {
@@ -92,10 +102,26 @@ impl Planner<'_> {
             let operand = self.bind(operand)?;
             return self.convert_name("regproc", "in", operand);
         }
+        if let ast::DataType::Interval { fields, precision } = data_type {
+            return self.as_interval(
+                operand,
+                &fields.map(|fields| fields.to_string()).unwrap_or_default(),
+                *precision,
+            );
+        }
+        if let ast::DataType::Custom(name, _) = data_type
+            && SqlType::from_ast(data_type).is_err_and(|error| error.state == SqlState::UNDEFINED_OBJECT)
+            && let name = crate::name_parts(name)
+            && (self.catalog.relation(&name).is_ok_and(|found| found.is_some())
+                || crate::postgres_names::has_relation(&name.join(".")))
+        {
+            return Err(SqlError::unsupported("a table's row as a type"));
+        }
         if let Some(shape) = wide_decimal(data_type) {
             return self.as_wide_decimal(operand, shape);
         }
         let (target, precision) = SqlType::with_precision(data_type)?;
+        let constrained = SqlType::constrained_element(data_type);
         if target.is_integer()
             && let Some(whole) = self.through_bits(operand, target)?
         {
@@ -109,12 +135,22 @@ impl Planner<'_> {
         if let (ast::Expr::Array(array), Some(element)) = (operand, target.element()) {
             let elements = array.elem.iter().map(|item| {
                 let item = self.bind(item)?;
-                Ok(self.cast(item, element, Coercion::Explicit)?.expr)
+                let item = self.cast(item, constrained.unwrap_or(element), Coercion::Explicit)?;
+                Ok(self.element(item)?.expr)
             });
             return Ok(array_of(elements.collect::<Result<_>>()?, element));
         }
         let operand = self.padding_scale(false, |planner| planner.bind(operand))?;
         let value = self.cast(operand, target, Coercion::Explicit)?;
+        if let SqlType::Name | SqlType::Letter = target {
+            let bytes = if target == SqlType::Name { 63 } else { 1 };
+            return Ok(Typed::new(call("leading_bytes_text_int4", [value.expr, lit(bytes)]), target));
+        }
+        if let Some(element) = constrained {
+            let texts = self.cast(value, SqlType::TEXT_ARRAY, Coercion::Explicit)?.expr;
+            let fitted = call("fit_elements_text_text", [texts, text(element.to_string())]);
+            return self.cast(Typed::new(fitted, SqlType::TEXT_ARRAY), target, Coercion::Explicit);
+        }
         Ok(Typed::new(precision.into_iter().fold(value.expr, crate::rounded), target))
     }
 

@@ -35,6 +35,7 @@ mod records;
 mod scales;
 mod scope;
 mod select;
+mod series;
 mod session_literals;
 mod set_operations;
 mod special_forms;
@@ -212,7 +213,7 @@ impl<'a> Planner<'a> {
                 (None, SqlType::Decimal { .. }) if !output.declared => {
                     self.coerce(output.value, SqlType::Numeric)?
                 }
-                (None, named) if named.element().unwrap_or(named).is_alias() => {
+                (None, named) if named != SqlType::RegType && named.element().unwrap_or(named).is_alias() => {
                     self.cast(output.value, SqlType::Text, Coercion::Explicit)?
                 }
                 (None, _) => self.known(output.value)?,

@@ -18,6 +18,8 @@ pub struct Scope {
     pub padded: Vec<String>,
     /// In a query that groups, its scalar subqueries so far: one that is written twice is one value.
     pub subqueries: Option<Vec<(ast::Query, Typed)>>,
+    /// The aggregates in its subqueries that belong to this query, each under a name. `None` where there can be none.
+    pub aggregates_for_subqueries: Option<Vec<Expr>>,
     pub windows: Vec<ast::NamedWindowDefinition>,
     pub clause: Clause,
 }
@@ -183,6 +185,8 @@ impl Planner<'_> {
             match (scope.find_among(table.as_deref(), &name, hidden)?, &table) {
                 (Some(found), _) => return Ok(found.seen_from(distance)),
                 (None, Some(table)) if scope.has_table(table) => {
+                    let is_call = matches!(name.as_str(), "to_json" | "to_jsonb" | "row_to_json");
+                    super::query::refuse(&[(is_call, "a function written as a column of its argument")])?;
                     return Err(
                         SqlState::UNDEFINED_COLUMN.error(format!("column {table}.{name} does not exist"))
                     );
@@ -195,7 +199,7 @@ impl Planner<'_> {
             None if self.scopes.iter().any(|scope| scope.has_table(&name)) => {
                 SqlError::unsupported("a whole row as a value")
             }
-            None if matches!(name.as_str(), "ctid" | "xmin" | "xmax" | "tableoid") => {
+            None if matches!(name.as_str(), "ctid" | "xmin" | "xmax" | "cmin" | "cmax" | "tableoid") => {
                 SqlError::unsupported(format!("the system column {name}"))
             }
             None => SqlState::UNDEFINED_COLUMN.error(format!("column \"{name}\" does not exist")),

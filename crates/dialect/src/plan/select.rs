@@ -19,6 +19,10 @@ pub fn sort_by(value: &Typed, item: &ast::OrderByExpr) -> Result<SortExpr> {
     Ok(sort_key(value)?.sort(ascending, item.options.nulls_first.unwrap_or(!ascending)))
 }
 
+fn has_set(expr: &Expr) -> bool {
+    nodes::contains(expr, |part| matches!(part, Expr::Unnest(_)))
+}
+
 /// The name that PostgreSQL gives a result column that has no alias.
 pub fn column_name(expr: &ast::Expr) -> String {
     own_name(expr).map_or_else(|| "?column?".to_owned(), |(name, _)| name)
@@ -32,6 +36,8 @@ fn own_name(expr: &ast::Expr) -> Option<(String, bool)> {
             |_| {
                 if super::literals::wide_decimal(data_type).is_some() {
                     "numeric".to_owned()
+                } else if matches!(data_type, ast::DataType::Interval { .. }) {
+                    "interval".to_owned()
                 } else {
                     data_type.to_string().to_lowercase()
                 }
@@ -117,6 +123,7 @@ impl Planner<'_> {
             ),
         ])?;
         let (plan, mut scope) = self.from(&select.from)?;
+        scope.aggregates_for_subqueries = Some(Vec::new());
         scope.windows = select.named_window.clone();
         let is_plain = matches!(&select.group_by, ast::GroupByExpr::Expressions(keys, _) if keys.is_empty());
         scope.subqueries = (!is_plain).then(Vec::new);
@@ -139,6 +146,7 @@ impl Planner<'_> {
             let condition = self.row_condition(condition, "WHERE")?;
             plan = self.restrict(plan, condition)?;
         }
+        self.separate_twin_keys(&select.group_by, &mut columns)?;
         let having = select
             .having
             .as_ref()
@@ -167,6 +175,8 @@ impl Planner<'_> {
         let mut exprs: Vec<Expr> = values().map(|value| value.expr.clone()).collect();
         let has_having = having.is_some();
         exprs.extend(having);
+        let own_count = exprs.len();
+        exprs.extend(self.scope().aggregates_for_subqueries.take().into_iter().flatten());
         if grouping.is_some()
             || has_having
             || exprs
@@ -175,12 +185,20 @@ impl Planner<'_> {
         {
             plan = self.group(plan, grouping.unwrap_or_default(), &mut exprs)?;
         }
+        plan = nodes::extend(plan, exprs.split_off(own_count))?;
         if let Some(having) = exprs.pop_if(|_| has_having) {
             plan = self.restrict(plan, having)?;
         }
         plan = self.join_subqueries(plan, &mut exprs)?;
         plan = self.compute_windows(plan, &mut exprs)?;
-        plan = self.expand_sets(plan, &mut exprs)?;
+        // As in PostgreSQL, `DISTINCT ON` comes first if there is an order, and no key needs the sets.
+        let postpones_sets = !distinct_on.is_empty()
+            && !order.is_empty()
+            && exprs[..columns.len()].iter().any(has_set)
+            && !exprs[columns.len()..].iter().any(has_set);
+        if !postpones_sets {
+            plan = self.expand_sets(plan, &mut exprs)?;
+        }
         if select.distinct == Some(ast::Distinct::Distinct) {
             let (results, keys) = exprs.split_at(columns.len());
             if keys.iter().any(|key| !results.contains(key) && key.as_literal().is_none()) {
@@ -210,6 +228,11 @@ impl Planner<'_> {
             let (numbered, position) = self.numbered(plan, partition, keys.clone())?;
             plan = nodes::filter(numbered, vec![Expr::Column(position).eq(lit(1u64))])?;
         }
+        if postpones_sets {
+            let mut results = Vec::from_iter(columns.iter().map(|output| output.value.expr.clone()));
+            plan = self.expand_sets(plan, &mut results)?;
+            columns.iter_mut().zip(results).for_each(|(output, expr)| output.value.expr = expr);
+        }
         Ok(Rows { plan: self.sort_columns(plan, keys, &mut columns)?, columns })
     }
 
@@ -234,7 +257,8 @@ impl Planner<'_> {
 
     /// A volatile result that is also a sort key must have one value for both.
     fn compute_once(&mut self, plan: LogicalPlan, exprs: &mut [Expr]) -> Result<LogicalPlan> {
-        let volatile = nodes::find_all(exprs.iter().filter(|expr| expr.is_volatile()), |_| true);
+        let volatile =
+            nodes::find_all(exprs.iter().filter(|expr| expr.is_volatile() && !has_set(expr)), |_| true);
         let pairs: Vec<(Expr, Expr)> =
             volatile.into_iter().map(|expr| (expr, Expr::Column(self.fresh("once")))).collect();
         let (mut added, mut seen) = (Vec::new(), Vec::new());
@@ -264,6 +288,9 @@ impl Planner<'_> {
     fn select_item(&mut self, item: &ast::SelectItem) -> Result<Vec<Output>> {
         let (expr, name) = match item {
             ast::SelectItem::UnnamedExpr(expr) => (expr, column_name(expr)),
+            ast::SelectItem::ExprWithAlias { alias, .. } if alias.quote_style == Some('\'') => {
+                return Err(SqlError::syntax(format!("syntax error at or near \"{alias}\"")));
+            }
             ast::SelectItem::ExprWithAlias { expr, alias } => (expr, identifier(alias)),
             ast::SelectItem::Wildcard(options) if options.to_string().is_empty() => {
                 let columns = &self.scope().columns;

@@ -135,6 +135,10 @@ impl Planner<'_> {
             ("timezone", [offset @ Typed { sql_type: SqlType::Interval, .. }, moment]) => {
                 self.at_offset(offset, moment)?
             }
+            ("quote_literal", [value]) if !value.sql_type.is_text() && value.sql_type != SqlType::Unknown => {
+                let written = self.cast(value.clone(), SqlType::Text, Coercion::Explicit)?;
+                self.call(name, &[written])?
+            }
             ("quote_nullable", [value]) => {
                 let written = self.cast(value.clone(), SqlType::Text, Coercion::Explicit)?;
                 Typed::new(
@@ -197,8 +201,13 @@ impl Planner<'_> {
             }
             ("pg_typeof", [value]) => {
                 // An aggregate within it still makes the query one of groups.
-                let name = text(value.sql_type.unconstrained().to_string());
-                Typed::new(case(vec![(value.expr.clone().is_null(), name.clone())], name), SqlType::Text)
+                let (oid, value) =
+                    (lit(i64::from(self.refreshed(value.clone()).sql_type.oid())), &value.expr);
+                let varies = nodes::contains(value, |part| {
+                    matches!(part, Expr::AggregateFunction(_) | Expr::Unnest(_) | Expr::Column(_))
+                });
+                let tests = Vec::from_iter(varies.then(|| (value.clone().is_null(), oid.clone())));
+                Typed::new(case(tests, oid), SqlType::RegType)
             }
             ("num_nulls" | "num_nonnulls", [_, ..]) => {
                 let mut counts = Vec::new();
@@ -233,26 +242,27 @@ impl Planner<'_> {
     }
 
     fn sleep(&mut self, seconds: &Typed) -> Result<Typed> {
+        // The statement waits once, before it runs. PostgreSQL would wait for each row.
+        super::query::refuse(&[(!self.scope().columns.is_empty(), "pg_sleep for each row of a table")])?;
         let seconds = self.coerce(seconds.clone(), SqlType::Float8)?.expr;
         match crate::functions::evaluate(&seconds).transpose()? {
             Some(ScalarValue::Float64(Some(seconds @ 0.0..))) => {
                 self.pause += Duration::from_secs_f64(seconds.min(u32::MAX.into()));
             }
+            Some(ScalarValue::Float64(None)) => return Ok(Typed::null(SqlType::Void)),
             None if !nodes::contains(&seconds, |part| matches!(part, Expr::Placeholder(_))) => {
                 return Err(SqlError::unsupported("pg_sleep for a time that is not a constant"));
             }
             _ => {}
         }
-        Ok(Typed::new(text(""), SqlType::Text))
+        Ok(Typed::new(text(""), SqlType::Void))
     }
 
     /// `AT TIME ZONE INTERVAL`, which counts east.
     fn at_offset(&mut self, offset: &Typed, moment: &Typed) -> Result<Typed> {
+        let offset = self.call("zone_offset ", std::slice::from_ref(offset))?;
         let in_utc = self.call("timezone", &[Typed::new(text("UTC"), SqlType::Text), moment.clone()])?;
-        self.call(
-            if in_utc.sql_type == SqlType::Timestamp { "add" } else { "subtract" },
-            &[in_utc, offset.clone()],
-        )
+        self.call(if in_utc.sql_type == SqlType::Timestamp { "add" } else { "subtract" }, &[in_utc, offset])
     }
 
     /// The result has the first argument's type, after any promotion that the comparison needed.

@@ -1,14 +1,19 @@
 //! The aggregates that describe a distribution: variances, percentiles and the mode.
 
-use datafusion::logical_expr::lit;
+use datafusion::logical_expr::{Expr, lit};
 
-use super::aggregates::{Gathering, built_in, refuse_distinct};
+use super::aggregates::{Gathering, refuse_distinct};
 use super::casts::{decimal, digits};
 use super::comparison::literal_elements;
 use super::literals::array_of;
 use super::{Planner, Typed};
-use crate::functions::{GATHER, call};
+use crate::functions::{GATHER, call, fold};
 use crate::{Result, SqlError, SqlType, ast};
+
+/// The aggregate with this name, from the moments of its floats.
+pub fn statistic(name: &str, moments: Expr) -> Typed {
+    Typed::new(call("statistic_bytea_text", [moments, super::nodes::text(name)]), SqlType::Float8)
+}
 
 impl Planner<'_> {
     /// A variance, or its `root`.
@@ -23,8 +28,10 @@ impl Planner<'_> {
         if value.sql_type.is_float() {
             let name =
                 format!("{}_{}", if root { "stddev" } else { "var" }, if sample { "samp" } else { "pop" });
-            let spread = gathering.of(built_in(&name), vec![self.coerce(value, SqlType::Float8)?.expr]);
-            return Ok(Typed::new(call("float_result_float8", [spread]), SqlType::Float8));
+            return Ok(statistic(
+                &name,
+                gathering.of(fold("moments"), vec![self.coerce(value, SqlType::Float8)?.expr]),
+            ));
         }
         let exact = digits(value.sql_type).map_or(SqlType::Numeric, |(whole, scale)| decimal(whole, scale));
         let value = self.coerce(value, exact)?;

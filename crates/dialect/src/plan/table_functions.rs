@@ -1,12 +1,6 @@
 //! Functions that return sets, in `FROM` and in the select list. Each is an array that is then unnested,
-//! except a constant series of integers, which streams and so may be of any length.
+//! except a [series](super::series) that can stream.
 
-use std::sync::Arc;
-
-use arrow::datatypes::{DataType, Field, Schema};
-use datafusion::common::ScalarValue;
-use datafusion::datasource::provider_as_source;
-use datafusion::functions_table::generate_series::{GenSeriesArgs, GenerateSeriesTable};
 use datafusion::logical_expr::{Expr, LogicalPlan, lit};
 
 use super::casts::Coercion;
@@ -15,8 +9,8 @@ use super::nodes::{self, named, text};
 use super::overloads::no_function;
 use super::query::{Output, Rows};
 use super::scope::{Clause, Scope, ScopeColumn};
-use super::{Planner, Relation, RelationColumn, Typed};
-use crate::functions::call;
+use super::{Planner, Typed};
+use crate::functions;
 use crate::{Result, SqlError, SqlType, ast};
 
 /// An array, and the type of its elements as they are held and as they are to be given.
@@ -64,7 +58,7 @@ impl Planner<'_> {
             }
             ("generate_series", [_, _] | [_, _, _]) => {
                 let (function, held, given, bounds) = self.series(arguments)?;
-                Ok(vec![Set { array: call(function, bounds), held, given }])
+                Ok(vec![Set { array: functions::named(function).unfolded(bounds), held, given }])
             }
             ("generate_subscripts", [array, dimension]) => {
                 let bounds = ["array_lower", "array_upper"]
@@ -137,25 +131,22 @@ impl Planner<'_> {
             arguments.into_iter().try_for_each(|argument| self.known(argument).map(drop))?;
             return self.relation(relation, function);
         }
-        let (plan, values) =
-            match (sets.len(), self.streamed_series(function, &arguments)?.filter(|_| !with_ordinality)) {
-                (_, Some(series)) => series,
-                (0, _) => {
-                    let (mut value, _) = self.within(Scope::default(), Clause::Plain("FROM"), |planner| {
-                        planner.scalar_call(&name.join(".").replace("pg_catalog.", ""), arguments)
-                    })?;
-                    let plan =
-                        self.join_subqueries(nodes::one_row(), std::slice::from_mut(&mut value.expr))?;
-                    (
-                        plan,
-                        [value]
-                            .into_iter()
-                            .chain(with_ordinality.then(|| Typed::new(lit(1i64), SqlType::Int8)))
-                            .collect(),
-                    )
-                }
-                _ => self.unnested(sets, with_ordinality)?,
-            };
+        let (plan, values) = match sets.len() {
+            0 => {
+                let (mut value, _) = self.within(Scope::default(), Clause::Plain("FROM"), |planner| {
+                    planner.scalar_call(&name.join(".").replace("pg_catalog.", ""), arguments)
+                })?;
+                let plan = self.join_subqueries(nodes::one_row(), std::slice::from_mut(&mut value.expr))?;
+                (
+                    plan,
+                    [value]
+                        .into_iter()
+                        .chain(with_ordinality.then(|| Typed::new(lit(1i64), SqlType::Int8)))
+                        .collect(),
+                )
+            }
+            _ => self.unnested(sets, with_ordinality)?,
+        };
         // A function of one column lends it the table's alias.
         let count = values.len() - usize::from(with_ordinality);
         let column = alias
@@ -198,43 +189,10 @@ impl Planner<'_> {
         self.derived(Rows { plan, columns }, Some(function))
     }
 
-    fn streamed_series(
-        &mut self,
-        function: &str,
-        arguments: &[Typed],
-    ) -> Result<Option<(LogicalPlan, Vec<Typed>)>> {
-        if function != "generate_series" {
-            return Ok(None);
-        }
-        let (_, _, given, bounds) = self.series(arguments)?;
-        let whole = |bound: &Expr| {
-            if let Some(&ScalarValue::Int64(whole)) = bound.as_literal() { whole } else { None }
-        };
-        let Some(&[start, end, step @ (..=-1 | 1..)]) =
-            bounds.iter().map(whole).collect::<Option<Vec<_>>>().as_deref()
-        else {
-            return Ok(None);
-        };
-        if (i128::from(end) - i128::from(start)) / i128::from(step) < STREAM_FROM {
-            return Ok(None);
-        }
-        let schema = Arc::new(Schema::new(vec![Field::new("value", DataType::Int64, false)]));
-        let table = GenerateSeriesTable::new(
-            schema,
-            GenSeriesArgs::Int64Args { start, end, step, include_end: true, name: "generate_series" },
-        );
-        let columns =
-            vec![RelationColumn { name: "value".to_owned(), sql_type: SqlType::Int8, hidden: false }];
-        let relation =
-            Relation::Table { source: provider_as_source(Arc::new(table)), columns, primary_key: Vec::new() };
-        let (plan, scope) = self.relation(relation, function)?;
-        Ok(Some((plan, vec![self.cast(scope.columns[0].value(), given, Coercion::Explicit)?])))
-    }
-
     fn unnested(&mut self, sets: Vec<Set>, with_ordinality: bool) -> Result<(LogicalPlan, Vec<Typed>)> {
         let (mut values, mut ordinals) = (Vec::new(), Vec::new());
         for set in sets {
-            ordinals.push(element_of(call("array_ordinals", [set.array.clone()])));
+            ordinals.push(element_of(functions::named("array_ordinals").unfolded(vec![set.array.clone()])));
             values.push(self.cast(
                 Typed::new(element_of(set.array), set.held),
                 set.given,
@@ -312,7 +270,15 @@ impl Planner<'_> {
     pub(super) fn expand_sets(&mut self, plan: LogicalPlan, exprs: &mut [Expr]) -> Result<LogicalPlan> {
         let is_set = |part: &Expr| matches!(part, Expr::Unnest(_));
         let (mut arrays, mut columns, mut pairs) = (Vec::new(), Vec::new(), Vec::new());
-        for set in nodes::find_all(exprs.iter(), is_set) {
+        let sets = nodes::find_all(exprs.iter(), is_set);
+        if super::series::is_one_row(&plan)
+            && let Some((plan, elements)) =
+                self.streamed(&Vec::from_iter(sets.iter().filter_map(array_within)))?
+        {
+            let pairs = Vec::from_iter(sets.into_iter().zip(elements));
+            return nodes::rewrite_each(exprs, |expr| nodes::substitute(expr, &pairs)).map(|()| plan);
+        }
+        for set in sets {
             let (Expr::Unnest(unnest), column) = (&set, self.fresh("element")) else { continue };
             super::query::refuse(&[(
                 nodes::contains(&unnest.expr, is_set),
@@ -340,10 +306,11 @@ fn expanded_array(expr: &ast::Expr) -> Option<&ast::Expr> {
         .pop()
 }
 
-/// A shorter series is cheaper as an array, whose length the optimiser need not guess.
-const STREAM_FROM: i128 = 1000;
-
 /// Stands for each element in turn, until [`Planner::expand_sets`] replaces it.
 fn element_of(array: Expr) -> Expr {
     Expr::Unnest(datafusion::logical_expr::expr::Unnest::new(array))
+}
+
+fn array_within(set: &Expr) -> Option<&Expr> {
+    if let Expr::Unnest(unnest) = set { Some(&unnest.expr) } else { None }
 }

@@ -14,6 +14,7 @@ use super::casts::Coercion;
 use super::comparison::sort_key;
 use super::overloads::no_function;
 use super::{Planner, Typed, nodes};
+use crate::values::interval::Interval;
 use crate::{Result, SqlError, SqlState, SqlType, ast, identifier};
 
 pub fn is_window_function(name: &str) -> bool {
@@ -139,7 +140,15 @@ impl Planner<'_> {
             }
             other => return Err(SqlError::unsupported(format!("RANGE with an offset over type {other}"))),
         };
-        Ok((self.cast(key, measure, Coercion::Explicit)?.expr, offset))
+        let key = self.cast(key, measure, Coercion::Explicit)?;
+        Ok((
+            if measure == SqlType::Timestamp {
+                self.call("frame_measure ", &[key])?.expr
+            } else {
+                sort_key(&key)?
+            },
+            offset,
+        ))
     }
 
     fn frame_bound(
@@ -154,11 +163,24 @@ impl Planner<'_> {
             let is_rounded =
                 range_type.is_some() && scale(sql_type).is_some() && scale(given.sql_type) > scale(sql_type);
             let value = self.cast(given, sql_type, Coercion::Assignment)?;
-            let value = value.expr.as_literal().filter(|value| !value.is_null() && !is_rounded);
+            if value.is_null() {
+                return Err(SqlState::NULL_VALUE_NOT_ALLOWED.error("frame offset must not be null"));
+            }
+            let value = value.expr.as_literal().filter(|_| !is_rounded);
             let value = value.ok_or_else(|| {
                 SqlError::unsupported("a frame offset that is not a constant of the key's type")
             })?;
-            if *value < ScalarValue::new_default(&sql_type.arrow())? {
+            let is_negative = match *value {
+                ScalarValue::IntervalMonthDayNano(Some(span)) => {
+                    Interval::from(span).total_microseconds() < 0
+                }
+                ScalarValue::Float64(Some(f64::INFINITY)) => {
+                    return Err(SqlError::unsupported("an infinite frame offset"));
+                }
+                ScalarValue::Float64(Some(offset)) => offset < 0.0 || offset.is_nan(),
+                _ => *value < ScalarValue::new_default(&sql_type.arrow())?,
+            };
+            if is_negative {
                 return Err(
                     SqlState::INVALID_PRECEDING_OR_FOLLOWING_SIZE.error("frame offset must not be negative")
                 );

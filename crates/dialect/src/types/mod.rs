@@ -64,6 +64,8 @@ pub enum SqlType {
     Unknown,
     Uuid,
     Jsonb,
+    /// The result of a function that has none; held as an empty text.
+    Void,
 }
 
 /// The type of an array's elements, which carries no length or precision.
@@ -75,7 +77,7 @@ const _: () = assert!(matches!(CATALOG[7].0, SqlType::Text));
 pub(crate) const MAX_PRECISION: u8 = 38;
 
 /// Each type without modifiers: its oid, its array's oid, its name in `pg_type` and its name in messages.
-const CATALOG: [(SqlType, u32, u32, &str, &str); 28] = [
+const CATALOG: [(SqlType, u32, u32, &str, &str); 29] = [
     (SqlType::Bool, 16, 1000, "bool", "boolean"),
     (SqlType::Int2, 21, 1005, "int2", "smallint"),
     (SqlType::Int4, 23, 1007, "int4", "integer"),
@@ -104,6 +106,7 @@ const CATALOG: [(SqlType, u32, u32, &str, &str); 28] = [
     (SqlType::Uuid, 2950, 2951, "uuid", "uuid"),
     (SqlType::Jsonb, 3802, 3807, "jsonb", "jsonb"),
     (SqlType::Unknown, 705, 1009, "unknown", "unknown"),
+    (SqlType::Void, 2278, 1009, "void", "void"),
 ];
 
 impl SqlType {
@@ -116,7 +119,10 @@ impl SqlType {
 
     /// Every type without modifiers, each followed by the type of its arrays.
     pub fn all() -> impl Iterator<Item = SqlType> {
-        let plain = CATALOG.iter().map(|entry| entry.0).filter(|&known| known != SqlType::Unknown);
+        let plain = CATALOG
+            .iter()
+            .map(|entry| entry.0)
+            .filter(|known| !matches!(known, SqlType::Unknown | SqlType::Void));
         plain.flat_map(|known| [Some(known), known.element().is_none().then(|| known.array())]).flatten()
     }
 
@@ -214,7 +220,7 @@ impl SqlType {
         match self {
             SqlType::Bool | SqlType::Letter => 1,
             SqlType::Int2 => 2,
-            SqlType::Int4 | SqlType::Float4 | SqlType::Date | SqlType::Oid => 4,
+            SqlType::Int4 | SqlType::Float4 | SqlType::Date | SqlType::Oid | SqlType::Void => 4,
             SqlType::Int8 | SqlType::Float8 | SqlType::Time | SqlType::Timestamp | SqlType::TimestampTz => 8,
             SqlType::Interval | SqlType::Uuid => 16,
             SqlType::Name => 64,

@@ -22,6 +22,15 @@ impl SqlType {
         SqlType::from_name(&data_type.to_string())
     }
 
+    /// The elements' type, if this names an array whose elements have a length or a precision. An
+    /// array's own type does not keep it.
+    pub fn constrained_element(data_type: &ast::DataType) -> Option<SqlType> {
+        let ast::DataType::Array(ArrayElemTypeDef::SquareBracket(element, _)) = data_type else {
+            return None;
+        };
+        SqlType::from_ast(element).ok().filter(|element| element.unconstrained() != *element)
+    }
+
     /// As [`SqlType::from_ast`], but a time may keep fewer than six decimals of a second. Their number is no part of its type.
     pub fn with_precision(data_type: &ast::DataType) -> Result<(SqlType, Option<u8>)> {
         let spelling = data_type.to_string();
@@ -42,6 +51,11 @@ impl SqlType {
         let lower = lower.trim_start_matches("pg_catalog.");
         if lower.ends_with("[]") {
             return Ok(SqlType::from_name(lower.trim_end_matches("[]"))?.array());
+        }
+        if let Some(Ok(element)) =
+            lower.strip_prefix('_').filter(|rest| !rest.starts_with('_')).map(SqlType::from_name)
+        {
+            return Ok(element.array());
         }
         let (head, rest) = lower.split_once('(').unwrap_or((lower, ")"));
         let (modifiers, tail) = rest.split_once(')').unwrap_or((rest, ""));
@@ -69,8 +83,8 @@ impl SqlType {
                 let known = CATALOG.iter().find(|entry| entry.3 == name || entry.4 == name);
                 match (known.map(|entry| entry.0), modifiers) {
                     (Some(sql_type), []) => sql_type,
-                    (Some(sql_type), [6]) if sql_type.is_temporal() => sql_type,
-                    (None, _) if !is_unsupported_type(name) => {
+                    (Some(sql_type), [6..=i64::MAX]) if sql_type.is_temporal() => sql_type,
+                    (None, _) if !is_unsupported_type(name.trim_start_matches('_')) => {
                         return Err(
                             SqlState::UNDEFINED_OBJECT.error(format!("type \"{name}\" does not exist"))
                         );
@@ -95,10 +109,9 @@ impl SqlType {
 }
 
 fn is_unsupported_type(name: &str) -> bool {
-    const TYPES: &str = "jsonpath xml money inet cidr macaddr bit varbit point line box circle polygon \
-        tsvector tsquery timetz time interval int4range int8range numrange daterange tsrange tstzrange \
-        regproc regprocedure regoper regoperator regconfig oidvector record";
-    TYPES.split(' ').any(|known| name.split(' ').next() == Some(known))
+    // The grammar has spellings of its own for some types, such as `bit varying` and `interval year`.
+    let first = name.split(' ').next().unwrap_or(name);
+    crate::postgres_names::has_type(first) || matches!(first, "nchar" | "national")
 }
 
 impl fmt::Display for SqlType {

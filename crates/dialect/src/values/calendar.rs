@@ -18,6 +18,7 @@ pub const WIRE_EPOCH_DAYS: i32 = 10_957;
 pub const FIRST_DAY: i32 = -2_440_588;
 const LAST_DAY: i32 = 2_145_042_905;
 const LAST_TIMESTAMP_DAY: i64 = 106_000_000;
+const POSTGRESQL_END_DAY: i128 = 106_762_940;
 const DAYS_IN_400_YEARS: i64 = 146_097;
 const DAYS_FROM_MARCH_OF_YEAR_ZERO: i64 = 719_468;
 
@@ -141,7 +142,13 @@ impl Timestamp {
     pub fn checked(microseconds: i128) -> Result<Timestamp> {
         let range = i64::from(FIRST_DAY) * DAY..LAST_TIMESTAMP_DAY * DAY;
         let valid = i64::try_from(microseconds).ok().filter(|microseconds| range.contains(microseconds));
-        valid.map(Timestamp).ok_or_else(|| out_of_range("timestamp"))
+        // Counted from 1970, 64 bits end before PostgreSQL's timestamps do.
+        let is_postgresql_only =
+            || (range.end.into()..POSTGRESQL_END_DAY * i128::from(DAY)).contains(&microseconds);
+        valid.map(Timestamp).ok_or_else(|| match is_postgresql_only() {
+            true => SqlError::unsupported("a timestamp after the year 292,000"),
+            false => out_of_range("timestamp"),
+        })
     }
 
     pub fn is_finite(self) -> bool {

@@ -1,39 +1,23 @@
-//! The text of dates and times. Output is ISO 8601. Input is ISO 8601, month/day/year, or a form with the
-//! month's name, and then perhaps a time and a zone.
+//! The text of dates and times. Output is ISO 8601. Input in that form is read here, quickly, and any
+//! other by [`super::calendar_input`].
 
 use bytes::{BufMut, BytesMut};
 
-use super::calendar::{
-    DAY, Date, HOUR, Instant, MINUTE, MONTHS, SECOND, Time, Timestamp, WEEKDAYS, out_of_range,
-};
+use super::calendar::{DAY, Date, HOUR, Instant, MINUTE, SECOND, Time, Timestamp, out_of_range};
+use super::calendar_fields::Fault;
+use super::calendar_input::{self, Reading};
 use super::primitive::{put, utf8};
-use super::zone::{TimeZone, parse_offset};
+use super::zone::TimeZone;
 use crate::{Context, Result, SqlError, SqlState};
 
-/// What a text said; which parts it must have depends on the type that it is read as.
-#[derive(Default)]
-struct Reading {
-    date: Option<Date>,
-    time: Option<i64>,
-    zone: Option<TimeZone>,
-}
-
-fn malformed(type_name: &str, text: &str) -> SqlError {
+fn malformed(type_name: &str, bytes: &[u8]) -> SqlError {
+    let text = String::from_utf8_lossy(bytes);
     SqlState::INVALID_DATETIME_FORMAT.error(format!("invalid input syntax for type {type_name}: \"{text}\""))
 }
 
 fn number(digits: &[u8]) -> Option<i64> {
     let plain = (1..=18).contains(&digits.len()) && digits.iter().all(u8::is_ascii_digit);
     plain.then(|| digits.iter().fold(0, |value, digit| value * 10 + i64::from(digit - b'0')))
-}
-
-/// Hours, minutes and microseconds from `h:m[:s[.fraction]]`.
-pub(super) fn clock(text: &str) -> Option<(i64, i64, i64)> {
-    let mut parts = text.splitn(3, ':');
-    let (hours, minutes) = (number(parts.next()?.as_bytes())?, number(parts.next()?.as_bytes())?);
-    let seconds = parts.next().unwrap_or("0");
-    seconds.bytes().all(|byte| byte.is_ascii_digit() || byte == b'.').then_some(())?;
-    Some((hours, minutes, (seconds.parse::<f64>().ok()? * 1e6).round_ties_even() as i64))
 }
 
 /// The forms that programs write, read without allocating.
@@ -47,8 +31,8 @@ fn read_iso(bytes: &[u8]) -> Option<Reading> {
         return rest.is_empty().then_some(Reading { date, ..Reading::default() });
     };
     let (hours, minutes, seconds) = (number(&[*h0, *h1])?, number(&[*m0, *m1])?, number(&[*s0, *s1])?);
-    let (rest, zone) =
-        rest.strip_suffix(b"+00").map_or((rest, None), |rest| (rest, Some(TimeZone::default())));
+    let in_utc = rest.strip_suffix(b"+00").or_else(|| rest.strip_suffix(b"Z"));
+    let (rest, zone) = in_utc.map_or((rest, None), |rest| (rest, Some(TimeZone::default())));
     let fraction = match rest {
         [] => 0,
         [b'.', digits @ ..] if digits.len() <= 6 => number(digits)? * 10i64.pow(6 - digits.len() as u32),
@@ -58,120 +42,37 @@ fn read_iso(bytes: &[u8]) -> Option<Reading> {
     (hours < 24 && minutes < 60 && seconds < 60).then_some(Reading { date, time, zone })
 }
 
-pub fn named(names: &[&str], word: &str) -> Option<i64> {
-    let begins = |name: &&str| word.len() >= 3 && name.to_ascii_lowercase().starts_with(word);
-    names.iter().position(begins).map(|index| index as i64)
-}
-
 fn read(bytes: &[u8], type_name: &str, context: Context) -> Result<Reading> {
     if let Some(reading) = read_iso(bytes) {
         return Ok(reading);
     }
     let text = utf8(bytes)?;
-    let malformed = || malformed(type_name, text);
-    let overflow =
-        || SqlState::DATETIME_FIELD_OVERFLOW.error(format!("date/time field value out of range: \"{text}\""));
-    let mut lower = text.to_ascii_lowercase();
-    let digit_at = |at: usize| lower.as_bytes().get(at).is_some_and(u8::is_ascii_digit);
-    if let Some(at) = lower.find('t').filter(|&at| at > 0 && digit_at(at - 1) && digit_at(at + 1)) {
-        lower.replace_range(at..=at, " ");
-    }
-    let now = || context.time_zone.local(Instant(context.now));
-    let mut reading = Reading::default();
-    let (mut numbers, mut month_name, mut meridiem, mut before_christ) = (Vec::new(), None, None, false);
-    let mut words: Vec<&str> =
-        lower.split([' ', ',', '\t', '\n']).rev().filter(|word| !word.is_empty()).collect();
-    while let Some(word) = words.pop() {
-        match word {
-            "infinity" => reading.date = Some(Date(i32::MAX)),
-            "-infinity" => reading.date = Some(Date(i32::MIN)),
-            "epoch" => (reading.date, reading.zone) = (Some(Date(0)), Some(TimeZone::default())),
-            "now" => (reading.date, reading.time) = (Some(now().date()), Some(now().time().0)),
-            "today" => reading.date = Some(now().date()),
-            "tomorrow" => reading.date = Some(now().date().plus(1)?),
-            "yesterday" => reading.date = Some(now().date().plus(-1)?),
-            "am" | "pm" => meridiem = Some(if word == "pm" { 12 * HOUR } else { 0 }),
-            "ad" | "bc" => before_christ = word == "bc",
-            _ if word.starts_with(['+', '-']) => {
-                reading.zone = Some(TimeZone::fixed(parse_offset(word).ok_or_else(malformed)?));
-            }
-            _ if word.contains(':')
-                && word.starts_with(|c: char| c.is_ascii_digit())
-                && reading.time.is_none() =>
-            {
-                let (time, suffix) =
-                    word.split_at(word.find(|c| !matches!(c, '0'..=':' | '.')).unwrap_or(word.len()));
-                words.extend(Some(suffix).filter(|suffix| !suffix.is_empty()));
-                let (hours, minutes, microseconds) = clock(time).ok_or_else(malformed)?;
-                let valid = hours <= 24 && minutes < 60 && microseconds <= 60 * SECOND;
-                let time = valid.then(|| hours * HOUR + minutes * MINUTE + microseconds);
-                reading.time = Some(time.filter(|&time| time <= DAY).ok_or_else(overflow)?);
-            }
-            _ if named(&WEEKDAYS, word).is_some() => {}
-            _ if word.starts_with(char::is_alphabetic) && TimeZone::named(word).is_ok() => {
-                reading.zone = Some(TimeZone::named(word)?);
-            }
-            _ => {
-                for part in word.split(['-', '/', '.']) {
-                    match (number(part.as_bytes()), named(&MONTHS, part)) {
-                        (Some(value), _) => numbers.push((value, part.len())),
-                        (_, Some(month)) if month_name.is_none() => month_name = Some(month + 1),
-                        _ => return Err(malformed()),
-                    }
-                }
-            }
+    calendar_input::read(text, type_name == "time", context).map_err(|fault| match fault {
+        Fault::Malformed => malformed(type_name, bytes),
+        Fault::OutOfRange => {
+            SqlState::DATETIME_FIELD_OVERFLOW.error(format!("date/time field value out of range: \"{text}\""))
         }
-    }
-    if let (Some(time), Some(meridiem)) = (reading.time, meridiem) {
-        reading.time =
-            Some((time < 13 * HOUR).then_some(time % (12 * HOUR) + meridiem).ok_or_else(overflow)?);
-    }
-    let ((year, year_digits), month, day) = match (numbers.as_slice(), month_name) {
-        ([], None) => return Ok(reading),
-        (&[(packed, digits @ (6 | 8))], None) => {
-            ((packed / 10_000, digits - 4), packed / 100 % 100, packed % 100)
-        }
-        (&[year @ (_, 3..), (month, _), (day, _)] | &[(month, _), (day, _), year], None) => {
-            (year, month, day)
-        }
-        (&[year @ (_, 3..), (day, _)] | &[(day, _), year], Some(month)) => (year, month, day),
-        _ => return Err(malformed()),
-    };
-    let year = match year {
-        0 if year_digits > 2 => return Err(overflow()),
-        _ if before_christ => 1 - year,
-        _ if year_digits <= 2 => year + if year < 70 { 2000 } else { 1900 },
-        _ => year,
-    };
-    reading.date = Some(Date::from_civil(year, month, day).map_err(|_| overflow())?);
-    Ok(reading)
-}
-
-fn read_dated(bytes: &[u8], type_name: &str, context: Context) -> Result<(Date, Reading)> {
-    let reading = read(bytes, type_name, context)?;
-    Ok((reading.date.ok_or_else(|| malformed(type_name, &String::from_utf8_lossy(bytes)))?, reading))
+        Fault::Other(error) => error,
+    })
 }
 
 pub fn parse_date(bytes: &[u8], context: Context) -> Result<Date> {
-    Ok(read_dated(bytes, "date", context)?.0)
+    read(bytes, "date", context)?.date.ok_or_else(|| malformed("date", bytes))
 }
 
 pub fn parse_time(bytes: &[u8], context: Context) -> Result<Time> {
-    read(bytes, "time", context)?
-        .time
-        .map(Time)
-        .ok_or_else(|| malformed("time", &String::from_utf8_lossy(bytes)))
+    read(bytes, "time", context)?.time.map(Time).ok_or_else(|| malformed("time", bytes))
 }
 
 /// A zone in the text is ignored, as PostgreSQL ignores it.
 pub fn parse_timestamp(bytes: &[u8], context: Context) -> Result<Timestamp> {
-    let (date, reading) = read_dated(bytes, "timestamp", context)?;
-    date.midnight()?.later(reading.time.unwrap_or(0).into())
+    read(bytes, "timestamp", context)?.local().ok_or_else(|| malformed("timestamp", bytes))?
 }
 
 pub fn parse_instant(bytes: &[u8], context: Context) -> Result<Instant> {
-    let (date, reading) = read_dated(bytes, "timestamp with time zone", context)?;
-    let local = date.midnight()?.later(reading.time.unwrap_or(0).into())?;
+    const TYPE_NAME: &str = "timestamp with time zone";
+    let reading = read(bytes, TYPE_NAME, context)?;
+    let local = reading.local().ok_or_else(|| malformed(TYPE_NAME, bytes))??;
     Ok(reading.zone.unwrap_or(context.time_zone).instant(local))
 }
 

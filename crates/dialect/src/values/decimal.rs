@@ -63,6 +63,17 @@ impl Shape {
     }
 }
 
+/// Sums and products are computed in 128 bits, where PostgreSQL has no limit.
+#[inline]
+pub fn within_38_digits(unscaled: Option<i128>) -> Result<i128> {
+    #[cold]
+    fn too_wide() -> SqlError {
+        SqlError::unsupported("a result of more than 38 digits from numeric(p, s) values")
+            .with_hint("Cast an operand to numeric, which has no such limit.")
+    }
+    unscaled.filter(|value| value.unsigned_abs() < POWERS_OF_TEN[38] as u128).ok_or_else(too_wide)
+}
+
 /// Rounds half away from zero.
 fn drop_digits(unscaled: i128, digits: usize) -> i128 {
     let unit = POWERS_OF_TEN[digits];

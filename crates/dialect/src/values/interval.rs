@@ -7,9 +7,9 @@ use arrow::datatypes::IntervalMonthDayNano;
 use bytes::{BufMut, BytesMut};
 
 use super::calendar::{DAY, HOUR, MINUTE, SECOND, Time, out_of_range};
-use super::calendar_text::{clock, write_time};
+use super::calendar_text::write_time;
 use super::primitive::put;
-use crate::{Result, SqlState};
+use crate::{Result, SqlError};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Interval {
@@ -39,20 +39,21 @@ pub enum Unit {
 impl Unit {
     /// From a word in lower case.
     pub fn parse(word: &str) -> Option<Unit> {
-        Some(match word.strip_suffix('s').filter(|singular| singular.len() > 1).unwrap_or(word) {
-            "microsecond" | "usec" | "us" => Unit::Microsecond,
-            "millisecond" | "msec" | "ms" => Unit::Millisecond,
-            "second" | "sec" | "s" => Unit::Second,
-            "minute" | "min" | "m" => Unit::Minute,
-            "hour" | "hr" | "h" => Unit::Hour,
-            "day" | "d" => Unit::Day,
-            "week" | "w" => Unit::Week,
-            "month" | "mon" => Unit::Month,
+        // PostgreSQL compares only the first ten letters.
+        Some(match word.get(..10).unwrap_or(word) {
+            "microsecon" | "usecond" | "useconds" | "usec" | "usecs" | "us" => Unit::Microsecond,
+            "millisecon" | "msecond" | "mseconds" | "msec" | "msecs" | "ms" => Unit::Millisecond,
+            "second" | "seconds" | "sec" | "secs" | "s" => Unit::Second,
+            "minute" | "minutes" | "min" | "mins" | "m" => Unit::Minute,
+            "hour" | "hours" | "hr" | "hrs" | "h" => Unit::Hour,
+            "day" | "days" | "d" => Unit::Day,
+            "week" | "weeks" | "w" => Unit::Week,
+            "month" | "months" | "mon" | "mons" => Unit::Month,
             "quarter" | "qtr" => Unit::Quarter,
-            "year" | "yr" | "y" => Unit::Year,
-            "decade" | "dec" => Unit::Decade,
-            "century" | "centurie" | "c" => Unit::Century,
-            "millennium" | "millennia" | "mil" => Unit::Millennium,
+            "year" | "years" | "yr" | "yrs" | "y" => Unit::Year,
+            "decade" | "decades" | "dec" | "decs" => Unit::Decade,
+            "century" | "centuries" | "cent" | "c" => Unit::Century,
+            "millennium" | "millennia" | "mil" | "mils" => Unit::Millennium,
             _ => return None,
         })
     }
@@ -69,6 +70,10 @@ impl Interval {
     pub fn new(months: i64, days: i64, microseconds: i64) -> Result<Interval> {
         match (months.try_into(), days.try_into(), microseconds.checked_mul(1000)) {
             (Ok(months), Ok(days), Some(_)) => Ok(Interval { months, days, microseconds }),
+            // Arithmetic that overflows arrives here saturated.
+            (Ok(_), Ok(_), None) if microseconds.unsigned_abs() < i64::MAX as u64 => {
+                Err(SqlError::unsupported("an interval whose hours exceed 292 years"))
+            }
             _ => Err(out_of_range("interval")),
         }
     }
@@ -126,76 +131,15 @@ impl Interval {
             _ if unit >= Unit::Month => {
                 Interval { months: self.months - self.months % unit.length() as i32, ..Interval::ZERO }
             }
+            Unit::Day => Interval { microseconds: 0, ..self },
             _ => Interval { microseconds: self.microseconds - self.microseconds % unit.length(), ..self },
         }
     }
 
-    fn of(amount: f64, unit: Unit) -> Result<Interval> {
-        let spill = |days: f64| (days as i64, (days.fract() * DAY as f64).round_ties_even() as i64);
-        let (months, (days, microseconds)) = match unit {
-            Unit::Month => (amount as i64, spill(amount.fract() * 30.0)),
-            Unit::Day => (0, spill(amount)),
-            Unit::Week => (0, spill(amount * 7.0)),
-            _ if unit > Unit::Month => ((amount * unit.length() as f64).round_ties_even() as i64, (0, 0)),
-            _ => (0, (0, (amount * unit.length() as f64).round_ties_even() as i64)),
-        };
-        Interval::new(months, days, microseconds)
-    }
-
-    /// PostgreSQL's own form, the SQL standard's or ISO 8601's. A last number without a unit is of `bare`.
-    pub fn parse(text: &str, bare: Unit) -> Result<Interval> {
-        let malformed = || {
-            SqlState::INVALID_DATETIME_FORMAT
-                .error(format!("invalid input syntax for type interval: \"{text}\""))
-        };
-        let lower = text.trim_ascii().trim_start_matches('@').to_ascii_lowercase();
-        let iso = lower.strip_prefix('p');
-        let signed = iso.unwrap_or(&lower).replace("- ", "-").replace("+ ", "+");
-        let mut tokens = tokens(&signed).peekable();
-        let (mut total, mut past_date) = (None::<Interval>, false);
-        while let Some(token) = tokens.next() {
-            let so_far = total.unwrap_or(Interval::ZERO);
-            let unsigned = token.strip_prefix(['+', '-']).unwrap_or(token);
-            let part = if token == "ago" {
-                total = Some(so_far.negate()?);
-                continue;
-            } else if let Some((hours, minutes, microseconds)) = clock(unsigned) {
-                if minutes >= 60 || microseconds > 60 * SECOND {
-                    return Err(out_of_range("interval field value"));
-                }
-                Interval::new(
-                    0,
-                    0,
-                    hours.saturating_mul(HOUR).saturating_add(minutes * MINUTE + microseconds),
-                )?
-            } else if let Some((years, months)) = unsigned.split_once('-') {
-                let number = |digits: &str| digits.parse::<i32>().map(i64::from).map_err(|_| malformed());
-                Interval::new(number(years)? * 12 + number(months)?, 0, 0)?
-            } else if iso.is_some() && token == "t" {
-                past_date = true;
-                continue;
-            } else {
-                let amount =
-                    unsigned.parse().ok().filter(|amount: &f64| amount.is_finite()).ok_or_else(malformed)?;
-                let unit = match tokens
-                    .next_if(|next| next.starts_with(char::is_alphabetic) && *next != "ago")
-                {
-                    Some(word) if iso.is_some() => {
-                        let letter = word.trim_end_matches('t');
-                        let unit =
-                            if letter == "m" && !past_date { Some(Unit::Month) } else { Unit::parse(letter) };
-                        past_date |= letter != word;
-                        unit
-                    }
-                    Some(word) => Unit::parse(word),
-                    None if tokens.peek().is_some_and(|next| next.contains(':')) => Some(Unit::Day),
-                    None => tokens.peek().is_none_or(|next| *next == "ago").then_some(bare),
-                };
-                Interval::of(amount, unit.ok_or_else(malformed)?)?
-            };
-            total = Some(so_far.plus(if token.starts_with('-') { part.negate()? } else { part })?);
-        }
-        total.ok_or_else(malformed)
+    /// To so many decimals of a second, with a half rounded away from zero.
+    pub fn round(self, precision: u32) -> Result<Interval> {
+        let (unit, (months, days, exact)) = (10_i64.pow(6 - precision.min(6)), self.parts());
+        Interval::new(months, days, (exact + exact.signum() * (unit / 2)) / unit * unit)
     }
 
     pub fn write(self, out: &mut BytesMut) {
@@ -215,19 +159,6 @@ impl Interval {
             write_time(Time(self.microseconds.abs()), out);
         }
     }
-}
-
-/// Runs of letters, and runs of anything else but spaces and commas.
-fn tokens(text: &str) -> impl Iterator<Item = &str> {
-    text.split([' ', ',']).flat_map(|mut word| {
-        std::iter::from_fn(move || {
-            let letters = word.chars().next()?.is_alphabetic();
-            let token;
-            (token, word) =
-                word.split_at(word.find(|c: char| c.is_alphabetic() != letters).unwrap_or(word.len()));
-            Some(token)
-        })
-    })
 }
 
 impl From<IntervalMonthDayNano> for Interval {

@@ -1,9 +1,12 @@
 //! Single values of the types whose arithmetic or text is PostgreSQL's own. Nothing here knows of plans.
 
 pub mod calendar;
+mod calendar_fields;
+pub mod calendar_input;
 pub mod calendar_text;
 pub mod decimal;
 pub mod interval;
+pub mod interval_input;
 pub mod json;
 pub mod json_edits;
 pub mod numeric;

@@ -1,6 +1,6 @@
 //! The text of booleans, integers, floats, strings and bytes.
 
-use std::fmt::{LowerExp, Write};
+use std::fmt::Write;
 use std::num::{IntErrorKind, ParseIntError};
 use std::str::FromStr;
 
@@ -64,7 +64,11 @@ pub fn parse_float<F: FromStr + Into<f64> + Copy>(text: &str, sql_type: SqlType)
 }
 
 /// The shortest digits that read back the same, with an exponent below 0.0001 and from `10^plain_digits` up.
-pub fn write_float<F: ryu::Float + Into<f64> + LowerExp>(value: F, plain_digits: i32, out: &mut BytesMut) {
+pub fn write_float<F: ryu::Float + Into<f64> + std::str::FromStr>(
+    value: F,
+    plain_digits: i32,
+    out: &mut BytesMut,
+) {
     let wide: f64 = value.into();
     if wide.is_nan() {
         return out.put_slice(b"NaN");
@@ -72,20 +76,37 @@ pub fn write_float<F: ryu::Float + Into<f64> + LowerExp>(value: F, plain_digits:
     if wide.is_infinite() {
         return out.put_slice(if wide < 0.0 { b"-Infinity" } else { b"Infinity" });
     }
-    let scientific = || {
-        let text = format!("{value:e}");
-        let (mantissa, exponent) = text.split_once('e').expect("the exponential form has an exponent");
-        (mantissa.to_owned(), exponent.parse::<i32>().expect("an exponent is an integer"))
-    };
-    let plain =
-        wide == 0.0 || (1e-3..1e5).contains(&wide.abs()) || (-4..plain_digits).contains(&scientific().1);
-    if plain {
-        let mut buffer = ryu::Buffer::new();
-        let text = buffer.format_finite(value);
-        return out.put_slice(text.strip_suffix(".0").unwrap_or(text).as_bytes());
+    // The standard library breaks a tie between two shortest forms the other way, so `ryu` gives all digits.
+    let mut buffer = ryu::Buffer::new();
+    let text = buffer.format_finite(value);
+    let text = text.strip_suffix(".0").unwrap_or(text);
+    if wide == 0.0 || (1e-3..1e5).contains(&wide.abs()) {
+        return out.put_slice(text.as_bytes());
     }
-    let (mantissa, exponent) = scientific();
-    put(out, format_args!("{mantissa}e{exponent:+03}"));
+    let (mantissa, shift) =
+        text.trim_start_matches('-').split_once('e').unwrap_or((text.trim_start_matches('-'), "0"));
+    let (whole, fraction) = mantissa.split_once('.').unwrap_or((mantissa, ""));
+    let all = [whole, fraction].concat();
+    let zeros = all.len() - all.trim_start_matches('0').len();
+    let exponent =
+        shift.parse::<i32>().expect("an exponent is an integer") + whole.len() as i32 - zeros as i32 - 1;
+    if (-4..plain_digits).contains(&exponent) {
+        return out.put_slice(text.as_bytes());
+    }
+    // PostgreSQL never writes a number that lies exactly halfway to the next float, as `1e23` does.
+    let (mut all, mut exponent) = (all.trim_matches('0').to_owned(), exponent);
+    let reads_back = |text: String| text.parse::<F>().is_ok_and(|read| read.into() == wide.abs());
+    while let Ok(trailing @ 1..=24) = usize::try_from(exponent + 1 - all.len() as i32)
+        && let Ok(whole) = all.parse::<u64>()
+        && !(reads_back(format!("{whole}{}.001", "0".repeat(trailing)))
+            && reads_back(format!("{}{}.999", whole - 1, "9".repeat(trailing))))
+    {
+        let longer = format!("{:.1$e}", wide.abs(), all.len());
+        let (digits, power) = longer.split_once('e').expect("the exponential form has an exponent");
+        (all, exponent) = (digits.replace('.', ""), power.parse().expect("an exponent is an integer"));
+    }
+    let (sign, (first, rest)) = (if wide < 0.0 { "-" } else { "" }, all.trim_matches('0').split_at(1));
+    put(out, format_args!("{sign}{first}{}{rest}e{exponent:+03}", if rest.is_empty() { "" } else { "." }));
 }
 
 pub fn put(out: &mut BytesMut, text: std::fmt::Arguments<'_>) {

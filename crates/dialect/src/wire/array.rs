@@ -69,6 +69,9 @@ pub fn split_text(text: &[u8]) -> Result<Elements> {
         let message = format!("malformed array literal: \"{}\"", String::from_utf8_lossy(text));
         SqlState::INVALID_TEXT_REPRESENTATION.error(message)
     };
+    if text.trim_ascii().starts_with(b"[") && text.windows(2).any(|pair| pair == b"]=") {
+        return Err(SqlError::unsupported("an array with bounds of its own"));
+    }
     let [b'{', inside @ .., b'}'] = text.trim_ascii() else { return Err(malformed()) };
     if inside.trim_ascii().is_empty() {
         return Ok(Vec::new());

@@ -18,7 +18,8 @@ use super::{Format, array};
 use crate::values::calendar::{DAY, Date, Timestamp, WIRE_EPOCH_DAYS};
 use crate::values::calendar_text::{checked_time, parse_date, parse_instant, parse_time, parse_timestamp};
 use crate::values::decimal::Shape;
-use crate::values::interval::{Interval, Unit};
+use crate::values::interval::Interval;
+use crate::values::interval_input::Fields;
 use crate::values::primitive::{fit_text, parse_bool, parse_bytea, parse_float, parse_integer, utf8};
 use crate::values::{json, uuid};
 use crate::{Context, Numeric, Result, SqlState, SqlType};
@@ -198,7 +199,8 @@ fn builder(sql_type: SqlType, format: Format, context: Context) -> Box<dyn Build
             | SqlType::Char(_)
             | SqlType::Name
             | SqlType::Letter
-            | SqlType::Unknown,
+            | SqlType::Unknown
+            | SqlType::Void,
             _,
         ) => Box::new(Appender(
             StringViewBuilder::with_capacity(0),
@@ -238,7 +240,7 @@ fn builder(sql_type: SqlType, format: Format, context: Context) -> Box<dyn Build
             })
         }
         (SqlType::Interval, Text) => each::<IntervalMonthDayNanoType>(sql_type, |bytes| {
-            Ok(Interval::parse(utf8(bytes)?, Unit::Second)?.into())
+            Ok(Interval::parse(utf8(bytes)?, Fields::ALL)?.into())
         }),
         (SqlType::Interval, Binary) => each::<IntervalMonthDayNanoType>(sql_type, |mut bytes| {
             exactly::<16>(bytes)?;

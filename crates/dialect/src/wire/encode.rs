@@ -107,13 +107,16 @@ fn writer(array: &ArrayRef, sql_type: SqlType, format: Format, zone: TimeZone) -
         }
         (SqlType::Int2, Text) => each::<Int16Type>(array, digits),
         (SqlType::Int4, Text) => each::<Int32Type>(array, digits),
+        (SqlType::RegType, Text) => each::<Int64Type>(array, |oid, out| {
+            let mut known = SqlType::all().chain([SqlType::Unknown, SqlType::Void]);
+            match known.find(|known| i64::from(known.oid()) == oid) {
+                Some(known) => primitive::put(out, format_args!("{known}")),
+                None if oid == 0 => out.put_u8(b'-'),
+                None => digits(oid, out),
+            }
+        }),
         (
-            SqlType::Int8
-            | SqlType::Oid
-            | SqlType::RegClass
-            | SqlType::RegType
-            | SqlType::RegNamespace
-            | SqlType::RegRole,
+            SqlType::Int8 | SqlType::Oid | SqlType::RegClass | SqlType::RegNamespace | SqlType::RegRole,
             Text,
         ) => each::<Int64Type>(array, digits),
         (SqlType::Int2, Binary) => each::<Int16Type>(array, |value, out| out.put_i16(value)),
@@ -171,7 +174,8 @@ fn writer(array: &ArrayRef, sql_type: SqlType, format: Format, zone: TimeZone) -
             | SqlType::Letter
             | SqlType::Json
             | SqlType::Jsonb
-            | SqlType::Unknown,
+            | SqlType::Unknown
+            | SqlType::Void,
             _,
         ) => {
             let values = array.as_string_view().clone();

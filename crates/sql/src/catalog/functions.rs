@@ -57,7 +57,7 @@ impl Scope {
         match name {
             "current_setting" => Some(function(name, (&[Text, Bool], 1), Text, Stable, move |it| {
                 match variables.get(it.text(0)) {
-                    Err(_) if it.is_true(1) => Ok(None),
+                    Err(error) if it.is_true(1) && error.state == SqlState::UNDEFINED_OBJECT => Ok(None),
                     found => found.map(|(_, value)| Some(value.to_owned())),
                 }
             })),

@@ -49,7 +49,7 @@ impl Table {
     pub fn round(&self, row: &mut [Value]) {
         for (column, value) in self.definition.columns.iter().zip(row) {
             if let (Some(precision), Value::Integer(microseconds)) = (column.precision, value) {
-                *microseconds = round_microseconds(*microseconds, precision);
+                *microseconds = round_microseconds(*microseconds, column.sql_type, precision);
             }
         }
     }

@@ -238,7 +238,7 @@ impl Work<'_> {
             &column,
             match (missing, column.precision) {
                 (Value::Integer(microseconds), Some(precision)) => {
-                    Value::Integer(round_microseconds(microseconds, precision))
+                    Value::Integer(round_microseconds(microseconds, column.sql_type, precision))
                 }
                 (missing, _) => missing,
             },

@@ -214,7 +214,12 @@ impl<'t> Reader<'t> {
 
     /// A type, and the decimals of a second that it keeps if not all.
     pub fn column_type(&mut self) -> Result<(SqlType, Option<u8>)> {
-        SqlType::with_precision(&self.tokens.read(Parser::parse_data_type)?)
+        let data_type = self.tokens.read(Parser::parse_data_type)?;
+        if SqlType::constrained_element(&data_type).is_some() {
+            return Err(SqlError::unsupported(format!("a column of type {data_type}"))
+                .with_hint("Leave out the length or precision of the elements."));
+        }
+        SqlType::with_precision(&data_type)
     }
 
     /// What `step` reads, with its text as it was written. Printing a syntax tree is not as faithful.

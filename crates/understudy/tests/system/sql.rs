@@ -128,3 +128,40 @@ async fn on_postgresql() {
     })
     .await;
 }
+
+/// The rows of a line's last statement, or its SQLSTATE. What it changed is rolled back.
+async fn outcome(connection: &mut Connection, line: &str) -> Result<Vec<Vec<String>>, String> {
+    connection.0.simple_query("BEGIN").await.unwrap();
+    let output = connection.run(line).await;
+    connection.0.simple_query("ROLLBACK").await.unwrap();
+    match output.map_err(|error| error.to_string())? {
+        DBOutput::Rows { rows, .. } => Ok(rows),
+        _ => Ok(Vec::new()),
+    }
+}
+
+/// Valid SQL is never called a mistake.
+#[tokio::test]
+async fn valid_statements_are_answered_or_refused_as_unsupported() {
+    let text = std::fs::read_to_string(repository().join("tests/sql/valid_statements.sql")).unwrap();
+    let statements = |text| str::lines(text).filter(|line| !line.is_empty() && !line.starts_with("--"));
+    let (fixtures, lines) = text.split_once("\n\n").unwrap();
+    let (postgres, system) = (Postgres::start(), System::start(&[]));
+    let mut theirs = Connection(connect(&postgres.database("valid")).await);
+    let mut ours = Connection(connect(&system.url()).await);
+    for fixture in statements(fixtures) {
+        theirs.run(fixture).await.unwrap();
+        ours.run(fixture).await.unwrap();
+    }
+    let mut failures = Vec::new();
+    for line in statements(lines) {
+        match (outcome(&mut theirs, line).await, outcome(&mut ours, line).await) {
+            (Ok(expected), Ok(found)) if expected == found => {}
+            (Ok(_), Err(refusal)) if refusal.starts_with("0A000") => {}
+            (expected, found) => {
+                failures.push(format!("{line}\n  PostgreSQL: {expected:?}\n  Understudy: {found:?}"))
+            }
+        }
+    }
+    assert!(failures.is_empty(), "{}", failures.join("\n"));
+}

@@ -206,6 +206,7 @@ impl Postgres {
             "-E",
             "UTF8",
             "--locale=C",
+            "--lc-ctype=C.utf8",
         ]));
         let options = format!("-p {} -k '' -c fsync=off -c timezone=UTC", server.port);
         succeed(server.program("pg_ctl").args(["start", "-w", "-l", "log", "-o", &options]));
