@@ -4,7 +4,8 @@
 use tempfile::TempDir;
 use tokio_postgres::Client;
 
-use crate::support::{System, refusal, rows, succeed};
+use crate::roles::url_for;
+use crate::support::{System, connect, refusal, repository, rows, succeed};
 
 const VIEWS: [&str; 9] = [
     r"SELECT id, note FROM event WHERE at >= '2024-01-01' AND note <> '\''''' -- the end",
@@ -77,4 +78,21 @@ async fn definitions_survive_a_dump_and_a_backup() {
         let defaulted = rows(client, "INSERT INTO happening DEFAULT VALUES RETURNING \"exists\"").await;
         assert_eq!(defaulted, [r"1\''"]);
     }
+}
+
+/// The backup was written before literals were fixed and hidden columns became unnameable. It holds a
+/// table `note` with a serial, a check, a default, a partial index on an expression, a renamed column
+/// and an index on its row id, and a view `recent` that `ann` may read.
+#[tokio::test]
+async fn a_backup_of_the_first_format_still_restores() {
+    let system = System::start(&["--workers", "2"]);
+    succeed(system.command("restore").arg("--from").arg(repository().join("tests/backups/first-format")));
+    let client = system.connect().await;
+    assert_eq!(rows(&client, "INSERT INTO note DEFAULT VALUES RETURNING body").await, ["it's"]);
+    assert_eq!(refusal(&client, "INSERT INTO note (body) VALUES ('B')").await.0, "23505");
+    assert_eq!(refusal(&client, "INSERT INTO note VALUES (0)").await.0, "23514");
+    assert_eq!(refusal(&client, "DROP SEQUENCE note_n_seq").await.0, "2BP01");
+    assert_eq!(rows(&client, "SELECT count(*) FROM pg_indexes WHERE tablename = 'note'").await, ["2"]);
+    let ann = connect(&url_for(&system, "ann")).await;
+    assert_eq!(rows(&ann, "SELECT body FROM recent ORDER BY n").await, ["b", "it's"]);
 }
