@@ -1,7 +1,10 @@
 //! Times how long an entry takes to count, on real sockets and a real disk: one cluster of four, each node on
 //! a runtime of its own.
 //!
-//! `cargo run --release -p understudy-fallback --example commit_latency -- DIRECTORY`
+//! `cargo run --release -p understudy-fallback --example commit_latency -- DIRECTORY [degraded]`
+//!
+//! With `degraded`, the last worker is stopped, and only the slices that it leaves with one copy are
+//! written.
 
 use std::collections::HashMap;
 use std::net::TcpListener;
@@ -15,7 +18,7 @@ use tokio::runtime::{Builder, Runtime};
 use understudy_council::{Client, Config};
 use understudy_fallback::{Fallback, FilePath, Machine, MachineError, Role, Settings, SliceCopy};
 use understudy_host::real::{self, Peers};
-use understudy_placement::{CouncilId, Epoch, Layout, NodeId, SliceId};
+use understudy_placement::{CouncilId, Epoch, Layout, NodeId, SliceId, WorkerId};
 
 const ENTRY: &[u8] = &[7; 400];
 const PHASE: Duration = Duration::from_secs(2);
@@ -55,7 +58,7 @@ impl Machine for Sink {
 
 type Primaries = Vec<(tokio::runtime::Handle, Arc<SliceCopy<Sink>>)>;
 
-fn start(directory: &Path) -> Result<(Vec<Runtime>, Primaries), MachineError> {
+fn start(directory: &Path, degraded: bool) -> Result<(Vec<Runtime>, Primaries), MachineError> {
     let config = Config { members: 3, layout: Arc::new(Layout::even(4, 4)?) };
     let council = (0..config.members).map(|id| NodeId::from(CouncilId(id)));
     let nodes: Vec<_> = council.chain(config.layout.workers().map(NodeId::from)).collect();
@@ -78,7 +81,10 @@ fn start(directory: &Path) -> Result<(Vec<Runtime>, Primaries), MachineError> {
             let settings = Settings::default();
             let fallback =
                 Fallback::start(host, council, incarnation, layout, settings, Arc::new(())).await?;
-            let led = fallback.copies().filter(|copy| config.layout.slice(copy.slice()).primary == worker);
+            let led = fallback.copies().filter(|copy| {
+                let slice = config.layout.slice(copy.slice());
+                slice.primary == worker && (!degraded || slice.fallback == WorkerId(3))
+            });
             primaries.extend(led.map(|copy| (runtime.handle().clone(), copy.clone())));
             Ok::<_, MachineError>(())
         })?;
@@ -107,7 +113,13 @@ async fn write(copy: Arc<SliceCopy<Sink>>, durably: bool) -> Result<Vec<Duration
 fn main() -> Result<(), MachineError> {
     let parent = PathBuf::from(std::env::args().nth(1).ok_or("name a directory on the disk to measure")?);
     let directory = tempfile::tempdir_in(parent)?;
-    let (runtimes, primaries) = start(directory.path())?;
+    let degraded = std::env::args().nth(2).is_some_and(|mode| mode == "degraded");
+    let (mut runtimes, primaries) = start(directory.path(), degraded)?;
+    if degraded {
+        std::thread::sleep(PHASE);
+        runtimes.pop().into_iter().for_each(Runtime::shutdown_background);
+        std::thread::sleep(2 * PHASE);
+    }
     println!("awaited   writers  entries/s  p50 µs  p99 µs");
     // The first phase grows the log files, and is not shown.
     let phases = [(192, true), (1, false), (1, true), (12, true), (192, true)];
