@@ -33,7 +33,10 @@ each. The others took 42 s (`cargo test -p understudy-model -- --ignored`).
 | reader | 2 | 2 | 1 | 3,662,791 |
 | rival | 2 | 1 | 0 | 8,966,399 |
 
-`rules.rs` lists 23 rules. Without any one of them the checker finds a broken promise, in 5 to 14 steps, and the test
+Those figures are from before [takeovers](third-copy.md) were modelled. With them, the first four bounds
+have 9,727,646, 3,663,575, 3,217,772 and 1,680,983 states. The wider ones have not been run again.
+
+`rules.rs` lists 28 rules. Without any one of them the checker finds a broken promise, in 5 to 14 steps, and the test
 prints them. For example, unless asking the witness also ends the epoch there:
 
 1. The standby acknowledges an entry, and restarts on an empty disk.

@@ -16,7 +16,8 @@ use understudy_placement::{CouncilId, NodeId, WorkerId};
 /// Time for a relay's own two messages.
 const SLACK: Duration = Duration::from_secs(1);
 
-/// Passes questions on to gateways, and pings on to workers. Answers `None` for one that does not answer in time.
+/// Passes questions on to gateways, and pings on to workers. Answers `None` for one that does not
+/// answer in time.
 pub(crate) fn serve(host: &Host) {
     let network = host.network.clone();
     host.serve(Service::Coordinator, move |_, (node, question, patience): (NodeId, Bytes, Duration)| {
@@ -26,7 +27,8 @@ pub(crate) fn serve(host: &Host) {
     });
 }
 
-/// The node's answer, or `None` once `patience` is over and a peer, or most of the members, got none either.
+/// The node's answer, or `None` once `patience` is over and a peer, or most of the members, got
+/// none either.
 pub(crate) async fn ask(
     host: &Host,
     (peers, members): (&[WorkerId], u32),

@@ -3,8 +3,8 @@
 //!
 //! `cargo run --release -p understudy-fallback --example commit_latency -- DIRECTORY [degraded]`
 //!
-//! With `degraded`, the last worker is stopped, and only the slices that it leaves with one copy are
-//! written.
+//! With `degraded`, the last worker is stopped, and only the slices that it leaves with one copy
+//! are written.
 
 use std::collections::HashMap;
 use std::net::TcpListener;

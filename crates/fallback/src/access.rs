@@ -67,8 +67,9 @@ impl<M: Machine> SliceCopy<M> {
         Locked(self.state.lock())
     }
 
-    /// Waits until the standby holds the entry in memory, so that it outlives the loss of either copy. Without a
-    /// standby it waits until the entry counts, if the evicted copy could take over.
+    /// Waits until the standby holds the entry in memory, so that it outlives the loss of either
+    /// copy. Without a standby it waits until the entry counts, if the evicted copy could take
+    /// over.
     pub async fn received(&self, ticket: Ticket) -> Result<(), NotPrimary> {
         self.wait(ticket, Awaited::Received).await
     }

@@ -37,7 +37,8 @@ impl<M: Machine> SliceCopy<M> {
             tenure.admit(joiner, session, state.last.index);
             (state.roles, state.last, state.machine.snapshot(), state.last_record())
         };
-        // The joiner makes a checkpoint of it, which must hold nothing that a power cut here could take back.
+        // The joiner makes a checkpoint of it, which must hold nothing that a power cut here could
+        // take back.
         node.log.sync(record).await;
         let backlog = Backlog::Snapshot(node.host.compute(move || M::encode(snapshot)).await);
         tracing::info!(%slice, "{} catches up from a snapshot", joiner.worker);
@@ -72,8 +73,9 @@ impl<M: Machine> SliceCopy<M> {
 }
 
 impl Node {
-    /// The entries that follow `after` in one file of the log, from this worker's copy of the slice or from the record
-    /// that it stores as a third worker. None, if that does not lead on from there.
+    /// The entries that follow `after` in one file of the log, from this worker's copy of the slice
+    /// or from the record that it stores as a third worker. None, if that does not lead on from
+    /// there.
     pub(crate) async fn missed_changes(&self, slice: SliceId, after: Position, upto: u64) -> Vec<Entry> {
         let disk = self.host.disk.clone();
         let files = self.log.files.with_entries_after(slice, after.index);

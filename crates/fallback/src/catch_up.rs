@@ -143,7 +143,8 @@ impl<M: Machine> SliceCopy<M> {
         if self.state.lock().last == joined_at { Ok(()) } else { Err(Setback::Diverged) }
     }
 
-    /// Logs, applies and syncs entries without regard to their files, unless `epoch` is given and ends.
+    /// Logs, applies and syncs entries without regard to their files, unless `epoch` is given and
+    /// ends.
     pub(crate) async fn apply_backlog(&self, entries: &[Entry], epoch: Option<Epoch>) {
         let mut record = 0;
         for entries in entries.chunks(ENTRIES_AT_ONCE) {

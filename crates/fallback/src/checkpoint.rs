@@ -1,8 +1,9 @@
 //! Checkpoints: a slice's whole state in one file, so that the log before it can go.
 //!
-//! A checkpoint says which records of the physical log it covers, rather than which entries. So when it comes
-//! from the other copy, it also voids whatever this copy had logged that went another way. It holds only
-//! entries that no later primary will overwrite, so that `truncation` can rebuild the machine without any that are.
+//! A checkpoint says which records of the physical log it covers, rather than which entries. So
+//! when it comes from the other copy, it also voids whatever this copy had logged that went another
+//! way. It holds only entries that no later primary will overwrite, so that `truncation` can
+//! rebuild the machine without any that are.
 
 use std::io;
 use std::time::Duration;
@@ -37,7 +38,8 @@ pub fn path_of(slice: SliceId) -> String {
 }
 
 impl<M: Machine> SliceCopy<M> {
-    /// False if it was put off, because the last entries may yet be overwritten. With `regardless`, it never is.
+    /// False if it was put off, because the last entries may yet be overwritten. With `regardless`,
+    /// it never is.
     pub(crate) async fn checkpoint(&self, regardless: bool) -> Result<bool, FileError> {
         let mut checkpointed = self.checkpointed.lock().await;
         let (snapshot, position, replay_from) = {

@@ -130,7 +130,8 @@ impl<M: Machine> SliceCopy<M> {
             Finding::Together(peer) if peer.worker == self.slice.primary => (peer, Some(node.me)),
             Finding::Together(peer) => (node.me, Some(peer)),
         };
-        // If the slice has had one copy for a while, the present witness stores its missed-change record.
+        // If the slice has had one copy for a while, the present witness stores its missed-change
+        // record.
         let appointed = if standby.is_none() {
             self.candidates.keep_or_replace(roles.witness, &health)
         } else {
@@ -144,8 +145,9 @@ impl<M: Machine> SliceCopy<M> {
         self.submit(claimed, (peer_is_named && peer.is_none()).then_some(self.peer)).await
     }
 
-    /// The floor for a copy that is about to serve alone. Its last entries may be on no other disk, and a floor that
-    /// covered them would keep the other copy from taking over, although they never counted.
+    /// The floor for a copy that is about to serve alone. Its last entries may be on no other disk,
+    /// and a floor that covered them would keep the other copy from taking over, although they
+    /// never counted.
     pub(crate) async fn lowest_floor(&self, counted: Position, last: Position) -> Position {
         // The council accepts no floor below what it was once told as a witness.
         let witnessed = self.node.council.witnessed(self.slice.id).await;

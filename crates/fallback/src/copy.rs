@@ -37,7 +37,8 @@ pub struct SliceCopy<M: Machine> {
     pub(crate) files: Arc<Mutex<Files>>,
     /// The checkpoint on disk covers the records below this. Held while another is written.
     pub(crate) checkpointed: tokio::sync::Mutex<Serial>,
-    /// Held for each attempt to make the copy current, so that an operator's does not overlap the worker's own.
+    /// Held for each attempt to make the copy current, so that an operator's does not overlap the
+    /// worker's own.
     pub(crate) recovering: tokio::sync::Mutex<()>,
     pub(crate) standing: watch::Sender<Standing>,
     pub(crate) role: watch::Sender<Role>,
@@ -88,7 +89,8 @@ impl<M: Machine> State<M> {
         self.unsynced.back().map_or(0, |(record, _)| *record)
     }
 
-    /// The acting primary has said that the log up to `position`, which ends on the same branch, is secured.
+    /// The acting primary has said that the log up to `position`, which ends on the same branch, is
+    /// secured.
     pub fn note_permanent(&mut self, position: Position) {
         self.permanent = self.permanent.max(position.index.min(self.last.index));
     }
@@ -178,7 +180,8 @@ impl<M: Machine> SliceCopy<M> {
                 }
             }
             (None, Role::Acting) => {
-                // A standby that takes over leaves the floor as it was, and any other new primary sets it.
+                // A standby that takes over leaves the floor as it was, and any other new primary
+                // sets it.
                 let counted = if was == Role::Standby { state.durable } else { roles.floor };
                 let tenure = state.tenure.insert(Tenure::begin(&roles, state.last, state.durable, counted));
                 tenure.may_be_taken_over = !self.candidates.is_empty();

@@ -74,7 +74,8 @@ impl Candidates {
             members.iter().copied().filter(|member| !holders.contains(member)).collect();
         let machine = |worker: &WorkerId| machines.get(worker.0 as usize);
         let apart = |worker: &WorkerId| holders.iter().all(|holder| machine(holder) != machine(worker));
-        // One on a third machine, and then the next member after the fallback, which spreads the work evenly.
+        // One on a third machine, and then the next member after the fallback, which spreads the
+        // work evenly.
         insiders.sort_by_key(|insider| (!apart(insider), insider.0.wrapping_sub(slice.fallback.0)));
 
         if insiders.is_empty() {
@@ -117,7 +118,8 @@ impl Candidates {
             .unwrap_or(Witness::Council)
     }
 
-    /// For a copy that is about to serve alone: the present witness's worker, unless another is better.
+    /// For a copy that is about to serve alone: the present witness's worker, unless another is
+    /// better.
     pub fn keep_or_replace(&self, present: Witness, health: &Health) -> Witness {
         let best = self.best(health, None, true);
         let Witness::Worker(present) = present else { return best };
@@ -125,7 +127,8 @@ impl Candidates {
         kept.filter(|kept| self.distance(*kept, true) <= self.distance(best, true)).unwrap_or(best)
     }
 
-    /// A third worker is not replaced merely for being outside the cluster: its successor would need the whole record.
+    /// A third worker is not replaced merely for being outside the cluster: its successor would
+    /// need the whole record.
     fn distance(&self, witness: Witness, alone: bool) -> u8 {
         match witness {
             Witness::Worker(member) if alone => u8::from(self.shares_own_machine(member.worker)),

@@ -57,7 +57,8 @@ impl Trouble {
 }
 
 impl Trouble {
-    /// Whether a slice whose only current copy has this trouble stands still, so that the evicted copy should take over.
+    /// Whether a slice whose only current copy has this trouble stands still, so that the evicted
+    /// copy should take over.
     pub fn stops_commits(self) -> bool {
         self.needs_corroboration() || matches!(self, Trouble::Restarted | Trouble::SlowDisk)
     }

@@ -77,7 +77,8 @@ impl<M: Machine> Fallback<M> {
 
     /// Checkpoints the slices that need `files`, or all. False if any could not be written.
     async fn checkpoint(&self, files: &[LogFile], all: bool) -> bool {
-        // A copy that cannot learn whether its last entries will stay holds the log for as long as a record could.
+        // A copy that cannot learn whether its last entries will stay holds the log for as long as
+        // a record could.
         let regardless = bytes(files) > self.node.settings.log_bytes + self.node.missed_change_budget.limit;
         let mut complete = true;
         for copy in self.copies() {
@@ -115,8 +116,8 @@ impl<M: Machine> Fallback<M> {
     }
 }
 
-/// How many of the oldest files hold no entry of the slice past `after`. `None` if the rest exceed the budget: they hold
-/// other slices' entries too, and all of that is disk spent on the record.
+/// How many of the oldest files hold no entry of the slice past `after`. `None` if the rest exceed
+/// the budget: they hold other slices' entries too, and all of that is disk spent on the record.
 fn first_needed(files: &[LogFile], slice: SliceId, after: Position, budget: u64) -> Option<usize> {
     let first =
         files.iter().position(|it| it.contents.has_entry_after(slice, after.index)).unwrap_or(files.len());

@@ -69,7 +69,8 @@ pub enum Refusal {
     Outdated(Roles),
     /// Sending again will not help: the roles must change.
     Unwilling,
-    /// The third worker is fetching what its missed-change record lacks: send it again. The count rises meanwhile.
+    /// The third worker is fetching what its missed-change record lacks: send it again. The count
+    /// rises meanwhile.
     Backfilling { fetched_bytes: u64 },
     /// The third worker cannot store the missed-change record: go on without.
     RecordAbandoned,
@@ -88,9 +89,11 @@ pub enum Request {
     Level { from: Member, roles: Roles, upto: Position },
     /// To the witness. Gives [`WitnessTestimony`].
     AskWitness { epoch: Epoch, appointed: Incarnation },
-    /// To the witness, from the evicted copy. Gives [`WitnessTestimony`], but only if the witness has lost the survivor too.
+    /// To the witness, from the evicted copy. Gives [`WitnessTestimony`], but only if the witness
+    /// has lost the survivor too.
     Depose(Roles),
-    /// To a third worker. Gives the `Span` of the missed-change record that it stores, if any, once that is durable.
+    /// To a third worker. Gives the `Span` of the missed-change record that it stores, if any, once
+    /// that is durable.
     ThirdCopy,
     /// To a third worker. Gives those of the files that it stores.
     Stored(Vec<FilePath>),

@@ -4,7 +4,8 @@
 //! physical log already, synced with each commit, so keeping the record means not trimming them. It needs no
 //! files: a returning copy replays the entries, and then fetches only the files that its state still names.
 //!
-//! A third worker stores the record too, with its files, in case this copy is lost: see `third_copy`.
+//! A third worker stores the record too, with its files, in case this copy is lost: see
+//! `third_copy`.
 //!
 //! Past its budget the record is abandoned. That fails nothing: the peer takes a snapshot
 //! instead, and again only the files that it lacks.

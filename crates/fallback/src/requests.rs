@@ -73,7 +73,8 @@ impl<M: Machine> Fallback<M> {
         }
     }
 
-    /// Testimony ends the survivor's epoch, so it is given only if the survivor seems lost from here too.
+    /// Testimony ends the survivor's epoch, so it is given only if the survivor seems lost from
+    /// here too.
     fn depose(&self, slice: SliceId, roles: Roles) -> Option<WitnessTestimony> {
         let Witness::Worker(appointed) = roles.witness else { return None };
         self.node.watch(roles.acting.worker);

@@ -1,7 +1,9 @@
-//! The last resort for a slice whose latest commits are gone: an operator names an older copy current.
+//! The last resort for a slice whose latest commits are gone: an operator names an older copy
+//! current.
 //!
-//! It takes two steps, so that nothing is lost unannounced. An assessment says how far a copy reaches and how far the slice
-//! is known to have got. Salvage then acts only if that assessment still holds.
+//! It takes two steps, so that nothing is lost unannounced. An assessment says how far a copy
+//! reaches and how far the slice is known to have got. Salvage then acts only if that assessment
+//! still holds.
 
 use serde::{Deserialize, Serialize};
 use understudy_host::probe;
@@ -18,14 +20,16 @@ pub struct Assessment {
     pub last: Position,
     /// How far the council and the witness know the slice's log to have got.
     pub known: Position,
-    /// Whether the witness answered and has run all along. If not, the log may have gone further than `known`.
+    /// Whether the witness answered and has run all along. If not, the log may have gone further
+    /// than `known`.
     pub is_witnessed: bool,
     /// Files that the copy's state names and its disk lacks.
     pub missing_files: usize,
 }
 
 impl Assessment {
-    /// How many entries the copy is known to lack. A tail that was overwritten makes this an underestimate.
+    /// How many entries the copy is known to lack. A tail that was overwritten makes this an
+    /// underestimate.
     pub fn missing_entries(&self) -> u64 {
         if self.last >= self.known { 0 } else { self.known.index.saturating_sub(self.last.index).max(1) }
     }
@@ -38,14 +42,16 @@ impl<M: Machine> SliceCopy<M> {
         Ok(self.assess_in_place().await?.1)
     }
 
-    /// Makes this copy the only current one, whatever it lacks, provided that it is still as `agreed`.
+    /// Makes this copy the only current one, whatever it lacks, provided that it is still as
+    /// `agreed`.
     pub async fn salvage(&self, agreed: Assessment) -> Result<(), SalvageError> {
         let _recovering = self.recovering.lock().await;
         let (roles, found) = self.assess_in_place().await?;
         if found != agreed {
             return Err(SalvageError::Changed);
         }
-        // The floor does not fall. The copy passes it with its first entry, which is of a later epoch.
+        // The floor does not fall. The copy passes it with its first entry, which is of a later
+        // epoch.
         self.serve_alone(roles, found.last.max(found.known), found.last, None).await;
         if *self.role.borrow() != Role::Acting {
             return Err(SalvageError::Changed);

@@ -121,8 +121,9 @@ impl<M: Machine> SliceCopy<M> {
         }
     }
 
-    /// Lets a copy that has no third worker write to its own disk alone, once the council confirms that the fault is not
-    /// its own. A worker with a bad link finds all the others silent, and is the last that should hold the only copy.
+    /// Lets a copy that has no third worker write to its own disk alone, once the council confirms
+    /// that the fault is not its own. A worker with a bad link finds all the others silent, and is
+    /// the last that should hold the only copy.
     pub(crate) async fn confirm_lack_of_third_worker(self: Arc<Self>) {
         let (node, mut standing) = (&self.node, self.standing.subscribe());
         loop {
@@ -139,7 +140,8 @@ impl<M: Machine> SliceCopy<M> {
                 };
                 !is_fit && (has_said_why || is_down(worker).await)
             };
-            // If the evicted copy is down too, the loss of this one would be a second failure in any case.
+            // If the evicted copy is down too, the loss of this one would be a second failure in
+            // any case.
             let (peer_is_down, unusable) =
                 join(is_down(self.peer), join_all(self.candidates.all().map(is_unusable))).await;
             if peer_is_down || unusable.into_iter().all(|is_unusable| is_unusable) {

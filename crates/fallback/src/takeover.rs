@@ -1,14 +1,16 @@
 //! How an evicted copy takes its slice back when the survivor is lost.
 //!
-//! 1. For as long as it cannot rely on the survivor, it follows the missed-change record on a third worker instead. If it
-//!    was the primary, it first truncates the tail that its successor overwrote.
-//! 2. It asks the witness to end the survivor's epoch. The witness agrees only if it has lost the survivor too, so two
-//!    healthy workers that merely cannot hear each other do not take the slice from one another in turn.
-//! 3. Nothing more can count now. If the copy reaches the floor and all that the witness knows of, it has everything that
-//!    did, and asks the council to name it.
+//! 1. For as long as it cannot rely on the survivor, it follows the missed-change record on a third
+//!    worker instead. If it was the primary, it first truncates the tail that its successor
+//!    overwrote.
+//! 2. It asks the witness to end the survivor's epoch. The witness agrees only if it has lost the
+//!    survivor too, so two healthy workers that merely cannot hear each other do not take the slice
+//!    from one another in turn.
+//! 3. Nothing more can count now. If the copy reaches the floor and all that the witness knows of,
+//!    it has everything that did, and asks the council to name it.
 //!
-//! The survivor may only have been paused or cut off. It is then a deposed primary like any other, and the record goes on
-//! for its sake.
+//! The survivor may only have been paused or cut off. It is then a deposed primary like any other,
+//! and the record goes on for its sake.
 
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::time::{sleep, timeout};
@@ -24,11 +26,13 @@ use crate::{FileError, FilePath, Machine, Role, SliceCopy};
 const MAX_CONCURRENT_DOWNLOADS: usize = 4;
 
 impl<M: Machine> SliceCopy<M> {
-    /// One attempt by a copy that the roles do not name. It does nothing while the survivor seems well.
+    /// One attempt by a copy that the roles do not name. It does nothing while the survivor seems
+    /// well.
     pub(crate) async fn take_over(&self, roles: Roles) -> Option<()> {
         let node = &self.node;
         let trouble = node.health.borrow().trouble(roles.acting).filter(|trouble| trouble.stops_commits())?;
-        // Without a third worker a lone survivor grants locks on its own word, so it must be known to have stopped.
+        // Without a third worker a lone survivor grants locks on its own word, so it must be known
+        // to have stopped.
         if node.is_leaving() || (self.candidates.is_empty() && trouble != Trouble::Restarted) {
             return None;
         }
@@ -60,16 +64,17 @@ impl<M: Machine> SliceCopy<M> {
         Some(())
     }
 
-    /// Whether the survivor has come back without entries that it had synced. A witness that restarted on an old disk would
-    /// agree with this copy, which is old too. One bad disk must never give a wrong answer, so such a witness is believed
-    /// only once the bad disk is known to be the survivor's.
+    /// Whether the survivor has come back without entries that it had synced. A witness that
+    /// restarted on an old disk would agree with this copy, which is old too. One bad disk must
+    /// never give a wrong answer, so such a witness is believed only once the bad disk is known to
+    /// be the survivor's.
     async fn survivor_has_lost(&self, roles: Roles, synced: Position) -> bool {
         let asked = self.node.ask(self.peer, self.slice.id, Request::AskPeer { from: self.node.me, roles });
         matches!(asked.await, Ok(PeerTestimony::Restarted(survivor)) if survivor.last < synced)
     }
 
-    /// Asks to be the only current copy, and returns once the council has answered. The peer is known to have the log up to
-    /// `on_peer`.
+    /// Asks to be the only current copy, and returns once the council has answered. The peer is
+    /// known to have the log up to `on_peer`.
     pub(crate) async fn serve_alone(
         &self,
         roles: Roles,
@@ -91,14 +96,16 @@ impl<M: Machine> SliceCopy<M> {
         // The present witness has the record already.
         let witness = self.candidates.keep_or_replace(roles.witness, &health);
         let claimed = Roles { acting: node.me, standby: None, witness, floor, ..roles };
-        // A request that fails may still take effect, so until one is answered the copy must stay as it is.
+        // A request that fails may still take effect, so until one is answered the copy must stay
+        // as it is.
         while self.submit(claimed, accused).await.is_err() {
             sleep(node.settings.tick()).await;
         }
     }
 
-    /// Takes what the witness's record adds to this copy. A witness that was appointed lately may have only part of it, so
-    /// the workers that it may have replaced are tried too, for as long as the copy falls short of `goal`.
+    /// Takes what the witness's record adds to this copy. A witness that was appointed lately may
+    /// have only part of it, so the workers that it may have replaced are tried too, for as long as
+    /// the copy falls short of `goal`.
     pub(crate) async fn follow_third_copies(&self, roles: &Roles, goal: Option<Position>) {
         let witness = match roles.witness {
             Witness::Worker(witness) => Some(witness.worker),
@@ -139,7 +146,8 @@ impl<M: Machine> SliceCopy<M> {
             }
             let replay = Request::Replay { after: last, upto: span.last().index };
             let entries: Vec<Entry> = node.ask(third, slice, replay).await.ok()?;
-            // Files come first, because a promotion that the survivor asked for may yet make this copy current.
+            // Files come first, because a promotion that the survivor asked for may yet make this
+            // copy current.
             self.fetch_stored(third, entries.iter().flat_map(Entry::files::<M>).collect()).await?;
             self.apply_backlog(&entries, Some(epoch)).await;
             if self.state.lock().last == last {
@@ -149,7 +157,8 @@ impl<M: Machine> SliceCopy<M> {
         }
     }
 
-    /// Ends any catch-up from the survivor, and gives the end of the log. `None` if the epoch is over.
+    /// Ends any catch-up from the survivor, and gives the end of the log. `None` if the epoch is
+    /// over.
     fn stop_following(&self, epoch: Epoch) -> Option<Position> {
         let state = &mut *self.state.lock();
         (state.roles.epoch == epoch && state.role == Role::Stale).then(|| {
@@ -164,7 +173,8 @@ impl<M: Machine> SliceCopy<M> {
         self.files.lock().lacking(named)
     }
 
-    /// Takes the files that the state names and that are on the disk already. True if it then lacks none.
+    /// Takes the files that the state names and that are on the disk already. True if it then lacks
+    /// none.
     async fn adopt_named_files(&self) -> bool {
         for file in self.lacking_files() {
             if self.node.host.disk.open(&file).is_ok()

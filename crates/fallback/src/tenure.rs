@@ -54,8 +54,8 @@ pub enum Redundancy {
     ThirdCopy {
         base: Position,
     },
-    /// No worker is the witness, which may be this worker's own fault. Nothing counts until one is, or until the council
-    /// confirms that the others are down.
+    /// No worker is the witness, which may be this worker's own fault. Nothing counts until one is,
+    /// or until the council confirms that the others are down.
     Awaited,
     /// Nothing does: see `docs/promises.md`.
     None,
@@ -110,12 +110,14 @@ pub struct Tenure {
     /// Everything that has ever counted is at or below this position.
     counted_position: Position,
     pub redundancy: Redundancy,
-    /// The slice can have a third worker, so an evicted copy may depose this one. Without a standby, an entry is then
-    /// received only once it counts, or a lock could be granted that the successor knows nothing of.
+    /// The slice can have a third worker, so an evicted copy may depose this one. Without a
+    /// standby, an entry is then received only once it counts, or a lock could be granted that the
+    /// successor knows nothing of.
     pub may_be_taken_over: bool,
     /// The council has confirmed, in this epoch, that no third worker is to be had.
     pub may_write_to_one_disk: bool,
-    /// The third worker could not store the record. It is not tried again until the slice has had two copies.
+    /// The third worker could not store the record. It is not tried again until the slice has had
+    /// two copies.
     pub third_copy_abandoned: bool,
     /// The secured index that the follower was last sent.
     announced: u64,
@@ -228,8 +230,8 @@ impl Tenure {
             .min(self.follower.as_ref().map_or(u64::MAX, |follower| follower.stream.received))
     }
 
-    /// The floor for a new witness. With one copy it must not rise above what has counted, because the evicted copy can
-    /// get no further than that from the old witness's record.
+    /// The floor for a new witness. With one copy it must not rise above what has counted, because
+    /// the evicted copy can get no further than that from the old witness's record.
     pub fn floor(&self) -> Position {
         if self.standby().is_some() { self.secured } else { self.counted_position }
     }
@@ -367,7 +369,8 @@ impl Tenure {
     }
 
     pub fn tick(&mut self) {
-        // The follower checkpoints only what it knows to be secured, and on an idle slice no later entry tells it.
+        // The follower checkpoints only what it knows to be secured, and on an idle slice no later
+        // entry tells it.
         self.announcement_due = self.follower.is_some() && self.announced < self.secured.index;
         let (crowded, established) = (self.is_crowded(), self.is_established());
         if let Some(Follower { joining, stream, .. }) = &mut self.follower {

@@ -1,15 +1,16 @@
 //! What a worker stores for slices that have only one current copy: their missed-change records.
 //!
-//! Failure detection is sometimes wrong, so the copy that was evicted may be the healthy one. To make that harmless,
-//! the survivor acknowledges nothing until a third worker also has it. The third worker stores every entry since the
-//! last one that both copies synced, and the files that those entries name. Together with the evicted copy, that is a
-//! whole second copy of the slice.
+//! Failure detection is sometimes wrong, so the copy that was evicted may be the healthy one. To
+//! make that harmless, the survivor acknowledges nothing until a third worker also has it. The
+//! third worker stores every entry since the last one that both copies synced, and the files that
+//! those entries name. Together with the evicted copy, that is a whole second copy of the slice.
 //!
-//! This module is the bookkeeping, and does no I/O. The entries are in the physical log, which is not trimmed past
-//! them, and the files are in [`DIRECTORY`]. `third_worker` fills the record, and `takeover` reads it.
+//! This module is the bookkeeping, and does no I/O. The entries are in the physical log, which is
+//! not trimmed past them, and the files are in [`DIRECTORY`]. `third_worker` fills the record, and
+//! `takeover` reads it.
 //!
-//! No answer's correctness depends on the record. A copy that has used one must still reach the floor and all that
-//! the witness knows of, like any other that claims a slice.
+//! No answer's correctness depends on the record. A copy that has used one must still reach the
+//! floor and all that the witness knows of, like any other that claims a slice.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -27,7 +28,8 @@ pub fn stored_path(file: &str) -> String {
     format!("{DIRECTORY}/{}", file.replacen('/', ".", 1))
 }
 
-/// The inverse of [`stored_path`], for a name in [`DIRECTORY`]. `None` for a download that was cut short.
+/// The inverse of [`stored_path`], for a name in [`DIRECTORY`]. `None` for a download that was cut
+/// short.
 pub fn file_stored_as(name: &str) -> Option<FilePath> {
     (!name.ends_with(".partial")).then(|| name.replacen('.', "/", 1))
 }
@@ -55,14 +57,16 @@ impl Span {
         self.epoch_ends.push(position);
     }
 
-    /// Whether the entry at `position` is in the run, and not on a branch that a deposed primary wrote.
+    /// Whether the entry at `position` is in the run, and not on a branch that a deposed primary
+    /// wrote.
     pub fn contains(&self, position: Position) -> bool {
         let end = self.epoch_ends.iter().find(|end| end.index >= position.index);
         position.index > self.after.index && end.is_some_and(|end| end.epoch == position.epoch)
     }
 
-    /// If a log that ends at `last` has a tail that a later primary overwrote, the position to truncate it to.
-    /// Such a tail never counted. The truncated log may have a further one, from an earlier epoch.
+    /// If a log that ends at `last` has a tail that a later primary overwrote, the position to
+    /// truncate it to. Such a tail never counted. The truncated log may have a further one, from an
+    /// earlier epoch.
     pub fn divergence(&self, last: Position) -> Option<Position> {
         let end = *self.epoch_ends.iter().rfind(|end| end.epoch <= last.epoch)?;
         (self.last().epoch > last.epoch && last > end).then_some(end)
@@ -82,7 +86,8 @@ pub struct StoredRecord {
 #[derive(Debug, Default)]
 pub struct ThirdCopies {
     pub records: BTreeMap<SliceId, StoredRecord>,
-    /// The files that are durable in [`DIRECTORY`], by the names that entries give them, with their sizes.
+    /// The files that are durable in [`DIRECTORY`], by the names that entries give them, with their
+    /// sizes.
     pub files: BTreeMap<FilePath, u64>,
     /// Files that are being downloaded or deleted, with the space that is reserved for them.
     pub busy_files: BTreeMap<FilePath, u64>,
@@ -90,12 +95,14 @@ pub struct ThirdCopies {
     pub backfilling: BTreeSet<SliceId>,
     /// For each slice, the last epoch in which its record was given up.
     pub abandoned: BTreeMap<SliceId, Epoch>,
-    /// Rises whenever anything is fetched, so that a survivor can tell a long backfill from a stalled one.
+    /// Rises whenever anything is fetched, so that a survivor can tell a long backfill from a
+    /// stalled one.
     pub fetched_bytes: u64,
 }
 
 impl ThirdCopies {
-    /// Starts the slice's record afresh with the entry that follows `after`, or without one, drops it.
+    /// Starts the slice's record afresh with the entry that follows `after`, or without one, drops
+    /// it.
     pub fn reset(&mut self, slice: SliceId, after: Option<Position>) {
         let before = self.records.remove(&slice);
         if let Some(after) = after {

@@ -1,11 +1,14 @@
-//! The third worker's side of a slice that has one current copy: keeping the missed-change record complete.
+//! The third worker's side of a slice that has one current copy: keeping the missed-change record
+//! complete.
 //!
-//! The slice's witness does this work, and the entries arrive with its notes. It refuses a note until the record holds
-//! all of the note's entries and their files, so whatever counts is in the record. Usually the entries continue the
-//! record, and their files were shipped ahead. Otherwise, as when the worker is newly appointed, it *backfills*: it
-//! fetches what it lacks from the survivor, while the survivor sends the note again.
+//! The slice's witness does this work, and the entries arrive with its notes. It refuses a note
+//! until the record holds all of the note's entries and their files, so whatever counts is in the
+//! record. Usually the entries continue the record, and their files were shipped ahead. Otherwise,
+//! as when the worker is newly appointed, it *backfills*: it fetches what it lacks from the
+//! survivor, while the survivor sends the note again.
 //!
-//! A record that does not fit the budget, or that the survivor can no longer supply, is abandoned. That fails no write.
+//! A record that does not fit the budget, or that the survivor can no longer supply, is abandoned.
+//! That fails no write.
 
 use std::sync::Arc;
 
@@ -54,8 +57,8 @@ impl Drop for Reservation<'_> {
 }
 
 impl<M: Machine> Fallback<M> {
-    /// Logs the note and adds its entries to the slice's record, if the record then holds all that the note reaches.
-    /// Gives the number of the log record, which the caller syncs.
+    /// Logs the note and adds its entries to the slice's record, if the record then holds all that
+    /// the note reaches. Gives the number of the log record, which the caller syncs.
     pub(crate) fn store_missed_changes(&self, note: &Note, request: RecordRequest) -> Result<u64, Refusal> {
         let (node, slice) = (&self.node, note.slice);
         let source = Source { slice, survivor: request.survivor, epoch: note.epoch };
@@ -93,7 +96,8 @@ impl<M: Machine> Fallback<M> {
         Err(Refusal::Backfilling { fetched_bytes: copies.fetched_bytes })
     }
 
-    /// Fetches files that an entry is about to name, so that the entry does not hold up those behind it.
+    /// Fetches files that an entry is about to name, so that the entry does not hold up those
+    /// behind it.
     pub(crate) async fn store_files(
         &self,
         slice: SliceId,
@@ -109,7 +113,8 @@ impl<M: Machine> Fallback<M> {
         }
     }
 
-    /// Drops the records of slices that have two copies again, and deletes the files that no record needs.
+    /// Drops the records of slices that have two copies again, and deletes the files that no record
+    /// needs.
     pub(crate) async fn clean_third_copies(self) {
         let node = &self.node;
         loop {
@@ -127,7 +132,8 @@ impl<M: Machine> Fallback<M> {
     }
 }
 
-/// Whether the record holds the entry at `upto`, which the sender's tenure wrote. Nobody else wrote in its epochs.
+/// Whether the record holds the entry at `upto`, which the sender's tenure wrote. Nobody else wrote
+/// in its epochs.
 fn reaches(copies: &ThirdCopies, slice: SliceId, upto: Position) -> bool {
     copies.span(slice).is_some_and(|span| span.last().epoch >= upto.epoch && span.last().index >= upto.index)
 }
@@ -203,7 +209,8 @@ impl Node {
                 return Err(Failure::Transient);
             }
             if entries.is_empty() && copies.span(slice).is_some_and(|span| span.last() == last) {
-                // What is stored is left from an earlier outage, and the log has gone another way since.
+                // What is stored is left from an earlier outage, and the log has gone another way
+                // since.
                 if std::mem::replace(&mut has_restarted, true) {
                     return Err(Failure::Permanent("the survivor's log no longer holds it"));
                 }
@@ -218,7 +225,8 @@ impl Node {
         }
     }
 
-    /// Downloads those of the files that the survivor still has. Later entries have dropped the others.
+    /// Downloads those of the files that the survivor still has. Later entries have dropped the
+    /// others.
     async fn fetch_for_record(&self, source: Source, mut files: Vec<FilePath>) -> Result<(), Failure> {
         files.retain(|file| is_of(source.slice, file));
         let retained = self.ask_retained(source, files).await.ok_or(Failure::Transient)?;
@@ -285,8 +293,9 @@ impl Node {
         if stored.is_empty() {
             return None;
         }
-        // A file that the survivor has deleted was compacted away, and a copy that replays the whole record will not
-        // need it. So a long outage costs the size of what changed, and not that of all its compactions.
+        // A file that the survivor has deleted was compacted away, and a copy that replays the
+        // whole record will not need it. So a long outage costs the size of what changed, and not
+        // that of all its compactions.
         let source = Source { slice, survivor: roles.acting, epoch: roles.epoch };
         let retained =
             timeout(self.settings.silence, self.ask_retained(source, stored.clone())).await.ok()??;

@@ -58,7 +58,8 @@ impl<M: Machine> SliceCopy<M> {
         Ok(())
     }
 
-    /// Makes pinned, fully written files durable here and on the standby or the third worker, so that an entry may name them.
+    /// Makes pinned, fully written files durable here and on the standby or the third worker, so
+    /// that an entry may name them.
     pub async fn ship(&self, files: &[FilePath]) -> Result<(), FileError> {
         if files.is_empty() {
             return Ok(());
@@ -142,7 +143,8 @@ impl<M: Machine> SliceCopy<M> {
         Ok(())
     }
 
-    /// A failure needs no handling: the third worker takes no entry before it has fetched the entry's files.
+    /// A failure needs no handling: the third worker takes no entry before it has fetched the
+    /// entry's files.
     async fn offer_to_third_worker(&self, files: &[FilePath]) {
         let roles = {
             let state = self.state.lock();
@@ -294,7 +296,8 @@ impl<M: Machine> SliceCopy<M> {
 }
 
 impl Node {
-    /// Copies `file` from another worker to `target`, and syncs its contents. `progress` is told of each chunk's length.
+    /// Copies `file` from another worker to `target`, and syncs its contents. `progress` is told of
+    /// each chunk's length.
     pub(crate) async fn download(
         &self,
         source: WorkerId,

@@ -1,8 +1,9 @@
 //! Takes back the tail of a deposed primary's log.
 //!
-//! A machine cannot undo an entry, so it is rebuilt from its checkpoint and the entries before the tail. That is why a
-//! checkpoint holds only entries that can never be overwritten. A copy that can reach the acting primary takes a snapshot
-//! from it instead; this is for one that has only a third worker's record to go by.
+//! A machine cannot undo an entry, so it is rebuilt from its checkpoint and the entries before the
+//! tail. That is why a checkpoint holds only entries that can never be overwritten. A copy that can
+//! reach the acting primary takes a snapshot from it instead; this is for one that has only a third
+//! worker's record to go by.
 
 use bytes::Bytes;
 use understudy_host::{Disk, codec, probe};
@@ -14,12 +15,14 @@ use crate::log::{self, FileName, Record, Serial};
 use crate::{Machine, SliceCopy};
 
 impl<M: Machine> SliceCopy<M> {
-    /// Drops this stale copy's entries after `keep`. `None` if it cannot, and then nothing has changed.
+    /// Drops this stale copy's entries after `keep`. `None` if it cannot, and then nothing has
+    /// changed.
     pub(crate) async fn truncate(&self, keep: Position) -> Option<()> {
         let (node, slice) = (&self.node, self.slice.id);
         node.log.sync_all().await;
         let (machine, encoded, position) = {
-            // No checkpoint is written meanwhile, so the log files that this one needs are not trimmed.
+            // No checkpoint is written meanwhile, so the log files that this one needs are not
+            // trimmed.
             let _checkpointed = self.checkpointed.lock().await;
             let (disk, context) = (node.host.disk.clone(), self.context.clone());
             let files = node.log.files.with_entries_after(slice, 0);
@@ -32,8 +35,8 @@ impl<M: Machine> SliceCopy<M> {
     }
 }
 
-/// The machine just before its first entry past `keep`, with its encoding and its position. `None` if the checkpoint is
-/// past `keep` already, or if damage ends the replay early.
+/// The machine just before its first entry past `keep`, with its encoding and its position. `None`
+/// if the checkpoint is past `keep` already, or if damage ends the replay early.
 fn rebuild<M: Machine>(
     disk: &dyn Disk,
     context: &M::Context,

@@ -30,7 +30,8 @@ pub struct Note {
     pub upto: u64,
 }
 
-/// Comes with a note while the slice has one current copy: the witness is to store the missed-change record too.
+/// Comes with a note while the slice has one current copy: the witness is to store the
+/// missed-change record too.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct RecordRequest {
     pub survivor: Member,

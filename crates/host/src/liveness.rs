@@ -19,8 +19,9 @@ use crate::{Host, STALL, Service, codec};
 /// room under the promised 10 s for a request that first waited for something else.
 pub const DOWN_AFTER: Duration = Duration::from_secs(4);
 
-/// How long a slice's only current copy may be absent while the evicted copy is up. That copy must first replay what a
-/// third worker has stored, and the council may have lost its leader with the same machine.
+/// How long a slice's only current copy may be absent while the evicted copy is up. That copy must
+/// first replay what a third worker has stored, and the council may have lost its leader with the
+/// same machine.
 const TAKEOVER_TIMEOUT: Duration = Duration::from_secs(7);
 
 /// A node that answers pings and yet does nothing for this long is taken to hang.
@@ -67,7 +68,8 @@ impl Host {
         watch.clock - if is_succeeded { watch.predecessor_alive_until } else { watch.alive_until }
     }
 
-    /// Whether requests for the slice are to be refused, because its current copies have been absent for too long.
+    /// Whether requests for the slice are to be refused, because its current copies have been
+    /// absent for too long.
     pub fn is_slice_down(&self, map: &Map, slice: SliceId) -> bool {
         let roles = map.roles(slice);
         let absence = roles.copies().map(|copy| self.absence_of(copy)).min().unwrap_or_default();

@@ -16,7 +16,8 @@ pub enum Bug {
     IgnoreReadSets,
     /// Readers do not declare their reads, so a commit can be backdated to before one that missed it.
     HideReads,
-    /// A last copy does not wait for the third worker, so an evicted copy may take over without its commits.
+    /// A last copy does not wait for the third worker, so an evicted copy may take over without its
+    /// commits.
     AcknowledgeBeforeThirdCopy,
 }
 

@@ -1,5 +1,5 @@
-//! Crashes, and the ways back from one: catching up with a survivor, proving that one's disk is current, or
-//! taking over from a survivor with the record that a third worker keeps.
+//! Crashes, and the ways back from one: catching up with a survivor, proving that one's disk is
+//! current, or taking over from a survivor with the record that a third worker keeps.
 
 use crate::log::{Entry, Log, Record};
 use crate::state::{Gate, Member, Role, Roles, Side, SliceCopy, State, Witness};
@@ -49,7 +49,8 @@ impl Design {
         Some(())
     }
 
-    /// This uses up the crashes, since at most one disk is ever bad. A restarted witness takes no more notes.
+    /// This uses up the crashes, since at most one disk is ever bad. A restarted witness takes no
+    /// more notes.
     pub(crate) fn restore_witness_disk(&self, state: &mut State) -> Taken {
         require(self.bounds.witness_losses > 0 && state.crashes == 0)?;
         state.crashes = self.bounds.crashes;
@@ -103,8 +104,8 @@ impl Design {
         self.ask(state, side, Roles { acting, standby, floor, ..copy.roles })
     }
 
-    /// The survivor may be alive and writing. The record is taken to lead on from any log, even an old disk's, which
-    /// allows more takeovers than can really happen.
+    /// The survivor may be alive and writing. The record is taken to lead on from any log, even an
+    /// old disk's, which allows more takeovers than can really happen.
     pub(crate) fn take_over(&self, state: &mut State, side: Side) -> Taken {
         let (copy, witness) = (state[side], state.witness);
         require(!copy.is_current() && !copy.roles.names(side) && copy.roles.witness == witness.number)?;

@@ -42,7 +42,8 @@ pub enum Rule {
     DistrustRestartedWitness,
     /// It gives up a tail that the survivor overwrote, so that the record leads on from its log.
     TruncateBeforeTakeover,
-    /// A copy that starts to serve alone raises the floor only to what may have counted, which its peer can reach.
+    /// A copy that starts to serve alone raises the floor only to what may have counted, which its
+    /// peer can reach.
     FloorIsWhatCounted,
     /// A floor is durable on every copy that the new roles name.
     FloorsAreDurable,

@@ -107,8 +107,8 @@ enum Command {
         /// A name such as worker-3; without one, the council
         worker: Option<NodeId>,
     },
-    /// Say what would be lost by serving slices that have no current copy from their newest copies, and on
-    /// confirmation do so
+    /// Say what would be lost by serving slices that have no current copy from their newest copies,
+    /// and on confirmation do so
     Salvage {
         #[command(flatten)]
         directory: Directory,

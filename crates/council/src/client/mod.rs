@@ -241,8 +241,9 @@ impl Client {
         crate::relay::ask(host, (peers, *members), (gateway.into(), question), patience).await
     }
 
-    /// Whether a majority of the members get no answer from the worker either, within `patience`. No single bad link can
-    /// make this true. While the members themselves cannot be heard, it does not return.
+    /// Whether a majority of the members get no answer from the worker either, within `patience`.
+    /// No single bad link can make this true. While the members themselves cannot be heard, it does
+    /// not return.
     pub async fn cannot_reach(&self, worker: WorkerId, patience: Duration) -> bool {
         let Link { host, members, .. } = &*self.link;
         crate::relay::ask(host, (&[], *members), (worker.into(), Bytes::new()), patience).await.is_none()

@@ -1,8 +1,9 @@
 //! The true map: each slice's roles, changed only by compare-and-swap on its epoch.
 //!
-//! Only a worker that holds a copy may change a slice, and only from its newest incarnation. So a promotion that
-//! was delayed past a restart is refused. A copy that was removed cannot put itself back beside the survivor. It may
-//! take the survivor's place, on the same evidence as any restarted copy.
+//! Only a worker that holds a copy may change a slice, and only from its newest incarnation. So a
+//! promotion that was delayed past a restart is refused. A copy that was removed cannot put itself
+//! back beside the survivor. It may take the survivor's place, on the same evidence as any
+//! restarted copy.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;

@@ -38,7 +38,8 @@ pub enum Record {
         missed: MissedChanges,
     },
     Note(Note),
-    /// The missed-change record that is stored for another worker's slice starts afresh after this position, or is dropped.
+    /// The missed-change record that is stored for another worker's slice starts afresh after this
+    /// position, or is dropped.
     ThirdCopyReset {
         slice: SliceId,
         after: Option<Position>,
@@ -53,7 +54,8 @@ pub enum Record {
 }
 
 impl Record {
-    /// The entries that this adds to a slice's log, whether to a copy of the worker's own or to a third copy.
+    /// The entries that this adds to a slice's log, whether to a copy of the worker's own or to a
+    /// third copy.
     pub fn entries(&self) -> Option<(SliceId, &[Entry])> {
         match self {
             Record::Entry { slice, entry, .. } => Some((*slice, std::slice::from_ref(entry))),

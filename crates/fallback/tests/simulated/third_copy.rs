@@ -1,4 +1,5 @@
-//! A wrong eviction is harmless: the evicted copy and a third worker's record bring the slice back without the survivor.
+//! A wrong eviction is harmless: the evicted copy and a third worker's record bring the slice back
+//! without the survivor.
 //!
 //! The system's reader checks all the while that no current copy lacks an entry that counted.
 
@@ -11,7 +12,8 @@ use understudy_placement::{Layout, NodeId, Roles, SliceId, Witness, WorkerId};
 
 use crate::system::{System, milliseconds, run_with, seconds, small_settings};
 
-/// The copy that is wrongly evicted, and the survivor. Each is the home primary of one of their two slices.
+/// The copy that is wrongly evicted, and the survivor. Each is the home primary of one of their two
+/// slices.
 const EVICTED: WorkerId = WorkerId(0);
 const SURVIVOR: WorkerId = WorkerId(1);
 
@@ -43,7 +45,8 @@ impl System {
         }
     }
 
-    /// The evicted copy stays healthy, and cannot catch up. Where it was the primary, it has gone on writing in vain.
+    /// The evicted copy stays healthy, and cannot catch up. Where it was the primary, it has gone
+    /// on writing in vain.
     async fn evict_wrongly(&self) {
         self.world.isolate(EVICTED);
         sleep(seconds(3)).await;
@@ -84,7 +87,8 @@ impl System {
         running.flat_map(|worker| worker.status().slices_on_one_disk).collect()
     }
 
-    /// Ends every fault. Nothing that counted is lost, and no third worker stores anything in the end.
+    /// Ends every fault. Nothing that counted is lost, and no third worker stores anything in the
+    /// end.
     async fn recover(&self) {
         self.world.heal();
         self.nodes().into_iter().for_each(|node| self.world.resume(node));
@@ -143,7 +147,8 @@ fn a_survivor_whose_disk_stalls_is_taken_over_from() {
 fn the_survivor_may_be_destroyed_at_any_moment_after_the_eviction() {
     for (seed, delay_ms) in (0..).zip([0, 1, 2, 3, 5, 8, 13, 21, 34, 55, 89, 144].repeat(2)) {
         run_with(seed, Layout::even(4, 4).unwrap(), ample_budget(), async |system| {
-            // The third workers hear both copies, but the evicted one cannot defend itself before the council.
+            // The third workers hear both copies, but the evicted one cannot defend itself before
+            // the council.
             let council = system.nodes().into_iter().filter(|node| matches!(node, NodeId::Council(_)));
             council.chain([SURVIVOR.into()]).for_each(|node| system.world.cut(EVICTED, node));
             system.layout.workers().skip(2).for_each(|other| system.world.cut_one_way(EVICTED, other));
@@ -163,7 +168,8 @@ fn the_survivor_may_be_destroyed_at_any_moment_after_the_eviction() {
 #[test]
 fn an_evicted_copy_that_was_down_all_along_takes_over_after_a_restart() {
     with_a_third_worker(async |system| {
-        // Its tail diverges, and then its other slices' writes ask for checkpoints and trim its log.
+        // Its tail diverges, and then its other slices' writes ask for checkpoints and trim its
+        // log.
         system.world.isolate(EVICTED);
         sleep(seconds(3)).await;
         system.world.cut_power(EVICTED);
@@ -181,7 +187,8 @@ fn a_diverged_tail_stays_out_of_checkpoints() {
     run_with(1, Layout::even(4, 4).unwrap(), ample_budget(), async |system| {
         system.world.isolate(EVICTED);
         sleep(seconds(3)).await;
-        // It reaches neither the survivor nor the third worker, and is busy with the slices that it shares with another.
+        // It reaches neither the survivor nor the third worker, and is busy with the slices that it
+        // shares with another.
         let slice = *system.shared().first().unwrap();
         let third = system.third_worker(slice).await;
         system.world.heal();

@@ -1,9 +1,10 @@
 //! The faults: single blows, and the order in which a run deals them.
 //!
-//! A run has a few rounds. Each starts with a whole system and ends by undoing what it did and waiting for
-//! the system to be whole again. A disk is destroyed only while the council names another current copy of
-//! all that is on it, and only one in a cluster or a minority of the council's in each round. The exception
-//! is `wrong_eviction`, which destroys a last copy and relies on the third worker.
+//! A run has a few rounds. Each starts with a whole system and ends by undoing what it did and
+//! waiting for the system to be whole again. A disk is destroyed only while the council names
+//! another current copy of all that is on it, and only one in a cluster or a minority of the
+//! council's in each round. The exception is `wrong_eviction`, which destroys a last copy and
+//! relies on the third worker.
 
 mod lossy;
 mod races;

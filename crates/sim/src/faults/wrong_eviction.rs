@@ -1,7 +1,8 @@
-//! A round in which a healthy worker is evicted, and the peer that evicted it is then lost for good.
+//! A round in which a healthy worker is evicted, and the peer that evicted it is then lost for
+//! good.
 //!
-//! The evicted worker has missed commits, and only the missed-change record on a third worker can make up for them.
-//! Clients may wait, but nothing may be lost or refused.
+//! The evicted worker has missed commits, and only the missed-change record on a third worker can
+//! make up for them. Clients may wait, but nothing may be lost or refused.
 
 use understudy_host::simulated::DiskImage;
 use understudy_placement::NodeId;
@@ -58,7 +59,8 @@ impl Faults {
         }
     }
 
-    /// Has the whole system lose sight of `worker` for a moment, and `peer` for good. It catches up with its other peers.
+    /// Has the whole system lose sight of `worker` for a moment, and `peer` for good. It catches up
+    /// with its other peers.
     async fn evict(&self, worker: NodeId, peer: NodeId) {
         note("a healthy worker is evicted", Some(worker));
         self.work(0..=50).await;

@@ -1,7 +1,9 @@
-//! `understudy salvage`: bring back slices that have no current copy, from the newest copies that exist.
+//! `understudy salvage`: bring back slices that have no current copy, from the newest copies that
+//! exist.
 //!
-//! This is the only command that can lose acknowledged commits. So it first says what would be lost, and acts only once
-//! that is confirmed. Each worker checks again that its copy is still as it was described.
+//! This is the only command that can lose acknowledged commits. So it first says what would be
+//! lost, and acts only once that is confirmed. Each worker checks again that its copy is still as
+//! it was described.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io::{IsTerminal, Write, stdin, stdout};
@@ -30,7 +32,8 @@ pub async fn run(system: &System, confirmed: bool) -> Result<()> {
     for (slice, offers) in
         stranded.iter().zip(join_all(stranded.iter().map(|slice| offers(&host, slice))).await)
     {
-        // A copy that lacks files cannot read the tables that they belong to, which is worse than being behind.
+        // A copy that lacks files cannot read the tables that they belong to, which is worse than
+        // being behind.
         let newest =
             offers.iter().max_by_key(|(_, it)| (it.assessment.missing_files == 0, it.assessment.last));
         println!("{}", describe(slice, &offers, newest));

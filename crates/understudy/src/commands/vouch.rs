@@ -1,9 +1,10 @@
 //! `understudy vouch`: the operator's word that disks are current, when nothing else can show it.
 //!
-//! After a cold start the council waits for more than a majority, because a bare one that included an old
-//! disk could have forgotten a failover. Only the operator can know that no disk was restored or replaced.
-//! The same goes for the last copy of a slice, if it restarts and its witness is lost for good. Vouching never
-//! gives up a commit that is known to have happened; `salvage` does.
+//! After a cold start the council waits for more than a majority, because a bare one that included
+//! an old disk could have forgotten a failover. Only the operator can know that no disk was
+//! restored or replaced. The same goes for the last copy of a slice, if it restarts and its witness
+//! is lost for good. Vouching never gives up a commit that is known to have happened; `salvage`
+//! does.
 
 use std::time::Duration;
 

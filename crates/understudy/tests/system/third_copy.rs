@@ -20,7 +20,8 @@ async fn an_evicted_worker_and_a_third_bring_back_what_a_destroyed_survivor_comm
     let (own, peers) =
         (key_on(&client, "worker-0 worker-1").await, key_on(&client, "worker-1 worker-0").await);
 
-    // It is evicted though nothing is wrong with its disk, and misses a batch, with its files, and small commits.
+    // It is evicted though nothing is wrong with its disk, and misses a batch, with its files, and
+    // small commits.
     system.signal("worker-0", Signal::SIGSTOP);
     rows(&client, "UPDATE t SET v = 1").await;
     rows(&client, &format!("UPDATE t SET note = 'missed' WHERE k IN ({own}, {peers})")).await;
