@@ -52,8 +52,10 @@ already dropped. `TRUNCATE`, `REFRESH` and plain row changes are not affected by
 
 **Measured.** The same insert took 3.7 ms, and the fill committed. The simulator's workload `Fills`
 has fillers with shared and unshared targets, late readers, and writers that read the target. An
-unshared fill must succeed through every tolerated fault. 1,500 seeds passed, and the planted bug
-`HideReads` fails 52 seeds of 200. The cost to dashboards was not measured.
+unshared fill must succeed through every tolerated fault. 1,500 seeds passed. The planted bug
+`HideReads` failed 52 seeds of 200, but none of those verdicts named a table's rows: fillers that
+share a target mostly fail each other first. With a program that has one filler and one reader, it
+fails 71, and 26 of those name the rows. The cost to dashboards was not measured.
 
 **What remains.**
 

@@ -60,6 +60,27 @@ pub async fn fill_unshared(session: &mut Session) -> Result<()> {
     source.and(session.select(target, Selection::All).await).map(drop)
 }
 
+/// The target's only other user reads it before the filler commits, and either before or after it
+/// is reserved. Several fillers of one table mostly fail each other, and so would seldom show this.
+pub async fn read_during_fill(session: &mut Session) -> Result<()> {
+    let (target, mut filler) =
+        (unshared_table(session.system.unique()), session.begin_another(Kind::Contended));
+    filler.forbid_read_locks();
+    let reserves_late = session.dice.percent(50);
+    let mut statements = match reserves_late {
+        true => filler.select(ACCOUNTS, Selection::All).await.map(drop),
+        false => insert_select(&mut filler, target, ACCOUNTS).await,
+    };
+    pause(&filler).await;
+    session.select(ACCOUNTS, Selection::All).await?;
+    session.select(target, Selection::All).await?;
+    if reserves_late && statements.is_ok() {
+        statements = insert_select(&mut filler, target, ACCOUNTS).await;
+    }
+    _ = filler.finish(statements).await;
+    Ok(())
+}
+
 /// Reads the source and a target. The second read may come after a filler has committed.
 pub async fn compare(session: &mut Session) -> Result<()> {
     session.select(ACCOUNTS, Selection::All).await?;

@@ -4,7 +4,7 @@ use tokio::time::timeout;
 use understudy_rows::TableId;
 use understudy_transaction::{BulkAction, LockMode, Result, TransactionError};
 
-use super::fills::{act_on_totals, compare, fill_totals, fill_unshared, refill};
+use super::fills::{act_on_totals, compare, fill_totals, fill_unshared, read_during_fill, refill};
 use super::medley::medley;
 use super::migrations::{cross_commits, migrate, replace_hot_table};
 use super::session::Session;
@@ -58,6 +58,7 @@ pub enum Program {
     FillTotals,
     Refill,
     FillUnshared,
+    ReadDuringFill,
     Compare,
     ActOnTotals,
 }
@@ -92,6 +93,7 @@ impl Workload {
                 Refill,
                 Create,
                 FillUnshared,
+                ReadDuringFill,
                 Compare,
                 Compare,
                 ActOnTotals,
@@ -111,6 +113,7 @@ impl Program {
             | Self::Report
             | Self::Linger
             | Self::FillUnshared
+            | Self::ReadDuringFill
             | Self::Compare => Kind::Uncontended,
             Self::Create => Kind::Creating,
             _ => Kind::Contended,
@@ -133,6 +136,7 @@ impl Program {
             Self::FillTotals => fill_totals(session).await,
             Self::Refill => refill(session).await,
             Self::FillUnshared => fill_unshared(session).await,
+            Self::ReadDuringFill => read_during_fill(session).await,
             Self::Compare => compare(session).await,
             Self::ActOnTotals => act_on_totals(session).await,
             Self::Medley => medley(session).await,
