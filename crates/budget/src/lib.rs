@@ -29,15 +29,21 @@ mod memory;
 mod scope;
 pub mod threads;
 
+use std::cell::Cell;
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
+use std::task::Poll;
 use std::time::Duration;
 
 use allocator::Account;
 pub use allocator::{Counting, heap_bytes};
 pub use memory::{Charge, KeptBytes, MemoryLimit, OutOfMemory, set_memory_limit};
 pub use scope::{check, current_bytes, measured, reserve, uncounted, with_room_for_copies};
+
+/// A waiting budget of this size is compared with its share at this interval.
+const MIN_WATCHED_BYTES: usize = 4 << 20;
+const WATCH_INTERVAL: Duration = Duration::from_millis(250);
 
 /// Why a statement may not go on.
 #[derive(Clone, Debug, thiserror::Error)]
@@ -49,6 +55,9 @@ pub enum Stopped {
     /// Whoever was waiting for the result has gone.
     #[error("canceling statement because nobody is waiting for it")]
     Abandoned,
+    /// It has recursed so deeply that little of the thread's stack is left.
+    #[error("stack depth limit exceeded")]
+    TooDeep,
     #[error(transparent)]
     OutOfMemory(#[from] OutOfMemory),
 }
@@ -111,6 +120,22 @@ impl Budget {
         std::future::poll_fn(|context| self.run(|| work.as_mut().poll(context))).await
     }
 
+    /// Ends if the budget holds more than its share, as it comes to when others need memory too. This stands in for
+    /// the checkpoints of work that is waiting, perhaps for a client that will never read. Poll it after that work.
+    pub async fn until_overdrawn(&self) -> Stopped {
+        loop {
+            // Nothing wakes this, but a budget grows only when its own work has been woken.
+            let is_large = || self.bytes() >= MIN_WATCHED_BYTES;
+            std::future::poll_fn(|_| if is_large() { Poll::Ready(()) } else { Poll::Pending }).await;
+            tokio::time::sleep(WATCH_INTERVAL).await;
+            if let Err(shortage) = memory::admit(self.bytes(), 0)
+                && is_large()
+            {
+                return shortage.into();
+            }
+        }
+    }
+
     /// Whether its [`StopOnDrop`] has been dropped.
     pub fn is_abandoned(&self) -> bool {
         self.0.is_abandoned.load(Ordering::Acquire)
@@ -137,16 +162,27 @@ impl Drop for StopOnDrop {
     }
 }
 
-/// Runs library code whose callbacks cannot return an error. They stop it with [`or_unwind`] instead.
-/// Whatever `work` changes must be thrown away if it fails.
-pub fn catch_stop<T>(work: impl FnOnce() -> T) -> Result<T, Stopped> {
-    catch_unwind(AssertUnwindSafe(work))
-        .map_err(|payload| *payload.downcast::<Stopped>().unwrap_or_else(|panic| resume_unwind(panic)))
+thread_local! {
+    static IS_CATCHING: Cell<bool> = const { Cell::new(false) };
 }
 
-/// Unwinds to the enclosing [`catch_stop`] if a checkpoint has failed. This is no panic, and logs nothing.
+/// Runs code whose checkpoints cannot return an error, such as a library's callbacks. They stop it with
+/// [`or_unwind`] instead. Whatever `work` changes must be thrown away if it fails.
+pub fn catch_stop<T>(work: impl FnOnce() -> T) -> Result<T, Stopped> {
+    let was_catching = IS_CATCHING.replace(true);
+    let outcome = catch_unwind(AssertUnwindSafe(work));
+    IS_CATCHING.set(was_catching);
+    outcome.map_err(|payload| *payload.downcast::<Stopped>().unwrap_or_else(|panic| resume_unwind(panic)))
+}
+
+/// If a checkpoint has failed, unwinds to the enclosing [`catch_stop`]. This is no panic, and logs nothing.
+/// Where there is none, the work goes on to the next checkpoint.
+#[inline]
 pub fn or_unwind(checkpoint: Result<(), Stopped>) {
-    if let Err(stopped) = checkpoint {
+    if let Err(stopped) = checkpoint
+        && IS_CATCHING.get()
+        && !std::thread::panicking()
+    {
         resume_unwind(Box::new(stopped));
     }
 }

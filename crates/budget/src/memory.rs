@@ -1,7 +1,7 @@
 //! How much memory a statement may hold, and how much a session may keep.
 //!
 //! Both limits are *dynamic thresholds*, as a network switch has for its ports: nobody may hold more
-//! than a multiple of what is still free. One statement on a quiet node can so have most of it. Many
+//! than a multiple of what is still free. One statement on a quiet node can so have over half of it. Many
 //! greedy ones end up with equal shares, the largest failing first, and some room always remains for
 //! small ones. Nothing has to be divided up beforehand, and the sum cannot pass the node's setting.
 
@@ -15,6 +15,9 @@ use crate::{Budget, heap_bytes};
 
 /// A statement may hold this many times what is still free.
 const TIMES_FREE: usize = 4;
+/// Between two checkpoints a statement may copy all that it holds, as when a table doubles. Even then the heap
+/// passes the limit by no more than this fraction.
+const OVERSHOOT_SHARE: usize = 8;
 /// No statement is refused this much, so that short ones go on while the node is full.
 const MIN_STATEMENT_BYTES: usize = 512 << 10;
 
@@ -79,7 +82,7 @@ fn size(bytes: usize) -> ByteSize {
 impl OutOfMemory {
     /// Whether the statement might well fit when the node is quieter.
     pub fn is_due_to_others(&self) -> bool {
-        self.needed_bytes < self.limit.bytes / 3
+        self.needed_bytes < self.limit.bytes / 4
     }
 }
 
@@ -107,7 +110,9 @@ pub(crate) fn admit(held: usize, more: usize) -> Result<Reservation, OutOfMemory
     };
     let held_by_others = heap_bytes().saturating_sub(held) + reserved_by_others;
     let free_without_it = limit.bytes.saturating_sub(held_by_others);
-    let allowed_bytes = (free_without_it / (TIMES_FREE + 1) * TIMES_FREE).max(MIN_STATEMENT_BYTES);
+    let leaving_some_free = free_without_it / (TIMES_FREE + 1) * TIMES_FREE;
+    let with_room_to_double = (free_without_it + limit.bytes / OVERSHOOT_SHARE) / 2;
+    let allowed_bytes = leaving_some_free.min(with_room_to_double).max(MIN_STATEMENT_BYTES);
     let needed_bytes = held.saturating_add(more);
     if needed_bytes <= allowed_bytes {
         limit.trim_now_and_then(more);

@@ -292,6 +292,9 @@ impl From<Stopped> for SqlError {
                 SqlState::OUT_OF_MEMORY.error(format!("{shortage}, which is used {CROWDED_OUT}"))
             }
             Stopped::OutOfMemory(shortage) => SqlState::OUT_OF_MEMORY.error(shortage.to_string()),
+            Stopped::TooDeep => {
+                SqlState::STATEMENT_TOO_COMPLEX.error(stopped.to_string()).with_hint("Nest it less deeply.")
+            }
             _ => SqlState::QUERY_CANCELED.error(stopped.to_string()),
         }
     }
@@ -305,6 +308,21 @@ pub const CROWDED_OUT: &str = "mostly by others";
 #[inline]
 pub fn checkpoint() -> Result<()> {
     Ok(understudy_budget::check()?)
+}
+
+/// A checkpoint for code that cannot return an error. It takes effect within the parser, the binder, the optimizer
+/// and a function, each of which [catches](understudy_budget::catch_stop) it.
+#[inline]
+pub(crate) fn checkpoint_or_unwind() {
+    understudy_budget::or_unwind(understudy_budget::check());
+}
+
+/// As [`checkpoint_or_unwind`], in a recursion whose depth the user decides. It also keeps `bytes` of stack free.
+pub(crate) fn keep_stack_or_unwind(bytes: usize) {
+    if stacker::remaining_stack().is_some_and(|remaining| remaining < bytes) {
+        understudy_budget::or_unwind(Err(Stopped::TooDeep));
+    }
+    checkpoint_or_unwind();
 }
 
 /// [`understudy_budget::reserve`], with its error as a client sees it.

@@ -1,9 +1,10 @@
 //! What a DataFusion session needs in order to run the planner's plans and keep their meaning.
 
+use std::collections::HashMap;
 use std::sync::Arc;
 
-use datafusion::common::tree_node::{Transformed, TreeNode};
-use datafusion::common::{FunctionalDependencies, NullEquality, Result};
+use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
+use datafusion::common::{DFSchema, FunctionalDependencies, NullEquality, Result};
 use datafusion::execution::SessionStateBuilder;
 use datafusion::logical_expr::utils::{conjunction, split_conjunction, split_conjunction_owned};
 use datafusion::logical_expr::{Expr, JoinType, LogicalPlan, Operator, binary_expr, lit};
@@ -63,8 +64,69 @@ impl OptimizerRule for Stoppable {
 
     fn rewrite(&self, plan: LogicalPlan, config: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
         crate::checkpoint()?;
-        self.0.rewrite(plan, config)
+        if RULES_THAT_INLINE.contains(&self.name()) && grows_too_much(&plan)? {
+            return Ok(Transformed::no(plan));
+        }
+        understudy_budget::catch_stop(|| self.0.rewrite(plan, config)).map_err(crate::SqlError::from)?
     }
+}
+
+/// These replace each column of a filter by the expression that computes it, in one step that cannot be stopped.
+const RULES_THAT_INLINE: [&str; 2] = ["eliminate_outer_join", "push_down_filter"];
+/// How much a filter may grow by that, in nodes of expressions.
+const MAX_INLINED_NODES: usize = 20_000;
+/// A constant of this size counts as one more node.
+const BYTES_PER_NODE: usize = 128;
+
+/// Whether `plan` is a filter that is better left where it is. Each projection that uses a column twice doubles it.
+fn grows_too_much(plan: &LogicalPlan) -> Result<bool> {
+    let LogicalPlan::Filter(filter) = plan else { return Ok(false) };
+    // How often the filter would name each column of `input`, and how many nodes it would have.
+    let (mut input, mut uses, mut nodes) = (&*filter.input, HashMap::new(), 0);
+    count_uses(&filter.predicate, 1, input.schema(), &mut uses, &mut nodes)?;
+    let most_nodes = nodes + MAX_INLINED_NODES;
+    while nodes <= most_nodes {
+        input = match input {
+            LogicalPlan::SubqueryAlias(alias) => &alias.input,
+            LogicalPlan::Filter(lower) => {
+                count_uses(&lower.predicate, 1, lower.input.schema(), &mut uses, &mut 0)?;
+                &lower.input
+            }
+            LogicalPlan::Projection(projection) => {
+                for (position, times) in std::mem::take(&mut uses) {
+                    let (expr, schema) = (&projection.expr[position], projection.input.schema());
+                    count_uses(expr, times, schema, &mut uses, &mut nodes)?;
+                }
+                &projection.input
+            }
+            LogicalPlan::Union(union) => return Ok(nodes * union.inputs.len() > 16 * most_nodes),
+            _ => return Ok(false),
+        };
+    }
+    Ok(true)
+}
+
+/// Adds what `times` copies of `expr` have: columns, by their positions in `schema`, and other nodes.
+fn count_uses(
+    expr: &Expr,
+    times: usize,
+    schema: &DFSchema,
+    uses: &mut HashMap<usize, usize>,
+    nodes: &mut usize,
+) -> Result<()> {
+    let count = |part: &Expr| {
+        match part {
+            Expr::Column(column) => schema
+                .maybe_index_of_column(column)
+                .into_iter()
+                .for_each(|at| *uses.entry(at).or_default() += times),
+            Expr::Alias(_) => {}
+            Expr::Literal(value, _) => *nodes += times * (1 + value.size() / BYTES_PER_NODE),
+            _ => *nodes += times,
+        }
+        Ok(TreeNodeRecursion::Continue)
+    };
+    expr.apply(count).map(drop)
 }
 
 const RULES_THAT_USE_KEYS: [&str; 4] =

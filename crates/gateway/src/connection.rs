@@ -3,6 +3,7 @@
 use std::collections::{HashMap, VecDeque};
 use std::os::fd::RawFd;
 use std::panic::AssertUnwindSafe;
+use std::time::Duration;
 
 use futures::FutureExt;
 use pgwire::messages::PgWireFrontendMessage as Message;
@@ -17,6 +18,9 @@ use crate::inbox::{Inbox, Oversized, has_hung_up, violation};
 use crate::outbox::Outbox;
 use crate::startup::{self, Newcomer};
 use crate::{Arrival, Gateway, Interruption, Result, Socket};
+
+/// A client that does not read its last error must not keep what is still unsent.
+const FAREWELL_TIMEOUT: Duration = Duration::from_secs(2);
 
 pub struct Connection<'o> {
     pub session: Session,
@@ -65,13 +69,15 @@ pub async fn converse(
                 let reason = "terminating connection due to administrator command";
                 Err(Interruption::Fatal(SqlState::ADMIN_SHUTDOWN.error(reason)))
             }
-            ended = budget.attach(Box::pin(connection.run(&mut inbox))) => ended,
+            ended = budget.clone().attach(Box::pin(connection.run(&mut inbox))) => ended,
+            // It may be in the middle of a message, in either direction, so nothing less will do.
+            reason = budget.until_overdrawn() => Err(Interruption::Fatal(reason.into())),
         }
     };
     let ended = conversation.await;
     if let Err(Interruption::Fatal(error) | Interruption::Statement(error)) = &ended {
         outbox.put_error("FATAL", error.clone())?;
-        outbox.flush().await?;
+        timeout(FAREWELL_TIMEOUT, outbox.flush()).await.map_err(std::io::Error::from)??;
     }
     ended
 }

@@ -229,8 +229,16 @@ impl Engine {
     pub fn run(&self, plan: LogicalPlan, view: ReadView) -> Rows {
         let (sender, batches) = futures::channel::mpsc::channel(0);
         // It runs whether or not its rows are read, so that it can tell when its client has stalled.
-        let (running, budget) = (self.query(plan, view).run(sender).into_stream(), Budget::until_dropped());
-        let start = || self.1.user.run(|| self.0.node.lanes.stream(Lane::Quick, running));
+        let (query, budget) = (self.query(plan, view), Budget::until_dropped());
+        let watched = budget.budget();
+        let running = async move {
+            tokio::select! {
+                biased;
+                outcome = query.run(sender) => outcome,
+                reason = watched.until_overdrawn() => Err(Failure::Sql(reason.into())),
+            }
+        };
+        let start = || self.1.user.run(|| self.0.node.lanes.stream(Lane::Quick, running.into_stream()));
         let outcome = budget.budget().run(start);
         let batches = batches.map(Ok).chain(outcome.filter_map(async |ended| ended.err().map(Err)));
         Rows { batches: batches.fuse().boxed(), budget }

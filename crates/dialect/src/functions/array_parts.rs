@@ -18,7 +18,10 @@ fn shares(call: &Call, all: bool) -> Result<ArrayRef> {
     let ((ours, our_range), (theirs, their_range)) = (elements(call, 0), elements(call, 1));
     let compare = make_comparator(ours, theirs, Default::default())?;
     call.rows(|row| {
-        let is_ours = |their| theirs.is_valid(their) && our_range(row).any(|our| compare(our, their).is_eq());
+        let is_ours = |their| {
+            crate::error::checkpoint_or_unwind();
+            theirs.is_valid(their) && our_range(row).any(|our| compare(our, their).is_eq())
+        };
         Ok(Some(if all { their_range(row).all(is_ours) } else { their_range(row).any(is_ours) }))
     })
 }

@@ -17,15 +17,19 @@ use crate::values::interval::Interval;
 use crate::values::primitive::fit_text;
 use crate::{Numeric, Result, SqlState, SqlType};
 
+/// What an element of [`Texts`] takes, however short it is.
+const MIN_PART_BYTES: usize = 2 * size_of::<String>();
+
 /// A `text[]`.
 pub struct Texts(pub Vec<Option<String>>);
 
 impl Texts {
     /// Gives up before the parts of a long text have filled the memory.
     pub fn of<'t>(parts: impl IntoIterator<Item = &'t str>) -> Result<Texts> {
-        const LEAST_BYTES: usize = 2 * size_of::<String>();
-        let owned =
-            |(count, part): (usize, &str)| check_batch(count * LEAST_BYTES).map(|()| Some(part.to_owned()));
+        let owned = |(count, part): (usize, &str)| {
+            check_batch(count * MIN_PART_BYTES)?;
+            crate::checkpoint().map(|()| Some(part.to_owned()))
+        };
         parts.into_iter().enumerate().map(owned).collect::<Result<_>>().map(Texts)
     }
 
@@ -55,6 +59,8 @@ impl<'a> Input<'a> for Texts {
     fn reader(array: &'a ArrayRef) -> Result<impl Fn(usize) -> Self> {
         let lists = array.as_list::<i32>();
         Ok(move |index| {
+            let copy_bytes = lists.value_length(index) as usize * MIN_PART_BYTES;
+            understudy_budget::or_unwind(understudy_budget::reserve(copy_bytes));
             Texts(lists.value(index).as_string_view().iter().map(|text| text.map(str::to_owned)).collect())
         })
     }

@@ -99,7 +99,8 @@ pub(super) fn declare(library: &mut Library) {
             Jsonb(edited(json.0, &[Some(index.to_string())], Edit::Remove)?)
         }
         "jsonb_delete_all"(json: Jsonb<&str>, names: Texts) -> Jsonb<String> {
-            Jsonb(without(json.0, |other| names.0.iter().flatten().any(|name| name == other))?)
+            let names = std::collections::HashSet::<String>::from_iter(names.0.into_iter().flatten());
+            Jsonb(without(json.0, |other| names.contains(other))?)
         }
         "jsonb_delete_path"(json: Jsonb<&str>, path: Texts) -> Jsonb<String> { Jsonb(edited(json.0, &path.0, Edit::Remove)?) }
         "jsonb_set"(json: Jsonb<&str>, path: Texts, new: Jsonb<&str>) -> Jsonb<String> { Jsonb(edited(json.0, &path.0, Edit::Put(new.0))?) }

@@ -7,6 +7,7 @@ use std::hash::{Hash, Hasher};
 
 use arrow::array::{Array, ArrayRef, AsArray, PrimitiveArray, new_null_array};
 use arrow::buffer::NullBuffer;
+use arrow::compute::concat;
 use arrow::datatypes::{ArrowPrimitiveType, DataType};
 use datafusion::common::{Result as EngineResult, ScalarValue};
 use datafusion::logical_expr::{
@@ -14,8 +15,13 @@ use datafusion::logical_expr::{
 };
 
 use super::{Input, Output, held_bytes};
+use crate::error::checkpoint_or_unwind;
 use crate::values::decimal::Shape;
 use crate::{Result, SqlError, SqlType, checkpoint, reserve};
+
+/// A function may go through, or copy, a constant array for each row. It is given no more rows at a time than
+/// make this much.
+const MAX_EXPANDED_BYTES: usize = 4 << 20;
 
 /// A constant owns its bytes, and is cloned wherever it is used.
 const CONSTANT_COPIES: usize = 3;
@@ -83,13 +89,26 @@ impl Kernel {
         };
         checkpoint()?;
         let arguments = values.into_iter().map(argument).collect::<Result<_>>()?;
-        let results = (self.run)(&Call { arguments, length, result })?;
+        let call = Call { arguments, length, result };
+        let rows = (MAX_EXPANDED_BYTES / call.bytes_per_row()).max(1);
+        if length <= rows {
+            return self.run_checked(&call);
+        }
+        let part = |start: usize| self.run_checked(&call.slice(start, rows.min(length - start)));
+        let parts = (0..length).step_by(rows).map(part).collect::<Result<Vec<_>>>()?;
+        Ok(concat(&Vec::from_iter(parts.iter().map(AsRef::as_ref)))?)
+    }
+
+    fn run_checked(&self, call: &Call) -> Result<ArrayRef> {
+        let results = understudy_budget::catch_stop(|| (self.run)(call))??;
         checkpoint().map(|()| results)
     }
 }
 
 impl PartialEq for Kernel {
+    /// The binder and the optimizer compare and hash expressions in loops of their own, which this can stop.
     fn eq(&self, other: &Kernel) -> bool {
+        checkpoint_or_unwind();
         self.name == other.name
     }
 }
@@ -98,6 +117,7 @@ impl Eq for Kernel {}
 
 impl Hash for Kernel {
     fn hash<H: Hasher>(&self, state: &mut H) {
+        checkpoint_or_unwind();
         self.name.hash(state);
     }
 }
@@ -171,6 +191,22 @@ pub struct Call<'a> {
 }
 
 impl Call<'_> {
+    fn bytes_per_row(&self) -> usize {
+        let bytes = |Argument { array, mask }: &Argument| match array.data_type() {
+            DataType::List(_) if *mask == 0 => held_bytes(array),
+            _ => size_of::<u128>(),
+        };
+        1 + self.arguments.iter().map(bytes).sum::<usize>()
+    }
+
+    fn slice(&self, start: usize, length: usize) -> Self {
+        let slice = |Argument { array, mask }: &Argument| Argument {
+            array: if *mask == 0 { array.clone() } else { array.slice(start, length) },
+            mask: *mask,
+        };
+        Call { arguments: self.arguments.iter().map(slice).collect(), length, result: self.result }
+    }
+
     /// Reads the argument at `position` by row.
     pub fn argument<'c, T: Input<'c>>(&'c self, position: usize) -> Result<impl Fn(usize) -> T> {
         let Argument { array, mask } = &self.arguments[position];

@@ -9,7 +9,7 @@ use std::ops::ControlFlow;
 use datafusion::sql::sqlparser::keywords::Keyword;
 use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan};
 
-use crate::ast::{BinaryOperator, Expr, Value, VisitorMut};
+use crate::ast::{BinaryOperator, Expr, TableFactor, Value, VisitorMut};
 use crate::{Result, SqlError, SqlState};
 
 pub const MAX_TREE_DEPTH: usize = 200;
@@ -53,7 +53,8 @@ pub fn check_tokens(tokens: &[TokenWithSpan]) -> Result<bool> {
             Token::Word(word) => match word.keyword {
                 Keyword::NoKeyword => {}
                 Keyword::UNION | Keyword::INTERSECT | Keyword::EXCEPT | Keyword::MINUS => set_operations += 1,
-                Keyword::WHEN => (*chain, *within) = (0, 0),
+                // The arms of a `CASE` are a list. They cannot end a chain, since these words are also names.
+                Keyword::WHEN | Keyword::THEN => {}
                 _ => *chain += 1,
             },
             _ => *chain += 1,
@@ -73,13 +74,28 @@ pub struct Limit {
     depth: usize,
 }
 
+impl Limit {
+    fn descend(&mut self) -> ControlFlow<SqlError> {
+        self.depth += 1;
+        if self.depth > MAX_TREE_DEPTH { ControlFlow::Break(too_deep()) } else { ControlFlow::Continue(()) }
+    }
+}
+
 impl VisitorMut for Limit {
     type Break = SqlError;
 
+    fn pre_visit_table_factor(&mut self, _: &mut TableFactor) -> ControlFlow<SqlError> {
+        self.descend()
+    }
+
+    fn post_visit_table_factor(&mut self, _: &mut TableFactor) -> ControlFlow<SqlError> {
+        self.depth -= 1;
+        ControlFlow::Continue(())
+    }
+
     fn pre_visit_expr(&mut self, expr: &mut Expr) -> ControlFlow<SqlError> {
         balance(expr);
-        self.depth += 1;
-        if self.depth > MAX_TREE_DEPTH { ControlFlow::Break(too_deep()) } else { ControlFlow::Continue(()) }
+        self.descend()
     }
 
     fn post_visit_expr(&mut self, _: &mut Expr) -> ControlFlow<SqlError> {

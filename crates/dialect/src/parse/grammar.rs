@@ -77,8 +77,9 @@ impl Dialect for Grammar {
         take_step()
     }
 
+    /// Every join asks, before it recurses for the next.
     fn supports_left_associative_joins_without_parens(&self) -> bool {
-        !self.nests_joins
+        !take_step() || !self.nests_joins
     }
 
     fn prec_value(&self, prec: Precedence) -> u8 {

@@ -58,7 +58,7 @@ impl<'t> Tokens<'t> {
         &mut self,
         step: impl FnOnce(&mut Parser<'static>) -> Result<T, ParserError>,
     ) -> Result<T> {
-        let tree = self.effort.spend_on(|| step(&mut self.parser))?;
+        let tree = self.effort.spend_on(self.may_be_deep, || step(&mut self.parser))?;
         let mut tree = tree.map_err(|error| self.explaining(with_position(error.into(), self.text)))?;
         if self.may_be_misread {
             tree.visit(&mut precedence::Repair).break_value().map_or(Ok(()), Err)?;

@@ -50,6 +50,7 @@ use std::time::Duration;
 
 use datafusion::common::{Column, ScalarValue, TableReference};
 use datafusion::logical_expr::{Expr, LogicalPlan};
+use understudy_budget::catch_stop;
 use understudy_rows::Value;
 
 pub use catalog::{Catalog, ForeignFunction, Relation, RelationColumn};
@@ -204,9 +205,10 @@ impl<'a> Planner<'a> {
         query: &ast::Query,
         targets: &[Option<ResultColumn>],
     ) -> Result<PlannedQuery> {
-        let rows = self.rows_of_query(query, targets)?;
+        let rows = catch_stop(|| self.rows_of_query(query, targets))??;
         let (mut exprs, mut columns, mut names) = (Vec::new(), Vec::new(), BTreeSet::new());
         for (position, output) in rows.columns.into_iter().enumerate() {
+            crate::checkpoint()?;
             let value = match (targets.get(position).and_then(Option::as_ref), output.value.sql_type) {
                 (Some(target), _) => self.assign(output.value, target)?,
                 // The precision of a computed decimal is ours, and must not become a new table's limit.

@@ -174,6 +174,7 @@ pub fn node_contains(node: &LogicalPlan, test: impl Fn(&Expr) -> bool) -> bool {
 /// Replaces the outermost parts for which `replacement` gives something.
 pub fn replace(expr: Expr, mut replacement: impl FnMut(&Expr) -> Result<Option<Expr>>) -> Result<Expr> {
     let step = |part: Expr| {
+        crate::checkpoint()?;
         Ok(match replacement(&part)? {
             Some(new) => Transformed::new(new, true, TreeNodeRecursion::Jump),
             None => Transformed::no(part),
@@ -194,6 +195,7 @@ pub fn find_all<'e>(exprs: impl IntoIterator<Item = &'e Expr>, test: impl Fn(&Ex
             if !test(part) {
                 return Ok(TreeNodeRecursion::Continue);
             }
+            crate::error::checkpoint_or_unwind();
             if !found.contains(part) {
                 found.push(part.clone());
             }

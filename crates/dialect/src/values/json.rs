@@ -6,6 +6,7 @@ use std::collections::BTreeMap;
 
 use serde::de::{Deserializer, MapAccess, Visitor};
 use serde_json::value::RawValue;
+use understudy_budget::{catch_stop, or_unwind, reserve};
 
 use crate::{Numeric, Result, SqlState};
 
@@ -14,6 +15,19 @@ const MAX_DEPTH: usize = 200;
 const MAX_BYTES: usize = 256 << 20;
 /// What a value takes in memory while its container is put together, besides its text.
 const BYTES_PER_VALUE: usize = 32;
+
+/// A shorter container takes little memory, however many members it has.
+const MIN_RESERVING_BYTES: usize = 64 << 10;
+const MIN_FREE_STACK_BYTES: usize = 64 << 10;
+
+/// Every loop and every recursion over JSON takes containers apart, so one checkpoint here bounds them all.
+fn before_taking_apart(json: &str) {
+    crate::error::keep_stack_or_unwind(MIN_FREE_STACK_BYTES);
+    if json.len() >= MIN_RESERVING_BYTES {
+        let values = memchr::memchr_iter(b',', json.as_bytes()).count();
+        or_unwind(reserve(values * 2 * BYTES_PER_VALUE));
+    }
+}
 
 fn invalid(error: impl std::fmt::Display) -> crate::SqlError {
     SqlState::INVALID_TEXT_REPRESENTATION
@@ -39,6 +53,7 @@ pub fn kind(json: &str) -> &'static str {
 
 /// Of several members with one name the last counts.
 pub fn members(json: &str) -> Option<BTreeMap<String, &str>> {
+    before_taking_apart(json);
     let members: BTreeMap<String, &RawValue> = serde_json::from_str(json).ok()?;
     Some(members.into_iter().map(|(name, value)| (name, value.get())).collect())
 }
@@ -59,10 +74,12 @@ pub fn pairs(json: &str) -> Option<Vec<(String, &str)>> {
             entries.map(|entry| entry.map(|(name, value)| (name, value.get()))).collect()
         }
     }
+    before_taking_apart(json);
     serde_json::Deserializer::from_str(json).deserialize_map(Pairs).ok()
 }
 
 pub fn elements(json: &str) -> Option<Vec<&str>> {
+    before_taking_apart(json);
     Some(serde_json::from_str::<Vec<&RawValue>>(json).ok()?.into_iter().map(RawValue::get).collect())
 }
 
@@ -95,10 +112,11 @@ pub fn quoted(text: &str) -> String {
 
 /// The text of the `jsonb` value, from text that need not be valid.
 pub fn normalized(text: &str) -> Result<String> {
-    normalized_within(checked(text)?, 0, &Cell::new(0))
+    catch_stop(|| normalized_within(checked(text)?, 0, &Cell::new(0)))?
 }
 
 fn normalized_within(json: &str, depth: usize, spent: &Cell<usize>) -> Result<String> {
+    crate::checkpoint()?;
     if depth > MAX_DEPTH {
         return Err(crate::parse::too_deep());
     }
@@ -142,6 +160,7 @@ pub fn contains(whole: &str, part: &str) -> bool {
 }
 
 fn holds(whole: &str, part: &str) -> bool {
+    crate::error::checkpoint_or_unwind();
     let number = |text: &str| {
         if text.contains('.') { text.trim_end_matches('0').trim_end_matches('.') } else { text }.to_owned()
     };

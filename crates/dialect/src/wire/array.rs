@@ -42,10 +42,10 @@ pub fn write_vector(elements: &ColumnEncoder, range: Range<usize>, out: &mut Byt
     }
 }
 
-pub fn split_vector(text: &[u8]) -> Elements {
+pub fn split_vector(text: &[u8]) -> Result<Elements> {
     text.split(u8::is_ascii_whitespace)
         .filter(|word| !word.is_empty())
-        .map(|word| Some(word.to_vec()))
+        .map(|word| crate::checkpoint().map(|()| Some(word.to_vec())))
         .collect()
 }
 
@@ -91,6 +91,7 @@ pub fn split_text(text: &[u8]) -> Result<Elements> {
             b'{' => return Err(several_dimensions()),
             b'}' => return Err(malformed()),
             b',' => {
+                crate::checkpoint()?;
                 let mut done = std::mem::take(&mut element);
                 done.truncate(done.trim_ascii_end().len().max(protected.unwrap_or(0)));
                 match protected.take() {
@@ -117,6 +118,7 @@ pub fn split_binary(mut bytes: &[u8]) -> Result<Elements> {
     };
     let mut elements = Vec::new();
     for _ in 0..count {
+        crate::checkpoint()?;
         elements.push(match usize::try_from(word(&mut bytes)?) {
             Ok(length) => Some(bytes.split_off(..length).ok_or_else(malformed)?.to_vec()),
             Err(_) => None,

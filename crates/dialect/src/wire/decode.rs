@@ -273,11 +273,13 @@ impl Builder for Lists {
         let read = |bytes| -> Result<ArrayRef> {
             let mut decoder = ColumnDecoder::new(self.element, self.format, self.context);
             let elements = match self.format {
-                Format::Text if self.is_vector => Ok(array::split_vector(bytes)),
+                Format::Text if self.is_vector => array::split_vector(bytes),
                 Format::Text => array::split_text(bytes),
                 Format::Binary => array::split_binary(bytes),
             };
-            elements?.iter().try_for_each(|element| decoder.push(element.as_deref()))?;
+            elements?.iter().try_for_each(|element| {
+                crate::checkpoint().and_then(|()| decoder.push(element.as_deref()))
+            })?;
             Ok(decoder.finish())
         };
         self.lists.push(bytes.map(read).transpose()?);

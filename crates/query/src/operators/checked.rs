@@ -26,10 +26,11 @@ use datafusion::physical_plan::projection::ProjectionExec;
 use futures::{Stream, StreamExt};
 use understudy_dialect::{checkpoint, held_bytes, reserve};
 
+use super::repetition::{limit_repetition, with_batch_rows};
 use super::{Batches, Expression, Operation, Plan, Sink, with_like_inputs};
 
 /// A batch that stands for more than this, and for much more than it occupies, is cut up.
-const MAX_EXPANDED_BYTES: usize = 4 << 20;
+pub(super) const MAX_EXPANDED_BYTES: usize = 4 << 20;
 
 /// For a plan that is about to be run.
 pub(super) fn with_checkpoints(plan: &Plan) -> Result<Plan> {
@@ -40,11 +41,16 @@ pub(super) fn with_checkpoints(plan: &Plan) -> Result<Plan> {
 fn rewrite(plan: &Plan, is_beneath_sink: bool) -> Result<Plan> {
     let is_sinks_own = is_beneath_sink && plan.is::<ProjectionExec>();
     let rewrite_input = |input| rewrite(input, is_sinks_own || Sink::of(plan).is_some());
-    let inputs = plan.children().into_iter().map(rewrite_input).collect::<Result<Vec<_>>>()?;
+    let mut inputs = plan.children().into_iter().map(rewrite_input).collect::<Result<Vec<_>>>()?;
+    let batch_rows = limit_repetition(plan, &mut inputs)?;
     let is_unchanged = plan.children().into_iter().zip(&inputs).all(|(old, new)| Arc::ptr_eq(old, new));
     let node =
         with_checked_filter(if is_unchanged { plan.clone() } else { with_like_inputs(plan, inputs)? })?;
-    Ok(if !is_sinks_own && needs_checking(plan) { Checked.in_place_of(plan, vec![node]) } else { node })
+    Ok(if !is_sinks_own && needs_checking(plan) {
+        Checked { batch_rows }.in_place_of(plan, vec![node])
+    } else {
+        node
+    })
 }
 
 /// Whether a node may give more batches than it takes, or ones that stand for more.
@@ -93,12 +99,19 @@ fn with_checked_filter(plan: Plan) -> Result<Plan> {
 
 /// Passes its input on. Being one of our nodes, it takes turns and gives [safe batches](in_safe_batches).
 #[derive(Debug)]
-pub(super) struct Checked;
+pub(super) struct Checked {
+    /// For an input that must make smaller batches than usual.
+    batch_rows: Option<usize>,
+}
 
 impl Operation for Checked {
     const NAME: &str = "Checked";
 
     fn run(self: Arc<Self>, inputs: &[Plan], _: SchemaRef, context: Arc<TaskContext>) -> Result<Batches> {
+        let context = match self.batch_rows {
+            Some(rows) => with_batch_rows(&context, rows)?,
+            None => context,
+        };
         Ok(inputs[0].execute(0, context)?)
     }
 }

@@ -1,7 +1,7 @@
-//! Bounds on the nodes of DataFusion that take memory without asking the pool.
+//! Bounds on DataFusion's windows, which take memory without asking the pool.
 //!
-//! A window keeps rows until it can answer for them, and one over whole partitions keeps its entire input. A join of
-//! every row with every other copies one side's arrays for each row of a batch of the other.
+//! A window keeps rows until it can answer for them, and one over whole partitions keeps its entire input. It also
+//! gives each row its own copy of its answer.
 
 use std::collections::VecDeque;
 use std::fmt;
@@ -13,27 +13,24 @@ use datafusion::arrow::datatypes::{DataType, SchemaRef};
 use datafusion::common::Result;
 use datafusion::execution::TaskContext;
 use datafusion::execution::memory_pool::{MemoryConsumer, MemoryReservation};
-use datafusion::physical_plan::joins::{CrossJoinExec, NestedLoopJoinExec};
-use datafusion::physical_plan::windows::{BoundedWindowAggExec, WindowAggExec};
+use datafusion::physical_expr::window::StandardWindowExpr;
+use datafusion::physical_expr_common::physical_expr::is_volatile;
+use datafusion::physical_plan::WindowExpr;
+use datafusion::physical_plan::windows::{BoundedWindowAggExec, WindowAggExec, WindowUDFExpr};
 use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 
+use super::repetition::widest_value;
 use super::{Batches, Expression, Given, Operation, Plan, with_like_inputs};
 
 /// Whole partitions are computed as soon as they make this many rows.
 const ROWS_AT_A_TIME: usize = 8192;
-const ROWS_TO_MEET_AN_ARRAY: usize = 16;
 
 /// For a plan that is about to be run.
 pub(super) fn within_memory(plan: &Plan) -> Result<Plan> {
-    let mut inputs = plan.children().into_iter().map(within_memory).collect::<Result<Vec<_>>>()?;
+    let inputs = plan.children().into_iter().map(within_memory).collect::<Result<Vec<_>>>()?;
     if plan.is::<WindowAggExec>() || plan.is::<BoundedWindowAggExec>() {
         return Ok(Window(plan.clone()).in_place_of(plan, inputs));
-    }
-    let has_arrays =
-        |side: &Plan| side.schema().fields().iter().any(|it| matches!(it.data_type(), DataType::List(_)));
-    if (plan.is::<CrossJoinExec>() || plan.is::<NestedLoopJoinExec>()) && has_arrays(&inputs[0]) {
-        inputs[1] = Trickle.in_place_of(&inputs[1], vec![inputs[1].clone()]);
     }
     let is_unchanged = plan.children().into_iter().zip(&inputs).all(|(old, new)| Arc::ptr_eq(old, new));
     if is_unchanged { Ok(plan.clone()) } else { with_like_inputs(plan, inputs) }
@@ -42,12 +39,48 @@ pub(super) fn within_memory(plan: &Plan) -> Result<Plan> {
 #[derive(Debug)]
 struct Window(Plan);
 
+impl Window {
+    /// Those that may give many rows the same long value of their argument, as `first_value` and `max` do.
+    fn repeating_functions(&self) -> Result<Vec<Arc<dyn WindowExpr>>> {
+        let functions =
+            match (self.0.downcast_ref::<WindowAggExec>(), self.0.downcast_ref::<BoundedWindowAggExec>()) {
+                (Some(whole), _) => whole.window_expr(),
+                (_, Some(bounded)) => bounded.window_expr(),
+                _ => &[],
+            };
+        let shifts = |function: &Arc<dyn WindowExpr>| {
+            let standard = function.as_any().downcast_ref::<StandardWindowExpr>();
+            let builtin =
+                standard.and_then(|it| it.get_standard_func_expr().as_any().downcast_ref::<WindowUDFExpr>());
+            builtin.is_some_and(|builtin| matches!(builtin.fun().name(), "lag" | "lead"))
+        };
+        let mut repeating = Vec::new();
+        for function in functions {
+            let is_long = matches!(
+                function.field()?.data_type(),
+                DataType::Utf8View | DataType::BinaryView | DataType::List(_)
+            );
+            // Computing a volatile argument a second time could be noticed.
+            if is_long && !shifts(function) && !function.expressions().iter().any(is_volatile) {
+                repeating.push(function.clone());
+            }
+        }
+        Ok(repeating)
+    }
+}
+
 impl Operation for Window {
     const NAME: &str = "Window";
 
     fn run(self: Arc<Self>, inputs: &[Plan], _: SchemaRef, context: Arc<TaskContext>) -> Result<Batches> {
         let reservation = MemoryConsumer::new(Self::NAME).register(context.memory_pool());
-        let held = Arc::new(Mutex::new(Held { reservation, batches: VecDeque::new(), answered: 0 }));
+        let held = Arc::new(Mutex::new(Held {
+            reservation,
+            batches: VecDeque::new(),
+            answered: 0,
+            repeating: self.repeating_functions()?,
+            widest_answer: 0,
+        }));
         let (input, holder) = (inputs[0].clone(), held.clone());
         let rows = input.execute(0, context.clone())?.map(move |batch| holder.lock().take_in(batch?)).boxed();
         let pieces = match self.0.downcast_ref::<WindowAggExec>() {
@@ -71,6 +104,8 @@ struct Held {
     /// The rows and the bytes of each.
     batches: VecDeque<(usize, usize)>,
     answered: usize,
+    repeating: Vec<Arc<dyn WindowExpr>>,
+    widest_answer: usize,
 }
 
 impl Held {
@@ -80,6 +115,13 @@ impl Held {
             2 * batch.columns().iter().map(|column| understudy_dialect::held_bytes(column)).sum::<usize>();
         self.reservation.try_grow(bytes)?;
         self.batches.push_back((batch.num_rows(), bytes));
+        let arguments = self.repeating.iter().map(|function| function.evaluate_args(&batch));
+        let widest = arguments.collect::<Result<Vec<_>>>()?.iter().flatten().map(widest_value).sum();
+        self.widest_answer = self.widest_answer.max(widest);
+        if self.widest_answer > 0 {
+            let unanswered = self.batches.iter().map(|(rows, _)| rows).sum::<usize>() - self.answered;
+            understudy_dialect::reserve(self.widest_answer * unanswered)?;
+        }
         Ok(batch)
     }
 
@@ -122,31 +164,7 @@ fn start_of_last_partition(batch: &RecordBatch, keys: &[Expression]) -> Result<O
     Ok(partition(&columns)?.ranges().last().map(|rows| rows.start))
 }
 
-/// The same rows, a few at a time.
-#[derive(Debug)]
-struct Trickle;
-
-impl Operation for Trickle {
-    const NAME: &str = "Trickle";
-
-    fn run(self: Arc<Self>, inputs: &[Plan], _: SchemaRef, context: Arc<TaskContext>) -> Result<Batches> {
-        let slices = |batch: RecordBatch| {
-            let starts = (0..batch.num_rows()).step_by(ROWS_TO_MEET_AN_ARRAY);
-            stream::iter(
-                starts.map(move |at| Ok(batch.slice(at, ROWS_TO_MEET_AN_ARRAY.min(batch.num_rows() - at)))),
-            )
-        };
-        Ok(inputs[0].execute(0, context)?.map_ok(slices).try_flatten().boxed())
-    }
-}
-
 impl fmt::Display for Window {
-    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.write_str(Self::NAME)
-    }
-}
-
-impl fmt::Display for Trickle {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         formatter.write_str(Self::NAME)
     }

@@ -22,6 +22,7 @@ mod parallel;
 mod per_part;
 mod picked;
 mod ranged_join;
+mod repetition;
 mod scan;
 mod sift;
 mod sink;

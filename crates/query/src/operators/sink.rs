@@ -10,7 +10,7 @@ use datafusion::common::Result;
 use datafusion::execution::TaskContext;
 use datafusion::execution::memory_pool::MemoryConsumer;
 use futures::future::poll_fn;
-use futures::{FutureExt, StreamExt, TryStreamExt};
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use understudy_rows::{ColumnType, TableShape};
 use understudy_transaction::{BulkAction, BulkGrant, BulkWriter};
@@ -18,7 +18,7 @@ use understudy_transaction::{BulkAction, BulkGrant, BulkWriter};
 use super::bad_row::Computation;
 use super::ranged_join::with_ranged_joins;
 use super::spilled_join::with_spilled_joins;
-use super::{Batches, Operation, Plan};
+use super::{Batches, Operation, Plan, in_safe_batches};
 use crate::failure::Failure;
 use crate::lanes::Lane;
 use crate::node::{Node, provided};
@@ -139,13 +139,16 @@ impl Pouring {
         while rows_left > 0 {
             let Some(batch) = self.batches.try_next().await? else { return Ok(true) };
             rows_left = rows_left.saturating_sub(batch.num_rows());
-            let batch = self.computation.run(&batch, &self.key)?;
-            for output in &self.sink.outputs {
-                let mut rows = batch.project(&output.columns)?;
-                if let Some(when) = output.when {
-                    rows = filter_record_batch(&rows, batch.column(when).as_boolean())?;
+            let mut computed =
+                in_safe_batches(stream::iter([self.computation.run(&batch, &self.key)]).boxed());
+            while let Some(batch) = computed.try_next().await? {
+                for output in &self.sink.outputs {
+                    let mut rows = batch.project(&output.columns)?;
+                    if let Some(when) = output.when {
+                        rows = filter_record_batch(&rows, batch.column(when).as_boolean())?;
+                    }
+                    self.writer.write(output.action, rows).await.map_err(Failure::Transaction)?;
                 }
-                self.writer.write(output.action, rows).await.map_err(Failure::Transaction)?;
             }
         }
         Ok(false)

@@ -1,11 +1,12 @@
 //! Which worker runs which task, and when to stop trying.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use tokio::time::{Instant, sleep};
+use understudy_dialect::SqlState;
 use understudy_host::HUNG_AFTER;
-use understudy_placement::{Epoch, Map, Roles, SliceId, WorkerId};
+use understudy_placement::{Epoch, Incarnation, Map, Roles, SliceId, WorkerId};
 use understudy_transaction::TransactionError;
 
 use super::Room;
@@ -24,6 +25,10 @@ const LEAST_PATIENCE: Duration = Duration::from_secs(2);
 /// Failures further apart than this had progress between them.
 const STREAK_GAP: Duration = Duration::from_secs(3);
 
+/// A query is sent back to a worker that has died under it only if the other copy has failed it as often. If it
+/// then sees that worker die this many times, it is taken for the cause. A rolling restart counts once.
+const MAX_DEATHS_OF_A_WORKER: usize = 3;
+
 /// A query that is there whenever a worker dies may well be the cause.
 const MOST_STREAKS: usize = 20;
 const PAUSE: Duration = Duration::from_millis(50);
@@ -37,6 +42,8 @@ pub(crate) struct Setbacks {
     /// When the present run of failures began, and its latest.
     streak: Option<(Instant, Instant)>,
     streaks: usize,
+    /// The processes of each worker that have been lost while they had its tasks.
+    lost: BTreeMap<WorkerId, BTreeSet<Incarnation>>,
     /// Whether to do without kept rows.
     pub wary: bool,
     pub room: Room,
@@ -94,6 +101,15 @@ impl Setbacks {
         *self.failures.entry(worker).or_default() += 1;
     }
 
+    /// Notes that `worker` has been lost, and gives how many of its processes have been.
+    fn count_deaths(&mut self, node: &Node, worker: WorkerId) -> usize {
+        let map = node.council.map();
+        let mut copies = map.layout.slices().iter().flat_map(|slice| map.roles(slice.id).copies());
+        let lost = self.lost.entry(worker).or_default();
+        lost.extend(copies.find(|copy| copy.worker == worker).map(|copy| copy.incarnation));
+        lost.len()
+    }
+
     /// Returns when it is time to try again. Gives the error for the client instead if that would not help: above all,
     /// if the copies of one of `slices` are down.
     pub async fn recover(
@@ -105,6 +121,12 @@ impl Setbacks {
         let Some(culprit) = failure.culprit() else { return Err(failure) };
         tracing::debug!(%failure, "a query goes on without a worker");
         self.avoid(culprit);
+        if matches!(failure, Failure::Lost(_)) && self.count_deaths(node, culprit) >= MAX_DEATHS_OF_A_WORKER {
+            let message =
+                format!("{culprit} has died {MAX_DEATHS_OF_A_WORKER} times while running this query");
+            let detail = "The query may be the cause, so it is not tried again.";
+            return Err(Failure::Sql(SqlState::SYSTEM_ERROR.error(message).with_detail(detail)));
+        }
         let now = Instant::now();
         let began = match self.streak {
             Some((began, latest)) if now - latest < STREAK_GAP => began,

@@ -25,7 +25,7 @@ use crate::keyed::{Compiler, Keyed};
 use crate::syntax::Command;
 
 /// The binder and the optimizer clone trees freely, and name each expression by printing it, constants and all.
-pub const PLAN_COPIES: usize = 3;
+pub const PLAN_COPIES: usize = 2;
 
 #[derive(Debug)]
 pub struct Plan {

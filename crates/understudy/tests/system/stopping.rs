@@ -228,3 +228,30 @@ async fn statements_that_never_yield_hold_up_no_login_commit_or_query() {
         assert!(nodes.processor_time() - before < MAX_AFTERWARDS * threads as u32);
     }
 }
+
+/// The test plays the part of a query that kills whichever worker runs it.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_query_under_which_workers_keep_dying_is_given_up() {
+    let (system, client, _) = start().await;
+    let sql = format!("SELECT {SLOW} FROM kv WHERE v <> ''");
+    let query = tokio::spawn(async move { client.batch_execute(&sql).await });
+    let mut deaths = 0;
+    while !query.is_finished() {
+        for name in ["worker-0", "worker-1"] {
+            let worker = Nodes(vec![system.node(name)["pid"].as_i64().unwrap()]);
+            let before = worker.processor_time();
+            while !worker.are_idle().await && worker.processor_time() - before < UNDER_WAY {}
+            if worker.processor_time() - before >= UNDER_WAY {
+                system.kill(name);
+                system.launch(name);
+                system.wait_until_serving();
+                deaths += 1;
+            }
+        }
+        assert!(deaths <= 12, "the query is still being tried");
+    }
+    let error = query.await.unwrap().unwrap_err();
+    let error = error.as_db_error().unwrap();
+    assert!(error.code().code() == "58000" && error.message().contains("has died 3 times"), "{error:?}");
+    assert!(deaths >= 3, "it was given up after {deaths} failovers");
+}
