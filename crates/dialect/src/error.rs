@@ -212,6 +212,7 @@ impl SqlError {
     fn from_flattened(text: &str) -> Option<SqlError> {
         let (before, after) = text.rsplit_once(CODE_MARK)?;
         let message = before.rsplit_once("External error: ").map_or(before, |(_, message)| message);
+        let message = message.strip_prefix("Arrow error: Io error: ").unwrap_or(message);
         Some(SqlState::new(after.get(..5)?).error(message))
     }
 }

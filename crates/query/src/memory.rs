@@ -16,7 +16,7 @@ use datafusion::execution::memory_pool::{
     MemoryConsumer, MemoryLimit, MemoryPool, MemoryReservation, human_readable_size,
 };
 use parking_lot::Mutex;
-use understudy_dialect::{CROWDED_OUT, SqlError, checkpoint};
+use understudy_dialect::{CROWDED_OUT, SqlError, SqlState, checkpoint, reserve};
 use understudy_placement::NodeId;
 
 use crate::UserId;
@@ -97,6 +97,13 @@ impl MemoryPool for Pool {
     fn try_grow(&self, reservation: &MemoryReservation, additional: usize) -> Result<()> {
         // The only call that some operators make to our code for a long time.
         checkpoint()?;
+        if reservation.consumer().can_spill() && reservation.size() > self.capacity / 16 {
+            // Spilling makes a sorted copy first, so it must begin while there is room for that.
+            reserve(reservation.size() + additional).map_err(|error| match error.state {
+                SqlState::OUT_OF_MEMORY => DataFusionError::ResourcesExhausted(error.message),
+                _ => error.into(),
+            })?;
+        }
         let ceiling = self.ceiling(reservation, additional);
         let grow_upto = |ceiling: usize| {
             let grown = |reserved: usize| {

@@ -1,7 +1,7 @@
 //! The allocator, chosen as the process starts.
 //!
-//! mimalloc is the faster, but it keeps pages for each size in each thread. For a worker with little memory that is
-//! most of what it has, so such a worker uses the C library's, with all of its threads sharing a few heaps.
+//! mimalloc is the faster, but it keeps pages for each size in each thread. For a node with little memory that is
+//! most of what it has, so such a node uses the C library's, with all of its threads sharing a few heaps.
 
 #![allow(unsafe_code)]
 
@@ -13,12 +13,15 @@ use std::sync::OnceLock;
 
 use mimalloc::MiMalloc;
 use nix::unistd::{SysconfVar, sysconf};
+use understudy_placement::NodeId;
 
 /// If this is in the environment, the C library's allocator is used.
 const FRUGAL: &CStr = c"UNDERSTUDY_FRUGAL";
 
-pub fn make_frugal(command: &mut Command) {
-    command.env(OsStr::from_bytes(FRUGAL.to_bytes()), "1").env("MALLOC_ARENA_MAX", "2");
+pub fn make_frugal(command: &mut Command, node: NodeId) {
+    // A gateway has many more busy threads, which would queue for two heaps.
+    let heaps = if matches!(node, NodeId::Gateway(_)) { "16" } else { "2" };
+    command.env(OsStr::from_bytes(FRUGAL.to_bytes()), "1").env("MALLOC_ARENA_MAX", heaps);
     // Left to itself the library raises both, until large buffers lie among small ones and are never given back.
     command.env("MALLOC_MMAP_THRESHOLD_", "262144").env("MALLOC_TRIM_THRESHOLD_", "1048576");
 }

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use bytesize::ByteSize;
 use serde::{Deserialize, Serialize};
+use understudy_placement::NodeId;
 use understudy_sql::parse_milliseconds;
 
 const LEAST_BUDGET: ByteSize = ByteSize::mib(1);
@@ -143,9 +144,14 @@ impl Settings {
         self.max_connections.map_or(DEFAULT_MAX_CONNECTIONS, |limit| limit.get() as usize)
     }
 
-    /// Whether the operator has given workers so little that keeping to it matters more than speed.
-    pub fn has_little_memory(&self) -> bool {
-        self.worker_memory.is_some_and(|size| size.0.as_u64() < bytesize::GIB)
+    /// Whether the operator has given this node so little that keeping to it matters more than speed.
+    pub fn has_little_memory(&self, node: NodeId) -> bool {
+        let setting = match node {
+            NodeId::Worker(_) => self.worker_memory,
+            NodeId::Gateway(_) => self.gateway_memory,
+            NodeId::Council(_) | NodeId::Operator => None,
+        };
+        setting.is_some_and(|size| size.0.as_u64() < bytesize::GIB)
     }
 
     pub fn undo_budget_bytes(&self) -> u64 {

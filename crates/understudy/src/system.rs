@@ -182,8 +182,8 @@ impl System {
         if !self.has_own_session(node) {
             command.process_group(0);
         }
-        if matches!(node, NodeId::Worker(_)) && self.topology.settings.has_little_memory() {
-            allocator::make_frugal(&mut command);
+        if self.topology.settings.has_little_memory(node) {
+            allocator::make_frugal(&mut command, node);
         } else {
             // Memory that one large query gives back is soon wanted by the next, and the kernel would clear it again.
             command.env("MIMALLOC_PURGE_DELAY", "10000");

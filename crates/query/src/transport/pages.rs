@@ -13,6 +13,7 @@ use datafusion::arrow::record_batch::RecordBatchOptions;
 use datafusion::common::Result;
 use futures::{Stream, StreamExt};
 use tokio::time::{Instant, timeout_at};
+use understudy_dialect::{held_bytes, reserve};
 use understudy_placement::WorkerId;
 
 use super::{Count, FragmentId, Page, Tally};
@@ -112,6 +113,8 @@ impl Encoder {
 
 /// A few views can pin the buffers of a whole segment, and Arrow would send them all.
 pub(crate) fn compact(batch: &RecordBatch) -> Result<RecordBatch> {
+    // For this copy, and the one that encoding it makes.
+    reserve(2 * batch.columns().iter().map(|column| held_bytes(column)).sum::<usize>())?;
     let compact = |column: &ArrayRef| match column.data_type() {
         DataType::Utf8View => Arc::new(column.as_string_view().gc()) as ArrayRef,
         DataType::BinaryView => Arc::new(column.as_binary_view().gc()),

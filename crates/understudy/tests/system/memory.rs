@@ -1,6 +1,8 @@
 //! All memory is counted: greedy statements and sessions are refused, and no process outgrows its setting.
 
-use futures::future::join_all;
+use futures::future::{join_all, select_all};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
 use tokio_postgres::Client;
 
 use crate::support::{System, refusal, rows};
@@ -37,6 +39,9 @@ fn list(count: usize, item: impl Fn(usize) -> String) -> String {
     Vec::from_iter((0..count).map(item)).join(", ")
 }
 
+const LONG_ARRAY: &str =
+    "(SELECT count(*) % 2 AS k, array_agg(n) AS a FROM generate_series(1::int8, 1000000) n) long";
+
 fn greedy_statements() -> Vec<String> {
     vec![
         format!(
@@ -51,6 +56,21 @@ fn greedy_statements() -> Vec<String> {
         format!("SELECT 1{}", " ".repeat(50 << 20)),
         format!("SELECT count(*) FROM t WHERE id IN ({})", list(3_000_000, |n| n.to_string())),
         format!("SELECT length('{}')", "x".repeat(150 << 20)),
+        // Huge groups, which must be put together again after they have spilled.
+        "SELECT length(string_agg(repeat('x', 20000) || id, ',')) FROM t GROUP BY id % 2".to_owned(),
+        "SELECT cardinality(array_agg(DISTINCT repeat('x', 20000) || id)) FROM t GROUP BY id % 2".to_owned(),
+        // One value, copied for each of many rows in a single step.
+        format!("SELECT max(cardinality(a) + n) FROM (SELECT a, unnest(a) AS n FROM {LONG_ARRAY}) each"),
+        format!("SELECT max(cardinality(a) + id) FROM t JOIN {LONG_ARRAY} ON k = id % 2"),
+        format!("SELECT max(cardinality(a) + id) FROM t, {LONG_ARRAY}"),
+        "SELECT first_value(repeat('x', CASE id WHEN 1 THEN 5000000 ELSE 1 END)) OVER (ORDER BY id) FROM t"
+            .to_owned(),
+        // One text, taken apart into very many values.
+        "SELECT ('{' || repeat('1,', 10000000) || id || '}')::text[] FROM t WHERE id < 2".to_owned(),
+        "SELECT ('[' || repeat('1,', 10000000) || id || ']')::jsonb FROM t WHERE id < 2".to_owned(),
+        "SELECT string_to_array(repeat(',', 20000000) || id, ',') FROM t WHERE id < 2".to_owned(),
+        "WITH RECURSIVE s(x) AS (SELECT 'a' UNION ALL SELECT x || x FROM s) SELECT max(length(x)) FROM s"
+            .to_owned(),
     ]
 }
 
@@ -73,7 +93,9 @@ async fn many_greedy_sessions_share_one_limit() {
     for sql in greedy_statements().into_iter().filter(|sql| sql.len() < 30 << 20) {
         let ask = async |_| system.connect().await.batch_execute(&sql).await.unwrap_err();
         for error in join_all((0..8).map(ask)).await {
-            assert_eq!(error.code().map(|code| code.code()), Some("53200"), "{sql:.200}: {error:?}");
+            // A session that holds too much while it waits is ended, perhaps before it has sent its whole text.
+            let is_refused = error.as_db_error().is_none_or(|error| error.code().code() == "53200");
+            assert!(is_refused, "{sql:.200}: {error:?}");
         }
         system.assert_within_memory(&sql);
     }
@@ -126,4 +148,94 @@ async fn a_session_keeps_only_its_share_and_can_give_it_back() {
         assert_eq!(rows(&client, "SELECT id FROM t WHERE id = 1").await, ["1"]);
     }
     assert_eq!(refusal(&client, "EXECUTE p0").await.0, "26000");
+}
+
+/// These stand for far more memory than they need to have at once.
+#[tokio::test(flavor = "multi_thread")]
+async fn repeated_values_go_a_few_rows_at_a_time() {
+    let (system, client) = start().await;
+    let doubling = list(40, |n| format!("c{} AS (SELECT x = x AS x FROM c{n})", n + 1));
+    let cases = [
+        ("SELECT count(DISTINCT CASE WHEN id > 0 THEN repeat('x', 50000) END) FROM t".to_owned(), "1"),
+        ("SELECT count(*) FROM t WHERE cardinality(string_to_array(repeat('a,', 2000), ',') || id::text) > 1".to_owned(), "20000"),
+        (format!("SELECT max(cardinality(ARRAY[{}])) FROM t", list(2000, |_| "id".to_owned())), "2000"),
+        (format!("SELECT count(*) FROM (SELECT FROM t WHERE id <= 4000 GROUP BY CUBE({})) sets", list(11, |n| format!("id / {}", 10000 + n))), "2048"),
+        (format!("WITH c0 AS (SELECT id > 1 AS x FROM t), {doubling} SELECT count(*) FROM c40 WHERE x"), "20000"),
+    ];
+    for (sql, answer) in cases {
+        assert_eq!(rows(&client, &sql).await, [answer]);
+        system.assert_within_memory(&sql);
+    }
+    rows(&client, "CREATE TEMP TABLE wide AS SELECT id, repeat('x', 50000) AS long FROM t WHERE id <= 10000")
+        .await;
+    system.assert_within_memory("a write of one long text for each row");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn many_different_statements_do_not_fill_the_plan_cache() {
+    let (system, client) = start().await;
+    let values = list(150, |n| format!("({n}, $1::int + {n})"));
+    for n in 0..600 {
+        client.prepare(&format!("INSERT INTO t VALUES {values}, (-{n}, 0)")).await.unwrap();
+    }
+    system.assert_within_memory("600 statements");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn clients_that_stall_with_large_messages_lose_their_memory() {
+    let (system, client) = start().await;
+    let mut sockets = Vec::new();
+    // Each size fits in what the earlier ones have left, and together they would leave nearly nothing.
+    for mebibytes in [60u32, 50, 36, 26, 20, 15, 11, 8, 6, 5] {
+        let mut socket = TcpStream::connect(("127.0.0.1", system.port)).await.unwrap();
+        let login = b"\0\x03\0\0user\0understudy\0database\0understudy\0\0";
+        socket.write_all(&[&(login.len() as u32 + 4).to_be_bytes()[..], login].concat()).await.unwrap();
+        socket.write_all(&[&b"Q"[..], &(mebibytes << 20).to_be_bytes()].concat()).await.unwrap();
+        // More than the kernel's buffers hold, so the gateway has begun on it.
+        _ = socket.write_all(&vec![b' '; (mebibytes as usize - 1) << 20]).await;
+        sockets.push(socket);
+    }
+    let last_words = |mut socket: TcpStream| {
+        Box::pin(async move {
+            let mut said = Vec::new();
+            _ = socket.read_to_end(&mut said).await;
+            String::from_utf8_lossy(&said).into_owned()
+        })
+    };
+    let (said, ..) = select_all(sockets.into_iter().map(last_words)).await;
+    assert!(said.contains("53200") && said.contains("gateway_memory"), "{said}");
+    assert_eq!(rows(&client, "SELECT count(*) FROM t").await, ["20000"]);
+    system.assert_within_memory("stalled messages");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn no_statement_overflows_a_stack() {
+    let (system, client) = start().await;
+    let nested = |open: &str, middle: &str, close: &str| {
+        [open.repeat(4000), middle.to_owned(), close.repeat(4000)].concat()
+    };
+    let joins = String::from_iter((0..2400).map(|n| format!("JOIN t t{n} ")));
+    let chain = list(2400, |n| format!("c{} AS (SELECT x + 1 AS x FROM c{n})", n + 1));
+    let statements = [
+        format!("SELECT {}'1'", "interval ".repeat(6000)),
+        format!("SELECT {}(1{} +)", "interval ".repeat(1200), " + 1".repeat(8000)),
+        format!("SELECT 1{} FROM t", format!("{}+t.when", "+1".repeat(5000)).repeat(30)),
+        format!("SELECT 1{}", format!("{}+CASE WHEN true THEN 1 END", "+1".repeat(5000)).repeat(30)),
+        format!("SELECT FROM t {}ON true", "JOIN t ".repeat(4900)),
+        format!("SELECT FROM t {joins}{}", "ON true ".repeat(2400)),
+        format!("SELECT FROM {}", nested("(", "t", ")")),
+        format!("SELECT {}", nested("ARRAY[", "1", "]")),
+        format!("SELECT NULL::{}", nested("array<", "int", ">")),
+        format!("SELECT 1{}", "::int".repeat(4900)),
+        format!("{}SELECT 1", "EXPLAIN ".repeat(50000)),
+        format!("WITH c0 AS (SELECT id AS x FROM t), {chain} SELECT max(x) FROM c2400"),
+        "SELECT (repeat('[', 100000) || repeat(']', 100000))::jsonb".to_owned(),
+        "SELECT 'a' ~ (repeat('(', 100000) || 'a' || repeat(')', 100000))".to_owned(),
+    ];
+    for sql in statements {
+        let error = client.batch_execute(&sql).await.unwrap_err();
+        let code = error.code().map(|code| code.code());
+        assert!(matches!(code, Some("54001" | "42601" | "2201B")), "{sql:.100}: {error:?}");
+        system.assert_within_memory(&sql);
+    }
 }

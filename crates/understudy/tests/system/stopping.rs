@@ -189,6 +189,10 @@ async fn a_gateways_own_computing_stops() {
         format!("CREATE TABLE checked (v text CHECK ({SLOW} <> '')); INSERT INTO checked VALUES ('a')"),
         format!("ALTER TABLE kv ADD w text DEFAULT {constant}"),
         format!("CREATE VIEW slow AS SELECT {constant}"),
+        "SELECT string_to_array(repeat('a,', 500000) || 'b', ',') @> string_to_array(repeat('b,', 500000) || 'b', ',')".to_owned(),
+        "SELECT ('[' || repeat('0,', 300000) || '1]')::jsonb @> ('[' || repeat('1,', 300000) || '1]')::jsonb".to_owned(),
+        // The binder compares each aggregate with all the others.
+        format!("SELECT {} FROM r", Vec::from_iter((0..100_000).map(|n| format!("max(i + {n})"))).join(", ")),
         "SELECT ltrim(repeat('a', 3000000), repeat('é', 3000000) || 'a')".to_owned(),
     ];
     all_stop(&system, &nodes, "", &statements).await;
