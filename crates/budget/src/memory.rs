@@ -16,8 +16,9 @@ use crate::{Budget, heap_bytes};
 /// A statement may hold this many times what is still free.
 const TIMES_FREE: usize = 4;
 /// Between two checkpoints a statement may copy all that it holds, as when a table doubles. Even then the heap
-/// passes the limit by no more than this fraction.
+/// passes the limit by no more than this fraction, or on a very small node this many bytes.
 const OVERSHOOT_SHARE: usize = 8;
+const MIN_OVERSHOOT_BYTES: usize = 16 << 20;
 /// No statement is refused this much, so that short ones go on while the node is full.
 const MIN_STATEMENT_BYTES: usize = 512 << 10;
 
@@ -111,7 +112,8 @@ pub(crate) fn admit(held: usize, more: usize) -> Result<Reservation, OutOfMemory
     let held_by_others = heap_bytes().saturating_sub(held) + reserved_by_others;
     let free_without_it = limit.bytes.saturating_sub(held_by_others);
     let leaving_some_free = free_without_it / (TIMES_FREE + 1) * TIMES_FREE;
-    let with_room_to_double = (free_without_it + limit.bytes / OVERSHOOT_SHARE) / 2;
+    let with_room_to_double =
+        (free_without_it + (limit.bytes / OVERSHOOT_SHARE).max(MIN_OVERSHOOT_BYTES)) / 2;
     let allowed_bytes = leaving_some_free.min(with_room_to_double).max(MIN_STATEMENT_BYTES);
     let needed_bytes = held.saturating_add(more);
     if needed_bytes <= allowed_bytes {

@@ -95,6 +95,10 @@ impl MemoryPool for Pool {
     }
 
     fn try_grow(&self, reservation: &MemoryReservation, additional: usize) -> Result<()> {
+        // Callers that ask for less and less rely on this to end their loops.
+        if additional == 0 {
+            return Ok(());
+        }
         // The only call that some operators make to our code for a long time.
         checkpoint()?;
         if reservation.consumer().can_spill() && reservation.size() > self.capacity / 16 {
@@ -106,9 +110,7 @@ impl MemoryPool for Pool {
         }
         let ceiling = self.ceiling(reservation, additional);
         let grow_upto = |ceiling: usize| {
-            let grown = |reserved: usize| {
-                reserved.checked_add(additional).filter(|&total| total <= ceiling || additional == 0)
-            };
+            let grown = |reserved: usize| reserved.checked_add(additional).filter(|&total| total <= ceiling);
             self.reserved.try_update(Ordering::Relaxed, Ordering::Relaxed, grown)
         };
         let grown =
@@ -144,6 +146,7 @@ impl fmt::Display for Pool {
 mod tests {
     use std::sync::Arc;
 
+    use understudy_budget::Budget;
     use understudy_placement::WorkerId;
 
     use super::*;
@@ -160,5 +163,14 @@ mod tests {
         let _others = Vec::from_iter((2..).map_while(|user| reserve(user, 1_000)));
         assert_eq!(pool.reserved(), 160_000);
         assert!(reserve(1, 1).is_none());
+    }
+
+    #[test]
+    fn a_stopped_statement_is_refused_everything_but_nothing() {
+        let pool: Arc<dyn MemoryPool> = Arc::new(Pool::new(NodeId::Operator, 1 << 20));
+        let (reservation, stopped) =
+            (MemoryConsumer::new("test").register(&pool), Budget::until_dropped().budget());
+        assert!(stopped.run(|| reservation.try_grow(1)).is_err());
+        assert!(stopped.run(|| reservation.try_grow(0)).is_ok());
     }
 }

@@ -157,7 +157,7 @@ async fn repeated_values_go_a_few_rows_at_a_time() {
     let doubling = list(40, |n| format!("c{} AS (SELECT x = x AS x FROM c{n})", n + 1));
     let cases = [
         ("SELECT count(DISTINCT CASE WHEN id > 0 THEN repeat('x', 50000) END) FROM t".to_owned(), "1"),
-        ("SELECT count(*) FROM t WHERE cardinality(string_to_array(repeat('a,', 2000), ',') || id::text) > 1".to_owned(), "20000"),
+        ("SELECT count(*) FROM t WHERE cardinality((string_to_array(repeat('a,', 20000), ','))[id:id]) = 1".to_owned(), "20000"),
         (format!("SELECT max(cardinality(ARRAY[{}])) FROM t", list(2000, |_| "id".to_owned())), "2000"),
         (format!("SELECT count(*) FROM (SELECT FROM t WHERE id <= 4000 GROUP BY CUBE({})) sets", list(11, |n| format!("id / {}", 10000 + n))), "2048"),
         (format!("WITH c0 AS (SELECT id > 1 AS x FROM t), {doubling} SELECT count(*) FROM c40 WHERE x"), "20000"),

@@ -1,0 +1,104 @@
+//! Budgets under the real allocator, in a process whose limit is 256 MiB.
+
+use std::alloc::System;
+use std::sync::{Mutex, MutexGuard, mpsc};
+use std::thread;
+
+use understudy_budget::{
+    Budget, Counting, MemoryLimit, Stopped, catch_stop, check, heap_bytes, measured, or_unwind, reserve,
+    set_memory_limit, uncounted,
+};
+
+#[global_allocator]
+static ALLOCATOR: Counting<System> = Counting(System);
+
+const MIB: usize = 1 << 20;
+
+/// The tests share one heap, so they take turns.
+fn alone() -> MutexGuard<'static, ()> {
+    static TURN: Mutex<()> = Mutex::new(());
+    set_memory_limit(MemoryLimit {
+        bytes: 256 * MIB,
+        node: "node".into(),
+        setting: "memory",
+        trim_above: drop,
+    });
+    TURN.lock().unwrap_or_else(|poisoned| poisoned.into_inner())
+}
+
+fn unwatched() -> Budget {
+    Budget::watched(|_| None)
+}
+
+#[test]
+fn a_block_is_charged_to_its_maker_until_anybody_frees_it() {
+    let (_alone, maker, other) = (alone(), unwatched(), unwatched());
+    let (mut kept, shared) = maker.run(|| (vec![0u8; MIB], uncounted(|| vec![0u8; MIB])));
+    assert_eq!(maker.bytes() / MIB, 1);
+    other.run(|| kept.reserve_exact(2 * MIB));
+    assert_eq!((maker.bytes(), other.bytes() / MIB), (0, 3));
+    thread::spawn(move || drop((kept, shared))).join().unwrap();
+    assert_eq!(other.bytes(), 0);
+}
+
+#[test]
+fn what_is_measured_outlives_its_budget_and_is_not_charged_to_it() {
+    let (_alone, budget) = (alone(), unwatched());
+    let (boxes, bytes) =
+        budget.run(|| measured(|| Vec::from_iter((0..10_000).map(|_| Box::new([0u8; 100])))));
+    assert!((1_000_000..1_300_000).contains(&bytes), "{bytes}");
+    assert_eq!(budget.bytes(), 0);
+    drop(budget);
+    drop(boxes);
+}
+
+#[test]
+fn the_heap_does_not_drift_as_threads_come_and_go() {
+    let (_alone, before) = (alone(), heap_bytes());
+    for _ in 0..500 {
+        let block = vec![0u8; 30_000];
+        thread::spawn(move || drop(block)).join().unwrap();
+    }
+    assert!(heap_bytes().abs_diff(before) < MIB);
+}
+
+#[test]
+fn greedy_statements_leave_room_for_a_small_one() {
+    let _alone = alone();
+    let take_all = |_| {
+        let (budget, mut blocks) = (unwatched(), Vec::new());
+        budget.run(|| {
+            while reserve(MIB).is_ok() {
+                blocks.push(vec![0u8; MIB]);
+            }
+        });
+        (budget, blocks)
+    };
+    let greedy = Vec::from_iter((0..8).map(take_all));
+    let (first, blocks) = &greedy[0];
+    assert!((128..160).contains(&blocks.len()) && heap_bytes() <= 256 * MIB);
+    assert!(unwatched().run(|| reserve(MIB / 4)).is_ok());
+    // The first now holds more than its share.
+    assert!(matches!(first.run(check), Err(Stopped::OutOfMemory(_))));
+}
+
+#[test]
+fn work_unwinds_only_where_it_is_caught() {
+    let (_alone, stopped) = (alone(), Budget::until_dropped().budget());
+    stopped.run(|| or_unwind(check()));
+    assert!(matches!(stopped.run(|| catch_stop(|| or_unwind(check()))), Err(Stopped::Abandoned)));
+}
+
+#[test]
+fn a_task_that_never_yields_gives_up_its_runtimes_only_thread() {
+    let _alone = alone();
+    let runtime = tokio::runtime::Builder::new_multi_thread().worker_threads(1).build().unwrap();
+    let (stop, (started, has_started)) = (Budget::until_dropped(), mpsc::channel());
+    let endless = runtime.spawn(stop.budget().attach(async move {
+        started.send(()).unwrap();
+        while check().is_ok() {}
+    }));
+    has_started.recv().unwrap();
+    runtime.spawn(async move { drop(stop) });
+    runtime.block_on(endless).unwrap();
+}
