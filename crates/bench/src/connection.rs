@@ -26,6 +26,7 @@ pub enum Isolation {
     ReadCommitted,
 }
 
+/// How to reach the server under test, and what kind of server it is.
 pub struct Server {
     pub engine: Engine,
     isolation: Isolation,
@@ -95,6 +96,7 @@ impl Server {
     }
 }
 
+/// A session that opens a new socket when it is used after the last one was closed.
 pub struct Connection {
     server: Arc<Server>,
     reads_only: bool,
@@ -150,8 +152,8 @@ impl Connection {
         self.link = None;
     }
 
-    /// PostgreSQL spares serializable readers much work if it is told that they only read. Understudy
-    /// needs no telling.
+    /// Tells PostgreSQL whether the session only reads, which spares its serializable readers much
+    /// work. Understudy does not need to be told.
     pub async fn declare_reads_only(&mut self, reads_only: bool) -> Result<(), Failure> {
         if self.server.engine == Engine::Postgres && self.reads_only != reads_only {
             self.command(&postgres_session(self.server.isolation, reads_only)).await?;

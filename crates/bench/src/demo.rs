@@ -1,4 +1,5 @@
-//! The bench as a first impression: a little data, some queries to try, and a short day with a death in it.
+//! A demonstration: a little data, some queries to try, and a short trading day in which a worker
+//! is killed.
 //!
 //! Everything here works on a running system, named by its directory, and must be called from the
 //! `understudy` program, which it runs again for `status` and `start`.
@@ -30,7 +31,8 @@ SELECT region, sum(amount) FROM sale_line JOIN store USING (store_id)
 WHERE sold_on = DATE '2026-12-31' GROUP BY region ORDER BY 2 DESC;
 
 -- The best sellers of the last two years.
-SELECT name, sum(quantity) FROM sale_line JOIN product USING (sku) GROUP BY name ORDER BY 2 DESC LIMIT 5;
+SELECT name, sum(quantity) FROM sale_line JOIN product USING (sku)
+GROUP BY name ORDER BY 2 DESC LIMIT 5;
 
 -- Which two workers hold one row of stock.
 SELECT primary_worker, fallback_worker FROM understudy.locate('stock', 7, 42);

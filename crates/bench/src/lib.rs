@@ -1,20 +1,24 @@
 //! A grocery chain's warehouse, as a benchmark that checks every answer.
 //!
-//! The bench is an ordinary PostgreSQL client, so the same run works on Understudy and on its peer. A run
-//! has five steps, and a module for each:
+//! The bench is an ordinary PostgreSQL client, so the same run works on Understudy and on
+//! PostgreSQL. The command line (`args`) is turned into a `plan`, and a run then has five steps:
 //!
 //! 1. `target` finds or starts a server.
-//! 2. `grocery` generates the chain's data from a seed, and loads it.
-//! 3. `drive` sends the analysts' `query` mix and the stores' `feed` on a schedule, runs the nightly batch,
-//!    kills or pauses nodes, and writes everything down in a `record`.
-//! 4. `check` explains every answer from that record, and compares the tables with it.
-//! 5. `report` gives the waits, for people, as JSON, or as a plot.
+//! 2. `grocery` generates the chain's data from a seed, and `load` loads it.
+//! 3. `drive` sends the analysts' `query` mix and the stores' `feed` on a schedule, runs the
+//!    nightly batch, kills or pauses nodes, and writes everything down in a `record`.
+//! 4. `check` verifies every answer against that record, and then the final contents of the tables.
+//! 5. `report` gives the latencies, which it calls *waits*, as a table, as JSON or as a plot.
 //!
-//! `faults` is a run of another kind, which measures little and checks the system's promises under failure.
-//! `cost` measures the server's processor time for each kind of request.
-//! `tpch` times the standard analytical queries instead of the chain's, beside DuckDB.
+//! There are four other commands:
 //!
-//! [`run`] is the whole of `understudy bench`. [`demo`] has the pieces of a short, friendly run.
+//! - `faults` checks the system's promises while nodes fail, and measures little.
+//! - `cost` measures the server's processor time for each kind of request.
+//! - `tpch` times the TPC-H queries, and compares them with DuckDB's.
+//! - `differential` sends random statements to Understudy and to PostgreSQL, and compares the
+//!   answers.
+//!
+//! [`run`] is the whole of `understudy bench`. [`demo`] has the pieces of a short demonstration.
 
 mod args;
 mod check;

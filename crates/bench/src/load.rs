@@ -162,8 +162,9 @@ async fn restore(
 /// The statement that puts back what an earlier run's feed sold, which is quicker than making all the stock again.
 fn restore_stock_sql() -> String {
     format!(
-        "UPDATE stock SET on_hand = stock.on_hand + sold.units FROM (SELECT store_id, sku, sum(quantity) AS units \
-         FROM sale_line WHERE sold_on = DATE '{}' AND receipt_id >= {} AND receipt_id < {} GROUP BY store_id, sku) sold \
+        "UPDATE stock SET on_hand = stock.on_hand + sold.units FROM (SELECT store_id, \
+         sku, sum(quantity) AS units FROM sale_line WHERE sold_on = DATE '{}' \
+         AND receipt_id >= {} AND receipt_id < {} GROUP BY store_id, sku) sold \
          WHERE sold.store_id = stock.store_id AND sold.sku = stock.sku",
         date(TODAY),
         Stream::Basket.first_receipt(),

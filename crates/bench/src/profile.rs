@@ -2,6 +2,7 @@
 
 use crate::grocery::Size;
 
+/// The size of a system and of its data, and the load that is put on it.
 #[derive(Clone, Copy)]
 pub struct Profile {
     pub size: Size,

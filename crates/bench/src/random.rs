@@ -1,8 +1,8 @@
-//! Randomness that never changes.
+//! Random numbers that are the same in every version of the bench.
 //!
-//! Figures are compared across versions, so a seed must give the same data for ever, which general-purpose
-//! generators do not promise. Any row must also be computable alone, without the rows before it, so values
-//! are hashes of where they sit rather than draws from a stream.
+//! Figures are compared across versions, so a seed must always give the same data, which
+//! general-purpose generators do not promise. Any row must also be computable without the rows
+//! before it, so each stream of values starts from a hash of its purpose and its position.
 
 use std::ops::RangeInclusive;
 

@@ -36,8 +36,8 @@ enum Trick {
 
 async fn run_through_proxy(workload: &str, trick: Trick) -> Report {
     let line = format!(
-        "bench {workload} --postgres --seed 4 --stores 20 --products 700 --sale-lines 40000 --analysts 3 \
-         --feeders 4 --warm-up 0s --quiet"
+        "bench {workload} --postgres --seed 4 --stores 20 --products 700 --sale-lines 40000 \
+         --analysts 3 --feeders 4 --warm-up 0s --quiet"
     );
     let Command::Workload(workload) = Bench::parse_from(line.split_whitespace()).args.command else {
         panic!("{line} is no workload")
@@ -84,7 +84,8 @@ async fn proxy(
                     return Ok(());
                 }
                 let mut request = std::mem::take(&mut request);
-                let turn = request.ends_with(b"COMMIT\0").then(|| commits.fetch_add(1, Ordering::Relaxed) % 5);
+                let is_commit = request.ends_with(b"COMMIT\0");
+                let turn = is_commit.then(|| commits.fetch_add(1, Ordering::Relaxed) % 5);
                 let length = request.len();
                 match (trick, turn) {
                     (Trick::LoseCommits, Some(0)) => return Ok(()),
@@ -92,7 +93,9 @@ async fn proxy(
                         server.write_all(&request).await?;
                         return server.read_u8().await.map(drop);
                     }
-                    (Trick::ForgetCommits, Some(0)) => request[length - 7..].copy_from_slice(b"ABORT \0"),
+                    (Trick::ForgetCommits, Some(0)) => {
+                        request[length - 7..].copy_from_slice(b"ABORT \0");
+                    }
                     (Trick::SplitTransactions, _) if request.ends_with(b"BEGIN\0") => {
                         request[length - 6..].copy_from_slice(b"     \0");
                     }

@@ -1,8 +1,9 @@
-//! The one shape that every answer is reduced to.
+//! The one form to which every answer is reduced.
 //!
-//! Each query returns a few rows of a key and up to three exact numbers, chosen so that they add: the
-//! answer over history plus the feed is the answer over history plus each transaction's effect. That is
-//! what lets the checker explain an answer without holding the tables.
+//! Each query returns a few rows, each with a key and up to three exact numbers. The numbers are
+//! chosen to be additive: the answer after some transactions is the answer over the loaded data
+//! plus the effect of each transaction. That lets the checker verify an answer without holding the
+//! tables.
 
 use std::collections::BTreeMap;
 use std::iter::Sum;

@@ -1,12 +1,14 @@
-//! One value of a system table or of a catalog function.
+//! The values of system tables and catalog functions.
 //!
-//! It is given as its text, and read by the decoder that reads `COPY`, so one trait serves every SQL type.
+//! A value is produced as text, and then parsed by the decoder that `COPY` uses. One small trait
+//! can therefore serve every SQL type.
 
 use arrow::array::ArrayRef;
 use understudy_dialect::{ColumnDecoder, Context, Format, Result, SqlType};
 
+/// A Rust value that can be the value of a column or the result of a function.
 pub trait Cell {
-    /// `None` is null.
+    /// The value in PostgreSQL's text format, or `None` for null.
     fn text(&self) -> Option<String>;
 }
 

@@ -4,22 +4,25 @@ use std::collections::BTreeMap;
 
 use understudy_dialect::SqlType;
 
-/// Zero is no object.
+/// PostgreSQL's object identifier. Zero stands for no object.
 pub type Oid = u64;
 
+/// The part of the catalog that one statement can see, and the session that is looking at it.
 pub struct Contents {
     pub database: String,
     pub user: String,
     pub access: Access,
-    /// Those that were created. The built-in and temporary ones are added.
+    /// The schemas that users have created. The inventory adds the built-in and temporary ones.
     pub schemas: Vec<Schema>,
     pub relations: Vec<Relation>,
-    /// The schemas in which an unqualified name is sought, in order, the implicit ones too.
+    /// The schemas in which an unqualified name is looked up, in order, including the implicit
+    /// ones.
     pub search_path: Vec<String>,
     pub temporary_schema: String,
     pub settings: Vec<(String, String)>,
 }
 
+/// A user or a group.
 #[derive(Clone)]
 pub struct Role {
     pub oid: Oid,
@@ -44,15 +47,17 @@ pub struct RoleVariables {
 /// Who owns what, and what the user may do with it.
 #[derive(Default)]
 pub struct Access {
-    /// The first is [`Role::OWNER`].
+    /// Every role, starting with [`Role::OWNER`].
     pub roles: Vec<Role>,
     pub variables: Vec<RoleVariables>,
+    /// The user's privileges on the database.
     pub database: Vec<&'static str>,
-    /// Without the temporary ones.
+    /// By name. Temporary schemas are left out.
     pub schemas: BTreeMap<String, ObjectAccess>,
     pub relations: BTreeMap<Oid, ObjectAccess>,
 }
 
+/// The owner of a schema or a relation, and the user's privileges on it.
 pub struct ObjectAccess {
     pub owner: Oid,
     pub privileges: Vec<&'static str>,
@@ -65,6 +70,7 @@ pub struct Schema {
     pub comment: Option<String>,
 }
 
+/// Anything that has a row in `pg_class`: a table, a view, an index or a sequence.
 pub struct Relation {
     pub oid: Oid,
     pub schema: String,
@@ -72,15 +78,16 @@ pub struct Relation {
     pub kind: Kind,
     pub columns: Vec<Column>,
     pub constraints: Vec<Constraint>,
-    /// Those of constraints too, which have their names.
+    /// Includes the indexes that enforce constraints, which have the same names as the constraints.
     pub indexes: Vec<Index>,
     pub comment: Option<String>,
     /// The privileges that the user has on it, such as `SELECT`.
     pub privileges: Vec<&'static str>,
-    /// An estimate, if there is one.
+    /// An estimate of the number of rows, if there is one.
     pub rows: Option<f64>,
 }
 
+/// The kind of a relation, with what is particular to that kind.
 pub enum Kind {
     Table,
     View {
@@ -123,11 +130,11 @@ pub struct Sequence {
     pub least: i64,
     pub greatest: i64,
     pub cycles: bool,
-    /// A table, and the number of its column.
+    /// The table and column number that own the sequence, if any do.
     pub owner: Option<(Oid, usize)>,
 }
 
-/// What a foreign key refers to. Its reactions are as a statement spells them.
+/// What a foreign key refers to. The referential actions are spelled as in SQL, such as `SET NULL`.
 pub struct Reference {
     pub table: Oid,
     pub columns: Vec<usize>,
@@ -142,9 +149,9 @@ pub struct Column {
     pub sql_type: SqlType,
     pub not_null: bool,
     pub default: Option<String>,
-    /// Present for an identity column.
+    /// For an identity column, whether it is `GENERATED ALWAYS`. It is `None` for other columns.
     pub is_always_generated: Option<bool>,
-    /// The decimals of a second that a time keeps, if not all.
+    /// The number of decimal places of a second that a time keeps, if that is not the default.
     pub precision: Option<u8>,
     pub comment: Option<String>,
 }
@@ -156,6 +163,7 @@ pub struct Constraint {
     pub columns: Vec<usize>,
 }
 
+/// What a constraint requires.
 pub enum Rule {
     PrimaryKey,
     Check(String),

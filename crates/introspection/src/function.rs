@@ -1,4 +1,5 @@
-//! A function that runs on the gateway, a row at a time, and may hold whatever it needs of the session.
+//! Scalar functions that are defined by closures. They run on the gateway, one row at a time, so
+//! they may capture whatever they need from the session.
 
 use std::fmt;
 use std::hash::{Hash, Hasher};
@@ -13,7 +14,8 @@ use understudy_rows::{Value, value_at};
 
 use crate::{Cell, Oid, cell};
 
-/// One row's arguments. Only the first is sure not to be null, since the answer is null if it is.
+/// The arguments for one row. The first is never null, because the result is then null without a
+/// call. The others may be.
 pub struct Arguments(Vec<Value>);
 
 impl Arguments {
@@ -21,12 +23,12 @@ impl Arguments {
         if let Some(Value::Integer(integer)) = self.0.get(position) { Some(*integer) } else { None }
     }
 
-    /// Zero for null.
+    /// The argument as an oid, or zero if it is null.
     pub fn oid(&self, position: usize) -> Oid {
         self.integer(position).unwrap_or(0) as Oid
     }
 
-    /// Empty for null.
+    /// The argument as text, or the empty string if it is null.
     pub fn text(&self, position: usize) -> &str {
         if let Some(Value::Text(text)) = self.0.get(position) { text } else { "" }
     }
@@ -36,8 +38,8 @@ impl Arguments {
     }
 }
 
-/// A function whose last `optional` parameters may be left out. One that is `Volatile` runs only with the query;
-/// one that is `Stable` may run while it is planned.
+/// Defines a function whose last `optional` parameters may be left out. A `Volatile` function runs
+/// only when the query does, while a `Stable` one may run during planning.
 pub fn function<C: Cell>(
     name: &str,
     (parameters, optional): (&[SqlType], usize),
@@ -46,7 +48,7 @@ pub fn function<C: Cell>(
     run: impl Fn(&Arguments) -> Result<C> + Send + Sync + 'static,
 ) -> ForeignFunction {
     let body = Body {
-        // Workers must not take it for a function of theirs.
+        // The prefix keeps it from being mistaken for a function that workers can run.
         name: format!("pg_catalog.{name}"),
         returns,
         signature: Signature::one_of(

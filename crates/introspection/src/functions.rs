@@ -18,33 +18,46 @@ const OID: SqlType = SqlType::Oid;
 
 type Run = fn(&Inventory, &Arguments) -> Result<Option<String>>;
 
-/// The names, the parameters, how many of them are optional, the result and the body.
+/// A function's names (separated by spaces), its parameters, how many of those are optional, its
+/// result type and its body.
 struct Definition(&'static str, &'static [SqlType], usize, SqlType, Run);
 
-#[rustfmt::skip]
 const DEFINITIONS: &[Definition] = &[
-    Definition("regclassin", &[Text], 0, RegClass, |all, it| required(it, "relation", all.relation_named(it.text(0))?)),
+    Definition("regclassin", &[Text], 0, RegClass, |all, it| {
+        required(it, "relation", all.relation_named(it.text(0))?)
+    }),
     Definition("regtypein", &[Text], 0, RegType, |_, it| required(it, "type", type_named(it.text(0)))),
-    Definition("regnamespacein", &[Text], 0, RegNamespace, |all, it| required(it, "schema", all.schema_named(it.text(0))?)),
+    Definition("regnamespacein", &[Text], 0, RegNamespace, |all, it| {
+        required(it, "schema", all.schema_named(it.text(0))?)
+    }),
     Definition("regrolein", &[Text], 0, RegRole, |all, it| required(it, "role", all.role_named(it.text(0))?)),
     Definition("regprocin", &[Text], 0, Name, |_, it| answer(it.text(0).trim_start_matches("pg_catalog."))),
     Definition("to_regclass", &[Text], 0, RegClass, |all, it| answer(all.relation_named(it.text(0))?)),
     Definition("to_regtype", &[Text], 0, RegType, |_, it| answer(type_named(it.text(0)))),
     Definition("to_regnamespace", &[Text], 0, RegNamespace, |all, it| answer(all.schema_named(it.text(0))?)),
     Definition("to_regrole", &[Text], 0, RegRole, |all, it| answer(all.role_named(it.text(0))?)),
-    Definition("regclassout", &[RegClass], 0, Text, |all, it| or_number(it, all.class(it).map(|class| all.short_name(class)))),
-    Definition("regtypeout", &[RegType], 0, Text, |_, it| or_number(it, type_of(it).map(|found| found.to_string()))),
+    Definition("regclassout", &[RegClass], 0, Text, |all, it| {
+        or_number(it, all.class(it).map(|class| all.short_name(class)))
+    }),
+    Definition("regtypeout", &[RegType], 0, Text, |_, it| {
+        or_number(it, type_of(it).map(|found| found.to_string()))
+    }),
     Definition("regnamespaceout", &[RegNamespace], 0, Text, |all, it| {
         or_number(it, all.schema(it.oid(0)).map(|schema| quote_identifier(&schema.name)))
     }),
-    Definition("regroleout", &[RegRole], 0, Text, |all, it| or_number(it, all.role_name(it).map(quote_identifier))),
-
+    Definition("regroleout", &[RegRole], 0, Text, |all, it| {
+        or_number(it, all.role_name(it).map(quote_identifier))
+    }),
     Definition("format_type", &[OID, Int4], 0, Text, |_, it| answer(format_type(it))),
     Definition("pg_get_expr", &[Text, OID, Bool], 1, Text, |_, it| answer(it.text(0))),
-    Definition("pg_get_viewdef", &[RegClass, Bool], 1, Text, |all, it| answer(all.class(it).and_then(|view| view.definition()))),
+    Definition("pg_get_viewdef", &[RegClass, Bool], 1, Text, |all, it| {
+        answer(all.class(it).and_then(|view| view.definition()))
+    }),
     Definition("pg_get_ruledef", &[OID, Bool], 1, Text, |all, it| answer(rule_definition(all, it))),
     Definition("pg_get_indexdef", &[OID, Int4, Bool], 2, Text, |all, it| answer(index_definition(all, it))),
-    Definition("pg_get_constraintdef", &[OID, Bool], 1, Text, |all, it| answer(constraint_definition(all, it))),
+    Definition("pg_get_constraintdef", &[OID, Bool], 1, Text, |all, it| {
+        answer(constraint_definition(all, it))
+    }),
     Definition("pg_get_serial_sequence", &[Text, Text], 0, Text, serial_sequence),
     Definition("pg_get_userbyid", &[OID], 0, Name, |all, it| {
         answer(all.role_name(it).map_or_else(|| format!("unknown (OID={})", it.oid(0)), str::to_owned))
@@ -59,43 +72,66 @@ const DEFINITIONS: &[Definition] = &[
     Definition("col_description", &[OID, Int4], 0, Text, |all, it| {
         answer(all.class(it).and_then(|class| class.column(it.oid(1) as usize)?.comment.clone()))
     }),
-
-    Definition("pg_table_is_visible", &[OID], 0, Bool, |all, it| answer(all.class(it).map(|class| all.is_visible(class)))),
+    Definition("pg_table_is_visible", &[OID], 0, Bool, |all, it| {
+        answer(all.class(it).map(|class| all.is_visible(class)))
+    }),
     Definition("pg_type_is_visible", &[OID], 0, Bool, |_, it| answer(type_of(it).map(|_| true))),
     Definition("pg_collation_is_visible", &[OID], 0, Bool, |_, it| {
         answer(tables::COLLATIONS.iter().any(|collation| it.oid(0) == Oid::from(collation.0)).then_some(true))
     }),
-    Definition("pg_relation_is_publishable", &[RegClass], 0, Bool, |all, it| answer(all.class(it).map(|_| false))),
-    Definition("pg_my_temp_schema", &[], 0, OID, |all, _| answer(all.schemas.get(&all.temporary_schema).map_or(0, |own| own.oid))),
+    Definition("pg_relation_is_publishable", &[RegClass], 0, Bool, |all, it| {
+        answer(all.class(it).map(|_| false))
+    }),
+    Definition("pg_my_temp_schema", &[], 0, OID, |all, _| {
+        answer(all.schemas.get(&all.temporary_schema).map_or(0, |own| own.oid))
+    }),
     Definition("pg_is_other_temp_schema", &[OID], 0, Bool, |all, it| {
         answer(all.schema(it.oid(0)).is_some_and(|schema| all.is_others_temporary(&schema.name)))
     }),
-    Definition("has_table_privilege has_any_column_privilege", &[RegClass, Text], 0, Bool, |all, it| all.may_use_table(it, 0)),
-    Definition("has_table_privilege has_any_column_privilege", &[Name, RegClass, Text], 0, Bool, |all, it| all.may_use_table(it, 1)),
+    Definition("has_table_privilege has_any_column_privilege", &[RegClass, Text], 0, Bool, |all, it| {
+        all.may_use_table(it, 0)
+    }),
+    Definition(
+        "has_table_privilege has_any_column_privilege",
+        &[Name, RegClass, Text],
+        0,
+        Bool,
+        |all, it| all.may_use_table(it, 1),
+    ),
     Definition("has_schema_privilege", &[Text, Text], 0, Bool, |all, it| all.may_use_schema(it, 0)),
     Definition("has_schema_privilege", &[Name, Text, Text], 0, Bool, |all, it| all.may_use_schema(it, 1)),
     Definition("has_database_privilege", &[Text, Text], 0, Bool, |all, it| all.may_use_database(it, 0)),
     Definition("has_database_privilege", &[Name, Text, Text], 0, Bool, |all, it| all.may_use_database(it, 1)),
     Definition("pg_is_in_recovery", &[], 0, Bool, |_, _| answer(false)),
     Definition("pg_size_pretty", &[Int8], 0, Text, |_, it| answer(it.integer(0).map(pretty_size))),
-
     // A gateway does not know how many bytes the workers hold.
-    Definition("pg_table_size pg_relation_size pg_total_relation_size pg_indexes_size", &[RegClass], 0, Int8, nothing),
+    Definition(
+        "pg_table_size pg_relation_size pg_total_relation_size pg_indexes_size",
+        &[RegClass],
+        0,
+        Int8,
+        nothing,
+    ),
     Definition("pg_database_size", &[Name], 0, Int8, nothing),
     // No object of these kinds exists.
     Definition("pg_function_is_visible pg_statistics_obj_is_visible", &[OID], 0, Bool, nothing),
     Definition("pg_partition_ancestors", &[RegClass], 0, RegClass, nothing),
     Definition("shobj_description", &[OID, Name], 0, Text, nothing),
     Definition(
-        "pg_get_function_result pg_get_function_arguments pg_get_function_identity_arguments pg_get_functiondef \
-         pg_get_function_sqlbody pg_get_triggerdef pg_get_partkeydef pg_get_statisticsobjdef_columns",
-        &[OID, Bool], 1, Text, nothing,
+        "pg_get_function_result pg_get_function_arguments \
+         pg_get_function_identity_arguments pg_get_functiondef pg_get_function_sqlbody \
+         pg_get_triggerdef pg_get_partkeydef pg_get_statisticsobjdef_columns",
+        &[OID, Bool],
+        1,
+        Text,
+        nothing,
     ),
-    // Nor can an advisory lock be held.
+    // There are no advisory locks, so there are none to release.
     Definition("pg_advisory_unlock_all", &[], 0, Text, |_, _| answer("")),
 ];
 
-/// The function with this name. The inventory is asked for only if there is one.
+/// The catalog function with this name that best fits the number of arguments. `catalog` is costly
+/// to build, so it is called only if there is such a function.
 pub fn catalog_function(
     name: &str,
     arguments: usize,
@@ -118,7 +154,8 @@ fn nothing(_: &Inventory, _: &Arguments) -> Result<Option<String>> {
     Ok(None)
 }
 
-/// An alias of `oid` may be written as its number, which no object named by those digits can hide.
+/// The result of a cast from text to an alias of `oid`. Text that is a number means that oid, even
+/// if an object has the same digits as its name.
 fn required(name: &Arguments, kind: &str, found: Option<Oid>) -> Result<Option<String>> {
     let state = match kind {
         "relation" => SqlState::UNDEFINED_TABLE,
@@ -187,7 +224,8 @@ fn rule_definition(inventory: &Inventory, arguments: &Arguments) -> Option<Strin
     ))
 }
 
-/// The whole index or one of its columns; the last argument asks for the table's short name.
+/// `pg_get_indexdef`: the definition of the whole index, or of one of its columns. The last
+/// argument asks for the table's short name.
 fn index_definition(inventory: &Inventory, arguments: &Arguments) -> Option<String> {
     let index = inventory.class(arguments)?;
     let Kind::Index { table, index: crate::Index { keys, .. } } = &index.kind else { return None };
@@ -248,7 +286,7 @@ fn object_comment(inventory: &Inventory, arguments: &Arguments) -> Option<String
     }
 }
 
-/// In the smallest unit that gives less than 10,240 of them, rounded.
+/// `pg_size_pretty`: the size, rounded, in the smallest unit of which there are fewer than 10,240.
 fn pretty_size(bytes: i64) -> String {
     let in_unit = |power: u32| (bytes as f64 / 1024f64.powi(power as i32)).round();
     let mut units = (0..).zip(["bytes", "kB", "MB", "GB", "TB"]);

@@ -1,8 +1,9 @@
 //! Every object that one statement can see, numbered and named as PostgreSQL's clients expect.
 //!
-//! Tables, views and schemas bring their oids. Other objects (indexes, constraints, temporary schemas, system
-//! tables) have none in the stored catalog, so each gets one from a hash of what identifies it. That keeps it the
-//! same from one statement to the next, and on every gateway, unless a new object happens to collide with it.
+//! Tables, views and schemas have oids in the stored catalog. Indexes, constraints, temporary
+//! schemas and system tables do not, so each of those gets one from a hash of what identifies it.
+//! Such an oid is the same from one statement to the next, and on every gateway, unless a new
+//! object happens to collide with it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Deref;
@@ -23,7 +24,7 @@ pub(crate) const PG_CLASS: Oid = 1259;
 pub(crate) const PG_NAMESPACE: Oid = 2615;
 pub(crate) const PG_REWRITE: Oid = 2618;
 
-/// Some clients write these as numbers.
+/// These keep PostgreSQL's own oids, because some clients write them as numbers.
 const WELL_KNOWN_TABLES: [(Oid, &str); 7] = [
     (1247, "pg_type"),
     (1249, "pg_attribute"),
@@ -34,12 +35,14 @@ const WELL_KNOWN_TABLES: [(Oid, &str); 7] = [
     (PG_REWRITE, "pg_rewrite"),
 ];
 
-/// Hashed oids lie between this and its double: above those handed out, and within what Java's `int` holds.
+/// Hashed oids lie between this number and its double. That is above the oids of stored objects,
+/// and within the range of a Java `int`, in which some clients keep them.
 const FIRST_HASHED: Oid = 1 << 30;
 
 /// The name of a system table's schema, and its own.
 pub(crate) type TableName = (&'static str, &'static str);
 
+/// The objects from which one statement's system tables and catalog functions are computed.
 pub struct Inventory {
     pub database: String,
     pub user: String,
@@ -56,15 +59,15 @@ pub struct Inventory {
     referenced: BTreeSet<Oid>,
 }
 
-/// A relation, with the oids of what it refers to and of its parts.
+/// A row of `pg_class`: a relation, with the oids of its schema, its constraints and its defaults.
 pub(crate) struct Class {
     relation: Relation,
     pub namespace: Oid,
     pub owner: Role,
-    /// By a foreign key.
+    /// Whether a foreign key refers to it.
     pub is_referenced: bool,
     pub constraint_oids: Vec<Oid>,
-    /// For each column; zero where it has no default.
+    /// The oid of each column's default, or zero where it has none.
     pub default_oids: Vec<Oid>,
 }
 
@@ -209,14 +212,17 @@ impl Inventory {
         self.classes.values().map(|class| &**class).find(is_it)
     }
 
-    /// The index by which a foreign key's referents are unique.
+    /// The unique index on the columns that a foreign key refers to.
     pub(crate) fn referenced_index(&self, reference: &crate::Reference) -> Option<&Class> {
         let fits = |index: &Index| {
             index.is_unique
                 && index.columns.len() == reference.columns.len()
                 && index.columns.iter().all(|it| reference.columns.contains(it))
         };
-        let is_it = |class: &&Class| matches!(&class.kind, Kind::Index { table, index } if *table == reference.table && fits(index));
+        let is_it = |class: &&Class| match &class.kind {
+            Kind::Index { table, index } => *table == reference.table && fits(index),
+            _ => false,
+        };
         self.classes.values().map(|class| &**class).find(is_it)
     }
 

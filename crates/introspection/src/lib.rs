@@ -1,9 +1,13 @@
-//! `pg_catalog` and `information_schema`: how clients find out what is in the database.
+//! The system catalogs, `pg_catalog` and `information_schema`, as virtual tables.
 //!
-//! Nothing here is stored, and nothing recognises a client's query. The SQL layer says what one statement can
-//! see, as [`Contents`]; an [`Inventory`] adds what PostgreSQL would have besides, such as an index for each
-//! primary key; and every [`SystemTable`] and catalog function is computed from that, on the gateway. So they
-//! show a transaction its own uncommitted tables and nobody else's, and any query over them has its true answer.
+//! Nothing here is stored, and nothing tries to recognise a particular client's query. The SQL
+//! layer describes what one statement can see, as [`Contents`]. An [`Inventory`] adds the objects
+//! that PostgreSQL would also have, such as an index for each primary key, and gives each an oid.
+//! Every [`SystemTable`] and catalog function is computed from the inventory, on the gateway.
+//! [`SystemCatalog`] hands them to the planner.
+//!
+//! As a result, the catalogs show a transaction its own uncommitted tables and nobody else's, and
+//! any query over them gets its true answer. `docs/design/introspection.md` gives the overview.
 
 mod catalog;
 mod cell;

@@ -1,5 +1,8 @@
-//! `has_table_privilege` and its kin. Their arguments are an object and a list of privileges, of which any will
-//! do, and before those perhaps a user. `first` is the object's position.
+//! `has_table_privilege`, `has_schema_privilege` and `has_database_privilege`.
+//!
+//! Their arguments are an optional user, an object, and a list of privileges, of which the user
+//! must hold at least one. In each method, `first` is the position of the object among the
+//! arguments.
 
 use understudy_dialect::{Result, SqlError, SqlState};
 

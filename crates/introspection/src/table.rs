@@ -1,4 +1,5 @@
-//! A system table: a list of rows, and for each column a way to read it from one of them.
+//! A system table is defined by a closure that lists its rows, and a closure for each column that
+//! reads the column's value from a row.
 //!
 //! ```
 //! # use understudy_dialect::SqlType::{Int4, Text};
@@ -28,13 +29,15 @@ use understudy_dialect::{self as dialect, RelationColumn, Result, SqlType};
 
 use crate::{Cell, Inventory, cell};
 
+/// A virtual table, whose rows are computed on the gateway when a query reads it.
 #[async_trait]
 pub trait SystemTable: Send + Sync {
-    /// Its schema's name and its own.
+    /// The name of its schema, and its own.
     fn name(&self) -> (&'static str, &'static str);
 
     fn columns(&self) -> &[RelationColumn];
 
+    /// Computes all of its rows, with only the columns at these positions.
     async fn read(&self, inventory: Arc<Inventory>, columns: &[usize]) -> Result<RecordBatch>;
 }
 
@@ -50,7 +53,8 @@ pub struct Table<T> {
 }
 
 impl<T: Send + 'static> Table<T> {
-    /// A name without a schema is in `pg_catalog`.
+    /// Starts a table whose rows come from the inventory. A name without a schema is in
+    /// `pg_catalog`.
     pub fn new(
         name: &'static str,
         list: impl Fn(&Arc<Inventory>) -> Vec<T> + Send + Sync + 'static,
@@ -58,7 +62,7 @@ impl<T: Send + 'static> Table<T> {
         Table::awaited(name, move |inventory| std::future::ready(Ok(list(&inventory))))
     }
 
-    /// For a list that must be asked of other nodes.
+    /// Starts a table whose rows must be fetched from other nodes.
     pub fn awaited<F>(
         name: &'static str,
         list: impl Fn(Arc<Inventory>) -> F + Send + Sync + 'static,
@@ -74,6 +78,7 @@ impl<T: Send + 'static> Table<T> {
         }
     }
 
+    /// Adds a column whose value `read` takes from each row.
     pub fn column<C: Cell>(
         mut self,
         name: &str,
@@ -85,7 +90,7 @@ impl<T: Send + 'static> Table<T> {
         self
     }
 
-    /// Columns, separated by spaces, that have one value in every row.
+    /// Adds columns that have the same value in every row. Their names are separated by spaces.
     pub fn fixed(self, names: &str, sql_type: SqlType, value: impl Cell) -> Table<T> {
         names.split_whitespace().fold(self, |table, name| {
             let text = value.text();
@@ -93,7 +98,7 @@ impl<T: Send + 'static> Table<T> {
         })
     }
 
-    /// Columns, separated by spaces, that are null in every row.
+    /// Adds columns that are null in every row. Their names are separated by spaces.
     pub fn null(self, names: &str, sql_type: SqlType) -> Table<T> {
         self.fixed(names, sql_type, ())
     }

@@ -1,7 +1,7 @@
-//! The storage hash: from the values of a row's distribution columns to its bucket.
+//! The partitioning hash: from the values of a row's distribution columns to its bucket.
 //!
 //! Stored rows stay where this hash put them, so it can never change without a new format version.
-//! It has a form for single values and a form for arrays, and the two must agree.
+//! There is one implementation for single values and one for arrays, and the two must agree.
 
 use arrow::array::{Array, ArrayRef, AsArray};
 use arrow::datatypes::{ArrowPrimitiveType, DataType, Date32Type, Int32Type, Int64Type};
@@ -10,10 +10,13 @@ use understudy_rows::{TableShape, Value, ValueError, value_at};
 use xxhash_rust::xxh3::xxh3_64;
 
 const BUCKET_BITS: u32 = 20;
+/// The number of buckets. It is far more than the number of slices, so that they get nearly equal
+/// shares.
 pub const BUCKETS: u32 = 1 << BUCKET_BITS;
 
 const NULL_WORD: u64 = u64::MAX / 3;
 
+/// The hash of a row's distribution columns, which is less than [`BUCKETS`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Bucket(pub u32);
 
@@ -22,6 +25,7 @@ pub fn bucket_of<'v>(values: impl IntoIterator<Item = &'v Value>) -> Bucket {
     finish(values.into_iter().fold(0, |state, value| absorb(state, word_of(value))))
 }
 
+/// The bucket of the row with this primary key.
 pub fn bucket_of_key(shape: &TableShape, key: &[Value]) -> Bucket {
     bucket_of(
         shape.distribution.iter().map(|&position| {
@@ -55,7 +59,8 @@ pub fn buckets_of(columns: &[ArrayRef]) -> Result<Vec<Bucket>, ValueError> {
     Ok(states.into_iter().map(finish).collect())
 }
 
-/// Whether equal values of the two types always hash alike, so that a join on them finds both in one slice.
+/// Whether equal values of the two types always have equal hashes. Only then do rows that join on
+/// such columns lie in the same slice.
 pub fn hash_alike(left: &DataType, right: &DataType) -> bool {
     use DataType::{Decimal128, Int16, Int32, Int64, Utf8, Utf8View};
     match (left, right) {
@@ -74,7 +79,8 @@ fn word_of(value: &Value) -> u64 {
         Value::Numeric(unscaled) => xxh3_64(&unscaled.to_le_bytes()),
         Value::Text(text) => xxh3_64(text.as_bytes()),
         Value::Bytes(bytes) => xxh3_64(bytes),
-        // Equal intervals can be spelled differently, and none is a key: any constant is right.
+        // Equal intervals can have different fields, so only a constant hashes them alike. That
+        // does no harm, since an interval is never a key.
         Value::Interval(_) => 0,
     }
 }
@@ -95,7 +101,7 @@ fn absorb_all(states: &mut [u64], words: impl Iterator<Item = u64>) {
     states.iter_mut().zip(words).for_each(|(state, word)| *state = absorb(*state, word));
 }
 
-/// Two rounds of multiply and shift (the SplitMix64 constants), so that consecutive keys scatter.
+/// Mixes a word into the hash with SplitMix64's finalizer, so that consecutive keys are scattered.
 fn absorb(state: u64, word: u64) -> u64 {
     let mut mixed = (state ^ word).wrapping_add(0x9e37_79b9_7f4a_7c15);
     mixed = (mixed ^ (mixed >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);

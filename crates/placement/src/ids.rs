@@ -1,4 +1,4 @@
-//! A type for every name and counter, so that one is never passed for another.
+//! Identifiers and counters. Each has a type of its own, so that one cannot be passed for another.
 
 use std::fmt;
 use std::str::FromStr;
@@ -8,7 +8,8 @@ use serde::{Deserialize, Serialize};
 macro_rules! numbered {
     ($($(#[$doc:meta])* $name:ident($number:ty) = $prefix:literal;)*) => {$(
         $(#[$doc])*
-        #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+        #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+        #[derive(Serialize, Deserialize)]
         pub struct $name(pub $number);
 
         impl $name {
@@ -27,23 +28,32 @@ macro_rules! numbered {
 }
 
 numbered! {
+    /// A node that stores rows and runs the parts of queries that read them.
     WorkerId(u32) = "worker-";
+    /// A node that accepts SQL connections, plans queries and coordinates transactions.
     GatewayId(u32) = "gateway-";
+    /// A member of the council, the Raft group that holds the map and the catalog.
     CouncilId(u32) = "council-";
+    /// A small group of workers that hold one another's fallback copies.
     ClusterId(u32) = "cluster-";
+    /// The rows that share a primary worker and a fallback worker.
     SliceId(u32) = "slice-";
-    /// One run of a node's process. The council numbers them from 1; zero is a node that never started.
+    /// Identifies one run of a node's process. The council numbers the runs from 1, so zero stands
+    /// for a node that has never started.
     Incarnation(u64) = "";
-    /// Counts the changes to one slice's [`Roles`](crate::Roles).
+    /// Counts the changes to one slice's [`Roles`](crate::Roles). Like a term in Raft, it lets a
+    /// copy refuse messages from a primary that has been replaced.
     Epoch(u64) = "";
     /// Counts the changes to the whole [`Map`](crate::Map).
     MapVersion(u64) = "";
-    /// A place in the serial order of transactions, issued by the council. Unrelated to any clock.
+    /// A logical time, issued by the council, that orders commits and snapshots. It is unrelated to
+    /// any clock.
     Timestamp(u64) = "";
     /// Orders the statements of one transaction. A statement sees the changes of earlier ones only.
     Statement(u32) = "";
 }
 
+/// Any process that takes part in the system.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum NodeId {
     Council(CouncilId),
@@ -82,6 +92,7 @@ impl fmt::Display for NodeId {
     }
 }
 
+/// Text that could not be parsed as a [`NodeId`].
 #[derive(Debug, thiserror::Error)]
 #[error("\"{0}\" is not a node's name, such as worker-3, gateway-0 or council-1")]
 pub struct NodeNameError(String);

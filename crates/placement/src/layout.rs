@@ -1,18 +1,22 @@
-//! Clusters, and the slices within them.
+//! Declustered replication: clusters of workers, and the slices within them.
 //!
-//! A cluster of k workers has a slice for each ordered pair of them. A worker's primary rows are therefore
-//! split evenly among its k - 1 peers' fallback copies, and so is its load when it dies.
+//! A cluster of k workers has a slice for each ordered pair of them, the first being its primary
+//! and the second its fallback. The fallback copies of a worker's rows are therefore spread evenly
+//! over its k - 1 peers, and so is its load when it fails. Keeping k small limits the number of
+//! pairs of workers whose simultaneous failure makes rows unavailable.
 
 use serde::{Deserialize, Serialize};
 use understudy_rows::{Filter, TableShape, Value};
 
 use crate::{BUCKETS, Bucket, ClusterId, SliceId, WorkerId, bucket_of, bucket_of_key};
 
+/// The most workers that a cluster may have. Its slices grow with the square of this number.
 pub const MAX_CLUSTER_SIZE: usize = 16;
 
 /// Past this many combinations of distribution values, hashing each costs more than visiting every slice.
 const MAX_PRUNING_COMBINATIONS: usize = 10_000;
 
+/// A range of buckets, and the two workers that hold a copy of it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Slice {
     pub id: SliceId,
@@ -30,6 +34,7 @@ impl Slice {
     }
 }
 
+/// Why some clusters do not make a valid [`Layout`].
 #[derive(Debug, PartialEq, Eq, thiserror::Error)]
 pub enum LayoutError {
     #[error("a cluster has 2 to {MAX_CLUSTER_SIZE} workers, not {0}")]
@@ -49,8 +54,8 @@ pub struct Layout {
     slices: Vec<Slice>,
 }
 
-/// Consecutive workers in clusters as near to `size` as they can be: none larger, unless that would leave
-/// a worker alone.
+/// Divides consecutive workers into clusters whose sizes are as nearly equal as they can be. None
+/// is larger than `size`, unless that would leave a worker in a cluster by itself.
 pub fn even_clusters(workers: usize, size: usize) -> Result<Vec<Vec<WorkerId>>, LayoutError> {
     if !(2..=MAX_CLUSTER_SIZE).contains(&size) {
         return Err(LayoutError::ClusterSize(size));
@@ -64,6 +69,7 @@ pub fn even_clusters(workers: usize, size: usize) -> Result<Vec<Vec<WorkerId>>, 
 }
 
 impl Layout {
+    /// The layout of [`even_clusters`].
     pub fn even(workers: usize, cluster_size: usize) -> Result<Layout, LayoutError> {
         even_clusters(workers, cluster_size)?.try_into()
     }
@@ -108,15 +114,17 @@ impl Layout {
         slices.filter(move |slice| slice.primary == worker || slice.fallback == worker)
     }
 
+    /// The slice whose range includes `bucket`.
     pub fn slice_for(&self, bucket: Bucket) -> SliceId {
         SliceId(self.slices.partition_point(|slice| slice.first_bucket <= bucket) as u32 - 1)
     }
 
+    /// The slice that holds the row with this primary key.
     pub fn slice_for_key(&self, shape: &TableShape, key: &[Value]) -> SliceId {
         self.slice_for(bucket_of_key(shape, key))
     }
 
-    /// The slices that can hold a row that passes `filter`, in order.
+    /// Partition pruning: the slices that can hold a row that passes `filter`, in order.
     pub fn slices_for_filter(&self, shape: &TableShape, filter: &Filter) -> Vec<SliceId> {
         let Some(combinations) = filter.combinations(shape, &shape.distribution, MAX_PRUNING_COMBINATIONS)
         else {

@@ -1,8 +1,15 @@
-//! Where a row lives, and the names of everything that holds it.
+//! Hash partitioning and replica placement: which workers hold a row.
 //!
-//! A row's distribution columns hash to a [`Bucket`]. The [`Layout`] gives each range of buckets to a slice:
-//! the rows whose primary is one worker and whose fallback is one peer in its cluster. The [`Map`] adds what
-//! changes when workers fail: which copies of each slice are current.
+//! A row's distribution columns hash to a [`Bucket`]. The [`Layout`] assigns each range of buckets
+//! to a *slice*, which is the unit of replication. A slice has two copies: one on its primary
+//! worker, and one on its fallback worker, which is in the same cluster. The layout does not change
+//! when workers fail.
+//!
+//! The [`Map`] adds what does change: for each slice, the [`Roles`] say which copies are current
+//! and which of them is acting as primary.
+//!
+//! The crate also defines the identifiers and counters that all the other crates share. It holds
+//! only data, and does no I/O.
 
 mod hash;
 mod ids;

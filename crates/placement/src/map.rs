@@ -1,5 +1,8 @@
-//! Which copies of each slice are current. The council holds the true map; everyone else has an older or
-//! equal one, and epochs make acting on an old one harmless.
+//! The replica configuration: which copies of each slice are current.
+//!
+//! The council holds the authoritative map. Every other node has a cached one, which may be older.
+//! Acting on an old map is harmless, because a copy refuses messages from an epoch earlier than its
+//! own.
 
 use std::sync::Arc;
 
@@ -7,39 +10,41 @@ use serde::{Deserialize, Serialize};
 
 use crate::{Epoch, Incarnation, Layout, MapVersion, Slice, SliceId, WorkerId};
 
-/// One run of a worker's process. Being current belongs to a member and not to a worker, because a
-/// restarted worker may have any disk at all.
+/// One run of a worker's process. Roles are given to members and not to workers, because a worker
+/// may restart with an old or empty disk, and must not inherit the trust that its last run had.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Member {
     pub worker: WorkerId,
     pub incarnation: Incarnation,
 }
 
-/// An entry's place in a slice's log. One primary writes each epoch, so a position names one entry.
+/// The position of an entry in a slice's log. Only one primary writes in each epoch, so a position
+/// identifies one entry.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Position {
     pub epoch: Epoch,
     pub index: u64,
 }
 
-/// Who remembers how far a slice's log has got, so that a copy with no peer to ask can learn whether its
-/// own disk is old.
+/// A third party that remembers how far a slice's log has got. A restarted copy that cannot reach
+/// its peer asks the witness, in order to learn whether its own disk is out of date.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Witness {
     Worker(Member),
     Council,
 }
 
-/// The current copies of one slice.
+/// The configuration of one slice in one epoch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Roles {
     pub epoch: Epoch,
-    /// The acting primary, which writes the log.
+    /// The acting primary, which writes the log. It is either the slice's primary worker or its
+    /// fallback worker.
     pub acting: Member,
-    /// The other copy, while it is current.
+    /// The other copy, or `None` while that is down or catching up.
     pub standby: Option<Member>,
     pub witness: Witness,
-    /// Every entry that counted before this epoch is at or below this position.
+    /// Every log entry that was committed before this epoch is at or below this position.
     pub floor: Position,
 }
 
@@ -62,6 +67,7 @@ impl Roles {
     }
 }
 
+/// The layout, and the latest known [`Roles`] of every slice.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Map {
     pub version: MapVersion,
@@ -70,6 +76,7 @@ pub struct Map {
 }
 
 impl Map {
+    /// The map of a new system, in which no worker has started.
     pub fn initial(layout: Arc<Layout>) -> Map {
         let roles = layout.slices().iter().map(Roles::initial).collect();
         Map { version: MapVersion::default(), layout, roles }
@@ -79,7 +86,8 @@ impl Map {
         &self.roles[slice.0 as usize]
     }
 
-    /// Takes `roles` unless newer ones are already known, so that news may arrive in any order.
+    /// Adopts `roles` unless a later epoch is already known, so that updates may arrive in any
+    /// order.
     pub fn learn(&mut self, slice: SliceId, roles: Roles) {
         let known = &mut self.roles[slice.0 as usize];
         if roles.epoch > known.epoch {

@@ -1,16 +1,16 @@
-//! Which of one gateway's transactions are over, in a form that stays small.
+//! A low-water mark with exceptions: which of one gateway's transactions have ended.
 
 use std::collections::BTreeSet;
 
 use roaring::RoaringTreemap;
 use serde::{Deserialize, Serialize};
 
-/// A set of finished transactions of one run of a gateway, by sequence number: all below some
-/// number, with exceptions.
+/// A set of finished transactions of one run of a gateway. It holds all those with a sequence
+/// number below some bound, except for a few that are listed.
 ///
-/// Slices and the council remember each finished transaction until a watermark covers it, so that
-/// a delayed message cannot bring it back to life. Without the exceptions, one idle transaction
-/// would hold the watermark down and they would have to remember every later one.
+/// Slices and the council remember each finished transaction until a watermark covers it, so that a
+/// delayed message cannot start it again. Without the exceptions, one idle transaction would hold
+/// the watermark down, and they would have to remember every later one.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Watermark {
     below: u64,
@@ -41,7 +41,7 @@ impl Watermark {
         self.still_open.iter().copied()
     }
 
-    /// Covers all that either did, so watermarks may arrive in any order.
+    /// Makes this the union of both watermarks, so that they may arrive in any order.
     pub fn merge(&mut self, other: &Watermark) {
         self.still_open.extract_if(..other.below, |sequence| other.covers(*sequence)).for_each(drop);
         self.still_open.extend(other.still_open.range(self.below..));

@@ -13,6 +13,7 @@ use arrow::datatypes::{
 
 use crate::{ColumnType, Float, Interval, Row, TableShape, Value};
 
+/// A value, a row or an array does not have the type that it should.
 #[derive(Debug, thiserror::Error)]
 pub enum ValueError {
     #[error("{value:?} is not a value of type {column_type:?}")]
@@ -112,6 +113,7 @@ pub fn batch_of(shape: &TableShape, rows: &[Row]) -> Result<RecordBatch, ValueEr
     Ok(RecordBatch::try_new(shape.schema(), arrays).expect("the arrays were built from this schema"))
 }
 
+/// The rows of a batch, as values. This is the inverse of [`batch_of`].
 pub fn rows_of(batch: &RecordBatch) -> Result<Vec<Row>, ValueError> {
     (0..batch.num_rows())
         .map(|index| batch.columns().iter().map(|array| value_at(array, index)).collect())

@@ -1,5 +1,9 @@
-/// Completes serde's traits for a type that derives them with `#[serde(remote = "Self")]`, so that no value is
-/// decoded for which its method `flaw(&self) -> Option<&'static str>` finds one. The encoding is the derived one.
+/// Implements `Serialize` and `Deserialize` so that decoding checks the type's invariants. A
+/// damaged file or message then gives an error, instead of a panic when the value is used.
+///
+/// The type must derive both traits with `#[serde(remote = "Self")]`, and have a method
+/// `flaw(&self) -> Option<&'static str>` that describes a broken invariant if there is one. The
+/// encoding is the derived one.
 #[macro_export]
 macro_rules! checked_when_decoded {
     ($type:ty) => {

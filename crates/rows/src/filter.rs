@@ -1,9 +1,9 @@
-//! A conjunction of tests on single columns: the part of a SQL condition that the layers below the query
-//! engine understand.
+//! Pushed-down predicates: conjunctions of tests on single columns.
 //!
-//! One filter serves to choose slices, skip segments, scope a bulk lock, and check a read at commit. For
-//! all four it is safe for the filter to pass more rows than the condition that it came from, and never
-//! safe to pass fewer.
+//! A filter is the part of a SQL condition that the layers below the query engine understand. It
+//! has four uses: pruning slices, skipping segments, defining the range that a bulk statement
+//! locks, and validating a read at commit. In all four it is safe for the filter to pass more rows
+//! than the condition that it came from, and never safe for it to pass fewer.
 
 use std::ops::{Bound, RangeBounds};
 
@@ -17,6 +17,7 @@ pub struct Filter {
     pub conditions: Vec<Condition>,
 }
 
+/// A test of one column.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Condition {
     pub column: ColumnId,
@@ -26,12 +27,15 @@ pub struct Condition {
 /// A test against values of the column's own type. Null passes none.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Test {
-    /// Sorted, distinct and not null: build it with [`Test::one_of`].
+    /// The value is in this list, which must be sorted, distinct and free of nulls. Build it with
+    /// [`Test::one_of`].
     OneOf(Vec<Value>),
+    /// The value lies between a lower and an upper bound.
     Between(Bound<Value>, Bound<Value>),
 }
 
 impl Test {
+    /// The test for `IN (values)`. The values may repeat and come in any order.
     pub fn one_of(mut values: Vec<Value>) -> Test {
         values.retain(|value| !value.is_null());
         values.sort();
@@ -39,6 +43,7 @@ impl Test {
         Test::OneOf(values)
     }
 
+    /// Whether `value` passes.
     pub fn passes(&self, value: &Value) -> bool {
         match self {
             _ if value.is_null() => false,
@@ -79,6 +84,8 @@ impl Test {
     }
 }
 
+/// Whether some value might lie between the bounds. It assumes that there is always a value between
+/// two different ones, which errs on the safe side.
 fn leaves_room(low: Bound<&Value>, high: Bound<&Value>) -> bool {
     match (low, high) {
         (Bound::Unbounded, _) | (_, Bound::Unbounded) => true,
@@ -90,7 +97,8 @@ fn leaves_room(low: Bound<&Value>, high: Bound<&Value>) -> bool {
 }
 
 impl Filter {
-    /// Passes only the row with this key.
+    /// A filter that passes the row with this key. Null passes no test, so a null in the key gives
+    /// no condition, and other rows may then pass too.
     pub fn for_key(shape: &TableShape, key: &[Value]) -> Filter {
         let condition = |(&position, value): (&usize, &Value)| Condition {
             column: shape.columns[position].id,
@@ -100,11 +108,12 @@ impl Filter {
         Filter { conditions: known.map(condition).collect() }
     }
 
+    /// Whether the filter has no conditions.
     pub fn passes_all(&self) -> bool {
         self.conditions.is_empty()
     }
 
-    /// A condition on a column that `shape` lacks is taken to pass.
+    /// Whether `row` meets every condition. One on a column that `shape` lacks is taken to be met.
     pub fn passes(&self, shape: &TableShape, row: &[Value]) -> bool {
         self.passes_known(shape, |position| Some(&row[position]))
     }
@@ -130,11 +139,12 @@ impl Filter {
         })
     }
 
-    /// Every combination of values that a passing row can have in the columns at `positions`, if the filter
-    /// lists values for each and they make at most `limit` combinations.
+    /// Every combination of values that a passing row can have in the columns at `positions`.
+    /// Returns `None` unless the filter lists values for each of those columns, and they make at
+    /// most `limit` combinations.
     pub fn combinations(&self, shape: &TableShape, positions: &[usize], limit: usize) -> Option<Vec<Key>> {
         let lists = positions.iter().map(|&position| self.listed_values(shape.columns[position].id));
-        // Counted first, so that nothing is built only to be thrown away.
+        // Count the combinations first, so that nothing is built only to be thrown away.
         let within_limit = |count: &usize| *count <= limit;
         lists
             .clone()

@@ -1,5 +1,9 @@
-//! The vocabulary of stored data, shared by every layer: column types, values, the shape of a table,
-//! and the simple filters that storage can evaluate without a query engine.
+//! The types of stored data, which every layer shares.
+//!
+//! - A [`TableShape`] is a table's physical schema: all that a worker needs to know about it.
+//! - A [`Value`] is one value, for the paths that handle a few rows. Bulk paths use Arrow arrays,
+//!   and [`array_of`] and [`value_at`] convert between the two.
+//! - A [`Filter`] is a predicate simple enough to be evaluated without the query engine.
 
 mod arrays;
 mod checked;

@@ -1,5 +1,7 @@
-//! What a worker must know of a table. The shape travels with each request, so workers hold no catalog
-//! and a change of columns rewrites nothing.
+//! A table's physical schema, which is called its *shape*.
+//!
+//! The shape travels with each request. Workers therefore hold no catalog, and adding or dropping a
+//! column rewrites no rows: a column that older rows lack is filled in as they are read.
 
 use std::fmt;
 use std::sync::Arc;
@@ -14,23 +16,24 @@ use crate::{Key, Value};
 pub struct TableId(pub u64);
 
 impl TableId {
-    /// The low bits are a number from the council. The rest are zero unless the table is temporary.
+    /// The low bits of an id are a number issued by the council. The high bits name the owner of a
+    /// temporary table, and are zero for any other table.
     const NUMBER_BITS: u32 = 36;
     const OWNERS: u64 = 1 << (u64::BITS - Self::NUMBER_BITS);
 
-    /// The id of a temporary table, which also says whose quota its rows count against. `owner` is
-    /// not zero. Owners that are 2^28 - 1 apart share a quota.
+    /// The id of a temporary table, which also says whose quota its rows count against. `owner`
+    /// must not be zero. Owners that are 2^28 - 1 apart share a quota.
     pub fn temporary(number: u64, owner: u64) -> TableId {
         let owner = (owner - 1) % (Self::OWNERS - 1) + 1;
         TableId(owner << Self::NUMBER_BITS | TableId(number).number())
     }
 
-    /// The part that the council handed out, which alone is unique.
+    /// The number that the council issued, which is unique by itself.
     pub fn number(self) -> u64 {
         self.0 & ((1 << Self::NUMBER_BITS) - 1)
     }
 
-    /// `None` for a table that is not temporary.
+    /// The owner whose quota the table counts against, or `None` if it is not temporary.
     pub fn temporary_owner(self) -> Option<u64> {
         Some(self.0 >> Self::NUMBER_BITS).filter(|&owner| owner != 0)
     }
@@ -42,7 +45,8 @@ impl fmt::Display for TableId {
     }
 }
 
-/// Names a column within its table, through renames. Never reused after a drop.
+/// Identifies a column within its table. It survives a rename, and is not reused after the column
+/// is dropped.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct ColumnId(pub u32);
 
@@ -94,11 +98,12 @@ impl ColumnType {
     }
 }
 
+/// A stored column. Its name and its SQL type are known only to the catalog.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Column {
     pub id: ColumnId,
     pub column_type: ColumnType,
-    /// What rows written before the column was added hold in it.
+    /// The value that the column has in rows that were written before it was added.
     pub missing: Value,
 }
 
@@ -109,12 +114,13 @@ pub struct Column {
 pub struct TableShape {
     pub id: TableId,
     pub columns: Vec<Column>,
-    /// The primary key: never empty and never null. A table declared without one has a hidden key.
+    /// The primary key, which is never empty. A table declared without one has a hidden key.
     pub key: Vec<usize>,
-    /// The columns whose hash places a row. Part of the key, so that a key alone finds its slice.
-    /// (A table with a hidden key has its distribution columns added to it, and only those may be null.)
+    /// The columns whose hash decides a row's slice. They are part of the key, so that a key alone
+    /// is enough to find its slice. A hidden key has the distribution columns added to it, and
+    /// those are the only key columns that may be null.
     pub distribution: Vec<usize>,
-    /// The order of rows in a segment; ties are broken by the key.
+    /// The columns by which a segment's rows are sorted. Ties are broken by the key.
     pub order: Vec<usize>,
 }
 
@@ -133,10 +139,12 @@ impl TableShape {
         }
     }
 
+    /// The position of a column in a row, or `None` if this shape lacks it.
     pub fn position_of(&self, id: ColumnId) -> Option<usize> {
         self.columns.iter().position(|column| column.id == id)
     }
 
+    /// The primary key of a whole row.
     pub fn key_of(&self, row: &[Value]) -> Key {
         self.key.iter().map(|&position| row[position].clone()).collect()
     }
@@ -155,6 +163,7 @@ impl TableShape {
         Arc::new(Schema::new(positions.into_iter().map(field).collect::<Vec<_>>()))
     }
 
+    /// The Arrow schema of whole rows.
     pub fn schema(&self) -> SchemaRef {
         self.schema_of(0..self.columns.len())
     }

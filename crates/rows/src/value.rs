@@ -6,8 +6,8 @@ use std::hash::{Hash, Hasher};
 use serde::{Deserialize, Serialize};
 
 /// One value of a column. What it means depends on the column's [`ColumnType`](crate::ColumnType):
-/// dates and times are integers, and a numeric is unscaled. Values of one column order as in SQL,
-/// with null last.
+/// dates and times are integers, and a numeric is an integer without its scale. The values of one
+/// column are ordered as in SQL, with null last.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Value {
     Boolean(bool),
@@ -37,7 +37,8 @@ pub type Key = Vec<Value>;
 pub struct Float(pub f64);
 
 impl Float {
-    /// One bit pattern for each set of values that compare equal.
+    /// The same number, with one bit pattern for both zeros and one for every NaN, so that it can
+    /// be hashed or encoded.
     pub fn canonical(self) -> f64 {
         if self.0.is_nan() { f64::NAN } else { self.0 + 0.0 }
     }
@@ -69,8 +70,8 @@ impl Hash for Float {
     }
 }
 
-/// Its derived order is not SQL's, in which a month equals thirty days, so intervals are never keys
-/// and never appear in a [`Filter`](crate::Filter).
+/// A SQL interval. Its derived order is not that of SQL, in which a month equals thirty days, so
+/// intervals are never keys and never appear in a [`Filter`](crate::Filter).
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Interval {
     pub months: i32,

@@ -45,13 +45,13 @@ pub(crate) struct SegmentGroup {
 
 impl SegmentGroup {
     fn of(all: &ById, ids: RangeInclusive<PartId>) -> SegmentGroup {
-        let extents_of = |part: &Part| {
+        let zone_maps_of = |part: &Part| {
             let pairs = part.segment().into_iter().flat_map(|it| it.columns.iter().zip(&it.zone_maps));
             pairs.map(|(column, zone_map)| (column.clone(), zone_map.clone())).collect()
         };
         let mut parts = all.range(ids.clone()).map(|(_, part)| part);
         let mut zone_maps: Vec<(Column, ZoneMap)> =
-            parts.next().map(|part| extents_of(part)).unwrap_or_default();
+            parts.next().map(|part| zone_maps_of(part)).unwrap_or_default();
         for part in parts {
             zone_maps.retain_mut(|(column, zone_map)| {
                 let next = part.segment().and_then(|segment| segment.zone_map_of(column));

@@ -97,7 +97,8 @@ struct DataOptions {
     #[arg(long, value_name = "N", value_parser = value_parser!(i32).range(20..=1_000_000))]
     products: Option<i32>,
     /// Lines of history, over two years.
-    #[arg(long, value_name = "N", value_parser = value_parser!(u64).range(10_000..=500_000_000_000))]
+    #[arg(long, value_name = "N")]
+    #[arg(value_parser = value_parser!(u64).range(10_000..=500_000_000_000))]
     sale_lines: Option<u64>,
     /// The exponent of Zipf's law for stores and products: 0 is even, and 2 is a promotion [default: 1]
     #[arg(long, value_name = "EXPONENT")]
@@ -145,7 +146,8 @@ struct LoadOptions {
     #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(1..))]
     feeders: Option<u32>,
     /// How many transactions of one shape a store may have open at once.
-    #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(1..), default_value_t = 4)]
+    #[arg(long, value_name = "N")]
+    #[arg(value_parser = value_parser!(u32).range(1..), default_value_t = 4)]
     tills: u32,
     /// Clients that misbehave throughout, separated by commas.
     #[arg(long, value_enum, value_delimiter = ',', value_name = "KINDS")]
@@ -181,7 +183,8 @@ struct FaultOptions {
     #[arg(long, value_name = "NODE", requires = "fault")]
     victim: Vec<String>,
     /// A shell command that cuts the victim off the network.
-    #[arg(long, value_name = "COMMAND", required_if_eq("fault", "cut-off"), requires_all = ["heal", "victim"])]
+    #[arg(long, value_name = "COMMAND", required_if_eq("fault", "cut-off"))]
+    #[arg(requires_all = ["heal", "victim"])]
     cut: Option<String>,
     /// One that undoes that. It may be run more than once.
     #[arg(long, value_name = "COMMAND", requires = "cut")]

@@ -1,4 +1,5 @@
-//! What a transaction adds to the answer of a live query.
+//! What a transaction adds to the answer of a *live* query, which is one that reads rows that the
+//! run changes.
 //!
 //! Queries that see the same changes share a [`Window`]. Within a window, any one transaction changes at
 //! most one row of the answer: a feed transaction belongs to one store, and so to one region, on one day.

@@ -1,12 +1,17 @@
-//! Checking every answer, after the run, so that checking takes nothing from the server being measured.
+//! The checker, which verifies that every answer comes from a consistent snapshot that is not
+//! stale.
 //!
-//! An answer is three things added together: the answer over the data as [`loaded`], the [`effect`] of
-//! every transaction acknowledged before the query was sent, and the effects of some of the transactions
-//! that overlapped it. The first two are subtracted, and [`snapshot`] must explain the rest. So a stale
-//! answer, part of a transaction, an uncommitted or rolled-back row, and rows read at different instants
-//! are all caught. Then [`tables`] compares what is finally stored with what was acknowledged.
+//! It runs after the load has ended, so that it takes nothing from the server being measured.
 //!
-//! Left out: whether two overlapping queries agree on the order of commits that overlapped them both.
+//! A right answer is the sum of three things: the answer over the data as [`loaded`], the
+//! [`effect`] of every transaction that was acknowledged before the query was sent, and the effects
+//! of some of the transactions that overlapped the query. The checker subtracts the first two, and
+//! [`snapshot`] must account for the rest. That catches a stale answer, part of a transaction, an
+//! uncommitted or rolled-back row, and rows that were read at different instants. Finally
+//! [`tables`] compares what is stored with what was acknowledged.
+//!
+//! It does not check that two overlapping queries agree on the order of commits that overlapped
+//! them both.
 
 mod effect;
 mod loaded;
@@ -163,8 +168,9 @@ impl Finding {
     fn describe(&self, answer: &Answer) -> String {
         let excess: Vec<_> = self.unexplained.iter().take(4).map(|(key, totals)| (key, totals.0)).collect();
         format!(
-            "{:?}, asked at {:.6} s and answered at {:.6} s with {} rows, exceeds what was acknowledged before it by \
-             {excess:?} (key, columns), which no snapshot of the {} commits that overlapped it explains",
+            "{:?}, asked at {:.6} s and answered at {:.6} s with {} rows, \
+             exceeds what was acknowledged before it by {excess:?} (key, columns), \
+             which no snapshot of the {} commits that overlapped it explains",
             answer.query,
             answer.asked.as_secs_f64(),
             answer.answered.as_secs_f64(),

@@ -1,7 +1,8 @@
-//! Trying a request again, as an application would, and writing down what went wrong on the way.
+//! Retrying a request as an application would, and recording what went wrong on the way.
 //!
-//! Conflicts are retried at once. Outages and broken connections are retried after a pause. Anything else
-//! fails the request. Every error is counted, so a retry hides nothing but its wait is still the request's.
+//! Conflicts are retried at once. Outages and broken connections are retried after a pause. Any
+//! other error fails the request. Retries hide nothing: every error is counted, and a request's
+//! wait includes all of its attempts.
 
 use std::time::Duration;
 

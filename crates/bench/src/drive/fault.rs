@@ -95,8 +95,8 @@ fn shell(command: &str) -> Result<(), BenchError> {
     output(Command::new("sh").args(["-c", command])).map(drop)
 }
 
-/// Carries out the fault, if there is one, during something expected to take `span`. Returns once every node
-/// is serving again.
+/// Injects the fault, if there is one, during something that is expected to take `span`. Returns
+/// once every node is serving again.
 pub async fn inject(fault: Option<Fault<'_>>, run: &Run, span: Duration) -> Result<(), BenchError> {
     let Some(fault) = fault else { return Ok(()) };
     let (plan, names) = (fault.plan, fault.names().join(", "));

@@ -1,8 +1,8 @@
-//! Sending the feed, and keeping the commit log of what was committed when.
+//! Sending the feed, and keeping the commit log: the bench's own list of what was committed when.
 //!
-//! If the reply to `COMMIT` is lost, the transaction is simply sent again. Its first statement can succeed
-//! only once, so either that commits it or the refusal proves that the first try did. The commit log therefore
-//! ends with no outcome unknown, unless the server never came back.
+//! If the reply to `COMMIT` is lost, the transaction is simply sent again. Its first statement can
+//! succeed only once, so either the retry commits or its refusal proves that the first attempt did.
+//! The commit log therefore ends with no unknown outcome, unless the server never came back.
 
 use std::sync::Arc;
 use std::time::Duration;

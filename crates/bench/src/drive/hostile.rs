@@ -131,7 +131,8 @@ fn attacks() -> Vec<Attack> {
         // Reading what was not granted.
         script(&[
             "CREATE TEMP TABLE t (x text)",
-            r"CREATE UNIQUE INDEX ON t (x) WHERE x <> '\'') UNION ALL SELECT s::text FROM grocery_bench s --'",
+            "CREATE UNIQUE INDEX ON t (x) WHERE x <> '\\'') UNION ALL SELECT s::text \
+             FROM grocery_bench s --'",
         ]),
         // Queueing the others.
         Attack::Crowd(8, "SELECT percentile_cont(0.5) WITHIN GROUP (ORDER BY amount) FROM sale_line"),

@@ -1,9 +1,12 @@
-//! Putting load on the server.
+//! An open-loop load generator.
 //!
-//! Requests are due at times fixed by the seed, whether or not the server keeps up, and are timed from then.
-//! So a stall counts against every request that it held up, and not only the few that were being served.
-//! The analysts and the feed run in the background while a script (a day, or a night) decides what else
-//! happens and when the run ends.
+//! Requests are due at times fixed by the seed, whether or not the server keeps up, and are timed
+//! from when they were due. A stall therefore counts against every request that it held up, and not
+//! only against the few that were being served. That is, the figures are free of coordinated
+//! omission.
+//!
+//! The analysts and the feed run in the background, while a script for a day or a night decides
+//! what else happens and when the run ends.
 
 mod analysts;
 mod attempts;

@@ -1,6 +1,7 @@
-//! Clients that misbehave for the whole run, to see what they cost the others.
+//! Noisy neighbours: clients that misbehave for the whole run, to show what they cost the others.
 //!
-//! The server may refuse or end any of them. That is no failure, and the neighbour starts again.
+//! The server may refuse or disconnect any of them. That does not count as a failure, and the
+//! neighbour starts again.
 
 use std::convert::Infallible;
 use std::future::pending;
@@ -35,8 +36,9 @@ impl Neighbour {
             Self::Hostile => return super::hostile::attack(run).await,
             Self::HeldSnapshot => "BEGIN; SELECT count(*) FROM store",
             Self::IdleTransaction => {
-                "BEGIN; UPDATE store SET name = name WHERE store_id = 1; \
-                 UPDATE product SET price = price WHERE sku = 1; SELECT count(*) FROM store JOIN product ON sku = store_id"
+                "BEGIN; UPDATE store SET name = name WHERE store_id = 1; UPDATE product \
+                 SET price = price WHERE sku = 1; SELECT count(*) FROM store \
+                 JOIN product ON sku = store_id"
             }
             Self::SlowReader => {
                 let rows = connection.client().await?.simple_query_raw("SELECT * FROM sale_line").await?;
@@ -47,7 +49,8 @@ impl Neighbour {
                 return Ok(());
             }
             Self::RunawayJoin => {
-                let join = "SELECT count(*) FROM sale_line a JOIN sale_line b ON a.sku = b.sku AND a.amount < b.amount";
+                let join = "SELECT count(*) FROM sale_line a \
+                            JOIN sale_line b ON a.sku = b.sku AND a.amount < b.amount";
                 return connection.query_text(join).await.map(drop);
             }
         };

@@ -1,4 +1,4 @@
-//! A fixed set of connections, lent to requests in the order that they asked.
+//! A connection pool of fixed size, which serves requests in the order in which they arrive.
 
 use std::collections::VecDeque;
 use std::ops::{Deref, DerefMut};
@@ -13,7 +13,7 @@ use crate::error::{BenchError, Failure};
 
 const CONNECTING_AT_ONCE: usize = 16;
 
-/// Which idle connection is lent next.
+/// Which idle connection is used next.
 #[derive(Clone, Copy)]
 pub enum Order {
     /// Every connection gets used, as when each belongs to a different person.

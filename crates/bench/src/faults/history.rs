@@ -251,7 +251,8 @@ impl History {
 
 pub struct Recorder {
     started: (Instant, Duration),
-    /// After a failed write, the error: a history with a gap would convict an honest server.
+    /// Holds the error once a write has failed, because a history with a gap could make a correct
+    /// server look wrong.
     file: Mutex<io::Result<BufWriter<File>>>,
 }
 

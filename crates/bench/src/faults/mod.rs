@@ -1,8 +1,10 @@
-//! `understudy bench faults`: the promises in `docs/promises.md`, checked from the outside.
+//! `understudy bench faults`: black-box fault injection in the style of Jepsen, which checks the
+//! promises in `docs/promises.md`.
 //!
-//! Ordinary SQL `clients` write everything that they send and get back to a `history`, while the `nemesis`
-//! kills, pauses and damages nodes, and writes that down too. Afterwards `check` judges the history. It reads
-//! nothing but the file, so it takes nothing on the system's word, and can judge the same file again later.
+//! Ordinary SQL `clients` write everything that they send and receive to a `history`. Meanwhile the
+//! `nemesis`, which is the fault injector, kills, pauses and damages nodes, and writes that down
+//! too. Afterwards `check` judges the history. It reads nothing but that file, so it relies on
+//! nothing that the system says about itself, and can judge the same file again later.
 
 mod check;
 mod clients;

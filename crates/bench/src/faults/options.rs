@@ -22,10 +22,12 @@ pub struct Options {
     #[arg(long, value_enum, value_delimiter = ',', value_name = "KIND")]
     pub faults: Vec<Kind>,
     /// Clients for each kind of small transaction.
-    #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(1..=32), default_value_t = 4)]
+    #[arg(long, value_name = "N")]
+    #[arg(value_parser = value_parser!(u32).range(1..=32), default_value_t = 4)]
     pub clients: u32,
     /// Rows that each batch changes.
-    #[arg(long, value_name = "N", value_parser = value_parser!(i64).range(100..=100_000_000), default_value_t = 50_000)]
+    #[arg(long, value_name = "N")]
+    #[arg(value_parser = value_parser!(i64).range(100..=100_000_000), default_value_t = 50_000)]
     pub batch_rows: i64,
     /// How long a statement or a recovery may take before it is held to have hung.
     #[arg(long, value_name = "DURATION", value_parser = parse_duration, default_value = "2m")]
@@ -37,7 +39,8 @@ pub struct Options {
     #[arg(long, value_name = "FILE")]
     pub history: Option<PathBuf>,
     /// Run nothing, and check a saved history. Further files may list faults that were injected from outside.
-    #[arg(long, value_name = "FILE", num_args = 1.., conflicts_with_all = ["server", "history", "faults"])]
+    #[arg(long, value_name = "FILE", num_args = 1..)]
+    #[arg(conflicts_with_all = ["server", "history", "faults"])]
     pub recheck: Vec<PathBuf>,
     /// Print the report as JSON.
     #[arg(long)]

@@ -91,7 +91,8 @@ impl fmt::Display for Report {
         for (kind, Cost { times, longest_read, longest_write, longest_recovery }) in &self.faults {
             writeln!(
                 out,
-                "{kind:<26}{times:>5}{longest_read:>13.2} s{longest_write:>14.2} s{longest_recovery:>17.1} s"
+                "{kind:<26}{times:>5}{longest_read:>13.2} s{longest_write:>14.2} \
+                 s{longest_recovery:>17.1} s"
             )?;
         }
         writeln!(out)?;

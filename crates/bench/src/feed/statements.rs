@@ -83,7 +83,8 @@ impl Change {
                     ]
                 });
                 let text = format!(
-                    "INSERT INTO sale_line (store_id, receipt_id, line_no, sold_on, sku, quantity, amount) VALUES {}{}",
+                    "INSERT INTO sale_line (store_id, receipt_id, line_no, sold_on, sku, \
+                     quantity, amount) VALUES {}{}",
                     placeholders(1, lines.len(), 7),
                     if style == FeedStyle::Upsert { " ON CONFLICT DO NOTHING" } else { "" }
                 );
@@ -119,15 +120,17 @@ impl Change {
         }
         if style == FeedStyle::Upsert {
             let text = format!(
-                "INSERT INTO stock (store_id, sku, aisle, on_hand) VALUES {} \
-                 ON CONFLICT (store_id, sku) DO UPDATE SET on_hand = stock.on_hand + excluded.on_hand",
+                "INSERT INTO stock (store_id, sku, aisle, on_hand) \
+                 VALUES {} ON CONFLICT (store_id, sku) DO UPDATE \
+                 SET on_hand = stock.on_hand + excluded.on_hand",
                 placeholders(1, sold.len(), 4)
             );
             let rows = sold.iter().flat_map(|(sku, quantity)| [self.store, *sku, 0, -quantity].map(Int));
             return Some(Write::new(Prepared::new(text, Vec::from_iter(rows)), style, sold.len()));
         }
         let text = format!(
-            "UPDATE stock SET on_hand = stock.on_hand - sold.quantity FROM (VALUES {}) AS sold (sku, quantity) \
+            "UPDATE stock SET on_hand = stock.on_hand - sold.quantity \
+             FROM (VALUES {}) AS sold (sku, quantity) \
              WHERE stock.store_id = $1 AND stock.sku = sold.sku",
             placeholders(2, sold.len(), 2)
         );

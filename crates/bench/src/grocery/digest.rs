@@ -1,4 +1,4 @@
-//! Numbers that stand for whole rows, so that a sum notices a change to any one of them.
+//! Row digests: numbers that stand for whole rows, so that their sum changes if any one row does.
 //!
 //! The tables' digests use only arithmetic that any server can do. Each multiplies a function of the key by
 //! a function of the values, so values that swap rows change the sum too.

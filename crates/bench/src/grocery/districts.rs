@@ -1,8 +1,9 @@
-//! Chains that are too large to send through a client.
+//! Chains that are too large to load through a client.
 //!
-//! Such a chain is made of *districts*, whose stock and history are alike but for the numbers of their stores and
-//! receipts. Only the first district is sent. The workers make the others from it, with one statement for each table.
-//! The feed and the analysts know nothing of districts, and choose among all the stores by one law.
+//! Such a chain is made of *districts*, whose stock and history are identical except for the ids of
+//! their stores and receipts. Only the first district is sent. The workers make the others from it,
+//! with one statement for each table. The feed and the analysts know nothing of districts, and draw
+//! from all the stores with one distribution.
 
 use super::Grocery;
 use super::schema::Table;

@@ -39,15 +39,17 @@ impl Table {
         match self {
             Self::Store => "store_id int PRIMARY KEY, name text NOT NULL, region text NOT NULL",
             Self::Product => {
-                "sku int PRIMARY KEY, name text NOT NULL, category text NOT NULL, price numeric(8,2) NOT NULL"
+                "sku int PRIMARY KEY, name text NOT NULL, category text NOT NULL, \
+                 price numeric(8,2) NOT NULL"
             }
             Self::SaleLine => {
-                "store_id int, receipt_id bigint, line_no int, sold_on date NOT NULL, sku int NOT NULL, \
-                 quantity int NOT NULL, amount numeric(12,2) NOT NULL, \
+                "store_id int, receipt_id bigint, line_no int, sold_on date NOT NULL, \
+                 sku int NOT NULL, quantity int NOT NULL, amount numeric(12,2) NOT NULL, \
                  PRIMARY KEY (store_id, receipt_id, line_no)"
             }
             Self::Stock => {
-                "store_id int, sku int, aisle int NOT NULL, on_hand int NOT NULL, PRIMARY KEY (store_id, sku)"
+                "store_id int, sku int, aisle int NOT NULL, on_hand int NOT NULL, \
+                 PRIMARY KEY (store_id, sku)"
             }
             Self::DailySummary => {
                 "sold_on date, store_id int, line_count bigint NOT NULL, quantity bigint NOT NULL, \
@@ -78,7 +80,8 @@ impl Table {
         let indexes: &[&str] = match (engine, self) {
             (Engine::Understudy, _) => return Vec::new(),
             (Engine::Postgres, Self::SaleLine) => &[
-                "sale_line_by_store ON sale_line (store_id, sold_on) INCLUDE (sku, quantity, amount)",
+                "sale_line_by_store ON sale_line (store_id, sold_on) \
+                 INCLUDE (sku, quantity, amount)",
                 "sale_line_by_day ON sale_line (sold_on, sku) INCLUDE (store_id, quantity, amount)",
             ],
             (Engine::Postgres, _) => &[],

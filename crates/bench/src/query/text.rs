@@ -58,8 +58,8 @@ impl Query {
             ),
             Self::StoreDays { store, period } => prepared(
                 format!(
-                    "SELECT l.sold_on, {TOTALS} FROM sale_line l \
-                     WHERE l.store_id = $1 AND l.sold_on BETWEEN $2 AND $3 GROUP BY l.sold_on ORDER BY l.sold_on"
+                    "SELECT l.sold_on, {TOTALS} FROM sale_line l WHERE l.store_id = $1 \
+                     AND l.sold_on BETWEEN $2 AND $3 GROUP BY l.sold_on ORDER BY l.sold_on"
                 ),
                 &[Int(store), Parameter::Date(period.first), Parameter::Date(period.last)],
             ),
@@ -90,8 +90,9 @@ impl Query {
                 during(period)
             )),
             Self::BestSellers { store, period } => Sql::Text(format!(
-                "SELECT p.name, sum(l.quantity) AS units, sum(l.amount) AS takings FROM sale_line l {WITH_PRODUCT} \
-                 WHERE l.store_id = {store} AND {} GROUP BY p.sku, p.name ORDER BY takings DESC, p.sku LIMIT 10",
+                "SELECT p.name, sum(l.quantity) AS units, sum(l.amount) AS takings \
+                 FROM sale_line l {WITH_PRODUCT} WHERE l.store_id = {store} AND {} \
+                 GROUP BY p.sku, p.name ORDER BY takings DESC, p.sku LIMIT 10",
                 during(period)
             )),
             Self::Summaries { period } => Sql::Text(format!(
@@ -101,16 +102,19 @@ impl Query {
             )),
             Self::Reconciliation { store } => Sql::Text(format!(
                 "SELECT sold.line_count, sold.units, held.units \
-                 FROM (SELECT count(*) AS line_count, coalesce(sum(quantity), 0) AS units FROM sale_line \
-                 WHERE store_id = {store} AND sold_on = DATE '{}') sold \
-                 CROSS JOIN (SELECT sum(on_hand) AS units FROM stock WHERE store_id = {store}) held",
+                 FROM (SELECT count(*) AS line_count, coalesce(sum(quantity), 0) AS units \
+                 FROM sale_line WHERE store_id = {store} AND sold_on = DATE '{}') sold \
+                 CROSS JOIN (SELECT sum(on_hand) AS units FROM stock \
+                 WHERE store_id = {store}) held",
                 date(TODAY)
             )),
             Self::BatchProgress { store } => Sql::Text(format!(
                 "SELECT expired.line_count, merged.takings, held.units \
-                 FROM (SELECT count(*) AS line_count FROM sale_line WHERE sold_on < DATE '{}') expired \
-                 CROSS JOIN (SELECT sum(amount) AS takings FROM daily_summary WHERE sold_on >= DATE '{}') merged \
-                 CROSS JOIN (SELECT sum(on_hand) AS units FROM stock WHERE store_id = {store}) held",
+                 FROM (SELECT count(*) AS line_count \
+                 FROM sale_line WHERE sold_on < DATE '{}') expired \
+                 CROSS JOIN (SELECT sum(amount) AS takings FROM daily_summary \
+                 WHERE sold_on >= DATE '{}') merged CROSS JOIN \
+                 (SELECT sum(on_hand) AS units FROM stock WHERE store_id = {store}) held",
                 date(FIRST_KEPT),
                 date(*MERGED.start())
             )),
@@ -122,27 +126,30 @@ impl Query {
                 CATEGORIES[category as usize]
             )),
             Self::Breadth { period } => Sql::Text(format!(
-                "SELECT s.region, count(DISTINCT l.receipt_id), count(DISTINCT l.sku) FROM sale_line l {WITH_STORE} \
-                 WHERE {} GROUP BY s.region ORDER BY s.region",
+                "SELECT s.region, count(DISTINCT l.receipt_id), count(DISTINCT l.sku) \
+                 FROM sale_line l {WITH_STORE} WHERE {} GROUP BY s.region ORDER BY s.region",
                 during(period)
             )),
             Self::StoreRanking { period } => Sql::Text(format!(
-                "SELECT store_id, place, takings FROM (SELECT s.region, l.store_id, sum(l.amount) AS takings, \
-                 rank() OVER (PARTITION BY s.region ORDER BY sum(l.amount) DESC, l.store_id) AS place \
-                 FROM sale_line l {WITH_STORE} WHERE {} GROUP BY s.region, l.store_id) ranked \
-                 WHERE place <= 3 ORDER BY region, place",
+                "SELECT store_id, place, takings FROM (SELECT s.region, l.store_id, \
+                 sum(l.amount) AS takings, rank() OVER (PARTITION BY s.region \
+                 ORDER BY sum(l.amount) DESC, l.store_id) AS place \
+                 FROM sale_line l {WITH_STORE} WHERE {} GROUP BY s.region, \
+                 l.store_id) ranked WHERE place <= 3 ORDER BY region, place",
                 during(period)
             )),
             Self::Aisles { period } => Sql::Text(format!(
-                "SELECT k.aisle, {TOTALS} FROM sale_line l JOIN stock k ON k.store_id = l.store_id AND k.sku = l.sku \
-                 WHERE {} GROUP BY k.aisle ORDER BY k.aisle",
+                "SELECT k.aisle, {TOTALS} FROM sale_line l \
+                 JOIN stock k ON k.store_id = l.store_id AND k.sku = l.sku WHERE {} \
+                 GROUP BY k.aisle ORDER BY k.aisle",
                 during(period)
             )),
             Self::Scratch { period } => Sql::Scratch {
                 fill: format!(
-                    "CREATE TABLE {SCRATCH} AS SELECT l.store_id, l.sold_on, count(*) AS line_count, \
-                     sum(l.quantity) AS quantity, sum(l.amount) AS amount \
-                     FROM sale_line l WHERE {} GROUP BY l.store_id, l.sold_on",
+                    "CREATE TABLE {SCRATCH} AS \
+                     SELECT l.store_id, l.sold_on, count(*) AS line_count, \
+                     sum(l.quantity) AS quantity, sum(l.amount) AS amount FROM sale_line l \
+                     WHERE {} GROUP BY l.store_id, l.sold_on",
                     during(period)
                 ),
                 read: format!(

@@ -5,9 +5,11 @@ use serde::Serialize;
 
 #[derive(Debug, Default, Serialize)]
 pub struct CatchUp {
-    /// What the survivors were keeping for the victims when these came back. None, once it has outgrown its budget.
+    /// The size of the missed-change records when the victims came back. It is zero if the records
+    /// had outgrown their budget and been dropped.
     pub missed_change_bytes: u64,
-    /// What the victims held once they were serving. From empty disks, they had copied all of it.
+    /// What the victims stored once they were serving. If they started with empty disks, they had
+    /// copied all of it.
     pub stored_bytes: u64,
     /// What `status` said meanwhile, summed over the victims.
     pub progress: Vec<Progress>,
@@ -15,7 +17,7 @@ pub struct CatchUp {
 
 #[derive(Debug, Serialize)]
 pub struct Progress {
-    /// From the return.
+    /// The time since the victims came back.
     pub at_seconds: f64,
     pub copied_bytes: u64,
     pub bytes_left: u64,

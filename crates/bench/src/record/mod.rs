@@ -1,8 +1,9 @@
 //! Everything that a run writes down, to be checked and reported when it is over.
 //!
-//! Times count from the start of the run, on one clock. A time before an event is read before the message
-//! is sent, and a time after it once the reply has arrived, so every recorded interval contains the real
-//! one, and a slow client can make the checker more lenient but never wrong.
+//! Times count from the start of the run, on one clock. The start of a request is read before it is
+//! sent, and its end after the reply has arrived, so every recorded interval contains the real one.
+//! A slow client can therefore make the checker more lenient, but cannot make it reject a right
+//! answer.
 
 pub mod catch_up;
 pub mod night;
@@ -22,6 +23,7 @@ use crate::totals::Totals;
 pub struct Record {
     pub requests: Vec<Request>,
     pub answers: Vec<Answer>,
+    /// Every transaction that committed, or may have.
     pub commit_log: Vec<Commit>,
     /// When each phase began, in order.
     pub phases: Vec<(Duration, Phase)>,
@@ -33,6 +35,7 @@ pub struct Record {
     pub wrong: Tally,
 }
 
+/// A stretch of a run whose waits are reported separately.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Phase {
@@ -106,8 +109,10 @@ pub struct Commit {
     pub acknowledged: Duration,
 }
 
+/// The time of an acknowledgement that never came.
 pub const NEVER: Duration = Duration::MAX;
 
+/// What a transaction in the commit log did.
 #[derive(Clone)]
 pub enum Work {
     Feed(Change),

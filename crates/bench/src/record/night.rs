@@ -29,7 +29,8 @@ pub struct RolledBack {
     pub space_back_after_seconds: Option<f64>,
 }
 
-/// The parts are those of the last attempt; the whole includes every attempt.
+/// One run of the nightly batch. `seconds` includes every attempt, while the times of the
+/// statements are those of the last attempt.
 #[derive(Debug, Default, Serialize)]
 pub struct Batch {
     pub attempts: u32,
@@ -39,21 +40,22 @@ pub struct Batch {
     pub update_seconds: f64,
     pub merge_seconds: f64,
     pub delete_seconds: f64,
-    /// `COMMIT` or `ROLLBACK`.
+    /// The time taken by `COMMIT` or `ROLLBACK`.
     pub end_seconds: f64,
-    /// Just before a rollback, on Understudy.
+    /// The undo space in use just before a rollback. Only Understudy reports it.
     pub space: Option<Space>,
     /// The most private memory that any worker had meanwhile, if the workers are within reach.
     pub most_worker_memory_bytes: Option<u64>,
 }
 
-/// Summed over all workers, so every row counts on both of its copies. The feed's share is included.
+/// The disk and memory held for undo, summed over all workers, so that every row counts on both of
+/// its copies. The feed's share is included.
 #[derive(Clone, Copy, Debug, Serialize)]
 pub struct Space {
     pub journal_bytes: u64,
     pub pinned_bytes: u64,
     pub undecided_bytes: u64,
-    /// Left out of the batch's time.
+    /// The time that it took to ask, which is left out of the batch's time.
     #[serde(skip)]
     pub asking_seconds: f64,
 }
@@ -67,7 +69,8 @@ pub struct Copied {
     pub rows_per_second: f64,
 }
 
-/// The times run from the kill until all of `stock` has been read, and rows on every worker written.
+/// The recovery from two crashes of every process. Each time runs from the kill until all of
+/// `stock` has been read and rows on every worker have been written.
 #[derive(Debug, Serialize)]
 pub struct Crashes {
     pub served_after_seconds: f64,

@@ -1,4 +1,4 @@
-//! The part of the report for people that tells of the nightly batch.
+//! The section of the printed report that describes the nightly batch.
 
 use std::fmt::{self, Formatter};
 
@@ -37,7 +37,8 @@ pub fn write(night: &Night, engine: Engine, out: &mut Formatter<'_>) -> fmt::Res
     if let Some(crashes) = &night.crashes {
         writeln!(
             out,
-            "SQL was served {} after every process was killed in mid-batch, and {} after a second crash with {} left to undo",
+            "SQL was served {} after every process was killed in mid-batch, \
+             and {} after a second crash with {} left to undo",
             seconds(crashes.served_after_seconds),
             seconds(crashes.served_again_after_seconds),
             HumanBytes(crashes.left_to_undo_bytes),
@@ -71,6 +72,7 @@ fn write_batch(outcome: &str, ending: &str, batch: &Batch, out: &mut Formatter<'
         .map(|bytes| bytes as f64 / batch.rows as f64);
     writeln!(
         out,
-        "  bytes a row, on both copies together: journal {journal:.2}, pinned {pinned:.1}, new {undecided:.1}"
+        "  bytes a row, on both copies together: journal {journal:.2}, pinned {pinned:.1}, \
+         new {undecided:.1}"
     )
 }

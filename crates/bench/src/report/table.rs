@@ -1,4 +1,4 @@
-//! The report, for people.
+//! The report as a printed table.
 
 use std::fmt::{self, Formatter};
 use std::time::Duration;
@@ -56,7 +56,8 @@ impl Report {
         };
         writeln!(
             out,
-            "Each second for {:.0} s: {:.1} queries{offered} ({:.0}% never repeated), {} changes of {}",
+            "Each second for {:.0} s: {:.1} queries{offered} ({:.0}% never repeated), \
+             {} changes of {}",
             self.measured_seconds,
             self.queries_per_second,
             self.never_repeated_share * 100.0,
@@ -76,7 +77,8 @@ impl Report {
     fn write_waits(&self, out: &mut Formatter<'_>) -> fmt::Result {
         writeln!(
             out,
-            "\n{:<20}  requests  retried       p50       p99     worst  worst 10 s p99  longest stall",
+            "\n{:<20}  requests  retried       p50       p99     worst  worst 10 s p99  \
+             longest stall",
             ""
         )?;
         for (class, report) in &self.classes {

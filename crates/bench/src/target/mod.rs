@@ -87,8 +87,9 @@ struct Ports {
 impl Ports {
     const BLOCK: u16 = 128;
 
-    /// They lie below the range that the kernel gives to outgoing connections, one of which could otherwise take a
-    /// killed node's port before it returns. The consoles of their gateways lie above them all.
+    /// The ports lie below the range that the kernel gives to outgoing connections. Otherwise such
+    /// a connection could take a killed node's port before the node returned. The gateways'
+    /// consoles use ports above this whole range.
     fn reserve(count: u16) -> Result<Ports, BenchError> {
         let is_free = |port| TcpStream::connect(("127.0.0.1", port)).is_err();
         let reserve = |first| {

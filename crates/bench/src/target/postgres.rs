@@ -1,4 +1,5 @@
-//! The peer: a temporary PostgreSQL that makes the same promises, and is tuned to win.
+//! The system to compare with: a temporary PostgreSQL that makes the same promises, and is tuned to
+//! do as well as it can.
 //!
 //! Like Understudy, it acknowledges a commit only when two copies have synced it. Everything that does not
 //! weaken that is set in its favour, and `--set` can try anything else.
@@ -123,7 +124,8 @@ fn settings(size: Size, connections: u32) -> String {
     format!(
         "listen_addresses = '127.0.0.1'
          unix_socket_directories = ''
-         # More than are used: this also sizes the pool of conflict records, which a stampede would exhaust.
+         # More than are used: this also sizes the pool of conflict records,
+         # which a stampede would exhaust.
          max_connections = {}
 
          fsync = on

@@ -1,4 +1,4 @@
-//! An Understudy system, worked through its own command line as an operator would work it.
+//! An Understudy system, controlled through its command line as an operator would control it.
 
 use std::path::{Path, PathBuf};
 use std::process::Command;

@@ -30,10 +30,12 @@ pub struct Options {
     #[arg(long, value_name = "SF", default_value_t = 1.0)]
     scale_factor: f64,
     /// Timed runs of each query, after one that is not timed. The median is reported.
-    #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(1..), default_value_t = 3)]
+    #[arg(long, value_name = "N")]
+    #[arg(value_parser = value_parser!(u32).range(1..), default_value_t = 3)]
     runs: u32,
     /// How many COPY statements load at once.
-    #[arg(long, value_name = "N", value_parser = value_parser!(u32).range(1..), default_value_t = 8)]
+    #[arg(long, value_name = "N")]
+    #[arg(value_parser = value_parser!(u32).range(1..), default_value_t = 8)]
     loaders: u32,
     /// Query the tables that an earlier run loaded at this scale factor.
     #[arg(long, requires = "server", conflicts_with = "postgres")]

@@ -50,10 +50,11 @@ fn lines(rows: impl Iterator<Item = impl Display>) -> String {
 pub static TABLES: [Table; 8] = [
     Table {
         name: "lineitem",
-        columns: "l_orderkey bigint, l_partkey int, l_suppkey int, l_linenumber int, l_quantity numeric(15,2), \
-            l_extendedprice numeric(15,2), l_discount numeric(15,2), l_tax numeric(15,2), l_returnflag text, \
-            l_linestatus text, l_shipdate date, l_commitdate date, l_receiptdate date, l_shipinstruct text, \
-            l_shipmode text, l_comment text",
+        columns: "l_orderkey bigint, l_partkey int, l_suppkey int, l_linenumber int, \
+                  l_quantity numeric(15,2), l_extendedprice numeric(15,2), \
+                  l_discount numeric(15,2), l_tax numeric(15,2), l_returnflag text, \
+                  l_linestatus text, l_shipdate date, l_commitdate date, l_receiptdate date, \
+                  l_shipinstruct text, l_shipmode text, l_comment text",
         key: "l_orderkey, l_linenumber",
         layout: "DISTRIBUTED BY (l_orderkey) ORDER BY (l_shipdate)",
         pieces: 30,
@@ -61,8 +62,9 @@ pub static TABLES: [Table; 8] = [
     },
     Table {
         name: "orders",
-        columns: "o_orderkey bigint, o_custkey int, o_orderstatus text, o_totalprice numeric(15,2), \
-            o_orderdate date, o_orderpriority text, o_clerk text, o_shippriority int, o_comment text",
+        columns: "o_orderkey bigint, o_custkey int, o_orderstatus text, \
+                  o_totalprice numeric(15,2), o_orderdate date, o_orderpriority text, \
+                  o_clerk text, o_shippriority int, o_comment text",
         key: "o_orderkey",
         layout: "DISTRIBUTED BY (o_orderkey) ORDER BY (o_orderdate)",
         pieces: 7,
@@ -70,7 +72,8 @@ pub static TABLES: [Table; 8] = [
     },
     Table {
         name: "partsupp",
-        columns: "ps_partkey int, ps_suppkey int, ps_availqty int, ps_supplycost numeric(15,2), ps_comment text",
+        columns: "ps_partkey int, ps_suppkey int, ps_availqty int, ps_supplycost numeric(15,2), \
+                  ps_comment text",
         key: "ps_partkey, ps_suppkey",
         layout: "DISTRIBUTED BY (ps_partkey)",
         pieces: 5,

@@ -20,14 +20,16 @@ const ABSENT: &[(&str, &str)] = &[
     ),
     (
         "pg_foreign_server",
-        "oid: oid srvowner srvfdw; name: srvname; text: srvtype srvversion; text[]: srvacl srvoptions",
+        "oid: oid srvowner srvfdw; name: srvname; text: srvtype srvversion; \
+         text[]: srvacl srvoptions",
     ),
     ("pg_foreign_table", "oid: ftrelid ftserver; text[]: ftoptions"),
     ("pg_inherits", "oid: inhrelid inhparent; int4: inhseqno; bool: inhdetachpending"),
     ("pg_language", "oid: oid lanowner; name: lanname; bool: lanispl lanpltrusted; text[]: lanacl"),
     (
         "pg_opclass",
-        "oid: oid opcmethod opcnamespace opcowner opcfamily opcintype; name: opcname; bool: opcdefault",
+        "oid: oid opcmethod opcnamespace opcowner opcfamily opcintype; name: opcname; \
+         bool: opcdefault",
     ),
     (
         "pg_partitioned_table",
@@ -40,14 +42,16 @@ const ABSENT: &[(&str, &str)] = &[
     ),
     (
         "pg_proc",
-        "oid: oid pronamespace proowner prolang provariadic prorettype; name: proname; float4: procost prorows; \
-         \"char\": prokind provolatile proparallel; bool: prosecdef proleakproof proisstrict proretset; \
-         int2: pronargs pronargdefaults; oid[]: proargtypes proallargtypes; \"char\"[]: proargmodes; \
+        "oid: oid pronamespace proowner prolang provariadic prorettype; name: proname; \
+         float4: procost prorows; \"char\": prokind provolatile proparallel; \
+         bool: prosecdef proleakproof proisstrict proretset; int2: pronargs pronargdefaults; \
+         oid[]: proargtypes proallargtypes; \"char\"[]: proargmodes; \
          text[]: proargnames proconfig proacl; text: proargdefaults prosrc probin prosqlbody",
     ),
     (
         "pg_publication",
-        "oid: oid pubowner; name: pubname; bool: puballtables pubinsert pubupdate pubdelete pubtruncate pubviaroot",
+        "oid: oid pubowner; name: pubname; \
+         bool: puballtables pubinsert pubupdate pubdelete pubtruncate pubviaroot",
     ),
     ("pg_publication_namespace", "oid: oid pnpubid pnnspid"),
     ("pg_publication_rel", "oid: oid prpubid prrelid; text: prqual; int2[]: prattrs"),
@@ -55,23 +59,26 @@ const ABSENT: &[(&str, &str)] = &[
     ("pg_shdescription", "oid: objoid classoid; text: description"),
     (
         "pg_statistic_ext",
-        "oid: oid stxrelid stxnamespace stxowner; name: stxname; int4: stxstattarget; int2[]: stxkeys; \
-         \"char\"[]: stxkind; text: stxexprs",
+        "oid: oid stxrelid stxnamespace stxowner; name: stxname; int4: stxstattarget; \
+         int2[]: stxkeys; \"char\"[]: stxkind; text: stxexprs",
     ),
     (
         "pg_trigger",
-        "oid: oid tgrelid tgparentid tgfoid tgconstrrelid tgconstrindid tgconstraint; name: tgname; int2: tgtype; \
-         \"char\": tgenabled; bool: tgisinternal tgdeferrable tginitdeferred",
+        "oid: oid tgrelid tgparentid tgfoid tgconstrrelid tgconstrindid tgconstraint; \
+         name: tgname; int2: tgtype; \"char\": tgenabled; \
+         bool: tgisinternal tgdeferrable tginitdeferred",
     ),
     (
         "information_schema.routines",
-        "name: specific_catalog specific_schema specific_name routine_catalog routine_schema routine_name; \
+        "name: specific_catalog specific_schema specific_name \
+         routine_catalog routine_schema routine_name; \
          text: routine_type data_type routine_body routine_definition external_language",
     ),
     (
         "information_schema.triggers",
-        "name: trigger_catalog trigger_schema trigger_name event_object_catalog event_object_schema \
-         event_object_table; text: event_manipulation action_statement action_orientation action_timing",
+        "name: trigger_catalog trigger_schema trigger_name \
+         event_object_catalog event_object_schema event_object_table; \
+         text: event_manipulation action_statement action_orientation action_timing",
     ),
 ];
 

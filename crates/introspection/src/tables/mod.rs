@@ -18,6 +18,7 @@ use crate::{Column, Constraint, Oid, Rule, SystemTable};
 
 type Tables = Vec<Arc<dyn SystemTable>>;
 
+/// The system tables that need nothing but the inventory.
 pub fn built_in_tables() -> &'static [Arc<dyn SystemTable>] {
     &ALL
 }
@@ -90,7 +91,7 @@ impl TableConstraint {
         self.reference().is_some_and(|reference| reference.is_deferred)
     }
 
-    /// As `pg_constraint` and as the standard have it.
+    /// The kind of constraint, as `pg_constraint` and as `information_schema` spell it.
     fn kind(&self) -> (&'static str, &'static str) {
         match self.constraint().rule {
             Rule::PrimaryKey => ("p", "PRIMARY KEY"),

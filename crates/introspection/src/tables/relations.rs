@@ -58,7 +58,8 @@ fn classes() -> Arc<dyn SystemTable> {
         })
         .column("relhasindex", Bool, |class| !class.indexes.is_empty())
         .column("relhasrules", Bool, |class| class.uses().is_some())
-        // PostgreSQL upholds a foreign key by triggers on both its tables, and `psql` looks for keys only where it is told of those.
+        // PostgreSQL enforces a foreign key with triggers on both tables, and `psql` looks for
+        // foreign keys only on tables that are said to have triggers.
         .column("relhastriggers", Bool, |class| class.is_referenced || class.references().next().is_some())
         .column("relispopulated", Bool, |class| {
             !matches!(class.kind, Kind::MaterializedView { is_populated: false, .. })

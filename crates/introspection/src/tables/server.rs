@@ -53,7 +53,7 @@ fn tablespace() -> Arc<dyn SystemTable> {
         .finish()
 }
 
-/// A key index is a sorted one, and `btree` is the only name by which clients know those.
+/// Our key indexes are sorted, and `btree` is the only name by which clients know a sorted index.
 fn access_methods() -> Arc<dyn SystemTable> {
     Table::new("pg_am", |_| vec![(TABLE_METHOD, "segments", "t"), (INDEX_METHOD, "btree", "i")])
         .column("oid", Oid, |(oid, ..)| *oid)

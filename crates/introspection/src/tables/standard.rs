@@ -34,7 +34,7 @@ fn shown(inventory: &Inventory) -> Vec<Arc<Class>> {
     permitted(inventory).into_iter().filter(|class| class.is_table() || class.is_view()).collect()
 }
 
-/// Every row here names the database.
+/// Starts a table whose rows each carry the database's name, as all of these must.
 fn listing<T: Send + 'static>(name: &'static str, list: fn(&Inventory) -> Vec<T>) -> Table<(String, T)> {
     Table::new(name, move |all| list(all).into_iter().map(|row| (all.database.clone(), row)).collect())
 }
@@ -131,7 +131,8 @@ fn columns() -> Arc<dyn SystemTable> {
         .null("interval_precision", Int4)
         .null("character_set_catalog character_set_schema character_set_name", Name)
         .null(
-            "collation_catalog collation_schema collation_name domain_catalog domain_schema domain_name",
+            "collation_catalog collation_schema collation_name domain_catalog domain_schema \
+             domain_name",
             Name,
         )
         .database("udt_catalog")
@@ -205,7 +206,7 @@ fn table_constraints() -> Arc<dyn SystemTable> {
         .finish()
 }
 
-/// A constraint, and a column's position among those that it uses.
+/// A constraint, and the position of one column among those that it uses.
 struct Usage(TableConstraint, usize);
 
 impl Usage {

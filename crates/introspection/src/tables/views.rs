@@ -1,4 +1,4 @@
-//! The lists in `pg_catalog` that people read without joining anything.
+//! The convenience views of `pg_catalog`, such as `pg_tables`, which can be read without any joins.
 
 use std::sync::Arc;
 

@@ -23,8 +23,8 @@ pub fn merge_summaries() -> String {
         "INSERT INTO daily_summary (sold_on, store_id, line_count, quantity, amount) \
          SELECT sold_on, store_id, count(*), sum(quantity), sum(amount) FROM sale_line \
          WHERE sold_on BETWEEN DATE '{}' AND DATE '{}' GROUP BY sold_on, store_id \
-         ON CONFLICT (sold_on, store_id) DO UPDATE \
-         SET line_count = excluded.line_count, quantity = excluded.quantity, amount = excluded.amount",
+         ON CONFLICT (sold_on, store_id) DO UPDATE SET line_count = excluded.line_count, \
+         quantity = excluded.quantity, amount = excluded.amount",
         date(*MERGED.start()),
         date(*MERGED.end())
     )

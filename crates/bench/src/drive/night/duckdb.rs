@@ -70,9 +70,10 @@ fn write_files(directory: &Path, data: &DataSet) -> std::io::Result<()> {
         let unkeyed = table.columns().split_once(", PRIMARY KEY").filter(|_| table != Table::DailySummary);
         (table.name(), unkeyed.map_or(table.columns(), |(columns, _)| columns))
     };
+    let tables = [Table::SaleLine, Table::Stock, Table::Delivery, Table::DailySummary];
     let job = json!({
         "threads": parallel::cores(),
-        "tables": ([Table::SaleLine, Table::Stock, Table::Delivery, Table::DailySummary].map(definition)),
+        "tables": tables.map(definition),
         "statements": [RESTOCK, merge_summaries(), delete_expired()],
         "runs": RUNS,
     });

@@ -30,7 +30,7 @@ use crate::record::Phase;
 use crate::record::night::{Night, RolledBack};
 use crate::target::System;
 
-/// With no earlier batch to go by, a fault is aimed as if the batch took this long.
+/// If no earlier batch has been timed, a fault is scheduled as if the batch took this long.
 const UNKNOWN_LENGTH: Duration = Duration::from_millis(300);
 
 pub async fn night(

@@ -11,12 +11,13 @@ use crate::record::night::{Batch, Space};
 use crate::target::System;
 
 const MEMORY_INTERVAL: Duration = Duration::from_millis(10);
-/// Seldom, because asking troubles every worker during what should be a quiet stretch.
+/// This is long because each poll reaches every worker, during what should be a quiet stretch.
 const CLEANUP_INTERVAL: Duration = Duration::from_millis(500);
 const CLEANUP_TIMEOUT: Duration = Duration::from_secs(30);
 
 pub async fn in_use(run: &Run) -> Result<Space, Failure> {
-    let sql = "SELECT sum(journal_bytes), sum(pinned_bytes), sum(undecided_bytes) FROM understudy.journals";
+    let sql = "SELECT sum(journal_bytes), sum(pinned_bytes), sum(undecided_bytes) \
+               FROM understudy.journals";
     let [journal_bytes, pinned_bytes, undecided_bytes] =
         numbers(&mut run.server.connect_later(), sql).await?;
     Ok(Space { journal_bytes, pinned_bytes, undecided_bytes, asking_seconds: 0.0 })

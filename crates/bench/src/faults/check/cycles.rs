@@ -1,8 +1,10 @@
-//! Which transactions must come before which, and whether that is a contradiction.
+//! The serialization graph: which transactions must come before which. A cycle in it proves that
+//! the history is not strictly serializable.
 //!
-//! A transaction that was acknowledged precedes all that begin later. An edge for each such pair would be
-//! quadratic, so acknowledgements form a chain of moments instead: a transaction leads to its own moment, and is
-//! led to by the last moment before it began.
+//! A transaction that was acknowledged precedes all that begin later. An edge for each such pair
+//! would take quadratic space, so the acknowledgements form a chain of extra nodes, called
+//! *moments*. Each transaction has an edge to the moment of its own acknowledgement, and an edge
+//! from the last moment before it began.
 
 use std::collections::VecDeque;
 

@@ -1,8 +1,10 @@
-//! Strict serializability, from the lists.
+//! Checking strict serializability from appends to lists and reads of them.
 //!
-//! Every read of a list must be a prefix of one order, which is then the order of its writers. A writer precedes
-//! the next writer and its own readers, and a reader precedes the first writer that it missed. Understudy
-//! promises a consistent state even to a transaction that fails, so there those count too, as readers.
+//! All the reads of a list must be prefixes of one sequence, which is then the order of its
+//! writers. That gives three kinds of edge: a writer precedes the next writer, a writer precedes
+//! those who read its append, and a reader precedes the first writer that it missed. Understudy
+//! promises a consistent state even to a transaction that fails, so on Understudy failed
+//! transactions count too, as readers.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -105,7 +107,8 @@ fn reads_and_appends<'h>(
                         None => breaches.add(
                             Promise::Serializable,
                             format!(
-                                "{transaction} read {elements:?} in {list:?}, at odds with its own writes"
+                                "{transaction} read {elements:?} in {list:?}, \
+                                 at odds with its own writes"
                             ),
                         ),
                     }

@@ -1,4 +1,5 @@
-//! What every snapshot must show: all the money, one ticket in each place, a doctor on call, and whole batches.
+//! The invariants of every snapshot: the accounts have the same total, no two tickets have the same
+//! number, some doctor is on call, and each batch is wholly visible or not at all.
 
 use std::collections::BTreeSet;
 

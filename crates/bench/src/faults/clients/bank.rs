@@ -40,7 +40,8 @@ pub async fn read(session: &mut Session) -> Outcome {
         format!("SELECT {sums} WHERE {rest} GROUP BY a.branch"),
         format!("SELECT {sums} JOIN faults_branch b ON b.id = a.branch WHERE {rest} GROUP BY b.region"),
         format!(
-            "SELECT {sums} JOIN faults_account b ON b.id = a.id AND b.balance = a.balance WHERE {rest} GROUP BY b.branch"
+            "SELECT {sums} JOIN faults_account b ON b.id = a.id AND b.balance = a.balance \
+             WHERE {rest} GROUP BY b.branch"
         ),
     ];
     let query = session.random.pick(&queries).clone();

@@ -1,5 +1,5 @@
-//! Appending to lists and reading them. A list spells out the order of its writers, and whoever reads it shows
-//! exactly where in that order it stands.
+//! Appending to lists and reading them. A list records the order of its writers, and a read of it
+//! shows where in that order the reader comes.
 
 use std::ops::Range;
 use std::sync::atomic::Ordering;
@@ -91,7 +91,7 @@ pub async fn append_to(session: &mut Session, list: i64) -> Result<(), Failure> 
     Ok(())
 }
 
-/// No transaction has a negative id, so the checker convicts any read that shows this element.
+/// No transaction has a negative id, so the checker rejects any read that shows this element.
 async fn append_and_undo(session: &mut Session, list: i64) -> Result<(), Failure> {
     session.command("SAVEPOINT before_mistake").await?;
     session.change(1, upsert(list, -session.id), None).await?;

@@ -1,4 +1,4 @@
-//! What can befall the directory of a node that is not running.
+//! Disk faults, which are applied to the directory of a node that is not running.
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};

@@ -1,7 +1,8 @@
-//! Strikes a system on this machine, one fault after another, with an operator's commands and with signals.
+//! The fault injector. It applies one fault after another to a system on this machine, using an
+//! operator's commands and signals.
 //!
-//! The system is whole again before each fault, so the history can say exactly what each one excuses. No fault
-//! destroys the last copy of anything.
+//! The system has fully recovered before each fault, so the history can say exactly which errors
+//! each one excuses. No fault destroys the last copy of anything.
 
 mod disks;
 mod nodes;
