@@ -34,7 +34,8 @@ pub use parse::{
 };
 pub use plan::{
     Catalog, ForeignFunction, PlannedQuery, Planner, Relation, RelationColumn, ResultColumn, SessionLiteral,
-    Typed, assign_value, assignment_cast, check_collation, column_name, sort_key,
+    Typed, assign_value, assignment_cast, check_collation, column_name, computed_once, sort_key,
+    subquery_result,
 };
 pub use postgres_names::PostgresSetting;
 pub use repeatability::{is_repeatable, is_repeatable_expression};

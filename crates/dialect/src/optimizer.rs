@@ -7,7 +7,7 @@ use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::common::{DFSchema, FunctionalDependencies, NullEquality, Result};
 use datafusion::execution::SessionStateBuilder;
 use datafusion::logical_expr::utils::{conjunction, split_conjunction, split_conjunction_owned};
-use datafusion::logical_expr::{Expr, JoinType, LogicalPlan, Operator, binary_expr, lit};
+use datafusion::logical_expr::{Expr, Filter, Join, JoinType, LogicalPlan, Operator, binary_expr, lit};
 use datafusion::optimizer::common_subexpr_eliminate::CommonSubexprEliminate;
 use datafusion::optimizer::eliminate_cross_join::EliminateCrossJoin;
 use datafusion::optimizer::push_down_filter::PushDownFilter;
@@ -15,12 +15,14 @@ use datafusion::optimizer::simplify_expressions::SimplifyExpressions;
 use datafusion::optimizer::{ApplyOrder, OptimizerConfig, OptimizerRule};
 
 use crate::Barrier;
-use crate::functions::{FOLDS, GATHER, GATHER_FRAME, scalar_functions};
+use crate::functions::{FOLDS, GATHER, GATHER_FRAME, WITH_VALUE, scalar_functions};
+use crate::repeatability::has_effect;
 
 /// Registers the functions and rules that plans from [`Planner`](crate::Planner) need. Call it after
 /// `with_default_features` and `with_config`, on gateways and workers alike.
 pub fn install(mut builder: SessionStateBuilder) -> SessionStateBuilder {
     builder.scalar_functions().get_or_insert_default().extend(scalar_functions());
+    builder.higher_order_functions().get_or_insert_default().push(WITH_VALUE.clone());
     builder
         .aggregate_functions()
         .get_or_insert_default()
@@ -30,7 +32,7 @@ pub fn install(mut builder: SessionStateBuilder) -> SessionStateBuilder {
         true;
     let corrected: [Arc<dyn OptimizerRule + Send + Sync>; 4] = [
         Arc::new(KeepScanConditions(SimplifyExpressions::new())),
-        Arc::new(KeepFiltersAboveTotals(PushDownFilter::new())),
+        Arc::new(KeepVolatileConditions(KeepFiltersAboveTotals(PushDownFilter::new()))),
         Arc::new(KeepRepeatedWindows(CommonSubexprEliminate::new())),
         Arc::new(KeepWideJoinKeys(EliminateCrossJoin::new())),
     ];
@@ -160,6 +162,61 @@ impl OptimizerRule for ForgetInheritedKeys {
                 (_, node) => node,
             }))
         })
+    }
+}
+
+/// Pushes filters down as the rule within does, but leaves volatile conditions where they were written.
+/// DataFusion would test `random() < 0.5` before a join or a grouping instead of after it, and would
+/// derive further conditions from one, each with its own call.
+#[derive(Debug)]
+struct KeepVolatileConditions(KeepFiltersAboveTotals);
+
+impl OptimizerRule for KeepVolatileConditions {
+    fn name(&self) -> &str {
+        self.0.name()
+    }
+
+    fn apply_order(&self) -> Option<ApplyOrder> {
+        self.0.apply_order()
+    }
+
+    fn rewrite(&self, plan: LogicalPlan, config: &dyn OptimizerConfig) -> Result<Transformed<LogicalPlan>> {
+        let (mut conditions, mut filtered) = (Vec::new(), &plan);
+        while let LogicalPlan::Filter(filter) = filtered {
+            // A condition with an effect must see all of its rows, whatever is tested after it.
+            if !conditions.is_empty() && filter.predicate.exists(|part| Ok(has_effect(part)))? {
+                return Ok(Transformed::no(plan));
+            }
+            conditions.splice(0..0, split_conjunction(&filter.predicate));
+            filtered = &filter.input;
+        }
+        let filter = |tests: Vec<&Expr>, input| match conjunction(tests.into_iter().cloned()) {
+            Some(test) => Filter::try_new(test, Arc::new(input)).map(LogicalPlan::Filter),
+            None => Ok(input),
+        };
+        let (repeatable, volatile): (Vec<_>, Vec<_>) =
+            conditions.into_iter().partition(|test| !test.is_volatile());
+        if !volatile.is_empty() {
+            // The lower filter is the next node that this rule is applied to.
+            let separated = filter(volatile, filter(repeatable, filtered.clone())?)?;
+            return Ok(Transformed::new_transformed(separated.clone(), separated != plan));
+        }
+        let LogicalPlan::Join(join @ Join { filter: Some(on), .. }) = filtered else {
+            return self.0.rewrite(plan, config);
+        };
+        let (on, volatile): (Vec<_>, Vec<_>) =
+            split_conjunction(on).into_iter().cloned().partition(|test| !test.is_volatile());
+        if volatile.is_empty() {
+            return self.0.rewrite(plan, config);
+        }
+        let without = LogicalPlan::Join(Join { filter: conjunction(on), ..join.clone() });
+        let restore = |mut node: LogicalPlan| {
+            let LogicalPlan::Join(join) = &mut node else { return Ok(Transformed::no(node)) };
+            join.filter = conjunction(join.filter.take().into_iter().chain(volatile.iter().cloned()));
+            Ok(Transformed::new(node, true, TreeNodeRecursion::Stop))
+        };
+        let pushed = self.0.rewrite(filter(repeatable, without)?, config)?.data.transform_down(restore)?.data;
+        Ok(Transformed::new_transformed(pushed.clone(), pushed != plan))
     }
 }
 

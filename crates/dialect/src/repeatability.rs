@@ -19,6 +19,7 @@ use datafusion::logical_expr::{
 };
 
 use crate::Barrier;
+use crate::functions::is_built_in;
 
 /// A function that is marked volatile only to keep the optimizer from taking it for a constant.
 pub(crate) const VARYING: &str = "varying";
@@ -61,6 +62,12 @@ fn repeats(plan: &LogicalPlan, wanted: &Positions) -> bool {
 /// Whether this node of an expression is a call that can give another value for the same row.
 pub(crate) fn is_volatile_call(part: &Expr) -> bool {
     matches!(part, Expr::ScalarFunction(call) if part.is_volatile_node() && call.name() != VARYING)
+}
+
+/// Whether it is a call that may change something, as `nextval` does, or that is there to raise an
+/// error. The dialect's own functions do neither.
+pub(crate) fn has_effect(part: &Expr) -> bool {
+    matches!(part, Expr::ScalarFunction(call) if is_volatile_call(part) && !is_built_in(call.name()))
 }
 
 /// Whether an expression has one value for each row, however often it is computed.

@@ -41,6 +41,7 @@ mod templates;
 mod temporal;
 mod text;
 mod total;
+mod with_value;
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, LazyLock};
@@ -55,6 +56,7 @@ use kernel::{Call, Kernel, Returns};
 pub use patterns::LIKE_PIECES;
 pub use text::quote_identifier;
 pub use total::{FOLDS, fold};
+pub use with_value::{WITH_VALUE, variable, with_value};
 
 use crate::{Result, SqlType};
 
@@ -85,6 +87,10 @@ static LIBRARY: LazyLock<Library> = LazyLock::new(|| {
         library.internal(marker, Returns::LikeLast, |_| {
             Err(crate::SqlError::unsupported("a subquery in this position"))
         });
+    }
+    // And these, the values that must be computed only once.
+    for marker in ["volatile_operand", "once_per_row"] {
+        library.internal(marker, Returns::LikeLast, |call| call.column(1));
     }
     library
 });
@@ -155,6 +161,11 @@ pub fn overloads(name: &str) -> &'static [Overload] {
 /// The function with this unique name, which the planner's own code supplies.
 pub fn named(name: &str) -> &'static Function {
     LIBRARY.by_name.get(name).unwrap_or_else(|| panic!("no function is named {name}"))
+}
+
+/// Whether the function is one of these, and not the catalog's.
+pub fn is_built_in(name: &str) -> bool {
+    LIBRARY.by_name.contains_key(name)
 }
 
 pub fn call(name: &str, arguments: impl Into<Vec<Expr>>) -> Expr {

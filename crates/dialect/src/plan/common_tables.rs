@@ -13,7 +13,9 @@ use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder, RecursiveQ
 use super::Planner;
 use super::nodes::{self, named};
 use super::query::{Output, Rows, refuse};
+use super::volatility::with_effects_kept;
 use crate::materialization::{Shared, share};
+use crate::repeatability::has_effect;
 use crate::{Result, SqlError, SqlState, ast, identifier, is_repeatable};
 
 #[derive(Clone)]
@@ -119,11 +121,17 @@ impl Planner<'_> {
         self.common_tables.truncate(position);
         self.common_tables.extend(later_tables);
         self.scopes.extend(inner_scopes);
-        let rows = self.projected(
+        let mut rows = self.projected(
             rows?.renamed(&name, table.alias.columns.iter().map(|column| identifier(&column.name)))?,
         )?;
         if is_repeatable(&rows.plan) {
             return Ok(rows);
+        }
+        if nodes::plan_contains(&rows.plan, has_effect) {
+            // No condition of a reader is pushed beneath a limit, where it would spare calls.
+            let all =
+                LogicalPlanBuilder::new(with_effects_kept(rows.plan)?).limit(0, Some(i64::MAX as usize))?;
+            rows.plan = all.build()?;
         }
         // Decorrelating copies of one plan separately would give two columns one name.
         let plan =

@@ -13,6 +13,7 @@ use super::casts::{Coercion, can_cast, decimal, digits};
 use super::expression::{Matching, negated_if, unparenthesized};
 use super::nodes::{self, text, witness};
 use super::overloads::no_operator;
+use super::volatility::for_each_copy;
 use super::{Planner, Typed};
 use crate::functions::{self, call};
 use crate::types::MAX_PRECISION;
@@ -117,7 +118,8 @@ impl Planner<'_> {
         low: &ast::Expr,
         high: &ast::Expr,
     ) -> Result<Typed> {
-        let (value, low, high) = (self.fields(value)?, self.fields(low)?, self.fields(high)?);
+        let (mut value, low, high) = (self.fields(value)?, self.fields(low)?, self.fields(high)?);
+        for_each_copy(&mut value);
         let above = self.compare_rows(value.clone(), Operator::GtEq, low)?;
         Ok(negated_if(negated, above.and(self.compare_rows(value, Operator::LtEq, high)?)))
     }
@@ -284,6 +286,9 @@ impl Planner<'_> {
     pub(super) fn in_list(&mut self, value: &ast::Expr, list: &[ast::Expr]) -> Result<Expr> {
         let mut value = self.fields(value)?;
         let mut items = list.iter().map(|item| self.fields(item)).collect::<Result<Vec<_>>>()?;
+        if value.len() > 1 || items.iter().flatten().all(|item| item.expr.any_column_refs()) {
+            for_each_copy(&mut value);
+        }
         // Several constants first take the type that they have in common with the value, which one alone would
         // not. Here a constant is whatever uses no column of this very query.
         let is_affected =

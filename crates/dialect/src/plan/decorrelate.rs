@@ -100,11 +100,13 @@ impl Planner<'_> {
         Ok((plan, matching(&domain.references, &columns)))
     }
 
-    /// An aggregation without keys, with a row for each outer value that has any input.
+    /// An aggregation without keys, with a row for each outer value that has any input. If it
+    /// `only_tests` whether there is any, it may be given just one row of that input.
     pub(super) fn decorrelate_aggregate(
         &mut self,
         aggregate: &Aggregate,
         outer: &mut LogicalPlan,
+        only_tests: bool,
     ) -> Result<Freed> {
         let plan = self.decorrelate_shared(LogicalPlan::Aggregate(aggregate.clone()), outer)?;
         let LogicalPlan::Aggregate(aggregate) = &plan else { unreachable!("only its input has changed") };
@@ -115,8 +117,15 @@ impl Planner<'_> {
             nodes::rewrite_each(&mut conditions, |condition| localized(condition, outer.schema()))?;
             return Ok((plan, conditions));
         }
+        let lifted = match only_tests && row_tag.is_none() {
+            true => self.lift(&aggregate.input, outer.schema())?,
+            false => None,
+        };
         let domain = domain(&plan, outer, row_tag)?;
-        let (input, columns) = self.spread(&aggregate.input, &domain)?;
+        let (input, columns) = match lifted {
+            Some((rows, conditions)) => self.values_with_match(&domain, rows, &conditions)?,
+            None => self.spread(&aggregate.input, &domain)?,
+        };
         Ok((
             nodes::aggregate(input, columns.clone(), domain.bind_aggregates(aggregate, &columns)?)?,
             matching(&domain.references, &columns),
@@ -177,9 +186,8 @@ impl Planner<'_> {
         if !plan.exists(varies)? || reads_last_round(outer) {
             return Ok(None);
         }
-        let (tag, unique) = (self.fresh("row"), self.call("gen_random_uuid", &[])?.expr);
-        *outer = nodes::extend(outer.clone(), vec![named(unique, &tag)])?;
-        Ok(Some(Expr::Column(tag)))
+        let unique = self.call("gen_random_uuid", &[])?.expr;
+        self.add_column(outer, unique).map(Some)
     }
 
     #[recursive::recursive]

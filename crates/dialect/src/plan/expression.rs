@@ -45,7 +45,7 @@ impl Planner<'_> {
     pub(super) fn bind(&mut self, expr: &ast::Expr) -> Result<Typed> {
         crate::checkpoint()?;
         let pause = self.pause;
-        let bound = self.bind_form(expr)?;
+        let bound = self.with_operands_once(expr, |planner| planner.bind_form(expr))?;
         if matches!(expr, ast::Expr::Case { .. })
             && nodes::contains(&bound.expr, |part| matches!(part, Expr::Unnest(_)))
         {
@@ -173,6 +173,7 @@ impl Planner<'_> {
                 self.case(operand.as_deref(), conditions, else_result.as_deref())
             }
             Form::Function(function) => self.function(function),
+            Form::Named { expr, name } => self.shared_value(&name.value, expr),
             _ => self.keyword_call(expr),
         }
     }

@@ -35,7 +35,12 @@ impl Planner<'_> {
         }
         self.momentary = true;
         let exprs = pairs().map(|(given, &wanted)| Ok(self.coerce(given.clone(), wanted)?.expr));
-        Ok(Some(Typed::new(body.call(exprs.collect::<Result<_>>()?), returns)))
+        let call = body.call(exprs.collect::<Result<_>>()?);
+        // DataFusion takes any call with constant arguments for a constant, and would not sort by it.
+        Ok(Some(Typed::new(
+            if call.is_volatile_node() { super::padding::varying(call) } else { call },
+            returns,
+        )))
     }
 
     /// A cast that is allowed, from or to an alias of `oid` or an array of them.

@@ -122,7 +122,7 @@ impl Planner<'_> {
     pub(super) fn derived(&mut self, rows: Rows, name: Option<&str>) -> Result<Source> {
         let rows = self.projected(rows)?;
         let scope = rows.scope(name);
-        Ok((rows.plan, scope))
+        Ok((super::volatility::with_effects_kept(rows.plan)?, scope))
     }
 
     fn named_table(&mut self, name: &[String]) -> Result<Source> {

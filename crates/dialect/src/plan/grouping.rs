@@ -11,6 +11,7 @@ use super::expression::unparenthesized;
 use super::nodes::{self, named};
 use super::query::Output;
 use super::scope::Clause;
+use super::volatility::{is_volatile, once_per_row};
 use super::{Planner, Typed};
 use crate::{Result, SqlError, SqlState, SqlType, ast};
 
@@ -221,6 +222,15 @@ impl Planner<'_> {
     ) -> Result<LogicalPlan> {
         let ungrouped = input.schema().clone();
         self.add_dependent_columns(&mut grouping, exprs);
+        // Such a key is computed both for grouping and for showing.
+        for key in
+            grouping.keys.iter_mut().filter(|key| has_many_forms(key.sql_type) && is_volatile(&key.expr))
+        {
+            let pair = [(key.expr.clone(), once_per_row("group", key.expr.clone()))];
+            nodes::rewrite_each(exprs.iter_mut().chain([&mut key.expr]), |expr| {
+                nodes::substitute(expr, &pair)
+            })?;
+        }
         let stand_ins = grouping.keys.iter().filter(|key| has_many_forms(key.sql_type));
         let written =
             [nodes::find_all(exprs.iter(), is_aggregate), stand_ins.map(representative).collect()].concat();

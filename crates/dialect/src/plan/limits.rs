@@ -85,7 +85,11 @@ impl Planner<'_> {
         let Some(count) = count else { return Ok(None) };
         let (count, _) =
             self.within(Scope::default(), Clause::Plain(clause), |planner| planner.bind(count))?;
-        let count = self.cast(count, SqlType::Int8, Coercion::Assignment)?.expr;
+        let mut count = self.cast(count, SqlType::Int8, Coercion::Assignment)?;
+        if count.expr.is_volatile() {
+            count = self.in_subquery(count)?;
+        }
+        let count = count.expr;
         if has_subquery(&count) {
             return Ok(Some(count));
         }

@@ -43,6 +43,7 @@ mod spread;
 mod statistics;
 mod subquery;
 mod table_functions;
+mod volatility;
 mod windows;
 
 use std::collections::{BTreeSet, HashMap};
@@ -58,6 +59,7 @@ pub use comparison::sort_key;
 pub use expression::check_collation;
 pub use select::column_name;
 pub use session_literals::SessionLiteral;
+pub use volatility::{computed_once, subquery_result};
 
 use crate::{Context, Result, SqlError, SqlState, SqlType, ast};
 use casts::Coercion;
@@ -130,6 +132,8 @@ pub struct Planner<'a> {
     subqueries: Vec<Rows>,
     /// What became of each shared subplan that referred to an outer query, by its id.
     decorrelated: HashMap<u64, decorrelate::Freed>,
+    /// The volatile operands so far of the form that is being bound, if one is.
+    operands: Option<Vec<volatility::Operand>>,
     qualifiers: BTreeSet<String>,
     names_made: usize,
     queries_bound: usize,
@@ -163,6 +167,7 @@ impl<'a> Planner<'a> {
             common_tables: Vec::new(),
             subqueries: Vec::new(),
             decorrelated: HashMap::new(),
+            operands: None,
             qualifiers: BTreeSet::new(),
             names_made: 0,
             queries_bound: 0,

@@ -132,8 +132,10 @@ pub fn case(branches: Vec<(Expr, Expr)>, otherwise: Expr) -> Expr {
     if branches.is_empty() {
         return otherwise;
     }
+    // The optimizer repeats the conditions of a boolean `CASE`, unless that has an operand.
+    let operand = branches.iter().any(|(condition, _)| condition.is_volatile()).then(|| Box::new(lit(true)));
     let branches = branches.into_iter().map(|(condition, result)| (Box::new(condition), Box::new(result)));
-    Expr::Case(Case::new(None, branches.collect(), Some(Box::new(otherwise))))
+    Expr::Case(Case::new(operand, branches.collect(), Some(Box::new(otherwise))))
 }
 
 pub fn coalesce(first: Expr, otherwise: Expr) -> Expr {

@@ -21,13 +21,16 @@ pub fn shield<'e>(plan: LogicalPlan, keys: impl IntoIterator<Item = &'e Expr>) -
         return Ok(plan);
     }
     let hide = |column: Column| match Expr::Column(column.clone()) {
-        value if padded.contains(&value) => {
-            call("unchanged", [value, call(VARYING, [])]).alias_qualified(column.relation, column.name)
-        }
+        value if padded.contains(&value) => varying(value).alias_qualified(column.relation, column.name),
         value => value,
     };
     let exprs = plan.schema().columns().into_iter().map(hide).collect();
     nodes::project(plan, exprs)
+}
+
+/// The same value, which the optimiser cannot take for a constant.
+pub fn varying(value: Expr) -> Expr {
+    call("unchanged", [value, call(VARYING, [])])
 }
 
 #[recursive::recursive]

@@ -20,6 +20,8 @@ pub struct Scope {
     pub subqueries: Option<Vec<(ast::Query, Typed)>>,
     /// The aggregates in its subqueries that belong to this query, each under a name. `None` where there can be none.
     pub aggregates_for_subqueries: Option<Vec<Expr>>,
+    /// The expressions so far of which all copies have one value, and their results.
+    pub shared_values: Vec<(ast::Expr, Vec<Typed>)>,
     pub windows: Vec<ast::NamedWindowDefinition>,
     pub clause: Clause,
 }
@@ -144,7 +146,7 @@ impl Planner<'_> {
     ) -> Result<(T, Scope)> {
         self.scopes.push(Scope { clause, ..scope });
         let may_pad_scale = std::mem::take(&mut self.may_pad_scale);
-        let bound = bind(self);
+        let bound = self.apart_from_form(bind);
         self.may_pad_scale = may_pad_scale;
         let scope = self.scopes.pop().expect("pushed above");
         Ok((bound?, scope))

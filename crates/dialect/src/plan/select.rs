@@ -142,6 +142,7 @@ impl Planner<'_> {
         for item in &select.projection {
             columns.extend(self.in_clause(clause, |planner| planner.select_item(item))?);
         }
+        super::volatility::keep_results_apart(&mut columns)?;
         if let Some(condition) = &select.selection {
             let condition = self.row_condition(condition, "WHERE")?;
             plan = self.restrict(plan, condition)?;
@@ -212,7 +213,7 @@ impl Planner<'_> {
             let grouping = Grouping::by(keys.collect::<Result<_>>()?);
             plan = self.group(plan, grouping, &mut exprs)?;
         } else if exprs.len() > columns.len() && exprs.iter().any(Expr::is_volatile) {
-            plan = self.compute_once(plan, &mut exprs)?;
+            plan = self.compute_volatile_keys(plan, &mut exprs, columns.len())?;
         }
 
         let mut values = exprs.into_iter().zip(types).map(|(expr, sql_type)| Typed::new(expr, sql_type));
@@ -255,23 +256,25 @@ impl Planner<'_> {
         sorted(nodes::extend(plan, added)?, keys)
     }
 
-    /// A volatile result that is also a sort key must have one value for both.
-    fn compute_once(&mut self, plan: LogicalPlan, exprs: &mut [Expr]) -> Result<LogicalPlan> {
-        let volatile =
-            nodes::find_all(exprs.iter().filter(|expr| expr.is_volatile() && !has_set(expr)), |_| true);
-        let pairs: Vec<(Expr, Expr)> =
-            volatile.into_iter().map(|expr| (expr, Expr::Column(self.fresh("once")))).collect();
-        let (mut added, mut seen) = (Vec::new(), Vec::new());
-        for expr in exprs.iter_mut() {
-            if let Some((_, Expr::Column(column))) = pairs.iter().find(|(volatile, _)| volatile == expr) {
-                if !seen.contains(&column) {
-                    added.push(nodes::named(expr.clone(), column));
-                    seen.push(column);
-                }
-                *expr = Expr::Column(column.clone());
-            }
+    /// A volatile result that is also a sort key must have one value for both. The other results, the
+    /// first `results` of `exprs`, are computed after the sort, so that `nextval` counts in its order.
+    fn compute_volatile_keys(
+        &mut self,
+        mut plan: LogicalPlan,
+        exprs: &mut [Expr],
+        results: usize,
+    ) -> Result<LogicalPlan> {
+        for key in
+            nodes::find_all(exprs[results..].iter().filter(|key| key.is_volatile() && !has_set(key)), |_| {
+                true
+            })
+        {
+            let column = self.add_column(&mut plan, key.clone())?;
+            let (results, keys) = exprs.split_at_mut(results);
+            let shown = results.iter_mut().find(|result| **result == key);
+            keys.iter_mut().filter(|same| **same == key).chain(shown).for_each(|expr| *expr = column.clone());
         }
-        nodes::extend(plan, added)
+        Ok(plan)
     }
 
     /// A condition on single rows, where no number's scale can show.

@@ -10,6 +10,7 @@ use super::casts::{Coercion, can_cast};
 
 use super::nodes::{self, case, text, witness};
 use super::overloads::{no_function, no_operator};
+use super::volatility::is_volatile;
 use super::{Planner, Typed};
 use crate::functions::{Field, call};
 use crate::{Result, SqlError, SqlType, ast};
@@ -22,9 +23,6 @@ impl Planner<'_> {
         otherwise: Option<&ast::Expr>,
     ) -> Result<Typed> {
         let operand = operand.map(|operand| self.bind_known(operand)).transpose()?;
-        if branches.len() > 1 && operand.as_ref().is_some_and(|operand| operand.expr.is_volatile()) {
-            return self.case_by_value(operand.expect("checked above"), branches, otherwise);
-        }
         let mut conditions = Vec::new();
         for ast::CaseWhen { condition, .. } in branches {
             conditions.push(match &operand {
@@ -37,28 +35,6 @@ impl Planner<'_> {
         let (otherwise, results, sql_type) = self.case_results(branches, otherwise)?;
         let choose = if sql_type == SqlType::Bool { super::logic::lazy_case } else { case };
         Ok(Typed::new(choose(conditions.into_iter().zip(results).collect(), otherwise), sql_type))
-    }
-
-    /// Evaluates the operand once, as `CASE floor(random() * 3) WHEN ..` needs.
-    fn case_by_value(
-        &mut self,
-        operand: Typed,
-        branches: &[ast::CaseWhen],
-        otherwise: Option<&ast::Expr>,
-    ) -> Result<Typed> {
-        let values =
-            [vec![operand], self.bind_all(branches.iter().map(|branch| &branch.condition))?].concat();
-        let (values, common) = self.unify(values, "CASE")?;
-        let mut keys =
-            values.into_iter().map(|value| super::comparison::key(&Typed::new(value, common)).map(Box::new));
-        let (otherwise, results, sql_type) = self.case_results(branches, otherwise)?;
-        let operand = keys.next().transpose()?;
-        let branches =
-            keys.zip(results).map(|(key, result)| Ok((key?, Box::new(result)))).collect::<Result<_>>()?;
-        Ok(Typed::new(
-            Expr::Case(datafusion::logical_expr::Case::new(operand, branches, Some(Box::new(otherwise)))),
-            sql_type,
-        ))
     }
 
     /// `ELSE` comes first, as it does in PostgreSQL's choice of a type.
@@ -108,6 +84,12 @@ impl Planner<'_> {
             ("coalesce", [_, second]) if matches!(second.expr, Expr::Literal(..) | Expr::Column(_)) => {
                 let (values, sql_type) = self.unify(arguments.to_vec(), &upper())?;
                 Typed::new(call("first_present", values), sql_type)
+            }
+            // Nested, so that each choice is computed only for the rows that get as far as it.
+            ("coalesce", [_, ..]) if arguments.iter().any(|choice| is_volatile(&choice.expr)) => {
+                let (values, sql_type) = self.unify(arguments.to_vec(), &upper())?;
+                let first_of = values.into_iter().rev().reduce(|later, first| nodes::coalesce(first, later));
+                Typed::new(first_of.expect("there is at least one"), sql_type)
             }
             ("coalesce", [_, ..]) => {
                 let (mut values, sql_type) = self.unify(arguments.to_vec(), &upper())?;

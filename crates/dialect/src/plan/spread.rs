@@ -77,6 +77,18 @@ impl Planner<'_> {
         self.renamed(domain.values.clone(), Vec::new(), domain.references.clone())
     }
 
+    /// The domain's values for which one of `rows` passes the conditions. A semi-join finds them
+    /// without making every matching pair.
+    pub(super) fn values_with_match(
+        &mut self,
+        domain: &Domain,
+        rows: LogicalPlan,
+        conditions: &[Expr],
+    ) -> Result<Spread> {
+        let (values, columns) = self.copy_of(domain)?;
+        Ok((nodes::join(values, rows, JoinType::LeftSemi, domain.bind_all(conditions, &columns)?)?, columns))
+    }
+
     /// Projects `kept`, and the domain's `values` under fresh names.
     fn renamed(&mut self, input: LogicalPlan, mut kept: Vec<Expr>, values: Vec<Expr>) -> Result<Spread> {
         let fresh: Vec<Column> = values.iter().map(|_| self.fresh("outer")).collect();

@@ -23,6 +23,7 @@ use super::grouping::{not_grouped, representative};
 use super::nodes::{self, named};
 use super::query::{Output, Rows};
 use super::scope::Clause;
+use super::volatility::{is_volatile, once_per_row_value};
 use super::{Planner, Typed};
 use crate::functions::{self, call};
 use crate::materialization::{Shared, share};
@@ -119,6 +120,13 @@ impl Planner<'_> {
         Ok(Rows { plan: share(rows.plan.clone(), &nodes::columns_of(&rows.plan))?, ..rows })
     }
 
+    /// A value that uses no column, computed once as the subquery `(SELECT value)` would be.
+    pub(super) fn in_subquery(&mut self, mut value: Typed) -> Result<Typed> {
+        let input = self.join_subqueries(nodes::one_row(), std::slice::from_mut(&mut value.expr))?;
+        let (plan, mut results) = self.aggregate_node(input, Vec::new(), vec![representative(&value)])?;
+        Ok(self.value_of(plan, Typed::new(results.remove(0), value.sql_type)))
+    }
+
     /// `value` is over `plan`, which is an aggregation without keys.
     fn value_of(&mut self, plan: LogicalPlan, value: Typed) -> Typed {
         let sql_type = value.sql_type;
@@ -158,7 +166,7 @@ impl Planner<'_> {
         operator: Operator,
         query: &ast::Query,
     ) -> Result<Expr> {
-        let (lefts, rows) = (self.fields(left)?, self.subquery(query)?);
+        let (mut lefts, rows) = (self.fields(left)?, self.subquery(query)?);
         if lefts.len() != rows.columns.len() {
             return Err(SqlError::syntax(format!(
                 "subquery has too {} columns",
@@ -166,9 +174,11 @@ impl Planner<'_> {
             )));
         }
         super::query::refuse(&[(
-            lefts.iter().any(|left| left.expr.is_volatile()),
-            "comparing a volatile value with a subquery's rows",
+            self.scope().clause == Clause::Plain("JOIN/ON")
+                && lefts.iter().any(|left| is_volatile(&left.expr)),
+            "comparing a volatile value with a subquery's rows in a join's condition",
         )])?;
+        self.compute_each_once(&mut lefts);
         let rows = self.shared_rows(rows)?;
         let rights: Vec<Typed> = rows.columns.iter().map(|output| output.value.clone()).collect();
         let test = self.compare_rows(lefts.clone(), operator, rights.clone())?;
@@ -206,7 +216,9 @@ impl Planner<'_> {
             };
             match as_marker(question) {
                 Some((EXISTS, number, passes))
-                    if !has_subquery(passes) && self.depends_on(question, plan.schema()) =>
+                    if !has_subquery(passes)
+                        && !is_volatile(passes)
+                        && self.depends_on(question, plan.schema()) =>
                 {
                     let candidates = self.candidates(number, passes, plan.schema())?;
                     let (candidates, mut conditions) = self.decorrelate(candidates, &mut plan)?;
@@ -258,23 +270,35 @@ impl Planner<'_> {
     }
 
     /// Joins to `plan` each subquery that `exprs` mark, and puts its answer in the marker's place.
+    /// Values that are marked to be computed once for each row become columns too.
     pub(super) fn join_subqueries(&mut self, plan: LogicalPlan, exprs: &mut [Expr]) -> Result<LogicalPlan> {
         let (mut plan, mut answers) = (plan, Vec::<(Expr, Expr)>::new());
+        let needs_plan = |part: &Expr| as_marker(part).is_some() || once_per_row_value(part).is_some();
         let mut answer = |part: Expr| {
-            if as_marker(&part).is_none() {
+            if !needs_plan(&part) {
                 return Ok(Transformed::no(part));
             }
             if let Some((_, known)) = answers.iter().find(|(question, _)| *question == part) {
                 return Ok(Transformed::yes(known.clone()));
             }
-            let found = self.answer(&mut plan, &part)?;
+            let found = match once_per_row_value(&part) {
+                Some(value) => self.add_column(&mut plan, value.clone())?,
+                None => self.answer(&mut plan, &part)?,
+            };
             answers.push((part, found.clone()));
             Ok(Transformed::yes(found))
         };
-        nodes::rewrite_each(exprs.iter_mut().filter(|expr| has_subquery(expr)), |expr| {
+        nodes::rewrite_each(exprs.iter_mut().filter(|expr| nodes::contains(expr, needs_plan)), |expr| {
             Ok(expr.transform_up(&mut answer)?.data)
         })?;
         Ok(plan)
+    }
+
+    /// Extends `plan` by a column with this value, and gives that column.
+    pub(super) fn add_column(&mut self, plan: &mut LogicalPlan, value: Expr) -> Result<Expr> {
+        let column = self.fresh("once");
+        *plan = nodes::extend(plan.clone(), vec![named(value, &column)])?;
+        Ok(Expr::Column(column))
     }
 
     /// For an outer join's condition, whose subqueries must be answered on one side before the join.
@@ -330,7 +354,7 @@ impl Planner<'_> {
         let (aggregate, mut value) = beneath_projections(plan, value)?;
         let (right, mut exprs, kind) =
             if is_correlated(&LogicalPlan::Aggregate(aggregate.clone()), outer.schema()) {
-                let (right, conditions) = self.decorrelate_aggregate(&aggregate, outer)?;
+                let (right, conditions) = self.decorrelate_aggregate(&aggregate, outer, name == EXISTS)?;
                 value = nodes::substitute(value, &super::decorrelate::counts_as_zero(&aggregate))?;
                 (right, conditions, JoinType::Left)
             } else {

@@ -110,7 +110,8 @@ impl Planner<'_> {
         alias: Option<&ast::TableAlias>,
     ) -> Result<Source> {
         let bind = |planner: &mut Self| planner.bind_all(arguments.iter().copied());
-        let (arguments, _) = self.within(Scope::default(), Clause::Plain("functions in FROM"), bind)?;
+        let (mut arguments, _) = self.within(Scope::default(), Clause::Plain("functions in FROM"), bind)?;
+        self.compute_each_once(&mut arguments);
         let function = name.last().map_or("", String::as_str);
         if super::json::makes_records(function) {
             super::query::refuse(&[(with_ordinality, "WITH ORDINALITY here")])?;

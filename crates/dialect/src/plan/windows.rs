@@ -13,6 +13,7 @@ use datafusion::logical_expr::{
 use super::casts::Coercion;
 use super::comparison::sort_key;
 use super::overloads::no_function;
+use super::volatility::{is_volatile, once_per_row};
 use super::{Planner, Typed, nodes};
 use crate::values::interval::Interval;
 use crate::{Result, SqlError, SqlState, SqlType, ast, identifier};
@@ -77,6 +78,16 @@ impl Planner<'_> {
     }
 
     pub(super) fn window(&mut self, over: &ast::WindowType) -> Result<Window> {
+        let mut window = self.apart_from_form(|planner| planner.bind_window(over))?;
+        // A key is computed once to sort by, and would be again to find its peers.
+        let keys = window.partition.iter_mut().chain(window.order.iter_mut().map(|key| &mut key.expr));
+        for key in keys.filter(|key| is_volatile(key)) {
+            *key = once_per_row("window", std::mem::take(key));
+        }
+        Ok(window)
+    }
+
+    fn bind_window(&mut self, over: &ast::WindowType) -> Result<Window> {
         let spec = match over {
             ast::WindowType::WindowSpec(spec) => spec.clone(),
             ast::WindowType::NamedWindow(name) => reference_to(name.clone()),

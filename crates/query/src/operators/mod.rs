@@ -9,6 +9,7 @@ mod checked;
 mod codec;
 mod concat;
 mod confirm;
+mod deduplicate;
 mod dense;
 mod edges;
 mod forwarding;
@@ -160,7 +161,8 @@ fn for_this_worker(plan: Plan) -> Result<Plan> {
 
 /// Those of them that a gateway makes too.
 pub(crate) fn for_running(plan: &Plan) -> Result<Plan> {
-    checked::with_checkpoints(&frugal::within_memory(&dense::with_dense_aggregates(plan)?)?)
+    let plan = deduplicate::before_semi_joins(&dense::with_dense_aggregates(plan)?)?;
+    checked::with_checkpoints(&frugal::within_memory(&plan)?)
 }
 
 /// The same columns under the names that `schema` gives them.

@@ -19,6 +19,7 @@ use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use understudy_rows::{ColumnType, Condition, Test, Value};
 
 use super::checked::Checked;
+use super::deduplicate::is_deduplication;
 use super::spilled_join::divisible_join;
 use super::{Batches, Expression, Operation, Plan, Scan, nodes_of, with_like_inputs};
 use crate::node::provided;
@@ -54,6 +55,9 @@ fn leading_type(side: &Plan, key: &Expression) -> Option<ColumnType> {
     }
     if let Some(projection) = side.downcast_ref::<ProjectionExec>() {
         return leading_type(projection.input(), &projection.expr()[index].expr);
+    }
+    if is_deduplication(side) {
+        return leading_type(side.children()[0], key);
     }
     if let Some(filter) = side.downcast_ref::<FilterExec>() {
         let index = filter.projection().as_ref().map_or(index, |kept| kept[index]);

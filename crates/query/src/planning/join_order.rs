@@ -20,7 +20,7 @@ use datafusion::physical_plan::joins::{
 use datafusion::physical_plan::projection::ProjectionExec;
 
 use super::estimate::{Estimate, Estimator, matches};
-use super::lineage::{Join, column_of, columns_in, substitute};
+use super::lineage::{Join, column_of, columns_in, is_steady, substitute};
 use super::residence::residence;
 use crate::operators::{Expression, Plan, with_inputs};
 
@@ -63,7 +63,8 @@ fn is_inner_join(plan: &Plan) -> bool {
     }
     let hash_join = plan.downcast_ref::<HashJoinExec>();
     let nulls_match = hash_join.is_some_and(|join| join.null_equality() == NullEquality::NullEqualsNull);
-    Join::of(plan).is_some_and(|join| join.kind == JoinType::Inner && !nulls_match)
+    // A volatile condition is tested once for each pair of the rows that it was written for.
+    Join::of(plan).is_some_and(|join| join.kind == JoinType::Inner && !nulls_match) && is_steady(plan)
 }
 
 /// Each column of each input has an id, and the conditions' columns are these ids.

@@ -296,7 +296,8 @@ impl Lowering<'_> {
                 arm.condition.clone().map_or(side.clone(), |condition| build::case([(side, condition)]));
             (applies, build::number(number))
         };
-        Some(build::case(self.arms.iter().enumerate().map(branch)))
+        // Each of the arms' values asks for it again.
+        Some(understudy_dialect::computed_once(build::case(self.arms.iter().enumerate().map(branch))))
     }
 
     fn select_arm(&self, arm: &Arm, number: Option<(&Expr, usize)>, list: &mut List) -> Result<SelectedArm> {

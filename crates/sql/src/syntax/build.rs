@@ -154,18 +154,6 @@ pub fn select_from(name: &[String], columns: &[String]) -> Box<ast::Query> {
     select(items, vec![table(name, None)], None)
 }
 
-/// One result of a subquery whose results are known as `names`.
-pub fn nth_result(query: &ast::Query, names: &[String], nth: usize) -> Expr {
-    let alias = Some(common_table("results", names, Box::new(query.clone()), None).alias);
-    let relation =
-        TableFactor::Derived { lateral: false, subquery: Box::new(query.clone()), alias, sample: None };
-    Expr::Subquery(select(
-        vec![column("results", &names[nth])],
-        vec![TableWithJoins { relation, joins: Vec::new() }],
-        None,
-    ))
-}
-
 /// Puts `query` in the scope of a statement's `WITH`.
 pub fn within(with: Option<&ast::With>, mut query: Box<ast::Query>) -> Box<ast::Query> {
     if with.is_some() && query.with.is_some() {

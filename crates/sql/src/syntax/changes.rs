@@ -182,7 +182,7 @@ impl Reader<'_> {
             let query = self.parenthesized(Self::query)?;
             let one = |(nth, column): (usize, &String)| Assignment {
                 column: column.clone(),
-                value: build::nth_result(&query, &columns, nth),
+                value: understudy_dialect::subquery_result(&query, nth, columns.len()),
             };
             return Ok(columns.iter().enumerate().map(one).collect());
         }
