@@ -83,3 +83,95 @@ one `40001` in 10.2 million requests.
 
 **What is still wrong.** Those `40001`s were all for `CREATE TABLE AS`. Every new snapshot waits for a prepared change to the catalog, so
 the council aborts one after 4 s even if its gateway lives. The collapse at `box` was not reproduced at that size, so that these timers caused it is an inference.
+
+## A lossy machine
+
+**Problem.** A machine that lost 40% of its packets sometimes won the accusations, evicted healthy
+peers and was left with the only current copies. When it then died, rows were refused or gone. No
+test had met this, because the simulator's losses were whole messages, spread evenly over all links,
+and it knew nothing of machines.
+
+**Making it happen.** The simulator now has machines, and connections that feel loss as TCP does: a
+stall of 200 ms that doubles with each further loss, a break after 2 s, and a new handshake. On the
+old code the first six such seeds had four failures. Reading their logs and the code gave the causes:
+
+- The leader judged each side by one ping, and a lossy machine answers most pings at once.
+- A ping whose connection broke counted as proof of death, and a lossy leader's break often.
+- A follower whose log made no progress for 4 s was evicted with no check at all.
+- An evicted worker caught up within half a second, so the lottery was run again and again.
+- A gateway on the lossy machine found healthy workers silent for 4 s, and refused their rows.
+
+**Options.** Only the last was built, so the others have no figures.
+
+1. Count quarrels by machine, and remember them for longer. That is needed, but the first quarrel is
+   one machine against one, and it is the one that does the harm.
+2. Read the kernel's count of retransmissions. That tells loss from a busy processor for certain, but
+   it sees no other kind of bad link, and the simulator could only pretend to have it.
+3. Have workers report late heartbeats. It would find the machine a second or two sooner, at the
+   price of a second way into the council. Accusations come often enough to start a measurement.
+4. Have the leader measure a run of round trips to each side, and to its fellow members as a
+   control. Then quarantine the machine, with a probation that doubles.
+
+[The design note](../docs/design/council.md#removing-a-copy) has the rules.
+
+**Measured**, on the 400 seeds from 10,000,000,000, which have one to three rounds each. A run that
+cannot recover ends early, so the old code has fewer rounds.
+
+| | rounds | rounds that evicted a healthy copy | `58000` | seeds that lost a slice for good | seeds that failed | share of the loss in which the machine held a current copy |
+| --- | --- | --- | --- | --- | --- | --- |
+| `c883f58`, with the new simulator | 749 | 362 (1,012 copies) | 9,038 | 87 | 238 | 80% |
+| this design alone, nearly final | 838 | 2 (3 copies) | 11 | 0 | 1 | 33% |
+| merged with the takeover by an evicted copy | 781 | 12 (13 copies) | 245 | 4 | 10 | 34% |
+| and with that takeover put to the council | 825 | 0 | 0 | 0 | 0 | 33% |
+
+"Lost a slice" counts the runs that never became whole again. The losses last 2 to 20 s, so the last
+column is mostly the three or four seconds that quarantine takes.
+[On real machines](fault-tests.md#a-lossy-machine-that-then-dies) it took about as long.
+
+**What failed.**
+
+- The test for loss first gave up at a stall of 4 s. At 45% in both directions most tests then
+  gave up, and the worst machines were the last to be quarantined.
+- A gateway first doubted its own network for 5 s after a late answer. With half of all packets lost
+  it can go longer than that without one, and so it refused rows. The doubt now lasts 30 s, unless a
+  steady link ends it, which on a sound network takes milliseconds.
+- A lossy accuser won after 4 s whatever the leader had seen, once in the second after it had been
+  quarantined. It now needs 9 s, and the quarantine is looked up after the measurement.
+- A healthy leader handed over, on a finding that was ten seconds old. It now looks again.
+- The third row. A lossy primary appointed a witness on its own machine, was rightly evicted, and
+  took the slice back with that witness's consent. The simulator had not told its workers their
+  machines, which made that choice likely, but a takeover should never have bypassed the council.
+- Two failures were the simulator's own. Its stand-in for a query gave up after a fixed time, where
+  the real engine waits while a copy is not known to be down; it now does the same. And the one
+  failure in the second row was a round that began while the last one's retransmissions were still
+  getting a worker evicted, which makes two failed machines. A round now waits for them. The first
+  row was measured again with both changes.
+
+**What is still wrong.** The limits on stalls do not hold during the seconds before quarantine. The
+clients of the lossy machine's gateway stay slow, and hold their locks for as long. Loss is found
+only on links to the leader: loss between two other machines is left to the count of quarrels and to
+the rule against flapping. A new leader forgets how long each probation was. A lossy primary can
+still replace a healthy witness on its own word.
+
+## A full disk
+
+**Problem.** One full disk gave `53100` for every write to its slices, although their other copies
+had room.
+
+**Decision.** A worker says in its heartbeats how much room it has, and a peer with twice the
+reserve leaves a full one behind, as it would one that is being drained. A write that a disk refuses
+waits for that failover and is sent again. This is done in one place, on the error, so it covers a
+disk that fills in the middle of a write as well as one that was known to be full.
+
+The peer measures its own disk at the moment of deciding. Workers often share a disk, and with an
+older measurement each would take the other for the fuller. Twice the reserve is also where bulk
+writes are refused, so a statement that is filling a disk fails before any failover, and a worker
+that returns can take every kind of write.
+
+**What failed.** The simulator twice got `53100` from a disk that was full for less than the time
+that the refusal took to arrive (seeds 427 and 12,579). A write is now also sent again if the disk
+was full within the last 2 s. And with every disk full, a worker whose log happened to have a spare
+file evicted a peer whose log had none, for being slow. A worker that is full itself now blames nobody.
+
+**Limit.** A disk that something else has filled to between one and two reserves refuses bulk writes
+and is not failed over, since nothing tells it from one that the statement itself is filling.

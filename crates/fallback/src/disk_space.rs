@@ -12,7 +12,7 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 use understudy_host::probe;
 
 use crate::messages::Request;
@@ -20,6 +20,8 @@ use crate::node::Node;
 use crate::{DiskFull, Machine, SliceCopy};
 
 const FAILOVER_POLL_PERIOD: Duration = Duration::from_millis(50);
+/// For how long news of a full disk may still refuse writes, after the disk has been given room.
+const FULL_DISK_MEMORY: Duration = Duration::from_secs(2);
 
 /// How much of a worker's disk is free.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -30,6 +32,20 @@ pub enum DiskSpace {
     Low,
     #[default]
     Ample,
+}
+
+/// What a worker has found by measuring its own disk.
+#[derive(Default)]
+pub struct DiskMeasurements {
+    space: DiskSpace,
+    full_at: Option<Instant>,
+}
+
+/// What explains a write that a disk has refused.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct DiskReport {
+    space: DiskSpace,
+    was_lately_full: bool,
 }
 
 impl Node {
@@ -43,20 +59,30 @@ impl Node {
             _ => DiskSpace::Ample,
         };
         let is_full = space == DiskSpace::Full;
-        if std::mem::replace(&mut *self.disk_space.lock(), space) != space && is_full {
+        let mut last = self.disk_space.lock();
+        last.full_at = is_full.then(Instant::now).or(last.full_at);
+        if std::mem::replace(&mut last.space, space) != space && is_full {
             tracing::warn!(worker = %self.me.worker, "the disk is nearly full: it takes no new writes");
         }
         space
     }
 
+    /// Measures the disk, for a primary that must decide whether to send a refused write again.
+    pub fn report_disk(&self) -> DiskReport {
+        let space = self.measure_disk();
+        let was_lately_full =
+            self.disk_space.lock().full_at.is_some_and(|at| at.elapsed() < FULL_DISK_MEMORY);
+        DiskReport { space, was_lately_full }
+    }
+
     /// As of the last measurement, which is at most a tick old.
     pub fn is_disk_full(&self) -> bool {
-        *self.disk_space.lock() == DiskSpace::Full
+        self.disk_space.lock().space == DiskSpace::Full
     }
 
     /// What to tell peers in a heartbeat. Only bad news is worth measuring again.
     pub fn disk_space_to_report(&self) -> DiskSpace {
-        let last = *self.disk_space.lock();
+        let last = self.disk_space.lock().space;
         if last == DiskSpace::Full { self.measure_disk() } else { last }
     }
 
@@ -72,11 +98,6 @@ impl<M: Machine> SliceCopy<M> {
     /// For a write that a disk has refused. If the slice is failing over from that disk, this waits
     /// until it has, or until the disk has room again, and gives `Ok`: the write can be sent again.
     pub async fn fail_over_from(&self, DiskFull(full): DiskFull) -> Result<(), DiskFull> {
-        let mut was_full = if full == self.peer {
-            self.node.health.borrow().is_full(full)
-        } else {
-            self.node.is_disk_full()
-        };
         loop {
             let roles = self.state.lock().roles;
             if roles.copies().all(|copy| copy.worker != full) {
@@ -88,11 +109,11 @@ impl<M: Machine> SliceCopy<M> {
             }
             // A peer that does not answer is about to lose its copy, or to take this one's.
             if let Ok(peer) = self.node.ask(self.peer, self.slice.id, Request::DiskSpace).await {
-                let own = self.node.measure_disk();
+                let own = self.node.report_disk();
                 let (refusing, other) = if full == self.peer { (peer, own) } else { (own, peer) };
-                match (refusing, other) {
-                    (DiskSpace::Full, DiskSpace::Ample) => was_full = true,
-                    (DiskSpace::Low | DiskSpace::Ample, _) if was_full => return Ok(()),
+                match (refusing.space, other.space) {
+                    (DiskSpace::Full, DiskSpace::Ample) => {}
+                    (DiskSpace::Low | DiskSpace::Ample, _) if refusing.was_lately_full => return Ok(()),
                     _ => return Err(DiskFull(full)),
                 }
             }

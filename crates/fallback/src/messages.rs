@@ -117,7 +117,7 @@ pub enum Request {
     Pull(Vec<FilePath>),
     /// Whether the disk can take a large write of this many bytes.
     HasRoom(u64),
-    /// Gives the [`DiskSpace`].
+    /// Gives a `DiskReport`.
     DiskSpace,
     /// Gives the digest of the state kept at this position, or why there is none.
     Digest(Position),

@@ -14,7 +14,7 @@ use understudy_host::{Host, NetworkError, Service};
 use understudy_placement::{Member, SliceId, WorkerId};
 
 use crate::Settings;
-use crate::disk_space::DiskSpace;
+use crate::disk_space::DiskMeasurements;
 use crate::health::{self, Health};
 use crate::lateness::Lateness;
 use crate::log::{Log, Record, Summary};
@@ -44,7 +44,7 @@ pub struct Node {
     pub appended_lazily: Notify,
     /// Some slice's roles may need to change.
     pub review_roles: Notify,
-    pub disk_space: Mutex<DiskSpace>,
+    pub disk_space: Mutex<DiskMeasurements>,
     /// An operator is draining this worker.
     pub leaving: AtomicBool,
     pub operator_vouches: AtomicBool,

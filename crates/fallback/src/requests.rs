@@ -59,7 +59,7 @@ impl<M: Machine> Fallback<M> {
             }
             Request::Pull(files) => encode(&copy?.pull(files).await),
             Request::HasRoom(bytes) => encode(&self.node.has_room_for(bytes)),
-            Request::DiskSpace => encode(&self.node.measure_disk()),
+            Request::DiskSpace => encode(&self.node.report_disk()),
             Request::Digest(position) => encode(&copy?.digest_kept(position).await),
         })
     }
