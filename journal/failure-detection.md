@@ -123,6 +123,7 @@ cannot recover ends early, so the old code has fewer rounds.
 | this design alone, nearly final | 838 | 2 (3 copies) | 11 | 0 | 1 | 33% |
 | merged with the takeover by an evicted copy | 781 | 12 (13 copies) | 245 | 4 | 10 | 34% |
 | and with that takeover put to the council | 825 | 0 | 0 | 0 | 0 | 33% |
+| the same, on the next 500 seeds | 999 | 0 | 0 | 0 | 0 | 32% |
 
 "Lost a slice" counts the runs that never became whole again. The losses last 2 to 20 s, so the last
 column is mostly the three or four seconds that quarantine takes.

@@ -226,3 +226,86 @@ Reading the new commit protocol found no wrong answer.
 | New faults, workloads and checks in the simulator | Stricter. But they change what a seed does, so the seeds that once failed need no longer meet their bugs. |
 | The model (`657d037`) | The same bounds, and 23 rules for 21. **Narrower** in that the second participant is gone, which leaves commits across slices to the simulator. |
 | A test of kept rows and a dead worker ran without hedging (`e405dce`); a comparison could skip a slice; no orphan had to be aborted | Each was **weaker**, and is as strict again since `f5b84f8`. |
+
+## A lossy machine that then dies
+
+These runs were made by the author of [the change that they test](failure-detection.md#a-lossy-machine).
+
+Eight virtual machines of 2 cores each had two workers and a gateway, and the first five a council
+member, all with TLS and clusters of 4. The bench ran on a ninth, through all eight gateways, and
+kept the machines' processors about 90% busy. In each trial one machine lost a share of the packets
+that it sent. Then it was cut off and lost power for 12 s, or was destroyed and about 45 s later
+replaced by an empty one. One history covers each round of trials.
+
+    understudy bench faults --url … --clients 8 --batch-rows 20000 --duration 390s --history run.jsonl
+
+**The control**, on `c883f58`, was four trials with a power cut after 15 s.
+
+| machine | loss | healthy copies evicted | `58000` |
+| --- | --- | --- | --- |
+| 4, the leader | 40% | 0 | 0 |
+| 6 | 40% | 0 | 0 |
+| 1 | 50% | 2 | **190**, at every gateway |
+| 7 | 45% | 2 | 0 |
+
+**The trials.** None of the 21 lost a row, gave a wrong answer or gave `58000`, at any gateway. The
+only errors besides ordinary conflicts were broken connections to the gateway of the struck machine.
+
+| trial | round | machine | loss | for | then |
+| --- | --- | --- | --- | --- | --- |
+| 1 | 1 | 0, the leader | 50% | 15 s | power cut |
+| 2 | 1 | 6 | 50% | 4 s | power cut |
+| 3 | 1 | 1 | 40% | 8 s | power cut |
+| 4 | 1 | 7 | 45% | 20 s | destroyed |
+| 5 | 2 | 2, the leader | 35% | 10 s | destroyed |
+| 6 | 2 | 5 | 45% | 2 s | power cut |
+| 7 | 2 | 3 | 50% | 3 s | destroyed |
+| 8 | 2 | 4 | 50% | 40 s | power cut |
+| 9 | 3 | 0, the leader | 50% | 5 s | destroyed |
+| 10 | 3 | 7 | 30% | 15 s | power cut |
+| 11 | 3 | 6 | 30% | 15 s | destroyed |
+| 12 | 3 | 3 | 45% | 3 s | power cut |
+| 13 | 3 | 5 | 40% | 2 s | destroyed |
+| 14 | 3 | 2 | 35% | 10 s | power cut |
+| 15 | 3 | 1, the leader | 50% | 20 s | power cut |
+| 16 | 4 | 2, the leader | 45% | 2 s | power cut |
+| 17 | 4 | 4 | 50% | 15 s | destroyed |
+| 18 | 4 | 1, the leader | 45% | 8 s | destroyed |
+| 19 | 4 | 5 | 50% | 15 s | power cut |
+| 20 | 4 | 3 | 35% | 25 s | destroyed |
+| 21 | 4 | 0 | 40% | 5 s | power cut |
+
+| round | code | transactions | afterwards |
+| --- | --- | --- | --- |
+| 1 | `f7a4977`, before it was rebased | 78,125 | every node served; the copies were compared after round 2 |
+| 2 | the same | 155,145 | the copies agreed |
+| 3 | `898743c` | 168,400 | the copies agreed |
+| 4 | the same | 144,040 | the copies agreed |
+
+One more trial, of machine 6 at 30% and then destroyed, began just after the clients of round 2 had
+stopped. It is not counted. The machine was quarantined and rebuilt like the others.
+
+In the first five trials the machine was quarantined 2 to 5 s after its loss began. A one-row request
+through a healthy gateway waited about 3 s at most, against 7.3 s in the control. Through the lossy
+machine's own gateway, one that succeeded took up to 14.3 s.
+
+No healthy worker was evicted or quarantined in any log that was read, but a machine's logs were
+destroyed with it. So these trials show that wrong evictions have become rare. They did not exercise
+the takeover that makes one harmless, which is left to the simulator. Packets were lost in one
+direction only; the simulator loses them in both.
+
+**A full disk.** On the same system and under the same clients, the disk of one machine, which held a
+council member, was filled to its last bytes for 23 s. None of 28,496 transactions got an error other
+than a conflict, and the longest one-row write took 0.40 s. Its two workers were left behind and its
+council member halted. Within 20 s of the space being freed all served again, and the copies agreed.
+
+### Changes to fault tests
+
+They have yet to be checked by somebody who did not make them.
+
+| change | why |
+| --- | --- |
+| `a_full_disk_refuses_new_writes_by_name_until_it_has_room` and `a_nearly_full_disk_refuses_writes_and_still_serves_reads` each became two tests | They demanded `53100` from one full disk. Now one full disk must fail nothing, and the old assertions are made with both copies' disks full. |
+| The simulator's query waits beyond its timeout, for up to 60 s, while a current copy is not known to be down | The real engine does. With the fixed timeout a lossy gateway's queries failed in the stand-in alone. |
+| The simulator's tolerated faults include a full disk, and in odd seeds each worker has its own machine | Stricter, but they change what a seed does. |
+| With a lossy machine, `40001` is excused at that machine's own gateway for the rest of the run, and stalls are not limited | A gateway that is silent for 2 s may lose its transactions, which is a stated limit. |

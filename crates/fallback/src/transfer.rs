@@ -350,7 +350,11 @@ impl Node {
 
     fn disk_error(&self, path: &str, source: io::Error) -> FileError {
         match is_full(&source) {
-            true => DiskFull(self.me.worker).into(),
+            true => {
+                // Noted now, because the disk may have room again by the time that the error is judged.
+                self.measure_disk();
+                DiskFull(self.me.worker).into()
+            }
             false => FileError::Disk { path: path.to_owned(), source },
         }
     }
