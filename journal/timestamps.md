@@ -20,7 +20,7 @@ arrives while a request is out goes in the next. With the round taken out, seed 
 
 Under the trading day a timestamp took about 2 ms, twice in each basket: four hops between busy threads, and half as much again waiting for
 the request before. The confirmation need not come from the leader. A gateway that knows the leader's vote now asks the leader and
-enough followers [at the same moment](../crates/council/src/client/shortcut.rs), and goes back to the ordinary way for a second after any failure.
+enough followers [at the same moment](../crates/council/src/client/fast_path.rs), and goes back to the ordinary way for a second after any failure.
 The council's processor time fell from 0.5 cores to 0.2. A keyed read went from 3.5 ms to 2.6 ms in adjacent runs, which is within the noise of that
 machine: most of the wait is for the gateway's own threads.
 

@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 
 use hdrhistogram::Histogram;
 use tokio::runtime::Builder;
-use understudy_council::{Client, Config, Proposal, Ruling, When, serve};
+use understudy_council::{Client, CommitDecision, Config, Proposal, When, serve};
 use understudy_host::Host;
 use understudy_host::real::{self, Peers};
 use understudy_placement::{
@@ -136,9 +136,9 @@ impl Gateway {
         let sequence = self.last_sequence.fetch_add(1, Relaxed) + 1;
         let transaction = TransactionId { gateway: self.id, incarnation: self.incarnation, sequence };
         let participants = (0..PARTICIPANTS).map(SliceId).collect();
-        let ruling =
+        let decision =
             self.client.commit(Proposal { transaction, participants, used: Vec::new(), when }).await?;
-        anyhow::ensure!(matches!(ruling, Ruling::Committed(_)), "{ruling:?}");
+        anyhow::ensure!(matches!(decision, CommitDecision::Committed(_)), "{decision:?}");
         self.client.forget(transaction, Watermark::new(sequence.saturating_sub(MOST_OPEN), []));
         Ok(())
     }

@@ -112,14 +112,14 @@ struct Commit {
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Catalog {
-    settled: CatalogView,
+    base: CatalogView,
     /// In the order of their timestamps.
     recent: Vector<Commit>,
     /// For each of `recent`, the entries that it replaced.
     before_images: Vector<Arc<[Option<Stored>]>>,
     /// For the changes in `recent`. Once they are settled, only the entries that remain are charged.
     recent_charges: Charges,
-    /// `settled` with all of `recent`: what nearly every reader wants.
+    /// `base` with all of `recent`: what nearly every reader wants.
     latest: CatalogView,
 }
 
@@ -128,7 +128,7 @@ pub(crate) struct Catalog {
 pub(crate) struct CatalogDelta {
     version: CatalogVersion,
     /// For a catalog so old that commits which it lacks have been settled.
-    settled: Option<CatalogView>,
+    base: Option<CatalogView>,
     commits: Vec<Commit>,
 }
 
@@ -148,7 +148,7 @@ impl Catalog {
         }
         // Most snapshots are young, and the horizon may be hours old, so undo from the newest end.
         let mut view = self.latest.clone();
-        view.newest = self.settled.newest;
+        view.newest = self.base.newest;
         for (commit, before_images) in self.recent.iter().rev().zip(self.before_images.iter().rev()) {
             if commit.timestamp <= snapshot {
                 view.newest = commit.timestamp;
@@ -202,11 +202,7 @@ impl Catalog {
                 _ => written += charge_for(key, entry.as_ref()),
             }
         }
-        if written <= removed {
-            Ok(())
-        } else {
-            self.settled.charges.admit(&self.recent_charges, user, written)
-        }
+        if written <= removed { Ok(()) } else { self.base.charges.admit(&self.recent_charges, user, written) }
     }
 
     /// Installs the changes of a transaction that is decided at `timestamp`.
@@ -225,27 +221,27 @@ impl Catalog {
     }
 
     /// Forgets what only snapshots below `horizon` could see, and gives the tables that lost their entry.
-    pub fn settle(&mut self, horizon: Timestamp) -> Vec<TableId> {
+    pub fn advance_horizon(&mut self, horizon: Timestamp) -> Vec<TableId> {
         let mut disowned = BTreeSet::new();
         while let Some(commit) = self.recent.front().filter(|commit| commit.timestamp <= horizon).cloned() {
-            let replaced = self.settled.apply(&commit).into_iter().flatten();
+            let replaced = self.base.apply(&commit).into_iter().flatten();
             disowned.extend(replaced.filter_map(|(entry, _)| entry.table));
             self.recent_charges.refund(commit.author, charge_for_all(&commit.changes));
             self.recent.pop_front();
             self.before_images.pop_front();
         }
         if !disowned.is_empty() {
-            let owned = self.settled.entries.values().filter_map(|(entry, _)| entry.table);
+            let owned = self.base.entries.values().filter_map(|(entry, _)| entry.table);
             owned.for_each(|table| _ = disowned.remove(&table));
         }
         disowned.into_iter().collect()
     }
 
     pub fn delta_since(&self, known: CatalogVersion) -> Option<CatalogDelta> {
-        let first_unknown = known.0.saturating_sub(self.settled.commits) as usize;
+        let first_unknown = known.0.saturating_sub(self.base.commits) as usize;
         (known < self.version()).then(|| CatalogDelta {
             version: self.version(),
-            settled: (known < self.settled.version()).then(|| self.settled.clone()),
+            base: (known < self.base.version()).then(|| self.base.clone()),
             commits: self.recent.skip(first_unknown).into_iter().collect(),
         })
     }
@@ -255,8 +251,8 @@ impl Catalog {
         if delta.version <= self.version() {
             return;
         }
-        if let Some(settled) = delta.settled {
-            *self = Catalog { latest: settled.clone(), settled, ..Catalog::default() };
+        if let Some(base) = delta.base {
+            *self = Catalog { latest: base.clone(), base, ..Catalog::default() };
         }
         let known = self.version();
         delta
@@ -273,7 +269,7 @@ impl Catalog {
     }
 
     fn reaches(&self, snapshot: Timestamp) -> Result<(), CouncilError> {
-        let horizon = self.settled.newest;
+        let horizon = self.base.newest;
         if snapshot < horizon { Err(CouncilError::SnapshotTooOld { snapshot, horizon }) } else { Ok(()) }
     }
 }

@@ -5,27 +5,27 @@
 //!
 //! - `state` is what the members agree on: a plain state machine, changed only by commands in the Raft log.
 //! - `member` runs Raft on a host. It recovers before it votes, and while it leads it answers questions.
-//! - `client` finds the leader, batches timestamps, and keeps a copy of the state fresh from its `news`.
+//! - `client` finds the leader, batches timestamps, and keeps a copy of the state fresh from its `update`.
 
 mod batcher;
 mod catalog;
 mod catalog_limits;
 mod client;
 mod error;
+mod indirect;
 mod member;
-mod news;
 mod protocol;
 mod quarantine;
-mod relay;
 mod state;
+mod updates;
 
 pub use catalog::{CatalogChange, CatalogEntry, CatalogVersion, CatalogView};
 pub use catalog_limits::{Author, check_catalog_changes};
-pub use client::{Client, Hold, Placed};
+pub use client::{Client, Hold, ProposalVisibility};
 pub use error::CouncilError;
 pub use member::{Config, fuzzing, serve};
 pub use protocol::{
-    Accusation, Change, Commit, Decision, MemberState, MemberStatus, Proposal, Refusal, Ruling, Stamp,
-    Verdict, When,
+    Change, ChangeResult, Commit, CommitDecision, Decision, IssuedTimestamp, MemberState, MemberStatus,
+    Proposal, Refusal, Suspicion, When,
 };
 pub use state::Resource;

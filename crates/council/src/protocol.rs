@@ -15,8 +15,8 @@ use understudy_placement::{
 use understudy_rows::TableId;
 
 use crate::member::Vote;
-use crate::news::{Cursor, Interest, News};
-use crate::state::{Command, Resource, Run};
+use crate::state::{Command, GatewayProcess, Resource};
+use crate::updates::{Cursor, Subscription, Update};
 use crate::{CatalogChange, CatalogVersion, CouncilError};
 
 /// How long the leader keeps a [`Question::Watch`] that it has no news for.
@@ -33,15 +33,15 @@ pub(crate) enum Request {
     /// For the leader. Any other member passes it on, so a client need only reach one of them.
     Ask(Question),
     /// Passed on once already.
-    Relayed(Question),
+    Forwarded(Question),
     /// For the leader under this vote, which answers as to [`Question::Timestamps`] but without confirming that it
-    /// leads. The client does that, with `Consent`.
+    /// leads. The client does that, with `ConfirmLeader`.
     Timestamps {
         under: Vote,
-        wanted: StampsWanted,
+        wanted: TimestampRequest,
     },
     /// Gives an empty answer if the member has voted for nobody later.
-    Consent(Vote),
+    ConfirmLeader(Vote),
     Status,
     StartWithFewer,
 }
@@ -56,18 +56,18 @@ pub(crate) enum Reply {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Question {
-    /// Gives [`StampsIssued`].
-    Timestamps(StampsWanted),
+    /// Gives [`TimestampReply`].
+    Timestamps(TimestampRequest),
     /// Gives a `Timestamp` for each table, above which none has been given to a commit to it.
     LastChanged(Vec<TableId>),
-    /// Gives the `News`.
-    News { interest: Interest, known: Cursor },
-    /// Gives the `News`, once there is some or `hold` has passed.
-    Watch { interest: Interest, known: Cursor, hold: Duration },
+    /// Gives the `Update`.
+    Update { subscription: Subscription, known: Cursor },
+    /// Gives the `Update`, once there is some or `hold` has passed.
+    Watch { subscription: Subscription, known: Cursor, hold: Duration },
     /// The gateway is alive, and will read nothing below `oldest`.
     Report { gateway: GatewayId, incarnation: Incarnation, oldest: Timestamp },
-    /// Gives a [`Verdict`] for each change.
-    Reconfigure { from: Member, changes: Vec<Change>, accusation: Option<Accusation> },
+    /// Gives a [`ChangeResult`] for each change.
+    Reconfigure { from: Member, changes: Vec<Change>, suspicion: Option<Suspicion> },
     /// Gives each slice with its `Roles`.
     Roles(Vec<SliceId>),
     /// Gives a `Position`.
@@ -75,8 +75,8 @@ pub(crate) enum Question {
     /// Gives a [`Decision`].
     Outcome(TransactionId),
     /// Gives the [`Commit`]s that are kept for the earlier runs of this gateway, each with its transaction.
-    LeftBehind(Run),
-    /// Gives the [`Run`] of each gateway that may have been issued a timestamp after this one.
+    UnfinishedCommits(GatewayProcess),
+    /// Gives the [`GatewayProcess`] of each gateway that may have been issued a timestamp after this one.
     GatewaysActiveSince(Timestamp),
     /// Gives whether the transaction could be backdated to this snapshot just now.
     CanBackdate(TransactionId, Timestamp),
@@ -85,20 +85,20 @@ pub(crate) enum Question {
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct StampsWanted {
+pub(crate) struct TimestampRequest {
     pub count: u32,
     pub known: Cursor,
     /// Commits to these tables may use them.
     pub changing: Vec<TableId>,
     /// A gateway also asks for its own commits after this timestamp.
-    pub commits: Option<(Run, Timestamp)>,
+    pub commits: Option<(GatewayProcess, Timestamp)>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
-pub(crate) struct StampsIssued {
+pub(crate) struct TimestampReply {
     /// The others follow it.
     pub first: Timestamp,
-    pub news: News,
+    pub update: Update,
     pub commits: Vec<(u64, Timestamp)>,
     pub under: Vote,
 }
@@ -108,7 +108,7 @@ impl Question {
     pub fn delay(&self) -> Duration {
         match self {
             Question::Watch { hold, .. } => *hold,
-            Question::Reconfigure { accusation: Some(_), .. } => PING_TIMEOUT,
+            Question::Reconfigure { suspicion: Some(_), .. } => PING_TIMEOUT,
             _ => Duration::ZERO,
         }
     }
@@ -116,7 +116,7 @@ impl Question {
 
 /// A timestamp, and how new the map and the catalog were when it was issued.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Stamp {
+pub struct IssuedTimestamp {
     pub timestamp: Timestamp,
     pub map_version: MapVersion,
     pub catalog_version: CatalogVersion,
@@ -133,15 +133,15 @@ pub struct Change {
 
 /// A worker's word that it cannot hear another.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Accusation {
-    pub accused: WorkerId,
+pub struct Suspicion {
+    pub suspect: WorkerId,
     /// Rises each time that the accuser hears from the accused again, so that two outages are not taken for one.
     pub episode: u32,
 }
 
 /// What became of one [`Change`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Verdict {
+pub struct ChangeResult {
     /// The slice's roles now.
     pub roles: Roles,
     /// `None` if the change was made, by this request or by an earlier copy of it.
@@ -210,7 +210,7 @@ pub struct Commit {
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Ruling {
+pub enum CommitDecision {
     Committed(Timestamp),
     /// It is aborted.
     Refused(CouncilError),

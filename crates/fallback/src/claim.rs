@@ -162,11 +162,11 @@ impl<M: Machine> SliceCopy<M> {
             && matches!(timeout(silence, ping()).await, Ok(Ok(_) | Err(NetworkError::Starting(_))))
     }
 
-    pub(crate) async fn submit(&self, claimed: Roles, accused: Option<WorkerId>) -> Result<(), &'static str> {
+    pub(crate) async fn submit(&self, claimed: Roles, suspect: Option<WorkerId>) -> Result<(), &'static str> {
         let (node, slice) = (&self.node, self.slice.id);
         let change = Change { slice, from_epoch: claimed.epoch, roles: claimed };
-        let accusation = accused.map(|accused| node.health.borrow().accusation(accused));
-        let verdicts = node.council.reconfigure(node.me, vec![change], accusation).await;
+        let suspicion = suspect.map(|suspect| node.health.borrow().suspicion(suspect));
+        let verdicts = node.council.reconfigure(node.me, vec![change], suspicion).await;
         for verdict in verdicts.map_err(|_| "the council is unavailable")? {
             if verdict.refusal.is_none() && claimed.standby.is_none() {
                 probe!("a restarted copy serves alone");

@@ -33,7 +33,7 @@ pub enum Reason {
 }
 
 impl Reason {
-    pub fn accused(self) -> Option<WorkerId> {
+    pub fn suspect(self) -> Option<WorkerId> {
         match self {
             Reason::TakeOver(peer, trouble) | Reason::Evict(peer, trouble) => {
                 trouble.needs_corroboration().then_some(peer)

@@ -15,7 +15,7 @@ use bytes::Bytes;
 use futures::FutureExt;
 use tokio::sync::watch;
 use tokio::time::timeout;
-use understudy_council::Accusation;
+use understudy_council::Suspicion;
 use understudy_host::{NetworkError, Service, codec};
 use understudy_placement::{Incarnation, Member, WorkerId};
 
@@ -118,8 +118,8 @@ impl Health {
         self.0.get(&worker).and_then(|condition| condition.trouble).is_some_and(Trouble::needs_corroboration)
     }
 
-    pub fn accusation(&self, accused: WorkerId) -> Accusation {
-        Accusation { accused, episode: self.0.get(&accused).map_or(0, |condition| condition.recoveries) }
+    pub fn suspicion(&self, suspect: WorkerId) -> Suspicion {
+        Suspicion { suspect, episode: self.0.get(&suspect).map_or(0, |condition| condition.recoveries) }
     }
 
     pub fn is_busy(&self, worker: WorkerId) -> bool {

@@ -10,7 +10,7 @@ use futures::StreamExt;
 use futures::future::{join, join_all};
 use futures::stream::FuturesUnordered;
 use tokio::time::sleep;
-use understudy_council::{Accusation, Change};
+use understudy_council::{Change, Suspicion};
 use understudy_host::probe;
 use understudy_placement::{Incarnation, SliceId, WorkerId};
 
@@ -53,18 +53,18 @@ impl<M: Machine> Fallback<M> {
                 () = self.node.review_roles.notified() => {}
             }
             let health = health.borrow_and_update().clone();
-            let mut by_accusation: BTreeMap<_, Vec<_>> = BTreeMap::new();
+            let mut by_suspicion: BTreeMap<_, Vec<_>> = BTreeMap::new();
             for copy in self.copies() {
                 if !asking.contains(&copy.slice())
                     && let Some(proposal) = copy.propose(&health)
                 {
                     asking.insert(copy.slice());
-                    let accusation = proposal.reason.accused().map(|accused| health.accusation(accused));
-                    by_accusation.entry(accusation).or_default().push((copy.slice(), proposal));
+                    let suspicion = proposal.reason.suspect().map(|suspect| health.suspicion(suspect));
+                    by_suspicion.entry(suspicion).or_default().push((copy.slice(), proposal));
                 }
             }
             requests.extend(
-                by_accusation.into_iter().map(|(accusation, proposals)| self.request(accusation, proposals)),
+                by_suspicion.into_iter().map(|(suspicion, proposals)| self.request(suspicion, proposals)),
             );
         }
     }
@@ -72,12 +72,12 @@ impl<M: Machine> Fallback<M> {
     /// Gives the slices that may be asked about again.
     async fn request(
         &self,
-        accusation: Option<Accusation>,
+        suspicion: Option<Suspicion>,
         proposals: Vec<(SliceId, Proposal)>,
     ) -> BTreeSet<SliceId> {
         let change = |&(slice, Proposal { roles, .. }): &_| Change { slice, from_epoch: roles.epoch, roles };
         let changes = proposals.iter().map(change).collect();
-        let verdicts = self.node.council.reconfigure(self.node.me, changes, accusation).await;
+        let verdicts = self.node.council.reconfigure(self.node.me, changes, suspicion).await;
         let mut moved = 0;
         for ((slice, proposal), verdict) in proposals.iter().zip(verdicts.iter().flatten()) {
             self.copies[slice].learn(verdict.roles);

@@ -37,7 +37,7 @@ impl<M: Machine> SliceCopy<M> {
             return None;
         }
         self.follow_third_copies(&roles, None).await;
-        let (witness, accused) = match roles.witness {
+        let (witness, suspect) = match roles.witness {
             Witness::Worker(witness) => {
                 let asked = node.ask(witness.worker, self.slice.id, Request::Depose(roles));
                 let testimony: Option<WitnessTestimony> =
@@ -60,7 +60,7 @@ impl<M: Machine> SliceCopy<M> {
 
         probe!("an evicted copy takes over");
         let floor = self.lowest_floor(counted, own.last).await;
-        self.serve_alone(roles, floor, on_survivor, accused).await;
+        self.serve_alone(roles, floor, on_survivor, suspect).await;
         Some(())
     }
 
@@ -80,7 +80,7 @@ impl<M: Machine> SliceCopy<M> {
         roles: Roles,
         floor: Position,
         on_peer: Position,
-        accused: Option<WorkerId>,
+        suspect: Option<WorkerId>,
     ) {
         let node = &self.node;
         {
@@ -98,7 +98,7 @@ impl<M: Machine> SliceCopy<M> {
         let claimed = Roles { acting: node.me, standby: None, witness, floor, ..roles };
         // A request that fails may still take effect, so until one is answered the copy must stay
         // as it is.
-        while self.submit(claimed, accused).await.is_err() {
+        while self.submit(claimed, suspect).await.is_err() {
             sleep(node.settings.tick()).await;
         }
     }

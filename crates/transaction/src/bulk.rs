@@ -27,7 +27,7 @@ use understudy_placement::{MapVersion, NodeId, SliceId, Statement, Timestamp, Tr
 use understudy_rows::TableShape;
 use understudy_storage::BulkAction;
 
-use crate::protocol::{Advice, Answer, BatchId, BulkRequest, Question, Request, Turn};
+use crate::protocol::{Advice, Answer, BatchId, BulkRequest, GatewayRequest, LockOrder, Request};
 use crate::router::{Router, unexpected};
 use crate::{Participant, Result, TransactionError};
 
@@ -35,7 +35,7 @@ const MAX_BATCHES_IN_FLIGHT: usize = 32;
 /// Workers all write at once, so each receives as much as it sends, on the threads that must also answer heartbeats.
 const MAX_BATCHES_IN_FLIGHT_FROM_A_WORKER: usize = 6;
 /// However much memory is allowed, so that no message comes near the network's limit.
-const MAX_LOT_BYTES: usize = 256 << 20;
+const MAX_PENDING_BYTES: usize = 256 << 20;
 const GATEWAY_RETRY_GAP: Duration = Duration::from_millis(100);
 
 /// One statement's leave to write one table, to be sent to the nodes that produce its rows.
@@ -46,7 +46,7 @@ pub struct BulkGrant {
     pub once_only: bool,
     pub(crate) transaction: TransactionId,
     pub(crate) statement: Statement,
-    pub(crate) birth: Turn,
+    pub(crate) start_order: LockOrder,
     pub(crate) map_version: MapVersion,
     pub(crate) lock_timeout: Option<Duration>,
 }
@@ -56,32 +56,32 @@ pub struct BulkGrant {
 /// [`Transaction::restart_statement`](crate::Transaction::restart_statement), or
 /// [`Transaction::restart_slices`](crate::Transaction::restart_slices).
 pub struct BulkWriter {
-    courier: Arc<Courier>,
-    lot_bytes: usize,
-    gathering: Lot,
+    batch_sender: Arc<BatchSender>,
+    max_pending_bytes: usize,
+    gathering: PendingBatches,
     sending: Option<(AbortHandle, oneshot::Receiver<Result<u64>>)>,
-    lots_sent: u64,
+    rounds_sent: u64,
     rows_written: u64,
 }
 
 /// Rows that are sent together.
 #[derive(Default)]
-struct Lot {
+struct PendingBatches {
     /// In the order in which a slice gets them: deletes, replacements, inserts.
-    actions: [Gathered; 3],
+    actions: [ActionRows; 3],
     bytes: usize,
 }
 
 const ACTIONS: [BulkAction; 3] = [BulkAction::Delete, BulkAction::Replace, BulkAction::Insert];
 
 #[derive(Default)]
-struct Gathered {
+struct ActionRows {
     batches: Vec<RecordBatch>,
     /// Each slice's rows, as (batch, row).
-    places: BTreeMap<SliceId, Vec<(u32, u32)>>,
+    row_indices: BTreeMap<SliceId, Vec<(u32, u32)>>,
 }
 
-struct Courier {
+struct BatchSender {
     router: Router,
     grant: BulkGrant,
     writer: u64,
@@ -109,14 +109,14 @@ impl BulkWriter {
     }
 
     fn of(router: Router, here: Option<Participant>, grant: BulkGrant, memory_bytes: usize) -> BulkWriter {
-        let courier =
-            Courier { writer: router.host.random(), router, grant, here, located: Mutex::default() };
+        let batch_sender =
+            BatchSender { writer: router.host.random(), router, grant, here, located: Mutex::default() };
         BulkWriter {
-            courier: Arc::new(courier),
-            lot_bytes: (memory_bytes / 2).min(MAX_LOT_BYTES),
-            gathering: Lot::default(),
+            batch_sender: Arc::new(batch_sender),
+            max_pending_bytes: (memory_bytes / 2).min(MAX_PENDING_BYTES),
+            gathering: PendingBatches::default(),
             sending: None,
-            lots_sent: 0,
+            rounds_sent: 0,
             rows_written: 0,
         }
     }
@@ -127,7 +127,7 @@ impl BulkWriter {
         if batch.num_rows() == 0 {
             return Ok(());
         }
-        let table = &self.courier.grant.table;
+        let table = &self.batch_sender.grant.table;
         let positions = columns_of(table, action);
         let batch =
             RecordBatch::try_new(table.schema_of(positions.iter().copied()), batch.columns().to_vec())?;
@@ -135,7 +135,7 @@ impl BulkWriter {
             positions.iter().position(|given| given == position).map(|at| batch.column(at).clone())
         };
         let distribution: Vec<_> = table.distribution.iter().filter_map(column).collect();
-        let layout = self.courier.router.council.map().layout.clone();
+        let layout = self.batch_sender.router.council.map().layout.clone();
 
         let index = ACTIONS.iter().position(|known| *known == action).expect("every action is listed");
         let gathered = &mut self.gathering.actions[index];
@@ -146,21 +146,21 @@ impl BulkWriter {
             // As when rows are written where they were read.
             [Some(first), Some(last)] if first == last => {
                 gathered
-                    .places
+                    .row_indices
                     .entry(first)
                     .or_default()
                     .extend((0..buckets.len() as u32).map(|row| (number, row)));
             }
             _ => {
                 for (row, bucket) in (0..).zip(buckets) {
-                    gathered.places.entry(layout.slice_for(bucket)).or_default().push((number, row));
+                    gathered.row_indices.entry(layout.slice_for(bucket)).or_default().push((number, row));
                 }
             }
         }
         self.gathering.bytes += batch.columns().iter().map(bytes_of).sum::<usize>();
         self.gathering.bytes += batch.num_rows() * size_of::<(u32, u32)>();
         gathered.batches.push(batch);
-        if self.gathering.bytes >= self.lot_bytes {
+        if self.gathering.bytes >= self.max_pending_bytes {
             self.dispatch().await?;
         }
         Ok(())
@@ -181,12 +181,12 @@ impl BulkWriter {
     async fn dispatch(&mut self) -> Result<()> {
         self.await_delivery().await?;
         if self.gathering.bytes > 0 {
-            let (courier, lot, number) =
-                (self.courier.clone(), std::mem::take(&mut self.gathering), self.lots_sent);
+            let (batch_sender, pending, number) =
+                (self.batch_sender.clone(), std::mem::take(&mut self.gathering), self.rounds_sent);
             let (sender, receiver) = oneshot::channel();
-            let task = async move { drop(sender.send(courier.deliver(lot, number).await)) };
-            self.sending = Some((self.courier.router.host.spawn(task), receiver));
-            self.lots_sent += 1;
+            let task = async move { drop(sender.send(batch_sender.deliver(pending, number).await)) };
+            self.sending = Some((self.batch_sender.router.host.spawn(task), receiver));
+            self.rounds_sent += 1;
         }
         Ok(())
     }
@@ -206,11 +206,11 @@ impl Drop for BulkWriter {
     }
 }
 
-impl Courier {
-    async fn deliver(&self, lot: Lot, number: u64) -> Result<u64> {
+impl BatchSender {
+    async fn deliver(&self, pending: PendingBatches, number: u64) -> Result<u64> {
         let BulkGrant { transaction, statement, map_version, .. } = self.grant;
         let slices: BTreeSet<_> =
-            lot.actions.iter().flat_map(|gathered| gathered.places.keys().copied()).collect();
+            pending.actions.iter().flat_map(|gathered| gathered.row_indices.keys().copied()).collect();
         if self.router.council.map().version < map_version {
             let unknown: Vec<_> = slices.difference(&self.located.lock()).copied().collect();
             if !unknown.is_empty() {
@@ -218,20 +218,26 @@ impl Courier {
                 self.located.lock().extend(unknown);
             }
         }
-        let rows =
-            lot.actions.iter().flat_map(|gathered| &gathered.batches).map(|it| it.num_rows() as u64).sum();
-        let enlist = Question::Enlist { transaction, statement, slices: slices.into_iter().collect(), rows };
+        let rows = pending
+            .actions
+            .iter()
+            .flat_map(|gathered| &gathered.batches)
+            .map(|it| it.num_rows() as u64)
+            .sum();
+        let enlist =
+            GatewayRequest::Enlist { transaction, statement, slices: slices.into_iter().collect(), rows };
         let snapshot =
             self.ask_gateway::<Option<Timestamp>>(&enlist).await?.ok_or(TransactionError::Cancelled)?;
 
         let mut written = 0;
-        for ((action, gathered), nth) in ACTIONS.into_iter().zip(lot.actions).zip(0..) {
+        for ((action, gathered), nth) in ACTIONS.into_iter().zip(pending.actions).zip(0..) {
             let batch = BatchId { writer: self.writer, sequence: number * ACTIONS.len() as u64 + nth };
             let batches = Arc::new(gathered.batches);
-            let send = |(slice, places): (SliceId, Vec<(u32, u32)>)| {
+            let send = |(slice, row_indices): (SliceId, Vec<(u32, u32)>)| {
                 let batches = batches.clone();
                 async move {
-                    let rows = self.router.host.compute_in_bulk(move || encode(&batches, &places)).await?;
+                    let rows =
+                        self.router.host.compute_in_bulk(move || encode(&batches, &row_indices)).await?;
                     self.send(slice, batch, action, snapshot, rows).await
                 }
             };
@@ -239,7 +245,7 @@ impl Courier {
                 NodeId::Worker(_) => MAX_BATCHES_IN_FLIGHT_FROM_A_WORKER,
                 _ => MAX_BATCHES_IN_FLIGHT,
             };
-            let counts = stream::iter(gathered.places).map(send).buffer_unordered(at_once);
+            let counts = stream::iter(gathered.row_indices).map(send).buffer_unordered(at_once);
             written += counts.try_collect::<Vec<u64>>().await?.into_iter().sum::<u64>();
         }
         Ok(written)
@@ -253,9 +259,12 @@ impl Courier {
         snapshot: Timestamp,
         rows: Bytes,
     ) -> Result<u64> {
-        let BulkGrant { transaction, statement, mut birth, once_only, ref table, .. } = self.grant;
-        let blocked =
-            |blockers| Question::Blocked { transaction, writer: self.writer ^ u64::from(slice.0), blockers };
+        let BulkGrant { transaction, statement, mut start_order, once_only, ref table, .. } = self.grant;
+        let blocked = |blockers| GatewayRequest::Blocked {
+            transaction,
+            writer: self.writer ^ u64::from(slice.0),
+            blockers,
+        };
         let (mut waited, began) = (false, Instant::now());
         let is_overdue = || self.grant.lock_timeout.is_some_and(|limit| began.elapsed() >= limit);
         loop {
@@ -264,7 +273,7 @@ impl Courier {
                 transaction,
                 statement,
                 batch,
-                birth,
+                start_order,
                 snapshot,
                 table,
                 action,
@@ -283,7 +292,7 @@ impl Courier {
                 }
                 Answer::Waiting(blockers) => match self.ask_gateway(&blocked(blockers)).await? {
                     Advice::Wait | Advice::AskAgainSoon => waited = true,
-                    Advice::PassBarriers => birth = Turn::default(),
+                    Advice::PassBarriers => start_order = LockOrder::default(),
                     Advice::GiveUp => return Err(TransactionError::Deadlock),
                 },
                 other => return Err(unexpected(other)),
@@ -302,7 +311,7 @@ impl Courier {
         self.router.ask(slice, &Request::Bulk(request)).await
     }
 
-    async fn ask_gateway<Reply: DeserializeOwned>(&self, question: &Question) -> Result<Reply> {
+    async fn ask_gateway<Reply: DeserializeOwned>(&self, question: &GatewayRequest) -> Result<Reply> {
         let gateway = self.grant.transaction.gateway;
         let asking = async {
             loop {
@@ -340,12 +349,13 @@ fn bytes_of(array: &ArrayRef) -> usize {
     }
 }
 
-fn encode(batches: &[RecordBatch], places: &[(u32, u32)]) -> Result<Bytes, ArrowError> {
-    let batch = if places.len() == batches.iter().map(RecordBatch::num_rows).sum::<usize>() {
+fn encode(batches: &[RecordBatch], row_indices: &[(u32, u32)]) -> Result<Bytes, ArrowError> {
+    let batch = if row_indices.len() == batches.iter().map(RecordBatch::num_rows).sum::<usize>() {
         concat_batches(batches[0].schema_ref(), batches)?
     } else {
-        let places: Vec<_> = places.iter().map(|&(batch, row)| (batch as usize, row as usize)).collect();
-        interleave_record_batch(&batches.iter().collect::<Vec<_>>(), &places)?
+        let row_indices: Vec<_> =
+            row_indices.iter().map(|&(batch, row)| (batch as usize, row as usize)).collect();
+        interleave_record_batch(&batches.iter().collect::<Vec<_>>(), &row_indices)?
     };
     // A view array would otherwise carry along the text of every other slice's rows.
     let compact = |array: &ArrayRef| -> ArrayRef {

@@ -3,10 +3,10 @@
 use understudy_host::codec::exercise;
 
 use crate::Result;
-use crate::protocol::{Answer, Envelope, Question, Request};
+use crate::protocol::{Answer, Envelope, GatewayRequest, Request};
 
 pub fn messages(bytes: &[u8]) {
     exercise::<Envelope<Request>>(bytes);
     exercise::<Vec<Result<Answer>>>(bytes);
-    exercise::<Question>(bytes);
+    exercise::<GatewayRequest>(bytes);
 }

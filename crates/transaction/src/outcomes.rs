@@ -11,13 +11,13 @@ pub struct Outcomes(Option<Arc<Listed>>);
 
 #[derive(Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 struct Listed {
-    run: (GatewayId, Incarnation),
+    process: (GatewayId, Incarnation),
     /// In order of sequence number, each with how long before the snapshot it committed.
     transactions: Vec<(u64, Option<u64>)>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Shown {
+pub enum Visible {
     /// It committed at this timestamp, which is not after the snapshot.
     At(Timestamp),
     Never,
@@ -26,21 +26,23 @@ pub enum Shown {
 impl Outcomes {
     /// `transactions` are sequence numbers, in rising order.
     pub(crate) fn list(
-        run: (GatewayId, Incarnation),
+        process: (GatewayId, Incarnation),
         snapshot: Timestamp,
-        transactions: impl Iterator<Item = (u64, Shown)>,
+        transactions: impl Iterator<Item = (u64, Visible)>,
     ) -> Outcomes {
-        let age =
-            |shown| if let Shown::At(timestamp) = shown { Some(snapshot.0 - timestamp.0) } else { None };
-        let transactions: Vec<_> = transactions.map(|(sequence, shown)| (sequence, age(shown))).collect();
-        Outcomes((!transactions.is_empty()).then(|| Arc::new(Listed { run, transactions })))
+        let age = |visible| {
+            if let Visible::At(timestamp) = visible { Some(snapshot.0 - timestamp.0) } else { None }
+        };
+        let transactions: Vec<_> = transactions.map(|(sequence, visible)| (sequence, age(visible))).collect();
+        Outcomes((!transactions.is_empty()).then(|| Arc::new(Listed { process, transactions })))
     }
 
-    pub(crate) fn of(&self, transaction: TransactionId, snapshot: Timestamp) -> Option<Shown> {
-        let listed = self.0.as_ref().filter(|it| it.run == (transaction.gateway, transaction.incarnation))?;
+    pub(crate) fn of(&self, transaction: TransactionId, snapshot: Timestamp) -> Option<Visible> {
+        let listed =
+            self.0.as_ref().filter(|it| it.process == (transaction.gateway, transaction.incarnation))?;
         let found =
             listed.transactions.binary_search_by_key(&transaction.sequence, |(sequence, _)| *sequence);
         let (_, age) = listed.transactions[found.ok()?];
-        Some(age.map_or(Shown::Never, |age| Shown::At(Timestamp(snapshot.0.saturating_sub(age)))))
+        Some(age.map_or(Visible::Never, |age| Visible::At(Timestamp(snapshot.0.saturating_sub(age)))))
     }
 }

@@ -38,7 +38,7 @@ pub enum LockMode {
 /// A lock call's place in line: a logical clock that each gateway keeps, and that timestamps keep roughly in
 /// step. Only progress depends on it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Turn(pub u64);
+pub struct LockOrder(pub u64);
 
 /// Counts a transaction's logged requests. A lock call is named by the number of its first.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -60,9 +60,9 @@ pub struct Caller {
     /// The last request that this slice acknowledged. If it has not got that, it has lost locks.
     pub after: RequestNumber,
     /// The turn of the transaction's first lock. It passes the barriers that went up later.
-    pub birth: Turn,
+    pub start_order: LockOrder,
     /// How long to wait for other transactions before saying so.
-    pub patience: Duration,
+    pub max_wait: Duration,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -146,7 +146,7 @@ impl Request {
 #[derive(Debug, Serialize, Deserialize)]
 pub struct KeyLock {
     pub caller: Caller,
-    pub turn: Turn,
+    pub lock_order: LockOrder,
     pub snapshot: Timestamp,
     pub table: Arc<TableShape>,
     pub keys: Vec<Key>,
@@ -171,17 +171,17 @@ impl Loan {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Range {
     pub call: RequestNumber,
-    pub turn: Turn,
+    pub lock_order: LockOrder,
     pub filter: Filter,
     pub mode: LockMode,
     /// A range that is not firm is a barrier: it stops only the transactions born after its turn.
-    pub firm: bool,
+    pub blocks_all: bool,
 }
 
 /// Whether a range names its rows by a few values of the distribution columns, as a small statement's does.
 pub fn is_narrow(filter: &Filter, table: &TableShape) -> bool {
-    const MOST_BUCKETS: usize = 32;
-    filter.combinations(table, &table.distribution, MOST_BUCKETS).is_some()
+    const MAX_BUCKETS: usize = 32;
+    filter.combinations(table, &table.distribution, MAX_BUCKETS).is_some()
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -232,7 +232,7 @@ pub struct BulkRequest {
     pub transaction: TransactionId,
     pub statement: Statement,
     pub batch: BatchId,
-    pub birth: Turn,
+    pub start_order: LockOrder,
     pub snapshot: Timestamp,
     pub table: Arc<TableShape>,
     pub action: BulkAction,
@@ -256,7 +256,7 @@ pub enum Answer {
     /// Ask again.
     Waiting(Vec<Blocker>),
     /// A call with this later turn got here first.
-    Overtaken(Turn),
+    OutOfOrder(LockOrder),
     /// The keys lie under a range lock or a bulk write, which may last long.
     Obstructed,
     Found(Vec<Option<Row>>),
@@ -278,9 +278,9 @@ pub struct Blocker {
 
 /// A question to a gateway about its transactions.
 #[derive(Debug, Serialize, Deserialize)]
-pub enum Question {
-    /// Answered with a [`Fate`] for each, for a reader at this snapshot.
-    Fates(Vec<TransactionId>, Timestamp),
+pub enum GatewayRequest {
+    /// Answered with a [`Visibility`] for each, for a reader at this snapshot.
+    Visibilities(Vec<TransactionId>, Timestamp),
     /// Answered with a bound on the snapshots at which others have read these resources through
     /// this run of the gateway, or with nothing if that is unknown.
     LastRead { incarnation: Incarnation, resources: BTreeSet<Resource>, except: TransactionId },
@@ -295,13 +295,13 @@ pub enum Question {
 
 /// How far a transaction has got, by its gateway's account.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Fate {
+pub enum Visibility {
     /// It commits after the asker's snapshot, if at all.
     Later,
     /// It is asking for a timestamp.
-    Stamping,
+    AwaitingTimestamp,
     /// It commits at this timestamp, if at all.
-    Stamped(Timestamp),
+    Timestamped(Timestamp),
     Ended(Outcome),
     /// The gateway has done all that it will for the transaction: the council knows the rest.
     Unknown,
@@ -312,7 +312,7 @@ pub enum Fate {
 pub struct Waiter {
     /// It has locked ranges or written in bulk, so that its work is dear.
     pub heavy: bool,
-    pub birth: Turn,
+    pub start_order: LockOrder,
     pub blockers: Vec<Blocker>,
     /// How long ago it last said so.
     pub age: Duration,

@@ -27,7 +27,7 @@ use crate::{Result, TransactionError};
 const SILENCE: Duration = Duration::from_millis(500);
 
 /// How long a damaged file is given to be repaired.
-const REPAIR_PATIENCE: Duration = Duration::from_secs(8);
+const REPAIR_TIMEOUT: Duration = Duration::from_secs(8);
 
 /// The delay before a read is hedged, and before a request that was refused or lost is sent again.
 const SHORT_PAUSE: Duration = Duration::from_millis(20);
@@ -39,7 +39,7 @@ const LONG_PAUSE: Duration = Duration::from_millis(125);
 const PAUSE_PER_REQUEST: Duration = Duration::from_micros(75);
 
 /// A request that joins an outage late still waits this long, in case the map has news.
-const LEAST_PATIENCE: Duration = Duration::from_secs(2);
+const MIN_OUTAGE_WAIT: Duration = Duration::from_secs(2);
 
 const REFRESH_GAP: Duration = Duration::from_millis(200);
 
@@ -65,9 +65,9 @@ impl Route {
 
 /// What has befallen one request.
 #[derive(Default)]
-struct Setbacks {
+struct RetryState {
     damage: Option<TransactionError>,
-    was_turned_away: bool,
+    was_refused: bool,
 }
 
 /// `None` if the message was lost.
@@ -81,8 +81,8 @@ impl Router {
     pub async fn ask(&self, slice: SliceId, request: &Request) -> Result<Answer> {
         let map = self.council.map();
         let route = Route::direct(map.roles(slice).acting);
-        let first = self.post(&map, route, &[(slice, request)]).remove(0);
-        self.pursue(slice, request, (route, first), Duration::ZERO).await
+        let first = self.send(&map, route, &[(slice, request)]).remove(0);
+        self.retry_until_answered(slice, request, (route, first), Duration::ZERO).await
     }
 
     /// Sends the requests before returning, and yields each slice's answer as it comes.
@@ -95,12 +95,13 @@ impl Router {
         for (&slice, request) in requests {
             by_worker.entry(map.roles(slice).acting).or_default().push((slice, request));
         }
-        let (answers, grace) = (FuturesUnordered::new(), PAUSE_PER_REQUEST * requests.len() as u32);
+        let (answers, extra_delay) = (FuturesUnordered::new(), PAUSE_PER_REQUEST * requests.len() as u32);
         for (member, requests) in by_worker {
             let route = Route::direct(member);
-            for (first, (slice, request)) in self.post(&map, route, &requests).into_iter().zip(requests) {
-                answers
-                    .push(async move { (slice, self.pursue(slice, request, (route, first), grace).await) });
+            for (first, (slice, request)) in self.send(&map, route, &requests).into_iter().zip(requests) {
+                answers.push(async move {
+                    (slice, self.retry_until_answered(slice, request, (route, first), extra_delay).await)
+                });
             }
         }
         answers
@@ -117,12 +118,12 @@ impl Router {
     }
 
     fn unavailable(&self, slice: SliceId) -> TransactionError {
-        let place = *self.council.map().layout.slice(slice);
-        TransactionError::Unavailable { slice, primary: place.primary, fallback: place.fallback }
+        let home = *self.council.map().layout.slice(slice);
+        TransactionError::Unavailable { slice, primary: home.primary, fallback: home.fallback }
     }
 
     /// Sends one message, and gives an attempt for each request in it.
-    fn post(&self, map: &Map, route: Route, requests: &[(SliceId, &Request)]) -> Vec<Attempt> {
+    fn send(&self, map: &Map, route: Route, requests: &[(SliceId, &Request)]) -> Vec<Attempt> {
         let addressed = requests.iter().map(|&(slice, request)| (slice, map.roles(slice).epoch, request));
         let envelope = Envelope { to: route.to, requests: addressed.collect() };
         let reply =
@@ -139,21 +140,21 @@ impl Router {
         (0..requests.len()).map(|index: usize| attempt(index).boxed()).collect()
     }
 
-    async fn pursue(
+    async fn retry_until_answered(
         &self,
         slice: SliceId,
         request: &Request,
         (route, mut first): (Route, Attempt),
-        grace: Duration,
+        extra_delay: Duration,
     ) -> Result<Answer> {
         let started = Instant::now();
         let mut attempts = FuturesUnordered::new();
         let mut under_way = BTreeSet::new();
-        let mut setbacks = Setbacks::default();
+        let mut retry_state = RetryState::default();
         let pause = if request.is_read() { SHORT_PAUSE } else { LONG_PAUSE };
-        match timeout_at(started + pause + grace, &mut first).await {
+        match timeout_at(started + pause + extra_delay, &mut first).await {
             Ok((_, result)) => {
-                if let Some(answered) = self.judge(slice, result, &mut setbacks) {
+                if let Some(answered) = self.classify(slice, result, &mut retry_state) {
                     return answered;
                 }
             }
@@ -164,19 +165,19 @@ impl Router {
         }
         loop {
             let map = self.council.map();
-            if let Some(error) = self.reason_to_give_up(&map, slice, started.elapsed(), &setbacks) {
+            if let Some(error) = self.reason_to_give_up(&map, slice, started.elapsed(), &retry_state) {
                 probe!("transaction: a slice is unavailable");
                 return Err(error);
             }
             for route in self.routes(&map, slice, request) {
                 if under_way.insert(route) {
-                    attempts.extend(self.post(&map, route, &[(slice, request)]));
+                    attempts.extend(self.send(&map, route, &[(slice, request)]));
                 }
             }
-            let mut next_look = Instant::now() + LONG_PAUSE.max(grace);
+            let mut next_look = Instant::now() + LONG_PAUSE.max(extra_delay);
             while let Ok(Some((route, result))) = timeout_at(next_look, attempts.next()).await {
                 under_way.remove(&route);
-                if let Some(answered) = self.judge(slice, result, &mut setbacks) {
+                if let Some(answered) = self.classify(slice, result, &mut retry_state) {
                     return answered;
                 }
                 next_look = next_look.min(Instant::now() + SHORT_PAUSE.max(started.elapsed() / 20));
@@ -186,16 +187,16 @@ impl Router {
     }
 
     /// The result, unless another attempt may do better.
-    fn judge(
+    fn classify(
         &self,
         slice: SliceId,
         result: Option<Result<Answer>>,
-        setbacks: &mut Setbacks,
+        retry_state: &mut RetryState,
     ) -> Option<Result<Answer>> {
         match result {
-            Some(Err(error @ TransactionError::Damaged { .. })) => setbacks.damage = Some(error),
+            Some(Err(error @ TransactionError::Damaged { .. })) => retry_state.damage = Some(error),
             None | Some(Err(TransactionError::TryOtherCopy { .. })) => {
-                setbacks.was_turned_away = true;
+                retry_state.was_refused = true;
                 self.refresh(slice);
             }
             answered => return answered,
@@ -208,17 +209,17 @@ impl Router {
         map: &Map,
         slice: SliceId,
         waited: Duration,
-        setbacks: &Setbacks,
+        retry_state: &RetryState,
     ) -> Option<TransactionError> {
-        if self.host.is_slice_down(map, slice) && waited >= LEAST_PATIENCE {
+        if self.host.is_slice_down(map, slice) && waited >= MIN_OUTAGE_WAIT {
             return Some(self.unavailable(slice));
         }
-        if setbacks.damage.is_some() && waited >= REPAIR_PATIENCE {
-            return setbacks.damage.clone();
+        if retry_state.damage.is_some() && waited >= REPAIR_TIMEOUT {
+            return retry_state.damage.clone();
         }
         // Only a slice whose roles must change needs the council.
-        let needs_council = setbacks.was_turned_away || self.is_silent(map.roles(slice).acting);
-        if !needs_council || waited < LEAST_PATIENCE {
+        let needs_council = retry_state.was_refused || self.is_silent(map.roles(slice).acting);
+        if !needs_council || waited < MIN_OUTAGE_WAIT {
             return None;
         }
         let hung = || (waited >= HUNG_AFTER).then(|| self.unavailable(slice));

@@ -17,17 +17,17 @@ use understudy_transaction::Entry;
 
 use crate::Worker;
 
-const LOOK_EVERY: Duration = Duration::from_millis(500);
+const POLL_INTERVAL: Duration = Duration::from_millis(500);
 const SAFE_SNAPSHOT_AGE: Duration = Duration::from_secs(5);
-const MAX_MARKS: usize = 64;
+const MAX_SAMPLES: usize = 64;
 
 /// Timestamps that were issued while history was piling up, oldest first, and when each was noted.
 #[derive(Default)]
-struct Marks(VecDeque<(Instant, Timestamp)>);
+struct TimestampSamples(VecDeque<(Instant, Timestamp)>);
 
-impl Marks {
+impl TimestampSamples {
     fn note(&mut self, timestamp: Timestamp) {
-        if self.0.len() == MAX_MARKS {
+        if self.0.len() == MAX_SAMPLES {
             self.0 = self.0.iter().copied().step_by(2).collect();
         }
         self.0.push_back((Instant::now(), timestamp));
@@ -42,9 +42,9 @@ impl Marks {
 
 impl Worker {
     pub(crate) async fn trim_history(self, store: Arc<Store>, undo_budget: u64) {
-        let (mut marks, mut horizon) = (Marks::default(), Timestamp::default());
+        let (mut samples, mut horizon) = (TimestampSamples::default(), Timestamp::default());
         loop {
-            self.fallback.doze(LOOK_EVERY).await;
+            self.fallback.doze(POLL_INTERVAL).await;
             horizon = horizon.max(self.council.horizon());
             self.advance_horizon(horizon);
             if store.has_dropped_files() {
@@ -54,7 +54,7 @@ impl Worker {
             let used = self.participant.undo_usage().total_bytes;
             if used > undo_budget
                 && self.participant.enforce_undo_budget().is_none()
-                && let Some(forced) = marks.take_after(horizon)
+                && let Some(forced) = samples.take_after(horizon)
             {
                 probe!("worker: an old snapshot is given up");
                 horizon = forced;
@@ -62,7 +62,7 @@ impl Worker {
             if used > undo_budget / 2
                 && let Ok(stamp) = self.council.timestamp().await
             {
-                marks.note(stamp.timestamp);
+                samples.note(stamp.timestamp);
             }
         }
     }

@@ -15,7 +15,7 @@ use understudy_transaction::{Entry, SliceState, TransactionError};
 
 use crate::Worker;
 
-const LOOK_EVERY: Duration = Duration::from_millis(100);
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
 const PAUSE_AFTER_FAILURE: Duration = Duration::from_secs(1);
 
 #[derive(Debug, thiserror::Error)]
@@ -42,7 +42,7 @@ impl Worker {
             let job;
             (job, maintenance) = self.host.compute_over(parts, choose).await;
             let Some(job) = job else {
-                self.fallback.doze(LOOK_EVERY).await;
+                self.fallback.doze(POLL_INTERVAL).await;
                 continue;
             };
             if let Err(error) = self.run_job(&copy, job).await {

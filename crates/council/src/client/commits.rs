@@ -14,19 +14,19 @@ use super::Client;
 use super::link::Link;
 use crate::batcher::Batcher;
 use crate::protocol::Question;
-use crate::state::{Command, Run};
-use crate::{Commit, CouncilError, Proposal, Ruling};
+use crate::state::{Command, GatewayProcess};
+use crate::{Commit, CommitDecision, CouncilError, Proposal};
 
 pub(super) struct Commits {
-    proposals: Batcher<Proposal, Ruling>,
+    proposals: Batcher<Proposal, CommitDecision>,
     /// Each with the watermark of its time. They go with the next proposals.
     finished: Arc<Mutex<Vec<(TransactionId, Watermark)>>>,
-    heard: Mutex<Heard>,
+    known: Mutex<KnownCommits>,
 }
 
 #[derive(Default)]
-struct Heard {
-    run: Option<Run>,
+struct KnownCommits {
+    process: Option<GatewayProcess>,
     /// Every commit up to here is in `committed`, unless it has been forgotten.
     upto: Timestamp,
     committed: BTreeMap<u64, Timestamp>,
@@ -34,12 +34,12 @@ struct Heard {
 
 /// Where a proposal stands in relation to a snapshot.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Placed {
+pub enum ProposalVisibility {
     Committed(Timestamp),
     /// It commits after the snapshot, if at all.
     Later,
     /// The snapshot is newer than any timestamp that this client has obtained.
-    Unheard,
+    Unknown,
 }
 
 impl Commits {
@@ -52,63 +52,66 @@ impl Commits {
                 async move { link.ask(Question::Propose(Command::Commit { proposals, forget })).await }
             }
         });
-        Commits { proposals, finished, heard: Mutex::default() }
+        Commits { proposals, finished, known: Mutex::default() }
     }
 
-    pub fn belong_to(&self, run: Run) {
-        self.heard.lock().run = Some(run);
+    pub fn belong_to(&self, process: GatewayProcess) {
+        self.known.lock().process = Some(process);
     }
 
     /// What to ask for along with timestamps.
-    pub fn wanted(&self) -> Option<(Run, Timestamp)> {
-        let heard = self.heard.lock();
-        heard.run.map(|run| (run, heard.upto))
+    pub fn wanted(&self) -> Option<(GatewayProcess, Timestamp)> {
+        let known = self.known.lock();
+        known.process.map(|process| (process, known.upto))
     }
 
     pub fn learn(&self, committed: Vec<(u64, Timestamp)>, upto: Timestamp) {
-        let mut heard = self.heard.lock();
-        heard.committed.extend(committed);
-        heard.upto = upto;
+        let mut known = self.known.lock();
+        known.committed.extend(committed);
+        known.upto = upto;
     }
 }
 
 impl Client {
     /// The proposal takes its place in line before this returns. After an error it may still commit, at any later time.
-    pub fn commit(&self, proposal: Proposal) -> impl Future<Output = Result<Ruling, CouncilError>> + use<> {
-        let (link, ruling) = (self.link.clone(), self.commits.proposals.call_now(proposal));
-        async move { link.bounded(ruling).await }
+    pub fn commit(
+        &self,
+        proposal: Proposal,
+    ) -> impl Future<Output = Result<CommitDecision, CouncilError>> + use<> {
+        let (link, decision) = (self.link.clone(), self.commits.proposals.call_now(proposal));
+        async move { link.bounded(decision).await }
     }
 
     /// For a transaction that this client has proposed, and not yet told the council to forget.
-    pub fn place(&self, transaction: TransactionId, snapshot: Timestamp) -> Placed {
-        let heard = self.commits.heard.lock();
-        match heard.committed.get(&transaction.sequence) {
-            Some(&timestamp) => Placed::Committed(timestamp),
-            None if heard.upto >= snapshot => Placed::Later,
-            None => Placed::Unheard,
+    pub fn visibility_of(&self, transaction: TransactionId, snapshot: Timestamp) -> ProposalVisibility {
+        let known = self.commits.known.lock();
+        match known.committed.get(&transaction.sequence) {
+            Some(&timestamp) => ProposalVisibility::Committed(timestamp),
+            None if known.upto >= snapshot => ProposalVisibility::Later,
+            None => ProposalVisibility::Unknown,
         }
     }
 
     /// Lets a commit's record go, once every participant has logged it. Only its gateway may call this. That run
     /// will propose nothing more for the transactions that `watermark` covers.
     pub fn forget(&self, transaction: TransactionId, watermark: Watermark) {
-        let mut heard = self.commits.heard.lock();
-        if heard.run == Some((transaction.gateway, transaction.incarnation)) {
-            heard.committed.remove(&transaction.sequence);
+        let mut known = self.commits.known.lock();
+        if known.process == Some((transaction.gateway, transaction.incarnation)) {
+            known.committed.remove(&transaction.sequence);
             // News that was on its way may have brought back some that were forgotten earlier.
-            heard.committed.retain(|&sequence, _| !watermark.covers(sequence));
+            known.committed.retain(|&sequence, _| !watermark.covers(sequence));
         }
-        drop(heard);
+        drop(known);
         self.commits.finished.lock().push((transaction, watermark));
     }
 
     /// The commits that the gateway's earlier runs did not see through. No more can follow once it has registered.
-    pub async fn left_behind(
+    pub async fn unfinished_commits(
         &self,
         gateway: GatewayId,
         incarnation: Incarnation,
     ) -> Vec<(TransactionId, Commit)> {
-        self.link.ask(Question::LeftBehind((gateway, incarnation))).await
+        self.link.ask(Question::UnfinishedCommits((gateway, incarnation))).await
     }
 
     /// Sends what [`forget`](Self::forget) has left waiting for a proposal to travel with.
@@ -116,7 +119,7 @@ impl Client {
         let forget = std::mem::take(&mut *self.commits.finished.lock());
         if !forget.is_empty() {
             let command = Command::Commit { proposals: Vec::new(), forget };
-            self.link.ask::<Vec<Ruling>>(Question::Propose(command)).await;
+            self.link.ask::<Vec<CommitDecision>>(Question::Propose(command)).await;
         }
     }
 }

@@ -28,10 +28,10 @@ const ASK_ANOTHER_AFTER: Duration = Duration::from_millis(300);
 const ASK_PEERS_AFTER: Duration = Duration::from_millis(600);
 const PEER_TIMEOUT: Duration = Duration::from_millis(1_500);
 const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(4);
-const DETOUR: Duration = Duration::from_secs(3);
+const REROUTE_PERIOD: Duration = Duration::from_secs(3);
 const STATUS_TIMEOUT: Duration = Duration::from_secs(1);
-const SHORTEST_PAUSE: Duration = Duration::from_millis(2);
-const LONGEST_PAUSE: Duration = Duration::from_millis(250);
+const MIN_PAUSE: Duration = Duration::from_millis(2);
+const MAX_PAUSE: Duration = Duration::from_millis(250);
 
 pub(super) struct Link {
     pub host: Host,
@@ -44,7 +44,7 @@ pub(super) struct Link {
 struct Route {
     first: CouncilId,
     /// Until then `first` stays as it is, although it does not lead.
-    detour_until: Instant,
+    rerouted_until: Instant,
     /// Until then a peer is asked at once, since one has lately been quicker than any member.
     through_peers_until: Instant,
 }
@@ -53,7 +53,7 @@ impl Link {
     pub fn new(host: &Host, &Config { members, ref layout }: &Config) -> Link {
         assert!(members > 0, "a council has members");
         let now = Instant::now();
-        let route = Route { first: CouncilId(0), detour_until: now, through_peers_until: now };
+        let route = Route { first: CouncilId(0), rerouted_until: now, through_peers_until: now };
         let cluster =
             layout.clusters().iter().find(|cluster| cluster.iter().any(|&it| host.node == it.into()));
         let peers = cluster.into_iter().flatten().copied().filter(|&it| host.node != it.into()).collect();
@@ -70,7 +70,7 @@ impl Link {
             };
             match codec::decode(&answer) {
                 Ok(answer) => return answer,
-                Err(_) => sleep(LONGEST_PAUSE).await,
+                Err(_) => sleep(MAX_PAUSE).await,
             }
         }
     }
@@ -86,16 +86,16 @@ impl Link {
                 let reply = self.host.call(peer.into(), Service::Council, question);
                 if let Ok(Ok(Some(answer))) = timeout(question.delay() + PEER_TIMEOUT, reply).await {
                     probe!("council: a worker asked through a peer");
-                    self.route.lock().through_peers_until = Instant::now() + DETOUR;
+                    self.route.lock().through_peers_until = Instant::now() + REROUTE_PERIOD;
                     return answer;
                 }
             }
-            sleep(LONGEST_PAUSE).await;
+            sleep(MAX_PAUSE).await;
         }
     }
 
-    pub fn relay_for_peers(self: &Arc<Link>) {
-        crate::relay::serve(&self.host);
+    pub fn forward_for_peers(self: &Arc<Link>) {
+        crate::indirect::serve(&self.host);
         let link = self.clone();
         self.host.serve(Service::Council, move |_, question: Question| {
             let link = link.clone();
@@ -134,7 +134,7 @@ impl Link {
                     _ => {}
                 }
                 // The pause grows with the outage, so that thousands of workers do not hammer a dead council.
-                let pause = (began.elapsed() / 8).clamp(SHORTEST_PAUSE, LONGEST_PAUSE);
+                let pause = (began.elapsed() / 8).clamp(MIN_PAUSE, MAX_PAUSE);
                 next_attempt = next_attempt.min(Instant::now() + pause);
             }
         }
@@ -144,9 +144,9 @@ impl Link {
         let (mut route, now) = (self.route.lock(), Instant::now());
         route.through_peers_until = now;
         if member != leader && leader_is_silent {
-            probe!("council: a client took a detour");
-            (route.first, route.detour_until) = (member, now + DETOUR);
-        } else if leader.0 < self.members && (member != route.first || now >= route.detour_until) {
+            probe!("council: a client asked through a follower");
+            (route.first, route.rerouted_until) = (member, now + REROUTE_PERIOD);
+        } else if leader.0 < self.members && (member != route.first || now >= route.rerouted_until) {
             route.first = leader;
         }
     }
@@ -167,7 +167,7 @@ impl Link {
             if let Some(outage) = self.outage().filter(|_| began.elapsed() >= GIVE_UP_AFTER) {
                 return outage;
             }
-            sleep(LONGEST_PAUSE).await;
+            sleep(MAX_PAUSE).await;
         }
         CouncilError::Unavailable { down: self.members_down() }
     }
@@ -184,7 +184,7 @@ impl Link {
     }
 
     /// Sends `request` to every member, and gives the status with which each replies.
-    pub async fn survey(&self, request: Request) -> Vec<Option<MemberStatus>> {
+    pub async fn ask_every_member(&self, request: Request) -> Vec<Option<MemberStatus>> {
         let replies = (0..self.members).map(|member| {
             let reply = self.host.call(CouncilId(member).into(), Service::Council, &request);
             async move {

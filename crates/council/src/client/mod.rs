@@ -3,12 +3,12 @@
 //! Reads of the map, the catalog and the horizon are local. They are kept fresh by the news that comes with
 //! every timestamp, and by one standing question to the leader.
 
+mod cache;
 mod commits;
+mod fast_path;
 mod holds;
-mod knowledge;
 mod link;
 mod reservations;
-mod shortcut;
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -26,22 +26,22 @@ use understudy_placement::{
 };
 use understudy_rows::TableId;
 
+use self::cache::StateCache;
 use self::commits::Commits;
-pub use self::commits::Placed;
+pub use self::commits::ProposalVisibility;
+use self::fast_path::FastPath;
 pub use self::holds::Hold;
 use self::holds::Holds;
-use self::knowledge::Knowledge;
 use self::link::Link;
-use self::shortcut::Shortcut;
 use crate::batcher::Batcher;
-use crate::news::Interest;
 use crate::protocol::{
-    HOLD_PER_WATCHER, Question, REPORT_PERIOD, Request, StampsIssued, StampsWanted, WATCH_HOLD,
+    HOLD_PER_WATCHER, Question, REPORT_PERIOD, Request, TimestampReply, TimestampRequest, WATCH_HOLD,
 };
 use crate::state::{Command, Registration, fingerprint};
+use crate::updates::Subscription;
 use crate::{
-    Accusation, CatalogChange, CatalogView, Change, Config, CouncilError, Decision, MemberStatus, Stamp,
-    Verdict,
+    CatalogChange, CatalogView, Change, ChangeResult, Config, CouncilError, Decision, IssuedTimestamp,
+    MemberStatus, Suspicion,
 };
 
 /// Clones share everything. Every call finds the leader and retries by itself, and gives
@@ -49,11 +49,11 @@ use crate::{
 #[derive(Clone)]
 pub struct Client {
     link: Arc<Link>,
-    knowledge: Arc<Knowledge>,
+    cache: Arc<StateCache>,
     holds: Holds,
     /// Tells this process's registration from another's, however often it is sent.
     process: u64,
-    stamps: Arc<Batcher<Vec<TableId>, Stamp>>,
+    stamps: Arc<Batcher<Vec<TableId>, IssuedTimestamp>>,
     commits: Arc<Commits>,
     positions: Arc<Batcher<(SliceId, Epoch, Position), bool>>,
 }
@@ -62,13 +62,13 @@ impl Client {
     /// Sends nothing yet. The map is the initial one until the first call that brings news.
     pub fn new(host: &Host, config: Config) -> Client {
         let link = Arc::new(Link::new(host, &config));
-        let knowledge = Arc::new(Knowledge::new(config.layout));
+        let cache = Arc::new(StateCache::new(config.layout));
         let commits = Arc::new(Commits::start(host, link.clone()));
         let stamps = Batcher::start(host, {
-            let (link, knowledge, commits) = (link.clone(), knowledge.clone(), commits.clone());
-            let shortcut = Arc::new(Shortcut::new(host, config.members));
+            let (link, cache, commits) = (link.clone(), cache.clone(), commits.clone());
+            let fast_path = Arc::new(FastPath::new(host, config.members));
             move |callers| {
-                fetch_stamps(link.clone(), shortcut.clone(), knowledge.clone(), commits.clone(), callers)
+                fetch_timestamps(link.clone(), fast_path.clone(), cache.clone(), commits.clone(), callers)
             }
         });
         let positions = Batcher::start(host, {
@@ -80,7 +80,7 @@ impl Client {
         });
         Client {
             link,
-            knowledge,
+            cache,
             holds: Holds::default(),
             process: host.random(),
             stamps: Arc::new(stamps),
@@ -104,26 +104,26 @@ impl Client {
                 Registration::WrongTopology => return Err(CouncilError::WrongTopology(host.node)),
             }
         };
-        self.refresh(self.interest()).await?;
-        host.spawn(self.clone().follow_news());
+        self.refresh(self.subscription()).await?;
+        host.spawn(self.clone().follow_updates());
         match host.node {
             NodeId::Gateway(gateway) => {
                 self.commits.belong_to((gateway, incarnation));
                 host.spawn(self.clone().keep_reporting(gateway, incarnation));
             }
-            _ => self.link.relay_for_peers(),
+            _ => self.link.forward_for_peers(),
         }
         Ok(incarnation)
     }
 
     /// A timestamp above every one issued before this call began. On return the map and the catalog are at
     /// least as new as the stamp says.
-    pub async fn timestamp(&self) -> Result<Stamp, CouncilError> {
+    pub async fn timestamp(&self) -> Result<IssuedTimestamp, CouncilError> {
         self.timestamp_for_changes(Vec::new()).await
     }
 
     /// The same, for a commit that is to be proposed [`At`](crate::When::At) it. It must name every table that it has written to.
-    pub async fn timestamp_for_changes(&self, tables: Vec<TableId>) -> Result<Stamp, CouncilError> {
+    pub async fn timestamp_for_changes(&self, tables: Vec<TableId>) -> Result<IssuedTimestamp, CouncilError> {
         self.link.bounded(self.stamps.call(tables)).await
     }
 
@@ -139,7 +139,7 @@ impl Client {
 
     /// No live gateway reads below this.
     pub fn horizon(&self) -> Timestamp {
-        self.knowledge.rest.read().horizon
+        self.cache.rest.read().horizon
     }
 
     /// Numbers for tables and other objects, from 1 up, that are never handed out again.
@@ -150,45 +150,45 @@ impl Client {
 
     /// The newest roles heard of. Its `version` moves only when news of the whole map arrives.
     pub fn map(&self) -> Arc<Map> {
-        self.knowledge.map.borrow().clone()
+        self.cache.map.borrow().clone()
     }
 
     pub fn watch_map(&self) -> watch::Receiver<Arc<Map>> {
-        self.knowledge.map.subscribe()
+        self.cache.map.subscribe()
     }
 
     /// The whole map, with every change made before this call began.
     pub async fn refresh_map(&self) -> Result<Arc<Map>, CouncilError> {
-        self.refresh(Interest::Map).await
+        self.refresh(Subscription::Map).await
     }
 
     /// The same for these slices alone. Thousands of workers that each asked for the whole map would swamp the council.
     pub async fn refresh_slices(&self, slices: Vec<SliceId>) -> Result<(), CouncilError> {
         let roles: Vec<_> = self.ask(Question::Roles(slices)).await?;
-        self.knowledge.learn_roles(&roles, None);
+        self.cache.learn_roles(&roles, None);
         Ok(())
     }
 
     /// Like [`Client::refresh_map`], but a worker gets only the slices that it holds or witnesses.
     pub async fn refresh_own_slices(&self) -> Result<Arc<Map>, CouncilError> {
-        self.refresh(self.interest()).await
+        self.refresh(self.subscription()).await
     }
 
     /// Changes each slice's roles by compare-and-swap, and gives a verdict for each, which `map` also learns.
-    /// Make an `accusation` when dropping a copy or a witness that has not agreed to it: the leader
+    /// Make an `suspicion` when dropping a copy or a witness that has not agreed to it: the leader
     /// then makes sure for itself. After an error the changes may still be made, at any later time.
     pub async fn reconfigure(
         &self,
         from: Member,
         changes: Vec<Change>,
-        accusation: Option<Accusation>,
-    ) -> Result<Vec<Verdict>, CouncilError> {
+        suspicion: Option<Suspicion>,
+    ) -> Result<Vec<ChangeResult>, CouncilError> {
         let slices: Vec<_> = changes.iter().map(|change| change.slice).collect();
-        let verdicts: Vec<Verdict> = self.ask(Question::Reconfigure { from, changes, accusation }).await?;
-        assert_eq!(verdicts.len(), slices.len(), "every slice named is in the layout");
-        let roles: Vec<_> = slices.into_iter().zip(verdicts.iter().map(|verdict| verdict.roles)).collect();
-        self.knowledge.learn_roles(&roles, None);
-        Ok(verdicts)
+        let results: Vec<ChangeResult> = self.ask(Question::Reconfigure { from, changes, suspicion }).await?;
+        assert_eq!(results.len(), slices.len(), "every slice named is in the layout");
+        let roles: Vec<_> = slices.into_iter().zip(results.iter().map(|result| result.roles)).collect();
+        self.cache.learn_roles(&roles, None);
+        Ok(results)
     }
 
     /// Moves the map's version, so that whoever gets a later timestamp can tell that something has happened.
@@ -215,48 +215,48 @@ impl Client {
     /// Whether the gateway process that began this transaction has died, been replaced, or been silent
     /// for 10 seconds. A reason to settle its transactions, and no proof that it will never speak again.
     pub fn is_orphan(&self, transaction: TransactionId) -> bool {
-        self.knowledge
+        self.cache
             .rest
             .read()
             .gateways
             .get(&transaction.gateway)
-            .is_some_and(|standing| standing.orphans(transaction))
+            .is_some_and(|status| status.orphans(transaction))
     }
 
     /// Whether the council wants `worker` kept out of its slices, because its machine loses packets
     /// or it keeps falling silent. This is as fresh as the last news.
     pub fn is_quarantined(&self, worker: WorkerId) -> bool {
-        self.knowledge.rest.read().quarantine.workers.contains(&worker)
+        self.cache.rest.read().quarantine.workers.contains(&worker)
     }
 
-    /// Puts a worker's question to a gateway through other nodes. `None` means that for `patience` the gateway did
+    /// Puts a worker's question to a gateway through other nodes. `None` means that for `max_wait` the gateway did
     /// not answer them either. While they themselves cannot be heard, this does not return.
     pub async fn ask_through_others(
         &self,
         gateway: GatewayId,
         question: Bytes,
-        patience: Duration,
+        max_wait: Duration,
     ) -> Option<Bytes> {
         let Link { host, peers, members, .. } = &*self.link;
-        crate::relay::ask(host, (peers, *members), (gateway.into(), question), patience).await
+        crate::indirect::ask(host, (peers, *members), (gateway.into(), question), max_wait).await
     }
 
-    /// Whether a majority of the members get no answer from the worker either, within `patience`.
+    /// Whether a majority of the members get no answer from the worker either, within `max_wait`.
     /// No single bad link can make this true. While the members themselves cannot be heard, it does
     /// not return.
-    pub async fn cannot_reach(&self, worker: WorkerId, patience: Duration) -> bool {
+    pub async fn cannot_reach(&self, worker: WorkerId, max_wait: Duration) -> bool {
         let Link { host, members, .. } = &*self.link;
-        crate::relay::ask(host, (&[], *members), (worker.into(), Bytes::new()), patience).await.is_none()
+        crate::indirect::ask(host, (&[], *members), (worker.into(), Bytes::new()), max_wait).await.is_none()
     }
 
     /// Whether no snapshot can reach this table's rows any more. Known to workers only.
     pub fn is_dropped(&self, table: TableId) -> bool {
-        self.knowledge.rest.read().dropped.contains(table.0)
+        self.cache.rest.read().dropped.contains(table.0)
     }
 
     /// The catalog with every commit that this client has heard of, for use outside a transaction.
     pub fn latest_catalog(&self) -> CatalogView {
-        self.knowledge.catalog.read().latest().clone()
+        self.cache.catalog.read().latest().clone()
     }
 
     /// Announces as dropped tables that no catalog entry owns, such as temporary ones.
@@ -266,12 +266,12 @@ impl Client {
 
     /// The catalog changes that were backdated to `snapshot` or before, after it had been issued.
     pub fn backdated_changes(&self, snapshot: Timestamp) -> Vec<CatalogChange> {
-        self.knowledge.catalog.read().backdated_changes(snapshot)
+        self.cache.catalog.read().backdated_changes(snapshot)
     }
 
     /// The catalog as of a timestamp no later than one that this client has obtained.
     pub fn catalog_at(&self, snapshot: Timestamp) -> Result<CatalogView, CouncilError> {
-        self.knowledge.catalog.read().at(snapshot)
+        self.cache.catalog.read().at(snapshot)
     }
 
     /// Gives [`CouncilError::Conflict`] if a commit changed one of these keys, present or absent, in
@@ -282,7 +282,7 @@ impl Client {
         snapshot: Timestamp,
         upto: Timestamp,
     ) -> Result<(), CouncilError> {
-        self.knowledge.catalog.read().check(keys.into_iter(), snapshot, upto)
+        self.cache.catalog.read().check(keys.into_iter(), snapshot, upto)
     }
 
     /// Aborts a transaction, unless it is decided already, and gives the outcome that stands.
@@ -301,13 +301,13 @@ impl Client {
 
     /// Each member's own account of itself, in order, or `None` if it gives none within a second.
     pub async fn status(&self) -> Vec<Option<MemberStatus>> {
-        self.link.survey(Request::Status).await
+        self.link.ask_every_member(Request::Status).await
     }
 
     /// The operator's word that the members now running, a bare majority, have current disks and may start
     /// without the rest. Gives the members that heard it.
     pub async fn start_with_fewer(&self) -> Vec<CouncilId> {
-        let replies = self.link.survey(Request::StartWithFewer).await;
+        let replies = self.link.ask_every_member(Request::StartWithFewer).await;
         (0..).zip(replies).filter_map(|(member, reply)| reply.map(|_| CouncilId(member))).collect()
     }
 
@@ -319,27 +319,29 @@ impl Client {
         self.ask(Question::Propose(command)).await
     }
 
-    fn interest(&self) -> Interest {
+    fn subscription(&self) -> Subscription {
         match self.link.host.node {
-            NodeId::Worker(worker) => Interest::Worker(worker),
-            _ => Interest::MapAndCatalog,
+            NodeId::Worker(worker) => Subscription::Worker(worker),
+            _ => Subscription::MapAndCatalog,
         }
     }
 
-    async fn refresh(&self, interest: Interest) -> Result<Arc<Map>, CouncilError> {
-        let news = self.ask(Question::News { interest, known: self.knowledge.cursor(interest) }).await?;
-        self.knowledge.learn(interest, news);
+    async fn refresh(&self, subscription: Subscription) -> Result<Arc<Map>, CouncilError> {
+        let update =
+            self.ask(Question::Update { subscription, known: self.cache.cursor(subscription) }).await?;
+        self.cache.learn(subscription, update);
         Ok(self.map())
     }
 
-    async fn follow_news(self) {
-        let interest = self.interest();
-        let watchers = if let Interest::Worker(_) = interest { self.map().layout.worker_count() } else { 1 };
+    async fn follow_updates(self) {
+        let subscription = self.subscription();
+        let watchers =
+            if let Subscription::Worker(_) = subscription { self.map().layout.worker_count() } else { 1 };
         let hold = WATCH_HOLD.max(HOLD_PER_WATCHER * watchers as u32);
         loop {
-            let known = self.knowledge.cursor(interest);
-            let news = self.link.ask(Question::Watch { interest, known, hold }).await;
-            self.knowledge.learn(interest, news);
+            let known = self.cache.cursor(subscription);
+            let update = self.link.ask(Question::Watch { subscription, known, hold }).await;
+            self.cache.learn(subscription, update);
         }
     }
 
@@ -351,7 +353,7 @@ impl Client {
             let oldest = self.holds.oldest().map_or(taken[0], |held| held.min(taken[0]));
             self.link.ask::<()>(Question::Report { gateway, incarnation, oldest }).await;
             let horizon = self.horizon();
-            self.knowledge.reservations.lock().forget_before(horizon);
+            self.cache.reservations.lock().forget_before(horizon);
             taken = [taken[1], stamp.timestamp];
             let client = self.clone();
             self.link.host.spawn(async move { client.finish_forgetting().await });
@@ -360,28 +362,28 @@ impl Client {
     }
 }
 
-async fn fetch_stamps(
+async fn fetch_timestamps(
     link: Arc<Link>,
-    shortcut: Arc<Shortcut>,
-    knowledge: Arc<Knowledge>,
+    fast_path: Arc<FastPath>,
+    cache: Arc<StateCache>,
     commits: Arc<Commits>,
     callers: Vec<Vec<TableId>>,
-) -> Vec<Stamp> {
+) -> Vec<IssuedTimestamp> {
     let (count, mut changing) = (callers.len() as u32, callers.concat());
     changing.sort_unstable();
     changing.dedup();
-    let known = knowledge.cursor(Interest::MapAndCatalog);
-    let wanted = StampsWanted { count, known, changing, commits: commits.wanted() };
-    let StampsIssued { first, news, commits: committed, under } =
-        match shortcut.timestamps(wanted.clone()).await {
+    let known = cache.cursor(Subscription::MapAndCatalog);
+    let wanted = TimestampRequest { count, known, changing, commits: commits.wanted() };
+    let TimestampReply { first, update, commits: committed, under } =
+        match fast_path.timestamps(wanted.clone()).await {
             Some(issued) => issued,
             None => link.ask(Question::Timestamps(wanted)).await,
         };
-    shortcut.learn(under);
-    knowledge.reservations.lock().note_start(first);
+    fast_path.learn(under);
+    cache.reservations.lock().note_start(first);
     commits.learn(committed, Timestamp(first.0 + u64::from(count) - 1));
-    let (map_version, catalog_version) = (news.cursor.map, news.cursor.catalog);
-    knowledge.learn(Interest::MapAndCatalog, news);
+    let (map_version, catalog_version) = (update.cursor.map, update.cursor.catalog);
+    cache.learn(Subscription::MapAndCatalog, update);
     let timestamps = (first.0..).take(count as usize).map(Timestamp);
-    timestamps.map(|timestamp| Stamp { timestamp, map_version, catalog_version }).collect()
+    timestamps.map(|timestamp| IssuedTimestamp { timestamp, map_version, catalog_version }).collect()
 }

@@ -19,8 +19,8 @@ use crate::{CouncilError, Resource};
 #[derive(Default)]
 pub(super) struct Reservations {
     version: u64,
-    standing: BTreeMap<TransactionId, Reservation>,
-    /// An index of `standing`: who has reserved each resource, and since when.
+    active: BTreeMap<TransactionId, Reservation>,
+    /// An index of `active`: who has reserved each resource, and since when.
     holders: BTreeMap<Resource, BTreeMap<TransactionId, Timestamp>>,
     reads: BTreeMap<Resource, LatestReads>,
     /// An earlier run of this gateway may have read anything up to here.
@@ -68,13 +68,13 @@ impl Reservations {
                 self.holders.entry(resource).or_default().insert(transaction, since);
             }
             if !resources.is_empty() {
-                self.standing.insert(transaction, reservation);
+                self.active.insert(transaction, reservation);
             }
         }
     }
 
     fn remove(&mut self, transaction: TransactionId) {
-        for resource in self.standing.remove(&transaction).into_iter().flat_map(|it| it.resources) {
+        for resource in self.active.remove(&transaction).into_iter().flat_map(|it| it.resources) {
             if let Entry::Occupied(mut holders) = self.holders.entry(resource) {
                 holders.get_mut().remove(&transaction);
                 if holders.get().is_empty() {
@@ -93,8 +93,8 @@ impl Reservations {
 
     /// The council drops reservations by the same rule, and sends no news of that.
     pub fn forget_before(&mut self, horizon: Timestamp) {
-        let lapsed = self.standing.values().filter(|it| it.since < horizon).map(|it| it.transaction);
-        Vec::from_iter(lapsed).into_iter().for_each(|transaction| self.remove(transaction));
+        let expired = self.active.values().filter(|it| it.since < horizon).map(|it| it.transaction);
+        Vec::from_iter(expired).into_iter().for_each(|transaction| self.remove(transaction));
         self.reads.retain(|_, reads| reads.latest > horizon);
     }
 
@@ -133,7 +133,7 @@ impl Client {
         resources: &[Resource],
         at: Timestamp,
     ) -> Result<(), CouncilError> {
-        let holders = self.knowledge.reservations.lock().note_reads(reader, resources, at);
+        let holders = self.cache.reservations.lock().note_reads(reader, resources, at);
         if !holders.is_empty() {
             probe!("council: a reader revokes a reservation");
             let revoke = async {
@@ -170,7 +170,7 @@ impl Client {
         except: TransactionId,
     ) -> Result<Timestamp, CouncilError> {
         self.timestamp().await?;
-        let known = self.knowledge.reservations.lock();
+        let known = self.cache.reservations.lock();
         let reads = resources.iter().filter_map(|resource| known.reads.get(resource));
         Ok(reads.map(|reads| reads.except(except)).fold(known.started, Timestamp::max))
     }

@@ -16,9 +16,9 @@ use tokio::time::{Instant, sleep};
 use understudy_host::{Host, MachineId, PING_TIMEOUT, Unanswered, probe};
 use understudy_placement::{Member, NodeId, WorkerId};
 
-use super::accusations::{Accusations, Evidence, Link};
-use super::machine::Machine;
-use crate::Accusation;
+use super::machine::StateMachine;
+use super::suspicions::{Evidence, LinkQuality, Suspicions};
+use crate::Suspicion;
 use crate::batcher::Batcher;
 use crate::state::Command;
 
@@ -34,13 +34,13 @@ const PROBATION_RESET_AFTER: Duration = Duration::from_secs(1_800);
 
 pub(super) struct Detector {
     host: Host,
-    machine: Machine,
+    machine: StateMachine,
     proposals: Arc<Batcher<Command, Bytes>>,
     /// The machine of each worker, in order.
     machines: Vec<MachineId>,
     /// Gives whether this member has a steady link to the rest. All who are waiting share one check.
     self_checks: Batcher<(), bool>,
-    accusations: Mutex<Accusations>,
+    suspicions: Mutex<Suspicions>,
     /// The machines that are being tested for packet loss.
     under_test: Mutex<BTreeSet<MachineId>>,
 }
@@ -56,7 +56,7 @@ impl Detector {
     /// `remote_members` are the council's members on other machines than this one.
     pub fn new(
         host: &Host,
-        machine: Machine,
+        machine: StateMachine,
         proposals: Arc<Batcher<Command, Bytes>>,
         remote_members: Vec<NodeId>,
     ) -> Arc<Detector> {
@@ -69,65 +69,65 @@ impl Detector {
                 async move { vec![members.is_empty() || host.has_any_steady_link(&members).await; callers.len()] }
             }
         });
-        let accusations = Mutex::new(Accusations::new(machines.clone()));
+        let suspicions = Mutex::new(Suspicions::new(machines.clone()));
         let (host, under_test) = (host.clone(), Mutex::default());
-        Arc::new(Detector { host, machine, proposals, machines, self_checks, accusations, under_test })
+        Arc::new(Detector { host, machine, proposals, machines, self_checks, suspicions, under_test })
     }
 
     /// Whether to evict a running incarnation of the accused on the word of `from`.
-    pub async fn upholds(self: &Arc<Self>, from: Member, accusation: Accusation) -> bool {
-        let (accuser, accused) = (from.worker, accusation.accused);
-        if self.is_only_one_quarantined(accused, accuser) {
+    pub async fn should_evict(self: &Arc<Self>, from: Member, suspicion: Suspicion) -> bool {
+        let (reporter, suspect) = (from.worker, suspicion.suspect);
+        if self.is_only_one_quarantined(suspect, reporter) {
             return true;
         }
-        self.accusations.lock().note(from, accusation, Instant::now());
-        let Some(evidence) = self.gather(accuser, accused).await else { return true };
-        for (worker, link) in [(accuser, evidence.accuser), (accused, evidence.accused)] {
-            if evidence.is_reliable && link != Link::Steady {
+        self.suspicions.lock().note(from, suspicion, Instant::now());
+        let Some(evidence) = self.gather(reporter, suspect).await else { return true };
+        for (worker, link) in [(reporter, evidence.reporter), (suspect, evidence.suspect)] {
+            if evidence.is_reliable && link != LinkQuality::Steady {
                 self.host.spawn(self.clone().test_for_packet_loss(worker));
             }
         }
         // A quarantined worker is left with a slice only if its peer is silent to the leader too.
-        if self.is_only_one_quarantined(accuser, accused) && evidence.accused != Link::Silent {
+        if self.is_only_one_quarantined(reporter, suspect) && evidence.suspect != LinkQuality::Silent {
             return false;
         }
-        let mut accusations = self.accusations.lock();
-        let is_upheld = accusations.uphold(from, accusation, evidence, Instant::now());
-        if is_upheld && accusations.is_flapping(accused) && !self.is_quarantined(accused) {
+        let mut suspicions = self.suspicions.lock();
+        let is_accepted = suspicions.should_evict(from, suspicion, evidence, Instant::now());
+        if is_accepted && suspicions.is_flapping(suspect) && !self.is_quarantined(suspect) {
             probe!("council: a flapping worker is quarantined");
             let detector = self.clone();
             self.host
-                .spawn(async move { detector.quarantine(vec![accused], "it keeps falling silent").await });
+                .spawn(async move { detector.quarantine(vec![suspect], "it keeps falling silent").await });
         }
-        is_upheld
+        is_accepted
     }
 
     /// `None` if the accused is dead for certain, which is known at once after a crash.
-    async fn gather(&self, accuser: WorkerId, accused: WorkerId) -> Option<Evidence> {
+    async fn gather(&self, reporter: WorkerId, suspect: WorkerId) -> Option<Evidence> {
         let links = async {
-            match self.host.round_trip(accused.into(), PING_TIMEOUT).await {
+            match self.host.round_trip(suspect.into(), PING_TIMEOUT).await {
                 Err(Unanswered::Dead) => Err(()),
                 // Whatever ails the accuser, it is the better of the two.
-                Err(Unanswered::Silent) => Ok((Link::Steady, Link::Silent)),
-                Ok(_) => Ok(futures::join!(self.link_to(accuser), self.steadiness_of(accused))),
+                Err(Unanswered::Silent) => Ok((LinkQuality::Steady, LinkQuality::Silent)),
+                Ok(_) => Ok(futures::join!(self.link_to(reporter), self.steadiness_of(suspect))),
             }
         };
         let is_reliable = async { Ok(self.has_sound_network().await) };
-        let ((accuser, accused), is_reliable) = futures::try_join!(links, is_reliable).ok()?;
-        Some(Evidence { accuser, accused, is_reliable })
+        let ((reporter, suspect), is_reliable) = futures::try_join!(links, is_reliable).ok()?;
+        Some(Evidence { reporter, suspect, is_reliable })
     }
 
-    async fn link_to(&self, worker: WorkerId) -> Link {
+    async fn link_to(&self, worker: WorkerId) -> LinkQuality {
         match self.host.round_trip(worker.into(), PING_TIMEOUT).await {
             Ok(_) => self.steadiness_of(worker).await,
-            Err(_) => Link::Silent,
+            Err(_) => LinkQuality::Silent,
         }
     }
 
     /// No packet is lost inside a machine, so a stall there would show only that it is busy.
-    async fn steadiness_of(&self, worker: WorkerId) -> Link {
+    async fn steadiness_of(&self, worker: WorkerId) -> LinkQuality {
         let is_steady = !self.host.is_remote(worker.into()) || self.host.has_steady_link(worker.into()).await;
-        if is_steady { Link::Steady } else { Link::Unsteady }
+        if is_steady { LinkQuality::Steady } else { LinkQuality::Unsteady }
     }
 
     async fn has_sound_network(&self) -> bool {
@@ -184,7 +184,8 @@ impl Detector {
             let mut released = Vec::new();
             for (worker, link) in workers.into_iter().zip(links) {
                 let probation = probations.entry(worker).or_insert_with(Probation::first);
-                released.extend(probation.review(is_reliable && link == Link::Steady).then_some(worker));
+                released
+                    .extend(probation.review(is_reliable && link == LinkQuality::Steady).then_some(worker));
             }
             if released.is_empty() {
                 continue;

@@ -4,14 +4,14 @@ use understudy_host::codec::exercise;
 
 use super::image::{Image, Record};
 use super::peers::Message;
-use crate::news::News;
 use crate::protocol::{Reply, Request};
 use crate::state::State;
+use crate::updates::Update;
 
 pub fn messages(bytes: &[u8]) {
     exercise::<Request>(bytes);
     exercise::<Reply>(bytes);
-    exercise::<News>(bytes);
+    exercise::<Update>(bytes);
     exercise::<Message>(bytes);
 }
 

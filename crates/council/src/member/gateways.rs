@@ -12,7 +12,7 @@ use crate::state::{Command, State};
 
 // In reviews, of which there are two a second.
 const MISSING_AFTER: u32 = 3;
-const LAPSED_AFTER: u32 = 20;
+const EXPIRED_AFTER: u32 = 20;
 const SNAPSHOTS_RELEASED_AFTER: u32 = 60;
 
 #[derive(Default)]
@@ -45,17 +45,18 @@ impl Gateways {
 
     /// `last_issued` must be read while `state` is held, so that a gateway which is not in it has no stamp yet.
     pub fn review(&mut self, state: &State, last_issued: Timestamp) -> Review {
-        let standings = state.nodes.gateways();
-        self.watches
-            .retain(|(id, run), _| standings.get(id).is_some_and(|newest| newest.incarnation == *run));
+        let statuses = state.nodes.gateways();
+        self.watches.retain(|(id, incarnation), _| {
+            statuses.get(id).is_some_and(|newest| newest.incarnation == *incarnation)
+        });
         let (mut review, mut horizon) = (Review::default(), last_issued);
-        for (&gateway, standing) in standings {
-            let incarnation = standing.incarnation;
+        for (&gateway, status) in statuses {
+            let incarnation = status.incarnation;
             let watch = self.watches.entry((gateway, incarnation)).or_default();
             watch.silent_for = watch.silent_for.saturating_add(1);
-            let lapsed = watch.silent_for > LAPSED_AFTER || (standing.lapsed && watch.oldest.is_none());
-            if lapsed != standing.lapsed {
-                review.commands.push(Command::SetLapsed { gateway, incarnation, lapsed });
+            let expired = watch.silent_for > EXPIRED_AFTER || (status.expired && watch.oldest.is_none());
+            if expired != status.expired {
+                review.commands.push(Command::SetExpired { gateway, incarnation, expired });
             }
             if watch.silent_for <= SNAPSHOTS_RELEASED_AFTER {
                 horizon = horizon.min(watch.oldest.unwrap_or_default());

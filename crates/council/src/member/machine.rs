@@ -15,11 +15,11 @@ use understudy_host::{codec, probe};
 
 use super::runtime::{Commands, Entry, LogId, Snapshot, SnapshotMeta, Types};
 use super::store::Store;
-use crate::news::Cursor;
 use crate::state::State;
+use crate::updates::Cursor;
 
 #[derive(Clone)]
-pub(super) struct Machine {
+pub(super) struct StateMachine {
     applied: Arc<RwLock<Applied>>,
     cursor: watch::Sender<Cursor>,
     store: Store,
@@ -30,10 +30,10 @@ struct Applied {
     meta: SnapshotMeta,
 }
 
-impl Machine {
-    pub fn new(state: State, store: Store) -> Machine {
+impl StateMachine {
+    pub fn new(state: State, store: Store) -> StateMachine {
         let applied = Arc::new(RwLock::new(Applied { state, meta: SnapshotMeta::default() }));
-        Machine { applied, cursor: watch::Sender::default(), store }
+        StateMachine { applied, cursor: watch::Sender::default(), store }
     }
 
     pub fn state(&self) -> MappedRwLockReadGuard<'_, State> {
@@ -63,9 +63,9 @@ impl Machine {
     }
 }
 
-impl RaftStateMachine<Types> for Machine {
+impl RaftStateMachine<Types> for StateMachine {
     type SnapshotData = Bytes;
-    type SnapshotBuilder = Machine;
+    type SnapshotBuilder = StateMachine;
 
     async fn applied_state(&mut self) -> io::Result<(Option<LogId>, StoredMembershipOf<Types>)> {
         let meta = self.applied.read().meta.clone();
@@ -87,7 +87,7 @@ impl RaftStateMachine<Types> for Machine {
         Ok(())
     }
 
-    async fn get_snapshot_builder(&mut self) -> Machine {
+    async fn get_snapshot_builder(&mut self) -> StateMachine {
         self.clone()
     }
 
@@ -104,7 +104,7 @@ impl RaftStateMachine<Types> for Machine {
     }
 }
 
-impl RaftSnapshotBuilder<Types> for Machine {
+impl RaftSnapshotBuilder<Types> for StateMachine {
     type SnapshotData = Bytes;
 
     async fn build_snapshot(&mut self) -> io::Result<Snapshot> {

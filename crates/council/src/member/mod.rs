@@ -1,21 +1,21 @@
 //! One member of the council.
 //!
 //! It reads its disk, recovers with the others' help, and only then starts Raft. From there on it follows
-//! the elections: each time that it wins one it begins a [`Tenure`], and otherwise it passes questions on to
+//! the elections: each time that it wins one it begins a [`LeaderState`], and otherwise it passes questions on to
 //! whoever did. Timeouts decide only how soon a leader is replaced, never what is true.
 
-mod accusations;
 mod detector;
 pub mod fuzzing;
 mod gateways;
 mod handover;
 mod image;
+mod leader_state;
 mod machine;
 mod peers;
 mod recovery;
 mod runtime;
 mod store;
-mod tenure;
+mod suspicions;
 
 use std::convert::Infallible;
 use std::error::Error;
@@ -32,13 +32,13 @@ use understudy_host::{Host, Service, probe};
 use understudy_placement::{CouncilId, Layout, NodeId};
 
 use self::image::Image;
-use self::machine::Machine;
+use self::leader_state::LeaderState;
+use self::machine::StateMachine;
 use self::peers::Peers;
 use self::recovery::Fences;
 pub(crate) use self::runtime::Vote;
 use self::runtime::{Raft, on_host};
 use self::store::Store;
-use self::tenure::Tenure;
 use crate::protocol::{Question, Reply, Request};
 use crate::state::{State, fingerprint};
 use crate::{CouncilError, MemberState, MemberStatus};
@@ -47,8 +47,8 @@ use crate::{CouncilError, MemberState, MemberStatus};
 const LEADER_WAIT: Duration = Duration::from_secs(3);
 const RECOVERY_WAIT: Duration = Duration::from_millis(250);
 const RETRY_PAUSE: Duration = Duration::from_millis(50);
-const FIRST_ELECTION_PAUSE: Duration = Duration::from_millis(250);
-const LONGEST_ELECTION_PAUSE: Duration = Duration::from_secs(4);
+const MIN_ELECTION_PAUSE: Duration = Duration::from_millis(250);
+const MAX_ELECTION_PAUSE: Duration = Duration::from_secs(4);
 
 #[derive(Clone, Debug)]
 pub struct Config {
@@ -92,16 +92,16 @@ type Failure = Box<dyn Error + Send + Sync>;
 enum Leader {
     Unknown,
     Other(CouncilId),
-    This(Arc<Tenure>),
+    This(Arc<LeaderState>),
 }
 
 /// What all of a member's tasks share.
-struct Seat {
+struct MemberContext {
     host: Host,
     id: CouncilId,
     members: u32,
     store: Store,
-    machine: Machine,
+    machine: StateMachine,
     fences: Fences,
     /// An operator has said that a bare majority may start.
     vouched_for: AtomicBool,
@@ -121,102 +121,104 @@ async fn run(host: &Host, Config { members, layout }: Config) -> Result<Infallib
         return Err("the council's log is damaged, and there is no other member to recover from".into());
     }
     let store = Store::new(host, image);
-    let seat = Arc::new(Seat {
+    let context = Arc::new(MemberContext {
         host: host.clone(),
         id,
         members,
-        machine: Machine::new(State::initial(layout.clone()), store.clone()),
+        machine: StateMachine::new(State::initial(layout.clone()), store.clone()),
         store,
         fences: Fences::default(),
         vouched_for: AtomicBool::new(false),
         raft: SetOnce::new(),
         leader: watch::Sender::new(Leader::Unknown),
     });
-    seat.listen();
-    recovery::recover(&seat).await?;
+    context.listen();
+    recovery::recover(&context).await?;
     host.spawn({
-        let seat = seat.clone();
-        async move { seat.fences.settle(&seat.host).await }
+        let context = context.clone();
+        async move { context.fences.learn_terms(&context.host).await }
     });
     let config = Arc::new(raft_config().validate()?);
-    let raft = Raft::new(id.0, config, Peers(host.clone()), seat.store.clone(), seat.machine.clone()).await?;
-    if fingerprint(seat.machine.state().slices.layout()) != fingerprint(&layout) {
+    let raft =
+        Raft::new(id.0, config, Peers(host.clone()), context.store.clone(), context.machine.clone()).await?;
+    if fingerprint(context.machine.state().slices.layout()) != fingerprint(&layout) {
         return Err(CouncilError::WrongTopology(host.node).into());
     }
-    assert!(seat.raft.set(raft.clone()).is_ok(), "a member recovers once");
+    assert!(context.raft.set(raft.clone()).is_ok(), "a member recovers once");
     host.answer_pings();
     tracing::info!(member = %id, "recovered");
-    seat.follow_elections(&raft).await
+    context.follow_elections(&raft).await
 }
 
-impl Seat {
-    fn listen(self: &Arc<Seat>) {
-        let seat = self.clone();
+impl MemberContext {
+    fn listen(self: &Arc<MemberContext>) {
+        let context = self.clone();
         self.host.serve(Service::Raft, move |from, message| {
-            let seat = seat.clone();
-            on_host(&seat.host.clone(), async move {
+            let context = context.clone();
+            on_host(&context.host.clone(), async move {
                 let NodeId::Council(from) = from else { return None };
-                peers::answer(seat, from, message).await
+                peers::answer(context, from, message).await
             })
         });
-        let seat = self.clone();
-        self.host.serve(Service::Council, move |_, request| seat.clone().reply(request));
-        crate::relay::serve(&self.host);
+        let context = self.clone();
+        self.host.serve(Service::Council, move |_, request| context.clone().reply(request));
+        crate::indirect::serve(&self.host);
     }
 
-    async fn follow_elections(self: &Arc<Seat>, raft: &Raft) -> Result<Infallible, Failure> {
+    async fn follow_elections(self: &Arc<MemberContext>, raft: &Raft) -> Result<Infallible, Failure> {
         let mut metrics = raft.server_metrics();
-        let (mut seen, mut election_pause) = (None, FIRST_ELECTION_PAUSE);
-        let mut duty: Option<tokio::task::AbortHandle> = None;
+        let (mut seen, mut election_pause) = (None, MIN_ELECTION_PAUSE);
+        let mut role_task: Option<tokio::task::AbortHandle> = None;
         loop {
             let (vote, leading) = {
                 let metrics = metrics.borrow_watched();
                 (metrics.vote, metrics.state == ServerState::Leader && metrics.vote.committed)
             };
             if seen.replace((vote, leading)) != Some((vote, leading)) {
-                duty.take().inspect(|duty| duty.abort());
+                role_task.take().inspect(|role_task| role_task.abort());
                 let winner =
                     Some(CouncilId(vote.leader_id.node_id)).filter(|&id| vote.committed && id != self.id);
                 self.leader.send_replace(winner.map_or(Leader::Unknown, Leader::Other));
                 raft.runtime_config().elect(vote.committed);
                 if leading {
-                    duty = Some(
-                        self.host.spawn(on_host(&self.host, tenure::lead(self.clone(), raft.clone(), vote))),
+                    role_task = Some(
+                        self.host
+                            .spawn(on_host(&self.host, leader_state::lead(self.clone(), raft.clone(), vote))),
                     );
                 } else if !vote.committed {
-                    duty = Some(self.host.spawn(allow_elections_after(election_pause, raft.clone())));
+                    role_task = Some(self.host.spawn(allow_elections_after(election_pause, raft.clone())));
                 }
                 election_pause = if vote.committed {
-                    FIRST_ELECTION_PAUSE
+                    MIN_ELECTION_PAUSE
                 } else {
-                    (election_pause * 2).min(LONGEST_ELECTION_PAUSE)
+                    (election_pause * 2).min(MAX_ELECTION_PAUSE)
                 };
             }
             metrics.changed().await.map_err(|_| "Raft has stopped")?;
         }
     }
 
-    async fn reply(self: Arc<Seat>, request: Request) -> Reply {
-        let may_relay = matches!(request, Request::Ask(_));
+    async fn reply(self: Arc<MemberContext>, request: Request) -> Reply {
+        let may_forward = matches!(request, Request::Ask(_));
         match request {
-            Request::Ask(question) | Request::Relayed(question) if self.has_recovered() => {
+            Request::Ask(question) | Request::Forwarded(question) if self.has_recovered() => {
                 if let Ok(reply) =
-                    timeout(LEADER_WAIT + question.delay(), self.route(&question, may_relay)).await
+                    timeout(LEADER_WAIT + question.delay(), self.route(&question, may_forward)).await
                 {
                     return reply;
                 }
             }
             Request::Timestamps { under, wanted } => {
-                if let Leader::This(tenure) = &*self.leader.borrow()
-                    && tenure.vote == under
-                    && let Some(answer) = tenure.timestamps(&wanted)
+                if let Leader::This(leader_state) = &*self.leader.borrow()
+                    && leader_state.vote == under
+                    && let Some(answer) = leader_state.timestamps(&wanted)
                 {
                     return Reply::Answer { leader: self.id, answer };
                 }
             }
-            Request::Consent(vote) => {
+            Request::ConfirmLeader(vote) => {
                 let leader = CouncilId(vote.leader_id.node_id);
-                if self.consents(leader, vote).await == Some(true) {
+                if self.confirms(leader, vote).await == Some(true) {
                     return Reply::Answer { leader, answer: Default::default() };
                 }
             }
@@ -230,19 +232,20 @@ impl Seat {
     }
 
     /// Puts the question to the leader, and starts again the moment that there is another.
-    async fn route(&self, question: &Question, may_relay: bool) -> Reply {
+    async fn route(&self, question: &Question, may_forward: bool) -> Reply {
         let mut leaders = self.leader.subscribe();
         loop {
             let leader = leaders.borrow_and_update().clone();
             let attempt = async {
                 let reply = match leader {
-                    Leader::This(tenure) => {
-                        tenure.answer(question).await.map(|answer| Reply::Answer { leader: self.id, answer })
-                    }
-                    Leader::Other(leader) if may_relay => {
-                        probe!("council: a question was relayed");
-                        let relayed = Request::Relayed(question.clone());
-                        self.host.call(leader.into(), Service::Council, &relayed).await.ok()
+                    Leader::This(leader_state) => leader_state
+                        .answer(question)
+                        .await
+                        .map(|answer| Reply::Answer { leader: self.id, answer }),
+                    Leader::Other(leader) if may_forward => {
+                        probe!("council: a question was forwarded");
+                        let forwarded = Request::Forwarded(question.clone());
+                        self.host.call(leader.into(), Service::Council, &forwarded).await.ok()
                     }
                     Leader::Other(_) | Leader::Unknown => None,
                 };
@@ -292,7 +295,7 @@ impl Seat {
     }
 
     /// This member's share in confirming a leader. `None` if it cannot say now.
-    async fn consents(&self, leader: CouncilId, vote: Vote) -> Option<bool> {
+    async fn confirms(&self, leader: CouncilId, vote: Vote) -> Option<bool> {
         Some(
             self.has_recovered()
                 && self.fences.admit(&self.host, leader, vote.leader_id.term).await?

@@ -19,7 +19,7 @@ use understudy_host::codec::{decode, encode};
 use understudy_host::{Host, Service};
 use understudy_placement::{CouncilId, NodeId};
 
-use super::Seat;
+use super::MemberContext;
 use super::runtime::{LogId, Snapshot, SnapshotMeta, Types, Vote};
 
 /// Long enough for a disk that is slow but alive. Nothing waits this long for a dead peer.
@@ -86,26 +86,28 @@ pub(super) fn send<Answer: DeserializeOwned>(
     host: &Host,
     to: CouncilId,
     message: &Message,
-    patience: Duration,
+    max_wait: Duration,
 ) -> impl Future<Output = Option<Answer>> + use<Answer> {
     let reply = host.call::<_, Option<Bytes>>(to.into(), Service::Raft, message);
-    async move { decode(&timeout(patience, reply).await.ok()?.ok()??).ok() }
+    async move { decode(&timeout(max_wait, reply).await.ok()?.ok()??).ok() }
 }
 
-pub(super) async fn answer(seat: Arc<Seat>, from: CouncilId, message: Message) -> Option<Bytes> {
-    let admits = async |vote: &Vote| seat.fences.admit(&seat.host, from, vote.leader_id.term).await;
+pub(super) async fn answer(context: Arc<MemberContext>, from: CouncilId, message: Message) -> Option<Bytes> {
+    let admits = async |vote: &Vote| context.fences.admit(&context.host, from, vote.leader_id.term).await;
     Some(match message {
-        Message::Inspect { absent } => encode(&seat.fences.summarize(&seat.host, &seat.store, &absent)),
-        Message::Fetch => encode(&*seat.store.image()),
+        Message::Inspect { absent } => {
+            encode(&context.fences.summarize(&context.host, &context.store, &absent))
+        }
+        Message::Fetch => encode(&*context.store.image()),
         Message::HasSteadyLink => {
-            let members = Vec::from_iter(seat.remote_members().map(NodeId::from));
-            encode(&(seat.has_recovered() && seat.host.has_any_steady_link(&members).await))
+            let members = Vec::from_iter(context.remote_members().map(NodeId::from));
+            encode(&(context.has_recovered() && context.host.has_any_steady_link(&members).await))
         }
         Message::TransferLeader(request) if !admits(request.from_leader()).await? => return None,
         Message::TransferLeader(request) => {
-            encode(&seat.raft().await?.handle_transfer_leader(request).await.ok()?)
+            encode(&context.raft().await?.handle_transfer_leader(request).await.ok()?)
         }
-        Message::Confirm(vote) => encode(&seat.consents(from, vote).await?),
+        Message::Confirm(vote) => encode(&context.confirms(from, vote).await?),
         Message::Append(request) if !admits(&request.vote).await? => {
             // A higher term is always safe to claim, and makes the fenced leader step down.
             encode(&Appended::HigherVote(Vote::new(request.vote.leader_id.term + 1, NOBODY)))
@@ -115,13 +117,13 @@ pub(super) async fn answer(seat: Arc<Seat>, from: CouncilId, message: Message) -
         }
         Message::PreVote(request) if !admits(&request.vote).await? => return None,
         Message::Append(request) => {
-            encode(&Appended::from(seat.raft().await?.append_entries(request).await.ok()?))
+            encode(&Appended::from(context.raft().await?.append_entries(request).await.ok()?))
         }
-        Message::Vote(request) => encode(&seat.raft().await?.vote(request).await.ok()?),
-        Message::PreVote(request) => encode(&seat.raft().await?.pre_vote(request).await.ok()?),
-        Message::Snapshot(vote, meta, snapshot) => {
-            encode(&seat.raft().await?.install_full_snapshot(vote, Snapshot { meta, snapshot }).await.ok()?)
-        }
+        Message::Vote(request) => encode(&context.raft().await?.vote(request).await.ok()?),
+        Message::PreVote(request) => encode(&context.raft().await?.pre_vote(request).await.ok()?),
+        Message::Snapshot(vote, meta, snapshot) => encode(
+            &context.raft().await?.install_full_snapshot(vote, Snapshot { meta, snapshot }).await.ok()?,
+        ),
     })
 }
 
@@ -144,9 +146,9 @@ impl Peer {
     async fn call<Answer: DeserializeOwned>(
         &self,
         message: Message,
-        patience: Duration,
+        max_wait: Duration,
     ) -> Result<Answer, Unreachable<Types>> {
-        let answer = send(&self.host, self.id, &message, patience).await;
+        let answer = send(&self.host, self.id, &message, max_wait).await;
         answer.ok_or_else(|| Unreachable::new(&AnyError::error(format!("{} did not answer", self.id))))
     }
 }

@@ -25,14 +25,14 @@ use tokio::time::sleep;
 use understudy_host::{Host, probe};
 use understudy_placement::CouncilId;
 
-use super::Seat;
+use super::MemberContext;
 use super::image::Image;
 use super::peers::{Message, TRANSFER_TIMEOUT, send};
 use super::runtime::{LogId, Vote};
 use super::store::Store;
 
 const INSPECT_TIMEOUT: Duration = Duration::from_secs(1);
-const SETTLE_PAUSE: Duration = Duration::from_millis(250);
+const LEARN_TERMS_PAUSE: Duration = Duration::from_millis(250);
 const RETRY_PAUSE: Duration = Duration::from_millis(20);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -81,14 +81,14 @@ impl Fences {
 
     /// Asks absent members for their terms as soon as they answer. Left until one is next heard from, the question
     /// would often meet it in the term of a new election, and cost the council that election.
-    pub async fn settle(&self, host: &Host) {
+    pub async fn learn_terms(&self, host: &Host) {
         loop {
             let unknown = |(member, fence): (&CouncilId, &Fence)| {
                 matches!(fence, Fence::TermUnknown(_)).then_some(*member)
             };
             let absent: Vec<_> = self.0.lock().iter().filter_map(unknown).collect();
             join_all(absent.into_iter().map(|member| self.admit(host, member, 0))).await;
-            sleep(SETTLE_PAUSE).await;
+            sleep(LEARN_TERMS_PAUSE).await;
         }
     }
 
@@ -101,21 +101,21 @@ impl Fences {
 }
 
 /// Returns once the store holds, durably, an image that is safe to vote with.
-pub(super) async fn recover(seat: &Seat) -> io::Result<()> {
+pub(super) async fn recover(context: &MemberContext) -> io::Result<()> {
     let mut absent = BTreeSet::new();
     loop {
         let inspect = Message::Inspect { absent: absent.clone() };
-        let answers = seat.others().map(|member| {
-            let summary = send::<Summary>(&seat.host, member, &inspect, INSPECT_TIMEOUT);
+        let answers = context.others().map(|member| {
+            let summary = send::<Summary>(&context.host, member, &inspect, INSPECT_TIMEOUT);
             async move { Some((member, summary.await?)) }
         });
         let summaries: BTreeMap<_, _> = join_all(answers).await.into_iter().flatten().collect();
-        let silent: BTreeSet<_> = seat.others().filter(|member| !summaries.contains_key(member)).collect();
-        if summaries.len() < answers_needed(seat.members, seat.vouched_for.load(Ordering::Relaxed)) {
+        let silent: BTreeSet<_> = context.others().filter(|member| !summaries.contains_key(member)).collect();
+        if summaries.len() < answers_needed(context.members, context.vouched_for.load(Ordering::Relaxed)) {
             absent.clear();
         } else if !silent.is_subset(&absent) {
             absent = silent;
-        } else if adopt_best(seat, &summaries).await? {
+        } else if adopt_best(context, &summaries).await? {
             return Ok(());
         }
         sleep(RETRY_PAUSE).await;
@@ -128,22 +128,22 @@ fn answers_needed(members: u32, vouched_for: bool) -> usize {
 }
 
 /// False if the best log could not be fetched, or is no longer the best.
-async fn adopt_best(seat: &Seat, summaries: &BTreeMap<CouncilId, Summary>) -> io::Result<bool> {
-    let mut image = seat.store.image().clone();
+async fn adopt_best(context: &MemberContext, summaries: &BTreeMap<CouncilId, Summary>) -> io::Result<bool> {
+    let mut image = context.store.image().clone();
     let mut vote = summaries.values().map(|summary| summary.vote).fold(image.vote, later);
     let best = summaries.iter().max_by_key(|(_, summary)| summary.last);
     if let Some((&member, summary)) = best.filter(|(_, summary)| summary.last > image.last()) {
         probe!("council: a restarted member took another's log");
-        let fetched = send::<Image>(&seat.host, member, &Message::Fetch, TRANSFER_TIMEOUT).await;
+        let fetched = send::<Image>(&context.host, member, &Message::Fetch, TRANSFER_TIMEOUT).await;
         let Some(fetched) = fetched.filter(|fetched| fetched.last() >= summary.last) else {
             return Ok(false);
         };
         vote = later(vote, fetched.vote);
         image = fetched;
     }
-    summaries.values().for_each(|summary| seat.fences.inherit(&summary.fences));
+    summaries.values().for_each(|summary| context.fences.inherit(&summary.fences));
     image.vote = vote;
-    seat.store.rewrite(move |stored| *stored = image).await?;
+    context.store.rewrite(move |stored| *stored = image).await?;
     Ok(true)
 }
 

@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 use understudy_host::Host;
 
-use super::machine::Machine;
+use super::machine::StateMachine;
 use crate::state::Command;
 
 openraft::declare_raft_types!(
@@ -26,7 +26,7 @@ openraft::declare_raft_types!(
         AsyncRuntime = DeterministicRng<HostRuntime>,
 );
 
-pub(super) type Raft = openraft::Raft<Types, Machine>;
+pub(super) type Raft = openraft::Raft<Types, StateMachine>;
 pub(crate) type Vote = alias::VoteOf<Types>;
 pub(super) type LogId = alias::LogIdOf<Types>;
 pub(super) type Entry = alias::EntryOf<Types>;

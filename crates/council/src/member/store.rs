@@ -22,7 +22,7 @@ use super::runtime::{Entry, LogId, SnapshotMeta, Types, Vote};
 pub(super) const FILE: &str = "raft";
 
 const MAX_QUEUED_WRITES: usize = 1_024;
-const MOST_ZEROS_BYTES: u64 = 256 << 10;
+const MAX_PREALLOCATED_BYTES: u64 = 256 << 10;
 
 struct Write {
     bytes: Vec<u8>,
@@ -56,12 +56,12 @@ impl Store {
     /// Changes the image, and returns once the whole of it is durable.
     pub async fn rewrite(&self, change: impl FnOnce(&mut Image)) -> io::Result<()> {
         let (done, durable) = oneshot::channel();
-        let place = self.writes.reserve().await.map_err(io::Error::other)?;
+        let permit = self.writes.reserve().await.map_err(io::Error::other)?;
         {
             let mut image = self.image();
             change(&mut image);
             let on_durable = Box::new(move || _ = done.send(()));
-            place.send(Write { bytes: frame(&*image), replaces_file: true, on_durable });
+            permit.send(Write { bytes: frame(&*image), replaces_file: true, on_durable });
         }
         durable.await.map_err(io::Error::other)
     }
@@ -77,11 +77,11 @@ impl Store {
     }
 
     async fn record(&self, record: Record, on_durable: impl FnOnce() + Send + 'static) -> io::Result<()> {
-        let place = self.writes.reserve().await.map_err(io::Error::other)?;
+        let permit = self.writes.reserve().await.map_err(io::Error::other)?;
         let bytes = frame(&record);
         let mut image = self.image();
         image.apply(record);
-        place.send(Write { bytes, replaces_file: false, on_durable: Box::new(on_durable) });
+        permit.send(Write { bytes, replaces_file: false, on_durable: Box::new(on_durable) });
         Ok(())
     }
 }
@@ -99,7 +99,7 @@ async fn keep_writing(disk: &dyn Disk, mut queue: mpsc::Receiver<Write>) -> io::
         } else {
             // Every commit waits for this sync, which is several times cheaper when the file does not grow.
             if size + length > room {
-                room = size + length + size.min(MOST_ZEROS_BYTES);
+                room = size + length + size.min(MAX_PREALLOCATED_BYTES);
                 bytes.resize((room - size) as usize, 0);
             }
             file.as_ref()

@@ -13,7 +13,7 @@ use understudy_placement::{GatewayId, Incarnation, Outcome, TransactionId, Water
 use crate::{Commit, Decision};
 
 /// One run of one gateway's process.
-pub(crate) type Run = (GatewayId, Incarnation);
+pub(crate) type GatewayProcess = (GatewayId, Incarnation);
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Decisions(BTreeMap<GatewayId, Decided>);
@@ -56,7 +56,7 @@ impl Decisions {
     }
 
     /// Ends the gateway's earlier runs.
-    pub fn begin_run(&mut self, (gateway, incarnation): Run) {
+    pub fn begin_incarnation(&mut self, (gateway, incarnation): GatewayProcess) {
         let decided = self.0.entry(gateway).or_default();
         if incarnation > decided.newest {
             let committed = std::mem::take(&mut decided.committed);
@@ -66,7 +66,7 @@ impl Decisions {
 
     /// For an undecided transaction. `None` aborts it.
     pub fn decide(&mut self, transaction: TransactionId, commit: Option<Commit>) {
-        self.begin_run((transaction.gateway, transaction.incarnation));
+        self.begin_incarnation((transaction.gateway, transaction.incarnation));
         let decided = self.0.entry(transaction.gateway).or_default();
         match commit {
             Some(commit) => _ = decided.committed.insert(transaction, commit),

@@ -24,24 +24,24 @@ use understudy_rows::TableId;
 
 pub(crate) use self::changes::Changes;
 use self::decisions::Decisions;
-pub(crate) use self::decisions::Run;
+pub(crate) use self::decisions::GatewayProcess;
 use self::nodes::Nodes;
 pub(crate) use self::nodes::Registration;
 use self::slices::Slices;
-pub(crate) use self::timestamps::SPAN;
-use self::timestamps::Span;
+pub(crate) use self::timestamps::TIMESTAMP_RANGE_SIZE;
+use self::timestamps::TimestampRange;
 pub(crate) use self::usage::Reservation;
 pub use self::usage::Resource;
 use self::usage::Usage;
 use crate::catalog::Catalog;
-use crate::news::{Cursor, Interest, News};
 use crate::quarantine::Quarantine;
-use crate::{Change, Commit, CouncilError, Decision, Proposal, Ruling, When};
+use crate::updates::{Cursor, Subscription, Update};
+use crate::{Change, Commit, CommitDecision, CouncilError, Decision, Proposal, When};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Command {
     /// Opens a span of timestamps above all that have been issued.
-    NewSpan,
+    NewTimestampRange,
     /// Gives a [`Registration`].
     Register {
         node: NodeId,
@@ -62,7 +62,7 @@ pub(crate) enum Command {
     Witness(Vec<(SliceId, Epoch, Position)>),
     /// Gives a `Result<Outcome, CouncilError>`.
     Abort(TransactionId),
-    /// Gives a [`Ruling`] for each proposal.
+    /// Gives a [`CommitDecision`] for each proposal.
     Commit {
         proposals: Vec<Proposal>,
         forget: Vec<(TransactionId, Watermark)>,
@@ -72,10 +72,10 @@ pub(crate) enum Command {
     /// A reader is about to use what these transactions have reserved.
     Revoke(BTreeSet<TransactionId>),
     DiscardTables(Vec<TableId>),
-    SetLapsed {
+    SetExpired {
         gateway: GatewayId,
         incarnation: Incarnation,
-        lapsed: bool,
+        expired: bool,
     },
     AdvanceHorizon(Timestamp),
     AdvanceMapVersion,
@@ -95,7 +95,7 @@ pub(crate) struct State {
     pub changes: Changes,
     pub usage: Usage,
     pub horizon: Timestamp,
-    pub timestamps: Span,
+    pub timestamps: TimestampRange,
     last_id: u64,
     /// In order of dropping. Never shortened, since a worker may return after any absence.
     dropped: Vec<TableId>,
@@ -112,7 +112,7 @@ impl State {
             changes: Changes::default(),
             usage: Usage::default(),
             horizon: Timestamp::default(),
-            timestamps: Span::default(),
+            timestamps: TimestampRange::default(),
             last_id: 0,
             dropped: Vec::new(),
         }
@@ -128,7 +128,7 @@ impl State {
     /// Gives the encoding of the answer that the command names, or of `()`.
     fn apply(&mut self, command: Command) -> Bytes {
         match command {
-            Command::NewSpan => _ = self.timestamps.stamp(),
+            Command::NewTimestampRange => _ = self.timestamps.stamp(),
             Command::Register { node, process, previous, layout } => {
                 return encode(&self.register(node, process, previous, layout));
             }
@@ -140,11 +140,12 @@ impl State {
             Command::Abort(transaction) => return encode(&self.abort(transaction)),
             Command::AdvanceMapVersion => self.slices.advance_version(),
             Command::Commit { proposals, forget } => {
-                let rulings: Vec<_> = proposals.into_iter().map(|proposal| self.rule_on(proposal)).collect();
+                let decisions: Vec<_> =
+                    proposals.into_iter().map(|proposal| self.decide_commit(proposal)).collect();
                 for (transaction, watermark) in forget {
                     self.decisions.forget(transaction, &watermark);
                 }
-                return encode(&rulings);
+                return encode(&decisions);
             }
             // One that has lapsed with the horizon must not come back without the reads that it missed.
             Command::Reserve(reservation) if reservation.since < self.horizon => {}
@@ -153,14 +154,14 @@ impl State {
                 holders.into_iter().for_each(|holder| drop(self.usage.revoke(holder)))
             }
             Command::DiscardTables(tables) => self.dropped.extend(tables),
-            Command::SetLapsed { gateway, incarnation, lapsed } => {
-                self.nodes.set_lapsed(gateway, incarnation, lapsed)
+            Command::SetExpired { gateway, incarnation, expired } => {
+                self.nodes.set_expired(gateway, incarnation, expired)
             }
             Command::SetQuarantined { workers, quarantined } => self.quarantine.set(workers, quarantined),
             Command::AdvanceHorizon(horizon) => {
                 self.horizon = self.horizon.max(horizon);
                 self.usage.forget_before(self.horizon);
-                self.dropped.extend(self.catalog.settle(self.horizon));
+                self.dropped.extend(self.catalog.advance_horizon(self.horizon));
             }
         }
         encode(&())
@@ -177,11 +178,11 @@ impl State {
         }
     }
 
-    pub fn news(&self, interest: Interest, known: Cursor) -> News {
-        let worker = if let Interest::Worker(worker) = interest { Some(worker) } else { None };
+    pub fn update(&self, subscription: Subscription, known: Cursor) -> Update {
+        let worker = if let Subscription::Worker(worker) = subscription { Some(worker) } else { None };
         let dropped = worker.and_then(|_| self.dropped.get(known.dropped..));
-        let wants_catalog = interest == Interest::MapAndCatalog;
-        News {
+        let wants_catalog = subscription == Subscription::MapAndCatalog;
+        Update {
             cursor: self.cursor(),
             horizon: self.horizon,
             roles: self.slices.changed_since(known.map, worker),
@@ -209,7 +210,7 @@ impl State {
         }
         let registration = self.nodes.register(node, process, previous);
         if let (NodeId::Gateway(gateway), Registration::Granted(incarnation)) = (node, &registration) {
-            self.decisions.begin_run((gateway, *incarnation));
+            self.decisions.begin_incarnation((gateway, *incarnation));
         }
         registration
     }
@@ -225,27 +226,30 @@ impl State {
         }
     }
 
-    fn rule_on(&mut self, Proposal { transaction, participants, used, when }: Proposal) -> Ruling {
+    fn decide_commit(
+        &mut self,
+        Proposal { transaction, participants, used, when }: Proposal,
+    ) -> CommitDecision {
         match self.decisions.of(transaction) {
-            Decision::Decided(Outcome::Committed(timestamp)) => return Ruling::Committed(timestamp),
+            Decision::Decided(Outcome::Committed(timestamp)) => return CommitDecision::Committed(timestamp),
             Decision::Decided(Outcome::Aborted) => {
                 // The first ruling may have been lost with its leader, and its reason is the one to give.
                 let reason = self.validate(transaction, &used, &when).err();
-                return Ruling::Refused(reason.unwrap_or(CouncilError::Aborted(transaction)));
+                return CommitDecision::Refused(reason.unwrap_or(CouncilError::Aborted(transaction)));
             }
-            Decision::Forgotten => return Ruling::Forgotten,
+            Decision::Forgotten => return CommitDecision::Forgotten,
             Decision::Undecided => {}
         }
         if let When::Now { lenders, .. } = &when {
             let has_committed =
                 |&lender| matches!(self.decisions.of(lender), Decision::Decided(Outcome::Committed(_)));
             if !lenders.iter().all(has_committed) {
-                return Ruling::Deferred;
+                return CommitDecision::Deferred;
             }
         }
         if let Err(error) = self.validate(transaction, &used, &when) {
             self.decisions.decide(transaction, None);
-            return Ruling::Refused(error);
+            return CommitDecision::Refused(error);
         }
         let timestamp = match when {
             When::At(timestamp) => timestamp,
@@ -265,7 +269,7 @@ impl State {
         };
         self.usage.note_commit(transaction, &used, timestamp);
         self.decisions.decide(transaction, Some(Commit { timestamp, participants }));
-        Ruling::Committed(timestamp)
+        CommitDecision::Committed(timestamp)
     }
 
     fn validate(

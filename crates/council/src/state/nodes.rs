@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use understudy_placement::{GatewayId, Incarnation, Member, NodeId};
 
-use crate::news::Standing;
+use crate::updates::GatewayStatus;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Registration {
@@ -19,7 +19,7 @@ pub(crate) enum Registration {
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-struct Run {
+struct NewestProcess {
     incarnation: Incarnation,
     /// A random number that the process chose, by which its repeated request is recognised.
     process: Option<u64>,
@@ -27,24 +27,24 @@ struct Run {
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Nodes {
-    newest: BTreeMap<NodeId, Run>,
-    gateways: BTreeMap<GatewayId, Standing>,
+    newest: BTreeMap<NodeId, NewestProcess>,
+    gateways: BTreeMap<GatewayId, GatewayStatus>,
     gateway_changes: u64,
 }
 
 impl Nodes {
     pub fn register(&mut self, node: NodeId, process: u64, previous: Incarnation) -> Registration {
-        let run = self.newest.entry(node).or_default();
-        if run.process == Some(process) {
-            return Registration::Granted(run.incarnation);
+        let newest = self.newest.entry(node).or_default();
+        if newest.process == Some(process) {
+            return Registration::Granted(newest.incarnation);
         }
-        if run.incarnation != previous {
-            return Registration::After(run.incarnation);
+        if newest.incarnation != previous {
+            return Registration::After(newest.incarnation);
         }
         let incarnation = previous.next();
-        *run = Run { incarnation, process: Some(process) };
+        *newest = NewestProcess { incarnation, process: Some(process) };
         if let NodeId::Gateway(gateway) = node {
-            self.set_standing(gateway, incarnation, false);
+            self.set_status(gateway, incarnation, false);
         }
         Registration::Granted(incarnation)
     }
@@ -53,14 +53,14 @@ impl Nodes {
         self.newest.get(&member.worker.into()).copied().unwrap_or_default().incarnation == member.incarnation
     }
 
-    pub fn set_lapsed(&mut self, gateway: GatewayId, incarnation: Incarnation, lapsed: bool) {
-        let standing = self.gateways.get(&gateway);
-        if standing.is_some_and(|standing| standing.incarnation == incarnation && standing.lapsed != lapsed) {
-            self.set_standing(gateway, incarnation, lapsed);
+    pub fn set_expired(&mut self, gateway: GatewayId, incarnation: Incarnation, expired: bool) {
+        let status = self.gateways.get(&gateway);
+        if status.is_some_and(|status| status.incarnation == incarnation && status.expired != expired) {
+            self.set_status(gateway, incarnation, expired);
         }
     }
 
-    pub fn gateways(&self) -> &BTreeMap<GatewayId, Standing> {
+    pub fn gateways(&self) -> &BTreeMap<GatewayId, GatewayStatus> {
         &self.gateways
     }
 
@@ -68,16 +68,16 @@ impl Nodes {
         self.gateway_changes
     }
 
-    pub fn gateways_changed_since(&self, known: u64) -> BTreeMap<GatewayId, Standing> {
+    pub fn gateways_changed_since(&self, known: u64) -> BTreeMap<GatewayId, GatewayStatus> {
         if known >= self.gateway_changes {
             return BTreeMap::new();
         }
-        let changed = self.gateways.iter().filter(|(_, standing)| standing.changed > known);
-        changed.map(|(&gateway, &standing)| (gateway, standing)).collect()
+        let changed = self.gateways.iter().filter(|(_, status)| status.changed > known);
+        changed.map(|(&gateway, &status)| (gateway, status)).collect()
     }
 
-    fn set_standing(&mut self, gateway: GatewayId, incarnation: Incarnation, lapsed: bool) {
+    fn set_status(&mut self, gateway: GatewayId, incarnation: Incarnation, expired: bool) {
         self.gateway_changes += 1;
-        self.gateways.insert(gateway, Standing { incarnation, lapsed, changed: self.gateway_changes });
+        self.gateways.insert(gateway, GatewayStatus { incarnation, expired, changed: self.gateway_changes });
     }
 }

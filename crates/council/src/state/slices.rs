@@ -14,7 +14,7 @@ use understudy_placement::{
 };
 
 use super::Nodes;
-use crate::{Change, Refusal, Verdict};
+use crate::{Change, ChangeResult, Refusal};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Slices {
@@ -65,18 +65,18 @@ impl Slices {
     }
 
     /// A change to a slice that does not exist gets no verdict.
-    pub fn reconfigure(&mut self, nodes: &Nodes, from: Member, changes: &[Change]) -> Vec<Verdict> {
+    pub fn reconfigure(&mut self, nodes: &Nodes, from: Member, changes: &[Change]) -> Vec<ChangeResult> {
         changes.iter().filter_map(|change| self.compare_and_swap(nodes, from, change)).collect()
     }
 
-    fn compare_and_swap(&mut self, nodes: &Nodes, from: Member, change: &Change) -> Option<Verdict> {
+    fn compare_and_swap(&mut self, nodes: &Nodes, from: Member, change: &Change) -> Option<ChangeResult> {
         let (slice, old) = (change.slice, self.roles(change.slice)?);
         let new = Roles { epoch: Epoch(change.from_epoch.0.saturating_add(1)), ..change.roles };
         if old == new {
-            return Some(Verdict { roles: old, refusal: None });
+            return Some(ChangeResult { roles: old, refusal: None });
         }
         if let Err(refusal) = self.admit(nodes, from, change, &old) {
-            return Some(Verdict { roles: old, refusal: Some(refusal) });
+            return Some(ChangeResult { roles: old, refusal: Some(refusal) });
         }
         self.map.learn(slice, new);
         self.advance_version();
@@ -84,7 +84,7 @@ impl Slices {
             self.by_version.remove(&(before, slice));
         }
         self.by_version.insert((self.map.version, slice));
-        Some(Verdict { roles: new, refusal: None })
+        Some(ChangeResult { roles: new, refusal: None })
     }
 
     fn admit(&self, nodes: &Nodes, from: Member, change: &Change, old: &Roles) -> Result<(), Refusal> {

@@ -7,17 +7,17 @@ use serde::{Deserialize, Serialize};
 use understudy_placement::Timestamp;
 
 /// Enough for seconds of snapshots while the log's disk stalls, and few enough that 64 bits last for centuries.
-pub(crate) const SPAN: u64 = 1 << 18;
+pub(crate) const TIMESTAMP_RANGE_SIZE: u64 = 1 << 18;
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
-pub(crate) struct Span {
+pub(crate) struct TimestampRange {
     /// The last timestamp that the log gave out. The span begins after it.
     pub floor: u64,
     /// No timestamp above this has been issued.
     pub ceiling: u64,
 }
 
-impl Span {
+impl TimestampRange {
     /// A timestamp above all that any leader can have issued. It leaves the span empty.
     pub fn stamp(&mut self) -> Timestamp {
         self.ceiling += 1;
@@ -26,6 +26,6 @@ impl Span {
     }
 
     pub fn reopen(&mut self) {
-        self.ceiling = self.floor + SPAN;
+        self.ceiling = self.floor + TIMESTAMP_RANGE_SIZE;
     }
 }

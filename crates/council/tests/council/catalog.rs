@@ -2,7 +2,8 @@
 
 use tokio::time::sleep;
 use understudy_council::{
-    CatalogChange, CatalogEntry, Client, CouncilError, Decision, Placed, Proposal, Ruling, When,
+    CatalogChange, CatalogEntry, Client, CommitDecision, CouncilError, Decision, Proposal,
+    ProposalVisibility, When,
 };
 use understudy_placement::{GatewayId, Outcome, Timestamp, TransactionId, Watermark};
 use understudy_rows::TableId;
@@ -25,8 +26,8 @@ async fn now(client: &Client) -> Timestamp {
 }
 
 async fn commit(client: &Client, transaction: TransactionId, changes: Vec<CatalogChange>) {
-    let ruling = propose(client, transaction, changing(now(client).await, changes)).await;
-    assert!(matches!(ruling, Ruling::Committed(_)), "{ruling:?}");
+    let decision = propose(client, transaction, changing(now(client).await, changes)).await;
+    assert!(matches!(decision, CommitDecision::Committed(_)), "{decision:?}");
 }
 
 fn changing(snapshot: Timestamp, catalog_changes: Vec<CatalogChange>) -> When {
@@ -40,7 +41,7 @@ fn changing(snapshot: Timestamp, catalog_changes: Vec<CatalogChange>) -> When {
     }
 }
 
-async fn propose(client: &Client, transaction: TransactionId, when: When) -> Ruling {
+async fn propose(client: &Client, transaction: TransactionId, when: When) -> CommitDecision {
     client.commit(Proposal { transaction, participants: Vec::new(), used: Vec::new(), when }).await.unwrap()
 }
 
@@ -75,7 +76,7 @@ fn a_proposal_that_is_repeated_is_refused_for_the_same_reason() {
                 lenders: Vec::new(),
             };
             let conflict = CouncilError::Conflict { key: "table/a".to_owned() };
-            assert_eq!(propose(&client, transaction(1), when).await, Ruling::Refused(conflict));
+            assert_eq!(propose(&client, transaction(1), when).await, CommitDecision::Refused(conflict));
         }
     });
 }
@@ -86,8 +87,8 @@ fn a_change_commits_above_every_snapshot_that_lacks_it() {
         let ((writer, transaction), (reader, other)) = (system.gateway(0).await, system.gateway(1).await);
         let before = now(&reader).await;
         let change = changing(before, vec![put("table/a", 1), put("user/b", 2)]);
-        let (ruling, during) = tokio::join!(propose(&writer, transaction(1), change), now(&reader));
-        let Ruling::Committed(committed) = ruling else { panic!("{ruling:?}") };
+        let (decision, during) = tokio::join!(propose(&writer, transaction(1), change), now(&reader));
+        let CommitDecision::Committed(committed) = decision else { panic!("{decision:?}") };
         let after = now(&reader).await;
         assert!(during < committed && committed < after);
         assert!(keys(&reader, during).is_empty());
@@ -99,7 +100,7 @@ fn a_change_commits_above_every_snapshot_that_lacks_it() {
         assert_eq!(reader.check_catalog(&["table/a".into()], before, during), Ok(()));
         assert_eq!(reader.check_catalog(&["table/z".into()], before, after), Ok(()));
         let rival = changing(before, vec![put("table/a", 3), put("table/c", 4)]);
-        assert_eq!(propose(&reader, other(1), rival).await, Ruling::Refused(conflict));
+        assert_eq!(propose(&reader, other(1), rival).await, CommitDecision::Refused(conflict));
         assert_eq!(keys(&reader, now(&reader).await), ["a"]);
     });
 }
@@ -146,7 +147,7 @@ fn a_paused_gateway_is_given_up_and_cannot_commit_afterwards() {
         assert!(worker.horizon() > snapshot);
 
         system.world.resume(GatewayId(0));
-        let refused = Ruling::Refused(CouncilError::Aborted(transaction(1)));
+        let refused = CommitDecision::Refused(CouncilError::Aborted(transaction(1)));
         assert_eq!(propose(&paused, transaction(1), late).await, refused);
         assert!(keys(&reader, now(&reader).await).is_empty());
         sleep(seconds(2)).await;
@@ -174,14 +175,14 @@ fn a_forgotten_commit_is_never_read_as_an_abort() {
 fn a_commit_is_stamped_above_every_snapshot_that_was_issued_before_it() {
     simulate(5, 3, |system| async move {
         let (gateway, transaction) = system.gateway(0).await;
-        let ruling = propose(&gateway, transaction(1), after_lenders(&[]));
-        let (ruling, during) = tokio::join!(ruling, now(&gateway));
-        let Ruling::Committed(committed) = ruling else { panic!("{ruling:?}") };
+        let decision = propose(&gateway, transaction(1), after_lenders(&[]));
+        let (decision, during) = tokio::join!(decision, now(&gateway));
+        let CommitDecision::Committed(committed) = decision else { panic!("{decision:?}") };
         assert!(during < committed);
-        assert_eq!(gateway.place(transaction(1), during), Placed::Later);
+        assert_eq!(gateway.visibility_of(transaction(1), during), ProposalVisibility::Later);
         let after = now(&gateway).await;
         assert!(committed < after);
-        assert_eq!(gateway.place(transaction(1), after), Placed::Committed(committed));
+        assert_eq!(gateway.visibility_of(transaction(1), after), ProposalVisibility::Committed(committed));
     });
 }
 
@@ -190,10 +191,10 @@ fn a_borrower_commits_only_after_its_lenders() {
     simulate(6, 3, |system| async move {
         let (gateway, transaction) = system.gateway(0).await;
         let borrow = || propose(&gateway, transaction(2), after_lenders(&[transaction(1)]));
-        assert_eq!(borrow().await, Ruling::Deferred);
-        let rulings = (propose(&gateway, transaction(1), after_lenders(&[])).await, borrow().await);
+        assert_eq!(borrow().await, CommitDecision::Deferred);
+        let decisions = (propose(&gateway, transaction(1), after_lenders(&[])).await, borrow().await);
         assert!(
-            matches!(rulings, (Ruling::Committed(lender), Ruling::Committed(borrower)) if lender < borrower)
+            matches!(decisions, (CommitDecision::Committed(lender), CommitDecision::Committed(borrower)) if lender < borrower)
         );
     });
 }
@@ -205,9 +206,9 @@ fn a_gateways_next_run_inherits_its_commits_and_fences_the_rest() {
         propose(&first, transaction(1), after_lenders(&[])).await;
         system.world.kill(GatewayId(0));
         let (second, next) = system.gateway(0).await;
-        let left = second.left_behind(GatewayId(0), next(1).incarnation).await;
+        let left = second.unfinished_commits(GatewayId(0), next(1).incarnation).await;
         assert_eq!(Vec::from_iter(left.iter().map(|(id, _)| *id)), [transaction(1)]);
-        assert_eq!(propose(&other, transaction(2), after_lenders(&[])).await, Ruling::Forgotten);
+        assert_eq!(propose(&other, transaction(2), after_lenders(&[])).await, CommitDecision::Forgotten);
     });
 }
 
@@ -219,7 +220,10 @@ fn a_watermark_may_pass_a_transaction_that_is_still_open() {
         gateway.forget(transaction(3), Watermark::new(4, [1, 3]));
         gateway.finish_forgetting().await;
         for finished in [2, 3] {
-            assert_eq!(propose(&gateway, transaction(finished), after_lenders(&[])).await, Ruling::Forgotten);
+            assert_eq!(
+                propose(&gateway, transaction(finished), after_lenders(&[])).await,
+                CommitDecision::Forgotten
+            );
         }
         commit(&gateway, transaction(1), Vec::new()).await;
     });

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use tokio::time::sleep;
-use understudy_council::{Change, Client, MemberState, Proposal, Ruling, When};
+use understudy_council::{Change, Client, CommitDecision, MemberState, Proposal, When};
 use understudy_host::simulated::DiskImage;
 use understudy_placement::{CouncilId, Epoch, GatewayId, Member, Position, Roles, SliceId, Timestamp};
 use understudy_rows::TableId;
@@ -191,11 +191,11 @@ fn a_new_leader_does_not_call_a_table_unchanged() {
             lenders: Vec::new(),
             written: vec![TableId(2)],
         };
-        let ruling = writer
+        let decision = writer
             .commit(Proposal { transaction, participants: Vec::new(), used: Vec::new(), when })
             .await
             .unwrap();
-        let Ruling::Committed(stamped) = ruling else { panic!("{ruling:?}") };
+        let CommitDecision::Committed(stamped) = decision else { panic!("{decision:?}") };
         assert_eq!(reader.last_changed(tables.clone()).await.unwrap(), [changes[0], stamped]);
 
         system.world.kill(system.leader().await);

@@ -1,7 +1,7 @@
 //! Machines that lose packets. Machine `n` holds council member `n` and worker `n`.
 
 use tokio::time::{Instant, sleep};
-use understudy_council::{Accusation, Change, Client};
+use understudy_council::{Change, Client, Suspicion};
 use understudy_host::simulated::PacketLoss;
 use understudy_host::{DOWN_AFTER, MachineId};
 use understudy_placement::{
@@ -32,16 +32,16 @@ async fn pair(system: &System) -> [(Client, Member); 2] {
     [(client, first), (other, second)]
 }
 
-/// Keeps accusing `accused` until `quarantined` is, and says whether the accusation was upheld.
+/// Keeps accusing `suspect` until `quarantined` is, and says whether the accusation was upheld.
 async fn accuse_until_quarantined(
-    (client, accuser): &(Client, Member),
-    accused: WorkerId,
+    (client, reporter): &(Client, Member),
+    suspect: WorkerId,
     quarantined: WorkerId,
 ) -> bool {
-    let change = Change { slice: SliceId(0), from_epoch: Epoch(1), roles: roles(*accuser, None) };
+    let change = Change { slice: SliceId(0), from_epoch: Epoch(1), roles: roles(*reporter, None) };
     for _ in 0..100 {
         let verdicts =
-            client.reconfigure(*accuser, vec![change], Some(Accusation { accused, episode: 0 })).await;
+            client.reconfigure(*reporter, vec![change], Some(Suspicion { suspect, episode: 0 })).await;
         if verdicts.unwrap()[0].refusal.is_none() {
             return true;
         }

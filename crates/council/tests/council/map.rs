@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use tokio::time::{sleep, timeout};
-use understudy_council::{Accusation, Change, Client, Refusal};
+use understudy_council::{Change, Client, Refusal, Suspicion};
 use understudy_placement::{Epoch, Incarnation, Member, Position, Roles, SliceId, Witness, WorkerId};
 
 use crate::{System, simulate};
@@ -15,17 +15,17 @@ fn change(from_epoch: u64, acting: Member, standby: Option<Member>, floor: Posit
     vec![Change { slice: SLICE, from_epoch: Epoch(from_epoch), roles }]
 }
 
-fn accusation_of(worker: u32) -> Accusation {
-    Accusation { accused: WorkerId(worker), episode: 0 }
+fn suspicion_of(worker: u32) -> Suspicion {
+    Suspicion { suspect: WorkerId(worker), episode: 0 }
 }
 
 async fn refusal(
     client: &Client,
     from: Member,
     changes: Vec<Change>,
-    accused: Option<u32>,
+    suspect: Option<u32>,
 ) -> Option<Refusal> {
-    client.reconfigure(from, changes, accused.map(accusation_of)).await.unwrap()[0].refusal
+    client.reconfigure(from, changes, suspect.map(suspicion_of)).await.unwrap()[0].refusal
 }
 
 /// Both copies current, in epoch 1.
@@ -80,10 +80,10 @@ fn a_removed_copy_cannot_return_by_itself_or_in_a_dead_incarnation() {
 fn a_worker_that_answers_the_leader_is_evicted_only_if_the_accusation_is_kept_up() {
     simulate(2, 3, |system| async move {
         let [(client, primary), _] = pair(&system).await;
-        let accuse = || refusal(&client, primary, change(1, primary, None, Position::default()), Some(1));
-        assert_eq!(accuse().await, Some(Refusal::Uncorroborated));
+        let report = || refusal(&client, primary, change(1, primary, None, Position::default()), Some(1));
+        assert_eq!(report().await, Some(Refusal::Uncorroborated));
         sleep(Duration::from_millis(700)).await;
-        assert_eq!(accuse().await, None);
+        assert_eq!(report().await, None);
     });
 }
 
@@ -93,12 +93,12 @@ fn an_accuser_that_can_speak_but_not_hear_wins_nothing() {
         let [(client, primary), _] = pair(&system).await;
         system.members().for_each(|member| system.world.cut_one_way(member, primary.worker));
         for _ in 0..10 {
-            let accusation = client.reconfigure(
+            let suspicion = client.reconfigure(
                 primary,
                 change(1, primary, None, Position::default()),
-                Some(accusation_of(1)),
+                Some(suspicion_of(1)),
             );
-            assert!(timeout(Duration::from_millis(500), accusation).await.is_err());
+            assert!(timeout(Duration::from_millis(500), suspicion).await.is_err());
         }
         assert_eq!(system.operator.refresh_map().await.unwrap().roles(SLICE).epoch, Epoch(1));
     });

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use futures::future::join_all;
-use understudy_council::{Accusation, Change, Client, Config, serve};
+use understudy_council::{Change, Client, Config, Suspicion, serve};
 use understudy_host::simulated;
 use understudy_placement::{CouncilId, Layout, Member, NodeId, Roles, Slice};
 
@@ -22,15 +22,15 @@ fn a_whole_system_registering_and_800_failovers_take_few_entries() {
         let (dead, survivors): (Vec<_>, Vec<_>) = workers.iter().partition(|(it, _)| it.worker.0 % 4 == 0);
         dead.iter().for_each(|(member, _)| world.kill(member.worker));
         join_all(survivors.iter().map(async |(me, client)| {
-            let accused = config.layout.members(config.layout.cluster_of(me.worker))[0];
+            let suspect = config.layout.members(config.layout.cluster_of(me.worker))[0];
             let alone = |slice: &Slice| {
                 let roles = Roles { acting: *me, standby: None, ..Roles::initial(slice) };
                 Change { slice: slice.id, from_epoch: roles.epoch, roles }
             };
             let shared =
-                config.layout.slices_on(me.worker).filter(|slice| slice.peer_of(me.worker) == accused);
+                config.layout.slices_on(me.worker).filter(|slice| slice.peer_of(me.worker) == suspect);
             client
-                .reconfigure(*me, shared.map(alone).collect(), Some(Accusation { accused, episode: 0 }))
+                .reconfigure(*me, shared.map(alone).collect(), Some(Suspicion { suspect, episode: 0 }))
                 .await
                 .unwrap();
         }))

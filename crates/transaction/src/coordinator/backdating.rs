@@ -32,7 +32,7 @@ use understudy_rows::TableId;
 
 use super::reading::Reads;
 use super::{Catalog, Coordinator, Transaction};
-use crate::protocol::{LockMode, Question};
+use crate::protocol::{GatewayRequest, LockMode};
 use crate::{Result, TransactionError};
 
 /// A gateway that says nothing for this long is taken to have served a read of the targets.
@@ -196,7 +196,7 @@ impl Transaction {
                 current.add(table, filter.clone());
             }
         }
-        self.check_unchanged(&current, now).await.map_err(blame_target)
+        self.check_unchanged(&current, now).await.map_err(as_target_used)
     }
 
     async fn reserve_targets(&mut self) -> Result<()> {
@@ -213,7 +213,7 @@ impl Transaction {
         if targets.is_empty() || self.backdating.has_too_many_targets {
             return Ok(());
         }
-        let (id, coordinator) = (self.identify(), self.coordinator.clone());
+        let (id, coordinator) = (self.ensure_id(), self.coordinator.clone());
         coordinator.council().reserve(id, self.first_snapshot(), targets.clone()).await?;
         let now = coordinator.timestamp().await?;
         if self.reads.is_empty() && self.catalog.check_listed(coordinator.council(), now).is_ok() {
@@ -247,13 +247,13 @@ impl Transaction {
                 return Ok(false);
             }
         }
-        let id = self.identify();
+        let id = self.ensure_id();
         Ok(self.coordinator.council().can_backdate(id, self.snapshot).await?)
     }
 }
 
 /// The error to give for a conflict of a transaction that could otherwise have been backdated.
-pub(super) fn blame_target(error: TransactionError) -> TransactionError {
+pub(super) fn as_target_used(error: TransactionError) -> TransactionError {
     if let TransactionError::Conflict { .. } = error { CouncilError::TargetUsed.into() } else { error }
 }
 
@@ -267,7 +267,7 @@ impl Coordinator {
         resources: BTreeSet<Resource>,
     ) -> Option<Timestamp> {
         let ask = async |(gateway, incarnation): (GatewayId, Incarnation)| {
-            let question = Question::LastRead { incarnation, resources: resources.clone(), except };
+            let question = GatewayRequest::LastRead { incarnation, resources: resources.clone(), except };
             if self.host().node == gateway.into() {
                 return self.last_read_here(incarnation, &resources, except).await.ok_or(());
             }
@@ -293,7 +293,7 @@ impl Coordinator {
         resources: &BTreeSet<Resource>,
         except: TransactionId,
     ) -> Option<Timestamp> {
-        let is_this_run = incarnation == self.registry().incarnation();
-        self.council().last_read(resources, except).await.ok().filter(|_| is_this_run)
+        let is_this_incarnation = incarnation == self.registry().incarnation();
+        self.council().last_read(resources, except).await.ok().filter(|_| is_this_incarnation)
     }
 }

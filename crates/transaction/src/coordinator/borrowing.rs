@@ -22,12 +22,12 @@ use understudy_placement::{Layout, Outcome, SliceId, TransactionId};
 use understudy_rows::{Key, Row, TableId, TableShape};
 
 use super::Transaction;
-use super::stage::Stage;
+use super::phase::Phase;
 use crate::protocol::{Answer, Loan, Request};
 use crate::{Result, TransactionError};
 
 /// A lender that takes longer than this to reach the council may be in a deadlock, which only its slice can report.
-const LENDER_PATIENCE: Duration = Duration::from_millis(100);
+const LENDER_TIMEOUT: Duration = Duration::from_millis(100);
 
 /// Says whether a statement would succeed on each of these rows. A row comes after the position of
 /// its key among those that the statement locks.
@@ -35,14 +35,14 @@ pub type VersionTest<'t> = dyn Fn(&[(usize, Row)]) -> bool + Sync + 't;
 
 /// Lenders that have been proposed to the council, and may not have committed yet.
 #[derive(Default)]
-pub struct Lenders(BTreeMap<TransactionId, watch::Receiver<Stage>>);
+pub struct Lenders(BTreeMap<TransactionId, watch::Receiver<Phase>>);
 
 impl Lenders {
     /// Fails if one has aborted.
     pub fn uncommitted(&self) -> Result<Vec<TransactionId>> {
-        let uncommitted = |(&lender, stage): (_, &watch::Receiver<Stage>)| match *stage.borrow() {
-            Stage::Ended(Outcome::Committed(_)) => None,
-            Stage::Ended(Outcome::Aborted) => Some(Err(TransactionError::LenderAborted)),
+        let uncommitted = |(&lender, phase): (_, &watch::Receiver<Phase>)| match *phase.borrow() {
+            Phase::Ended(Outcome::Committed(_)) => None,
+            Phase::Ended(Outcome::Aborted) => Some(Err(TransactionError::LenderAborted)),
             _ => Some(Ok(lender)),
         };
         self.0.iter().filter_map(uncommitted).collect()
@@ -50,12 +50,12 @@ impl Lenders {
 
     /// False if one's outcome will never be known here.
     pub async fn end(&mut self) -> bool {
-        self.reach(|stage| matches!(stage, Stage::Ended(_))).await
+        self.reach(|phase| matches!(phase, Phase::Ended(_))).await
     }
 
-    async fn reach(&mut self, reached: impl Fn(&Stage) -> bool) -> bool {
-        for stage in self.0.values_mut() {
-            if stage.wait_for(&reached).await.is_err() {
+    async fn reach(&mut self, reached: impl Fn(&Phase) -> bool) -> bool {
+        for phase in self.0.values_mut() {
+            if phase.wait_for(&reached).await.is_err() {
                 return false;
             }
         }
@@ -112,9 +112,9 @@ impl Transaction {
     }
 
     /// Waits until every borrowed row is committed. If one never will be, this fails, and so will the commit.
-    pub(super) async fn settle_loans(&mut self) -> Result<()> {
+    pub(super) async fn confirm_loans(&mut self) -> Result<()> {
         while let Some(loan) = self.loans.0.values().next().cloned() {
-            probe!("transaction: a loan is settled before the commit");
+            probe!("transaction: a loan is confirmed before the commit");
             let keys = Vec::from_iter(loan.rows.keys().cloned());
             if !loan.has_rows(&self.take_locks(&loan.table, &keys, false).await?.rows) {
                 return Err(TransactionError::LenderAborted);
@@ -141,17 +141,17 @@ impl Transaction {
         let follow = |&lender| Some((lender, self.coordinator.registry().follow(lender)?));
         let followed: Option<_> = behind.iter().flat_map(|(_, lenders)| lenders).map(follow).collect();
         if let Some(mut lenders) = followed.map(Lenders).filter(|_| may_follow) {
-            let proposed = lenders.reach(|stage| matches!(stage, Stage::Proposed | Stage::Ended(_)));
-            if timeout(LENDER_PATIENCE, proposed).await == Ok(true) {
+            let proposed = lenders.reach(|phase| matches!(phase, Phase::Proposed | Phase::Ended(_)));
+            if timeout(LENDER_TIMEOUT, proposed).await == Ok(true) {
                 return Ok(lenders);
             }
         }
         probe!("transaction: a borrower waits for its lenders at the slices");
-        let requests = self.address(behind, |caller, _| Request::AwaitLenders(caller));
-        self.insist(requests).await.map(|_| Lenders::default())
+        let requests = self.make_requests(behind, |caller, _| Request::AwaitLenders(caller));
+        self.send_until_granted(requests).await.map(|_| Lenders::default())
     }
 
-    pub(super) async fn settle_loans_of(&mut self, table: TableId, keys: &[Key]) -> Result<()> {
-        if self.loans.include_any(table, keys) { Box::pin(self.settle_loans()).await } else { Ok(()) }
+    pub(super) async fn confirm_loans_of(&mut self, table: TableId, keys: &[Key]) -> Result<()> {
+        if self.loans.include_any(table, keys) { Box::pin(self.confirm_loans()).await } else { Ok(()) }
     }
 }

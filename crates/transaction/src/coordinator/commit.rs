@@ -18,16 +18,16 @@
 use std::collections::BTreeMap;
 
 use tokio::sync::oneshot;
-use understudy_council::{CouncilError, Proposal, Ruling, When};
+use understudy_council::{CommitDecision, CouncilError, Proposal, When};
 use understudy_host::{Bug, probe};
 use understudy_placement::{Outcome, Timestamp, TransactionId};
 use understudy_rows::TableId;
 
 use super::Transaction;
-use super::backdating::blame_target;
+use super::backdating::as_target_used;
 use super::borrowing::Lenders;
-use super::ending::Ending;
-use super::stage::Stage;
+use super::completion::Completion;
+use super::phase::Phase;
 use crate::protocol::Prepared;
 use crate::{Result, TransactionError};
 
@@ -36,12 +36,15 @@ fn unknown(error: impl Into<TransactionError>) -> TransactionError {
 }
 
 /// `None` if the proposal was deferred.
-fn ruled(id: TransactionId, ruling: Result<Ruling, CouncilError>) -> Result<Option<Timestamp>> {
-    match ruling.map_err(unknown)? {
-        Ruling::Committed(timestamp) => Ok(Some(timestamp)),
-        Ruling::Refused(error) => Err(error.into()),
-        Ruling::Deferred => Ok(None),
-        Ruling::Forgotten => Err(unknown(CouncilError::Forgotten(id))),
+fn committed_at(
+    id: TransactionId,
+    decision: Result<CommitDecision, CouncilError>,
+) -> Result<Option<Timestamp>> {
+    match decision.map_err(unknown)? {
+        CommitDecision::Committed(timestamp) => Ok(Some(timestamp)),
+        CommitDecision::Refused(error) => Err(error.into()),
+        CommitDecision::Deferred => Ok(None),
+        CommitDecision::Forgotten => Err(unknown(CouncilError::Forgotten(id))),
     }
 }
 
@@ -54,7 +57,7 @@ impl Transaction {
             return Ok(None);
         }
         let (sender, receiver) = oneshot::channel();
-        self.coordinator.host().clone().spawn(self.commit_and_clear_away(sender));
+        self.coordinator.host().clone().spawn(self.commit_and_complete(sender));
         let stopped = || TransactionError::OutcomeUnknown(Box::new(TransactionError::Cancelled));
         receiver.await.unwrap_or_else(|_| Err(stopped()))
     }
@@ -64,8 +67,8 @@ impl Transaction {
         drop(self);
     }
 
-    async fn commit_and_clear_away(mut self, client: oneshot::Sender<Result<Option<Timestamp>>>) {
-        let id = self.identify();
+    async fn commit_and_complete(mut self, client: oneshot::Sender<Result<Option<Timestamp>>>) {
+        let id = self.ensure_id();
         let result = self.reach_outcome(id).await;
         if let Err(error) = &result {
             tracing::debug!(transaction = %id, failed_with = error.sqlstate(), "a commit fails");
@@ -78,18 +81,18 @@ impl Transaction {
         if result.is_ok() || outcome.is_none() {
             self.keep_tables_in_use();
         }
-        let ending = self.ending().expect("the transaction has an id");
+        let completion = self.completion().expect("the transaction has an id");
         drop(self);
         let answer_client = || drop(client.send(result));
         match outcome {
-            Some(outcome) => ending.announce(outcome, answer_client).await,
-            None => ending.disown(answer_client).await,
+            Some(outcome) => completion.notify_participants(outcome, answer_client).await,
+            None => completion.recover_unknown_outcome(answer_client).await,
         }
     }
 
     async fn reach_outcome(&mut self, id: TransactionId) -> Result<Option<Timestamp>> {
         if self.buffer.first_statement().is_none() {
-            Box::pin(self.settle_loans()).await?;
+            Box::pin(self.confirm_loans()).await?;
         }
         let changes_catalog = !self.catalog.own.is_empty();
         self.catalog.check_own_size()?;
@@ -120,11 +123,11 @@ impl Transaction {
             read_sets = self.reads.by_slice(&self.coordinator.council().map().layout);
             read_sets.keys().for_each(|&slice| _ = edits.entry(slice).or_default());
         }
-        self.coordinator.registry().set_stage(id, Stage::Preparing);
+        self.coordinator.registry().set_phase(id, Phase::Preparing);
         let floor =
             if may_backdate { Timestamp(self.snapshot.0 - 1) } else { self.coordinator.newest_timestamp() };
         let answers = self.send_edits(edits, Some(Prepared { floor, lends }), read_sets).await;
-        let answers = answers.map_err(|error| if may_backdate { blame_target(error) } else { error })?;
+        let answers = answers.map_err(|error| if may_backdate { as_target_used(error) } else { error })?;
         let lenders = self.await_lenders(answers, !must_validate).await?;
         if backdates {
             return Box::pin(self.backdate(id)).await.map(Some);
@@ -163,13 +166,13 @@ impl Transaction {
             };
             let proposal = self.proposal(id, when);
             // Readers must know before the council does, and borrowers only once it is ahead of them in line.
-            let ruling = {
+            let decision = {
                 let mut registry = self.coordinator.registry();
-                let ruling = self.coordinator.council().commit(proposal);
-                registry.set_stage(id, Stage::Proposed);
-                ruling
+                let decision = self.coordinator.council().commit(proposal);
+                registry.set_phase(id, Phase::Proposed);
+                decision
             };
-            if let Some(timestamp) = ruled(id, ruling.await)? {
+            if let Some(timestamp) = committed_at(id, decision.await)? {
                 return Ok(timestamp);
             }
             probe!("transaction: a commit is deferred");
@@ -180,17 +183,17 @@ impl Transaction {
     }
 
     async fn check_and_decide(&mut self, id: TransactionId, may_backdate: bool) -> Result<Timestamp> {
-        self.coordinator.registry().set_stage(id, Stage::Stamping);
+        self.coordinator.registry().set_phase(id, Phase::AwaitingTimestamp);
         let timestamp =
             self.coordinator.timestamp_for_changes(self.written.iter().copied().collect()).await?;
-        self.coordinator.registry().set_stage(id, Stage::Stamped(timestamp));
+        self.coordinator.registry().set_phase(id, Phase::Timestamped(timestamp));
 
         self.check_catalog(timestamp)?;
         if !self.coordinator.host().planted(Bug::SkipReadCheck) {
             match self.check_reads(timestamp).await {
                 Err(TransactionError::Conflict { .. }) if may_backdate => {
                     // Whoever reads its targets from now on dooms it, and so need not wait for it.
-                    self.coordinator.registry().set_stage(id, Stage::Preparing);
+                    self.coordinator.registry().set_phase(id, Phase::Preparing);
                     return match self.ready_to_backdate().await? {
                         true => self.backdate(id).await,
                         false => Err(CouncilError::TargetUsed.into()),
@@ -204,7 +207,7 @@ impl Transaction {
 
     async fn backdate(&mut self, id: TransactionId) -> Result<Timestamp> {
         probe!("transaction: a commit is backdated");
-        self.coordinator.registry().set_stage(id, Stage::Stamped(self.snapshot));
+        self.coordinator.registry().set_phase(id, Phase::Timestamped(self.snapshot));
         let when = When::AtSnapshot {
             snapshot: self.snapshot,
             catalog_keys: self.catalog.used(),
@@ -217,8 +220,8 @@ impl Transaction {
 
     async fn decide(&mut self, id: TransactionId, when: When) -> Result<Timestamp> {
         let proposal = self.proposal(id, when);
-        let ruling = self.coordinator.council().commit(proposal).await;
-        Ok(ruled(id, ruling)?.expect("a proposal with a timestamp is never deferred"))
+        let decision = self.coordinator.council().commit(proposal).await;
+        Ok(committed_at(id, decision)?.expect("a proposal with a timestamp is never deferred"))
     }
 
     fn proposal(&mut self, transaction: TransactionId, when: When) -> Proposal {
@@ -233,17 +236,17 @@ impl Transaction {
         self.created.retain(|table| !owned.contains(table));
     }
 
-    fn ending(&mut self) -> Option<Ending> {
+    fn completion(&mut self) -> Option<Completion> {
         self.close_grants();
         let (coordinator, participants) = (self.coordinator.clone(), self.slices.keys().copied().collect());
-        Some(Ending { coordinator, id: self.id.take()?, participants })
+        Some(Completion { coordinator, id: self.id.take()?, participants })
     }
 }
 
 impl Drop for Transaction {
     fn drop(&mut self) {
-        if let Some(ending) = self.ending() {
-            self.coordinator.host().spawn(ending.announce(Outcome::Aborted, || ()));
+        if let Some(completion) = self.completion() {
+            self.coordinator.host().spawn(completion.notify_participants(Outcome::Aborted, || ()));
         }
         if !self.created.is_empty() {
             let (council, tables) =

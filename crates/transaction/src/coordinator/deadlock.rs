@@ -16,10 +16,10 @@ use understudy_placement::{GatewayId, TransactionId};
 
 use super::Coordinator;
 use super::registry::Wait;
-use crate::protocol::{Advice, Blocker, Question, Waiter};
+use crate::protocol::{Advice, Blocker, GatewayRequest, Waiter};
 
 const MAX_TRANSACTIONS_FOLLOWED: usize = 10_000;
-const GATEWAY_PATIENCE: Duration = Duration::from_millis(250);
+const GATEWAY_TIMEOUT: Duration = Duration::from_millis(250);
 
 type Graph = BTreeMap<TransactionId, Waiter>;
 
@@ -35,21 +35,21 @@ impl Coordinator {
             self.stop_waiting(waiter, writer);
             return Advice::Wait;
         }
-        let noted = self.registry().update(waiter, |standing| {
+        let noted = self.registry().update(waiter, |active| {
             let wait = Wait { blockers: blockers.clone(), reported: Instant::now(), suspected_since: None };
-            standing.waits.insert(writer, wait).and_then(|earlier| earlier.suspected_since)
+            active.waits.insert(writer, wait).and_then(|earlier| earlier.suspected_since)
         });
         let Some(suspected_since) = noted else { return Advice::GiveUp };
         let mut graph = self.follow_waits(waiter).await;
-        let advice = judge(&graph, waiter, &blockers);
+        let advice = choose_advice(&graph, waiter, &blockers);
         if advice == Advice::Wait {
             return advice;
         }
         let since = suspected_since.unwrap_or_else(Instant::now);
         graph.retain(|_, waiter| waiter.age < since.elapsed());
-        if advice == Advice::GiveUp && judge(&graph, waiter, &blockers) != advice {
-            self.registry().update(waiter, |standing| {
-                standing.waits.entry(writer).and_modify(|wait| wait.suspected_since = Some(since));
+        if advice == Advice::GiveUp && choose_advice(&graph, waiter, &blockers) != advice {
+            self.registry().update(waiter, |active| {
+                active.waits.entry(writer).and_modify(|wait| wait.suspected_since = Some(since));
             });
             return Advice::AskAgainSoon;
         }
@@ -59,7 +59,7 @@ impl Coordinator {
     }
 
     pub(super) fn stop_waiting(&self, waiter: TransactionId, writer: Option<u64>) {
-        self.registry().update(waiter, |standing| standing.waits.remove(&writer));
+        self.registry().update(waiter, |active| active.waits.remove(&writer));
     }
 
     async fn follow_waits(&self, start: TransactionId) -> Graph {
@@ -88,20 +88,22 @@ impl Coordinator {
         if self.host().node == gateway.into() {
             return self.registry().waiters(ids);
         }
-        let reply = self.host().call(gateway.into(), Service::Coordinator, &Question::Waits(ids.to_vec()));
-        timeout(GATEWAY_PATIENCE, reply).await.ok().and_then(Result::ok).unwrap_or_default()
+        let reply =
+            self.host().call(gateway.into(), Service::Coordinator, &GatewayRequest::Waits(ids.to_vec()));
+        timeout(GATEWAY_TIMEOUT, reply).await.ok().and_then(Result::ok).unwrap_or_default()
     }
 }
 
 /// A cycle through a barrier is broken by letting that waiter pass. Any other is broken by its cheapest
 /// member: a light transaction before a heavy one, and then the youngest.
-fn judge(graph: &Graph, waiter: TransactionId, blockers: &[Blocker]) -> Advice {
-    let worth = |id: TransactionId| graph.get(&id).map(|waiter| (waiter.heavy, Reverse((waiter.birth, id))));
+fn choose_advice(graph: &Graph, waiter: TransactionId, blockers: &[Blocker]) -> Advice {
+    let cost =
+        |id: TransactionId| graph.get(&id).map(|waiter| (waiter.heavy, Reverse((waiter.start_order, id))));
     let barriers = blockers.iter().filter(|blocker| blocker.barrier);
-    let dearer = |blocker: &Blocker| !blocker.barrier && worth(blocker.transaction) >= worth(waiter);
+    let is_costlier = |blocker: &Blocker| !blocker.barrier && cost(blocker.transaction) >= cost(waiter);
     if leads_to(graph, barriers, waiter, |_| true) {
         Advice::PassBarriers
-    } else if leads_to(graph, blockers.iter(), waiter, dearer) {
+    } else if leads_to(graph, blockers.iter(), waiter, is_costlier) {
         Advice::GiveUp
     } else {
         Advice::Wait
@@ -129,17 +131,17 @@ mod tests {
     use understudy_placement::Incarnation;
 
     use super::*;
-    use crate::protocol::Turn;
+    use crate::protocol::LockOrder;
 
     /// Each transaction, oldest first, as (heavy, whom it waits for, at a barrier).
     fn advice(waits: &[(bool, u64, bool)]) -> Vec<Advice> {
         let id = |sequence| TransactionId { gateway: GatewayId(0), incarnation: Incarnation(1), sequence };
         let waiter = |(sequence, &(heavy, on, barrier))| {
             let blockers = vec![Blocker { transaction: id(on), barrier }];
-            (id(sequence), Waiter { heavy, birth: Turn(sequence), blockers, age: Duration::ZERO })
+            (id(sequence), Waiter { heavy, start_order: LockOrder(sequence), blockers, age: Duration::ZERO })
         };
         let graph: Graph = (0..).zip(waits).map(waiter).collect();
-        graph.iter().map(|(&id, waiter)| judge(&graph, id, &waiter.blockers)).collect()
+        graph.iter().map(|(&id, waiter)| choose_advice(&graph, id, &waiter.blockers)).collect()
     }
 
     #[test]

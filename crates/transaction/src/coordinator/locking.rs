@@ -20,7 +20,7 @@ use understudy_rows::{Filter, Key, Row, TableId, TableShape};
 
 use super::Transaction;
 use super::borrowing::VersionTest;
-use super::reading::Spread;
+use super::reading::KeysBySlice;
 use crate::Result;
 use crate::protocol::{Answer, KeyLock, LockMode, Range, RangeRequest, Request, RequestNumber, is_narrow};
 use crate::router::unexpected;
@@ -60,7 +60,7 @@ impl Transaction {
         if self.buffer.is_full() {
             self.flush().await?;
         }
-        self.settle_loans_of(table.id, keys).await?;
+        self.confirm_loans_of(table.id, keys).await?;
         self.declare_reads(&[table.id]).await?;
         let mut locked = self.take_locks(table, keys, succeeds_on.is_some()).await?;
         if !locked.possible_versions.is_empty()
@@ -81,15 +81,15 @@ impl Transaction {
         keys: &[Key],
         may_borrow: bool,
     ) -> Result<LockedRows> {
-        let spread = Spread::new(&self.coordinator.council().map().layout, table, keys);
+        let keys_by_slice = KeysBySlice::new(&self.coordinator.council().map().layout, table, keys);
         let mut locked = LockedRows { rows: vec![None; keys.len()], ..LockedRows::default() };
         let mut newest = None;
-        for (slice, answer) in self.queue_for(table, &spread, may_borrow).await? {
+        for (slice, answer) in self.queue_for(table, &keys_by_slice, may_borrow).await? {
             let Answer::Locked { rows, changed_by, borrowed, mut earlier_versions } = answer else {
                 return Err(unexpected(answer));
             };
             if borrowed {
-                let positions = spread.positions_of(slice);
+                let positions = keys_by_slice.positions_of(slice);
                 locked.borrowed.extend(positions);
                 let uncommitted = BTreeSet::from_iter(earlier_versions.iter().map(|(nth, _)| *nth));
                 if self.coordinator.host().planted(Bug::TrustLenders) {
@@ -99,7 +99,7 @@ impl Transaction {
                 let versions = earlier_versions.into_iter().chain(latest);
                 locked.possible_versions.extend(versions.map(|(nth, row)| (positions[nth], row)));
             }
-            spread.place(slice, rows, &mut locked.rows);
+            keys_by_slice.copy_rows(slice, rows, &mut locked.rows);
             newest = newest.max(changed_by);
         }
         if let Some(newest) = newest.filter(|_| !self.private.contains(&table.id)) {
@@ -118,36 +118,43 @@ impl Transaction {
     async fn queue_for(
         &mut self,
         table: &Arc<TableShape>,
-        spread: &Spread<'_>,
+        keys_by_slice: &KeysBySlice<'_>,
         may_borrow: bool,
     ) -> Result<Vec<(SliceId, Answer)>> {
-        self.identify();
-        let (mut times_overtaken, mut met_range) = (0, false);
+        self.ensure_id();
+        let (mut times_out_of_order, mut met_range) = (0, false);
         loop {
-            let (turn, snapshot) = (self.coordinator.next_turn(), self.snapshot);
-            let key_lock =
-                |caller, keys| KeyLock { caller, turn, snapshot, table: table.clone(), keys, may_borrow };
-            let mut requests =
-                self.address(spread.parts(), |caller, keys| Request::LockKeys(key_lock(caller, keys)));
+            let (lock_order, snapshot) = (self.coordinator.next_lock_order(), self.snapshot);
+            let key_lock = |caller, keys| KeyLock {
+                caller,
+                lock_order,
+                snapshot,
+                table: table.clone(),
+                keys,
+                may_borrow,
+            };
+            let mut requests = self.make_requests(keys_by_slice.parts(), |caller, keys| {
+                Request::LockKeys(key_lock(caller, keys))
+            });
             let call =
                 requests.values_mut().find_map(Request::caller).expect("there are keys to lock").number;
             self.open_call = Some((call, requests.keys().copied().collect()));
-            let answers = self.insist(requests).await?;
+            let answers = self.send_until_granted(requests).await?;
             match answers.last() {
-                Some(&(_, Answer::Overtaken(by))) => {
-                    probe!("transaction: a lock call arrives out of turn");
-                    times_overtaken += 1;
+                Some(&(_, Answer::OutOfOrder(by))) => {
+                    probe!("transaction: a lock call arrives out of order");
+                    times_out_of_order += 1;
                     self.release_open_call().await?;
-                    self.coordinator.overtaken_by(by, times_overtaken);
+                    self.coordinator.advance_lock_order_past(by, times_out_of_order);
                 }
                 Some(&(slice, Answer::Obstructed)) => {
                     probe!("transaction: a lock call waits for a range");
                     met_range = true;
                     self.release_open_call().await?;
-                    let part = spread.parts().filter(|(other, _)| *other == slice);
+                    let part = keys_by_slice.parts().filter(|(other, _)| *other == slice);
                     let requests =
-                        self.address(part, |caller, keys| Request::AwaitKeys(key_lock(caller, keys)));
-                    self.insist(requests).await?;
+                        self.make_requests(part, |caller, keys| Request::AwaitKeys(key_lock(caller, keys)));
+                    self.send_until_granted(requests).await?;
                 }
                 _ => {
                     self.open_call = None;
@@ -175,11 +182,12 @@ impl Transaction {
         if map_version == self.locks_confirmed {
             return Ok(());
         }
-        let locked = self.slices.iter().filter(|(_, touched)| touched.acknowledged > NO_CALL);
+        let locked = self.slices.iter().filter(|(_, progress)| progress.acknowledged > NO_CALL);
         let locked: Vec<_> = locked.map(|(&slice, _)| (slice, ())).collect();
         if !locked.is_empty() {
-            let requests = self.address(locked, |caller, ()| Request::Release { caller, call: NO_CALL });
-            self.insist(requests).await?;
+            let requests =
+                self.make_requests(locked, |caller, ()| Request::Release { caller, call: NO_CALL });
+            self.send_until_granted(requests).await?;
         }
         self.locks_confirmed = map_version;
         Ok(())
@@ -188,8 +196,8 @@ impl Transaction {
     pub(super) async fn release_open_call(&mut self) -> Result<()> {
         let Some((call, slices)) = self.open_call.clone() else { return Ok(()) };
         let slices = slices.into_iter().map(|slice| (slice, ()));
-        let requests = self.address(slices, |caller, ()| Request::Release { caller, call });
-        self.insist(requests).await?;
+        let requests = self.make_requests(slices, |caller, ()| Request::Release { caller, call });
+        self.send_until_granted(requests).await?;
         self.open_call = None;
         Ok(())
     }
@@ -208,12 +216,12 @@ impl Transaction {
         if self.is_guarded(table.id, filter, mode) || (mode == LockMode::Shared && !self.may_lock(table.id)) {
             return Ok(());
         }
-        let id = self.identify();
-        self.coordinator.registry().update(id, |standing| standing.heavy |= !is_narrow(filter, table));
+        let id = self.ensure_id();
+        self.coordinator.registry().update(id, |active| active.heavy |= !is_narrow(filter, table));
         let slices = self.coordinator.council().map().layout.slices_for_filter(table, filter);
-        let (call, turn) = (self.next_request(), self.coordinator.next_turn());
+        let (call, lock_order) = (self.next_request(), self.coordinator.next_lock_order());
         self.open_call = Some((call, slices.clone()));
-        let range = |firm| Range { call, turn, filter: filter.clone(), mode, firm };
+        let range = |blocks_all| Range { call, lock_order, filter: filter.clone(), mode, blocks_all };
         for round in 0_u64.. {
             let requests = self.range_requests(table, &slices, range(true));
             if self.try_once(requests).await? {
@@ -221,7 +229,7 @@ impl Transaction {
             }
             probe!("transaction: a range waits behind barriers");
             let requests = self.range_requests(table, &slices, range(false));
-            self.insist(requests).await?;
+            self.send_until_granted(requests).await?;
             if round > 0 {
                 // Two old transactions pass each other's barriers, and could collide in step for ever.
                 sleep(Duration::from_millis(self.coordinator.host().random() % round.min(50))).await;
@@ -239,7 +247,7 @@ impl Transaction {
         slices: &[SliceId],
         range: Range,
     ) -> BTreeMap<SliceId, Request> {
-        self.address(slices.iter().map(|&slice| (slice, range.clone())), |caller, range| {
+        self.make_requests(slices.iter().map(|&slice| (slice, range.clone())), |caller, range| {
             Request::LockRange(RangeRequest { caller, table: table.clone(), range })
         })
     }

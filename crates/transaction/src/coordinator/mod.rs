@@ -8,13 +8,13 @@ mod borrowing;
 mod buffer;
 mod catalog;
 mod commit;
+mod completion;
 mod deadlock;
-mod ending;
 mod locking;
+mod phase;
 mod reading;
 mod registry;
 mod sizes;
-mod stage;
 mod transaction;
 mod writing;
 
@@ -39,16 +39,16 @@ pub use transaction::{Audience, Transaction};
 pub use writing::Savepoint;
 
 use crate::Result;
-use crate::protocol::{Fate, Question, Turn};
+use crate::protocol::{GatewayRequest, LockOrder, Visibility};
 use crate::router::Router;
 use registry::Registry;
 use sizes::Sizes;
 
 /// How far a call that was overtaken moves its gateway's turns, for each time that it has been.
-const TURNS_AHEAD: u64 = 256;
+const LOCK_ORDER_STEP: u64 = 256;
 
 /// How long another gateway's reader is kept waiting for news of a commit, before it is told to ask again.
-const NEWS_PATIENCE: Duration = Duration::from_millis(100);
+const COMMIT_UPDATE_TIMEOUT: Duration = Duration::from_millis(100);
 
 /// Runs one gateway's transactions. Clones share everything.
 #[derive(Clone)]
@@ -59,7 +59,7 @@ struct Shared {
     registry: Mutex<Registry>,
     sizes: Sizes,
     newest_timestamp: AtomicU64,
-    last_turn: AtomicU64,
+    last_lock_order: AtomicU64,
 }
 
 impl Coordinator {
@@ -71,10 +71,10 @@ impl Coordinator {
             registry: Mutex::new(Registry::new(gateway, incarnation)),
             sizes: Sizes::default(),
             newest_timestamp: AtomicU64::default(),
-            last_turn: AtomicU64::default(),
+            last_lock_order: AtomicU64::default(),
         }));
         host.answer_pings();
-        host.spawn(coordinator.clone().finish_earlier_runs(gateway, incarnation));
+        host.spawn(coordinator.clone().finish_earlier_incarnations(gateway, incarnation));
         let serving = coordinator.clone();
         host.network.serve(
             Service::Coordinator,
@@ -124,35 +124,38 @@ impl Coordinator {
         self.0.registry.lock()
     }
 
-    async fn answer(&self, question: Question) -> Bytes {
+    async fn answer(&self, question: GatewayRequest) -> Bytes {
         match question {
-            Question::Fates(transactions, snapshot) => {
-                codec::encode(&self.fates(&transactions, snapshot).await)
+            GatewayRequest::Visibilities(transactions, snapshot) => {
+                codec::encode(&self.visibilities(&transactions, snapshot).await)
             }
-            Question::LastRead { incarnation, resources, except } => {
+            GatewayRequest::LastRead { incarnation, resources, except } => {
                 codec::encode(&self.last_read_here(incarnation, &resources, except).await)
             }
-            Question::Waits(transactions) => codec::encode(&self.registry().waiters(&transactions)),
-            Question::Enlist { transaction, statement, slices, rows } => {
+            GatewayRequest::Waits(transactions) => codec::encode(&self.registry().waiters(&transactions)),
+            GatewayRequest::Enlist { transaction, statement, slices, rows } => {
                 codec::encode(&self.registry().enlist(transaction, statement, slices, rows))
             }
-            Question::Blocked { transaction, writer, blockers } => {
+            GatewayRequest::Blocked { transaction, writer, blockers } => {
                 codec::encode(&self.advise(transaction, Some(writer), blockers).await)
             }
         }
     }
 
-    async fn fates(&self, transactions: &[TransactionId], snapshot: Timestamp) -> Vec<Fate> {
+    async fn visibilities(&self, transactions: &[TransactionId], snapshot: Timestamp) -> Vec<Visibility> {
         let look = || -> Vec<_> {
             let registry = self.registry();
-            transactions.iter().map(|&id| registry.fate(self.council(), id, snapshot)).collect()
+            transactions.iter().map(|&id| registry.visibility(self.council(), id, snapshot)).collect()
         };
-        let mut fates = look();
-        if fates.contains(&None) {
-            _ = timeout(NEWS_PATIENCE, self.timestamp()).await;
-            fates = look();
+        let mut visibilities = look();
+        if visibilities.contains(&None) {
+            _ = timeout(COMMIT_UPDATE_TIMEOUT, self.timestamp()).await;
+            visibilities = look();
         }
-        fates.into_iter().map(|fate| fate.unwrap_or(Fate::Stamping)).collect()
+        visibilities
+            .into_iter()
+            .map(|visibility| visibility.unwrap_or(Visibility::AwaitingTimestamp))
+            .collect()
     }
 
     async fn timestamp(&self) -> Result<Timestamp> {
@@ -162,7 +165,7 @@ impl Coordinator {
     async fn timestamp_for_changes(&self, tables: Vec<TableId>) -> Result<Timestamp> {
         let timestamp = self.council().timestamp_for_changes(tables).await?.timestamp;
         self.0.newest_timestamp.fetch_max(timestamp.0, Ordering::Relaxed);
-        self.0.last_turn.fetch_max(timestamp.0, Ordering::Relaxed);
+        self.0.last_lock_order.fetch_max(timestamp.0, Ordering::Relaxed);
         Ok(timestamp)
     }
 
@@ -170,12 +173,12 @@ impl Coordinator {
         Timestamp(self.0.newest_timestamp.load(Ordering::Relaxed))
     }
 
-    fn next_turn(&self) -> Turn {
-        Turn(self.0.last_turn.fetch_add(1, Ordering::Relaxed) + 1)
+    fn next_lock_order(&self) -> LockOrder {
+        LockOrder(self.0.last_lock_order.fetch_add(1, Ordering::Relaxed) + 1)
     }
 
     /// Moves this gateway's turns past another's, and the further the more often the call has lost.
-    fn overtaken_by(&self, turn: Turn, times: u64) {
-        self.0.last_turn.fetch_max(turn.0 + times * TURNS_AHEAD, Ordering::Relaxed);
+    fn advance_lock_order_past(&self, lock_order: LockOrder, times: u64) {
+        self.0.last_lock_order.fetch_max(lock_order.0 + times * LOCK_ORDER_STEP, Ordering::Relaxed);
     }
 }

@@ -65,18 +65,18 @@ impl Reads {
 }
 
 /// Keys dealt out to their slices.
-pub struct Spread<'k> {
+pub struct KeysBySlice<'k> {
     keys: &'k [Key],
     positions: BTreeMap<SliceId, Vec<usize>>,
 }
 
-impl<'k> Spread<'k> {
-    pub fn new(layout: &Layout, table: &TableShape, keys: &'k [Key]) -> Spread<'k> {
+impl<'k> KeysBySlice<'k> {
+    pub fn new(layout: &Layout, table: &TableShape, keys: &'k [Key]) -> KeysBySlice<'k> {
         let mut positions = BTreeMap::<SliceId, Vec<usize>>::new();
         for (position, key) in keys.iter().enumerate() {
             positions.entry(layout.slice_for_key(table, key)).or_default().push(position);
         }
-        Spread { keys, positions }
+        KeysBySlice { keys, positions }
     }
 
     pub fn parts(&self) -> impl Iterator<Item = (SliceId, Vec<Key>)> {
@@ -93,7 +93,7 @@ impl<'k> Spread<'k> {
     }
 
     /// Puts one slice's rows where their keys were.
-    pub fn place(&self, slice: SliceId, found: Vec<Option<Row>>, rows: &mut [Option<Row>]) {
+    pub fn copy_rows(&self, slice: SliceId, found: Vec<Option<Row>>, rows: &mut [Option<Row>]) {
         self.positions[&slice].iter().zip(found).for_each(|(&position, row)| rows[position] = row);
     }
 }
@@ -108,19 +108,19 @@ impl Transaction {
         {
             return self.lock(table, keys).await;
         }
-        self.settle_loans_of(table.id, keys).await?;
+        self.confirm_loans_of(table.id, keys).await?;
         if let Some(rows) = self.buffer.all_of(table.id, keys) {
             return Ok(rows);
         }
         let view = self.view_before(self.statement.next(), &[table.id]).await?;
         keys.iter().for_each(|key| self.note_read(table, &Filter::for_key(table, key)));
-        let spread = Spread::new(&self.coordinator.council().map().layout, table, keys);
+        let keys_by_slice = KeysBySlice::new(&self.coordinator.council().map().layout, table, keys);
         let get = |(slice, keys)| (slice, Request::Get { view: view.clone(), table: table.clone(), keys });
-        let requests = spread.parts().map(get).collect();
+        let requests = keys_by_slice.parts().map(get).collect();
         let mut rows = vec![None; keys.len()];
         for (slice, answer) in self.coordinator.router().gather(&requests).await? {
             let Answer::Found(found) = answer else { return Err(unexpected(answer)) };
-            spread.place(slice, found, &mut rows);
+            keys_by_slice.copy_rows(slice, found, &mut rows);
         }
         self.buffer.overlay(table.id, keys, &mut rows);
         Ok(rows)
@@ -178,7 +178,7 @@ impl Transaction {
     async fn view_before(&mut self, statement: Statement, tables: &[TableId]) -> Result<ReadView> {
         self.prepare_snapshot_for(tables).await?;
         if self.snapshot_is_behind {
-            self.catch_up().await?;
+            self.refresh_snapshot().await?;
         } else if self.map_is_behind {
             // A copy that was deposed before the transaction's writes counted would not show them.
             self.coordinator.timestamp().await?;
@@ -197,7 +197,7 @@ impl Transaction {
     }
 
     /// Makes the snapshot show the newest rows of every locked range.
-    pub(super) async fn catch_up(&mut self) -> Result<()> {
+    pub(super) async fn refresh_snapshot(&mut self) -> Result<()> {
         let now = self.coordinator.timestamp().await?;
         if self.catalog.check_listed(self.coordinator.council(), now).is_ok() {
             self.move_snapshot_or_pin(now).await?;
@@ -230,8 +230,8 @@ impl Transaction {
         old_catalog.into_iter().for_each(|old| self.catalog.committed = old);
         (self.snapshot, self.backdating.snapshot_is_shared) = (to, false);
         if let Some(id) = self.id.filter(|_| self.granted_bulk) {
-            self.coordinator.registry().update(id, |standing| {
-                standing.bulk.iter_mut().for_each(|bulk| bulk.snapshot = to);
+            self.coordinator.registry().update(id, |active| {
+                active.bulk.iter_mut().for_each(|bulk| bulk.snapshot = to);
             });
         }
         Ok(())

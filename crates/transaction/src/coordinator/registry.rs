@@ -2,7 +2,7 @@
 //!
 //! A transaction is entered before its first request leaves, and removed when the gateway has done all that it
 //! will for it. Its stage moves on before the council hears of it, which is what lets a
-//! reader trust [`Fate::Later`].
+//! reader trust [`Visibility::Later`].
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -15,29 +15,29 @@ use understudy_placement::{
     GatewayId, Incarnation, Outcome, SliceId, Statement, Timestamp, TransactionId, Watermark,
 };
 
-use super::stage::Stage;
-use crate::outcomes::{Outcomes, Shown};
-use crate::protocol::{Blocker, Fate, Turn, Waiter};
+use super::phase::Phase;
+use crate::outcomes::{Outcomes, Visible};
+use crate::protocol::{Blocker, LockOrder, Visibility, Waiter};
 
 /// A wait that has not been reported again for this long is over, or its bulk writer is dead.
-const WAIT_LAPSES_AFTER: Duration = Duration::from_secs(5);
+const WAIT_EXPIRY: Duration = Duration::from_secs(5);
 
 /// A reader asks about any that are left out.
-const MOST_LISTED: usize = 4096;
+const MAX_LISTED: usize = 4096;
 
 pub struct Registry {
     gateway: GatewayId,
     incarnation: Incarnation,
     next_sequence: u64,
-    open: BTreeMap<u64, Standing>,
+    open: BTreeMap<u64, ActiveTransaction>,
 }
 
-pub struct Standing {
+pub struct ActiveTransaction {
     pub session: Option<i32>,
-    stage: Stage,
+    phase: Phase,
     /// Made when a borrower first asks.
-    followers: Option<watch::Sender<Stage>>,
-    pub birth: Turn,
+    followers: Option<watch::Sender<Phase>>,
+    pub start_order: LockOrder,
     pub heavy: bool,
     /// By bulk writer, or `None` for the coordinator's own requests.
     pub waits: BTreeMap<Option<u64>, Wait>,
@@ -86,19 +86,19 @@ impl Registry {
         self.open.len()
     }
 
-    pub fn enter(&mut self, birth: Turn, session: Option<i32>) -> TransactionId {
+    pub fn enter(&mut self, start_order: LockOrder, session: Option<i32>) -> TransactionId {
         let sequence = self.next_sequence;
         self.next_sequence += 1;
-        let standing = Standing {
+        let active = ActiveTransaction {
             session,
-            stage: Stage::Open,
+            phase: Phase::Open,
             followers: None,
-            birth,
+            start_order,
             heavy: false,
             waits: BTreeMap::new(),
             bulk: None,
         };
-        self.open.insert(sequence, standing);
+        self.open.insert(sequence, active);
         TransactionId { gateway: self.gateway, incarnation: self.incarnation, sequence }
     }
 
@@ -119,83 +119,91 @@ impl Registry {
         (transaction.gateway, transaction.incarnation) == (self.gateway, self.incarnation)
     }
 
-    fn get(&self, transaction: TransactionId) -> Option<&Standing> {
+    fn get(&self, transaction: TransactionId) -> Option<&ActiveTransaction> {
         self.open.get(&transaction.sequence).filter(|_| self.is_ours(transaction))
     }
 
     pub fn update<T>(
         &mut self,
         transaction: TransactionId,
-        change: impl FnOnce(&mut Standing) -> T,
+        change: impl FnOnce(&mut ActiveTransaction) -> T,
     ) -> Option<T> {
         let ours = self.is_ours(transaction);
         self.open.get_mut(&transaction.sequence).filter(|_| ours).map(change)
     }
 
     /// `None` if a newer timestamp from the council would tell.
-    pub fn fate(&self, council: &Client, transaction: TransactionId, snapshot: Timestamp) -> Option<Fate> {
-        self.get(transaction).map_or(Some(Fate::Unknown), |it| it.stage.fate(council, transaction, snapshot))
+    pub fn visibility(
+        &self,
+        council: &Client,
+        transaction: TransactionId,
+        snapshot: Timestamp,
+    ) -> Option<Visibility> {
+        self.get(transaction)
+            .map_or(Some(Visibility::Unknown), |it| it.phase.visibility(council, transaction, snapshot))
     }
 
     /// For a snapshot that this gateway obtained. A transaction that prepares after this has it for its floor.
     pub fn outcomes(&self, council: &Client, snapshot: Timestamp) -> Outcomes {
-        let shown = |(&sequence, standing): (&u64, &Standing)| {
+        let visible = |(&sequence, active): (&u64, &ActiveTransaction)| {
             let transaction =
                 TransactionId { gateway: self.gateway, incarnation: self.incarnation, sequence };
-            match standing.stage.fate(council, transaction, snapshot)? {
-                Fate::Ended(Outcome::Committed(at)) if at <= snapshot => Some((sequence, Shown::At(at))),
-                Fate::Later | Fate::Ended(_) => Some((sequence, Shown::Never)),
-                Fate::Stamping | Fate::Stamped(_) | Fate::Unknown => None,
+            match active.phase.visibility(council, transaction, snapshot)? {
+                Visibility::Ended(Outcome::Committed(at)) if at <= snapshot => {
+                    Some((sequence, Visible::At(at)))
+                }
+                Visibility::Later | Visibility::Ended(_) => Some((sequence, Visible::Never)),
+                Visibility::AwaitingTimestamp | Visibility::Timestamped(_) | Visibility::Unknown => None,
             }
         };
-        let committing = self.open.iter().filter(|(_, standing)| standing.stage != Stage::Open);
+        let committing = self.open.iter().filter(|(_, active)| active.phase != Phase::Open);
         Outcomes::list(
             (self.gateway, self.incarnation),
             snapshot,
-            committing.filter_map(shown).take(MOST_LISTED),
+            committing.filter_map(visible).take(MAX_LISTED),
         )
     }
 
-    pub fn set_stage(&mut self, transaction: TransactionId, stage: Stage) {
-        self.update(transaction, |standing| {
-            standing.stage = stage;
-            standing.waits.clear();
-            standing.followers.iter().for_each(|followers| _ = followers.send_replace(stage));
+    pub fn set_phase(&mut self, transaction: TransactionId, phase: Phase) {
+        self.update(transaction, |active| {
+            active.phase = phase;
+            active.waits.clear();
+            active.followers.iter().for_each(|followers| _ = followers.send_replace(phase));
         });
     }
 
-    pub fn follow(&mut self, transaction: TransactionId) -> Option<watch::Receiver<Stage>> {
+    pub fn follow(&mut self, transaction: TransactionId) -> Option<watch::Receiver<Phase>> {
         self.update(transaction, |it| {
-            it.followers.get_or_insert_with(|| watch::Sender::new(it.stage)).subscribe()
+            it.followers.get_or_insert_with(|| watch::Sender::new(it.phase)).subscribe()
         })
     }
 
     pub fn waiters(&self, transactions: &[TransactionId]) -> Vec<Option<Waiter>> {
         let waiter = |&transaction: &TransactionId| {
-            let standing = self.get(transaction)?;
-            let waits = standing.waits.values().filter(|wait| wait.reported.elapsed() < WAIT_LAPSES_AFTER);
+            let active = self.get(transaction)?;
+            let waits = active.waits.values().filter(|wait| wait.reported.elapsed() < WAIT_EXPIRY);
             let age = waits.clone().map(|wait| wait.reported.elapsed()).max().unwrap_or_default();
             let blockers = waits.flat_map(|wait| wait.blockers.iter().copied()).collect();
-            Some(Waiter { heavy: standing.heavy, birth: standing.birth, blockers, age })
+            Some(Waiter { heavy: active.heavy, start_order: active.start_order, blockers, age })
         };
         transactions.iter().map(waiter).collect()
     }
 
     pub fn open_transactions(&self) -> Vec<OpenTransaction> {
-        let describe = |(&sequence, standing): (&u64, &Standing)| {
-            let waits = standing.waits.values().filter(|wait| wait.reported.elapsed() < WAIT_LAPSES_AFTER);
+        let describe = |(&sequence, active): (&u64, &ActiveTransaction)| {
+            let waits = active.waits.values().filter(|wait| wait.reported.elapsed() < WAIT_EXPIRY);
             OpenTransaction {
                 id: TransactionId { gateway: self.gateway, incarnation: self.incarnation, sequence },
-                session: standing.session,
-                is_heavy: standing.heavy,
-                is_committing: !matches!(standing.stage, Stage::Open | Stage::Preparing),
-                bulk_rows: standing.bulk.as_ref().map(|bulk| bulk.rows),
+                session: active.session,
+                is_heavy: active.heavy,
+                is_committing: !matches!(active.phase, Phase::Open | Phase::Preparing),
+                bulk_rows: active.bulk.as_ref().map(|bulk| bulk.rows),
                 blockers: waits.flat_map(|wait| &wait.blockers).map(|blocker| blocker.transaction).collect(),
             }
         };
         self.open
             .iter()
-            .filter(|(_, standing)| !matches!(standing.stage, Stage::Ended(_)))
+            .filter(|(_, active)| !matches!(active.phase, Phase::Ended(_)))
             .map(describe)
             .collect()
     }
@@ -208,8 +216,8 @@ impl Registry {
         slices: Vec<SliceId>,
         rows: u64,
     ) -> Option<Timestamp> {
-        self.update(transaction, |standing| {
-            let bulk = standing.bulk.as_mut().filter(|bulk| bulk.first <= statement)?;
+        self.update(transaction, |active| {
+            let bulk = active.bulk.as_mut().filter(|bulk| bulk.first <= statement)?;
             for slice in slices {
                 let last = bulk.enlisted.entry(slice).or_default();
                 *last = statement.max(*last);

@@ -18,13 +18,13 @@ use super::borrowing::Loans;
 use super::buffer::Buffer;
 use super::reading::Reads;
 use super::{Catalog, Coordinator};
-use crate::protocol::{Advice, Answer, Caller, LockMode, Request, RequestNumber, Turn};
+use crate::protocol::{Advice, Answer, Caller, LockMode, LockOrder, Request, RequestNumber};
 use crate::{Result, TransactionError};
 
 /// A request that is kept waiting reports back, which starts a search for deadlock. It does so less and less
 /// often, or a long queue would spend more on reporting than on moving.
-const FIRST_PATIENCE: Duration = Duration::from_millis(100);
-const LONGEST_PATIENCE: Duration = Duration::from_secs(1);
+const MIN_WAIT_TIMEOUT: Duration = Duration::from_millis(100);
+const MAX_WAIT_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// One transaction, rolled back if dropped. Any of its futures may be dropped half way; after that, or after
 /// an error, roll back: wholly, or to a savepoint.
@@ -32,7 +32,7 @@ pub struct Transaction {
     pub(super) coordinator: Coordinator,
     /// Given when it first locks or writes, and taken by whatever ends it.
     pub(super) id: Option<TransactionId>,
-    pub(super) birth: Turn,
+    pub(super) start_order: LockOrder,
     pub(super) session: Option<i32>,
 
     pub(super) snapshot: Timestamp,
@@ -56,7 +56,7 @@ pub struct Transaction {
     pub(super) statement_began: Statement,
     pub(super) buffer: Buffer,
     pub(super) loans: Loans,
-    pub(super) slices: BTreeMap<SliceId, Touched>,
+    pub(super) slices: BTreeMap<SliceId, SliceProgress>,
     /// Under which map it last knew that it had lost no lock.
     pub(super) locks_confirmed: MapVersion,
     last_request: RequestNumber,
@@ -88,7 +88,7 @@ pub enum Audience {
 
 /// A slice that may hold the transaction's locks or rows.
 #[derive(Default)]
-pub(super) struct Touched {
+pub(super) struct SliceProgress {
     pub acknowledged: RequestNumber,
     /// No rows of a later statement were sent to it.
     pub written_upto: Option<Statement>,
@@ -101,7 +101,7 @@ impl Transaction {
             coordinator,
             id: None,
             session: None,
-            birth: Turn::default(),
+            start_order: LockOrder::default(),
             snapshot: Timestamp::default(),
             hold: None,
             snapshot_is_behind: false,
@@ -146,7 +146,7 @@ impl Transaction {
         }
         // A statement that follows `LOCK TABLE` is best planned under the catalog that it will run in.
         if self.snapshot_is_behind && self.reads.is_empty() {
-            Box::pin(self.catch_up()).await?;
+            Box::pin(self.refresh_snapshot()).await?;
         }
         self.statement_began = self.advance_statement();
         Ok(())
@@ -226,10 +226,10 @@ impl Transaction {
         self.statement
     }
 
-    pub(super) fn identify(&mut self) -> TransactionId {
+    pub(super) fn ensure_id(&mut self) -> TransactionId {
         *self.id.get_or_insert_with(|| {
-            self.birth = self.coordinator.next_turn();
-            self.coordinator.registry().enter(self.birth, self.session)
+            self.start_order = self.coordinator.next_lock_order();
+            self.coordinator.registry().enter(self.start_order, self.session)
         })
     }
 
@@ -239,18 +239,24 @@ impl Transaction {
     }
 
     /// Makes a request for each slice, all with one new number.
-    pub(super) fn address<T>(
+    pub(super) fn make_requests<T>(
         &mut self,
         parts: impl IntoIterator<Item = (SliceId, T)>,
         request: impl Fn(Caller, T) -> Request,
     ) -> BTreeMap<SliceId, Request> {
-        let (transaction, number) = (self.identify(), self.next_request());
+        let (transaction, number) = (self.ensure_id(), self.next_request());
         let addressed = |(slice, part)| {
             let after = self.slices.entry(slice).or_default().acknowledged;
             (
                 slice,
                 request(
-                    Caller { transaction, number, after, birth: self.birth, patience: FIRST_PATIENCE },
+                    Caller {
+                        transaction,
+                        number,
+                        after,
+                        start_order: self.start_order,
+                        max_wait: MIN_WAIT_TIMEOUT,
+                    },
                     part,
                 ),
             )
@@ -260,13 +266,13 @@ impl Transaction {
 
     /// Sends the requests until none is still waiting for another transaction, and gives the answers. An answer
     /// that tells a lock call to give way ends it early, and comes last.
-    pub(super) async fn insist(
+    pub(super) async fn send_until_granted(
         &mut self,
         mut requests: BTreeMap<SliceId, Request>,
     ) -> Result<Vec<(SliceId, Answer)>> {
-        let (id, coordinator) = (self.identify(), self.coordinator.clone());
+        let (id, coordinator) = (self.ensure_id(), self.coordinator.clone());
         let mut answered = Vec::with_capacity(requests.len());
-        let (mut waiting, mut patience) = (None, FIRST_PATIENCE);
+        let (mut waiting, mut max_wait) = (None, MIN_WAIT_TIMEOUT);
         let began = Instant::now();
         loop {
             let (round_began, mut blockers, mut gives_way) = (answered.len(), Vec::new(), false);
@@ -275,7 +281,7 @@ impl Transaction {
                 match answer? {
                     Answer::Waiting(more) => blockers.extend(more),
                     answer => {
-                        gives_way = matches!(answer, Answer::Overtaken(_) | Answer::Obstructed);
+                        gives_way = matches!(answer, Answer::OutOfOrder(_) | Answer::Obstructed);
                         answered.push((slice, answer));
                     }
                 }
@@ -296,14 +302,14 @@ impl Transaction {
             }
             waiting.get_or_insert_with(|| Waiting(&coordinator, id));
             match coordinator.advise(id, None, blockers).await {
-                Advice::Wait => patience = LONGEST_PATIENCE.min(2 * patience),
-                Advice::AskAgainSoon => patience = FIRST_PATIENCE,
+                Advice::Wait => max_wait = MAX_WAIT_TIMEOUT.min(2 * max_wait),
+                Advice::AskAgainSoon => max_wait = MIN_WAIT_TIMEOUT,
                 Advice::GiveUp => return Err(TransactionError::Deadlock),
-                Advice::PassBarriers => self.birth = Turn::default(),
+                Advice::PassBarriers => self.start_order = LockOrder::default(),
             }
-            patience = time_left.map_or(patience, |left| left.clamp(FIRST_PATIENCE, patience));
+            max_wait = time_left.map_or(max_wait, |left| left.clamp(MIN_WAIT_TIMEOUT, max_wait));
             for caller in requests.values_mut().filter_map(Request::caller) {
-                (caller.birth, caller.patience) = (self.birth, patience);
+                (caller.start_order, caller.max_wait) = (self.start_order, max_wait);
             }
         }
     }

@@ -46,7 +46,7 @@ impl Transaction {
         self.reads_lock |= self.wrote_shared;
         self.backdating.wrote_in_bulk = true;
         if self.snapshot_is_behind || self.backdating.is_pinned {
-            self.catch_up().await?;
+            self.refresh_snapshot().await?;
         }
         self.coordinator.forget_size(table.id);
         Ok(self.open_grant(table.clone(), false))
@@ -58,13 +58,13 @@ impl Transaction {
     }
 
     fn open_grant(&mut self, table: Arc<TableShape>, once_only: bool) -> BulkGrant {
-        let (transaction, statement) = (self.identify(), self.advance_statement());
+        let (transaction, statement) = (self.ensure_id(), self.advance_statement());
         self.advance_statement();
         self.granted_bulk = true;
-        self.coordinator.registry().update(transaction, |standing| {
-            standing.heavy = true;
+        self.coordinator.registry().update(transaction, |active| {
+            active.heavy = true;
             let enlisted = BTreeMap::new();
-            standing.bulk.get_or_insert(BulkStatement {
+            active.bulk.get_or_insert(BulkStatement {
                 first: statement,
                 snapshot: self.snapshot,
                 enlisted,
@@ -72,16 +72,16 @@ impl Transaction {
             });
         });
         let map_version = self.coordinator.council().map().version;
-        let Transaction { birth, lock_timeout, .. } = *self;
-        BulkGrant { table, once_only, transaction, statement, birth, map_version, lock_timeout }
+        let Transaction { start_order, lock_timeout, .. } = *self;
+        BulkGrant { table, once_only, transaction, statement, start_order, map_version, lock_timeout }
     }
 
     /// Refuses further bulk writers, and learns where those so far have sent rows.
     pub(super) fn close_grants(&mut self) {
         let Some(id) = self.id.filter(|_| std::mem::take(&mut self.granted_bulk)) else { return };
-        let bulk = self.coordinator.registry().update(id, |standing| {
-            standing.waits.clear();
-            standing.bulk.take()
+        let bulk = self.coordinator.registry().update(id, |active| {
+            active.waits.clear();
+            active.bulk.take()
         });
         for (slice, statement) in bulk.flatten().into_iter().flat_map(|bulk| bulk.enlisted) {
             self.note_rows_sent(slice, statement);
@@ -107,8 +107,8 @@ impl Transaction {
         // If this is cut short, the rollback must go there too, and so make a late copy of this request stale.
         slices.iter().for_each(|&slice| self.note_rows_sent(slice, from));
         let slices = slices.iter().map(|&slice| (slice, ()));
-        let requests = self.address(slices, |caller, ()| Request::Undo { caller, from, next });
-        self.insist(requests).await?;
+        let requests = self.make_requests(slices, |caller, ()| Request::Undo { caller, from, next });
+        self.send_until_granted(requests).await?;
         Ok(self.open_grant(grant.table.clone(), grant.once_only))
     }
 
@@ -130,12 +130,12 @@ impl Transaction {
         let from = self.doubtful_from.map_or(from, |doubtful| doubtful.min(from));
         self.doubtful_from = Some(from);
         let next = self.advance_statement();
-        let written = self.slices.iter().filter(|(_, touched)| touched.written_upto >= Some(from));
+        let written = self.slices.iter().filter(|(_, progress)| progress.written_upto >= Some(from));
         let written: Vec<_> = written.map(|(&slice, _)| (slice, ())).collect();
         if !written.is_empty() {
             self.map_is_behind = true;
-            let requests = self.address(written, |caller, ()| Request::Undo { caller, from, next });
-            self.insist(requests).await?;
+            let requests = self.make_requests(written, |caller, ()| Request::Undo { caller, from, next });
+            self.send_until_granted(requests).await?;
         }
         self.doubtful_from = None;
         self.release_open_call().await
@@ -147,17 +147,17 @@ impl Transaction {
     }
 
     pub(super) fn has_sent_rows(&self) -> bool {
-        self.slices.values().any(|touched| touched.written_upto.is_some())
+        self.slices.values().any(|progress| progress.written_upto.is_some())
     }
 
     fn note_rows_sent(&mut self, slice: SliceId, statement: Statement) {
-        let touched = self.slices.entry(slice).or_default();
-        touched.written_upto = touched.written_upto.max(Some(statement));
+        let progress = self.slices.entry(slice).or_default();
+        progress.written_upto = progress.written_upto.max(Some(statement));
         self.map_is_behind = true;
     }
 
     pub(super) async fn flush(&mut self) -> Result<()> {
-        Box::pin(self.settle_loans()).await?;
+        Box::pin(self.confirm_loans()).await?;
         let edits = self.buffered_edits()?;
         if edits.is_empty() {
             return Ok(());
@@ -188,10 +188,10 @@ impl Transaction {
             let loans = loans.remove(&slice).unwrap_or_default();
             (slice, (edits, loans, read_sets.remove(&slice).map(|tables| ReadSet { snapshot, tables })))
         });
-        let requests = self.address(parts, |caller, (edits, loans, read_set)| {
+        let requests = self.make_requests(parts, |caller, (edits, loans, read_set)| {
             Request::Write(WriteRequest { caller, edits, prepare, loans, read_set })
         });
-        let answers = self.insist(requests).await?;
+        let answers = self.send_until_granted(requests).await?;
         (self.buffer, self.doubtful_from) = (Buffer::default(), None);
         self.advance_statement();
         Ok(answers)

@@ -9,8 +9,8 @@ use std::collections::BTreeMap;
 use understudy_host::probe;
 use understudy_placement::{Epoch, TransactionId};
 
-use super::visit::Visit;
-use super::{Chore, Participant};
+use super::slice_request::SliceRequest;
+use super::{BackgroundJob, Participant};
 use crate::{Result, TransactionError};
 
 /// A write looks at the whole worker's usage only once its transaction has this share of the budget in one slice.
@@ -25,7 +25,7 @@ pub struct UndoUsage {
 
 impl UndoUsage {
     /// The transaction that must go, if any.
-    pub fn culprit(&self, budget: u64) -> Option<TransactionId> {
+    pub fn victim(&self, budget: u64) -> Option<TransactionId> {
         let (&largest, &bytes) = self.by_transaction.iter().max_by_key(|(_, bytes)| **bytes)?;
         let open_bytes: u64 = self.by_transaction.values().sum();
         (open_bytes > budget || (self.total_bytes > budget && 2 * bytes > self.total_bytes))
@@ -49,22 +49,24 @@ impl Participant {
 
     /// Rolls back the transaction that has filled the budget, if there is one, and names it.
     pub fn enforce_undo_budget(&self) -> Option<TransactionId> {
-        let culprit = self.undo_usage().culprit(self.0.budgets.undo_bytes)?;
+        let victim = self.undo_usage().victim(self.0.budgets.undo_bytes)?;
         probe!("transaction: the undo budget is full");
         for slice in self.0.fallback.copies().map(|copy| copy.slice()) {
-            self.once_at_a_time(Chore::Settle(slice, culprit), |participant| async move {
+            self.spawn_unless_running(BackgroundJob::Resolve(slice, victim), |participant| async move {
                 // This fails on a standby, whose primary has a budget of its own to keep.
-                if let Ok(visit) = participant.visit(slice, Epoch::default()).await {
-                    _ = visit.evict(culprit, TransactionError::UndoBudget(participant.0.member.worker)).await;
+                if let Ok(slice_request) = participant.slice_request(slice, Epoch::default()).await {
+                    _ = slice_request
+                        .abort_unprepared(victim, TransactionError::UndoBudget(participant.0.member.worker))
+                        .await;
                 }
             });
         }
-        Some(culprit)
+        Some(victim)
     }
 
     /// Fails a transaction whose latest write has filled the budget.
-    pub(super) fn charge(&self, visit: &Visit<'_>, transaction: TransactionId) -> Result<()> {
-        let bytes = visit.copy.inspect().rows.undo_bytes_of(transaction);
+    pub(super) fn charge(&self, slice_request: &SliceRequest<'_>, transaction: TransactionId) -> Result<()> {
+        let bytes = slice_request.copy.inspect().rows.undo_bytes_of(transaction);
         if bytes > self.0.budgets.undo_bytes / NOTICEABLE_SHARE
             && self.enforce_undo_budget() == Some(transaction)
         {

@@ -20,18 +20,18 @@ use understudy_rows::{Filter, TableShape, value_at};
 use understudy_storage::{Attempt, BulkAction, StorageError, Write};
 
 use super::SliceState;
+use super::slice_request::{Blocked, SliceRequest, StepResult};
 use super::state::Step;
-use super::visit::{Blocked, Tried, Visit};
 use crate::bulk::columns_of;
 use crate::protocol::{Answer, Blocker, BulkRequest, RequestNumber};
 use crate::{Result, TransactionError};
 
 /// Longer than a small request's, because a batch that is asked for again is built again.
-const BULK_PATIENCE: Duration = Duration::from_secs(1);
+const MAX_BULK_TIMEOUT: Duration = Duration::from_secs(1);
 /// One that is cheap to build reports its wait as soon as a small request does, since it may be in a deadlock.
-const LEAST_BULK_PATIENCE: Duration = Duration::from_millis(100);
+const MIN_BULK_TIMEOUT: Duration = Duration::from_millis(100);
 const WAITING_PER_BUILDING: u32 = 10;
-const SHIPPING_PATIENCE: Duration = Duration::from_secs(60);
+const SHIPPING_TIMEOUT: Duration = Duration::from_secs(60);
 /// A smaller batch may use the disk as far as a small transaction may.
 const LARGE_BATCH_BYTES: usize = 32 << 10;
 
@@ -45,7 +45,7 @@ struct Footprint {
     enters: BTreeMap<(TransactionId, RequestNumber), (Filter, Option<bool>)>,
 }
 
-impl Visit<'_> {
+impl SliceRequest<'_> {
     pub async fn write_bulk(&self, request: BulkRequest) -> Result<Answer> {
         let logged = {
             let state = self.primary()?;
@@ -63,8 +63,8 @@ impl Visit<'_> {
     }
 
     fn already_logged(&self, state: &SliceState, request: &BulkRequest) -> Result<Option<u64>> {
-        state.ledger.require_live(self.slice, request.transaction)?;
-        let Some(record) = state.ledger.open.get(&request.transaction) else { return Ok(None) };
+        state.transactions.require_live(self.slice, request.transaction)?;
+        let Some(record) = state.transactions.open.get(&request.transaction) else { return Ok(None) };
         if record.prepared.is_some() || request.statement < record.first_live_statement {
             probe!("transaction: a batch outlives its statement");
             return Err(TransactionError::Cancelled);
@@ -82,7 +82,7 @@ impl Visit<'_> {
         if request.action != BulkAction::Delete && request.rows.len() >= LARGE_BATCH_BYTES {
             self.room_for(request.rows.len() as u64).await?;
         }
-        if !self.await_flushes(request.table.id, Instant::now() + BULK_PATIENCE).await? {
+        if !self.await_flushes(request.table.id, Instant::now() + MAX_BULK_TIMEOUT).await? {
             return Ok(Err(Answer::Waiting(Vec::new())));
         }
         let (store, table, rows) =
@@ -99,12 +99,12 @@ impl Visit<'_> {
         let _pinned = self.copy.pin(write.files());
         self.ship(&write.files()).await?;
 
-        let patience = (WAITING_PER_BUILDING * began.elapsed()).clamp(LEAST_BULK_PATIENCE, BULK_PATIENCE);
-        let until = Instant::now() + patience;
+        let max_wait = (WAITING_PER_BUILDING * began.elapsed()).clamp(MIN_BULK_TIMEOUT, MAX_BULK_TIMEOUT);
+        let until = Instant::now() + max_wait;
         loop {
             match self.try_batch(request, &mut write, &mut footprint)? {
-                Tried::Done(logged) => return Ok(Ok(logged)),
-                Tried::Cold => {
+                StepResult::Done(logged) => return Ok(Ok(logged)),
+                StepResult::Cold => {
                     let fetch = move || {
                         footprint.test_ranges();
                         write.fetch().map(|()| (write, footprint))
@@ -112,7 +112,7 @@ impl Visit<'_> {
                     let fetched = self.host().compute_in_bulk(fetch).await;
                     (write, footprint) = fetched.map_err(|error| self.explain(error))?;
                 }
-                Tried::Blocked(blocked) => {
+                StepResult::Blocked(blocked) => {
                     if let Some(waiting) = blocked.wait(until).await {
                         return Ok(Err(waiting));
                     }
@@ -125,10 +125,10 @@ impl Visit<'_> {
         if files.is_empty() {
             return Ok(());
         }
-        match timeout(SHIPPING_PATIENCE, self.copy.ship(files)).await {
+        match timeout(SHIPPING_TIMEOUT, self.copy.ship(files)).await {
             Ok(Ok(())) => Ok(()),
             Ok(Err(FileError::DiskFull(full))) => Err(TransactionError::DiskFull(full.0)),
-            Ok(Err(_)) | Err(_) => Err(self.elsewhere()),
+            Ok(Err(_)) | Err(_) => Err(self.try_other_copy()),
         }
     }
 
@@ -137,17 +137,17 @@ impl Visit<'_> {
         request: &BulkRequest,
         write: &mut Write,
         footprint: &mut Footprint,
-    ) -> Result<Tried<(Ticket, u64)>> {
+    ) -> Result<StepResult<(Ticket, u64)>> {
         let BulkRequest { transaction, batch, action, ref table, .. } = *request;
         let mut state = self.primary()?;
         if let Some(affected) = self.already_logged(&state, request)? {
-            return Ok(Tried::Done((state.ticket(), affected)));
+            return Ok(StepResult::Done((state.ticket(), affected)));
         }
         let Attempt::Ready(blockers) = footprint.blockers(&state, request, write) else {
-            return Ok(Tried::Cold);
+            return Ok(StepResult::Cold);
         };
         if let Some(blocked) = Blocked::by(&mut state, blockers) {
-            return Ok(Tried::Blocked(blocked));
+            return Ok(StepResult::Blocked(blocked));
         }
         // Under the range that the caller should hold this cannot fail, and without it no update is lost.
         let unchanged_since = (action != BulkAction::Insert).then_some(request.snapshot);
@@ -163,11 +163,11 @@ impl Visit<'_> {
             Ok(Attempt::Ready(planned)) => {
                 let step =
                     Step::Bulk { batch, table: table.id, change: planned.change, affected: planned.affected };
-                Ok(Tried::Done((state.append(step.of(transaction)), planned.affected)))
+                Ok(StepResult::Done((state.append(step.of(transaction)), planned.affected)))
             }
-            Ok(Attempt::Cold) => Ok(Tried::Cold),
+            Ok(Attempt::Cold) => Ok(StepResult::Cold),
             Err(StorageError::Pending { by, .. }) => {
-                Ok(Tried::Blocked(Blocked::behind(&mut state, by, vec![Blocker::holder(by)])))
+                Ok(StepResult::Blocked(Blocked::behind(&mut state, by, vec![Blocker::holder(by)])))
             }
             Err(error) => Err(self.explain_bulk(request, error)),
         }
@@ -196,12 +196,12 @@ impl Footprint {
         request: &BulkRequest,
         write: &Write,
     ) -> Attempt<Vec<Blocker>> {
-        let BulkRequest { transaction, birth, action, ref table, .. } = *request;
+        let BulkRequest { transaction, start_order, action, ref table, .. } = *request;
         // The rows that it replaces are in nobody else's range if they are in its own.
         let old_rows_are_safe =
             action == BulkAction::Insert || state.locks.has_exclusive_range(transaction, table.id);
         let (mut blockers, mut cold) = (Vec::new(), false);
-        for (blocker, range) in state.locks.obstacles(transaction, birth, table.id) {
+        for (blocker, range) in state.locks.blocking_ranges(transaction, start_order, table.id) {
             if !old_rows_are_safe {
                 blockers.push(blocker);
             } else if action != BulkAction::Delete {

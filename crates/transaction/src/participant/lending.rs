@@ -12,13 +12,13 @@ use understudy_rows::{Key, Row, TableId};
 use understudy_storage::{Attempt, Lookup};
 
 use super::SliceState;
+use super::slice_request::{Blocked, SliceRequest};
 use super::state::END_OF_TIME;
-use super::visit::{Blocked, Visit};
 use crate::protocol::{Answer, Blocker, Caller, KeyLock, Loan};
 use crate::{Result, TransactionError};
 
 /// Bounds how many transactions one abort can take with it at a key.
-const MOST_LENDERS: usize = 8;
+const MAX_LENDERS: usize = 8;
 
 /// The position of a key in a lock call, and a row that the key may hold.
 type Version = (usize, Option<Row>);
@@ -42,7 +42,7 @@ impl SliceState {
         let mut ahead = Ahead::default();
         for key in keys {
             for (nth, other) in self.locks.ahead_of(transaction, table, key).enumerate() {
-                if !may_borrow || nth == MOST_LENDERS || !self.ledger.lends(other, transaction) {
+                if !may_borrow || nth == MAX_LENDERS || !self.transactions.lends(other, transaction) {
                     ahead.in_the_way.push(other);
                     break;
                 }
@@ -60,7 +60,7 @@ pub(super) fn note_loans(lenders: &[TransactionId], borrower: TransactionId) {
     lenders.iter().for_each(|lender| tracing::trace!(%lender, %borrower, "rows are lent"));
 }
 
-impl Visit<'_> {
+impl SliceRequest<'_> {
     /// What each key holds beneath each of its lenders: the committed version, and the versions of
     /// all lenders but the last. A lender commits only after those ahead of it, so these and the
     /// last lender's are all that the row can turn out to be.
@@ -106,14 +106,14 @@ impl Visit<'_> {
     }
 
     pub async fn await_lenders(&self, caller: &Caller) -> Result<Answer> {
-        let until = Instant::now() + caller.patience;
+        let until = Instant::now() + caller.max_wait;
         loop {
             let blocked = {
                 let mut state = self.primary()?;
-                state.ledger.require_live(self.slice, caller.transaction)?;
-                if state.ledger.prepared(caller.transaction).is_none() {
+                state.transactions.require_live(self.slice, caller.transaction)?;
+                if state.transactions.prepared(caller.transaction).is_none() {
                     // The prepare has counted, so a copy without it has been deposed.
-                    return Err(self.elsewhere());
+                    return Err(self.try_other_copy());
                 }
                 behind_lenders(&mut state, caller.transaction)
             };
@@ -126,6 +126,6 @@ impl Visit<'_> {
 }
 
 pub fn behind_lenders(state: &mut SliceState, borrower: TransactionId) -> Option<Blocked> {
-    let lenders = state.ledger.lenders_of(borrower).iter().copied().map(Blocker::holder).collect();
+    let lenders = state.transactions.lenders_of(borrower).iter().copied().map(Blocker::holder).collect();
     Blocked::by(state, lenders)
 }

@@ -13,24 +13,24 @@ use understudy_storage::{Attempt, Current, Lookup, TableView};
 
 use super::SliceState;
 use super::lending::{Ahead, note_loans};
-use super::locks::{Place, covers};
+use super::locks::{QueuePosition, covers};
+use super::slice_request::{Blocked, FEW_KEYS, SliceRequest, StepResult};
 use super::state::{END_OF_TIME, Step};
-use super::visit::{Blocked, FEW_KEYS, Tried, Visit};
 use crate::protocol::{Answer, Blocker, Caller, KeyLock, Range, RangeRequest, RequestNumber};
 use crate::{Result, TransactionError};
 
 /// What stands between a range and its owner, as of one moment.
-struct Survey {
+struct RangeConflicts {
     holders: Vec<Blocker>,
     /// Each is in the way if some row passes its filter.
-    possible_rivals: Vec<(Blocker, Filter)>,
+    possible_conflicts: Vec<(Blocker, Filter)>,
     /// Watches every other transaction's undecided rows.
     view: TableView,
 }
 
-impl Visit<'_> {
+impl SliceRequest<'_> {
     pub async fn lock_keys(&self, request: &KeyLock) -> Result<Answer> {
-        let until = Instant::now() + request.caller.patience;
+        let until = Instant::now() + request.caller.max_wait;
         let mut lookup = Lookup::new(request.table.clone(), &request.keys);
         let ticket = loop {
             match self.join_queues(request, &mut lookup)? {
@@ -41,9 +41,9 @@ impl Visit<'_> {
         };
         loop {
             match self.take_keys(request, &mut lookup)? {
-                Tried::Done(answer) => return self.received(ticket).await.map(|()| answer),
-                Tried::Cold => lookup = self.fetch(lookup, request.keys.len()).await?,
-                Tried::Blocked(blocked) => {
+                StepResult::Done(answer) => return self.received(ticket).await.map(|()| answer),
+                StepResult::Cold => lookup = self.fetch(lookup, request.keys.len()).await?,
+                StepResult::Blocked(blocked) => {
                     if let Some(waiting) = blocked.wait(until).await {
                         return Ok(waiting);
                     }
@@ -54,9 +54,10 @@ impl Visit<'_> {
 
     /// Gives the ticket that covers the claims, or the answer that tells the call to give way.
     fn join_queues(&self, request: &KeyLock, lookup: &mut Lookup) -> Result<Attempt<Result<Ticket, Answer>>> {
-        let KeyLock { caller: Caller { transaction, number, .. }, turn, ref table, ref keys, .. } = *request;
+        let KeyLock { caller: Caller { transaction, number, .. }, lock_order, ref table, ref keys, .. } =
+            *request;
         let mut state = self.primary()?;
-        if !state.ledger.is_new(self.slice, &request.caller)? {
+        if !state.transactions.is_new(self.slice, &request.caller)? {
             return Ok(Attempt::Ready(Ok(state.ticket())));
         }
         let Attempt::Ready(obstructions) = self.obstructions(&state, request, lookup)? else {
@@ -64,11 +65,11 @@ impl Visit<'_> {
         };
         Ok(Attempt::Ready(if !obstructions.is_empty() {
             Err(Answer::Obstructed)
-        } else if let Some(later) = state.locks.overtaker(transaction, turn, table.id, keys) {
-            Err(Answer::Overtaken(later))
+        } else if let Some(later) = state.locks.later_in_queue(transaction, lock_order, table.id, keys) {
+            Err(Answer::OutOfOrder(later))
         } else {
             Ok(state.append_lazily(
-                Step::Claim { number, turn, table: table.id, keys: keys.clone() }.of(transaction),
+                Step::LockKeys { number, lock_order, table: table.id, keys: keys.clone() }.of(transaction),
             ))
         }))
     }
@@ -80,34 +81,36 @@ impl Visit<'_> {
         request: &KeyLock,
         lookup: &mut Lookup,
     ) -> Result<Attempt<Vec<Blocker>>> {
-        let KeyLock { caller: Caller { transaction, birth, .. }, ref table, ref keys, .. } = *request;
-        let obstacles = || state.locks.obstacles(transaction, birth, table.id);
-        if obstacles().next().is_none() && !state.ledger.has_bulk_rows_of_others(table.id, transaction) {
+        let KeyLock { caller: Caller { transaction, start_order, .. }, ref table, ref keys, .. } = *request;
+        let blocking_ranges = || state.locks.blocking_ranges(transaction, start_order, table.id);
+        if blocking_ranges().next().is_none()
+            && !state.transactions.has_bulk_rows_of_others(table.id, transaction)
+        {
             return Ok(Attempt::Ready(Vec::new()));
         }
         let Attempt::Ready(found) = self.look_up(state, lookup, transaction, END_OF_TIME)? else {
             return Ok(Attempt::Cold);
         };
-        let claims = |writer, key| state.locks.has_claim(writer, table.id, key);
+        let is_queued = |writer, key| state.locks.is_queued(writer, table.id, key);
         let mut blockers = Vec::new();
         for (key, current) in keys.iter().zip(found) {
-            if claims(transaction, key) {
+            if is_queued(transaction, key) {
                 continue;
             }
-            blockers.extend(current.pending.filter(|writer| !claims(*writer, key)).map(Blocker::holder));
-            let over =
-                obstacles().filter(|(_, range)| covers(&range.filter, table, key, current.row.as_ref()));
+            blockers.extend(current.pending.filter(|writer| !is_queued(*writer, key)).map(Blocker::holder));
+            let over = blocking_ranges()
+                .filter(|(_, range)| covers(&range.filter, table, key, current.row.as_ref()));
             blockers.extend(over.map(|(blocker, _)| blocker));
         }
         Ok(Attempt::Ready(blockers))
     }
 
-    fn take_keys(&self, request: &KeyLock, lookup: &mut Lookup) -> Result<Tried<Answer>> {
+    fn take_keys(&self, request: &KeyLock, lookup: &mut Lookup) -> Result<StepResult<Answer>> {
         let transaction = request.caller.transaction;
         let mut state = self.primary()?;
-        if state.ledger.is_new(self.slice, &request.caller)? {
+        if state.transactions.is_new(self.slice, &request.caller)? {
             // This copy was deposed, and has since been given the other's log.
-            return Err(self.elsewhere());
+            return Err(self.try_other_copy());
         }
         let Ahead { lenders, in_the_way } =
             state.ahead_of(transaction, request.table.id, &request.keys, request.may_borrow);
@@ -115,22 +118,24 @@ impl Visit<'_> {
             let holders = request.keys.iter().filter_map(|key| {
                 let ahead = state.locks.ahead_of(transaction, request.table.id, key);
                 // A lender is about to finish, so it is the first of the others that may be in a deadlock.
-                ahead.filter(|other| !request.may_borrow || !state.ledger.lends(*other, transaction)).last()
+                ahead
+                    .filter(|other| !request.may_borrow || !state.transactions.lends(*other, transaction))
+                    .last()
             });
             let blockers = holders.chain([next]).map(Blocker::holder).collect();
-            return Ok(Tried::Blocked(Blocked::behind(&mut state, next, blockers)));
+            return Ok(StepResult::Blocked(Blocked::behind(&mut state, next, blockers)));
         }
         let since = request.snapshot.max(state.rows.horizon());
         lookup.build_on(&lenders);
         let Attempt::Ready(found) = self.look_up(&state, lookup, transaction, since)? else {
-            return Ok(Tried::Cold);
+            return Ok(StepResult::Cold);
         };
         // One that was ahead in the queue had written the row in bulk, and has given back only its claim.
         let mut writers: Vec<_> = found.iter().filter_map(|current| current.pending).collect();
         let (borrowed, mut earlier_versions) = (!lenders.is_empty(), Vec::new());
         if borrowed {
             let Attempt::Ready(versions) = self.versions_under(&state, request, lookup)? else {
-                return Ok(Tried::Cold);
+                return Ok(StepResult::Cold);
             };
             for (position, version) in versions {
                 // The client is told how many rows were found, so that must not hang on the lenders.
@@ -141,33 +146,33 @@ impl Visit<'_> {
             }
         }
         if let Some(blocked) = Blocked::by(&mut state, writers.into_iter().map(Blocker::holder).collect()) {
-            return Ok(Tried::Blocked(blocked));
+            return Ok(StepResult::Blocked(blocked));
         }
         note_loans(&lenders, transaction);
         let forgotten = Some(since).filter(|since| *since > request.snapshot);
         let changed_by = found.iter().filter_map(|current| current.changed_at).max().or(forgotten);
         let rows = found.into_iter().map(|current| current.row).collect();
-        Ok(Tried::Done(Answer::Locked { rows, changed_by, borrowed, earlier_versions }))
+        Ok(StepResult::Done(Answer::Locked { rows, changed_by, borrowed, earlier_versions }))
     }
 
     pub async fn await_keys(&self, request: &KeyLock) -> Result<Answer> {
-        let until = Instant::now() + request.caller.patience;
+        let until = Instant::now() + request.caller.max_wait;
         let mut lookup = Lookup::new(request.table.clone(), &request.keys);
         loop {
             let tried = {
                 let mut state = self.primary()?;
-                state.ledger.require_live(self.slice, request.caller.transaction)?;
+                state.transactions.require_live(self.slice, request.caller.transaction)?;
                 match self.obstructions(&state, request, &mut lookup)? {
                     Attempt::Ready(blockers) => {
-                        Blocked::by(&mut state, blockers).map_or(Tried::Done(()), Tried::Blocked)
+                        Blocked::by(&mut state, blockers).map_or(StepResult::Done(()), StepResult::Blocked)
                     }
-                    Attempt::Cold => Tried::Cold,
+                    Attempt::Cold => StepResult::Cold,
                 }
             };
             match tried {
-                Tried::Done(()) => return Ok(Answer::Done),
-                Tried::Cold => lookup = self.fetch(lookup, request.keys.len()).await?,
-                Tried::Blocked(blocked) => {
+                StepResult::Done(()) => return Ok(Answer::Done),
+                StepResult::Cold => lookup = self.fetch(lookup, request.keys.len()).await?,
+                StepResult::Blocked(blocked) => {
                     if let Some(waiting) = blocked.wait(until).await {
                         return Ok(waiting);
                     }
@@ -180,16 +185,19 @@ impl Visit<'_> {
     /// nobody is found there, it is the caller's. A request for a firm range does not wait.
     pub async fn lock_range(&self, request: &RangeRequest) -> Result<Answer> {
         let RangeRequest { caller, table, range } = request;
-        let until = Instant::now() + request.caller.patience;
+        let until = Instant::now() + request.caller.max_wait;
         let (ticket, as_asked) = {
             let mut state = self.primary()?;
-            if state.ledger.is_new(self.slice, caller)? {
-                let firm = range.firm
-                    && state.locks.rivals((caller.transaction, caller.birth), table, range).is_empty();
+            if state.transactions.is_new(self.slice, caller)? {
+                let blocks_all = range.blocks_all
+                    && state
+                        .locks
+                        .conflicts((caller.transaction, caller.start_order), table, range)
+                        .is_empty();
                 let step = Step::Range {
                     number: caller.number,
                     table: table.id,
-                    range: Range { firm, ..range.clone() },
+                    range: Range { blocks_all, ..range.clone() },
                 };
                 state.append_lazily(step.of(caller.transaction));
             }
@@ -203,12 +211,12 @@ impl Visit<'_> {
             if inside.is_empty() {
                 return self.received(ticket).await.map(|()| Answer::Done);
             }
-            if range.firm {
+            if range.blocks_all {
                 return Ok(Answer::Waiting(inside));
             }
             let blocked = {
                 let mut state = self.primary()?;
-                inside.retain(|blocker| state.ledger.open.contains_key(&blocker.transaction));
+                inside.retain(|blocker| state.transactions.open.contains_key(&blocker.transaction));
                 Blocked::by(&mut state, inside)
             };
             if let Some(blocked) = blocked
@@ -224,24 +232,24 @@ impl Visit<'_> {
         let RangeRequest { caller, table, range } = request;
         let keys: Vec<Key> = {
             let state = self.primary()?;
-            let rivals = state.locks.rivals((caller.transaction, caller.birth), table, range);
-            if !range.firm && !rivals.is_empty() {
-                return Ok(rivals);
+            let conflicts = state.locks.conflicts((caller.transaction, caller.start_order), table, range);
+            if !range.blocks_all && !conflicts.is_empty() {
+                return Ok(conflicts);
             }
             let held = state.locks.held_by_others(caller.transaction, table.id).map(|(key, _)| key);
             held.filter(|key| range.filter.may_pass_key(table, key)).cloned().collect()
         };
         let mut lookup = Lookup::new(table.clone(), &keys);
-        let Survey { mut holders, possible_rivals, view } = loop {
-            match self.survey(request, table, &keys, &mut lookup)? {
-                Attempt::Ready(survey) => break survey,
+        let RangeConflicts { mut holders, possible_conflicts, view } = loop {
+            match self.range_conflicts(request, table, &keys, &mut lookup)? {
+                Attempt::Ready(range_conflicts) => break range_conflicts,
                 Attempt::Cold => lookup = self.fetch(lookup, keys.len()).await?,
             }
         };
-        let (filter, little) = (range.filter.clone(), self.has_only_small_writes(table.id)?);
-        self.read(little && possible_rivals.is_empty(), move || {
+        let (filter, is_small) = (range.filter.clone(), self.has_only_small_writes(table.id)?);
+        self.read(is_small && possible_conflicts.is_empty(), move || {
             holders.extend(view.undecided(&filter)?.into_iter().map(Blocker::holder));
-            for (rival, shared) in possible_rivals {
+            for (rival, shared) in possible_conflicts {
                 holders.extend(view.has_any(&shared)?.then_some(rival));
             }
             Ok(holders)
@@ -249,17 +257,17 @@ impl Visit<'_> {
         .await
     }
 
-    fn survey(
+    fn range_conflicts(
         &self,
         request: &RangeRequest,
         table: &Arc<TableShape>,
         keys: &[Key],
         lookup: &mut Lookup,
-    ) -> Result<Attempt<Survey>> {
+    ) -> Result<Attempt<RangeConflicts>> {
         let transaction = request.caller.transaction;
         let state = self.primary()?;
-        if state.ledger.is_new(self.slice, &request.caller)? {
-            return Err(self.elsewhere());
+        if state.transactions.is_new(self.slice, &request.caller)? {
+            return Err(self.try_other_copy());
         }
         let Attempt::Ready(found) = self.look_up(&state, lookup, transaction, END_OF_TIME)? else {
             return Ok(Attempt::Cold);
@@ -267,17 +275,17 @@ impl Visit<'_> {
         let inside = |(key, current): &(&Key, Current)| {
             covers(&request.range.filter, table, key, current.row.as_ref())
         };
-        let holder = |(key, _): (&Key, _)| match state.locks.place(transaction, table.id, key) {
-            Place::Absent { holder } => holder.map(Blocker::holder),
-            Place::Holding | Place::Waiting { .. } => None,
+        let holder = |(key, _): (&Key, _)| match state.locks.queue_position(transaction, table.id, key) {
+            QueuePosition::Absent { holder } => holder.map(Blocker::holder),
+            QueuePosition::Holding | QueuePosition::Waiting { .. } => None,
         };
         let holders = keys.iter().zip(found).filter(inside).filter_map(holder).collect();
-        let possible_rivals =
-            state.locks.possible_rivals((transaction, request.caller.birth), table, &request.range);
+        let possible_conflicts =
+            state.locks.possible_conflicts((transaction, request.caller.start_order), table, &request.range);
         let view = state.rows.view(table.clone(), END_OF_TIME, None, |writer| writer != transaction);
-        Ok(Attempt::Ready(Survey {
+        Ok(Attempt::Ready(RangeConflicts {
             holders,
-            possible_rivals,
+            possible_conflicts,
             view: view.map_err(|error| self.explain(error))?,
         }))
     }
@@ -285,7 +293,7 @@ impl Visit<'_> {
     pub async fn release(&self, caller: Caller, call: RequestNumber) -> Result<Answer> {
         let ticket = {
             let mut state = self.primary()?;
-            if state.ledger.is_new(self.slice, &caller)? {
+            if state.transactions.is_new(self.slice, &caller)? {
                 state.append_lazily(Step::Release { number: caller.number, call }.of(caller.transaction));
             }
             state.ticket()

@@ -11,47 +11,47 @@ use serde::{Deserialize, Serialize};
 use understudy_placement::TransactionId;
 use understudy_rows::{Filter, Key, Row, TableId, TableShape};
 
-use crate::protocol::{Blocker, LockMode, Range, RequestNumber, Turn, is_narrow};
+use crate::protocol::{Blocker, LockMode, LockOrder, Range, RequestNumber, is_narrow};
 
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Locks {
-    queues: BTreeMap<TableId, BTreeMap<Key, VecDeque<Claim>>>,
+    queues: BTreeMap<TableId, BTreeMap<Key, VecDeque<QueuedLock>>>,
     ranges: BTreeMap<TableId, BTreeMap<(TransactionId, RequestNumber), Range>>,
     /// Each transaction's claims, by call.
     calls: BTreeMap<TransactionId, BTreeMap<RequestNumber, (TableId, Vec<Key>)>>,
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
-struct Claim {
-    turn: Turn,
+struct QueuedLock {
+    lock_order: LockOrder,
     transaction: TransactionId,
 }
 
 /// Where a transaction stands in a key's queue.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Place {
+pub enum QueuePosition {
     Holding,
     Waiting { holder: TransactionId },
     Absent { holder: Option<TransactionId> },
 }
 
 impl Locks {
-    fn queue(&self, table: TableId, key: &Key) -> Option<&VecDeque<Claim>> {
+    fn queue(&self, table: TableId, key: &Key) -> Option<&VecDeque<QueuedLock>> {
         self.queues.get(&table)?.get(key)
     }
 
-    pub fn place(&self, transaction: TransactionId, table: TableId, key: &Key) -> Place {
-        let Some(queue) = self.queue(table, key) else { return Place::Absent { holder: None } };
+    pub fn queue_position(&self, transaction: TransactionId, table: TableId, key: &Key) -> QueuePosition {
+        let Some(queue) = self.queue(table, key) else { return QueuePosition::Absent { holder: None } };
         let holder = queue[0].transaction;
-        match queue.iter().position(|claim| claim.transaction == transaction) {
-            Some(0) => Place::Holding,
-            Some(_) => Place::Waiting { holder },
-            None => Place::Absent { holder: Some(holder) },
+        match queue.iter().position(|lock| lock.transaction == transaction) {
+            Some(0) => QueuePosition::Holding,
+            Some(_) => QueuePosition::Waiting { holder },
+            None => QueuePosition::Absent { holder: Some(holder) },
         }
     }
 
-    pub fn has_claim(&self, transaction: TransactionId, table: TableId, key: &Key) -> bool {
-        !matches!(self.place(transaction, table, key), Place::Absent { .. })
+    pub fn is_queued(&self, transaction: TransactionId, table: TableId, key: &Key) -> bool {
+        !matches!(self.queue_position(transaction, table, key), QueuePosition::Absent { .. })
     }
 
     /// Those before the transaction in a key's queue, nearest first.
@@ -61,38 +61,38 @@ impl Locks {
         table: TableId,
         key: &Key,
     ) -> impl Iterator<Item = TransactionId> {
-        let from_the_back = self.queue(table, key).into_iter().flatten().rev().map(|claim| claim.transaction);
+        let from_the_back = self.queue(table, key).into_iter().flatten().rev().map(|lock| lock.transaction);
         from_the_back.skip_while(move |other| *other != transaction).skip(1)
     }
 
     /// The latest turn that a call for these keys would have to queue behind, if it is later than the call's.
-    pub fn overtaker(
+    pub fn later_in_queue(
         &self,
         transaction: TransactionId,
-        turn: Turn,
+        lock_order: LockOrder,
         table: TableId,
         keys: &[Key],
-    ) -> Option<Turn> {
+    ) -> Option<LockOrder> {
         let queues = keys.iter().filter_map(|key| self.queue(table, key));
-        let joined = queues.filter(|queue| queue.iter().all(|claim| claim.transaction != transaction));
-        let last = joined.filter_map(VecDeque::back).map(|claim| (claim.turn, claim.transaction)).max()?;
-        (last > (turn, transaction)).then_some(last.0)
+        let joined = queues.filter(|queue| queue.iter().all(|lock| lock.transaction != transaction));
+        let last = joined.filter_map(VecDeque::back).map(|lock| (lock.lock_order, lock.transaction)).max()?;
+        (last > (lock_order, transaction)).then_some(last.0)
     }
 
-    pub fn claim(
+    pub fn enqueue(
         &mut self,
         transaction: TransactionId,
         call: RequestNumber,
-        turn: Turn,
+        lock_order: LockOrder,
         table: TableId,
         mut keys: Vec<Key>,
     ) {
         let queues = self.queues.entry(table).or_default();
         keys.retain(|key| {
             let queue = queues.entry(key.clone()).or_default();
-            let new = queue.iter().all(|claim| claim.transaction != transaction);
+            let new = queue.iter().all(|lock| lock.transaction != transaction);
             if new {
-                queue.push_back(Claim { turn, transaction });
+                queue.push_back(QueuedLock { lock_order, transaction });
             }
             new
         });
@@ -126,47 +126,54 @@ impl Locks {
     }
 
     pub fn has_exclusive_range(&self, transaction: TransactionId, table: TableId) -> bool {
-        self.ranges_on(table)
-            .any(|(owner, range)| owner == transaction && range.firm && range.mode == LockMode::Exclusive)
+        self.ranges_on(table).any(|(owner, range)| {
+            owner == transaction && range.blocks_all && range.mode == LockMode::Exclusive
+        })
     }
 
-    /// The other transactions' ranges that one born at `birth` must keep out of.
-    pub fn obstacles(
+    /// The other transactions' ranges that one born at `start_order` must keep out of.
+    pub fn blocking_ranges(
         &self,
         transaction: TransactionId,
-        birth: Turn,
+        start_order: LockOrder,
         table: TableId,
     ) -> impl Iterator<Item = (Blocker, &Range)> {
-        let binding =
-            move |(owner, range): &(_, &Range)| *owner != transaction && (range.firm || range.turn < birth);
+        let binding = move |(owner, range): &(_, &Range)| {
+            *owner != transaction && (range.blocks_all || range.lock_order < start_order)
+        };
         let ranges = self.ranges_on(table).filter(binding);
-        ranges.map(|(owner, range)| (Blocker { transaction: owner, barrier: !range.firm }, range))
+        ranges.map(|(owner, range)| (Blocker { transaction: owner, barrier: !range.blocks_all }, range))
     }
 
     /// The obstacles whose modes and filters clash with `wanted`.
     fn clashing(
         &self,
         transaction: TransactionId,
-        birth: Turn,
+        start_order: LockOrder,
         table: TableId,
         wanted: &Range,
     ) -> impl Iterator<Item = (Blocker, &Range)> {
-        self.obstacles(transaction, birth, table).filter(|(_, held)| {
+        self.blocking_ranges(transaction, start_order, table).filter(|(_, held)| {
             held.mode.max(wanted.mode) == LockMode::Exclusive && held.filter.may_overlap(&wanted.filter)
         })
     }
 
     /// The owners of the obstacles that cannot be held together with `wanted`, whatever rows there are.
-    pub fn rivals(&self, caller: (TransactionId, Turn), table: &TableShape, wanted: &Range) -> Vec<Blocker> {
+    pub fn conflicts(
+        &self,
+        caller: (TransactionId, LockOrder),
+        table: &TableShape,
+        wanted: &Range,
+    ) -> Vec<Blocker> {
         let clashing = self.clashing(caller.0, caller.1, table.id, wanted);
         let certain = clashing.filter(|(_, held)| !meet_only_in_rows(table, &held.filter, &wanted.filter));
         certain.map(|(blocker, _)| blocker).collect()
     }
 
     /// The owners of those that can unless a row lies in both, each with the filter that such a row would pass.
-    pub fn possible_rivals(
+    pub fn possible_conflicts(
         &self,
-        caller: (TransactionId, Turn),
+        caller: (TransactionId, LockOrder),
         table: &TableShape,
         wanted: &Range,
     ) -> Vec<(Blocker, Filter)> {
@@ -190,7 +197,7 @@ impl Locks {
             let queues = self.queues.get_mut(&table).expect("a claim is in its table's queues");
             for key in &keys {
                 let queue = queues.get_mut(key).expect("a claim is in its key's queue");
-                queue.retain(|claim| claim.transaction != transaction);
+                queue.retain(|lock| lock.transaction != transaction);
                 if queue.is_empty() {
                     queues.remove(key);
                 }
@@ -244,22 +251,26 @@ mod tests {
     }
 
     #[test]
-    fn a_key_passes_down_its_queue_in_turn() {
+    fn a_key_passes_down_its_queue_in_order() {
         let (mut locks, key) = (Locks::default(), vec![Value::Integer(7)]);
         let keys = || vec![key.clone(), key.clone()];
         for n in 1..=3 {
-            assert_eq!(locks.overtaker(id(n), Turn(10 * n), TABLE, &keys()), None);
-            locks.claim(id(n), CALL, Turn(10 * n), TABLE, keys());
+            assert_eq!(locks.later_in_queue(id(n), LockOrder(10 * n), TABLE, &keys()), None);
+            locks.enqueue(id(n), CALL, LockOrder(10 * n), TABLE, keys());
         }
-        assert_eq!(locks.overtaker(id(4), Turn(25), TABLE, &keys()), Some(Turn(30)));
-        assert_eq!(locks.overtaker(id(1), Turn(25), TABLE, &keys()), None, "it holds the key already");
-        assert_eq!(locks.place(id(3), TABLE, &key), Place::Waiting { holder: id(1) });
+        assert_eq!(locks.later_in_queue(id(4), LockOrder(25), TABLE, &keys()), Some(LockOrder(30)));
+        assert_eq!(
+            locks.later_in_queue(id(1), LockOrder(25), TABLE, &keys()),
+            None,
+            "it holds the key already"
+        );
+        assert_eq!(locks.queue_position(id(3), TABLE, &key), QueuePosition::Waiting { holder: id(1) });
         assert!(locks.ahead_of(id(3), TABLE, &key).eq([id(2), id(1)]));
 
         locks.release(id(1), Some(RequestNumber(2)));
-        assert_eq!(locks.place(id(1), TABLE, &key), Place::Holding);
+        assert_eq!(locks.queue_position(id(1), TABLE, &key), QueuePosition::Holding);
         locks.release(id(1), None);
-        assert_eq!(locks.place(id(2), TABLE, &key), Place::Holding);
+        assert_eq!(locks.queue_position(id(2), TABLE, &key), QueuePosition::Holding);
         locks.release(id(3), Some(CALL));
         locks.release(id(2), None);
         assert!(locks.queues.is_empty() && locks.calls.is_empty());
@@ -267,7 +278,13 @@ mod tests {
 
     #[test]
     fn a_barrier_stops_only_newcomers() {
-        let range = |mode, firm| Range { call: CALL, turn: Turn(10), filter: Filter::default(), mode, firm };
+        let range = |mode, blocks_all| Range {
+            call: CALL,
+            lock_order: LockOrder(10),
+            filter: Filter::default(),
+            mode,
+            blocks_all,
+        };
         let mut locks = Locks::default();
         let column = Column { id: ColumnId(0), column_type: ColumnType::Int64, missing: Value::Null };
         let table = TableShape {
@@ -277,13 +294,14 @@ mod tests {
             distribution: vec![0],
             order: vec![0],
         };
-        let rivals =
-            |locks: &Locks, birth, mode| locks.rivals((id(2), Turn(birth)), &table, &range(mode, true)).len();
+        let conflicts = |locks: &Locks, start_order, mode| {
+            locks.conflicts((id(2), LockOrder(start_order)), &table, &range(mode, true)).len()
+        };
         locks.set_range(id(1), TABLE, range(LockMode::Shared, false));
-        assert_eq!(rivals(&locks, 9, LockMode::Exclusive), 0);
-        assert_eq!(rivals(&locks, 11, LockMode::Exclusive), 1);
+        assert_eq!(conflicts(&locks, 9, LockMode::Exclusive), 0);
+        assert_eq!(conflicts(&locks, 11, LockMode::Exclusive), 1);
         locks.set_range(id(1), TABLE, range(LockMode::Shared, true));
-        assert_eq!(rivals(&locks, 9, LockMode::Exclusive), 1);
-        assert_eq!(rivals(&locks, 11, LockMode::Shared), 0);
+        assert_eq!(conflicts(&locks, 9, LockMode::Exclusive), 1);
+        assert_eq!(conflicts(&locks, 11, LockMode::Shared), 0);
     }
 }

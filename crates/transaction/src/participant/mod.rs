@@ -6,7 +6,6 @@
 
 mod budget;
 mod bulk;
-mod ledger;
 mod lending;
 mod locking;
 mod locks;
@@ -14,9 +13,10 @@ mod orphans;
 mod quota;
 mod reading;
 mod resolving;
+mod slice_request;
 mod state;
+mod transaction_table;
 mod validation;
-mod visit;
 mod writing;
 
 use std::collections::BTreeSet;
@@ -40,7 +40,7 @@ pub use state::{Entry, SliceState};
 use crate::protocol::{Answer, BulkRequest, Envelope, ReadView, Request};
 use crate::router::Router;
 use crate::{Result, TransactionError};
-use visit::Visit;
+use slice_request::SliceRequest;
 
 /// Serves transactions from one worker's copies. Clones share everything.
 #[derive(Clone)]
@@ -52,7 +52,7 @@ struct Shared {
     fallback: Fallback<SliceState>,
     store: Arc<Store>,
     budgets: Budgets,
-    chores: Mutex<BTreeSet<Chore>>,
+    background_jobs: Mutex<BTreeSet<BackgroundJob>>,
 }
 
 /// How much of a worker's disk transactions may take.
@@ -66,10 +66,10 @@ pub struct Budgets {
 
 /// Background work that many requests may call for at once.
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
-enum Chore {
+enum BackgroundJob {
     Repair(String),
-    RollCall(GatewayId),
-    Settle(SliceId, TransactionId),
+    CheckOrphans(GatewayId),
+    Resolve(SliceId, TransactionId),
 }
 
 impl Participant {
@@ -89,7 +89,7 @@ impl Participant {
             fallback,
             store,
             budgets,
-            chores: Mutex::default(),
+            background_jobs: Mutex::default(),
         }));
         for service in [Service::Transaction, Service::Bulk] {
             let serving = participant.clone();
@@ -103,7 +103,7 @@ impl Participant {
                 }
             });
         }
-        host.spawn(participant.clone().settle_orphans());
+        host.spawn(participant.clone().resolve_orphans());
         participant
     }
 
@@ -116,7 +116,7 @@ impl Participant {
         table: &Arc<TableShape>,
         filter: &Filter,
     ) -> Result<TableView> {
-        self.visit(slice, epoch).await?.view(view, table, std::slice::from_ref(filter)).await
+        self.slice_request(slice, epoch).await?.view(view, table, std::slice::from_ref(filter)).await
     }
 
     /// Puts a storage error in a client's terms. A damaged file is replaced from the other copy, so that the
@@ -157,7 +157,7 @@ impl Participant {
     fn repair(&self, slice: SliceId, path: String) {
         let Some(copy) = self.0.fallback.copy(slice).cloned() else { return };
         probe!("transaction: a damaged file is met");
-        self.once_at_a_time(Chore::Repair(path.clone()), |_| async move {
+        self.spawn_unless_running(BackgroundJob::Repair(path.clone()), |_| async move {
             match copy.repair(&path).await {
                 Ok(()) => tracing::warn!(path, "replaced a damaged file by the other copy's"),
                 Err(error) => tracing::warn!(path, %error, "cannot yet replace a damaged file"),
@@ -166,15 +166,15 @@ impl Participant {
     }
 
     /// Starts a chore in the background, unless it is under way already.
-    fn once_at_a_time<Work>(&self, chore: Chore, work: impl FnOnce(Participant) -> Work)
+    fn spawn_unless_running<Work>(&self, job: BackgroundJob, work: impl FnOnce(Participant) -> Work)
     where
         Work: Future<Output = ()> + Send + 'static,
     {
-        if self.0.chores.lock().insert(chore.clone()) {
+        if self.0.background_jobs.lock().insert(job.clone()) {
             let (participant, work) = (self.clone(), work(self.clone()));
             self.host().spawn(async move {
                 work.await;
-                participant.0.chores.lock().remove(&chore);
+                participant.0.background_jobs.lock().remove(&job);
             });
         }
     }
@@ -183,11 +183,11 @@ impl Participant {
         &self.0.router.host
     }
 
-    async fn visit(&self, slice: SliceId, epoch: Epoch) -> Result<Visit<'_>> {
-        let elsewhere = TransactionError::TryOtherCopy { slice, worker: self.0.member.worker };
-        let copy = self.0.fallback.copy(slice).ok_or(elsewhere)?;
+    async fn slice_request(&self, slice: SliceId, epoch: Epoch) -> Result<SliceRequest<'_>> {
+        let try_other_copy = TransactionError::TryOtherCopy { slice, worker: self.0.member.worker };
+        let copy = self.0.fallback.copy(slice).ok_or(try_other_copy)?;
         copy.reach(epoch).await;
-        Ok(Visit { participant: self, copy, slice, epoch })
+        Ok(SliceRequest { participant: self, copy, slice, epoch })
     }
 
     /// Answers the requests in their order. No answers at all means that they should be sent again.
@@ -213,7 +213,7 @@ impl Participant {
         let mut answering: FuturesUnordered<_> =
             envelope.requests.into_iter().enumerate().map(answer).collect();
         while let Some((nth, answer)) = answering.next().await {
-            let gives_way = matches!(answer, Ok(Answer::Overtaken(_) | Answer::Obstructed));
+            let gives_way = matches!(answer, Ok(Answer::OutOfOrder(_) | Answer::Obstructed));
             answers[nth] = answer;
             // The call is about to give back its other keys, and others may be waiting for that.
             if gives_way {
@@ -224,32 +224,36 @@ impl Participant {
     }
 
     async fn answer(&self, slice: SliceId, epoch: Epoch, request: Request) -> Result<Answer> {
-        let visit = self.visit(slice, epoch).await?;
+        let slice_request = self.slice_request(slice, epoch).await?;
         if matches!(request, Request::LockKeys(_) | Request::Get { .. } | Request::Scan { .. }) {
             self.host().note_short_request();
         }
         match request {
-            Request::LockKeys(request) => visit.lock_keys(&request).await,
-            Request::AwaitKeys(request) => Box::pin(visit.await_keys(&request)).await,
-            Request::LockRange(request) => Box::pin(visit.lock_range(&request)).await,
-            Request::Release { caller, call } => visit.release(caller, call).await,
-            Request::Write(request) => visit.retry_if_disk_fails_over(visit.write(request).await).await,
+            Request::LockKeys(request) => slice_request.lock_keys(&request).await,
+            Request::AwaitKeys(request) => Box::pin(slice_request.await_keys(&request)).await,
+            Request::LockRange(request) => Box::pin(slice_request.lock_range(&request)).await,
+            Request::Release { caller, call } => slice_request.release(caller, call).await,
+            Request::Write(request) => {
+                slice_request.retry_if_disk_fails_over(slice_request.write(request).await).await
+            }
             Request::Bulk(request) => {
-                visit.retry_if_disk_fails_over(Box::pin(visit.write_bulk(request)).await).await
+                slice_request
+                    .retry_if_disk_fails_over(Box::pin(slice_request.write_bulk(request)).await)
+                    .await
             }
-            Request::Undo { caller, from, next } => visit.undo(caller, from, next).await,
-            Request::AwaitLenders(caller) => Box::pin(visit.await_lenders(&caller)).await,
+            Request::Undo { caller, from, next } => slice_request.undo(caller, from, next).await,
+            Request::AwaitLenders(caller) => Box::pin(slice_request.await_lenders(&caller)).await,
             Request::Resolve { transaction, outcome, watermark } => {
-                visit.resolve(transaction, outcome, watermark).await.map(|()| Answer::Done)
+                slice_request.resolve(transaction, outcome, watermark).await.map(|()| Answer::Done)
             }
-            Request::Get { view, table, keys } => Box::pin(visit.get(view, table, keys)).await,
+            Request::Get { view, table, keys } => Box::pin(slice_request.get(view, table, keys)).await,
             Request::Scan { view, table, filter, limit } => {
-                Box::pin(visit.scan(view, table, filter, limit)).await
+                Box::pin(slice_request.scan(view, table, filter, limit)).await
             }
             Request::Check { checker, after, upto, reads } => {
-                Box::pin(visit.check(checker, after, upto, reads)).await
+                Box::pin(slice_request.check(checker, after, upto, reads)).await
             }
-            Request::Size(table) => Ok(Answer::Size(visit.current()?.rows.size(table))),
+            Request::Size(table) => Ok(Answer::Size(slice_request.current()?.rows.size(table))),
         }
     }
 }

@@ -12,9 +12,9 @@ use understudy_council::CouncilError;
 use understudy_host::{HUNG_AFTER, NetworkError, Service, codec, probe};
 use understudy_placement::{Epoch, GatewayId, Outcome, SliceId, Timestamp, TransactionId};
 
-use super::visit::Visit;
-use super::{Chore, Participant};
-use crate::protocol::{Fate, Question};
+use super::slice_request::SliceRequest;
+use super::{BackgroundJob, Participant};
+use crate::protocol::{GatewayRequest, Visibility};
 use crate::{Result, TransactionError};
 
 const SWEEP_EVERY: Duration = Duration::from_millis(200);
@@ -22,16 +22,16 @@ const WATCH_AFTER: Duration = Duration::from_millis(100);
 const ASK_OTHERS_AFTER: Duration = Duration::from_millis(200);
 
 /// A transaction that holds nobody up is asked after only on every so many sweeps.
-const SWEEPS_BETWEEN_ROLL_CALLS: u64 = 25;
+const SWEEPS_BETWEEN_CHECKS: u64 = 25;
 
 /// Every worker may be asking one gateway about one transaction, and must not keep it from finishing.
-const ROLL_CALL_GAP_PER_WORKER: Duration = Duration::from_micros(500);
+const CHECK_INTERVAL_PER_WORKER: Duration = Duration::from_micros(500);
 
 /// A gateway that answers nothing, not even pings, for this long loses the transactions that others are waiting for.
 const GATEWAY_SILENCE: Duration = Duration::from_secs(2);
 
 /// A transaction that has lasted from one sweep to the next.
-struct Lingering {
+struct OrphanCandidate {
     slice: SliceId,
     transaction: TransactionId,
     /// Others are waiting for it, or the council thinks its gateway gone.
@@ -39,26 +39,26 @@ struct Lingering {
 }
 
 impl Participant {
-    pub(super) async fn settle_orphans(self) {
+    pub(super) async fn resolve_orphans(self) {
         let mut seen = BTreeSet::new();
         let workers = self.0.router.council.map().layout.worker_count() as u32;
-        let roll_call_gap = (ROLL_CALL_GAP_PER_WORKER * workers).saturating_sub(SWEEP_EVERY);
+        let check_interval = (CHECK_INTERVAL_PER_WORKER * workers).saturating_sub(SWEEP_EVERY);
         for sweep in 0_u64.. {
             let fallback = &self.0.fallback;
             if seen.is_empty() { fallback.doze(SWEEP_EVERY) } else { fallback.rest(SWEEP_EVERY) }.await;
             let seen_before = std::mem::take(&mut seen);
-            let mut by_gateway = BTreeMap::<GatewayId, Vec<Lingering>>::new();
+            let mut by_gateway = BTreeMap::<GatewayId, Vec<OrphanCandidate>>::new();
             for copy in self.0.fallback.copies() {
                 let (slice, Ok(state)) = (copy.slice(), copy.primary(Epoch::default())) else { continue };
-                for &transaction in state.ledger.open.keys() {
+                for &transaction in state.transactions.open.keys() {
                     let urgent =
                         state.is_awaited(transaction) || self.0.router.council.is_orphan(transaction);
                     let due = urgent
-                        || state.ledger.prepared(transaction).is_some()
-                        || sweep % SWEEPS_BETWEEN_ROLL_CALLS == 0;
+                        || state.transactions.prepared(transaction).is_some()
+                        || sweep % SWEEPS_BETWEEN_CHECKS == 0;
                     if seen.insert((slice, transaction)) && seen_before.contains(&(slice, transaction)) && due
                     {
-                        by_gateway.entry(transaction.gateway).or_default().push(Lingering {
+                        by_gateway.entry(transaction.gateway).or_default().push(OrphanCandidate {
                             slice,
                             transaction,
                             urgent,
@@ -66,28 +66,33 @@ impl Participant {
                     }
                 }
             }
-            for (gateway, lingering) in by_gateway {
-                self.once_at_a_time(Chore::RollCall(gateway), |participant| async move {
-                    participant.roll_call(gateway, lingering).await;
-                    sleep(roll_call_gap).await;
+            for (gateway, candidates) in by_gateway {
+                self.spawn_unless_running(BackgroundJob::CheckOrphans(gateway), |participant| async move {
+                    participant.check_orphans(gateway, candidates).await;
+                    sleep(check_interval).await;
                 });
             }
         }
     }
 
-    async fn roll_call(&self, gateway: GatewayId, lingering: Vec<Lingering>) {
-        let transactions = lingering.iter().map(|one| one.transaction).collect();
-        let fates = self.ask_fates(gateway, transactions, Timestamp::default()).await;
-        for (nth, Lingering { slice, transaction, urgent }) in lingering.into_iter().enumerate() {
-            match fates.as_ref().map(|fates| fates.get(nth)) {
-                Ok(Some(Fate::Unknown)) | Err(NetworkError::Refused(_)) => {}
+    async fn check_orphans(&self, gateway: GatewayId, candidates: Vec<OrphanCandidate>) {
+        let transactions = candidates.iter().map(|one| one.transaction).collect();
+        let visibilities = self.ask_visibilities(gateway, transactions, Timestamp::default()).await;
+        for (nth, OrphanCandidate { slice, transaction, urgent }) in candidates.into_iter().enumerate() {
+            match visibilities.as_ref().map(|visibilities| visibilities.get(nth)) {
+                Ok(Some(Visibility::Unknown)) | Err(NetworkError::Refused(_)) => {}
                 Err(_) if urgent => {}
                 Ok(_) | Err(_) => continue,
             }
-            self.once_at_a_time(Chore::Settle(slice, transaction), |participant| async move {
-                let settling =
-                    async { participant.visit(slice, Epoch::default()).await?.settle(transaction).await };
-                if let Err(error) = settling.await {
+            self.spawn_unless_running(BackgroundJob::Resolve(slice, transaction), |participant| async move {
+                let resolving = async {
+                    participant
+                        .slice_request(slice, Epoch::default())
+                        .await?
+                        .resolve_orphan(transaction)
+                        .await
+                };
+                if let Err(error) = resolving.await {
                     tracing::debug!(%slice, %transaction, %error, "an orphan must wait for the next sweep");
                 }
             });
@@ -95,13 +100,13 @@ impl Participant {
     }
 
     /// Fails at once if the gateway is dead, and otherwise only after it has been silent for a while, to others too.
-    pub(super) async fn ask_fates(
+    pub(super) async fn ask_visibilities(
         &self,
         gateway: GatewayId,
         transactions: Vec<TransactionId>,
         snapshot: Timestamp,
-    ) -> Result<Vec<Fate>, NetworkError> {
-        let question = Question::Fates(transactions, snapshot);
+    ) -> Result<Vec<Visibility>, NetworkError> {
+        let question = GatewayRequest::Visibilities(transactions, snapshot);
         let asking = async {
             loop {
                 match self.host().call(gateway.into(), Service::Coordinator, &question).await {
@@ -117,11 +122,11 @@ impl Participant {
             let answer = loop {
                 let silence = self.host().until_silent(gateway.into(), ASK_OTHERS_AFTER);
                 let is_hung = timeout_at(hung_at, silence).await.is_err();
-                let patience = GATEWAY_SILENCE - WATCH_AFTER - ASK_OTHERS_AFTER;
+                let max_wait = GATEWAY_SILENCE - WATCH_AFTER - ASK_OTHERS_AFTER;
                 let council = &self.0.router.council;
                 tokio::select! {
                     biased;
-                    answer = council.ask_through_others(gateway, codec::encode(&question), patience) => break answer,
+                    answer = council.ask_through_others(gateway, codec::encode(&question), max_wait) => break answer,
                     () = self.host().until_heard(gateway.into()), if !is_hung => {}
                 }
             };
@@ -131,19 +136,19 @@ impl Participant {
         };
         tokio::select! {
             biased;
-            fates = asking => fates,
-            fates = through_others => fates,
+            visibilities = asking => visibilities,
+            visibilities = through_others => visibilities,
         }
     }
 }
 
-impl Visit<'_> {
-    async fn settle(&self, transaction: TransactionId) -> Result<()> {
-        let record = self.primary()?.ledger.open.get(&transaction).map(|record| record.prepared);
+impl SliceRequest<'_> {
+    async fn resolve_orphan(&self, transaction: TransactionId) -> Result<()> {
+        let record = self.primary()?.transactions.open.get(&transaction).map(|record| record.prepared);
         match record {
             Some(None) => {
                 probe!("transaction: an orphan's locks are freed");
-                self.evict(transaction, TransactionError::Lost(self.slice)).await
+                self.abort_unprepared(transaction, TransactionError::Lost(self.slice)).await
             }
             Some(Some(_)) => self.force_outcome(transaction).await.map(drop),
             None => Ok(()),
@@ -153,7 +158,7 @@ impl Visit<'_> {
     /// Forces the outcome of a transaction that is prepared here. Gives its timestamp if it is known to have
     /// committed; otherwise this copy has logged the outcome.
     pub async fn force_outcome(&self, transaction: TransactionId) -> Result<Option<Timestamp>> {
-        probe!("transaction: a prepared orphan is settled");
+        probe!("transaction: a prepared orphan is resolved");
         let committed = match self.participant.0.router.council.abort(transaction).await {
             Ok(Outcome::Committed(timestamp)) => Some(timestamp),
             Ok(Outcome::Aborted) | Err(CouncilError::Forgotten(_)) => None,
@@ -166,8 +171,8 @@ impl Visit<'_> {
             // Had it committed and been forgotten, a copy that is still acting would have logged that.
             self.replicated(self.copy.confirm()).await?;
             self.resolve_if_acting(transaction, Outcome::Aborted);
-            if !self.primary()?.ledger.is_over(transaction) {
-                return Err(self.elsewhere());
+            if !self.primary()?.transactions.is_over(transaction) {
+                return Err(self.try_other_copy());
             }
         }
         Ok(committed)

@@ -16,14 +16,14 @@ use understudy_placement::{Outcome, Timestamp, TransactionId};
 use understudy_rows::{Filter, Key, TableId, TableShape, rows_of};
 use understudy_storage::TableView;
 
-use super::visit::{FEW_KEYS, Visit};
-use crate::outcomes::{Outcomes, Shown};
-use crate::protocol::{Answer, Fate, ReadView, TableReads};
+use super::slice_request::{FEW_KEYS, SliceRequest};
+use crate::outcomes::{Outcomes, Visible};
+use crate::protocol::{Answer, ReadView, TableReads, Visibility};
 use crate::{Result, TransactionError};
 
 /// A read waits this long for an outcome before it asks again, and then twice as long each time.
-const FIRST_PAUSE: Duration = Duration::from_millis(1);
-const LONGEST_PAUSE: Duration = Duration::from_millis(100);
+const MIN_PAUSE: Duration = Duration::from_millis(1);
+const MAX_PAUSE: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Copy)]
 struct Reader<'v> {
@@ -34,15 +34,17 @@ struct Reader<'v> {
     is_check: bool,
 }
 
-impl Visit<'_> {
+impl SliceRequest<'_> {
     pub async fn get(&self, view: ReadView, table: Arc<TableShape>, keys: Vec<Key>) -> Result<Answer> {
         let filters: Vec<_> = keys.iter().map(|key| Filter::for_key(&table, key)).collect();
         let view = self.view(view, &table, &filters).await?;
-        let little = keys.len() <= FEW_KEYS;
+        let is_small = keys.len() <= FEW_KEYS;
         let find = move |(key, filter): (Key, Filter)| {
             Ok(view.rows(&filter)?.into_iter().find(|row| table.key_of(row) == key))
         };
-        self.read(little, move || keys.into_iter().zip(filters).map(find).collect()).await.map(Answer::Found)
+        self.read(is_small, move || keys.into_iter().zip(filters).map(find).collect())
+            .await
+            .map(Answer::Found)
     }
 
     pub async fn scan(
@@ -53,7 +55,7 @@ impl Visit<'_> {
         limit: usize,
     ) -> Result<Answer> {
         let view = self.view(view, &table, std::slice::from_ref(&filter)).await?;
-        let little = is_narrow(&table, &filter);
+        let is_small = names_few_keys(&table, &filter);
         let scan = move || {
             let mut rows = Vec::new();
             for batch in view.scan(&(0..table.columns.len()).collect::<Vec<_>>(), &filter) {
@@ -65,7 +67,7 @@ impl Visit<'_> {
             }
             Ok(Some(rows))
         };
-        self.read(little, scan).await.map(Answer::Scanned)
+        self.read(is_small, scan).await.map(Answer::Scanned)
     }
 
     pub async fn check(
@@ -78,12 +80,13 @@ impl Visit<'_> {
         let view = &ReadView { snapshot: upto, own: None, outcomes: Outcomes::default() };
         let reader = Reader { view, transaction: checker, is_check: true };
         for (table, filters) in reads {
-            let view = self.settled_view(reader, &table, &filters).await?;
-            let little = filters.len() <= FEW_KEYS && filters.iter().all(|filter| is_narrow(&table, filter));
+            let view = self.resolved_view(reader, &table, &filters).await?;
+            let is_small =
+                filters.len() <= FEW_KEYS && filters.iter().all(|filter| names_few_keys(&table, filter));
             let changed = move || {
                 filters.iter().try_fold(false, |changed, filter| Ok(changed || view.changed(filter, after)?))
             };
-            if self.read(little, changed).await? {
+            if self.read(is_small, changed).await? {
                 return Err(TransactionError::Conflict { table: table.id });
             }
         }
@@ -97,11 +100,11 @@ impl Visit<'_> {
         filters: &[Filter],
     ) -> Result<TableView> {
         let transaction = view.own.map(|(transaction, _)| transaction);
-        self.settled_view(Reader { view: &view, transaction, is_check: false }, table, filters).await
+        self.resolved_view(Reader { view: &view, transaction, is_check: false }, table, filters).await
     }
 
     /// A view that shows every commit by the snapshot, among the rows that pass any of the filters.
-    async fn settled_view(
+    async fn resolved_view(
         &self,
         reader: Reader<'_>,
         table: &Arc<TableShape>,
@@ -112,18 +115,19 @@ impl Visit<'_> {
             return Ok(view);
         }
         let (examined, filters) = (view.clone(), filters.to_vec());
-        let little = filters.len() <= FEW_KEYS && self.has_only_small_writes(table.id)?;
+        let is_small = filters.len() <= FEW_KEYS && self.has_only_small_writes(table.id)?;
         let undecided =
             move || filters.iter().map(|filter| examined.undecided(filter)).collect::<Result<Vec<_>, _>>();
-        let undecided: BTreeSet<_> = self.read(little, undecided).await?.into_iter().flatten().collect();
+        let undecided: BTreeSet<_> = self.read(is_small, undecided).await?.into_iter().flatten().collect();
         if undecided.is_empty() {
             return Ok(view);
         }
         let learned =
             try_join_all(undecided.iter().map(|&writer| self.learn(reader, table.id, writer))).await?;
         let learned: BTreeMap<_, _> = undecided.into_iter().zip(learned).collect();
-        let shown = |writer| Some(learned.get(&writer).copied().flatten().map_or(Shown::Never, Shown::At));
-        Ok(self.view_knowing(reader, table, shown)?.0)
+        let visible =
+            |writer| Some(learned.get(&writer).copied().flatten().map_or(Visible::Never, Visible::At));
+        Ok(self.view_knowing(reader, table, visible)?.0)
     }
 
     /// The table as it is now, with the commits that the reader's gateway or `learned` knows of. It watches the other
@@ -132,26 +136,27 @@ impl Visit<'_> {
         &self,
         reader: Reader<'_>,
         table: &Arc<TableShape>,
-        learned: impl Fn(TransactionId) -> Option<Shown>,
+        learned: impl Fn(TransactionId) -> Option<Visible>,
     ) -> Result<(TableView, bool)> {
         let ReadView { snapshot, own, ref outcomes } = *reader.view;
         let state = self.current()?;
         if let Some((transaction, _)) = own {
-            state.ledger.require_live(self.slice, transaction)?;
+            state.transactions.require_live(self.slice, transaction)?;
         }
         let may_precede = |writer: &_| {
             Some(*writer) != reader.transaction
-                && state.ledger.prepared(*writer).is_some_and(|prepared| prepared.floor < snapshot)
+                && state.transactions.prepared(*writer).is_some_and(|prepared| prepared.floor < snapshot)
         };
         let writers = state.rows.writers(table.id).into_iter().filter(may_precede);
         let writers =
             writers.map(|writer| (writer, outcomes.of(writer, snapshot).or_else(|| learned(writer))));
-        let watched: BTreeMap<_, _> = writers.filter(|(_, shown)| *shown != Some(Shown::Never)).collect();
+        let watched: BTreeMap<_, _> =
+            writers.filter(|(_, visible)| *visible != Some(Visible::Never)).collect();
         let view = state.rows.view(table.clone(), snapshot, own, |writer| watched.contains_key(&writer));
         drop(state);
         let mut view = view.map_err(|error| self.explain(error))?;
-        for (&writer, shown) in &watched {
-            if let Some(Shown::At(timestamp)) = *shown {
+        for (&writer, visible) in &watched {
+            if let Some(Visible::At(timestamp)) = *visible {
                 view.learn(writer, Outcome::Committed(timestamp));
             }
         }
@@ -159,7 +164,7 @@ impl Visit<'_> {
     }
 
     pub fn has_only_small_writes(&self, table: TableId) -> Result<bool> {
-        Ok(self.current()?.ledger.bulk_writers.iter().all(|(written, _)| *written != table))
+        Ok(self.current()?.transactions.bulk_writers.iter().all(|(written, _)| *written != table))
     }
 
     /// The writer's timestamp, if it committed and this copy may not know. Otherwise a new view is right as it is.
@@ -172,7 +177,7 @@ impl Visit<'_> {
         tokio::select! {
             biased;
             resolved = self.await_resolution(writer) => resolved.map(|()| None),
-            asked = self.ask_after(reader, table, writer) => asked,
+            asked = self.ask_outcome(reader, table, writer) => asked,
         }
     }
 
@@ -180,7 +185,7 @@ impl Visit<'_> {
         loop {
             let mut change = {
                 let mut state = self.current()?;
-                if state.ledger.prepared(writer).is_none() {
+                if state.transactions.prepared(writer).is_none() {
                     return Ok(());
                 }
                 state.watch(writer)
@@ -189,33 +194,40 @@ impl Visit<'_> {
         }
     }
 
-    async fn ask_after(
+    async fn ask_outcome(
         &self,
         reader: Reader<'_>,
         table: TableId,
         writer: TransactionId,
     ) -> Result<Option<Timestamp>> {
         let snapshot = reader.view.snapshot;
-        let mut pause = FIRST_PAUSE;
+        let mut pause = MIN_PAUSE;
         loop {
-            let fates = self.participant.ask_fates(writer.gateway, vec![writer], snapshot).await;
-            match fates.ok().and_then(|mut fates| fates.pop()).unwrap_or(Fate::Unknown) {
-                Fate::Later | Fate::Ended(Outcome::Aborted) => return Ok(None),
-                Fate::Stamped(timestamp) if timestamp == snapshot && reader.is_check => {
+            let visibilities =
+                self.participant.ask_visibilities(writer.gateway, vec![writer], snapshot).await;
+            match visibilities
+                .ok()
+                .and_then(|mut visibilities| visibilities.pop())
+                .unwrap_or(Visibility::Unknown)
+            {
+                Visibility::Later | Visibility::Ended(Outcome::Aborted) => return Ok(None),
+                Visibility::Timestamped(timestamp) if timestamp == snapshot && reader.is_check => {
                     // Each of two transactions with one timestamp could be waiting for the other's check.
                     return Err(TransactionError::Conflict { table });
                 }
-                Fate::Stamping | Fate::Stamped(_) => probe!("transaction: a read waits for a decision"),
-                Fate::Ended(Outcome::Committed(timestamp)) => return Ok(Some(timestamp)),
-                Fate::Unknown => return self.force_outcome(writer).await,
+                Visibility::AwaitingTimestamp | Visibility::Timestamped(_) => {
+                    probe!("transaction: a read waits for a decision")
+                }
+                Visibility::Ended(Outcome::Committed(timestamp)) => return Ok(Some(timestamp)),
+                Visibility::Unknown => return self.force_outcome(writer).await,
             }
             sleep(pause).await;
-            pause = LONGEST_PAUSE.min(2 * pause);
+            pause = MAX_PAUSE.min(2 * pause);
         }
     }
 }
 
 /// Whether the filter lists a few values for each key column, and so picks out few rows.
-fn is_narrow(table: &TableShape, filter: &Filter) -> bool {
+fn names_few_keys(table: &TableShape, filter: &Filter) -> bool {
     filter.combinations(table, &table.key, FEW_KEYS).is_some()
 }

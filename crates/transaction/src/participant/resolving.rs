@@ -12,22 +12,22 @@ use understudy_placement::{Outcome, Timestamp, TransactionId, Watermark};
 
 use super::SliceState;
 use super::lending::behind_lenders;
+use super::slice_request::SliceRequest;
 use super::state::Step;
-use super::visit::Visit;
 use crate::{Result, TransactionError};
 
 /// A borrower and its lenders often commit together, and their outcomes then arrive in any order.
 const LENDERS_FOLLOW_WITHIN: Duration = Duration::from_millis(100);
 
-impl Visit<'_> {
+impl SliceRequest<'_> {
     /// Aborts a transaction that is not prepared here, which is enough to keep it from committing anywhere.
-    pub async fn evict(&self, transaction: TransactionId, reason: TransactionError) -> Result<()> {
+    pub async fn abort_unprepared(&self, transaction: TransactionId, reason: TransactionError) -> Result<()> {
         let ticket = {
             let mut state = self.primary()?;
-            if state.ledger.open.get(&transaction).is_none_or(|record| record.prepared.is_some()) {
+            if state.transactions.open.get(&transaction).is_none_or(|record| record.prepared.is_some()) {
                 return Ok(());
             }
-            state.append(Step::Doom(reason).of(transaction))
+            state.append(Step::MustAbort(reason).of(transaction))
         };
         // Its locks must not pass on until the doom counts, or a failover could bring it back to life.
         self.counted(ticket).await?;
@@ -72,21 +72,21 @@ impl Visit<'_> {
         mut outcome: Outcome,
         watermark: Watermark,
     ) -> Result<Ticket> {
-        if state.ledger.is_over(transaction) {
+        if state.transactions.is_over(transaction) {
             return Ok(state.ticket());
         }
-        let prepared = state.ledger.prepared(transaction);
+        let prepared = state.transactions.prepared(transaction);
         if outcome != Outcome::Aborted && prepared.is_none() {
             // A deposed copy, which lacks the transaction's rows and must not hand on its locks.
-            return Err(self.elsewhere());
+            return Err(self.try_other_copy());
         }
         if outcome == Outcome::Aborted && state.rows.undo_bytes_of(transaction) > 0 {
             probe!("transaction: rows are undone");
         }
-        if outcome != Outcome::Aborted && !state.ledger.lenders_of(transaction).is_empty() {
+        if outcome != Outcome::Aborted && !state.transactions.lenders_of(transaction).is_empty() {
             // A failover lost the news that they committed, which must be logged first. It is being sent again.
             probe!("transaction: a borrower's outcome comes before its lender's");
-            return Err(self.elsewhere());
+            return Err(self.try_other_copy());
         }
         if outcome == Outcome::Aborted && self.skips_this_undo() {
             let floor = prepared.map_or_else(Timestamp::default, |prepared| prepared.floor);

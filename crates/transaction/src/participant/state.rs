@@ -17,15 +17,15 @@ use understudy_rows::{Key, TableId};
 use understudy_storage::{Change, SliceRows, Store};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::ledger::Ledger;
 use super::locks::Locks;
+use super::transaction_table::TransactionTable;
 use crate::TransactionError;
-use crate::protocol::{BatchId, Prepared, Range, ReadSet, RequestNumber, Turn};
+use crate::protocol::{BatchId, LockOrder, Prepared, Range, ReadSet, RequestNumber};
 
 pub struct SliceState {
     pub(super) rows: SliceRows,
     pub(super) locks: Locks,
-    pub(super) ledger: Ledger,
+    pub(super) transactions: TransactionTable,
     /// For each transaction that somebody is waiting for. Dropping a sender wakes its waiters. Not replicated.
     awaited: BTreeMap<TransactionId, watch::Sender<()>>,
 }
@@ -42,9 +42,9 @@ enum Body {
 
 #[derive(Serialize, Deserialize)]
 pub(super) enum Step {
-    Claim {
+    LockKeys {
         number: RequestNumber,
-        turn: Turn,
+        lock_order: LockOrder,
         table: TableId,
         keys: Vec<Key>,
     },
@@ -60,7 +60,7 @@ pub(super) enum Step {
     Write {
         number: RequestNumber,
         changes: Vec<Change>,
-        unclaimed: Vec<TableId>,
+        without_key_locks: Vec<TableId>,
         prepare: Option<Prepared>,
         lenders: Vec<TransactionId>,
         read_set: Option<ReadSet>,
@@ -76,7 +76,7 @@ pub(super) enum Step {
         from: Statement,
         next: Statement,
     },
-    Doom(TransactionError),
+    MustAbort(TransactionError),
     Resolve {
         outcome: Outcome,
         watermark: Watermark,
@@ -102,12 +102,12 @@ impl SliceState {
     }
 
     pub fn open_transactions(&self) -> impl Iterator<Item = TransactionId> {
-        self.ledger.open.keys().copied()
+        self.transactions.open.keys().copied()
     }
 
     /// How many transactions the slice keeps an individual record of, though they are not open here.
     pub fn remembered_transactions(&self) -> u64 {
-        self.ledger.remembered()
+        self.transactions.remembered()
     }
 
     /// Fires when the transaction gives up or lends anything, or this copy changes its role.
@@ -131,36 +131,38 @@ impl SliceState {
             self.awaited.remove(&transaction);
         }
         match step {
-            Step::Claim { number, turn, table, keys } => {
-                self.ledger.record(transaction).last_request = number;
-                self.locks.claim(transaction, number, turn, table, keys);
+            Step::LockKeys { number, lock_order, table, keys } => {
+                self.transactions.record(transaction).last_request = number;
+                self.locks.enqueue(transaction, number, lock_order, table, keys);
             }
             Step::Range { number, table, range } => {
-                self.ledger.record(transaction).last_request = number;
+                self.transactions.record(transaction).last_request = number;
                 self.locks.set_range(transaction, table, range);
             }
             Step::Release { number, call } => {
-                self.ledger.record(transaction).last_request = number;
+                self.transactions.record(transaction).last_request = number;
                 self.locks.release(transaction, Some(call));
             }
-            Step::Write { number, changes, unclaimed, prepare, lenders, read_set } => {
-                self.ledger.read_sets.extend(read_set.map(|read_set| (transaction, read_set)));
-                self.ledger.bulk_writers.extend(unclaimed.into_iter().map(|table| (table, transaction)));
-                let record = self.ledger.record(transaction);
+            Step::Write { number, changes, without_key_locks, prepare, lenders, read_set } => {
+                self.transactions.read_sets.extend(read_set.map(|read_set| (transaction, read_set)));
+                self.transactions
+                    .bulk_writers
+                    .extend(without_key_locks.into_iter().map(|table| (table, transaction)));
+                let record = self.transactions.record(transaction);
                 (record.last_request, record.prepared, record.lenders) = (number, prepare, lenders);
                 changes.iter().for_each(|change| self.rows.apply(change));
             }
             Step::Bulk { batch, table, change, affected } => {
-                self.ledger.record(transaction).batches.insert(batch, affected);
-                self.ledger.bulk_writers.insert((table, transaction));
+                self.transactions.record(transaction).batches.insert(batch, affected);
+                self.transactions.bulk_writers.insert((table, transaction));
                 self.rows.apply(&change);
             }
             Step::Undo { number, from, next } => {
-                let record = self.ledger.record(transaction);
+                let record = self.transactions.record(transaction);
                 (record.last_request, record.first_live_statement) = (number, next);
                 self.rows.apply(&Change::Undo { transaction, from });
             }
-            Step::Doom(reason) => _ = self.ledger.doomed.entry(transaction).or_insert(reason),
+            Step::MustAbort(reason) => _ = self.transactions.must_abort.entry(transaction).or_insert(reason),
             Step::Resolve { outcome, watermark } => {
                 if let Outcome::Committed(timestamp) = outcome {
                     // The simulator learns from this line what became of a commit whose client was not told.
@@ -168,8 +170,8 @@ impl SliceState {
                 }
                 self.rows.apply(&Change::Resolve { transaction, outcome });
                 self.locks.release(transaction, None);
-                self.ledger.end_loans(transaction, outcome);
-                self.ledger.finish(transaction, &watermark);
+                self.transactions.end_loans(transaction, outcome);
+                self.transactions.finish(transaction, &watermark);
             }
         }
     }
@@ -178,7 +180,7 @@ impl SliceState {
 pub struct Snapshot {
     rows: understudy_storage::StateSnapshot,
     locks: Locks,
-    ledger: Ledger,
+    transactions: TransactionTable,
 }
 
 impl Machine for SliceState {
@@ -188,7 +190,12 @@ impl Machine for SliceState {
 
     fn new(store: &Arc<Store>, slice: SliceId) -> SliceState {
         let rows = SliceRows::new(store.clone(), slice);
-        SliceState { rows, locks: Locks::default(), ledger: Ledger::default(), awaited: BTreeMap::new() }
+        SliceState {
+            rows,
+            locks: Locks::default(),
+            transactions: TransactionTable::default(),
+            awaited: BTreeMap::new(),
+        }
     }
 
     fn apply(&mut self, entry: Entry) {
@@ -210,7 +217,11 @@ impl Machine for SliceState {
     }
 
     fn snapshot(&self) -> Snapshot {
-        Snapshot { rows: self.rows.snapshot(), locks: self.locks.clone(), ledger: self.ledger.clone() }
+        Snapshot {
+            rows: self.rows.snapshot(),
+            locks: self.locks.clone(),
+            transactions: self.transactions.clone(),
+        }
     }
 
     fn files_of_snapshot(snapshot: &Snapshot) -> Vec<FilePath> {
@@ -218,22 +229,22 @@ impl Machine for SliceState {
     }
 
     fn encode(snapshot: Snapshot) -> Bytes {
-        codec::encode(&(Bytes::from(snapshot.rows.encode()), snapshot.locks, snapshot.ledger))
+        codec::encode(&(Bytes::from(snapshot.rows.encode()), snapshot.locks, snapshot.transactions))
     }
 
     fn restore(store: &Arc<Store>, slice: SliceId, encoded: Bytes) -> Result<SliceState, MachineError> {
-        let (rows, locks, ledger): (Bytes, _, _) = codec::decode(&encoded)?;
+        let (rows, locks, transactions): (Bytes, _, _) = codec::decode(&encoded)?;
         Ok(SliceState {
             rows: SliceRows::restore(store.clone(), slice, &rows)?,
             locks,
-            ledger,
+            transactions,
             awaited: BTreeMap::new(),
         })
     }
 
     fn digest(_store: &Arc<Store>, snapshot: Snapshot) -> Result<u64, MachineError> {
-        let Snapshot { rows, locks, ledger } = snapshot;
-        Ok(xxh3_64(&codec::encode(&(rows.digests(END_OF_TIME)?, locks, ledger.open))))
+        let Snapshot { rows, locks, transactions } = snapshot;
+        Ok(xxh3_64(&codec::encode(&(rows.digests(END_OF_TIME)?, locks, transactions.open))))
     }
 
     fn is_intact(store: &Arc<Store>, file: &str) -> bool {

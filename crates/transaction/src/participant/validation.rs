@@ -23,8 +23,8 @@ use understudy_rows::Filter;
 use understudy_storage::TableView;
 
 use super::SliceState;
+use super::slice_request::{Blocked, SliceRequest};
 use super::state::{END_OF_TIME, Step};
-use super::visit::{Blocked, Visit};
 use crate::protocol::{Answer, Blocker, Caller, ReadSet, TableReads, WriteRequest};
 use crate::{Result, TransactionError};
 
@@ -41,7 +41,7 @@ pub fn coarsen(read_set: &ReadSet) -> ReadSet {
     ReadSet { snapshot: read_set.snapshot, tables: read_set.tables.iter().map(coarse).collect() }
 }
 
-impl<'p> Visit<'p> {
+impl<'p> SliceRequest<'p> {
     /// Finishes a prepare that has been logged on a slice with read sets. Gives an answer if the
     /// request must be sent again.
     pub async fn validate_prepare(&self, request: &WriteRequest, until: Instant) -> Result<Option<Answer>> {
@@ -57,7 +57,7 @@ impl<'p> Visit<'p> {
             probe!("transaction: a read set waits for a prepared writer");
             let blocked = {
                 let mut state = self.state_with(&request.caller)?;
-                writers.retain(|&writer| state.ledger.prepared(writer).is_some());
+                writers.retain(|&writer| state.transactions.prepared(writer).is_some());
                 Blocked::by(&mut state, writers.into_iter().map(Blocker::holder).collect())
             };
             if let Some(blocked) = blocked
@@ -73,7 +73,8 @@ impl<'p> Visit<'p> {
         let mut candidates = Vec::new();
         {
             let state = self.state_with(writer)?;
-            let others = state.ledger.read_sets.iter().filter(|(reader, _)| **reader != writer.transaction);
+            let others =
+                state.transactions.read_sets.iter().filter(|(reader, _)| **reader != writer.transaction);
             for (&reader, read_set) in others {
                 for (table, filters) in &read_set.tables {
                     if state.rows.writers(table.id).contains(&writer.transaction) {
@@ -96,11 +97,11 @@ impl<'p> Visit<'p> {
             probe!("transaction: a writer invalidates a read set");
             {
                 let mut state = self.state_with(writer)?;
-                if !state.ledger.read_sets.contains_key(&reader) {
+                if !state.transactions.read_sets.contains_key(&reader) {
                     continue;
                 }
                 // If the reader's prepare is still waiting here, this tells it why it has failed.
-                state.append_lazily(Step::Doom(TransactionError::Conflict { table }).of(reader));
+                state.append_lazily(Step::MustAbort(TransactionError::Conflict { table }).of(reader));
             }
             self.force_outcome(reader).await?;
         }
@@ -114,7 +115,7 @@ impl<'p> Visit<'p> {
             let view = {
                 let state = self.state_with(reader)?;
                 let is_prepared =
-                    |other| other != reader.transaction && state.ledger.prepared(other).is_some();
+                    |other| other != reader.transaction && state.transactions.prepared(other).is_some();
                 state.rows.view(table.clone(), END_OF_TIME, None, is_prepared)
             };
             let view = view.map_err(|error| self.explain(error))?;
@@ -142,6 +143,6 @@ impl<'p> Visit<'p> {
     /// since have been given the other's log.
     fn state_with(&self, caller: &Caller) -> Result<Primary<'p, SliceState>> {
         let state = self.primary()?;
-        if state.ledger.is_new(self.slice, caller)? { Err(self.elsewhere()) } else { Ok(state) }
+        if state.transactions.is_new(self.slice, caller)? { Err(self.try_other_copy()) } else { Ok(state) }
     }
 }

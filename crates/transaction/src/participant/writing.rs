@@ -14,21 +14,21 @@ use understudy_storage::{Attempt, Edit, Lookup, StorageError, Write};
 
 use super::SliceState;
 use super::lending::note_loans;
-use super::locks::Place;
+use super::locks::QueuePosition;
+use super::slice_request::{Blocked, FEW_KEYS, SliceRequest, StepResult};
 use super::state::Step;
 use super::validation::coarsen;
-use super::visit::{Blocked, FEW_KEYS, Tried, Visit};
 use crate::Result;
 use crate::protocol::{Answer, Blocker, Caller, Loan, WriteRequest};
 
 const BACKLOG_PAUSE: Duration = Duration::from_millis(5);
 
-impl Visit<'_> {
+impl SliceRequest<'_> {
     pub async fn write(&self, request: WriteRequest) -> Result<Answer> {
-        let until = Instant::now() + request.caller.patience;
+        let until = Instant::now() + request.caller.max_wait;
         let edit_count: usize = request.edits.iter().map(|(_, edits)| edits.len()).sum();
         // A request that was logged must be answered as done, even if the disk has filled since.
-        if edit_count > 0 && self.primary()?.ledger.is_new(self.slice, &request.caller)? {
+        if edit_count > 0 && self.primary()?.transactions.is_new(self.slice, &request.caller)? {
             self.room().await?;
             for (table, edits) in &request.edits {
                 if edits.iter().any(|(_, edit)| matches!(edit, Edit::Put(_))) {
@@ -46,8 +46,8 @@ impl Visit<'_> {
         let mut lookups: Vec<_> = request.loans.iter().map(look_up).collect();
         let (ticket, meets_read_sets) = loop {
             match self.try_write(&request, &mut writes, &mut lookups)? {
-                Tried::Done(logged) => break logged,
-                Tried::Cold => {
+                StepResult::Done(logged) => break logged,
+                StepResult::Cold => {
                     let fetch = move || {
                         writes.iter_mut().try_for_each(Write::fetch)?;
                         lookups.iter_mut().try_for_each(Lookup::fetch)?;
@@ -55,7 +55,7 @@ impl Visit<'_> {
                     };
                     (writes, lookups) = self.read(edit_count <= FEW_KEYS, fetch).await?;
                 }
-                Tried::Blocked(blocked) => {
+                StepResult::Blocked(blocked) => {
                     if let Some(waiting) = blocked.wait(until).await {
                         return Ok(waiting);
                     }
@@ -74,11 +74,11 @@ impl Visit<'_> {
             return Ok(Answer::Done);
         }
         let state = self.primary()?;
-        if state.ledger.is_new(self.slice, &request.caller)? {
+        if state.transactions.is_new(self.slice, &request.caller)? {
             // This copy was deposed, and has since been given the other's log.
-            return Err(self.elsewhere());
+            return Err(self.try_other_copy());
         }
-        Ok(match state.ledger.lenders_of(request.caller.transaction) {
+        Ok(match state.transactions.lenders_of(request.caller.transaction) {
             [] => Answer::Done,
             lenders => Answer::Behind(lenders.to_vec()),
         })
@@ -101,13 +101,13 @@ impl Visit<'_> {
         request: &WriteRequest,
         writes: &mut [Write],
         lookups: &mut [Lookup],
-    ) -> Result<Tried<(Ticket, bool)>> {
+    ) -> Result<StepResult<(Ticket, bool)>> {
         let WriteRequest { caller, ref edits, prepare, ref loans, ref read_set } = *request;
         let mut state = self.primary()?;
-        if !state.ledger.is_new(self.slice, &caller)? {
-            return Ok(Tried::Done((state.ticket(), !state.ledger.read_sets.is_empty())));
+        if !state.transactions.is_new(self.slice, &caller)? {
+            return Ok(StepResult::Done((state.ticket(), !state.transactions.read_sets.is_empty())));
         }
-        let (mut blockers, mut unclaimed) = (Vec::new(), Vec::new());
+        let (mut blockers, mut without_key_locks) = (Vec::new(), Vec::new());
         let mut lenders = Vec::new();
         for loan in loans {
             let ahead = state.ahead_of(caller.transaction, loan.table.id, loan.rows.keys(), true);
@@ -118,19 +118,19 @@ impl Visit<'_> {
         lenders.dedup();
         for (table, edits) in edits {
             let loan = loans.iter().find(|loan| loan.table.id == table.id);
-            let claimed = edits
+            let key_locked = edits
                 .iter()
-                .filter(|(_, edit)| is_claimed(&state, &caller, table, edit, loan, &mut blockers));
-            if claimed.count() < edits.len() {
-                unclaimed.push(table.id);
+                .filter(|(_, edit)| has_key_lock(&state, &caller, table, edit, loan, &mut blockers));
+            if key_locked.count() < edits.len() {
+                without_key_locks.push(table.id);
             }
         }
         if let Some(blocked) = Blocked::by(&mut state, blockers) {
-            return Ok(Tried::Blocked(blocked));
+            return Ok(StepResult::Blocked(blocked));
         }
         for loan in loans.iter().zip(lookups) {
             if let Attempt::Cold = self.check_loan(&state, caller.transaction, &lenders, loan)? {
-                return Ok(Tried::Cold);
+                return Ok(StepResult::Cold);
             }
         }
         let mut changes = Vec::with_capacity(writes.len());
@@ -138,9 +138,13 @@ impl Visit<'_> {
             write.build_on(&lenders);
             match state.rows.plan(write, caller.transaction, None) {
                 Ok(Attempt::Ready(planned)) => changes.push(planned.change),
-                Ok(Attempt::Cold) => return Ok(Tried::Cold),
+                Ok(Attempt::Cold) => return Ok(StepResult::Cold),
                 Err(StorageError::Pending { by, .. }) => {
-                    return Ok(Tried::Blocked(Blocked::behind(&mut state, by, vec![Blocker::holder(by)])));
+                    return Ok(StepResult::Blocked(Blocked::behind(
+                        &mut state,
+                        by,
+                        vec![Blocker::holder(by)],
+                    )));
                 }
                 Err(error) => return Err(self.explain(error)),
             }
@@ -150,16 +154,17 @@ impl Visit<'_> {
         }
         note_loans(&lenders, caller.transaction);
         let read_set = read_set.as_ref().map(coarsen);
-        let step = Step::Write { number: caller.number, changes, unclaimed, prepare, lenders, read_set };
+        let step =
+            Step::Write { number: caller.number, changes, without_key_locks, prepare, lenders, read_set };
         let ticket = state.append(step.of(caller.transaction));
-        Ok(Tried::Done((ticket, !state.ledger.read_sets.is_empty())))
+        Ok(StepResult::Done((ticket, !state.transactions.read_sets.is_empty())))
     }
 
     pub async fn undo(&self, caller: Caller, from: Statement, next: Statement) -> Result<Answer> {
         let from = if self.skips_this_undo() { next } else { from };
         let ticket = {
             let mut state = self.primary()?;
-            if state.ledger.is_new(self.slice, &caller)? {
+            if state.transactions.is_new(self.slice, &caller)? {
                 probe!("transaction: rows are undone");
                 state.append(Step::Undo { number: caller.number, from, next }.of(caller.transaction));
             }
@@ -175,7 +180,7 @@ impl Visit<'_> {
 }
 
 /// Whether the edit's key is claimed, and not merely under a range. Adds whoever is in its way to `blockers`.
-fn is_claimed(
+fn has_key_lock(
     state: &SliceState,
     caller: &Caller,
     table: &TableShape,
@@ -185,21 +190,24 @@ fn is_claimed(
 ) -> bool {
     let key = match edit {
         Edit::Put(row) => {
-            let obstacles = state.locks.obstacles(caller.transaction, caller.birth, table.id);
+            let blocking_ranges =
+                state.locks.blocking_ranges(caller.transaction, caller.start_order, table.id);
             blockers.extend(
-                obstacles.filter(|(_, range)| range.filter.passes(table, row)).map(|(blocker, _)| blocker),
+                blocking_ranges
+                    .filter(|(_, range)| range.filter.passes(table, row))
+                    .map(|(blocker, _)| blocker),
             );
             &table.key_of(row)
         }
         Edit::Delete(key) => key,
     };
-    let place = state.locks.place(caller.transaction, table.id, key);
-    match place {
-        Place::Holding => {}
-        Place::Waiting { .. } if loan.is_some_and(|loan| loan.rows.contains_key(key)) => {}
+    let queue_position = state.locks.queue_position(caller.transaction, table.id, key);
+    match queue_position {
+        QueuePosition::Holding => {}
+        QueuePosition::Waiting { .. } if loan.is_some_and(|loan| loan.rows.contains_key(key)) => {}
         // A failover lost the news that those ahead of it have finished, and they are being told again.
-        Place::Waiting { holder } => blockers.push(Blocker::holder(holder)),
-        Place::Absent { holder } => blockers.extend(holder.map(Blocker::holder)),
+        QueuePosition::Waiting { holder } => blockers.push(Blocker::holder(holder)),
+        QueuePosition::Absent { holder } => blockers.extend(holder.map(Blocker::holder)),
     }
-    !matches!(place, Place::Absent { .. })
+    !matches!(queue_position, QueuePosition::Absent { .. })
 }

@@ -15,10 +15,10 @@ use crate::protocol::{BatchId, Caller, Prepared, ReadSet, RequestNumber};
 use crate::{Result, TransactionError};
 
 #[derive(Clone, Default, Serialize, Deserialize)]
-pub struct Ledger {
-    pub open: BTreeMap<TransactionId, Record>,
+pub struct TransactionTable {
+    pub open: BTreeMap<TransactionId, TransactionRecord>,
     /// Transactions that this slice will not prepare, with what to tell them.
-    pub doomed: BTreeMap<TransactionId, TransactionError>,
+    pub must_abort: BTreeMap<TransactionId, TransactionError>,
     /// Who has rows in which tables without a claim on their keys.
     pub bulk_writers: BTreeSet<(TableId, TransactionId)>,
     /// What prepared transactions rely on, for [forward validation](super::validation).
@@ -27,7 +27,7 @@ pub struct Ledger {
 }
 
 #[derive(Clone, Default, Serialize, Deserialize)]
-pub struct Record {
+pub struct TransactionRecord {
     pub last_request: RequestNumber,
     pub prepared: Option<Prepared>,
     /// The unresolved transactions on whose rows it has built.
@@ -54,7 +54,7 @@ impl Finished {
     }
 }
 
-impl Ledger {
+impl TransactionTable {
     pub fn is_over(&self, transaction: TransactionId) -> bool {
         let listed = |finished: &Finished| {
             finished.has_passed(transaction)
@@ -66,7 +66,7 @@ impl Ledger {
 
     /// Fails if the transaction can do nothing more here.
     pub fn require_live(&self, slice: SliceId, transaction: TransactionId) -> Result<()> {
-        match self.doomed.get(&transaction) {
+        match self.must_abort.get(&transaction) {
             Some(reason) => Err(reason.clone()),
             None if self.is_over(transaction) => Err(TransactionError::Lost(slice)),
             None => Ok(()),
@@ -87,7 +87,7 @@ impl Ledger {
         Ok(last < caller.number)
     }
 
-    pub fn record(&mut self, transaction: TransactionId) -> &mut Record {
+    pub fn record(&mut self, transaction: TransactionId) -> &mut TransactionRecord {
         self.open.entry(transaction).or_default()
     }
 
@@ -99,7 +99,7 @@ impl Ledger {
     pub fn lends(&self, lender: TransactionId, borrower: TransactionId) -> bool {
         (lender.gateway, lender.incarnation) == (borrower.gateway, borrower.incarnation)
             && self.prepared(lender).is_some_and(|prepared| prepared.lends)
-            && !self.doomed.contains_key(&lender)
+            && !self.must_abort.contains_key(&lender)
     }
 
     pub fn lenders_of(&self, transaction: TransactionId) -> &[TransactionId] {
@@ -113,7 +113,7 @@ impl Ledger {
             record.lenders.remove(nth);
             if outcome == Outcome::Aborted {
                 probe!("transaction: a lender aborts");
-                self.doomed.entry(borrower).or_insert(TransactionError::LenderAborted);
+                self.must_abort.entry(borrower).or_insert(TransactionError::LenderAborted);
             }
         }
     }
@@ -124,7 +124,7 @@ impl Ledger {
 
     pub fn remembered(&self) -> u64 {
         let of_gateway = |it: &Finished| it.above.len() + it.watermark.exceptions().count() as u64;
-        self.finished.values().map(of_gateway).sum::<u64>() + self.doomed.len() as u64
+        self.finished.values().map(of_gateway).sum::<u64>() + self.must_abort.len() as u64
     }
 
     pub fn finish(&mut self, transaction: TransactionId, watermark: &Watermark) {
@@ -140,10 +140,10 @@ impl Ledger {
             finished.watermark.merge(watermark);
             finished.watermark.remove_covered(&mut finished.above);
         }
-        self.doomed.retain(|doomed, _| {
-            doomed.gateway != transaction.gateway
-                || !finished.has_passed(*doomed)
-                || self.open.contains_key(doomed)
+        self.must_abort.retain(|must_abort, _| {
+            must_abort.gateway != transaction.gateway
+                || !finished.has_passed(*must_abort)
+                || self.open.contains_key(must_abort)
         });
     }
 }

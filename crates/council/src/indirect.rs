@@ -20,34 +20,34 @@ const SLACK: Duration = Duration::from_secs(1);
 /// answer in time.
 pub(crate) fn serve(host: &Host) {
     let network = host.network.clone();
-    host.serve(Service::Coordinator, move |_, (node, question, patience): (NodeId, Bytes, Duration)| {
+    host.serve(Service::Coordinator, move |_, (node, question, max_wait): (NodeId, Bytes, Duration)| {
         let service = if matches!(node, NodeId::Worker(_)) { Service::Ping } else { Service::Coordinator };
         let answer = network.call(node, service, question);
-        async move { timeout(patience, answer).await.ok()?.ok() }
+        async move { timeout(max_wait, answer).await.ok()?.ok() }
     });
 }
 
-/// The node's answer, or `None` once `patience` is over and a peer, or most of the members, got
+/// The node's answer, or `None` once `max_wait` is over and a peer, or most of the members, got
 /// none either.
 pub(crate) async fn ask(
     host: &Host,
     (peers, members): (&[WorkerId], u32),
     (node, question): (NodeId, Bytes),
-    patience: Duration,
+    max_wait: Duration,
 ) -> Option<Bytes> {
     let majority = members / 2 + 1;
-    let through = async |relay: NodeId, after: Duration, weight: u32| {
+    let through = async |intermediary: NodeId, after: Duration, weight: u32| {
         sleep(after).await;
-        let request = (node, &question, patience - after);
-        let reply = host.call::<_, Option<Bytes>>(relay, Service::Coordinator, &request);
-        (timeout(patience - after + SLACK, reply).await.ok().and_then(Result::ok), weight)
+        let request = (node, &question, max_wait - after);
+        let reply = host.call::<_, Option<Bytes>>(intermediary, Service::Coordinator, &request);
+        (timeout(max_wait - after + SLACK, reply).await.ok().and_then(Result::ok), weight)
     };
     loop {
         let peers = peers.iter().map(|&peer| through(peer.into(), Duration::ZERO, majority));
         // The council is few and the workers many, so it is spared the questions that are merely slow.
-        let members = (0..members).map(|member| through(CouncilId(member).into(), patience / 2, 1));
+        let members = (0..members).map(|member| through(CouncilId(member).into(), max_wait / 2, 1));
         let mut replies: FuturesUnordered<_> = peers.chain(members).collect();
-        let (mut patience_ends, mut is_over, mut silences) = (std::pin::pin!(sleep(patience)), false, 0);
+        let (mut deadline, mut is_over, mut silences) = (std::pin::pin!(sleep(max_wait)), false, 0);
         while !(is_over && replies.is_empty()) {
             tokio::select! {
                 biased;
@@ -56,7 +56,7 @@ pub(crate) async fn ask(
                     Some(None) => silences += weight,
                     None => {}
                 },
-                () = &mut patience_ends, if !is_over => is_over = true,
+                () = &mut deadline, if !is_over => is_over = true,
             }
             if is_over && silences >= majority {
                 return None;

@@ -13,14 +13,14 @@ use understudy_host::{Host, Service, codec, probe};
 use understudy_placement::CouncilId;
 
 use crate::member::Vote;
-use crate::protocol::{Reply, Request, StampsIssued, StampsWanted};
+use crate::protocol::{Reply, Request, TimestampReply, TimestampRequest};
 
 /// What a paused member costs a timestamp, once.
-const PATIENCE: Duration = Duration::from_millis(50);
+const TIMEOUT: Duration = Duration::from_millis(50);
 /// How long the ordinary way is taken after a failure.
-const REST: Duration = Duration::from_secs(1);
+const BACKOFF: Duration = Duration::from_secs(1);
 
-pub(super) struct Shortcut {
+pub(super) struct FastPath {
     host: Host,
     members: u32,
     state: Mutex<State>,
@@ -28,16 +28,16 @@ pub(super) struct Shortcut {
 
 struct State {
     vote: Option<Vote>,
-    resting_until: Instant,
+    disabled_until: Instant,
     /// Decides which of the leader's followers are asked. It moves on with each failure.
     rotation: u32,
 }
 
-impl Shortcut {
-    pub fn new(host: &Host, members: u32) -> Shortcut {
+impl FastPath {
+    pub fn new(host: &Host, members: u32) -> FastPath {
         let state =
-            State { vote: None, resting_until: Instant::now(), rotation: host.random() as u16 as u32 };
-        Shortcut { host: host.clone(), members, state: Mutex::new(state) }
+            State { vote: None, disabled_until: Instant::now(), rotation: host.random() as u16 as u32 };
+        FastPath { host: host.clone(), members, state: Mutex::new(state) }
     }
 
     pub fn learn(&self, vote: Vote) {
@@ -45,22 +45,23 @@ impl Shortcut {
     }
 
     /// What `Question::Timestamps` gives, or `None` if that must be asked after all.
-    pub async fn timestamps(&self, wanted: StampsWanted) -> Option<StampsIssued> {
+    pub async fn timestamps(&self, wanted: TimestampRequest) -> Option<TimestampReply> {
         let (vote, rotation) = {
             let state = self.state.lock();
-            (state.vote.filter(|_| Instant::now() >= state.resting_until)?, state.rotation)
+            (state.vote.filter(|_| Instant::now() >= state.disabled_until)?, state.rotation)
         };
         let leader = vote.leader_id.node_id;
         let follower = |nth| (leader + 1 + (rotation + nth) % (self.members - 1)) % self.members;
         let stamps = self.ask(leader, &Request::Timestamps { under: vote, wanted });
-        let consents = (0..self.members / 2).map(|nth| self.ask(follower(nth), &Request::Consent(vote)));
-        let asking = futures::future::try_join(stamps, try_join_all(consents));
-        if let Ok(Ok((answer, _))) = timeout(PATIENCE, asking).await {
+        let confirms =
+            (0..self.members / 2).map(|nth| self.ask(follower(nth), &Request::ConfirmLeader(vote)));
+        let asking = futures::future::try_join(stamps, try_join_all(confirms));
+        if let Ok(Ok((answer, _))) = timeout(TIMEOUT, asking).await {
             return codec::decode(&answer).ok();
         }
-        probe!("council: the shortcut to timestamps fails");
+        probe!("council: the fast path to timestamps fails");
         *self.state.lock() =
-            State { vote: None, resting_until: Instant::now() + REST, rotation: rotation + 1 };
+            State { vote: None, disabled_until: Instant::now() + BACKOFF, rotation: rotation + 1 };
         None
     }
 

@@ -28,29 +28,29 @@ use super::gateways::Gateways;
 use super::handover::hand_over_if_lossy;
 use super::peers::{Message, send};
 use super::runtime::{Commands, Raft, Vote, on_host};
-use super::{Leader, RETRY_PAUSE, Seat};
+use super::{Leader, MemberContext, RETRY_PAUSE};
 use crate::batcher::Batcher;
-use crate::news::{Cursor, Interest};
-use crate::protocol::{Question, REPORT_PERIOD, StampsIssued, StampsWanted};
-use crate::state::{Changes, Command, Run, SPAN, State};
-use crate::{Accusation, Change, Refusal, Verdict};
+use crate::protocol::{Question, REPORT_PERIOD, TimestampReply, TimestampRequest};
+use crate::state::{Changes, Command, GatewayProcess, State, TIMESTAMP_RANGE_SIZE};
+use crate::updates::{Cursor, Subscription};
+use crate::{Change, ChangeResult, Refusal, Suspicion};
 
 const CONFIRM_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Every change wakes every worker's watch, though it concerns few. So after one that did not, a watch rests for longer
 /// the more there are, which bounds their cost however fast the changes come.
-const REST_PER_WORKER: Duration = Duration::from_micros(20);
-const SHORTEST_REST: Duration = Duration::from_millis(2);
+const PAUSE_PER_WORKER: Duration = Duration::from_micros(20);
+const MIN_PAUSE: Duration = Duration::from_millis(2);
 
-pub(super) struct Tenure {
-    seat: Arc<Seat>,
+pub(super) struct LeaderState {
+    context: Arc<MemberContext>,
     pub vote: Vote,
     last_issued: AtomicU64,
     running_low: Notify,
     /// The commits that took their timestamps from memory, and all before this tenure.
     changes: Mutex<Changes>,
     /// The last timestamp that each run of a gateway may have been issued, by this leader or another.
-    issued_to: Mutex<BTreeMap<Run, Timestamp>>,
+    issued_to: Mutex<BTreeMap<GatewayProcess, Timestamp>>,
     confirmations: Batcher<(), ()>,
     proposals: Arc<Batcher<Command, Bytes>>,
     detector: Arc<Detector>,
@@ -58,63 +58,64 @@ pub(super) struct Tenure {
 }
 
 /// Leads under `vote` until it is aborted.
-pub(super) async fn lead(seat: Arc<Seat>, raft: Raft, vote: Vote) {
-    let tenure = loop {
-        match Tenure::begin(&seat, &raft, vote).await {
-            Some(tenure) => break Arc::new(tenure),
+pub(super) async fn lead(context: Arc<MemberContext>, raft: Raft, vote: Vote) {
+    let leader_state = loop {
+        match LeaderState::begin(&context, &raft, vote).await {
+            Some(leader_state) => break Arc::new(leader_state),
             None => sleep(RETRY_PAUSE).await,
         }
     };
-    tracing::info!(member = %seat.id, term = vote.leader_id.term, "leading");
-    seat.leader.send_if_modified(|leader| {
-        let still_leading = seat.accepts(vote);
+    tracing::info!(member = %context.id, term = vote.leader_id.term, "leading");
+    context.leader.send_if_modified(|leader| {
+        let still_leading = context.accepts(vote);
         if still_leading {
-            *leader = Leader::This(tenure.clone());
+            *leader = Leader::This(leader_state.clone());
         }
         still_leading
     });
     let review = async {
         loop {
             sleep(REPORT_PERIOD).await;
-            tenure.review_gateways().await;
+            leader_state.review_gateways().await;
         }
     };
     // Each commit opens a new span too, so this is for long spells of reading alone.
     let renew = async {
         loop {
-            tenure.running_low.notified().await;
-            tenure.proposals.call(Command::NewSpan).await;
+            leader_state.running_low.notified().await;
+            leader_state.proposals.call(Command::NewTimestampRange).await;
         }
     };
-    let handover = hand_over_if_lossy(&seat.host, &raft, seat.remote_members().collect());
-    futures::future::join4(review, renew, tenure.detector.review_quarantine(), handover).await;
+    let handover = hand_over_if_lossy(&context.host, &raft, context.remote_members().collect());
+    futures::future::join4(review, renew, leader_state.detector.review_quarantine(), handover).await;
 }
 
-impl Tenure {
-    async fn begin(seat: &Arc<Seat>, raft: &Raft, vote: Vote) -> Option<Tenure> {
-        let proposals = Batcher::start(&seat.host, {
-            let (host, raft) = (seat.host.clone(), raft.clone());
+impl LeaderState {
+    async fn begin(context: &Arc<MemberContext>, raft: &Raft, vote: Vote) -> Option<LeaderState> {
+        let proposals = Batcher::start(&context.host, {
+            let (host, raft) = (context.host.clone(), raft.clone());
             move |commands| on_host(&host, append(raft.clone(), vote, commands))
         });
-        let confirmations = Batcher::start(&seat.host, {
-            let seat = seat.clone();
-            move |callers| confirm(seat.clone(), vote, callers)
+        let confirmations = Batcher::start(&context.host, {
+            let context = context.clone();
+            move |callers| confirm(context.clone(), vote, callers)
         });
-        proposals.call(Command::NewSpan).await?;
-        let (proposals, members) = (Arc::new(proposals), seat.remote_members().map(NodeId::from).collect());
-        let detector = Detector::new(&seat.host, seat.machine.clone(), proposals.clone(), members);
+        proposals.call(Command::NewTimestampRange).await?;
+        let (proposals, members) =
+            (Arc::new(proposals), context.remote_members().map(NodeId::from).collect());
+        let detector = Detector::new(&context.host, context.machine.clone(), proposals.clone(), members);
         let issued_to = {
-            let state = seat.machine.state();
-            let runs = state.nodes.gateways().iter().map(|(&gateway, it)| (gateway, it.incarnation));
-            runs.map(|run| (run, Timestamp(state.timestamps.floor))).collect()
+            let state = context.machine.state();
+            let processes = state.nodes.gateways().iter().map(|(&gateway, it)| (gateway, it.incarnation));
+            processes.map(|process| (process, Timestamp(state.timestamps.floor))).collect()
         };
-        Some(Tenure {
+        Some(LeaderState {
             issued_to: Mutex::new(issued_to),
-            seat: seat.clone(),
+            context: context.clone(),
             vote,
             last_issued: AtomicU64::default(),
             running_low: Notify::new(),
-            changes: Mutex::new(Changes::after(Timestamp(seat.machine.state().timestamps.floor))),
+            changes: Mutex::new(Changes::after(Timestamp(context.machine.state().timestamps.floor))),
             confirmations,
             proposals,
             detector,
@@ -124,7 +125,7 @@ impl Tenure {
 
     /// `None` if this member may no longer lead.
     pub async fn answer(&self, question: &Question) -> Option<Bytes> {
-        let machine = &self.seat.machine;
+        let machine = &self.context.machine;
         match *question {
             Question::Timestamps(ref wanted) => {
                 self.confirmations.call(()).await?;
@@ -136,12 +137,12 @@ impl Tenure {
                 let latest = |&table| state.changes.latest(table).max(issued.latest(table));
                 Some(encode(&tables.iter().map(latest).collect::<Vec<_>>()))
             }
-            Question::News { interest, known } | Question::Watch { interest, known, .. } => {
+            Question::Update { subscription, known } | Question::Watch { subscription, known, .. } => {
                 if let Question::Watch { hold, .. } = *question {
-                    let _ = timeout(hold, self.await_news(interest, known)).await;
+                    let _ = timeout(hold, self.await_update(subscription, known)).await;
                 }
                 self.confirmations.call(()).await?;
-                Some(encode(&machine.state().news(interest, known)))
+                Some(encode(&machine.state().update(subscription, known)))
             }
             Question::Roles(ref slices) => {
                 self.confirmations.call(()).await?;
@@ -157,7 +158,7 @@ impl Tenure {
                 self.confirmations.call(()).await?;
                 Some(encode(&machine.state().decisions.of(transaction)))
             }
-            Question::LeftBehind((gateway, incarnation)) => {
+            Question::UnfinishedCommits((gateway, incarnation)) => {
                 self.confirmations.call(()).await?;
                 let state = machine.state();
                 let commits = state.decisions.commits_of(gateway);
@@ -167,7 +168,7 @@ impl Tenure {
                 self.confirmations.call(()).await?;
                 let issued_to = self.issued_to.lock();
                 let active = issued_to.iter().filter(|(_, last)| **last > snapshot);
-                Some(encode(&Vec::from_iter(active.map(|(run, _)| run))))
+                Some(encode(&Vec::from_iter(active.map(|(process, _)| process))))
             }
             Question::CanBackdate(transaction, snapshot) => {
                 self.confirmations.call(()).await?;
@@ -177,17 +178,17 @@ impl Tenure {
                 self.gateways.lock().report(gateway, incarnation, oldest);
                 Some(encode(&()))
             }
-            Question::Reconfigure { from, ref changes, accusation } => {
-                self.reconfigure(from, changes, accusation).await
+            Question::Reconfigure { from, ref changes, suspicion } => {
+                self.reconfigure(from, changes, suspicion).await
             }
             Question::Propose(ref command) => self.proposals.call(command.clone()).await,
         }
     }
 
     /// They are good only with a confirmation.
-    pub fn timestamps(&self, wanted: &StampsWanted) -> Option<Bytes> {
+    pub fn timestamps(&self, wanted: &TimestampRequest) -> Option<Bytes> {
         // One state gives the timestamps and the news, which thus holds all that was stamped below them.
-        let state = self.seat.machine.state();
+        let state = self.context.machine.state();
         let commits_after = |((gateway, incarnation), since)| {
             let commits = state.decisions.commits_of(gateway);
             let new =
@@ -198,48 +199,48 @@ impl Tenure {
         let mut changes = self.changes.lock();
         let first = self.issue(&state, wanted.count.into())?;
         changes.note(&wanted.changing, self.last_issued(&state));
-        self.issued_to.lock().extend(wanted.commits.map(|(run, _)| (run, self.last_issued(&state))));
+        self.issued_to.lock().extend(wanted.commits.map(|(process, _)| (process, self.last_issued(&state))));
         drop(changes);
-        let issued = StampsIssued {
+        let issued = TimestampReply {
             first,
-            news: state.news(Interest::MapAndCatalog, wanted.known),
+            update: state.update(Subscription::MapAndCatalog, wanted.known),
             commits: wanted.commits.map_or_else(Vec::new, commits_after),
             under: self.vote,
         };
         drop(state);
         // A member takes a later leader's vote before its entries, so this shows that the span was this tenure's own.
-        self.seat.accepts(self.vote).then(|| encode(&issued))
+        self.context.accepts(self.vote).then(|| encode(&issued))
     }
 
     fn issue(&self, state: &State, count: u64) -> Option<Timestamp> {
-        let span = state.timestamps;
-        let advance = |last: u64| Some(last.max(span.floor) + count).filter(|&last| last <= span.ceiling);
+        let range = state.timestamps;
+        let advance = |last: u64| Some(last.max(range.floor) + count).filter(|&last| last <= range.ceiling);
         let before = self.last_issued.fetch_update(Ordering::SeqCst, Ordering::SeqCst, advance);
-        if self.last_issued(state).0 + count > span.floor + SPAN / 2 {
+        if self.last_issued(state).0 + count > range.floor + TIMESTAMP_RANGE_SIZE / 2 {
             self.running_low.notify_one();
         }
-        Some(Timestamp(before.ok()?.max(span.floor) + 1))
+        Some(Timestamp(before.ok()?.max(range.floor) + 1))
     }
 
     fn last_issued(&self, state: &State) -> Timestamp {
         Timestamp(self.last_issued.load(Ordering::SeqCst).max(state.timestamps.floor))
     }
 
-    async fn await_news(&self, interest: Interest, mut known: Cursor) {
-        let mut cursor = self.seat.machine.watch_cursor();
-        let rest = REST_PER_WORKER * self.seat.machine.state().slices.layout().worker_count() as u32;
+    async fn await_update(&self, subscription: Subscription, mut known: Cursor) {
+        let mut cursor = self.context.machine.watch_cursor();
+        let pause = PAUSE_PER_WORKER * self.context.machine.state().slices.layout().worker_count() as u32;
         for round in 0.. {
-            let news = self.seat.machine.state().news(interest, known);
-            if !news.is_empty() {
+            let update = self.context.machine.state().update(subscription, known);
+            if !update.is_empty() {
                 return;
             }
-            if round > 0 && matches!(interest, Interest::Worker(_)) && rest >= SHORTEST_REST {
-                sleep(rest).await;
+            if round > 0 && matches!(subscription, Subscription::Worker(_)) && pause >= MIN_PAUSE {
+                sleep(pause).await;
             }
             if cursor.changed().await.is_err() {
                 return;
             }
-            known = news.cursor;
+            known = update.cursor;
         }
     }
 
@@ -247,19 +248,19 @@ impl Tenure {
         &self,
         from: Member,
         changes: &[Change],
-        accusation: Option<Accusation>,
+        suspicion: Option<Suspicion>,
     ) -> Option<Bytes> {
-        if let Some(accusation) = accusation.filter(|it| self.evicts_newest(changes, it.accused))
-            && !self.detector.upholds(from, accusation).await
+        if let Some(suspicion) = suspicion.filter(|it| self.evicts_newest(changes, it.suspect))
+            && !self.detector.should_evict(from, suspicion).await
         {
-            probe!("council: an accusation was not corroborated");
+            probe!("council: a suspicion was not corroborated");
             self.confirmations.call(()).await?;
-            let state = self.seat.machine.state();
+            let state = self.context.machine.state();
             let refuse = |change: &Change| {
                 let roles = state.slices.roles(change.slice)?;
                 let refusal =
                     if roles.epoch == change.from_epoch { Refusal::Uncorroborated } else { Refusal::Epoch };
-                Some(Verdict { roles, refusal: Some(refusal) })
+                Some(ChangeResult { roles, refusal: Some(refusal) })
             };
             return Some(encode(&changes.iter().filter_map(refuse).collect::<Vec<_>>()));
         }
@@ -268,11 +269,11 @@ impl Tenure {
 
     /// Whether a change removes a copy held by the accused's newest incarnation. An older incarnation is dead
     /// for certain, and replacing a witness costs no redundancy, so neither needs to be corroborated.
-    fn evicts_newest(&self, changes: &[Change], accused: WorkerId) -> bool {
-        let state = self.seat.machine.state();
+    fn evicts_newest(&self, changes: &[Change], suspect: WorkerId) -> bool {
+        let state = self.context.machine.state();
         changes.iter().any(|change| {
             let old = state.slices.roles(change.slice).filter(|roles| roles.epoch == change.from_epoch);
-            let copy = old.and_then(|roles| roles.copies().find(|copy| copy.worker == accused));
+            let copy = old.and_then(|roles| roles.copies().find(|copy| copy.worker == suspect));
             copy.is_some_and(|copy| {
                 state.nodes.is_newest(copy) && change.roles.copies().all(|kept| kept != copy)
             })
@@ -281,20 +282,20 @@ impl Tenure {
 
     /// `None` if the node stays silent.
     async fn ping(&self, node: NodeId) -> Option<Result<(), NetworkError>> {
-        let reply = self.seat.host.network.call(node, Service::Ping, Bytes::new());
+        let reply = self.context.host.network.call(node, Service::Ping, Bytes::new());
         timeout(PING_TIMEOUT, reply).await.ok().map(|reply| reply.map(drop))
     }
 
-    async fn review_gateways(self: &Arc<Tenure>) {
+    async fn review_gateways(self: &Arc<LeaderState>) {
         let review = {
-            let state = self.seat.machine.state();
+            let state = self.context.machine.state();
             self.gateways.lock().review(&state, self.last_issued(&state))
         };
         for (gateway, incarnation) in review.missing {
-            let tenure = self.clone();
-            self.seat.host.spawn(async move {
-                if let Some(Err(NetworkError::Refused(_))) = tenure.ping(gateway.into()).await {
-                    tenure.gateways.lock().note_dead(gateway, incarnation);
+            let leader_state = self.clone();
+            self.context.host.spawn(async move {
+                if let Some(Err(NetworkError::Refused(_))) = leader_state.ping(gateway.into()).await {
+                    leader_state.gateways.lock().note_dead(gateway, incarnation);
                 }
             });
         }
@@ -313,15 +314,15 @@ async fn append(raft: Raft, vote: Vote, commands: Vec<Command>) -> Vec<Bytes> {
 }
 
 /// Gives back the callers if a majority, this member included, still accepts `vote`.
-async fn confirm(seat: Arc<Seat>, vote: Vote, callers: Vec<()>) -> Vec<()> {
-    let ask = |member| send::<bool>(&seat.host, member, &Message::Confirm(vote), CONFIRM_TIMEOUT);
-    let mut answers: FuturesUnordered<_> = seat.others().map(ask).collect();
-    let mut needed = seat.members / 2;
+async fn confirm(context: Arc<MemberContext>, vote: Vote, callers: Vec<()>) -> Vec<()> {
+    let ask = |member| send::<bool>(&context.host, member, &Message::Confirm(vote), CONFIRM_TIMEOUT);
+    let mut answers: FuturesUnordered<_> = context.others().map(ask).collect();
+    let mut needed = context.members / 2;
     while needed > 0 {
         match answers.next().await {
             Some(answer) => needed -= u32::from(answer == Some(true)),
             None => return Vec::new(),
         }
     }
-    if seat.accepts(vote) { callers } else { Vec::new() }
+    if context.accepts(vote) { callers } else { Vec::new() }
 }

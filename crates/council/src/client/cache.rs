@@ -10,20 +10,20 @@ use understudy_placement::{GatewayId, Layout, Map, MapVersion, Roles, SliceId, T
 
 use super::reservations::Reservations;
 use crate::catalog::Catalog;
-use crate::news::{Cursor, Interest, News, Standing};
 use crate::quarantine::Quarantine;
+use crate::updates::{Cursor, GatewayStatus, Subscription, Update};
 
-pub(super) struct Knowledge {
+pub(super) struct StateCache {
     pub map: watch::Sender<Arc<Map>>,
     pub catalog: RwLock<Catalog>,
     pub reservations: Mutex<Reservations>,
-    pub rest: RwLock<Rest>,
+    pub rest: RwLock<OtherState>,
 }
 
 #[derive(Default)]
-pub(super) struct Rest {
+pub(super) struct OtherState {
     pub horizon: Timestamp,
-    pub gateways: BTreeMap<GatewayId, Standing>,
+    pub gateways: BTreeMap<GatewayId, GatewayStatus>,
     pub dropped: RoaringTreemap,
     pub quarantine: Quarantine,
     /// How new a worker's own slices are. The map's version speaks for all slices, so it may be older.
@@ -32,9 +32,9 @@ pub(super) struct Rest {
     dropped_count: usize,
 }
 
-impl Knowledge {
-    pub fn new(layout: Arc<Layout>) -> Knowledge {
-        Knowledge {
+impl StateCache {
+    pub fn new(layout: Arc<Layout>) -> StateCache {
+        StateCache {
             map: watch::Sender::new(Arc::new(Map::initial(layout))),
             catalog: RwLock::default(),
             reservations: Mutex::default(),
@@ -42,12 +42,16 @@ impl Knowledge {
         }
     }
 
-    pub fn cursor(&self, interest: Interest) -> Cursor {
+    pub fn cursor(&self, subscription: Subscription) -> Cursor {
         let whole_map = self.map.borrow().version;
         let catalog = self.catalog.read().version();
         let reservations = self.reservations.lock().version();
         let rest = self.rest.read();
-        let map = if let Interest::Worker(_) = interest { whole_map.max(rest.own_slices) } else { whole_map };
+        let map = if let Subscription::Worker(_) = subscription {
+            whole_map.max(rest.own_slices)
+        } else {
+            whole_map
+        };
         let quarantine = rest.quarantine.version;
         Cursor {
             map,
@@ -59,15 +63,15 @@ impl Knowledge {
         }
     }
 
-    pub fn learn(&self, interest: Interest, news: News) {
-        let News { cursor, horizon, roles, catalog, reservations, gateways, dropped, quarantine } = news;
-        let whole_map = !matches!(interest, Interest::Worker(_));
+    pub fn learn(&self, subscription: Subscription, update: Update) {
+        let Update { cursor, horizon, roles, catalog, reservations, gateways, dropped, quarantine } = update;
+        let whole_map = !matches!(subscription, Subscription::Worker(_));
         self.learn_roles(&roles, whole_map.then_some(cursor.map));
         let mut known = self.catalog.write();
         catalog.into_iter().for_each(|delta| known.learn(delta));
-        known.settle(horizon);
+        known.advance_horizon(horizon);
         drop(known);
-        if interest == Interest::MapAndCatalog {
+        if subscription == Subscription::MapAndCatalog {
             // After the map and the catalog: a reader that finds a reservation gone needs its commit.
             self.reservations.lock().learn(cursor.reservations, reservations);
         }

@@ -16,12 +16,12 @@ use crate::protocol::{Answer, Blocker};
 use crate::{Result, TransactionError};
 
 /// How long a request waits for the other copy before telling its caller to ask again.
-const REPLICATION_PATIENCE: Duration = Duration::from_secs(2);
+const REPLICATION_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// So few keys are read faster than they could be handed to another thread.
 pub const FEW_KEYS: usize = 32;
 
-pub struct Visit<'p> {
+pub struct SliceRequest<'p> {
     pub participant: &'p Participant,
     pub copy: &'p Arc<SliceCopy<SliceState>>,
     pub slice: SliceId,
@@ -30,7 +30,7 @@ pub struct Visit<'p> {
 }
 
 /// What came of trying a step under the slice's lock.
-pub enum Tried<T> {
+pub enum StepResult<T> {
     Done(T),
     /// Segments must be read first.
     Cold,
@@ -73,12 +73,12 @@ impl Blocker {
     }
 }
 
-impl<'p> Visit<'p> {
+impl<'p> SliceRequest<'p> {
     pub fn host(&self) -> &Host {
         self.participant.host()
     }
 
-    pub fn elsewhere(&self) -> TransactionError {
+    pub fn try_other_copy(&self) -> TransactionError {
         TransactionError::TryOtherCopy { slice: self.slice, worker: self.participant.0.member.worker }
     }
 
@@ -87,25 +87,25 @@ impl<'p> Visit<'p> {
     }
 
     pub fn primary(&self) -> Result<Primary<'p, SliceState>> {
-        self.copy.primary(self.epoch).map_err(|_| self.elsewhere())
+        self.copy.primary(self.epoch).map_err(|_| self.try_other_copy())
     }
 
     pub fn current(&self) -> Result<Locked<'p, SliceState>> {
-        self.copy.current(self.epoch).map_err(|_| self.elsewhere())
+        self.copy.current(self.epoch).map_err(|_| self.try_other_copy())
     }
 
     pub async fn replicated(&self, wait: impl Future<Output = Result<(), NotPrimary>>) -> Result<()> {
-        self.patiently(wait).await?.map_err(|_| self.elsewhere())
+        self.with_timeout(wait).await?.map_err(|_| self.try_other_copy())
     }
 
     /// A request that is sent again waits for the newest entry, so if slow disks ended the wait it might never finish.
-    async fn patiently<T>(&self, wait: impl Future<Output = T>) -> Result<T> {
+    async fn with_timeout<T>(&self, wait: impl Future<Output = T>) -> Result<T> {
         let (mut wait, began) = (pin!(wait), Instant::now());
         loop {
-            match timeout(REPLICATION_PATIENCE, &mut wait).await {
+            match timeout(REPLICATION_TIMEOUT, &mut wait).await {
                 Ok(outcome) => return Ok(outcome),
                 Err(_) if self.copy.waits_only_for_disks() && began.elapsed() < HUNG_AFTER => {}
-                Err(_) => return Err(self.elsewhere()),
+                Err(_) => return Err(self.try_other_copy()),
             }
         }
     }
@@ -120,19 +120,19 @@ impl<'p> Visit<'p> {
 
     /// Waits until the log can take new rows.
     pub async fn room(&self) -> Result<()> {
-        self.patiently(self.copy.room()).await?.map_err(|full| TransactionError::DiskFull(full.0))
+        self.with_timeout(self.copy.room()).await?.map_err(|full| TransactionError::DiskFull(full.0))
     }
 
     /// Fails a large write early enough that small ones never find the disk full.
     pub async fn room_for(&self, bytes: u64) -> Result<()> {
-        self.patiently(self.copy.room_for(bytes)).await?.map_err(|full| TransactionError::DiskFull(full.0))
+        self.with_timeout(self.copy.room_for(bytes)).await?.map_err(|full| TransactionError::DiskFull(full.0))
     }
 
     /// A write that a full disk has refused is sent again if the slice carries on without that disk.
     pub async fn retry_if_disk_fails_over(&self, written: Result<Answer>) -> Result<Answer> {
         let Err(TransactionError::DiskFull(worker)) = written else { return written };
-        match Box::pin(self.patiently(self.copy.fail_over_from(DiskFull(worker)))).await? {
-            Ok(()) => Err(self.elsewhere()),
+        match Box::pin(self.with_timeout(self.copy.fail_over_from(DiskFull(worker)))).await? {
+            Ok(()) => Err(self.try_other_copy()),
             Err(_) => written,
         }
     }
@@ -140,10 +140,10 @@ impl<'p> Visit<'p> {
     /// Runs work that may read segments: here if there is little of it, and otherwise on another thread.
     pub async fn read<T: Send + 'static>(
         &self,
-        little: bool,
+        is_small: bool,
         work: impl FnOnce() -> Result<T, StorageError> + Send + 'static,
     ) -> Result<T> {
-        let result = if little {
+        let result = if is_small {
             // A request starts on its connection's task, and must not hold up those behind it.
             tokio::task::yield_now().await;
             work()

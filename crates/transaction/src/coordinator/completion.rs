@@ -13,7 +13,7 @@ use understudy_host::probe;
 use understudy_placement::{GatewayId, Incarnation, Outcome, SliceId, TransactionId, Watermark};
 
 use super::Coordinator;
-use super::stage::Stage;
+use super::phase::Phase;
 use crate::protocol::Request;
 
 const TELL_AGAIN_AFTER: Duration = Duration::from_secs(1);
@@ -22,22 +22,22 @@ const TELL_AGAIN_AFTER: Duration = Duration::from_secs(1);
 /// finished ones for each gateway, however long another stays open.
 const COMPLETE_WATERMARK_ONE_IN: u64 = 64;
 
-pub struct Ending {
+pub struct Completion {
     pub coordinator: Coordinator,
     pub id: TransactionId,
     pub participants: Vec<SliceId>,
 }
 
-impl Ending {
+impl Completion {
     /// Tells the participants. `on_sent` runs once the messages are on their way, so that the next transaction
     /// in line for a hot row is not kept waiting by the client's answer.
-    pub async fn announce(self, outcome: Outcome, on_sent: impl FnOnce()) {
-        let Ending { ref coordinator, id: transaction, .. } = self;
+    pub async fn notify_participants(self, outcome: Outcome, on_sent: impl FnOnce()) {
+        let Completion { ref coordinator, id: transaction, .. } = self;
         // Drawn at random, so that no pattern in a workload can keep it from some slice.
         let complete = coordinator.host().random().is_multiple_of(COMPLETE_WATERMARK_ONE_IN);
         let watermark = {
             let mut registry = coordinator.registry();
-            registry.set_stage(transaction, Stage::Ended(outcome));
+            registry.set_phase(transaction, Phase::Ended(outcome));
             registry.watermark(complete)
         };
         let requests = resolutions(transaction, outcome, &self.participants, &watermark);
@@ -48,17 +48,17 @@ impl Ending {
         match outcome {
             Outcome::Aborted => {}
             Outcome::Committed(_) if all_told => coordinator.council().forget(transaction, watermark),
-            Outcome::Committed(_) => coordinator.see_through(transaction, requests).await,
+            Outcome::Committed(_) => coordinator.notify_until_acknowledged(transaction, requests).await,
         }
     }
 
     /// For a commit whose outcome the council has not told in time. Readers then put the question there themselves.
-    pub async fn disown(self, on_disowned: impl FnOnce()) {
+    pub async fn recover_unknown_outcome(self, on_removed: impl FnOnce()) {
         probe!("transaction: the outcome of a commit is unknown");
         self.coordinator.registry().remove(self.id);
-        on_disowned();
+        on_removed();
         if let Some(outcome) = self.abort_unless_decided().await {
-            self.announce(outcome, || ()).await;
+            self.notify_participants(outcome, || ()).await;
         }
     }
 
@@ -74,16 +74,21 @@ impl Ending {
 }
 
 impl Coordinator {
-    pub(super) async fn finish_earlier_runs(self, gateway: GatewayId, incarnation: Incarnation) {
-        for (transaction, commit) in self.council().left_behind(gateway, incarnation).await {
+    pub(super) async fn finish_earlier_incarnations(self, gateway: GatewayId, incarnation: Incarnation) {
+        for (transaction, commit) in self.council().unfinished_commits(gateway, incarnation).await {
             probe!("transaction: a gateway finishes a commit of its last run");
             let (coordinator, outcome) = (self.clone(), Outcome::Committed(commit.timestamp));
             let requests = resolutions(transaction, outcome, &commit.participants, &Watermark::default());
-            self.host().spawn(async move { coordinator.see_through(transaction, requests).await });
+            self.host()
+                .spawn(async move { coordinator.notify_until_acknowledged(transaction, requests).await });
         }
     }
 
-    async fn see_through(&self, transaction: TransactionId, requests: BTreeMap<SliceId, Request>) {
+    async fn notify_until_acknowledged(
+        &self,
+        transaction: TransactionId,
+        requests: BTreeMap<SliceId, Request>,
+    ) {
         while self.router().gather(&requests).await.is_err() {
             sleep(TELL_AGAIN_AFTER).await;
         }

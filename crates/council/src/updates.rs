@@ -17,7 +17,7 @@ use crate::quarantine::Quarantine;
 use crate::state::Reservation;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) enum Interest {
+pub(crate) enum Subscription {
     Map,
     MapAndCatalog,
     /// The slices that this worker holds or witnesses, dropped tables, and which gateways live.
@@ -30,7 +30,7 @@ pub(crate) struct Cursor {
     pub catalog: CatalogVersion,
     /// Counts the changes to the reservations.
     pub reservations: u64,
-    /// Counts the changes to any gateway's [`Standing`].
+    /// Counts the changes to any gateway's [`GatewayStatus`].
     pub gateways: u64,
     /// Counts the tables dropped.
     pub dropped: usize,
@@ -40,36 +40,36 @@ pub(crate) struct Cursor {
 
 /// The newest run of a gateway's process.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct Standing {
+pub(crate) struct GatewayStatus {
     pub incarnation: Incarnation,
     /// Dead or long silent. It may yet come back.
-    pub lapsed: bool,
+    pub expired: bool,
     /// The cursor's count of gateway changes, as of the last change to this one.
     pub changed: u64,
 }
 
-impl Standing {
+impl GatewayStatus {
     /// Whether the process that began `transaction`, on this gateway, seems to be gone.
     pub fn orphans(&self, transaction: TransactionId) -> bool {
         transaction.incarnation < self.incarnation
-            || (transaction.incarnation == self.incarnation && self.lapsed)
+            || (transaction.incarnation == self.incarnation && self.expired)
     }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct News {
+pub(crate) struct Update {
     pub cursor: Cursor,
     pub horizon: Timestamp,
     pub roles: Vec<(SliceId, Roles)>,
     pub catalog: Option<CatalogDelta>,
     /// Those that have changed. One that has ended has no resources.
     pub reservations: Vec<Reservation>,
-    pub gateways: BTreeMap<GatewayId, Standing>,
+    pub gateways: BTreeMap<GatewayId, GatewayStatus>,
     pub dropped: Vec<TableId>,
     pub quarantine: Option<Quarantine>,
 }
 
-impl News {
+impl Update {
     /// The horizon always moves, and reservations matter only to later timestamps, which bring them.
     /// So neither is worth waking anybody for.
     pub fn is_empty(&self) -> bool {
