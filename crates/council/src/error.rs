@@ -2,7 +2,7 @@
 
 use understudy_placement::{CouncilId, NodeId, Timestamp, TransactionId};
 
-use crate::catalog_limits::{MAX_ENTRY_BYTES, MAX_TOTAL_BYTES, MAX_USER_BYTES};
+use crate::limits::{MAX_ENTRY_BYTES, MAX_TOTAL_BYTES, MAX_USER_BYTES};
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error, serde::Serialize, serde::Deserialize)]
 pub enum CouncilError {

@@ -9,23 +9,19 @@
 
 mod batcher;
 mod catalog;
-mod catalog_limits;
 mod client;
 mod error;
 mod indirect;
+mod limits;
 mod member;
 mod protocol;
 mod quarantine;
+mod raft;
 mod state;
-mod updates;
 
-pub use catalog::{CatalogChange, CatalogEntry, CatalogVersion, CatalogView};
-pub use catalog_limits::{Author, check_catalog_changes};
+pub use catalog::{Author, CatalogChange, CatalogEntry, CatalogVersion, CatalogView, check_catalog_changes};
 pub use client::{Client, Hold, ProposalVisibility};
 pub use error::CouncilError;
 pub use member::{Config, fuzzing, serve};
-pub use protocol::{
-    Change, ChangeResult, Commit, CommitDecision, Decision, IssuedTimestamp, MemberState, MemberStatus,
-    Proposal, Refusal, Suspicion, When,
-};
-pub use state::Resource;
+pub use protocol::{IssuedTimestamp, MemberState, MemberStatus, Suspicion};
+pub use state::{Change, ChangeResult, Commit, CommitDecision, Decision, Proposal, Refusal, Resource, When};

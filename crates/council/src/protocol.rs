@@ -9,15 +9,14 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use understudy_host::PING_TIMEOUT;
 use understudy_placement::{
-    CouncilId, Epoch, GatewayId, Incarnation, MapVersion, Member, Outcome, Roles, SliceId, Timestamp,
-    TransactionId, WorkerId,
+    CouncilId, GatewayId, Incarnation, MapVersion, Member, SliceId, Timestamp, TransactionId, WorkerId,
 };
 use understudy_rows::TableId;
 
-use crate::member::Vote;
-use crate::state::{Command, GatewayProcess, Resource};
-use crate::updates::{Cursor, Subscription, Update};
-use crate::{CatalogChange, CatalogVersion, CouncilError};
+use crate::CatalogVersion;
+use crate::raft::Vote;
+use crate::state::updates::{Cursor, Subscription, Update};
+use crate::state::{Change, Command, GatewayProcess};
 
 /// How long the leader keeps a [`Question::Watch`] that it has no news for.
 pub(crate) const WATCH_HOLD: Duration = Duration::from_millis(1_500);
@@ -66,15 +65,15 @@ pub(crate) enum Question {
     Watch { subscription: Subscription, known: Cursor, hold: Duration },
     /// The gateway is alive, and will read nothing below `oldest`.
     Report { gateway: GatewayId, incarnation: Incarnation, oldest: Timestamp },
-    /// Gives a [`ChangeResult`] for each change.
+    /// Gives a [`ChangeResult`](crate::ChangeResult) for each change.
     Reconfigure { from: Member, changes: Vec<Change>, suspicion: Option<Suspicion> },
     /// Gives each slice with its `Roles`.
     Roles(Vec<SliceId>),
     /// Gives a `Position`.
     Witnessed(SliceId),
-    /// Gives a [`Decision`].
+    /// Gives a [`Decision`](crate::Decision).
     Outcome(TransactionId),
-    /// Gives the [`Commit`]s that are kept for the earlier runs of this gateway, each with its transaction.
+    /// Gives the [`Commit`](crate::Commit)s that are kept for the earlier runs of this gateway, each with its transaction.
     UnfinishedCommits(GatewayProcess),
     /// Gives the [`GatewayProcess`] of each gateway that may have been issued a timestamp after this one.
     GatewaysActiveSince(Timestamp),
@@ -122,111 +121,12 @@ pub struct IssuedTimestamp {
     pub catalog_version: CatalogVersion,
 }
 
-/// New roles for one slice, if its epoch is still `from_epoch`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Change {
-    pub slice: SliceId,
-    pub from_epoch: Epoch,
-    /// The council sets the epoch to the one after `from_epoch`.
-    pub roles: Roles,
-}
-
 /// A worker's word that it cannot hear another.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Suspicion {
     pub suspect: WorkerId,
     /// Rises each time that the accuser hears from the accused again, so that two outages are not taken for one.
     pub episode: u32,
-}
-
-/// What became of one [`Change`].
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct ChangeResult {
-    /// The slice's roles now.
-    pub roles: Roles,
-    /// `None` if the change was made, by this request or by an earlier copy of it.
-    pub refusal: Option<Refusal>,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Refusal {
-    /// The slice has left `from_epoch`.
-    Epoch,
-    /// The sender, or a member that the change brings in, has restarted since.
-    StaleIncarnation,
-    /// The sender's worker holds none of the slice's current copies, or the roles name a stranger.
-    NotCurrent,
-    /// A restarted sender would serve alone, from a floor below what is known to have counted.
-    OldDisk,
-    /// The accused worker is alive, and the council has not, or not yet, taken the accuser's side.
-    Uncorroborated,
-}
-
-/// A request to commit a transaction that is prepared on all its participants.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Proposal {
-    pub transaction: TransactionId,
-    pub participants: Vec<SliceId>,
-    /// What it has read or written. No later commit to these may be backdated to before this one.
-    pub used: Vec<Resource>,
-    pub when: When,
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum When {
-    /// No row that it read can change before it is decided, so the council chooses the timestamp.
-    Now {
-        snapshot: Timestamp,
-        /// It conflicts if one of these entries has changed since its snapshot.
-        catalog_keys: Vec<String>,
-        /// Installed with the commit. These entries too must be unchanged since its snapshot.
-        catalog_changes: Vec<CatalogChange>,
-        /// Who is charged for those changes.
-        author: crate::Author,
-        /// It has built on their rows, and commits only after them.
-        lenders: Vec<TransactionId>,
-        /// Every table that it has written to.
-        written: Vec<TableId>,
-    },
-    /// It has checked its reads at this timestamp. It cannot change the catalog, which later
-    /// snapshots may have read already.
-    At(Timestamp),
-    /// It is backdated to its snapshot, if nobody has used the targets that it has reserved. The
-    /// other fields are as in `Now`.
-    AtSnapshot {
-        snapshot: Timestamp,
-        catalog_keys: Vec<String>,
-        catalog_changes: Vec<CatalogChange>,
-        author: crate::Author,
-        written: Vec<TableId>,
-    },
-}
-
-/// Kept until every participant has logged it.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Commit {
-    pub timestamp: Timestamp,
-    pub participants: Vec<SliceId>,
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum CommitDecision {
-    Committed(Timestamp),
-    /// It is aborted.
-    Refused(CouncilError),
-    /// It is still undecided: a lender is not on record as committed.
-    Deferred,
-    /// Another process has taken the gateway's place, and the outcome is no longer kept.
-    Forgotten,
-}
-
-/// What the council knows of a transaction.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Decision {
-    Undecided,
-    Decided(Outcome),
-    /// It did not commit, or else every participant has logged that it did: look at the slice again.
-    Forgotten,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -27,7 +27,7 @@ use understudy_placement::{MapVersion, NodeId, SliceId, Statement, Timestamp, Tr
 use understudy_rows::TableShape;
 use understudy_storage::BulkAction;
 
-use crate::protocol::{Advice, Answer, BatchId, BulkRequest, GatewayRequest, LockOrder, Request};
+use crate::protocol::{Advice, Answer, BatchId, BulkRequest, GatewayRequest, LockOrder, Request, columns_of};
 use crate::router::{Router, unexpected};
 use crate::{Participant, Result, TransactionError};
 
@@ -332,11 +332,6 @@ impl BatchSender {
             () = down => Err(TransactionError::GatewayUnreachable(gateway)),
         }
     }
-}
-
-/// The positions in the table of a batch's columns.
-pub(crate) fn columns_of(table: &TableShape, action: BulkAction) -> Vec<usize> {
-    if action == BulkAction::Delete { table.key.clone() } else { (0..table.columns.len()).collect() }
 }
 
 /// Counts only what the array uses of buffers that it may share with others.

@@ -241,6 +241,11 @@ pub struct BulkRequest {
     pub rows: Bytes,
 }
 
+/// The positions in the table of a batch's columns.
+pub(crate) fn columns_of(table: &TableShape, action: BulkAction) -> Vec<usize> {
+    if action == BulkAction::Delete { table.key.clone() } else { (0..table.columns.len()).collect() }
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Answer {
     Done,

@@ -11,7 +11,7 @@ use understudy_placement::{GatewayId, Layout, Map, MapVersion, Roles, SliceId, T
 use super::reservations::Reservations;
 use crate::catalog::Catalog;
 use crate::quarantine::Quarantine;
-use crate::updates::{Cursor, GatewayStatus, Subscription, Update};
+use crate::state::updates::{Cursor, GatewayStatus, Subscription, Update};
 
 pub(super) struct StateCache {
     pub map: watch::Sender<Arc<Map>>,

@@ -12,8 +12,8 @@ use tokio::time::{Instant, timeout};
 use understudy_host::{Host, Service, codec, probe};
 use understudy_placement::CouncilId;
 
-use crate::member::Vote;
 use crate::protocol::{Reply, Request, TimestampReply, TimestampRequest};
+use crate::raft::Vote;
 
 /// What a paused member costs a timestamp, once.
 const TIMEOUT: Duration = Duration::from_millis(50);

@@ -37,8 +37,8 @@ use crate::batcher::Batcher;
 use crate::protocol::{
     HOLD_PER_WATCHER, Question, REPORT_PERIOD, Request, TimestampReply, TimestampRequest, WATCH_HOLD,
 };
+use crate::state::updates::Subscription;
 use crate::state::{Command, Registration, fingerprint};
-use crate::updates::Subscription;
 use crate::{
     CatalogChange, CatalogView, Change, ChangeResult, Config, CouncilError, Decision, IssuedTimestamp,
     MemberStatus, Suspicion,

@@ -6,7 +6,7 @@ use super::image::{Image, Record};
 use super::peers::Message;
 use crate::protocol::{Reply, Request};
 use crate::state::State;
-use crate::updates::Update;
+use crate::state::updates::Update;
 
 pub fn messages(bytes: &[u8]) {
     exercise::<Request>(bytes);

@@ -14,8 +14,8 @@ use tokio::time::sleep;
 use understudy_host::{Host, STALL, probe};
 use understudy_placement::{CouncilId, NodeId};
 
+use super::machine::Raft;
 use super::peers::{Message, send};
-use super::runtime::Raft;
 
 const CHECK_PERIOD: Duration = Duration::from_millis(500);
 /// The question travels over the bad link, so it is given time for a few retransmissions.

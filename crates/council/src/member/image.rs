@@ -11,7 +11,7 @@ use openraft::{EntryPayload, Membership};
 use serde::{Deserialize, Serialize};
 use understudy_host::codec::{self, DecodeError};
 
-use super::runtime::{Entry, LogId, SnapshotMeta, Vote};
+use crate::raft::{Entry, LogId, SnapshotMeta, Vote};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(super) struct Image {

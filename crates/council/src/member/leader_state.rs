@@ -26,13 +26,14 @@ use understudy_placement::{Member, NodeId, Timestamp, WorkerId};
 use super::detector::Detector;
 use super::gateways::Gateways;
 use super::handover::hand_over_if_lossy;
+use super::machine::Raft;
 use super::peers::{Message, send};
-use super::runtime::{Commands, Raft, Vote, on_host};
 use super::{Leader, MemberContext, RETRY_PAUSE};
 use crate::batcher::Batcher;
 use crate::protocol::{Question, REPORT_PERIOD, TimestampReply, TimestampRequest};
+use crate::raft::{Commands, Vote, on_host};
+use crate::state::updates::{Cursor, Subscription};
 use crate::state::{Changes, Command, GatewayProcess, State, TIMESTAMP_RANGE_SIZE};
-use crate::updates::{Cursor, Subscription};
 use crate::{Change, ChangeResult, Refusal, Suspicion};
 
 const CONFIRM_TIMEOUT: Duration = Duration::from_secs(2);

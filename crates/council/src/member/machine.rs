@@ -13,10 +13,12 @@ use parking_lot::{MappedRwLockReadGuard, RwLock, RwLockReadGuard};
 use tokio::sync::watch;
 use understudy_host::{codec, probe};
 
-use super::runtime::{Commands, Entry, LogId, Snapshot, SnapshotMeta, Types};
 use super::store::Store;
+use crate::raft::{Commands, Entry, LogId, Snapshot, SnapshotMeta, Types};
 use crate::state::State;
-use crate::updates::Cursor;
+use crate::state::updates::Cursor;
+
+pub(super) type Raft = openraft::Raft<Types, StateMachine>;
 
 #[derive(Clone)]
 pub(super) struct StateMachine {

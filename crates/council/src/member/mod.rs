@@ -13,7 +13,6 @@ mod leader_state;
 mod machine;
 mod peers;
 mod recovery;
-mod runtime;
 mod store;
 mod suspicions;
 
@@ -33,13 +32,12 @@ use understudy_placement::{CouncilId, Layout, NodeId};
 
 use self::image::Image;
 use self::leader_state::LeaderState;
-use self::machine::StateMachine;
+use self::machine::{Raft, StateMachine};
 use self::peers::Peers;
 use self::recovery::Fences;
-pub(crate) use self::runtime::Vote;
-use self::runtime::{Raft, on_host};
 use self::store::Store;
 use crate::protocol::{Question, Reply, Request};
+use crate::raft::{Vote, on_host};
 use crate::state::{State, fingerprint};
 use crate::{CouncilError, MemberState, MemberStatus};
 

@@ -20,7 +20,7 @@ use understudy_host::{Host, Service};
 use understudy_placement::{CouncilId, NodeId};
 
 use super::MemberContext;
-use super::runtime::{LogId, Snapshot, SnapshotMeta, Types, Vote};
+use crate::raft::{LogId, Snapshot, SnapshotMeta, Types, Vote};
 
 /// Long enough for a disk that is slow but alive. Nothing waits this long for a dead peer.
 const RAFT_TIMEOUT: Duration = Duration::from_secs(3);

@@ -28,8 +28,8 @@ use understudy_placement::CouncilId;
 use super::MemberContext;
 use super::image::Image;
 use super::peers::{Message, TRANSFER_TIMEOUT, send};
-use super::runtime::{LogId, Vote};
 use super::store::Store;
+use crate::raft::{LogId, Vote};
 
 const INSPECT_TIMEOUT: Duration = Duration::from_secs(1);
 const LEARN_TERMS_PAUSE: Duration = Duration::from_millis(250);

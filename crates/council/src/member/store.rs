@@ -17,7 +17,7 @@ use tokio::sync::{mpsc, oneshot};
 use understudy_host::{Disk, Host};
 
 use super::image::{Image, Record, frame};
-use super::runtime::{Entry, LogId, SnapshotMeta, Types, Vote};
+use crate::raft::{Entry, LogId, SnapshotMeta, Types, Vote};
 
 pub(super) const FILE: &str = "raft";
 

@@ -10,7 +10,7 @@ use roaring::RoaringTreemap;
 use serde::{Deserialize, Serialize};
 use understudy_placement::{GatewayId, Incarnation, Outcome, TransactionId, Watermark};
 
-use crate::{Commit, Decision};
+use super::{Commit, Decision};
 
 /// One run of one gateway's process.
 pub(crate) type GatewayProcess = (GatewayId, Incarnation);

@@ -6,8 +6,10 @@
 mod changes;
 mod decisions;
 mod nodes;
+mod proposals;
 mod slices;
 mod timestamps;
+pub(crate) mod updates;
 mod usage;
 
 use std::collections::BTreeSet;
@@ -27,16 +29,17 @@ use self::decisions::Decisions;
 pub(crate) use self::decisions::GatewayProcess;
 use self::nodes::Nodes;
 pub(crate) use self::nodes::Registration;
+pub use self::proposals::{Change, ChangeResult, Commit, CommitDecision, Decision, Proposal, Refusal, When};
 use self::slices::Slices;
 pub(crate) use self::timestamps::TIMESTAMP_RANGE_SIZE;
 use self::timestamps::TimestampRange;
+use self::updates::{Cursor, Subscription, Update};
 pub(crate) use self::usage::Reservation;
 pub use self::usage::Resource;
 use self::usage::Usage;
+use crate::CouncilError;
 use crate::catalog::Catalog;
 use crate::quarantine::Quarantine;
-use crate::updates::{Cursor, Subscription, Update};
-use crate::{Change, Commit, CommitDecision, CouncilError, Decision, Proposal, When};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Command {

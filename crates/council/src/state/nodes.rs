@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use understudy_placement::{GatewayId, Incarnation, Member, NodeId};
 
-use crate::updates::GatewayStatus;
+use super::updates::GatewayStatus;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Registration {

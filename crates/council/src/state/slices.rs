@@ -13,8 +13,7 @@ use understudy_placement::{
     Epoch, Layout, Map, MapVersion, Member, Position, Roles, SliceId, Witness, WorkerId,
 };
 
-use super::Nodes;
-use crate::{Change, ChangeResult, Refusal};
+use super::{Change, ChangeResult, Nodes, Refusal};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Slices {

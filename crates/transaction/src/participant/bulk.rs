@@ -22,8 +22,7 @@ use understudy_storage::{Attempt, BulkAction, StorageError, Write};
 use super::SliceState;
 use super::slice_request::{Blocked, SliceRequest, StepResult};
 use super::state::Step;
-use crate::bulk::columns_of;
-use crate::protocol::{Answer, Blocker, BulkRequest, RequestNumber};
+use crate::protocol::{Answer, Blocker, BulkRequest, RequestNumber, columns_of};
 use crate::{Result, TransactionError};
 
 /// Longer than a small request's, because a batch that is asked for again is built again.

@@ -8,14 +8,10 @@
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 
-use crate::{CatalogChange, CatalogEntry, CouncilError};
+use super::{CatalogChange, CatalogEntry};
+use crate::CouncilError;
+use crate::limits::{MAX_ENTRY_BYTES, MAX_TOTAL_BYTES, MAX_USER_BYTES};
 
-/// The largest entry: one table's definition, one view, or one comment.
-pub const MAX_ENTRY_BYTES: u64 = 1 << 20;
-/// What one user may be charged. That is about 20,000 tables.
-pub const MAX_USER_BYTES: u64 = 32 << 20;
-/// What all users together may be charged.
-pub const MAX_TOTAL_BYTES: u64 = 256 << 20;
 /// Roughly what an entry costs in memory beside its key and value. It also bounds their number.
 const OVERHEAD_BYTES: u64 = 256;
 

@@ -7,6 +7,8 @@
 //! that decides its commit. That timestamp lies above every snapshot issued so far, so the catalog
 //! at a snapshot is final by the time anybody has the snapshot, and no reader ever waits for DDL.
 
+mod quota;
+
 use std::collections::BTreeSet;
 use std::ops::Bound;
 use std::sync::Arc;
@@ -17,8 +19,9 @@ use serde::{Deserialize, Serialize};
 use understudy_placement::Timestamp;
 use understudy_rows::TableId;
 
-use crate::catalog_limits::{Charges, charge_for, charge_for_all};
-use crate::{Author, CouncilError};
+pub use self::quota::{Author, check_catalog_changes};
+use self::quota::{Charges, charge_for, charge_for_all};
+use crate::CouncilError;
 
 /// Counts the commits that have changed the catalog.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

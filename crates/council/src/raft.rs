@@ -14,7 +14,6 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::oneshot;
 use understudy_host::Host;
 
-use super::machine::StateMachine;
 use crate::state::Command;
 
 openraft::declare_raft_types!(
@@ -26,12 +25,11 @@ openraft::declare_raft_types!(
         AsyncRuntime = DeterministicRng<HostRuntime>,
 );
 
-pub(super) type Raft = openraft::Raft<Types, StateMachine>;
 pub(crate) type Vote = alias::VoteOf<Types>;
-pub(super) type LogId = alias::LogIdOf<Types>;
-pub(super) type Entry = alias::EntryOf<Types>;
-pub(super) type SnapshotMeta = alias::SnapshotMetaOf<Types>;
-pub(super) type Snapshot = alias::SnapshotOf<Types, Bytes>;
+pub(crate) type LogId = alias::LogIdOf<Types>;
+pub(crate) type Entry = alias::EntryOf<Types>;
+pub(crate) type SnapshotMeta = alias::SnapshotMetaOf<Types>;
+pub(crate) type Snapshot = alias::SnapshotOf<Types, Bytes>;
 
 /// One entry of the log: all the commands that were waiting.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -48,7 +46,7 @@ tokio::task_local! {
 }
 
 /// Runs `work`, which calls into Raft, with `host` as the source of Raft's tasks and randomness.
-pub(super) fn on_host<Work: Future>(
+pub(crate) fn on_host<Work: Future>(
     host: &Host,
     work: Work,
 ) -> impl Future<Output = Work::Output> + use<Work> {
