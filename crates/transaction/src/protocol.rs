@@ -14,8 +14,8 @@ use understudy_host::{Service, codec};
 use understudy_placement::{
     Epoch, Incarnation, Member, Outcome, SliceId, Statement, Timestamp, TransactionId, Watermark,
 };
-use understudy_rows::{Filter, Key, Row, TableId, TableShape};
-use understudy_storage::{BulkAction, Edit, TableSize};
+use understudy_rows::{Filter, Key, Row, TableShape};
+use understudy_storage::{BulkAction, Edit};
 
 use crate::Outcomes;
 
@@ -111,13 +111,12 @@ pub enum Request {
         upto: Timestamp,
         reads: Vec<TableReads>,
     },
-    Size(TableId),
 }
 
 impl Request {
     /// Whether either current copy can answer.
     pub fn is_read(&self) -> bool {
-        matches!(self, Self::Get { .. } | Self::Scan { .. } | Self::Check { .. } | Self::Size(_))
+        matches!(self, Self::Get { .. } | Self::Scan { .. } | Self::Check { .. })
     }
 
     /// Whether it waits for something, and is not logged.
@@ -271,7 +270,6 @@ pub enum Answer {
     Written(u64),
     /// It is prepared, on rows of these lenders, which have yet to commit.
     Behind(Vec<TransactionId>),
-    Size(TableSize),
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

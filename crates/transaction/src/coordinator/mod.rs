@@ -14,7 +14,6 @@ mod locking;
 mod phase;
 mod reading;
 mod registry;
-mod sizes;
 mod transaction;
 mod writing;
 
@@ -42,7 +41,6 @@ use crate::Result;
 use crate::protocol::{GatewayRequest, LockOrder, Visibility};
 use crate::router::Router;
 use registry::Registry;
-use sizes::Sizes;
 
 /// How far a call that was overtaken moves its gateway's turns, for each time that it has been.
 const LOCK_ORDER_STEP: u64 = 256;
@@ -57,7 +55,6 @@ pub struct Coordinator(Arc<Shared>);
 struct Shared {
     router: Router,
     registry: Mutex<Registry>,
-    sizes: Sizes,
     newest_timestamp: AtomicU64,
     last_lock_order: AtomicU64,
 }
@@ -69,7 +66,6 @@ impl Coordinator {
         let coordinator = Coordinator(Arc::new(Shared {
             router: Router::new(host.clone(), council),
             registry: Mutex::new(Registry::new(gateway, incarnation)),
-            sizes: Sizes::default(),
             newest_timestamp: AtomicU64::default(),
             last_lock_order: AtomicU64::default(),
         }));

@@ -48,7 +48,6 @@ impl Transaction {
         if self.snapshot_is_behind || self.backdating.is_pinned {
             self.refresh_snapshot().await?;
         }
-        self.coordinator.forget_size(table.id);
         Ok(self.open_grant(table.clone(), false))
     }
 

@@ -253,7 +253,6 @@ impl Participant {
             Request::Check { checker, after, upto, reads } => {
                 Box::pin(slice_request.check(checker, after, upto, reads)).await
             }
-            Request::Size(table) => Ok(Answer::Size(slice_request.current()?.rows.size(table))),
         }
     }
 }

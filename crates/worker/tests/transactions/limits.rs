@@ -67,15 +67,6 @@ fn a_table_that_was_never_committed_is_dropped() {
 }
 
 #[test]
-fn a_few_slices_give_a_fair_estimate_of_size() {
-    transcript(async |system| {
-        load(&system, 1_200).await;
-        sleep(Duration::from_secs(1)).await;
-        assert!((900..1_500).contains(&system.gateway(1).estimate(accounts().id).await.rows));
-    });
-}
-
-#[test]
 fn one_full_disk_fails_no_write_and_its_worker_returns_when_it_has_room() {
     transcript(async |system| {
         system.open(0..10).await;
