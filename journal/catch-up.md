@@ -69,5 +69,5 @@ The longest wait, from when a request was due, in the same runs and three more:
 | the council's leader is killed | 1.25 s | 0.9 s | 4.3 s |
 
 Reads keep to the limits of 1 s and 3 s, and **baskets do not**. They were seconds late before any fault, so the likely cause is the queue at the busiest
-store's [four tills](lending-hot-rows.md), which this version barely kept up with: in the run with 8.3 s, whose host was also short of cores, it grew to 36 s while the worker
+store's [four tills](early-lock-release.md), which this version barely kept up with: in the run with 8.3 s, whose host was also short of cores, it grew to 36 s while the worker
 was down. The failover's own share was not measured at this size. [One-row writes](fault-tests.md#after-commits-moved-to-the-council) on a small system waited 0.3 s, 1.8 s and 1.2 s.

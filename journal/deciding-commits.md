@@ -30,7 +30,7 @@ that its log entry is applied, and the next span opens above it. So no snapshot 
 Each snapshot comes with the list of its gateway's commits below it, and the gateway attaches what it knows to the read. A worker that meets a prepared
 row of that gateway asks nobody. For another gateway's it asks once, and is answered from memory.
 
-Three things came free. A commit has one round fewer, since stamping and deciding are one step. A borrower of a [hot row](lending-hot-rows.md) no longer waits
+Three things came free. A commit has one round fewer, since stamping and deciding are one step. A borrower of a [hot row](early-lock-release.md) no longer waits
 for its lender's outcome to reach the slices: it follows the lender to the council, usually in the same entry. And with two workers down, no
 transaction is left in doubt on other slices.
 

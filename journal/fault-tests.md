@@ -1,7 +1,7 @@
 # Real clients under real faults
 
 `understudy bench faults` records what SQL clients send and get back, and judges that record against
-[the promises](../docs/promises.md). There were three audits, by people who wrote none of the system. In the first's 3.0 million transactions
+[the promises](../docs/promises.md). There were three audits, each made independently. In the first's 3.0 million transactions
 no acknowledged commit was lost and no answer was wrong, and [two bugs of availability](#what-was-found) were fixed.
 [The second](#the-second-audit) followed the lending of hot rows. Its 2.8 million transactions had no loss or wrong answer either, but cases written by
 hand gave two wrong answers, since fixed. So is the one breach of the third promise that it left open.
@@ -109,7 +109,7 @@ therefore see a later change to the source, and not yet the table. PostgreSQL al
 It began on `e1a3978`. `2b6136b` has the fixes for what it found, and `0682c48` adds one check of the catalog (12). Only the
 runs marked so were made on that last version. The round of disks and clocks, and the control without `fsync`, were not repeated.
 
-The machines, systems and rounds were as above. The bench does not aim at [lending](lending-hot-rows.md), so four more clients a gateway ran beside
+The machines, systems and rounds were as above. The bench does not aim at [lending](early-lock-release.md), so four more clients a gateway ran beside
 it, updating a few rows by key, with savepoints, lock timeouts and a `CHECK` that often failed. Their totals had to match the
 acknowledged commits, and every value that they were shown, in a row or in an error's text, had to come from a committed transaction.
 

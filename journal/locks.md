@@ -47,4 +47,4 @@ are hardly affected. A row is held through the prepare, the timestamp and the de
 The way on is to hand a row over at the prepare, with the successor's commit depending on its predecessor's. That needs several
 undecided versions of one row in storage, and a rule for what the successor's client may be shown.
 
-That was built: see [lending hot rows](lending-hot-rows.md).
+That was built: see [lending hot rows](early-lock-release.md).

@@ -67,7 +67,7 @@ always has, so the common case sends nothing.
 - **Seed 1140.** A 3 s sync from one round was still under way in the next, which expected healthy disks. Rounds now wait
   for slow syncs and messages to end.
 - **Seeds 7, 14, 17.** Replacing a table that others can read may conflict. The client had wrongly expected it never to.
-- **Seed 4490.** A transaction got `40001` because the one from which it had [borrowed a row](lending-hot-rows.md) lost a deadlock in its commit.
+- **Seed 4490.** A transaction got `40001` because the one from which it had [borrowed a row](early-lock-release.md) lost a deadlock in its commit.
   It cannot commit a row computed from one that never was, so the test was wrong to allow no such failure. The first excuses, by overlap in time and keys,
   were [too loose](fault-tests.md#changes-to-fault-tests). Now a slice must have lent to this very transaction, from one whose commit did fail,
   for a reason that is itself allowed. That happened to 21 transactions in 20,000 seeds.

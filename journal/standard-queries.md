@@ -18,7 +18,7 @@ The last differed in query 84, whose text calls `concat` on padded names. Postgr
 which would make a repeated query look far cheaper than it is. `forbid_result_reuse` turns both off, and the
 bench sets it. Decoded columns stay cached, as DuckDB's blocks do.
 
-Before [sifting](sifting.md), and for orientation only: at scale factor 1, with 8 workers of a development build on a 32-core machine that
+Before [sifting](runtime-filters.md), and for orientation only: at scale factor 1, with 8 workers of a development build on a 32-core machine that
 was overloaded by other work, the geometric mean was 62 ms against DuckDB's 40 ms. Two queries took 9 times as
 long. Q1 (279 ms) took 78 to 162 ms a minute later, nearly all in summing decimals and finding groups. Q17
 (236 ms) averages the lines of all 200,000 parts and shuffles 3 million partial results, to use 204 of them.

@@ -29,7 +29,7 @@ them side by side. Candidates were then run alternately on a machine that ran no
 | a read asks the gateway about a prepared transaction at once, not after 1 ms | not measured alone | yes |
 | an outcome goes to the standby with the next entry | 9 calls fewer for each basket, of 66 | yes |
 | small sets of positions are edited in place | applying an entry: 11% of the protocol's time, then 8% | yes |
-| [reports skip the quick lane](lanes.md) | quick lane 3.8 cores, then 2.5 | yes |
+| [reports skip the quick lane](priority-pools.md) | quick lane 3.8 cores, then 2.5 | yes |
 | each quick thread has a runtime to itself; [sums in arrays](dense-aggregates.md) | workers' quick lanes 2.3 cores, then 1.6 | yes |
 | long queries yield to the kernel each half millisecond | probe's p98 26 ms, then 22; but see the end | no |
 | jemalloc | 6.39 cores against 6.26, two fifths less memory, slower waits in both runs | no |
@@ -67,7 +67,7 @@ beat the plain arrangement by more than the noise, so the simplest stays.
 
 ## What it all came to
 
-Less than the parts promised. [Alternately with the baseline](earlier-days.md#alternately-with-the-baseline), `e1a3978` had a dashboard p99 of
+Less than the parts promised. [Alternately with the baseline](earlier-benchmarks.md#alternately-with-the-baseline), `e1a3978` had a dashboard p99 of
 40 to 66 ms against 56 to 78, which is within the noise. It made a little more of the feed, and still not all. Its reports were 2.5 to 4.6 times
 slower at p99, and the machine was just as busy. Reports had lost their first 5 ms in the quick lane, and also gave up their core every half millisecond.
 The yielding has since been removed, because runs without it had a report p99 of 1.1 to 2.0 s, against 1.3 to 3.2 s. That was not measured alone.
