@@ -100,7 +100,7 @@ async fn write(copy: Arc<SliceCopy<Sink>>, durably: bool) -> Result<Vec<Duration
         let (asked, entry) = (Instant::now(), Bytes::from_static(ENTRY));
         if durably {
             let ticket = copy.primary(Epoch::default())?.append(entry);
-            copy.counted(ticket).await?;
+            copy.committed(ticket).await?;
         } else {
             let ticket = copy.primary(Epoch::default())?.append_lazily(entry);
             copy.received(ticket).await?;

@@ -8,24 +8,24 @@ use tokio::time::timeout;
 use understudy_host::{Bug, codec};
 use understudy_placement::{Epoch, Position, Witness};
 
-use crate::copy::{Standing, State};
+use crate::copy::{PublishedState, State};
 use crate::entry::Body;
-use crate::tenure::{Gate, Tenure};
+use crate::tenure::{Phase, PrimaryState};
 use crate::{DiskFull, Machine, NotCurrent, NotPrimary, Role, SliceCopy};
 
 /// Names an appended entry, and with it all earlier ones, to wait for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Ticket {
     /// The epoch in which the tenure began. In a later tenure, the index may name another entry.
-    tenure: Epoch,
+    primary_since: Epoch,
     index: u64,
 }
 
 #[derive(Clone, Copy, PartialEq)]
 enum Awaited {
     Received,
-    Counted,
-    CountedEventually,
+    Committed,
+    CommittedEventually,
 }
 
 impl<M: Machine> SliceCopy<M> {
@@ -36,10 +36,10 @@ impl<M: Machine> SliceCopy<M> {
 
     /// Waits, briefly, until this copy has heard of `epoch` and any handback under way is over. A request
     /// may know of a failover before the worker does. Returns at once in the usual case.
-    pub async fn reach(&self, epoch: Epoch) {
-        let reached = |standing: &Standing| standing.epoch >= epoch && !standing.handing_back;
-        if !reached(&self.standing.borrow()) {
-            _ = timeout(self.node.settings.tick(), self.standing.subscribe().wait_for(reached)).await;
+    pub async fn wait_for_epoch(&self, epoch: Epoch) {
+        let reached = |published: &PublishedState| published.epoch >= epoch && !published.handing_back;
+        if !reached(&self.published.borrow()) {
+            _ = timeout(self.node.settings.tick(), self.published.subscribe().wait_for(reached)).await;
         }
     }
 
@@ -54,8 +54,8 @@ impl<M: Machine> SliceCopy<M> {
     /// Locks the copy, if it is the acting primary in `epoch` or a later one.
     pub fn primary(&self, epoch: Epoch) -> Result<Primary<'_, M>, NotPrimary> {
         let state = self.state.lock();
-        self.node.lateness.note_work();
-        if state.roles.epoch >= epoch && state.tenure.as_ref().is_some_and(Tenure::takes_entries) {
+        self.node.stall_detector.note_work();
+        if state.roles.epoch >= epoch && state.primary.as_ref().is_some_and(PrimaryState::takes_entries) {
             Ok(Primary { copy: self, state })
         } else {
             Err(NotPrimary(self.slice.id))
@@ -75,13 +75,13 @@ impl<M: Machine> SliceCopy<M> {
     }
 
     /// Waits until the entry counts: it is durable on every current copy, and witnessed. Hurries a lazy entry.
-    pub async fn counted(&self, ticket: Ticket) -> Result<(), NotPrimary> {
-        self.wait(ticket, Awaited::Counted).await
+    pub async fn committed(&self, ticket: Ticket) -> Result<(), NotPrimary> {
+        self.wait(ticket, Awaited::Committed).await
     }
 
-    /// Like [`counted`](Self::counted), but lets a lazy entry wait for a sync that happens anyway.
-    pub async fn counted_eventually(&self, ticket: Ticket) -> Result<(), NotPrimary> {
-        self.wait(ticket, Awaited::CountedEventually).await
+    /// Like [`committed`](Self::committed), but lets a lazy entry wait for a sync that happens anyway.
+    pub async fn committed_eventually(&self, ticket: Ticket) -> Result<(), NotPrimary> {
+        self.wait(ticket, Awaited::CommittedEventually).await
     }
 
     /// Lasts through any change of roles in which this copy stays the acting primary.
@@ -90,17 +90,18 @@ impl<M: Machine> SliceCopy<M> {
         let waiting = {
             let state = &mut *self.state.lock();
             let is_alone = state.roles.standby.is_none();
-            let tenure =
-                state.tenure.as_mut().filter(|it| it.opening.epoch == ticket.tenure).ok_or(deposed)?;
-            let mark = if awaited == Awaited::Received { &mut tenure.received } else { &mut tenure.counted };
-            let Some(waiting) = mark.wait_for(ticket.index) else { return Ok(()) };
-            let needs_sync = awaited == Awaited::Counted || (awaited == Awaited::Received && is_alone);
-            if needs_sync && tenure.urgent < ticket.index {
-                self.hurry(state);
-                self.settle(state);
-            } else if awaited == Awaited::Received && tenure.wanted < ticket.index {
-                tenure.wanted = ticket.index;
-                self.settle(state);
+            let primary =
+                state.primary.as_mut().filter(|it| it.noop.epoch == ticket.primary_since).ok_or(deposed)?;
+            let watermark =
+                if awaited == Awaited::Received { &mut primary.received } else { &mut primary.committed };
+            let Some(waiting) = watermark.wait_for(ticket.index) else { return Ok(()) };
+            let needs_sync = awaited == Awaited::Committed || (awaited == Awaited::Received && is_alone);
+            if needs_sync && primary.sync_upto < ticket.index {
+                self.request_sync(state);
+                self.propagate(state);
+            } else if awaited == Awaited::Received && primary.send_upto < ticket.index {
+                primary.send_upto = ticket.index;
+                self.propagate(state);
             }
             waiting
         };
@@ -109,38 +110,38 @@ impl<M: Machine> SliceCopy<M> {
 
     /// Proves that this copy was the acting primary at some moment after the call, and that all that it had
     /// applied before the call counts.
-    pub async fn confirm(&self) -> Result<(), NotPrimary> {
-        let ticket = self.primary(Epoch::default())?.append_own(Body::Blank);
-        self.counted(ticket).await
+    pub async fn confirm_primary(&self) -> Result<(), NotPrimary> {
+        let ticket = self.primary(Epoch::default())?.append_own(Body::Noop);
+        self.committed(ticket).await
     }
 
     /// Whether entries wait only for disks: everyone whom they need answers, and nothing hangs on the council.
     pub fn waits_only_for_disks(&self) -> bool {
         let (roles, is_open) = {
             let state = self.state.lock();
-            (state.roles, state.tenure.as_ref().is_some_and(|tenure| tenure.gate == Gate::Open))
+            (state.roles, state.primary.as_ref().is_some_and(|primary| primary.phase == Phase::Normal))
         };
-        let is_well = |member| self.node.health.borrow().trouble(member).is_none();
+        let is_well = |member| self.node.health.borrow().fault(member).is_none();
         let witness_is_well = match roles.witness {
             Witness::Worker(member) => is_well(member),
             // The council is not watched, so only a slow disk here speaks for it.
-            Witness::Council => !self.node.is_brisk(),
+            Witness::Council => !self.node.is_responsive(),
         };
         is_open && witness_is_well && roles.standby.is_none_or(is_well)
     }
 
     /// To be awaited before taking on new writes, though not before finishing old ones. It waits while too
     /// much of the log has yet to reach the other copy, and fails while a current copy's disk is nearly full.
-    pub async fn room(&self) -> Result<(), DiskFull> {
-        let standing = *self.standing.borrow();
+    pub async fn wait_for_room(&self) -> Result<(), DiskFull> {
+        let published = *self.published.borrow();
         if self.node.is_disk_full() {
             return Err(DiskFull(self.node.me.worker));
         }
-        if standing.has_standby && self.node.health.borrow().is_full(self.peer) {
+        if published.has_standby && self.node.health.borrow().is_full(self.peer) {
             return Err(DiskFull(self.peer));
         }
-        if standing.crowded {
-            _ = self.standing.subscribe().wait_for(|standing| !standing.crowded).await;
+        if published.congested {
+            _ = self.published.subscribe().wait_for(|published| !published.congested).await;
         }
         Ok(())
     }
@@ -195,7 +196,8 @@ impl<M: Machine> Primary<'_, M> {
 
     /// Like [`append`](Self::append), but causes no sync of its own for some milliseconds.
     pub fn append_lazily(&mut self, entry: M::Entry) -> Ticket {
-        self.state.tenure.as_mut().expect("a primary has a tenure").wanted = self.state.last.index + 1;
+        self.state.primary.as_mut().expect("the acting primary has its state").send_upto =
+            self.state.last.index + 1;
         self.append_quietly(entry)
     }
 
@@ -204,15 +206,15 @@ impl<M: Machine> Primary<'_, M> {
         let body = self.body_of(&entry);
         self.copy.append(&mut self.state, body);
         self.state.machine.apply(entry);
-        self.copy.settle(&mut self.state);
+        self.copy.propagate(&mut self.state);
         self.copy.node.appended_lazily.notify_one();
         self.ticket()
     }
 
     pub(crate) fn append_own(&mut self, body: Body) -> Ticket {
         self.copy.append(&mut self.state, body);
-        self.copy.hurry(&mut self.state);
-        self.copy.settle(&mut self.state);
+        self.copy.request_sync(&mut self.state);
+        self.copy.propagate(&mut self.state);
         self.ticket()
     }
 
@@ -221,7 +223,7 @@ impl<M: Machine> Primary<'_, M> {
         if !named.is_empty() {
             let unshipped = self.copy.files.lock().name(named);
             assert!(unshipped.is_empty(), "an entry names {unshipped:?}, which were not shipped");
-            self.state.tenure.as_mut().expect("a primary has a tenure").files_named_at =
+            self.state.primary.as_mut().expect("the acting primary has its state").files_named_at =
                 self.state.last.index + 1;
         }
         Body::Machine(codec::encode(entry))
@@ -229,8 +231,8 @@ impl<M: Machine> Primary<'_, M> {
 
     /// Covers everything applied so far: what a repeated request waits for.
     pub fn ticket(&self) -> Ticket {
-        let tenure = self.state.tenure.as_ref().expect("a primary has a tenure");
-        Ticket { tenure: tenure.opening.epoch, index: self.state.last.index }
+        let primary = self.state.primary.as_ref().expect("the acting primary has its state");
+        Ticket { primary_since: primary.noop.epoch, index: self.state.last.index }
     }
 
     pub fn epoch(&self) -> Epoch {

@@ -8,7 +8,7 @@ use crate::log::{self, FileName};
 use crate::messages::{Admission, Backlog, Retained, Session};
 use crate::missed_changes::MissedChanges;
 use crate::node::Node;
-use crate::tenure::{Gate, Stage};
+use crate::tenure::{Phase, Stage};
 use crate::{FilePath, Machine, Role, SliceCopy};
 
 impl<M: Machine> SliceCopy<M> {
@@ -23,18 +23,24 @@ impl<M: Machine> SliceCopy<M> {
         let session = Session(node.host.random());
         let (roles, joined_at, snapshot, record) = {
             let state = &mut *self.state.lock();
-            let tenure = state.tenure.as_mut().filter(|it| it.gate == Gate::Open && it.is_established())?;
-            if state.roles.standby.is_some() || node.health.borrow().trouble(joiner).is_some() {
+            let primary =
+                state.primary.as_mut().filter(|it| it.phase == Phase::Normal && it.is_established())?;
+            if state.roles.standby.is_some() || node.health.borrow().fault(joiner).is_some() {
                 return None;
             }
             if let (Some(last), MissedChanges::Kept { after, bytes }) = (last, state.missed)
-                && (after.index..=tenure.secured.index).contains(&last.index)
+                && (after.index..=primary.replicated.index).contains(&last.index)
             {
-                tenure.admit(joiner, session, tenure.secured.index);
+                primary.admit(joiner, session, primary.replicated.index);
                 let backlog = Backlog::MissedChanges { bytes };
-                return Some(Admission { session, roles: state.roles, joined_at: tenure.secured, backlog });
+                return Some(Admission {
+                    session,
+                    roles: state.roles,
+                    joined_at: primary.replicated,
+                    backlog,
+                });
             }
-            tenure.admit(joiner, session, state.last.index);
+            primary.admit(joiner, session, state.last.index);
             (state.roles, state.last, state.machine.snapshot(), state.last_record())
         };
         // The joiner makes a checkpoint of it, which must hold nothing that a power cut here could
@@ -48,7 +54,7 @@ impl<M: Machine> SliceCopy<M> {
     /// False if the session no longer stands.
     pub(crate) fn take_report(&self, session: Session, ready: bool) -> bool {
         let state = &mut *self.state.lock();
-        let follower = state.tenure.as_mut().and_then(|tenure| tenure.follower.as_mut());
+        let follower = state.primary.as_mut().and_then(|primary| primary.follower.as_mut());
         let Some((_, stage)) = follower.and_then(|it| it.joining.as_mut()).filter(|(it, _)| *it == session)
         else {
             return false;
@@ -58,8 +64,8 @@ impl<M: Machine> SliceCopy<M> {
             Stage::Backlog => Stage::Live,
             unchanged => unchanged,
         };
-        self.hurry(state);
-        self.settle(state);
+        self.request_sync(state);
+        self.propagate(state);
         true
     }
 

@@ -20,17 +20,17 @@ use understudy_placement::{Epoch, Position, Roles};
 
 use crate::copy::Following;
 use crate::entry::Entry;
-use crate::health::{Health, Trouble};
+use crate::health::{Fault, Health};
 use crate::messages::{Admission, Backlog, Request, Session};
 use crate::{FileError, FilePath, Machine, MachineError, Role, SliceCopy};
 
 const FIRST_RETRY: Duration = Duration::from_millis(5);
-const FILES_AT_ONCE: usize = 4;
+const MAX_CONCURRENT_DOWNLOADS: usize = 4;
 /// Replay lets go of the lock, and of the thread, this often.
-const ENTRIES_AT_ONCE: usize = 256;
+const MAX_ENTRIES_PER_LOCK: usize = 256;
 
 #[derive(Debug, thiserror::Error)]
-enum Setback {
+enum CatchUpError {
     #[error(transparent)]
     Network(#[from] NetworkError),
     #[error("the primary cannot take it on yet")]
@@ -52,46 +52,46 @@ enum Setback {
 impl<M: Machine> SliceCopy<M> {
     /// Makes the copy current whenever it is not, for the life of the process.
     pub(crate) async fn stay_current(self: Arc<Self>) {
-        let (mut role, mut standing) = (self.role(), self.standing.subscribe());
+        let (mut role, mut published) = (self.role(), self.published.subscribe());
         while role.wait_for(|role| *role == Role::Stale).await.is_ok() {
-            self.meter.lock().restart();
+            self.progress.lock().restart();
             let (mut delay, mut diverged, mut reported) = (FIRST_RETRY, false, None);
             while *role.borrow() == Role::Stale {
-                standing.mark_unchanged();
+                published.mark_unchanged();
                 let recovering = self.recovering.lock().await;
                 let roles = self.state.lock().roles;
                 let obstacle = if roles.copies().any(|member| member.worker == self.node.me.worker) {
-                    self.claim(roles).await.err().map(str::to_owned)
+                    self.recover_last_copy(roles).await.err().map(str::to_owned)
                 } else {
-                    let setback = self.catch_up(roles, diverged).await.err();
-                    match setback {
-                        Some(Setback::Diverged) => (diverged, delay) = (true, Duration::ZERO),
+                    let error = self.catch_up(roles, diverged).await.err();
+                    match error {
+                        Some(CatchUpError::Diverged) => (diverged, delay) = (true, Duration::ZERO),
                         None => {}
                         Some(_) => _ = self.take_over(roles).await,
                     }
-                    setback.map(|setback| setback.to_string())
+                    error.map(|error| error.to_string())
                 };
                 drop(recovering);
-                let longest_delay = self.node.settings.silence / 4;
+                let longest_delay = self.node.settings.heartbeat_timeout / 4;
                 if let Some(lasting) =
                     obstacle.filter(|it| delay == longest_delay && Some(it) != reported.as_ref())
                 {
                     tracing::warn!(slice = %self.slice.id, "the copy is not current: {lasting}");
                     reported = Some(lasting);
                 }
-                _ = timeout(delay, standing.changed()).await;
+                _ = timeout(delay, published.changed()).await;
                 delay = (delay * 2).clamp(FIRST_RETRY, longest_delay);
             }
         }
     }
 
-    async fn catch_up(self: &Arc<Self>, roles: Roles, diverged: bool) -> Result<(), Setback> {
+    async fn catch_up(self: &Arc<Self>, roles: Roles, diverged: bool) -> Result<(), CatchUpError> {
         let node = &self.node;
         if node.is_leaving() {
-            return Err(Setback::Leaving);
+            return Err(CatchUpError::Leaving);
         }
-        if node.is_disk_full() || node.log.slowness() > node.settings.stall() {
-            return Err(Setback::Unfit);
+        if node.is_disk_full() || node.log.sync_latency() > node.settings.stall_timeout() {
+            return Err(CatchUpError::Unfit);
         }
         let last = {
             let mut state = self.state.lock();
@@ -103,14 +103,14 @@ impl<M: Machine> SliceCopy<M> {
         };
         let join = Request::Join { from: node.me, last: Some(last).filter(|_| !diverged) };
         let mut health = node.health.subscribe();
-        let has_stalled = |health: &Health| health.trouble(roles.acting) == Some(Trouble::SlowDisk);
+        let has_stalled = |health: &Health| health.fault(roles.acting) == Some(Fault::SlowDisk);
         let admission: Option<Admission> = tokio::select! {
             biased;
             admission = node.ask(self.peer, self.slice.id, join) => admission?,
             () = async { _ = health.wait_for(has_stalled).await } => None,
         };
-        let Admission { session, roles, joined_at, backlog } = admission.ok_or(Setback::NotAdmitted)?;
-        self.learn(roles);
+        let Admission { session, roles, joined_at, backlog } = admission.ok_or(CatchUpError::NotAdmitted)?;
+        self.adopt_roles(roles);
         match backlog {
             _ if node.host.planted(Bug::ServeBeforeCatchUp) => self.state.lock().last = joined_at,
             Backlog::MissedChanges { bytes } => self.replay(last, joined_at, bytes).await?,
@@ -121,33 +121,33 @@ impl<M: Machine> SliceCopy<M> {
         tokio::select! {
             biased;
             () = async { _ = role.wait_for(|role| *role != Role::Stale).await } => {
-                tracing::info!(slice = %self.slice.id, took = ?self.meter.lock().elapsed(), "caught up");
+                tracing::info!(slice = %self.slice.id, took = ?self.progress.lock().elapsed(), "caught up");
                 Ok(())
             }
-            Err(setback) = self.keep_reporting(session) => Err(setback),
-            Err(setback) = self.become_ready(session) => Err(setback),
+            Err(error) = self.keep_reporting(session) => Err(error),
+            Err(error) = self.become_ready(session) => Err(error),
         }
     }
 
-    async fn replay(&self, mut last: Position, joined_at: Position, bytes: u64) -> Result<(), Setback> {
-        self.meter.lock().expect(bytes);
+    async fn replay(&self, mut last: Position, joined_at: Position, bytes: u64) -> Result<(), CatchUpError> {
+        self.progress.lock().expect(bytes);
         while last.index < joined_at.index {
             let request = Request::Replay { after: last, upto: joined_at.index };
             let entries: Vec<Entry> = self.node.ask(self.peer, self.slice.id, request).await?;
-            last = entries.last().ok_or(Setback::Diverged)?.position;
+            last = entries.last().ok_or(CatchUpError::Diverged)?.position;
             self.apply_backlog(&entries, None).await;
             // The primary replays only what it has synced.
             self.state.lock().note_permanent(last);
             probe!("the missed-change record is replayed");
         }
-        if self.state.lock().last == joined_at { Ok(()) } else { Err(Setback::Diverged) }
+        if self.state.lock().last == joined_at { Ok(()) } else { Err(CatchUpError::Diverged) }
     }
 
     /// Logs, applies and syncs entries without regard to their files, unless `epoch` is given and
     /// ends.
     pub(crate) async fn apply_backlog(&self, entries: &[Entry], epoch: Option<Epoch>) {
         let mut record = 0;
-        for entries in entries.chunks(ENTRIES_AT_ONCE) {
+        for entries in entries.chunks(MAX_ENTRIES_PER_LOCK) {
             {
                 let state = &mut *self.state.lock();
                 if epoch.is_some_and(|epoch| epoch != state.roles.epoch) {
@@ -156,41 +156,41 @@ impl<M: Machine> SliceCopy<M> {
                 _ = self.follow(state, entries.iter().cloned(), false);
                 record = state.last_record();
             }
-            self.meter.lock().advance(entries.iter().map(Entry::bytes).sum());
+            self.progress.lock().advance(entries.iter().map(Entry::bytes).sum());
             tokio::task::yield_now().await;
         }
         self.node.log.sync(record).await;
     }
 
-    async fn restore(&self, encoded: Bytes, position: Position) -> Result<(), Setback> {
+    async fn restore(&self, encoded: Bytes, position: Position) -> Result<(), CatchUpError> {
         probe!("a copy is replaced from a snapshot");
         let bytes = encoded.len() as u64;
-        self.meter.lock().expect(bytes);
+        self.progress.lock().expect(bytes);
         let (context, slice, snapshot) = (self.context.clone(), self.slice.id, encoded.clone());
         let machine = self.node.host.compute(move || M::restore(&context, slice, snapshot)).await;
-        self.install(machine.map_err(Setback::Restore)?, encoded, position).await?;
-        self.meter.lock().advance(bytes);
+        self.install(machine.map_err(CatchUpError::Restore)?, encoded, position).await?;
+        self.progress.lock().advance(bytes);
         Ok(())
     }
 
     /// The first report starts the live log. The later ones only ask whether the session still stands.
-    async fn keep_reporting(&self, session: Session) -> Result<(), Setback> {
+    async fn keep_reporting(&self, session: Session) -> Result<(), CatchUpError> {
         loop {
             self.report(session, false).await?;
-            sleep(self.node.settings.silence / 4).await;
+            sleep(self.node.settings.heartbeat_timeout / 4).await;
         }
     }
 
-    async fn report(&self, session: Session, ready: bool) -> Result<(), Setback> {
+    async fn report(&self, session: Session, ready: bool) -> Result<(), CatchUpError> {
         let stands = self.node.ask(self.peer, self.slice.id, Request::Report { session, ready }).await?;
-        if stands { Ok(()) } else { Err(Setback::Dropped) }
+        if stands { Ok(()) } else { Err(CatchUpError::Dropped) }
     }
 
-    async fn become_ready(&self, session: Session) -> Result<(), Setback> {
+    async fn become_ready(&self, session: Session) -> Result<(), CatchUpError> {
         while let Some(lacking) = self.lacking_or_ready() {
             let sizes = Request::Sizes(lacking.clone());
             let sizes: Vec<u64> = self.node.ask(self.peer, self.slice.id, sizes).await?;
-            self.meter.lock().expect(sizes.iter().sum());
+            self.progress.lock().expect(sizes.iter().sum());
             let fetch = |file: FilePath| async move {
                 match self.obtain(&file, true).await {
                     // Most likely an entry that drops the file is on its way here.
@@ -199,7 +199,11 @@ impl<M: Machine> SliceCopy<M> {
                 }
                 Ok::<_, FileError>(())
             };
-            stream::iter(lacking).map(fetch).buffer_unordered(FILES_AT_ONCE).try_collect::<()>().await?;
+            stream::iter(lacking)
+                .map(fetch)
+                .buffer_unordered(MAX_CONCURRENT_DOWNLOADS)
+                .try_collect::<()>()
+                .await?;
         }
         self.report(session, true).await
     }

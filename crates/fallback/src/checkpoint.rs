@@ -15,7 +15,7 @@ use understudy_host::codec;
 use understudy_placement::{Position, SliceId};
 
 use crate::durable::Durably;
-use crate::log::Serial;
+use crate::log::Lsn;
 use crate::{FileError, Machine, Role, SliceCopy};
 
 pub const DIRECTORY: &str = "checkpoints";
@@ -29,7 +29,7 @@ pub struct Checkpoint {
     pub slice: SliceId,
     pub position: Position,
     /// Recovery replays the slice's records from this one on.
-    pub replay_from: Serial,
+    pub replay_from: Lsn,
     pub snapshot: Bytes,
 }
 
@@ -38,15 +38,15 @@ pub fn path_of(slice: SliceId) -> String {
 }
 
 impl<M: Machine> SliceCopy<M> {
-    /// False if it was put off, because the last entries may yet be overwritten. With `regardless`,
+    /// False if it was put off, because the last entries may yet be overwritten. With `force`,
     /// it never is.
-    pub(crate) async fn checkpoint(&self, regardless: bool) -> Result<bool, FileError> {
+    pub(crate) async fn checkpoint(&self, force: bool) -> Result<bool, FileError> {
         let mut checkpointed = self.checkpointed.lock().await;
         let (snapshot, position, replay_from) = {
             let state = self.state.lock();
-            (state.machine.snapshot(), state.last, self.node.log.next_serial())
+            (state.machine.snapshot(), state.last, self.node.log.next_lsn())
         };
-        if !regardless && !self.becomes_permanent(position).await {
+        if !force && !self.becomes_permanent(position).await {
             return Ok(false);
         }
         self.write_checkpoint(position, replay_from, move || M::encode(snapshot)).await?;
@@ -56,7 +56,7 @@ impl<M: Machine> SliceCopy<M> {
 
     /// Waits briefly. The standby of an idle slice hears within a tick.
     async fn becomes_permanent(&self, position: Position) -> bool {
-        let deadline = Instant::now() + self.node.settings.silence;
+        let deadline = Instant::now() + self.node.settings.heartbeat_timeout;
         loop {
             {
                 let state = self.state.lock();
@@ -77,12 +77,12 @@ impl<M: Machine> SliceCopy<M> {
         position: Position,
     ) -> Result<(), FileError> {
         let mut checkpointed = self.checkpointed.lock().await;
-        let replay_from = self.node.log.next_serial();
+        let replay_from = self.node.log.next_lsn();
         self.write_checkpoint(position, replay_from, move || encoded).await?;
         *checkpointed = replay_from;
         let replaced = {
             let mut state = self.state.lock();
-            self.files.lock().reprieve();
+            self.files.lock().clear_marks();
             state.missed.clear(position, &self.node.missed_change_budget);
             state.install(machine, position)
         };
@@ -93,7 +93,7 @@ impl<M: Machine> SliceCopy<M> {
     async fn write_checkpoint(
         &self,
         position: Position,
-        replay_from: Serial,
+        replay_from: Lsn,
         encode: impl FnOnce() -> Bytes + Send + 'static,
     ) -> Result<(), FileError> {
         let (host, slice) = (&self.node.host, self.slice.id);

@@ -15,8 +15,8 @@ use crate::entry::Body;
 use crate::messages::Request;
 use crate::{CompareError, FilePath, Machine, Pinned, SliceCopy};
 
-const MAX_KEPT: usize = 4;
-const KEPT_FOR: Duration = Duration::from_secs(30);
+const MAX_SAVED_SNAPSHOTS: usize = 4;
+const SAVED_SNAPSHOT_LIFETIME: Duration = Duration::from_secs(30);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Comparison {
@@ -33,7 +33,7 @@ impl Comparison {
 }
 
 /// A snapshot set aside, with its files.
-pub struct Kept<M: Machine> {
+pub struct SavedSnapshot<M: Machine> {
     position: Position,
     snapshot: M::Snapshot,
     since: Instant,
@@ -44,18 +44,18 @@ impl<M: Machine> SliceCopy<M> {
     /// On the acting primary: digests both copies at one position of the log.
     pub async fn compare(&self) -> Result<Comparison, CompareError> {
         let slice = self.slice.id;
-        self.reach(Epoch::default()).await;
-        let (ticket, kept) = {
+        self.wait_for_epoch(Epoch::default()).await;
+        let (ticket, saved) = {
             let mut primary = self.primary(Epoch::default())?;
-            if !self.standing.borrow().has_standby {
+            if !self.published.borrow().has_standby {
                 return Err(CompareError::OneCopy(slice));
             }
-            (primary.append_own(Body::Compare), self.keep(&primary, primary.position()))
+            (primary.append_own(Body::Compare), self.save(&primary, primary.position()))
         };
         self.received(ticket).await?;
-        let position = kept.position;
+        let position = saved.position;
         let theirs = self.node.ask::<Result<u64, String>>(self.peer, slice, Request::Digest(position));
-        let (ours, theirs) = futures::join!(self.digest(kept), theirs);
+        let (ours, theirs) = futures::join!(self.digest(saved), theirs);
         let theirs = theirs.unwrap_or_else(|error| Err(error.to_string()));
         let unreadable = |worker| move |reason| CompareError::Unreadable { worker, reason };
         let acting_digest = ours.map_err(unreadable(self.node.me.worker))?;
@@ -67,31 +67,36 @@ impl<M: Machine> SliceCopy<M> {
         })
     }
 
-    fn keep(&self, machine: &M, position: Position) -> Kept<M> {
+    fn save(&self, machine: &M, position: Position) -> SavedSnapshot<M> {
         let snapshot = machine.snapshot();
-        Kept { position, pinned: self.pin(M::files_of_snapshot(&snapshot)), snapshot, since: Instant::now() }
+        SavedSnapshot {
+            position,
+            pinned: self.pin(M::files_of_snapshot(&snapshot)),
+            snapshot,
+            since: Instant::now(),
+        }
     }
 
-    pub(crate) fn keep_for_comparison(&self, state: &mut State<M>, position: Position) {
-        if state.kept_for_comparison.len() == MAX_KEPT {
-            state.kept_for_comparison.pop_front();
+    pub(crate) fn save_for_comparison(&self, state: &mut State<M>, position: Position) {
+        if state.saved_snapshots.len() == MAX_SAVED_SNAPSHOTS {
+            state.saved_snapshots.pop_front();
         }
-        state.kept_for_comparison.push_back(self.keep(&state.machine, position));
+        state.saved_snapshots.push_back(self.save(&state.machine, position));
     }
 
     pub(crate) fn forget_old_comparisons(&self) {
-        self.state.lock().kept_for_comparison.retain(|kept| kept.since.elapsed() < KEPT_FOR);
+        self.state.lock().saved_snapshots.retain(|saved| saved.since.elapsed() < SAVED_SNAPSHOT_LIFETIME);
     }
 
-    pub(crate) async fn digest_kept(&self, position: Position) -> Result<u64, String> {
-        let kept = {
-            let all = &mut self.state.lock().kept_for_comparison;
-            all.iter().position(|kept| kept.position == position).and_then(|found| all.remove(found))
+    pub(crate) async fn digest_saved(&self, position: Position) -> Result<u64, String> {
+        let saved = {
+            let all = &mut self.state.lock().saved_snapshots;
+            all.iter().position(|saved| saved.position == position).and_then(|found| all.remove(found))
         };
-        self.digest(kept.ok_or("it did not keep its state at that position")?).await
+        self.digest(saved.ok_or("it did not keep its state at that position")?).await
     }
 
-    async fn digest(&self, Kept { snapshot, pinned, .. }: Kept<M>) -> Result<u64, String> {
+    async fn digest(&self, SavedSnapshot { snapshot, pinned, .. }: SavedSnapshot<M>) -> Result<u64, String> {
         self.repair_damaged(M::files_of_snapshot(&snapshot)).await?;
         let context = self.context.clone();
         let digest = self.node.host.compute(move || M::digest(&context, snapshot)).await;

@@ -13,17 +13,17 @@ use tokio::sync::watch;
 use understudy_host::{Bug, probe};
 use understudy_placement::{Epoch, Position, Roles, Slice, SliceId, Witness, WorkerId};
 
-use crate::compare::Kept;
+use crate::compare::SavedSnapshot;
 use crate::entry::{Body, Entry};
 use crate::failover::Candidates;
-use crate::files::Files;
-use crate::log::{Record, Serial};
+use crate::files::FileSet;
+use crate::log::{Lsn, Record};
 use crate::messages::Session;
 use crate::missed_changes::MissedChanges;
 use crate::node::Node;
 use crate::recovery::RecoveredCopy;
-use crate::status::Meter;
-use crate::tenure::{Gate, Redundancy, Stage, Tenure};
+use crate::status::ProgressMeter;
+use crate::tenure::{Phase, PrimaryState, Redundancy, Stage};
 use crate::{Machine, Role};
 
 /// This worker's copy of one slice.
@@ -34,15 +34,15 @@ pub struct SliceCopy<M: Machine> {
     pub(crate) peer: WorkerId,
     pub(crate) candidates: Candidates,
     pub(crate) state: Mutex<State<M>>,
-    pub(crate) files: Arc<Mutex<Files>>,
+    pub(crate) files: Arc<Mutex<FileSet>>,
     /// The checkpoint on disk covers the records below this. Held while another is written.
-    pub(crate) checkpointed: tokio::sync::Mutex<Serial>,
+    pub(crate) checkpointed: tokio::sync::Mutex<Lsn>,
     /// Held for each attempt to make the copy current, so that an operator's does not overlap the
     /// worker's own.
     pub(crate) recovering: tokio::sync::Mutex<()>,
-    pub(crate) standing: watch::Sender<Standing>,
+    pub(crate) published: watch::Sender<PublishedState>,
     pub(crate) role: watch::Sender<Role>,
-    pub(crate) meter: Mutex<Meter>,
+    pub(crate) progress: Mutex<ProgressMeter>,
 }
 
 pub struct State<M: Machine> {
@@ -57,10 +57,10 @@ pub struct State<M: Machine> {
     unsynced: VecDeque<(u64, Position)>,
     pub missed: MissedChanges,
     /// Present exactly while the role is `Acting`.
-    pub tenure: Option<Tenure>,
+    pub primary: Option<PrimaryState>,
     pub following: Option<Following>,
-    pub kept_for_comparison: VecDeque<Kept<M>>,
-    published: Standing,
+    pub saved_snapshots: VecDeque<SavedSnapshot<M>>,
+    last_published: PublishedState,
 }
 
 /// A stale copy's place on the live log.
@@ -73,10 +73,10 @@ pub struct Following {
 
 /// What requests wait on, readable without the lock.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Standing {
+pub struct PublishedState {
     pub epoch: Epoch,
     pub handing_back: bool,
-    pub crowded: bool,
+    pub congested: bool,
     pub has_standby: bool,
     /// The copy is the acting primary, and what it acknowledges is on no other disk.
     pub on_one_disk: bool,
@@ -121,10 +121,10 @@ impl<M: Machine> SliceCopy<M> {
             permanent: 0,
             unsynced: VecDeque::new(),
             missed,
-            tenure: None,
+            primary: None,
             following: None,
-            kept_for_comparison: VecDeque::new(),
-            published: Standing::default(),
+            saved_snapshots: VecDeque::new(),
+            last_published: PublishedState::default(),
         };
         SliceCopy {
             peer: slice.peer_of(node.me.worker),
@@ -133,12 +133,12 @@ impl<M: Machine> SliceCopy<M> {
             slice,
             candidates,
             state: Mutex::new(state),
-            files: Arc::new(Mutex::new(Files::holding(files))),
+            files: Arc::new(Mutex::new(FileSet::containing(files))),
             checkpointed: tokio::sync::Mutex::new(checkpointed),
             recovering: tokio::sync::Mutex::default(),
-            standing: watch::Sender::default(),
+            published: watch::Sender::default(),
             role: watch::Sender::new(Role::Stale),
-            meter: Mutex::default(),
+            progress: Mutex::default(),
         }
     }
 
@@ -146,12 +146,12 @@ impl<M: Machine> SliceCopy<M> {
         self.slice.id
     }
 
-    pub(crate) fn learn(&self, roles: Roles) {
-        self.learn_locked(&mut self.state.lock(), roles);
+    pub(crate) fn adopt_roles(&self, roles: Roles) {
+        self.adopt_roles_locked(&mut self.state.lock(), roles);
     }
 
     /// Takes up the role that `roles` give this process, unless newer ones are known.
-    pub(crate) fn learn_locked(&self, state: &mut State<M>, roles: Roles) {
+    pub(crate) fn adopt_roles_locked(&self, state: &mut State<M>, roles: Roles) {
         if roles.epoch <= state.roles.epoch {
             return;
         }
@@ -170,25 +170,26 @@ impl<M: Machine> SliceCopy<M> {
             self.node.watch(witness.worker);
             self.node.heard_of(witness);
         }
-        match (&mut state.tenure, role) {
-            (Some(tenure), Role::Acting) => {
-                tenure.continue_under(&roles);
+        match (&mut state.primary, role) {
+            (Some(primary), Role::Acting) => {
+                primary.continue_under(&roles);
                 if matches!(self.redundancy(state), Redundancy::ThirdCopy { .. }) {
                     // A new third worker is given the record now, and not at the next write.
-                    self.append(state, Body::Blank);
-                    self.hurry(state);
+                    self.append(state, Body::Noop);
+                    self.request_sync(state);
                 }
             }
             (None, Role::Acting) => {
                 // A standby that takes over leaves the floor as it was, and any other new primary
                 // sets it.
-                let counted = if was == Role::Standby { state.durable } else { roles.floor };
-                let tenure = state.tenure.insert(Tenure::begin(&roles, state.last, state.durable, counted));
-                tenure.may_be_taken_over = !self.candidates.is_empty();
-                self.append(state, Body::Blank);
-                self.hurry(state);
+                let committed = if was == Role::Standby { state.durable } else { roles.floor };
+                let primary =
+                    state.primary.insert(PrimaryState::begin(&roles, state.last, state.durable, committed));
+                primary.may_be_taken_over = !self.candidates.is_empty();
+                self.append(state, Body::Noop);
+                self.request_sync(state);
             }
-            _ => state.tenure = None,
+            _ => state.primary = None,
         }
         if role != was {
             if role == Role::Stale {
@@ -199,13 +200,14 @@ impl<M: Machine> SliceCopy<M> {
             state.machine.role_changed(role);
             self.role.send_replace(role);
         }
-        self.settle(state);
+        self.propagate(state);
         self.node.review_roles.notify_one();
     }
 
     fn redundancy(&self, state: &State<M>) -> Redundancy {
-        let may_write_to_one_disk = state.tenure.as_ref().is_some_and(|tenure| tenure.may_write_to_one_disk);
-        let is_abandoned = state.tenure.as_ref().is_some_and(|tenure| tenure.third_copy_abandoned);
+        let may_write_to_one_disk =
+            state.primary.as_ref().is_some_and(|primary| primary.may_write_to_one_disk);
+        let is_abandoned = state.primary.as_ref().is_some_and(|primary| primary.third_copy_abandoned);
         match (state.missed.base().filter(|_| !is_abandoned), state.roles.witness) {
             _ if state.roles.standby.is_some() => Redundancy::Standby,
             (Some(base), Witness::Worker(_)) => Redundancy::ThirdCopy { base },
@@ -231,15 +233,15 @@ impl<M: Machine> SliceCopy<M> {
         if state.roles.standby.is_none() {
             state.missed.add(entry.bytes(), &self.node.missed_change_budget);
         }
-        state.tenure.as_mut().expect("only the acting primary appends").push(entry.clone());
+        state.primary.as_mut().expect("only the acting primary appends").push(entry.clone());
         self.log(state, entry);
     }
 
     /// Has every entry so far synced without delay, here and elsewhere. The caller then settles.
-    pub(crate) fn hurry(&self, state: &mut State<M>) {
-        self.node.log.hurry(state.last_record());
-        if let Some(tenure) = &mut state.tenure {
-            tenure.urgent = state.last.index;
+    pub(crate) fn request_sync(&self, state: &mut State<M>) {
+        self.node.log.request_sync(state.last_record());
+        if let Some(primary) = &mut state.primary {
+            primary.sync_upto = state.last.index;
         }
     }
 
@@ -249,51 +251,51 @@ impl<M: Machine> SliceCopy<M> {
         while let Some((_, position)) = state.unsynced.pop_front_if(|(number, _)| *number <= record) {
             state.durable = position;
         }
-        self.settle(state);
+        self.propagate(state);
     }
 
     /// Draws the consequences of any change to the state: wakes whoever can now go on.
-    pub(crate) fn settle(&self, state: &mut State<M>) {
+    pub(crate) fn propagate(&self, state: &mut State<M>) {
         let node = &self.node;
-        let mut standing = Standing { epoch: state.roles.epoch, ..Standing::default() };
+        let mut published = PublishedState { epoch: state.roles.epoch, ..PublishedState::default() };
         let redundancy = self.redundancy(state);
-        if let Some(tenure) = &mut state.tenure {
-            tenure.redundancy = redundancy;
-            tenure.advance(state.durable.index);
-            state.permanent = state.permanent.max(tenure.counted.index);
+        if let Some(primary) = &mut state.primary {
+            primary.redundancy = redundancy;
+            primary.advance(state.durable.index);
+            state.permanent = state.permanent.max(primary.committed.index);
             let is_alone = state.roles.standby.is_none();
             if node.host.planted(Bug::AcknowledgeBeforeFallbackSyncs)
                 || (is_alone && node.host.planted(Bug::AcknowledgeBeforeThirdCopy))
             {
-                tenure.count_too_soon(state.durable.index);
+                primary.commit_too_soon(state.durable.index);
             }
             if state.roles.standby.is_some() {
-                state.missed.clear(tenure.secured, &node.missed_change_budget);
+                state.missed.clear(primary.replicated, &node.missed_change_budget);
             }
-            if tenure.has_messages(&state.roles) && node.outbox.lock().insert(self.slice.id) {
+            if primary.has_messages(&state.roles) && node.outbox.lock().insert(self.slice.id) {
                 node.outbox_filled.notify_one();
             }
-            let joining = tenure.follower.as_ref().and_then(|follower| follower.joining);
-            if tenure.gate == Gate::HandingBack || matches!(joining, Some((_, Stage::Ready(_)))) {
+            let joining = primary.follower.as_ref().and_then(|follower| follower.joining);
+            if primary.phase == Phase::HandingBack || matches!(joining, Some((_, Stage::Ready(_)))) {
                 node.review_roles.notify_one();
             }
-            standing.handing_back = !tenure.takes_entries();
-            standing.crowded = tenure.is_crowded();
-            standing.has_standby = state.roles.standby.is_some();
-            standing.on_one_disk = match redundancy {
+            published.handing_back = !primary.takes_entries();
+            published.congested = primary.is_congested();
+            published.has_standby = state.roles.standby.is_some();
+            published.on_one_disk = match redundancy {
                 Redundancy::Standby => false,
                 Redundancy::None => true,
                 // A new third worker has the earlier commits once an entry has counted under it.
-                _ => state.published.on_one_disk && tenure.floor().epoch < state.roles.epoch,
+                _ => state.last_published.on_one_disk && primary.floor().epoch < state.roles.epoch,
             };
-            standing.awaits_third_worker = redundancy == Redundancy::Awaited;
+            published.awaits_third_worker = redundancy == Redundancy::Awaited;
         }
-        if standing.on_one_disk && !state.published.on_one_disk && !self.candidates.is_empty() {
+        if published.on_one_disk && !state.last_published.on_one_disk && !self.candidates.is_empty() {
             probe!("commits are acknowledged from one disk");
             tracing::warn!(slice = %self.slice.id, "new commits are on this disk only");
         }
-        if std::mem::replace(&mut state.published, standing) != standing {
-            self.standing.send_replace(standing);
+        if std::mem::replace(&mut state.last_published, published) != published {
+            self.published.send_replace(published);
         }
     }
 }

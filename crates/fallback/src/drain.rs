@@ -11,7 +11,7 @@ use tokio::time::{Instant, sleep};
 use crate::{DrainError, Fallback, Machine, Role};
 
 /// How many silences the peers are given.
-const PATIENCE: u32 = 20;
+const DRAIN_TIMEOUTS: u32 = 20;
 
 impl<M: Machine> Fallback<M> {
     /// On success no copy here is current, or will become so. On failure the worker carries on, and catches up
@@ -27,12 +27,12 @@ impl<M: Machine> Fallback<M> {
     }
 
     async fn wait_until_relieved(&self) -> Result<(), DrainError> {
-        let deadline = Instant::now() + self.node.settings.silence * PATIENCE;
+        let deadline = Instant::now() + self.node.settings.heartbeat_timeout * DRAIN_TIMEOUTS;
         while self.holds_current_copies()? {
             if Instant::now() > deadline {
                 return Err(DrainError::NotRelieved);
             }
-            sleep(self.node.settings.silence / 20).await;
+            sleep(self.node.settings.heartbeat_timeout / 20).await;
         }
         Ok(())
     }

@@ -21,7 +21,7 @@ pub struct Entry {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Body {
     /// Changes nothing. That it counts proves that its writer was the acting primary.
-    Blank,
+    Noop,
     /// Each copy keeps its state at this entry, for the two to be compared.
     Compare,
     Machine(Bytes),
@@ -51,7 +51,7 @@ impl Entry {
     pub fn bytes(&self) -> u64 {
         match &self.body {
             Body::Machine(encoded) => OVERHEAD_BYTES + encoded.len() as u64,
-            Body::Blank | Body::Compare => OVERHEAD_BYTES,
+            Body::Noop | Body::Compare => OVERHEAD_BYTES,
         }
     }
 }

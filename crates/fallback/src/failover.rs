@@ -7,12 +7,12 @@ use std::fmt;
 
 use understudy_placement::{Layout, Member, Roles, Slice, Witness, WorkerId};
 
-use crate::health::{Health, Trouble};
+use crate::health::{Fault, Health};
 use crate::stream::Stream;
-use crate::tenure::{Gate, Stage, Tenure};
+use crate::tenure::{Phase, PrimaryState, Stage};
 
 /// How many workers outside the cluster may be asked to witness.
-const OUTSIDERS: usize = 2;
+const MAX_OUTSIDE_CANDIDATES: usize = 2;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Proposal {
@@ -22,9 +22,9 @@ pub struct Proposal {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Reason {
-    TakeOver(WorkerId, Trouble),
-    Evict(WorkerId, Trouble),
-    ReplaceWitness(WorkerId, Trouble),
+    TakeOver(WorkerId, Fault),
+    Evict(WorkerId, Fault),
+    ReplaceWitness(WorkerId, Fault),
     BetterWitness,
     Promote(WorkerId),
     HandBack(WorkerId),
@@ -35,8 +35,8 @@ pub enum Reason {
 impl Reason {
     pub fn suspect(self) -> Option<WorkerId> {
         match self {
-            Reason::TakeOver(peer, trouble) | Reason::Evict(peer, trouble) => {
-                trouble.needs_corroboration().then_some(peer)
+            Reason::TakeOver(peer, fault) | Reason::Evict(peer, fault) => {
+                fault.needs_corroboration().then_some(peer)
             }
             _ => None,
         }
@@ -46,9 +46,9 @@ impl Reason {
 impl fmt::Display for Reason {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
-            Reason::TakeOver(peer, trouble) => write!(formatter, "taking over from {peer}, which {trouble}"),
-            Reason::Evict(peer, trouble) => write!(formatter, "writing without {peer}, which {trouble}"),
-            Reason::ReplaceWitness(old, trouble) => write!(formatter, "the witness, {old}, {trouble}"),
+            Reason::TakeOver(peer, fault) => write!(formatter, "taking over from {peer}, which {fault}"),
+            Reason::Evict(peer, fault) => write!(formatter, "writing without {peer}, which {fault}"),
+            Reason::ReplaceWitness(old, fault) => write!(formatter, "the witness, {old}, {fault}"),
             Reason::BetterWitness => write!(formatter, "a nearer witness is available"),
             Reason::Promote(peer) => write!(formatter, "{peer} has caught up"),
             Reason::HandBack(peer) => write!(formatter, "handing back to {peer}"),
@@ -60,8 +60,8 @@ impl fmt::Display for Reason {
 /// The workers that may witness one slice, in order of preference.
 #[derive(Clone, Debug)]
 pub struct Candidates {
-    pub insiders: Vec<WorkerId>,
-    pub outsiders: Vec<WorkerId>,
+    pub in_cluster: Vec<WorkerId>,
+    pub outside_cluster: Vec<WorkerId>,
     /// Those that would be lost together with this worker, and so make a poor third worker for it.
     on_own_machine: Vec<WorkerId>,
 }
@@ -70,36 +70,37 @@ impl Candidates {
     pub fn of(layout: &Layout, slice: &Slice, me: WorkerId, machines: &[u32]) -> Candidates {
         let members = layout.members(slice.cluster);
         let holders = [slice.primary, slice.fallback];
-        let mut insiders: Vec<_> =
+        let mut in_cluster: Vec<_> =
             members.iter().copied().filter(|member| !holders.contains(member)).collect();
         let machine = |worker: &WorkerId| machines.get(worker.0 as usize);
         let apart = |worker: &WorkerId| holders.iter().all(|holder| machine(holder) != machine(worker));
         // One on a third machine, and then the next member after the fallback, which spreads the
         // work evenly.
-        insiders.sort_by_key(|insider| (!apart(insider), insider.0.wrapping_sub(slice.fallback.0)));
+        in_cluster.sort_by_key(|candidate| (!apart(candidate), candidate.0.wrapping_sub(slice.fallback.0)));
 
-        if insiders.is_empty() {
+        if in_cluster.is_empty() {
             // One machine of every cluster may be lost in a power cut, and a pair's outside witness could be among
             // them. Only the council is sure to be left.
-            return Candidates { insiders, outsiders: Vec::new(), on_own_machine: Vec::new() };
+            return Candidates { in_cluster, outside_cluster: Vec::new(), on_own_machine: Vec::new() };
         }
 
         let count = layout.worker_count() as u32;
         let following = (1..count).map(|step| WorkerId((slice.fallback.0 + step) % count));
         let outside = following.filter(|worker| !members.contains(worker));
-        let mut outsiders: Vec<_> = outside.clone().filter(apart).take(OUTSIDERS).collect();
-        if outsiders.is_empty() {
-            outsiders = outside.take(OUTSIDERS).collect();
+        let mut outside_cluster: Vec<_> =
+            outside.clone().filter(apart).take(MAX_OUTSIDE_CANDIDATES).collect();
+        if outside_cluster.is_empty() {
+            outside_cluster = outside.take(MAX_OUTSIDE_CANDIDATES).collect();
         }
-        let mut on_own_machine: Vec<_> = insiders.iter().chain(&outsiders).copied().collect();
+        let mut on_own_machine: Vec<_> = in_cluster.iter().chain(&outside_cluster).copied().collect();
         // Where they all are, none is worse than another.
         let has_choice = on_own_machine.iter().any(|worker| machine(worker) != machine(&me));
         on_own_machine.retain(|worker| has_choice && machine(worker) == machine(&me));
-        Candidates { insiders, outsiders, on_own_machine }
+        Candidates { in_cluster, outside_cluster, on_own_machine }
     }
 
     pub fn all(&self) -> impl Iterator<Item = WorkerId> {
-        self.insiders.iter().chain(&self.outsiders).copied()
+        self.in_cluster.iter().chain(&self.outside_cluster).copied()
     }
 
     pub fn shares_own_machine(&self, worker: WorkerId) -> bool {
@@ -107,7 +108,7 @@ impl Candidates {
     }
 
     pub fn is_empty(&self) -> bool {
-        self.insiders.is_empty() && self.outsiders.is_empty()
+        self.in_cluster.is_empty() && self.outside_cluster.is_empty()
     }
 
     /// The witness of a copy that is `alone` is also its third worker.
@@ -132,96 +133,97 @@ impl Candidates {
     fn distance(&self, witness: Witness, alone: bool) -> u8 {
         match witness {
             Witness::Worker(member) if alone => u8::from(self.shares_own_machine(member.worker)),
-            Witness::Worker(member) => u8::from(!self.insiders.contains(&member.worker)),
+            Witness::Worker(member) => u8::from(!self.in_cluster.contains(&member.worker)),
             Witness::Council => 2,
         }
     }
 }
 
 /// What a copy goes by.
-pub struct Outlook<'a> {
+pub struct LocalView<'a> {
     pub me: Member,
     pub slice: &'a Slice,
     pub roles: Roles,
     pub health: &'a Health,
     pub candidates: &'a Candidates,
     /// This worker's own disk is doing well.
-    pub brisk: bool,
+    pub is_responsive: bool,
 }
 
-impl Outlook<'_> {
+impl LocalView<'_> {
     /// The witness stays, so that the floor can: what counted in this epoch is the witness's to remember.
     pub fn as_standby(&self) -> Option<Proposal> {
-        let trouble = self.health.trouble(self.roles.acting)?;
+        let fault = self.health.fault(self.roles.acting)?;
         let roles = Roles { acting: self.me, standby: None, ..self.roles };
-        Some(Proposal { roles, reason: Reason::TakeOver(self.roles.acting.worker, trouble) })
+        Some(Proposal { roles, reason: Reason::TakeOver(self.roles.acting.worker, fault) })
     }
 
     /// Also sets the tenure's gate as the proposal requires.
-    pub fn as_acting(&self, tenure: &mut Tenure) -> Option<Proposal> {
-        let asked = matches!(tenure.gate, Gate::Asked | Gate::AskedToHandBack);
-        let follower = tenure.follower.as_ref();
-        let troubled = follower.and_then(|it| Some((it.member.worker, self.trouble(it.member, &it.stream)?)));
-        if troubled.is_some() && !asked {
-            tenure.gate = Gate::Open;
-            tenure.follower.take_if(|follower| follower.joining.is_some());
+    pub fn as_acting(&self, primary: &mut PrimaryState) -> Option<Proposal> {
+        let asked = matches!(primary.phase, Phase::AwaitingEpoch | Phase::AwaitingHandback);
+        let follower = primary.follower.as_ref();
+        let faulty = follower.and_then(|it| Some((it.member.worker, self.fault(it.member, &it.stream)?)));
+        if faulty.is_some() && !asked {
+            primary.phase = Phase::Normal;
+            primary.follower.take_if(|follower| follower.joining.is_some());
         }
-        let eviction = troubled.filter(|_| self.roles.standby.is_some());
-        let eviction = eviction.map(|(peer, trouble)| Reason::Evict(peer, trouble));
+        let eviction = faulty.filter(|_| self.roles.standby.is_some());
+        let eviction = eviction.map(|(peer, fault)| Reason::Evict(peer, fault));
         let standby = self.roles.standby.filter(|_| eviction.is_none());
 
-        if let Some((witness, reason)) = self.new_witness(tenure, standby.is_none()) {
+        if let Some((witness, reason)) = self.new_witness(primary, standby.is_none()) {
             // The new witness knows nothing, so the floor must cover all that the old one let count.
-            tenure.gate = if asked { tenure.gate } else { Gate::Asked };
-            let roles = Roles { standby, witness, floor: tenure.floor().max(self.roles.floor), ..self.roles };
+            primary.phase = if asked { primary.phase } else { Phase::AwaitingEpoch };
+            let roles =
+                Roles { standby, witness, floor: primary.floor().max(self.roles.floor), ..self.roles };
             return Some(Proposal { roles, reason: eviction.unwrap_or(reason) });
         }
         if let Some(reason) = eviction.or(asked.then_some(Reason::Withdraw)) {
             return Some(Proposal { roles: Roles { standby, ..self.roles }, reason });
         }
-        self.promotion(tenure).or_else(|| self.handback(tenure))
+        self.promotion(primary).or_else(|| self.handback(primary))
     }
 
-    fn trouble(&self, member: Member, stream: &Stream) -> Option<Trouble> {
-        let is_excused = !self.brisk || self.health.is_busy(member.worker);
-        let stalled = (stream.is_stalled() && !is_excused).then_some(Trouble::Stalled);
-        self.health.trouble(member).or(stream.refused.then_some(Trouble::Refusing)).or(stalled)
+    fn fault(&self, member: Member, stream: &Stream) -> Option<Fault> {
+        let is_excused = !self.is_responsive || self.health.is_busy(member.worker);
+        let stalled = (stream.is_stalled() && !is_excused).then_some(Fault::Stalled);
+        self.health.fault(member).or(stream.refused.then_some(Fault::Refusing)).or(stalled)
     }
 
-    fn new_witness(&self, tenure: &Tenure, alone: bool) -> Option<(Witness, Reason)> {
+    fn new_witness(&self, primary: &PrimaryState, alone: bool) -> Option<(Witness, Reason)> {
         if let Witness::Worker(member) = self.roles.witness
-            && let Some(trouble) = self.trouble(member, &tenure.witness)
+            && let Some(fault) = self.fault(member, &primary.witness)
         {
-            let except = (trouble == Trouble::Stalled).then_some(member.worker);
+            let except = (fault == Fault::Stalled).then_some(member.worker);
             return Some((
                 self.candidates.best(self.health, except, alone),
-                Reason::ReplaceWitness(member.worker, trouble),
+                Reason::ReplaceWitness(member.worker, fault),
             ));
         }
         let best = self.candidates.best(self.health, None, alone);
         let nearer =
             self.candidates.distance(best, alone) < self.candidates.distance(self.roles.witness, alone);
-        (nearer && (alone || tenure.is_established())).then_some((best, Reason::BetterWitness))
+        (nearer && (alone || primary.is_established())).then_some((best, Reason::BetterWitness))
     }
 
-    fn promotion(&self, tenure: &mut Tenure) -> Option<Proposal> {
-        let joiner = tenure.follower.as_ref()?;
+    fn promotion(&self, primary: &mut PrimaryState) -> Option<Proposal> {
+        let joiner = primary.follower.as_ref()?;
         let Some((_, Stage::Ready(ready_at))) = joiner.joining else { return None };
         // Only a joiner that has shown that it keeps up is worth standing still for.
         if joiner.stream.durable < ready_at {
             return None;
         }
-        let passed = joiner.stream.durable >= tenure.received.index.max(tenure.secured.index);
-        tenure.gate = if passed { Gate::Asked } else { Gate::Promoting };
-        let roles = Roles { standby: Some(joiner.member), floor: tenure.secured, ..self.roles };
+        let passed = joiner.stream.durable >= primary.received.index.max(primary.replicated.index);
+        primary.phase = if passed { Phase::AwaitingEpoch } else { Phase::Promoting };
+        let roles = Roles { standby: Some(joiner.member), floor: primary.replicated, ..self.roles };
         passed.then_some(Proposal { roles, reason: Reason::Promote(joiner.member.worker) })
     }
 
-    fn handback(&self, tenure: &mut Tenure) -> Option<Proposal> {
+    fn handback(&self, primary: &mut PrimaryState) -> Option<Proposal> {
         let home = self.roles.standby.filter(|standby| standby.worker == self.slice.primary)?;
-        let drained = tenure.has_drained();
-        tenure.gate = if drained { Gate::AskedToHandBack } else { Gate::HandingBack };
-        let roles = Roles { acting: home, standby: Some(self.me), floor: tenure.secured, ..self.roles };
+        let drained = primary.has_drained();
+        primary.phase = if drained { Phase::AwaitingHandback } else { Phase::HandingBack };
+        let roles = Roles { acting: home, standby: Some(self.me), floor: primary.replicated, ..self.roles };
         drained.then_some(Proposal { roles, reason: Reason::HandBack(home.worker) })
     }
 }

@@ -23,25 +23,25 @@ const IDLE_SWEEP: Duration = Duration::from_secs(20);
 const FILES_PER_SECOND_OF_REST: usize = 2000;
 
 #[derive(Default)]
-pub struct Files {
+pub struct FileSet {
     /// Known to be complete. Anything else in the directory may be half written.
-    pub whole: BTreeSet<FilePath>,
+    pub complete: BTreeSet<FilePath>,
     pins: BTreeMap<FilePath, usize>,
     leases: BTreeMap<FilePath, Instant>,
     /// Unnamed when the last sweep looked.
-    doomed: BTreeSet<FilePath>,
+    marked: BTreeSet<FilePath>,
     swept: Option<(Position, Instant)>,
     /// Being deleted or fetched, off the lock.
     pub busy: BTreeSet<FilePath>,
 }
 
-impl Files {
-    pub fn holding(whole: BTreeSet<FilePath>) -> Files {
-        Files { whole, ..Files::default() }
+impl FileSet {
+    pub fn containing(complete: BTreeSet<FilePath>) -> FileSet {
+        FileSet { complete, ..FileSet::default() }
     }
 
     pub fn lacking(&self, mut files: Vec<FilePath>) -> Vec<FilePath> {
-        files.retain(|file| !self.whole.contains(file));
+        files.retain(|file| !self.complete.contains(file));
         files
     }
 
@@ -49,7 +49,7 @@ impl Files {
     pub fn name(&mut self, files: Vec<FilePath>) -> Vec<FilePath> {
         let lacking = self.lacking(files.clone());
         for file in &files {
-            self.doomed.remove(file);
+            self.marked.remove(file);
             if lacking.is_empty() {
                 self.leases.remove(file);
             }
@@ -62,8 +62,8 @@ impl Files {
     }
 
     /// The state has been replaced, so what was unnamed in the old one says nothing.
-    pub fn reprieve(&mut self) {
-        (self.doomed, self.swept) = (BTreeSet::new(), None);
+    pub fn clear_marks(&mut self) {
+        (self.marked, self.swept) = (BTreeSet::new(), None);
     }
 
     fn is_held(&self, file: &str) -> bool {
@@ -73,7 +73,7 @@ impl Files {
 
 /// Keeps files from being deleted until it is dropped.
 pub struct Pinned {
-    registry: Arc<Mutex<Files>>,
+    registry: Arc<Mutex<FileSet>>,
     files: Vec<FilePath>,
 }
 
@@ -101,8 +101,8 @@ impl<M: Machine> SliceCopy<M> {
     /// The sizes of the files that nothing wants any more, and that sweeps have yet to delete.
     pub fn unswept_files(&self) -> Vec<u64> {
         let snapshot = self.state.lock().machine.snapshot();
-        let whole = self.files.lock().whole.iter().cloned().collect();
-        let unnamed = without(whole, || M::files_of_snapshot(&snapshot));
+        let complete = self.files.lock().complete.iter().cloned().collect();
+        let unnamed = without(complete, || M::files_of_snapshot(&snapshot));
         let mut unwanted = without(unnamed, || self.state.lock().machine.files_in_use());
         unwanted.retain(|file| !self.files.lock().is_held(file));
         let size = |file: &FilePath| self.node.host.disk.open(file).and_then(|file| file.size()).ok();
@@ -110,7 +110,7 @@ impl<M: Machine> SliceCopy<M> {
     }
 
     pub fn file_count(&self) -> usize {
-        self.files.lock().whole.len()
+        self.files.lock().complete.len()
     }
 
     pub(crate) async fn sweep(&self) {
@@ -129,14 +129,14 @@ impl<M: Machine> SliceCopy<M> {
         let listed = self.node.host.compute_over(self.file_count(), list).await;
         // The copy's role may have changed meanwhile.
         let Some(unnamed) = listed.filter(|_| self.is_due_for_sweep()) else { return };
-        let condemned = self.condemn(unnamed);
-        if condemned.is_empty() {
+        let deletable = self.mark_and_collect(unnamed);
+        if deletable.is_empty() {
             return;
         }
         probe!("unnamed files are deleted");
         let (disk, files) = (self.node.host.disk.clone(), self.files.clone());
         let delete = move || {
-            for file in condemned {
+            for file in deletable {
                 if let Err(error) = disk.remove(&file) {
                     tracing::warn!(%error, "cannot delete {file}");
                 }
@@ -150,11 +150,11 @@ impl<M: Machine> SliceCopy<M> {
         let state = self.state.lock();
         let files = self.files.lock();
         let released = state
-            .tenure
+            .primary
             .as_ref()
-            .map_or(state.durable.index.min(state.permanent), |tenure| tenure.released());
-        let rest = Duration::from_secs((files.whole.len() / FILES_PER_SECOND_OF_REST) as u64);
-        let is_due = |(position, when): (Position, Instant)| match files.doomed.is_empty() {
+            .map_or(state.durable.index.min(state.permanent), |primary| primary.released());
+        let rest = Duration::from_secs((files.complete.len() / FILES_PER_SECOND_OF_REST) as u64);
+        let is_due = |(position, when): (Position, Instant)| match files.marked.is_empty() {
             _ if when.elapsed() < rest => false,
             true => position != state.last || when.elapsed() > IDLE_SWEEP,
             false => released >= position.index,
@@ -163,20 +163,20 @@ impl<M: Machine> SliceCopy<M> {
     }
 
     /// Gives the files that were doomed and are still unwanted, and dooms those that are newly so.
-    fn condemn(&self, listed: Vec<FilePath>) -> Vec<FilePath> {
+    fn mark_and_collect(&self, listed: Vec<FilePath>) -> Vec<FilePath> {
         let state = self.state.lock();
         let unused = without(listed, || state.machine.files_in_use());
         let files = &mut *self.files.lock();
         let now = Instant::now();
         files.leases.retain(|_, expiry| *expiry > now);
         let unwanted = unused.into_iter().filter(|file| !files.is_held(file));
-        let (condemned, doomed): (Vec<_>, Vec<_>) = unwanted.partition(|file| files.doomed.contains(file));
-        (files.doomed, files.swept) = (doomed.into_iter().collect(), Some((state.last, now)));
-        for file in &condemned {
-            files.whole.remove(file);
+        let (deletable, marked): (Vec<_>, Vec<_>) = unwanted.partition(|file| files.marked.contains(file));
+        (files.marked, files.swept) = (marked.into_iter().collect(), Some((state.last, now)));
+        for file in &deletable {
+            files.complete.remove(file);
             files.busy.insert(file.clone());
         }
-        condemned
+        deletable
     }
 }
 

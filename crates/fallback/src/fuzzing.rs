@@ -8,18 +8,19 @@ use crate::checkpoint::Checkpoint;
 use crate::entry::Entry;
 use crate::log::{self, Batch, FileName};
 use crate::messages::{
-    Admission, Chunk, Heartbeat, PeerTestimony, Pulse, Receipt, Request, Retained, Shipment, WitnessTestimony,
+    Ack, Admission, Chunk, Heartbeat, HeartbeatReply, PeerLogReport, ReplicationRequest, Request, Retained,
+    WitnessLogReport,
 };
 use crate::third_copy::Span;
 
 pub fn messages(bytes: &[u8]) {
     exercise::<Heartbeat>(bytes);
-    exercise::<Pulse>(bytes);
-    exercise::<Shipment>(bytes);
-    exercise::<Vec<Receipt>>(bytes);
+    exercise::<HeartbeatReply>(bytes);
+    exercise::<ReplicationRequest>(bytes);
+    exercise::<Vec<Ack>>(bytes);
     exercise::<(SliceId, Request)>(bytes);
-    exercise::<PeerTestimony>(bytes);
-    exercise::<WitnessTestimony>(bytes);
+    exercise::<PeerLogReport>(bytes);
+    exercise::<WitnessLogReport>(bytes);
     exercise::<Option<Admission>>(bytes);
     exercise::<Option<Retained>>(bytes);
     exercise::<Option<Span>>(bytes);

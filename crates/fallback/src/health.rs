@@ -20,18 +20,18 @@ use understudy_host::{NetworkError, Service, codec};
 use understudy_placement::{Incarnation, Member, WorkerId};
 
 use crate::disk_space::DiskSpace;
-use crate::messages::{Heartbeat, Pulse};
+use crate::messages::{Heartbeat, HeartbeatReply};
 use crate::node::Node;
 
 /// Silence is measured in several waits, each this fraction of it, so that one long pause of the watcher's
 /// own is not taken for it. The first outlasts a lingering answer, and so costs an idle worker no wake-up.
 const WAIT_FRACTIONS: [u32; 3] = [2, 4, 4];
 const LINGER_FRACTION: u32 = 3;
-const DOZING_LINGER_QUARTERS: u32 = 3;
+const IDLE_LINGER_QUARTERS: u32 = 3;
 
 /// Why a member cannot be relied on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Trouble {
+pub enum Fault {
     Dead,
     Silent,
     /// Its process runs, but its tasks do not.
@@ -49,43 +49,43 @@ pub enum Trouble {
     DiskFull,
 }
 
-impl Trouble {
+impl Fault {
     /// Whether the fault could as well be the observer's, so that the council must look for itself.
     pub fn needs_corroboration(self) -> bool {
-        matches!(self, Trouble::Dead | Trouble::Silent | Trouble::Stuck | Trouble::Stalled)
+        matches!(self, Fault::Dead | Fault::Silent | Fault::Stuck | Fault::Stalled)
     }
 }
 
-impl Trouble {
+impl Fault {
     /// Whether a slice whose only current copy has this trouble stands still, so that the evicted
     /// copy should take over.
     pub fn stops_commits(self) -> bool {
-        self.needs_corroboration() || matches!(self, Trouble::Restarted | Trouble::SlowDisk)
+        self.needs_corroboration() || matches!(self, Fault::Restarted | Fault::SlowDisk)
     }
 }
 
-impl fmt::Display for Trouble {
+impl fmt::Display for Fault {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         formatter.write_str(match self {
-            Trouble::Dead => "refuses connections",
-            Trouble::Silent => "does not answer heartbeats",
-            Trouble::Stuck => "answers heartbeats but does nothing else",
-            Trouble::Restarted => "has restarted",
-            Trouble::SlowDisk => "reports that its disk has stalled",
-            Trouble::Stalled => "answers heartbeats but makes nothing durable",
-            Trouble::Refusing => "refuses the log",
-            Trouble::Leaving => "is being drained",
-            Trouble::Quarantined => "is in quarantine",
-            Trouble::DiskFull => "reports that its disk is full",
+            Fault::Dead => "refuses connections",
+            Fault::Silent => "does not answer heartbeats",
+            Fault::Stuck => "answers heartbeats but does nothing else",
+            Fault::Restarted => "has restarted",
+            Fault::SlowDisk => "reports that its disk has stalled",
+            Fault::Stalled => "answers heartbeats but makes nothing durable",
+            Fault::Refusing => "refuses the log",
+            Fault::Leaving => "is being drained",
+            Fault::Quarantined => "is in quarantine",
+            Fault::DiskFull => "reports that its disk is full",
         })
     }
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Condition {
+pub struct WorkerHealth {
     /// The latest heard of.
     pub incarnation: Incarnation,
-    pub trouble: Option<Trouble>,
+    pub fault: Option<Fault>,
     pub disk_full: bool,
     busy: bool,
     /// How many of its troubles have ended.
@@ -94,28 +94,28 @@ pub struct Condition {
 
 /// The condition of each watched worker.
 #[derive(Clone, Debug, Default)]
-pub struct Health(pub BTreeMap<WorkerId, Condition>);
+pub struct Health(pub BTreeMap<WorkerId, WorkerHealth>);
 
 impl Health {
     /// A member is given the benefit of the doubt until something is known against it.
-    pub fn trouble(&self, member: Member) -> Option<Trouble> {
+    pub fn fault(&self, member: Member) -> Option<Fault> {
         let condition = self.0.get(&member.worker)?;
         match condition.incarnation.cmp(&member.incarnation) {
-            std::cmp::Ordering::Greater => Some(Trouble::Restarted),
-            std::cmp::Ordering::Equal => condition.trouble,
+            std::cmp::Ordering::Greater => Some(Fault::Restarted),
+            std::cmp::Ordering::Equal => condition.fault,
             std::cmp::Ordering::Less => None,
         }
     }
 
     /// The worker's running incarnation, if it is known to be well.
     pub fn fit(&self, worker: WorkerId) -> Option<Member> {
-        let Condition { incarnation, trouble, disk_full, .. } = *self.0.get(&worker)?;
-        (incarnation != Incarnation::default() && trouble.is_none() && !disk_full)
+        let WorkerHealth { incarnation, fault, disk_full, .. } = *self.0.get(&worker)?;
+        (incarnation != Incarnation::default() && fault.is_none() && !disk_full)
             .then_some(Member { worker, incarnation })
     }
 
     pub fn is_unreachable(&self, worker: WorkerId) -> bool {
-        self.0.get(&worker).and_then(|condition| condition.trouble).is_some_and(Trouble::needs_corroboration)
+        self.0.get(&worker).and_then(|condition| condition.fault).is_some_and(Fault::needs_corroboration)
     }
 
     pub fn suspicion(&self, suspect: WorkerId) -> Suspicion {
@@ -148,19 +148,19 @@ impl Node {
     pub fn heard_of(&self, Member { worker, incarnation }: Member) {
         self.revise(worker, |known| {
             if incarnation > known.incarnation {
-                Condition { incarnation, ..Condition::default() }
+                WorkerHealth { incarnation, ..WorkerHealth::default() }
             } else {
                 known
             }
         });
     }
 
-    fn revise(&self, worker: WorkerId, revised: impl FnOnce(Condition) -> Condition) {
+    fn revise(&self, worker: WorkerId, revised: impl FnOnce(WorkerHealth) -> WorkerHealth) {
         self.health.send_if_modified(|health| {
             let Some(known) = health.0.get_mut(&worker) else { return false };
             let (old, new) = (*known, revised(*known));
-            let has_recovered = old.trouble.is_some() && new.trouble.is_none();
-            *known = Condition { recoveries: old.recoveries + u32::from(has_recovered), ..new };
+            let has_recovered = old.fault.is_some() && new.fault.is_none();
+            *known = WorkerHealth { recoveries: old.recoveries + u32::from(has_recovered), ..new };
             *known != old
         });
     }
@@ -169,31 +169,32 @@ impl Node {
         let mut health = self.health.subscribe();
         let mut failures = 0;
         let mut has_answered = false;
-        let usual = self.settings.silence / LINGER_FRACTION;
+        let usual = self.settings.heartbeat_timeout / LINGER_FRACTION;
         loop {
             let called = health.borrow().0[&worker].incarnation;
             // What befalls a call to one incarnation says nothing of its successor.
-            let suspect = |trouble| {
-                let blamed = |known| Condition { trouble: Some(trouble), ..known };
+            let suspect = |fault| {
+                let blamed = |known| WorkerHealth { fault: Some(fault), ..known };
                 self.revise(worker, |known| if known.incarnation == called { blamed(known) } else { known });
             };
             let linger = match has_answered {
-                true if self.is_dozing() => self.settings.silence * DOZING_LINGER_QUARTERS / 4,
+                true if self.is_idle() => self.settings.heartbeat_timeout * IDLE_LINGER_QUARTERS / 4,
                 true => usual,
                 false => Duration::ZERO,
             };
             let heartbeat = Heartbeat { from: self.me, linger };
-            let mut call = Box::pin(self.host.call::<_, Pulse>(worker.into(), Service::Ping, &heartbeat));
+            let mut call =
+                Box::pin(self.host.call::<_, HeartbeatReply>(worker.into(), Service::Ping, &heartbeat));
             let mut waits = 0;
             let answer = loop {
-                let wait = self.settings.silence / WAIT_FRACTIONS[waits % WAIT_FRACTIONS.len()];
+                let wait = self.settings.heartbeat_timeout / WAIT_FRACTIONS[waits % WAIT_FRACTIONS.len()];
                 let grace = if waits == 0 { linger.saturating_sub(usual) } else { Duration::ZERO };
                 match timeout(wait + grace, &mut call).await {
                     Ok(answer) => break answer,
                     Err(_) => waits += 1,
                 }
                 if waits % WAIT_FRACTIONS.len() == 0 {
-                    suspect(Trouble::Silent);
+                    suspect(Fault::Silent);
                     if health.borrow().0[&worker].incarnation != called {
                         break Err(NetworkError::Broken(worker.into()));
                     }
@@ -201,15 +202,15 @@ impl Node {
             };
             has_answered = answer.is_ok();
             match answer {
-                Ok(pulse) => {
+                Ok(reply) => {
                     failures = 0;
-                    self.take_pulse(worker, pulse);
+                    self.take_heartbeat_reply(worker, reply);
                     continue;
                 }
                 // A broken connection proves nothing, so the next call is made at once.
                 Err(NetworkError::Broken(_)) if failures < 2 => {}
                 Err(_) => {
-                    suspect(Trouble::Dead);
+                    suspect(Fault::Dead);
                     let pause = (Duration::from_millis(10) * failures).min(self.settings.tick());
                     _ = timeout(pause, health.wait_for(|health| health.0[&worker].incarnation != called))
                         .await;
@@ -219,37 +220,40 @@ impl Node {
         }
     }
 
-    fn take_pulse(&self, worker: WorkerId, pulse: Pulse) {
-        let Pulse { incarnation, slowness, stuck_for, busy, disk_space, leaving } = pulse;
+    fn take_heartbeat_reply(&self, worker: WorkerId, reply: HeartbeatReply) {
+        let HeartbeatReply { incarnation, sync_latency, stuck_for, busy, disk_space, leaving } = reply;
         // A commit waits for several syncs in a row, so a disk far slower than this one is given up sooner.
-        let own = self.log.slowness().max(self.lateness.worst_lately());
-        let is_outpaced = slowness > self.settings.stall() / 2 && own < slowness / 8 && !self.is_disk_full();
-        let is_slow = is_outpaced || (slowness > self.settings.stall() && self.is_brisk());
-        let is_stuck = stuck_for > self.settings.stall() && self.is_brisk();
+        let own = self.log.sync_latency().max(self.stall_detector.max_recent_delay());
+        let is_outpaced = sync_latency > self.settings.stall_timeout() / 2
+            && own < sync_latency / 8
+            && !self.is_disk_full();
+        let is_slow = is_outpaced || (sync_latency > self.settings.stall_timeout() && self.is_responsive());
+        let is_stuck = stuck_for > self.settings.stall_timeout() && self.is_responsive();
         // Two workers in quarantine are no better than each other, and two copies are better than one.
         let is_quarantined =
             self.council.is_quarantined(worker) && !self.council.is_quarantined(self.me.worker);
-        let known_trouble = self.health.borrow().0.get(&worker).and_then(|known| known.trouble);
-        let is_full = self.should_leave_behind(disk_space, known_trouble == Some(Trouble::DiskFull));
+        let known_fault = self.health.borrow().0.get(&worker).and_then(|known| known.fault);
+        let is_full = self.should_leave_behind(disk_space, known_fault == Some(Fault::DiskFull));
         let disk_full = disk_space == DiskSpace::Full;
-        let troubles = [
-            (is_full, Trouble::DiskFull),
-            (leaving, Trouble::Leaving),
-            (is_stuck, Trouble::Stuck),
-            (is_slow, Trouble::SlowDisk),
-            (is_quarantined, Trouble::Quarantined),
+        let faults = [
+            (is_full, Fault::DiskFull),
+            (leaving, Fault::Leaving),
+            (is_stuck, Fault::Stuck),
+            (is_slow, Fault::SlowDisk),
+            (is_quarantined, Fault::Quarantined),
         ];
-        let trouble = troubles.into_iter().find_map(|(holds, trouble)| holds.then_some(trouble));
+        let fault = faults.into_iter().find_map(|(holds, fault)| holds.then_some(fault));
         self.revise(worker, |known| match incarnation >= known.incarnation {
-            true => Condition { incarnation, trouble, disk_full, busy, ..known },
+            true => WorkerHealth { incarnation, fault, disk_full, busy, ..known },
             false => known,
         });
     }
 
     /// Whether this worker's disk and tasks are doing well enough for it to blame another's. When all are
     /// saturated or full, evicting a copy helps nobody.
-    pub fn is_brisk(&self) -> bool {
-        self.log.slowness().max(self.lateness.worst_lately()) < self.settings.stall() / 4
+    pub fn is_responsive(&self) -> bool {
+        self.log.sync_latency().max(self.stall_detector.max_recent_delay())
+            < self.settings.stall_timeout() / 4
             && !self.is_disk_full()
     }
 
@@ -260,20 +264,30 @@ impl Node {
             let answering = async move {
                 if request.is_empty() {
                     // Peers leave a stuck worker behind sooner. This is for a last copy, which has none to do so.
-                    let hangs = node.lateness.stuck_for() > 2 * node.settings.stall();
+                    let hangs = node.stall_detector.stuck_for() > 2 * node.settings.stall_timeout();
                     return (!hangs).then(|| codec::encode(&node.me.incarnation));
                 }
                 let Heartbeat { from, linger } = codec::decode(&request).ok()?;
                 node.heard_of(from);
                 if !linger.is_zero() {
                     // All its peers are answered in one waking.
-                    node.rhythm.beat(linger.min(node.settings.silence), Duration::ZERO).await;
+                    node.timers
+                        .sleep_aligned(linger.min(node.settings.heartbeat_timeout), Duration::ZERO)
+                        .await;
                 }
-                let (slowness, disk_space) = (node.log.slowness_to_report(), node.disk_space_to_report());
+                let (sync_latency, disk_space) =
+                    (node.log.sync_latency_to_report(), node.disk_space_to_report());
                 let (incarnation, leaving) = (node.me.incarnation, node.is_leaving());
-                let stuck_for = node.lateness.stuck_for();
-                let busy = node.lateness.worst_lately() > node.settings.tick();
-                Some(codec::encode(&Pulse { incarnation, slowness, stuck_for, busy, disk_space, leaving }))
+                let stuck_for = node.stall_detector.stuck_for();
+                let busy = node.stall_detector.max_recent_delay() > node.settings.tick();
+                Some(codec::encode(&HeartbeatReply {
+                    incarnation,
+                    sync_latency,
+                    stuck_for,
+                    busy,
+                    disk_space,
+                    leaving,
+                }))
             };
             answering.boxed()
         };

@@ -9,7 +9,7 @@ use tokio::time::sleep;
 use understudy_host::probe;
 use understudy_placement::{Position, SliceId};
 
-use crate::log::{LogFile, Serial};
+use crate::log::{LogFile, Lsn};
 use crate::{Fallback, Machine, SliceCopy};
 
 /// Every start adds a file, however little is written.
@@ -22,7 +22,7 @@ fn bytes(files: &[LogFile]) -> u64 {
 impl<M: Machine> Fallback<M> {
     pub(crate) async fn sweep_files(self) {
         loop {
-            self.rest(self.node.settings.silence * 2).await;
+            self.sleep_aligned(self.node.settings.heartbeat_timeout * 2).await;
             for copy in self.copies() {
                 copy.forget_old_comparisons();
                 copy.sweep().await;
@@ -34,8 +34,8 @@ impl<M: Machine> Fallback<M> {
     pub(crate) async fn trim_log(self, mut damaged: bool) {
         loop {
             // While it is written to, a whole period passes between rounds, however long the last one took.
-            let period = self.node.settings.silence;
-            if self.node.is_dozing() { self.rest(period) } else { sleep(period) }.await;
+            let period = self.node.settings.heartbeat_timeout;
+            if self.node.is_idle() { self.sleep_aligned(period) } else { sleep(period) }.await;
             let sealed = self.node.log.files.sealed();
             let rewrite = damaged && self.status().serving;
             if sealed.is_empty() && !rewrite {
@@ -65,7 +65,7 @@ impl<M: Machine> Fallback<M> {
 
     /// How many of the oldest files recovery no longer needs.
     async fn checkpointed_files(&self, files: &[LogFile]) -> usize {
-        let mut replay_from: BTreeMap<SliceId, Serial> = BTreeMap::new();
+        let mut replay_from: BTreeMap<SliceId, Lsn> = BTreeMap::new();
         for copy in self.copies() {
             replay_from.insert(copy.slice(), *copy.checkpointed.lock().await);
         }
@@ -79,12 +79,12 @@ impl<M: Machine> Fallback<M> {
     async fn checkpoint(&self, files: &[LogFile], all: bool) -> bool {
         // A copy that cannot learn whether its last entries will stay holds the log for as long as
         // a record could.
-        let regardless = bytes(files) > self.node.settings.log_bytes + self.node.missed_change_budget.limit;
+        let force = bytes(files) > self.node.settings.log_bytes + self.node.missed_change_budget.limit;
         let mut complete = true;
         for copy in self.copies() {
             let from = *copy.checkpointed.lock().await;
             if all || files.iter().any(|file| file.contents.has_record_from(copy.slice(), from)) {
-                complete &= copy.checkpoint(regardless).await.unwrap_or_else(|error| {
+                complete &= copy.checkpoint(force).await.unwrap_or_else(|error| {
                     tracing::warn!(slice = %copy.slice(), %error, "cannot write a checkpoint");
                     false
                 });
@@ -132,7 +132,7 @@ impl<M: Machine> SliceCopy<M> {
         let Some(base) = state.missed.base().filter(|_| is_alone) else { return files.len() };
         first_needed(files, self.slice.id, base, budget.limit).unwrap_or_else(|| {
             state.missed.abandon(budget);
-            self.settle(state);
+            self.propagate(state);
             files.len()
         })
     }

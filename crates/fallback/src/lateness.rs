@@ -10,9 +10,9 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-const REMEMBERED: Duration = Duration::from_secs(10);
+const DELAY_MEMORY: Duration = Duration::from_secs(10);
 
-pub struct Lateness {
+pub struct StallDetector {
     period: Duration,
     ticks: Mutex<Ticks>,
     has_worked: AtomicBool,
@@ -25,15 +25,15 @@ struct Ticks {
     late: Vec<(Duration, Instant)>,
 }
 
-impl Lateness {
-    pub fn of_ticks_every(period: Duration) -> Lateness {
+impl StallDetector {
+    pub fn of_ticks_every(period: Duration) -> StallDetector {
         let ticks = Ticks { last: Instant::now(), seen_working: Instant::now(), late: Vec::new() };
-        Lateness { period, ticks: Mutex::new(ticks), has_worked: AtomicBool::new(false) }
+        StallDetector { period, ticks: Mutex::new(ticks), has_worked: AtomicBool::new(false) }
     }
 
     pub fn tick(&self) {
         let (now, ticks) = (Instant::now(), &mut *self.ticks.lock());
-        ticks.late.retain(|(_, came)| now - *came < REMEMBERED);
+        ticks.late.retain(|(_, came)| now - *came < DELAY_MEMORY);
         ticks.late.push(((now - ticks.last).saturating_sub(self.period), now));
         (ticks.last, ticks.seen_working) = (now, now);
     }
@@ -52,7 +52,7 @@ impl Lateness {
         ticks.seen_working.elapsed()
     }
 
-    pub fn worst_lately(&self) -> Duration {
+    pub fn max_recent_delay(&self) -> Duration {
         let ticks = self.ticks.lock();
         let overdue = ticks.last.elapsed().saturating_sub(self.period);
         ticks.late.iter().map(|(by, _)| *by).fold(overdue, Duration::max)
@@ -65,10 +65,14 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn a_worker_that_is_late_but_working_is_not_stuck() {
-        let (lateness, second) = (Lateness::of_ticks_every(Duration::ZERO), Duration::from_secs(1));
+        let (stall_detector, second) =
+            (StallDetector::of_ticks_every(Duration::ZERO), Duration::from_secs(1));
         tokio::time::advance(5 * second).await;
-        assert_eq!(lateness.stuck_for(), 5 * second);
-        lateness.note_work();
-        assert_eq!((lateness.stuck_for(), lateness.worst_lately()), (Duration::ZERO, 5 * second));
+        assert_eq!(stall_detector.stuck_for(), 5 * second);
+        stall_detector.note_work();
+        assert_eq!(
+            (stall_detector.stuck_for(), stall_detector.max_recent_delay()),
+            (Duration::ZERO, 5 * second)
+        );
     }
 }

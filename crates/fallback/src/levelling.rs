@@ -11,35 +11,37 @@ use understudy_host::probe;
 use understudy_placement::{Member, Position, Roles};
 
 use crate::entry::Entry;
-use crate::messages::{Holding, PeerTestimony, Request};
+use crate::messages::{CopyReport, PeerLogReport, Request};
 use crate::{Machine, Role, SliceCopy};
 
 impl<M: Machine> SliceCopy<M> {
     /// Gives what the peer holds afterwards, unless it was too far behind to say in time.
-    pub(crate) async fn have_peer_level(&self, roles: Roles, upto: Position) -> Option<Holding> {
-        let request = Request::Level { from: self.node.me, roles, upto };
-        match timeout(self.node.settings.stall(), self.node.ask(self.peer, self.slice.id, request)).await {
-            Ok(Ok(PeerTestimony::Restarted(holding))) => Some(holding),
+    pub(crate) async fn ask_peer_to_equalize(&self, roles: Roles, upto: Position) -> Option<CopyReport> {
+        let request = Request::Equalize { from: self.node.me, roles, upto };
+        match timeout(self.node.settings.stall_timeout(), self.node.ask(self.peer, self.slice.id, request))
+            .await
+        {
+            Ok(Ok(PeerLogReport::Restarted(copy_report))) => Some(copy_report),
             _ => None,
         }
     }
 
-    pub(crate) async fn level_with(
+    pub(crate) async fn equalize_with(
         self: &Arc<Self>,
         from: Member,
         roles: Roles,
         upto: Position,
-    ) -> PeerTestimony {
-        while self.take_stretch(from, roles, upto).await.is_some() {
-            probe!("a restarted copy is levelled with its peer");
+    ) -> PeerLogReport {
+        while self.take_next_entries(from, roles, upto).await.is_some() {
+            probe!("a restarted copy takes the last entries of its peer");
         }
         let record = self.state.lock().last_record();
         self.node.log.sync(record).await;
-        self.testify(from, roles)
+        self.report_log(from, roles)
     }
 
     /// `None` if there is nothing more that it can take.
-    async fn take_stretch(&self, from: Member, roles: Roles, upto: Position) -> Option<()> {
+    async fn take_next_entries(&self, from: Member, roles: Roles, upto: Position) -> Option<()> {
         let after = Some(self.state.lock().last).filter(|last| last.index < upto.index)?;
         let request = Request::Replay { after, upto: upto.index };
         let entries: Vec<Entry> = self.node.ask(self.peer, self.slice.id, request).await.ok()?;
@@ -47,9 +49,9 @@ impl<M: Machine> SliceCopy<M> {
         let files: Vec<_> = entries.iter().flat_map(Entry::files::<M>).collect();
         for file in &files {
             // It was shipped before the entry was written, and the peer's state may have dropped it since.
-            if !self.is_whole(file) && self.is_intact(file).await {
+            if !self.is_complete(file) && self.is_intact(file).await {
                 self.sync_files(std::slice::from_ref(file)).await.ok()?;
-                self.files.lock().whole.insert(file.clone());
+                self.files.lock().complete.insert(file.clone());
             }
         }
         self.pull(files).await.ok()?;
@@ -57,7 +59,7 @@ impl<M: Machine> SliceCopy<M> {
         // A later run of the peer may have been told where this log ends, and be counting on it.
         let is_wanted = state.roles.epoch == roles.epoch
             && state.role == Role::Stale
-            && self.node.health.borrow().trouble(from).is_none();
+            && self.node.health.borrow().fault(from).is_none();
         is_wanted.then(|| self.follow(state, entries, true).ok())??;
         (state.last != after).then_some(())
     }

@@ -10,9 +10,9 @@ use understudy_placement::{Epoch, Incarnation, Member, Position, Roles, SliceId}
 use crate::FilePath;
 use crate::disk_space::DiskSpace;
 use crate::entry::Entry;
-use crate::witness::{Note, Page, RecordRequest};
+use crate::witness::{Note, RecordRequest, WitnessedLog};
 
-/// On the `Ping` service. The answer is a [`Pulse`].
+/// On the `Ping` service. The answer is a [`HeartbeatReply`].
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Heartbeat {
     pub from: Member,
@@ -21,10 +21,10 @@ pub struct Heartbeat {
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct Pulse {
+pub struct HeartbeatReply {
     pub incarnation: Incarnation,
     /// The longest that a sync of the log has lately taken.
-    pub slowness: Duration,
+    pub sync_latency: Duration,
     /// For how long its other tasks have done nothing.
     pub stuck_for: Duration,
     /// They have lately had to wait long for the processor.
@@ -33,9 +33,9 @@ pub struct Pulse {
     pub leaving: bool,
 }
 
-/// On the `Replication` service: what one worker has for another. The answer is a [`Receipt`] for each item,
+/// On the `Replication` service: what one worker has for another. The answer is a [`Ack`] for each item,
 /// given once all that must be durable are.
-pub type Shipment = Vec<Item>;
+pub type ReplicationRequest = Vec<Item>;
 
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Item {
@@ -54,12 +54,12 @@ pub struct Append {
     pub entries: Vec<Entry>,
     /// How far this message and the earlier ones reach.
     pub upto: Position,
-    pub secured: Position,
+    pub replicated: Position,
     /// Whether the receipt stands for durability, or only for memory.
     pub sync: bool,
 }
 
-pub type Receipt = Result<(), Refusal>;
+pub type Ack = Result<(), Refusal>;
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub enum Refusal {
@@ -83,15 +83,15 @@ pub struct Session(pub u64);
 /// On the `Transfer` service, each about one slice.
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Request {
-    /// To the peer of a restarted copy. Gives [`PeerTestimony`].
+    /// To the peer of a restarted copy. Gives [`PeerLogReport`].
     AskPeer { from: Member, roles: Roles },
-    /// To a restarted peer that is behind: it takes the sender's log up to there. Gives [`PeerTestimony`].
-    Level { from: Member, roles: Roles, upto: Position },
-    /// To the witness. Gives [`WitnessTestimony`].
+    /// To a restarted peer that is behind: it takes the sender's log up to there. Gives [`PeerLogReport`].
+    Equalize { from: Member, roles: Roles, upto: Position },
+    /// To the witness. Gives [`WitnessLogReport`].
     AskWitness { epoch: Epoch, appointed: Incarnation },
-    /// To the witness, from the evicted copy. Gives [`WitnessTestimony`], but only if the witness
+    /// To the witness, from the evicted copy. Gives [`WitnessLogReport`], but only if the witness
     /// has lost the survivor too.
-    Depose(Roles),
+    Fence(Roles),
     /// To a third worker. Gives the `Span` of the missed-change record that it stores, if any, once
     /// that is durable.
     ThirdCopy,
@@ -124,16 +124,16 @@ pub enum Request {
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub enum PeerTestimony {
+pub enum PeerLogReport {
     /// It is current, or has heard of a later epoch: there is nothing to claim.
     Roles(Roles),
     /// It has restarted too.
-    Restarted(Holding),
+    Restarted(CopyReport),
 }
 
 /// What a restarted worker has of a slice.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Holding {
+pub struct CopyReport {
     pub member: Member,
     pub last: Position,
     pub has_all_files: bool,
@@ -142,8 +142,8 @@ pub struct Holding {
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct WitnessTestimony {
-    pub page: Page,
+pub struct WitnessLogReport {
+    pub log: WitnessedLog,
     pub vouched: bool,
     /// It has restarted since it was appointed, and so may be answering from an old disk.
     pub has_restarted: bool,

@@ -16,13 +16,13 @@ use understudy_placement::{Member, SliceId, WorkerId};
 use crate::Settings;
 use crate::disk_space::DiskMeasurements;
 use crate::health::{self, Health};
-use crate::lateness::Lateness;
+use crate::lateness::StallDetector;
 use crate::log::{Log, Record, Summary};
 use crate::messages::Request;
 use crate::missed_changes::Budget;
-use crate::rhythm::Rhythm;
+use crate::rhythm::AlignedTimers;
 use crate::third_copy::ThirdCopies;
-use crate::witness::Book;
+use crate::witness::WitnessState;
 
 /// Locks are taken in this order: a copy, its files or the book, the third copies, the log.
 pub struct Node {
@@ -31,13 +31,13 @@ pub struct Node {
     pub settings: Settings,
     pub council: Client,
     pub log: Log,
-    pub book: Mutex<Book>,
+    pub witness_state: Mutex<WitnessState>,
     pub third_copies: Mutex<ThirdCopies>,
     pub health: watch::Sender<Health>,
     pub missed_change_budget: Budget,
     pub started: Instant,
-    pub lateness: Lateness,
-    pub rhythm: Rhythm,
+    pub stall_detector: StallDetector,
+    pub timers: AlignedTimers,
     /// The slices that have something to send.
     pub outbox: Mutex<BTreeSet<SliceId>>,
     pub outbox_filled: Notify,
@@ -66,13 +66,13 @@ impl Node {
         }
     }
 
-    pub fn is_dozing(&self) -> bool {
-        self.rhythm.is_dozing(self.log.next_serial().number)
+    pub fn is_idle(&self) -> bool {
+        self.timers.is_idle(self.log.next_lsn().number)
     }
 
     /// The wait between two rounds of a periodic task.
-    pub fn rest(&self, period: Duration) -> Sleep {
-        self.rhythm.beat(period, period / 2)
+    pub fn sleep_aligned(&self, period: Duration) -> Sleep {
+        self.timers.sleep_aligned(period, period / 2)
     }
 
     pub fn is_leaving(&self) -> bool {
@@ -90,14 +90,15 @@ impl Node {
     /// Logs all that the files below `first_file` hold besides entries.
     pub async fn log_summary(&self, first_file: u64) {
         let record = {
-            let (book, copies) = (self.book.lock(), self.third_copies.lock());
-            let (format_version, worker, book) = (FORMAT_VERSION, self.me.worker, book.clone());
+            let (witness_state, copies) = (self.witness_state.lock(), self.third_copies.lock());
+            let (format_version, worker, witness_state) =
+                (FORMAT_VERSION, self.me.worker, witness_state.clone());
             let third_copies = copies.records.clone();
             self.log.append(&Record::Summary(Summary {
                 format_version,
                 worker,
                 first_file,
-                book,
+                witness_state,
                 third_copies,
             }))
         };

@@ -11,7 +11,7 @@ use understudy_placement::{Epoch, Incarnation, SliceId};
 use crate::copy::State;
 use crate::entry::{Body, Entry};
 use crate::log::Record;
-use crate::messages::{Append, Item, Receipt, Refusal, Shipment};
+use crate::messages::{Ack, Append, Item, Refusal, ReplicationRequest};
 use crate::witness::{Note, RecordRequest};
 use crate::{Fallback, FilePath, Machine, Role, SliceCopy};
 
@@ -27,14 +27,14 @@ struct Taken {
 impl<M: Machine> Fallback<M> {
     pub(crate) fn serve_replication(&self) {
         let fallback = self.clone();
-        self.node.host.serve(Service::Replication, move |_, shipment: Shipment| {
-            let taken: Vec<_> = shipment.into_iter().map(|item| fallback.take(item)).collect();
+        self.node.host.serve(Service::Replication, move |_, request: ReplicationRequest| {
+            let taken: Vec<_> = request.into_iter().map(|item| fallback.take(item)).collect();
             let last_record = taken.iter().flatten().map(|taken| taken.record).max();
             let synced = fallback.node.log.sync(last_record.unwrap_or(0));
             let fallback = fallback.clone();
             async move {
                 synced.await;
-                taken.into_iter().map(|taken| fallback.receipt(taken?)).collect::<Vec<Receipt>>()
+                taken.into_iter().map(|taken| fallback.ack(taken?)).collect::<Vec<Ack>>()
             }
         });
     }
@@ -57,19 +57,19 @@ impl<M: Machine> Fallback<M> {
             self.node.watch(request.survivor.worker);
             self.node.heard_of(request.survivor);
         }
-        let mut book = self.node.book.lock();
-        if to != self.node.me.incarnation || !book.is_open(note.slice, note.epoch) {
+        let mut witness_state = self.node.witness_state.lock();
+        if to != self.node.me.incarnation || !witness_state.is_open(note.slice, note.epoch) {
             probe!("a witness refuses an old epoch");
             let planted = self.node.host.planted(Bug::AcceptOldEpoch);
             return if planted { Ok(Taken::default()) } else { Err(Refusal::Unwilling) };
         }
         let stored = record.map(|request| self.store_missed_changes(&note, request)).transpose()?;
-        let complete = book.take(&note, to);
+        let complete = witness_state.take(&note, to);
         let record = stored.unwrap_or_else(|| self.node.log.append(&Record::Note(note)));
         if complete { Ok(Taken { record, valid_in: None }) } else { Err(Refusal::Gap) }
     }
 
-    fn receipt(&self, taken: Taken) -> Receipt {
+    fn ack(&self, taken: Taken) -> Ack {
         let Some((slice, epoch)) = taken.valid_in else { return Ok(()) };
         let roles = self.copies[&slice].state.lock().roles;
         if roles.epoch == epoch { Ok(()) } else { Err(Refusal::Outdated(roles)) }
@@ -79,7 +79,7 @@ impl<M: Machine> Fallback<M> {
 impl<M: Machine> SliceCopy<M> {
     fn take_append(self: &Arc<Self>, append: Append) -> Result<Taken, Refusal> {
         let state = &mut *self.state.lock();
-        self.learn_locked(state, append.roles);
+        self.adopt_roles_locked(state, append.roles);
         if append.roles.epoch < state.roles.epoch {
             probe!("a copy refuses an old epoch");
             let planted = self.node.host.planted(Bug::AcceptOldEpoch);
@@ -90,7 +90,7 @@ impl<M: Machine> SliceCopy<M> {
             (Role::Stale, Some(following)) if append.session == Some(following.session) => following.ready,
             _ => return Err(Refusal::Unwilling),
         };
-        state.missed.clear(append.secured, &self.node.missed_change_budget);
+        state.missed.clear(append.replicated, &self.node.missed_change_budget);
         let is_contiguous =
             append.entries.first().is_some_and(|it| it.position.index <= state.last.index + 1);
         if let Err(lacking) = self.follow(state, append.entries, needs_files) {
@@ -102,7 +102,7 @@ impl<M: Machine> SliceCopy<M> {
         if state.last.epoch < append.upto.epoch || state.last.index < append.upto.index {
             return Err(if is_contiguous { Refusal::Unwilling } else { Refusal::Gap });
         }
-        state.note_permanent(append.secured);
+        state.note_permanent(append.replicated);
         Ok(if append.sync {
             Taken { record: state.last_record(), valid_in: Some((self.slice.id, append.roles.epoch)) }
         } else {
@@ -133,9 +133,9 @@ impl<M: Machine> SliceCopy<M> {
                     state.machine.apply(change);
                 }
                 Body::Compare if state.role == Role::Standby => {
-                    self.keep_for_comparison(state, entry.position)
+                    self.save_for_comparison(state, entry.position)
                 }
-                Body::Compare | Body::Blank => {}
+                Body::Compare | Body::Noop => {}
             }
             self.log(state, entry);
         }

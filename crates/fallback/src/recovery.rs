@@ -17,10 +17,10 @@ use understudy_placement::{Incarnation, Member, Position, Slice, SliceId};
 
 use crate::checkpoint::{self, Checkpoint};
 use crate::entry::{Body, Entry};
-use crate::log::{self, Batch, Contents, FileName, LogFile, Record, Serial, Summary};
+use crate::log::{self, Batch, Contents, FileName, LogFile, Lsn, Record, Summary};
 use crate::missed_changes::MissedChanges;
 use crate::third_copy::{self, ThirdCopies};
-use crate::witness::Book;
+use crate::witness::WitnessState;
 use crate::{FilePath, Machine, StartError, directory_of};
 
 pub struct RecoveredCopy<M> {
@@ -28,7 +28,7 @@ pub struct RecoveredCopy<M> {
     pub machine: M,
     pub last: Position,
     pub missed: MissedChanges,
-    pub checkpointed: Serial,
+    pub checkpointed: Lsn,
     /// The files that the state names and the disk has.
     pub files: BTreeSet<FilePath>,
 }
@@ -36,14 +36,14 @@ pub struct RecoveredCopy<M> {
 pub struct Recovered<M> {
     me: Member,
     pub copies: BTreeMap<SliceId, RecoveredCopy<M>>,
-    pub book: Book,
+    pub witness_state: WitnessState,
     pub third_copies: ThirdCopies,
     pub log_files: Vec<LogFile>,
     pub first_file: u64,
     pub next_file: u64,
     /// The latest incarnation that may have written what cannot be read.
     pub damaged: Option<Incarnation>,
-    expected: Serial,
+    expected: Lsn,
     /// The file, offset and writer of the last batch that came after a gap.
     last_gap: (u64, usize, Incarnation),
     last_batch: Option<(FileName, u64, Bytes)>,
@@ -89,13 +89,13 @@ impl<M: Machine> Recovered<M> {
         let mut recovered = Recovered {
             me,
             copies: BTreeMap::new(),
-            book: Book::default(),
+            witness_state: WitnessState::default(),
             third_copies: ThirdCopies::default(),
             log_files: Vec::new(),
             first_file: 0,
             next_file: 0,
             damaged: None,
-            expected: Serial::default(),
+            expected: Lsn::default(),
             last_gap: Default::default(),
             last_batch: None,
         };
@@ -141,7 +141,7 @@ impl<M: Machine> Recovered<M> {
             }),
         };
         let (machine, last, checkpointed) =
-            restored.unwrap_or_else(|| (M::new(context, slice.id), Position::default(), Serial::default()));
+            restored.unwrap_or_else(|| (M::new(context, slice.id), Position::default(), Lsn::default()));
         let (missed, files) = (MissedChanges::nothing_after(last), BTreeSet::new());
         self.copies.insert(slice.id, RecoveredCopy { slice, machine, last, missed, checkpointed, files });
         Ok(())
@@ -179,22 +179,22 @@ impl<M: Machine> Recovered<M> {
             if !is_first {
                 self.last_gap = (file.number, batch.offset, batch.first.incarnation);
             }
-            self.book.notes_were_lost();
+            self.witness_state.notes_were_lost();
             self.third_copies.records.clear();
         }
-        for (serial, record) in batch.records() {
-            self.expected = Serial { number: serial.number + 1, ..serial };
-            contents.add(serial, &record);
+        for (lsn, record) in batch.records() {
+            self.expected = Lsn { number: lsn.number + 1, ..lsn };
+            contents.add(lsn, &record);
             match record {
                 Record::Summary(summary) => self.read_summary(summary)?,
-                Record::Note(note) => _ = self.book.take(&note, serial.incarnation),
+                Record::Note(note) => _ = self.witness_state.take(&note, lsn.incarnation),
                 Record::ThirdCopyReset { slice, after } => self.third_copies.reset(slice, after),
                 Record::ThirdCopyEntries { slice, entries } => self.third_copies.extend(slice, &entries),
                 Record::ThirdCopyNote(note) => {
                     self.third_copies.extend(note.slice, &note.entries);
-                    self.book.take(&note, serial.incarnation);
+                    self.witness_state.take(&note, lsn.incarnation);
                 }
-                Record::Entry { slice, entry, missed } => self.read_entry(serial, slice, entry, missed)?,
+                Record::Entry { slice, entry, missed } => self.read_entry(lsn, slice, entry, missed)?,
             }
         }
         Ok(())
@@ -205,10 +205,10 @@ impl<M: Machine> Recovered<M> {
             format!("its log was {}", DecodeError::Version(summary.format_version))
         } else if summary.worker != self.me.worker {
             format!("it belongs to {}, not to {}", summary.worker, self.me.worker)
-        } else if summary.book.latest_incarnation() >= self.me.incarnation {
+        } else if summary.witness_state.latest_incarnation() >= self.me.incarnation {
             "it has seen more starts than the council has, so it belongs to another system".to_owned()
         } else {
-            (self.book, self.first_file) = (summary.book, summary.first_file);
+            (self.witness_state, self.first_file) = (summary.witness_state, summary.first_file);
             self.third_copies.records = summary.third_copies;
             return Ok(());
         };
@@ -217,14 +217,14 @@ impl<M: Machine> Recovered<M> {
 
     fn read_entry(
         &mut self,
-        serial: Serial,
+        lsn: Lsn,
         slice: SliceId,
         entry: Entry,
         missed: MissedChanges,
     ) -> Result<(), StartError> {
         let foreign = |what| StartError::Foreign(format!("its log has {what} of {slice}"));
         let copy = self.copies.get_mut(&slice).ok_or_else(|| foreign("another worker's entries"))?;
-        if serial >= copy.checkpointed && entry.follows(copy.last) {
+        if lsn >= copy.checkpointed && entry.follows(copy.last) {
             if let Body::Machine(encoded) = &entry.body {
                 copy.machine.apply(codec::decode(encoded).map_err(|_| foreign("an unintelligible entry"))?);
             }
@@ -232,9 +232,9 @@ impl<M: Machine> Recovered<M> {
         }
         if entry.position == copy.last {
             copy.missed = missed;
-        } else if serial >= copy.checkpointed {
+        } else if lsn >= copy.checkpointed {
             self.report_damage(
-                serial.incarnation,
+                lsn.incarnation,
                 format_args!("the log of {slice} has a gap before entry {}", entry.position.index),
             );
         }
@@ -250,7 +250,7 @@ impl<M: Machine> Recovered<M> {
             );
         }
         if let Some(writer) = self.damaged {
-            self.book.copies_were_damaged(writer);
+            self.witness_state.copies_were_damaged(writer);
         }
         for copy in self.copies.values_mut() {
             let directory = directory_of(copy.slice.id);

@@ -8,8 +8,8 @@ use understudy_host::Service;
 use understudy_host::codec::{decode, encode};
 use understudy_placement::{Epoch, Incarnation, Roles, SliceId, Witness};
 
-use crate::health::Trouble;
-use crate::messages::{Request, WitnessTestimony};
+use crate::health::Fault;
+use crate::messages::{Request, WitnessLogReport};
 use crate::third_copy::stored_path;
 use crate::{Fallback, Machine};
 
@@ -24,8 +24,8 @@ impl<M: Machine> Fallback<M> {
         let (slice, request): (SliceId, Request) = decode(&request).ok()?;
         let copy = self.copy(slice);
         Some(match request {
-            Request::AskWitness { epoch, appointed } => encode(&self.testify(slice, epoch, appointed)),
-            Request::Depose(roles) => encode(&self.depose(slice, roles)),
+            Request::AskWitness { epoch, appointed } => encode(&self.report_log(slice, epoch, appointed)),
+            Request::Fence(roles) => encode(&self.fence(slice, roles)),
             Request::ThirdCopy => {
                 let span = self.node.third_copies.lock().span(slice).cloned();
                 self.node.log.sync_all().await;
@@ -40,17 +40,17 @@ impl<M: Machine> Fallback<M> {
                 encode(&self.store_files(slice, survivor, epoch, files).await)
             }
             Request::Retained { epoch, files } => encode(&copy?.retained(epoch, files).await),
-            Request::AskPeer { from, roles } => encode(&copy?.testify(from, roles)),
-            Request::Level { from, roles, upto } => encode(&copy?.level_with(from, roles, upto).await),
+            Request::AskPeer { from, roles } => encode(&copy?.report_log(from, roles)),
+            Request::Equalize { from, roles, upto } => encode(&copy?.equalize_with(from, roles, upto).await),
             Request::Join { from, last } => encode(&copy?.admit(from, last).await),
             Request::Replay { after, upto } => encode(&self.node.missed_changes(slice, after, upto).await),
             Request::Report { session, ready } => encode(&copy?.take_report(session, ready)),
             Request::Sizes(files) => encode(&copy?.sizes(files).await),
-            Request::Checksum(file) if copy?.is_whole(&file) => encode(&copy?.checksum(file).await),
+            Request::Checksum(file) if copy?.is_complete(&file) => encode(&copy?.checksum(file).await),
             Request::Checksum(_) => encode(&None::<u32>),
             Request::Read { file, offset } => {
                 let path = match copy {
-                    Some(copy) => copy.is_whole(&file).then_some(file),
+                    Some(copy) => copy.is_complete(&file).then_some(file),
                     None => {
                         self.node.third_copies.lock().files.contains_key(&file).then(|| stored_path(&file))
                     }
@@ -60,26 +60,26 @@ impl<M: Machine> Fallback<M> {
             Request::Pull(files) => encode(&copy?.pull(files).await),
             Request::HasRoom(bytes) => encode(&self.node.has_room_for(bytes)),
             Request::DiskSpace => encode(&self.node.report_disk()),
-            Request::Digest(position) => encode(&copy?.digest_kept(position).await),
+            Request::Digest(position) => encode(&copy?.digest_saved(position).await),
         })
     }
 
-    fn testify(&self, slice: SliceId, epoch: Epoch, appointed: Incarnation) -> WitnessTestimony {
-        let mut book = self.node.book.lock();
-        WitnessTestimony {
-            page: book.testify(slice, epoch),
-            vouched: book.vouches_as_witness(slice, appointed),
+    fn report_log(&self, slice: SliceId, epoch: Epoch, appointed: Incarnation) -> WitnessLogReport {
+        let mut witness_state = self.node.witness_state.lock();
+        WitnessLogReport {
+            log: witness_state.report_log(slice, epoch),
+            vouched: witness_state.vouches_as_witness(slice, appointed),
             has_restarted: appointed != self.node.me.incarnation,
         }
     }
 
     /// Testimony ends the survivor's epoch, so it is given only if the survivor seems lost from
     /// here too.
-    fn depose(&self, slice: SliceId, roles: Roles) -> Option<WitnessTestimony> {
+    fn fence(&self, slice: SliceId, roles: Roles) -> Option<WitnessLogReport> {
         let Witness::Worker(appointed) = roles.witness else { return None };
         self.node.watch(roles.acting.worker);
         self.node.heard_of(roles.acting);
-        let is_lost = self.node.health.borrow().trouble(roles.acting).is_some_and(Trouble::stops_commits);
-        is_lost.then(|| self.testify(slice, roles.epoch, appointed.incarnation))
+        let is_lost = self.node.health.borrow().fault(roles.acting).is_some_and(Fault::stops_commits);
+        is_lost.then(|| self.report_log(slice, roles.epoch, appointed.incarnation))
     }
 }

@@ -8,32 +8,32 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use tokio::time::{Instant, Sleep, sleep_until};
 
-const DOZE_AFTER: Duration = Duration::from_secs(10);
+const IDLE_AFTER: Duration = Duration::from_secs(10);
 
-pub struct Rhythm {
+pub struct AlignedTimers {
     origin: Instant,
     /// The log's next record, and since when it has been that.
     log: Mutex<(u64, Instant)>,
 }
 
-impl Rhythm {
-    pub fn starting_now() -> Rhythm {
-        Rhythm { origin: Instant::now(), log: Mutex::new((0, Instant::now())) }
+impl AlignedTimers {
+    pub fn starting_now() -> AlignedTimers {
+        AlignedTimers { origin: Instant::now(), log: Mutex::new((0, Instant::now())) }
     }
 
-    /// Ends on the first multiple of `period` that is more than `least` away.
-    pub fn beat(&self, period: Duration, least: Duration) -> Sleep {
-        let earliest = Instant::now() + least;
+    /// Ends on the first multiple of `period` that is more than `min_wait` away.
+    pub fn sleep_aligned(&self, period: Duration, min_wait: Duration) -> Sleep {
+        let earliest = Instant::now() + min_wait;
         let past = Duration::from_nanos(((earliest - self.origin).as_nanos() % period.as_nanos()) as u64);
         sleep_until(earliest + period - past)
     }
 
-    pub fn is_dozing(&self, next_record: u64) -> bool {
+    pub fn is_idle(&self, next_record: u64) -> bool {
         let mut log = self.log.lock();
         if log.0 != next_record {
             *log = (next_record, Instant::now());
         }
-        log.1.elapsed() > DOZE_AFTER
+        log.1.elapsed() > IDLE_AFTER
     }
 }
 
@@ -42,13 +42,16 @@ mod tests {
     use super::*;
 
     #[tokio::test(start_paused = true)]
-    async fn tasks_wake_together_and_one_record_ends_a_doze() {
-        let (rhythm, ms) = (Rhythm::starting_now(), Duration::from_millis);
-        rhythm.beat(ms(130), ms(0)).await;
-        assert_eq!(rhythm.beat(ms(200), ms(100)).deadline(), rhythm.beat(ms(400), ms(200)).deadline());
-        assert!(!rhythm.is_dozing(0));
-        tokio::time::advance(DOZE_AFTER).await;
-        assert!(rhythm.is_dozing(0));
-        assert!(!rhythm.is_dozing(1));
+    async fn tasks_wake_together_and_one_record_ends_idleness() {
+        let (timers, ms) = (AlignedTimers::starting_now(), Duration::from_millis);
+        timers.sleep_aligned(ms(130), ms(0)).await;
+        assert_eq!(
+            timers.sleep_aligned(ms(200), ms(100)).deadline(),
+            timers.sleep_aligned(ms(400), ms(200)).deadline()
+        );
+        assert!(!timers.is_idle(0));
+        tokio::time::advance(IDLE_AFTER).await;
+        assert!(timers.is_idle(0));
+        assert!(!timers.is_idle(1));
     }
 }

@@ -65,10 +65,10 @@ impl<M: Machine> SliceCopy<M> {
         let (slice, roles) = (self.slice.id, self.state.lock().roles);
         let witnessed = self.node.council.witnessed(slice).await?;
         let witness = self.ask_witness(&roles).await.unwrap_or_default();
-        let known = witnessed.max(witness.page.last());
+        let known = witnessed.max(witness.log.last());
         self.follow_third_copies(&roles, Some(known)).await;
-        self.complete_from(&witness.page, roles.epoch).await;
-        let last = self.holding(&roles).ok_or(SalvageError::Changed)?.last;
+        self.complete_from(&witness.log, roles.epoch).await;
+        let last = self.copy_report(&roles).ok_or(SalvageError::Changed)?.last;
         let (is_witnessed, missing_files) =
             (witness.vouched && !witness.has_restarted, self.lacking_files().len());
         Ok((roles, Assessment { slice, epoch: roles.epoch, last, known, is_witnessed, missing_files }))

@@ -28,7 +28,7 @@ impl<M: Machine> SliceCopy<M> {
     /// Gives the bytes read. A file that cannot be repaired now is met again in the next pass.
     async fn scrub(&self, file: FilePath) -> u64 {
         let _pinned = self.pin(vec![file.clone()]);
-        if *self.role.borrow() == Role::Stale || !self.is_whole(&file) {
+        if *self.role.borrow() == Role::Stale || !self.is_complete(&file) {
             return 0;
         }
         if !self.is_intact(&file).await {

@@ -14,8 +14,8 @@ use tokio::time::sleep;
 use understudy_host::Service;
 use understudy_placement::{SliceId, Witness, WorkerId};
 
-use crate::messages::{Item, Receipt, Refusal, Shipment};
-use crate::stream::Dispatch;
+use crate::messages::{Ack, Item, Refusal, ReplicationRequest};
+use crate::stream::SentMessage;
 use crate::witness::Note;
 use crate::{Fallback, Machine};
 
@@ -23,8 +23,8 @@ const RESEND_DELAY: Duration = Duration::from_millis(20);
 /// The longest that a lazy entry waits for somebody else's sync.
 const LAZY_DELAY: Duration = Duration::from_millis(20);
 
-type Sent = (SliceId, Dispatch);
-type Call = BoxFuture<'static, Vec<(Sent, Receipt)>>;
+type Sent = (SliceId, SentMessage);
+type Call = BoxFuture<'static, Vec<(Sent, Ack)>>;
 
 impl<M: Machine> Fallback<M> {
     pub(crate) async fn send_entries(self) {
@@ -32,7 +32,7 @@ impl<M: Machine> Fallback<M> {
         loop {
             tokio::select! {
                 biased;
-                Some(receipts) = calls.next() => self.take_receipts(receipts),
+                Some(acks) = calls.next() => self.take_acks(acks),
                 () = self.node.outbox_filled.notified() => calls.extend(self.empty_outbox()),
             }
         }
@@ -40,91 +40,88 @@ impl<M: Machine> Fallback<M> {
 
     fn empty_outbox(&self) -> Vec<Call> {
         let mut calls = Vec::new();
-        let mut shipments: BTreeMap<(bool, WorkerId), (Shipment, Vec<Sent>)> = BTreeMap::new();
+        let mut requests: BTreeMap<(bool, WorkerId), (ReplicationRequest, Vec<Sent>)> = BTreeMap::new();
         let mut add = |sync, worker, item, sent| {
-            let (items, dispatches) = shipments.entry((sync, worker)).or_default();
+            let (items, messages) = requests.entry((sync, worker)).or_default();
             items.push(item);
-            dispatches.push(sent);
+            messages.push(sent);
         };
         let slices = std::mem::take(&mut *self.node.outbox.lock());
         for slice in slices {
             let state = &mut *self.copies[&slice].state.lock();
-            let Some(tenure) = &mut state.tenure else { continue };
-            while let Some((to, append, dispatch)) = tenure.next_append(slice, state.roles) {
-                add(append.sync, to.worker, Item::Append(append), (slice, dispatch));
+            let Some(primary) = &mut state.primary else { continue };
+            while let Some((to, append, message)) = primary.next_append(slice, state.roles) {
+                add(append.sync, to.worker, Item::Append(append), (slice, message));
             }
-            while let Some((note, record, dispatch)) = tenure.next_note(slice, &state.roles) {
+            while let Some((note, record, message)) = primary.next_note(slice, &state.roles) {
                 match state.roles.witness {
                     Witness::Worker(to) => {
                         add(
                             true,
                             to.worker,
                             Item::Note { to: to.incarnation, note, record },
-                            (slice, dispatch),
+                            (slice, message),
                         );
                     }
-                    Witness::Council => calls.push(self.tell_council(note, dispatch)),
+                    Witness::Council => calls.push(self.tell_council(note, message)),
                 }
             }
         }
-        calls.extend(shipments.into_iter().map(|((_, to), (items, sent))| self.ship(to, &items, sent)));
+        calls.extend(requests.into_iter().map(|((_, to), (items, sent))| self.ship(to, &items, sent)));
         calls
     }
 
-    fn ship(&self, to: WorkerId, shipment: &Shipment, sent: Vec<Sent>) -> Call {
-        let call = self.node.host.call::<_, Vec<Receipt>>(to.into(), Service::Replication, shipment);
+    fn ship(&self, to: WorkerId, request: &ReplicationRequest, sent: Vec<Sent>) -> Call {
+        let call = self.node.host.call::<_, Vec<Ack>>(to.into(), Service::Replication, request);
         async move {
-            let receipts = call.await.ok().filter(|receipts| receipts.len() == sent.len());
-            let receipts = receipts.unwrap_or_else(|| vec![Err(Refusal::Gap); sent.len()]);
-            if receipts
-                .iter()
-                .any(|receipt| matches!(receipt, Err(Refusal::Gap | Refusal::Backfilling { .. })))
-            {
+            let acks = call.await.ok().filter(|acks| acks.len() == sent.len());
+            let acks = acks.unwrap_or_else(|| vec![Err(Refusal::Gap); sent.len()]);
+            if acks.iter().any(|ack| matches!(ack, Err(Refusal::Gap | Refusal::Backfilling { .. }))) {
                 sleep(RESEND_DELAY).await;
             }
-            sent.into_iter().zip(receipts).collect()
+            sent.into_iter().zip(acks).collect()
         }
         .boxed()
     }
 
-    fn tell_council(&self, note: Note, dispatch: Dispatch) -> Call {
+    fn tell_council(&self, note: Note, message: SentMessage) -> Call {
         let council = self.node.council.clone();
         async move {
-            let receipt = match council.witness(note.slice, note.epoch, note.secured).await {
+            let ack = match council.witness(note.slice, note.epoch, note.replicated).await {
                 Ok(true) => Ok(()),
                 Ok(false) => Err(Refusal::Unwilling),
                 Err(_) => sleep(RESEND_DELAY).map(|()| Err(Refusal::Gap)).await,
             };
-            vec![((note.slice, dispatch), receipt)]
+            vec![((note.slice, message), ack)]
         }
         .boxed()
     }
 
-    fn take_receipts(&self, receipts: Vec<(Sent, Receipt)>) {
-        for ((slice, dispatch), receipt) in receipts {
+    fn take_acks(&self, acks: Vec<(Sent, Ack)>) {
+        for ((slice, message), ack) in acks {
             let copy = &self.copies[&slice];
             let state = &mut *copy.state.lock();
-            match receipt {
-                Err(Refusal::Outdated(roles)) => copy.learn_locked(state, roles),
+            match ack {
+                Err(Refusal::Outdated(roles)) => copy.adopt_roles_locked(state, roles),
                 Err(Refusal::Unwilling) => self.node.review_roles.notify_one(),
                 Ok(()) | Err(_) => {}
             }
-            if let Some(tenure) = &mut state.tenure {
-                tenure.take_receipt(dispatch, receipt);
-                copy.settle(state);
+            if let Some(primary) = &mut state.primary {
+                primary.take_ack(message, ack);
+                copy.propagate(state);
             }
         }
     }
 
-    pub(crate) async fn hurry_lazy_entries(self) {
+    pub(crate) async fn sync_lazy_entries(self) {
         loop {
             self.node.appended_lazily.notified().await;
             sleep(LAZY_DELAY).await;
             for copy in self.copies() {
                 let state = &mut *copy.state.lock();
-                if state.tenure.as_ref().is_some_and(|tenure| tenure.urgent < state.last.index) {
-                    copy.hurry(state);
-                    copy.settle(state);
+                if state.primary.as_ref().is_some_and(|primary| primary.sync_upto < state.last.index) {
+                    copy.request_sync(state);
+                    copy.propagate(state);
                 }
             }
         }

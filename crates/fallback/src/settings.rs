@@ -11,7 +11,7 @@ pub struct Settings {
     /// With less disk than this free, new writes are refused, so that old ones can still finish.
     pub disk_reserve: u64,
     /// A peer that answers nothing for this long is reported to the council.
-    pub silence: Duration,
+    pub heartbeat_timeout: Duration,
     /// How fast files are read in the background to look for damage, and the rest before each pass over them all.
     pub scrub_bytes_per_second: u64,
     pub scrub_rest: Duration,
@@ -26,7 +26,7 @@ impl Default for Settings {
             missed_change_budget: 1 << 30,
             log_bytes: 128 << 20,
             disk_reserve: 64 << 20,
-            silence: Duration::from_secs(1),
+            heartbeat_timeout: Duration::from_secs(1),
             scrub_bytes_per_second: 4 << 20,
             scrub_rest: Duration::from_secs(600),
             machines: Vec::new(),
@@ -41,10 +41,10 @@ impl Settings {
     /// Patience is counted in ticks, not read from a clock, so that a worker which was itself paused or
     /// starved does not wake up and blame its peers.
     pub(crate) fn tick(&self) -> Duration {
-        self.silence / 2
+        self.heartbeat_timeout / 2
     }
 
-    pub(crate) fn stall(&self) -> Duration {
+    pub(crate) fn stall_timeout(&self) -> Duration {
         self.tick() * STALL_TICKS
     }
 }

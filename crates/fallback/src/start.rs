@@ -11,12 +11,12 @@ use understudy_host::Host;
 use understudy_placement::{Incarnation, Layout, Member, NodeId, SliceId};
 
 use crate::failover::Candidates;
-use crate::lateness::Lateness;
+use crate::lateness::StallDetector;
 use crate::log::{Log, LogFiles};
 use crate::missed_changes::Budget;
 use crate::node::Node;
 use crate::recovery::{Recovered, recover};
-use crate::rhythm::Rhythm;
+use crate::rhythm::AlignedTimers;
 use crate::{Machine, Settings, SliceCopy, StartError};
 
 /// One worker's copies of its slices. Clones share everything.
@@ -45,19 +45,27 @@ impl<M: Machine> Fallback<M> {
         let NodeId::Worker(worker) = host.node else { panic!("{} is not a worker", host.node) };
         let me = Member { worker, incarnation };
         let slices = layout.slices_on(worker).copied().collect();
-        let Recovered { copies, mut book, third_copies, log_files, first_file, next_file, damaged, .. } =
-            recover::<M>(&host, me, slices, context.clone()).await?;
-        book.begin(incarnation);
+        let Recovered {
+            copies,
+            mut witness_state,
+            third_copies,
+            log_files,
+            first_file,
+            next_file,
+            damaged,
+            ..
+        } = recover::<M>(&host, me, slices, context.clone()).await?;
+        witness_state.begin(incarnation);
         let log_files = LogFiles::open(host.clone(), settings.log_bytes, log_files, next_file).await?;
         let missed = copies.values().map(|copy| copy.missed);
         let node = Arc::new(Node {
             log: Log::new(host.clone(), incarnation, log_files),
-            book: Mutex::new(book),
+            witness_state: Mutex::new(witness_state),
             third_copies: Mutex::new(third_copies),
             missed_change_budget: Budget::new(settings.missed_change_budget, missed),
             started: Instant::now(),
-            lateness: Lateness::of_ticks_every(settings.tick()),
-            rhythm: Rhythm::starting_now(),
+            stall_detector: StallDetector::of_ticks_every(settings.tick()),
+            timers: AlignedTimers::starting_now(),
             host,
             me,
             settings,
@@ -102,16 +110,16 @@ impl<M: Machine> Fallback<M> {
     fn start_replication(&self, damaged: bool) {
         let (host, map) = (&self.node.host, self.node.council.map());
         for copy in self.copies() {
-            copy.learn(*map.roles(copy.slice()));
+            copy.adopt_roles(*map.roles(copy.slice()));
             host.spawn(copy.clone().stay_current());
             host.spawn(copy.clone().confirm_lack_of_third_worker());
         }
-        self.node.lateness.tick();
+        self.node.stall_detector.tick();
         self.serve_replication();
         self.serve_requests();
         self.node.serve_heartbeats();
         host.spawn(self.clone().send_entries());
-        host.spawn(self.clone().hurry_lazy_entries());
+        host.spawn(self.clone().sync_lazy_entries());
         host.spawn(self.clone().follow_council());
         host.spawn(self.clone().review_roles());
         host.spawn(self.clone().trim_log(damaged));
@@ -121,13 +129,17 @@ impl<M: Machine> Fallback<M> {
     }
 
     /// The wait between two rounds of a periodic task. It ends when the worker's other tasks wake.
-    pub fn rest(&self, period: Duration) -> Sleep {
-        self.node.rest(period)
+    pub fn sleep_aligned(&self, period: Duration) -> Sleep {
+        self.node.sleep_aligned(period)
     }
 
     /// The same, but longer while nothing is being written.
-    pub fn doze(&self, period: Duration) -> Sleep {
-        self.rest(if self.node.is_dozing() { period.max(self.node.settings.silence) } else { period })
+    pub fn sleep_aligned_or_idle(&self, period: Duration) -> Sleep {
+        self.sleep_aligned(if self.node.is_idle() {
+            period.max(self.node.settings.heartbeat_timeout)
+        } else {
+            period
+        })
     }
 
     /// `None` if the layout gives this worker no copy of the slice.

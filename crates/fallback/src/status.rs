@@ -37,16 +37,16 @@ pub struct Progress {
 
 /// Measures one copy's catch-up.
 #[derive(Clone, Copy, Default)]
-pub struct Meter {
+pub struct ProgressMeter {
     /// When there was first something to copy.
     began: Option<Instant>,
     copied_bytes: u64,
     bytes_left: u64,
 }
 
-impl Meter {
+impl ProgressMeter {
     pub fn restart(&mut self) {
-        *self = Meter::default();
+        *self = ProgressMeter::default();
     }
 
     pub fn expect(&mut self, bytes_left: u64) {
@@ -67,7 +67,7 @@ impl Meter {
 impl<M: Machine> Fallback<M> {
     /// Takes no slice's lock.
     pub fn status(&self) -> Status {
-        let copies: Vec<_> = self.copies().map(|copy| (*copy.role.borrow(), *copy.meter.lock())).collect();
+        let copies: Vec<_> = self.copies().map(|copy| (*copy.role.borrow(), *copy.progress.lock())).collect();
         let count = |role| copies.iter().filter(|(held, _)| *held == role).count();
         let serving = count(Role::Stale) == 0;
         Status {
@@ -79,7 +79,7 @@ impl<M: Machine> Fallback<M> {
             third_copy_bytes: self.node.third_copies.lock().bytes(),
             slices_on_one_disk: self
                 .copies()
-                .filter(|it| it.standing.borrow().on_one_disk)
+                .filter(|it| it.published.borrow().on_one_disk)
                 .map(|it| it.slice())
                 .collect(),
             log_bytes: self.node.log.files.bytes(),
@@ -89,12 +89,12 @@ impl<M: Machine> Fallback<M> {
     }
 }
 
-fn progress(copies: &[(Role, Meter)]) -> Progress {
-    let stale = || copies.iter().filter(|(role, _)| *role == Role::Stale).map(|(_, meter)| meter);
-    let copied_bytes: u64 = copies.iter().map(|(_, meter)| meter.copied_bytes).sum();
-    let bytes_left: u64 = stale().map(|meter| meter.bytes_left).sum();
-    let elapsed = stale().map(Meter::elapsed).max().unwrap_or_default();
-    let is_known = copied_bytes > 0 && stale().all(|meter| meter.began.is_some());
+fn progress(copies: &[(Role, ProgressMeter)]) -> Progress {
+    let stale = || copies.iter().filter(|(role, _)| *role == Role::Stale).map(|(_, progress)| progress);
+    let copied_bytes: u64 = copies.iter().map(|(_, progress)| progress.copied_bytes).sum();
+    let bytes_left: u64 = stale().map(|progress| progress.bytes_left).sum();
+    let elapsed = stale().map(ProgressMeter::elapsed).max().unwrap_or_default();
+    let is_known = copied_bytes > 0 && stale().all(|progress| progress.began.is_some());
     let time_left = is_known.then(|| elapsed.mul_f64(bytes_left as f64 / copied_bytes as f64));
     Progress { copied_bytes, total_bytes: copied_bytes + bytes_left, time_left }
 }

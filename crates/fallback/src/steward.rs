@@ -14,9 +14,9 @@ use understudy_council::{Change, Suspicion};
 use understudy_host::probe;
 use understudy_placement::{Incarnation, SliceId, WorkerId};
 
-use crate::failover::{Outlook, Proposal, Reason};
+use crate::failover::{LocalView, Proposal, Reason};
 use crate::health::Health;
-use crate::tenure::Gate;
+use crate::tenure::Phase;
 use crate::{Fallback, Machine, Role, SliceCopy};
 
 const RETRY_DELAY: Duration = Duration::from_millis(50);
@@ -26,7 +26,7 @@ impl<M: Machine> Fallback<M> {
         let mut maps = self.node.council.watch_map();
         loop {
             let map = maps.borrow_and_update().clone();
-            self.copies().for_each(|copy| copy.learn(*map.roles(copy.slice())));
+            self.copies().for_each(|copy| copy.adopt_roles(*map.roles(copy.slice())));
             drop(map);
             if maps.changed().await.is_err() {
                 return;
@@ -45,8 +45,8 @@ impl<M: Machine> Fallback<M> {
                 Some(answered) = requests.next() => asking = &asking - &answered,
                 _ = health.changed() => {}
                 () = &mut tick => {
-                    tick.set(self.rest(self.node.settings.tick()));
-                    self.node.lateness.tick();
+                    tick.set(self.sleep_aligned(self.node.settings.tick()));
+                    self.node.stall_detector.tick();
                     self.node.measure_disk();
                     self.copies().for_each(|copy| copy.tick());
                 }
@@ -80,7 +80,7 @@ impl<M: Machine> Fallback<M> {
         let verdicts = self.node.council.reconfigure(self.node.me, changes, suspicion).await;
         let mut moved = 0;
         for ((slice, proposal), verdict) in proposals.iter().zip(verdicts.iter().flatten()) {
-            self.copies[slice].learn(verdict.roles);
+            self.copies[slice].adopt_roles(verdict.roles);
             moved += usize::from(verdict.roles.epoch > proposal.roles.epoch);
             match verdict.refusal {
                 None => announce(*slice, verdict.roles.epoch, proposal.reason),
@@ -115,9 +115,9 @@ fn announce(slice: SliceId, epoch: understudy_placement::Epoch, reason: Reason) 
 impl<M: Machine> SliceCopy<M> {
     fn tick(&self) {
         let state = &mut *self.state.lock();
-        if let Some(tenure) = &mut state.tenure {
-            tenure.tick();
-            self.settle(state);
+        if let Some(primary) = &mut state.primary {
+            primary.tick();
+            self.propagate(state);
         }
     }
 
@@ -125,9 +125,10 @@ impl<M: Machine> SliceCopy<M> {
     /// that the fault is not its own. A worker with a bad link finds all the others silent, and is
     /// the last that should hold the only copy.
     pub(crate) async fn confirm_lack_of_third_worker(self: Arc<Self>) {
-        let (node, mut standing) = (&self.node, self.standing.subscribe());
+        let (node, mut published) = (&self.node, self.published.subscribe());
         loop {
-            let awaited = standing.wait_for(|standing| standing.awaits_third_worker).await.map(|it| it.epoch);
+            let awaited =
+                published.wait_for(|published| published.awaits_third_worker).await.map(|it| it.epoch);
             let Ok(epoch) = awaited else { return };
             self.candidates.all().for_each(|candidate| node.watch(candidate));
             let is_down = |worker| node.council.cannot_reach(worker, node.settings.tick());
@@ -146,9 +147,9 @@ impl<M: Machine> SliceCopy<M> {
                 join(is_down(self.peer), join_all(self.candidates.all().map(is_unusable))).await;
             if peer_is_down || unusable.into_iter().all(|is_unusable| is_unusable) {
                 let state = &mut *self.state.lock();
-                if let Some(tenure) = state.tenure.as_mut().filter(|_| state.roles.epoch == epoch) {
-                    tenure.may_write_to_one_disk = true;
-                    self.settle(state);
+                if let Some(primary) = state.primary.as_mut().filter(|_| state.roles.epoch == epoch) {
+                    primary.may_write_to_one_disk = true;
+                    self.propagate(state);
                 }
             }
             sleep(RETRY_DELAY).await;
@@ -157,36 +158,40 @@ impl<M: Machine> SliceCopy<M> {
 
     fn propose(&self, health: &Health) -> Option<Proposal> {
         let state = &mut *self.state.lock();
-        let (me, brisk) = (self.node.me, self.node.is_brisk());
-        let outlook = Outlook {
+        let (me, is_responsive) = (self.node.me, self.node.is_responsive());
+        let view = LocalView {
             me,
             slice: &self.slice,
             roles: state.roles,
             health,
             candidates: &self.candidates,
-            brisk,
+            is_responsive,
         };
-        let Some(tenure) = &mut state.tenure else {
-            return outlook.as_standby().filter(|_| state.role == Role::Standby);
+        let Some(primary) = &mut state.primary else {
+            return view.as_standby().filter(|_| state.role == Role::Standby);
         };
-        self.watch_outsiders_if_needed(health);
-        let before = (tenure.gate, tenure.follower.is_some());
-        let proposal = outlook.as_acting(tenure);
-        if before != (tenure.gate, tenure.follower.is_some()) {
-            if tenure.gate != Gate::Open {
-                self.hurry(state);
+        self.watch_outside_candidates_if_needed(health);
+        let before = (primary.phase, primary.follower.is_some());
+        let proposal = view.as_acting(primary);
+        if before != (primary.phase, primary.follower.is_some()) {
+            if primary.phase != Phase::Normal {
+                self.request_sync(state);
             }
-            self.settle(state);
+            self.propagate(state);
         }
         proposal
     }
 
     /// Heartbeats leave the cluster only once it has been short of a witness.
-    pub(crate) fn watch_outsiders_if_needed(&self, health: &Health) {
-        let in_trouble = |insider: &WorkerId| health.0.get(insider).is_some_and(|it| it.trouble.is_some());
-        if self.candidates.insiders.iter().all(|it| in_trouble(it) || self.candidates.shares_own_machine(*it))
+    pub(crate) fn watch_outside_candidates_if_needed(&self, health: &Health) {
+        let has_fault = |candidate: &WorkerId| health.0.get(candidate).is_some_and(|it| it.fault.is_some());
+        if self
+            .candidates
+            .in_cluster
+            .iter()
+            .all(|it| has_fault(it) || self.candidates.shares_own_machine(*it))
         {
-            self.candidates.outsiders.iter().for_each(|outsider| self.node.watch(*outsider));
+            self.candidates.outside_cluster.iter().for_each(|candidate| self.node.watch(*candidate));
         }
     }
 }

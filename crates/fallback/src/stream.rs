@@ -25,7 +25,7 @@ pub struct Stream {
 
 /// A message on its way.
 #[derive(Clone, Copy, Debug)]
-pub struct Dispatch {
+pub struct SentMessage {
     attempt: u64,
     upto: u64,
     sync: bool,
@@ -56,24 +56,24 @@ impl Stream {
         !self.refused && self.in_flight == 0
     }
 
-    pub fn dispatch(&mut self, upto: u64, sync: bool) -> Dispatch {
+    pub fn record_sent(&mut self, upto: u64, sync: bool) -> SentMessage {
         self.in_flight += 1;
         self.sent = upto;
         if sync {
             self.sync_requested = upto;
         }
-        Dispatch { attempt: self.attempt, upto, sync }
+        SentMessage { attempt: self.attempt, upto, sync }
     }
 
-    pub fn owns(&self, dispatch: Dispatch) -> bool {
-        dispatch.attempt == self.attempt
+    pub fn owns(&self, message: SentMessage) -> bool {
+        message.attempt == self.attempt
     }
 
-    pub fn acknowledge(&mut self, dispatch: Dispatch) {
+    pub fn acknowledge(&mut self, message: SentMessage) {
         (self.in_flight, self.backfilled) = (self.in_flight - 1, None);
-        self.received = self.received.max(dispatch.upto);
-        if dispatch.sync && dispatch.upto > self.durable {
-            (self.durable, self.ticks_without_progress) = (dispatch.upto, 0);
+        self.received = self.received.max(message.upto);
+        if message.sync && message.upto > self.durable {
+            (self.durable, self.ticks_without_progress) = (message.upto, 0);
         }
     }
 

@@ -18,8 +18,8 @@ use understudy_host::probe;
 use understudy_placement::{Epoch, Position, Roles, Witness, WorkerId};
 
 use crate::entry::Entry;
-use crate::health::Trouble;
-use crate::messages::{PeerTestimony, Request, WitnessTestimony};
+use crate::health::Fault;
+use crate::messages::{PeerLogReport, Request, WitnessLogReport};
 use crate::third_copy::Span;
 use crate::{FileError, FilePath, Machine, Role, SliceCopy};
 
@@ -30,36 +30,37 @@ impl<M: Machine> SliceCopy<M> {
     /// well.
     pub(crate) async fn take_over(&self, roles: Roles) -> Option<()> {
         let node = &self.node;
-        let trouble = node.health.borrow().trouble(roles.acting).filter(|trouble| trouble.stops_commits())?;
+        let fault = node.health.borrow().fault(roles.acting).filter(|fault| fault.stops_commits())?;
         // Without a third worker a lone survivor grants locks on its own word, so it must be known
         // to have stopped.
-        if node.is_leaving() || (self.candidates.is_empty() && trouble != Trouble::Restarted) {
+        if node.is_leaving() || (self.candidates.is_empty() && fault != Fault::Restarted) {
             return None;
         }
         self.follow_third_copies(&roles, None).await;
         let (witness, suspect) = match roles.witness {
             Witness::Worker(witness) => {
-                let asked = node.ask(witness.worker, self.slice.id, Request::Depose(roles));
-                let testimony: Option<WitnessTestimony> =
-                    timeout(node.settings.silence, asked).await.ok()?.ok()?;
+                let asked = node.ask(witness.worker, self.slice.id, Request::Fence(roles));
+                let report: Option<WitnessLogReport> =
+                    timeout(node.settings.heartbeat_timeout, asked).await.ok()?.ok()?;
                 // The witness may share this worker's bad network, so the council must see for itself.
-                (testimony?, trouble.needs_corroboration().then_some(self.peer))
+                (report?, fault.needs_corroboration().then_some(self.peer))
             }
             Witness::Council => (self.ask_witness(&roles).await?, Some(self.peer)),
         };
-        let counted = roles.floor.max(witness.page.last());
-        let on_survivor = roles.floor.max(witness.page.secured);
+        let committed = roles.floor.max(witness.log.last());
+        let on_survivor = roles.floor.max(witness.log.replicated);
         if witness.has_restarted && !self.survivor_has_lost(roles, on_survivor).await {
             probe!("an evicted copy does not go by a restarted witness's word");
             return None;
         }
-        self.follow_third_copies(&roles, Some(counted)).await;
-        self.complete_from(&witness.page, roles.epoch).await;
-        let own =
-            self.holding(&roles).filter(|own| witness.vouched && own.has_all_files && own.last >= counted)?;
+        self.follow_third_copies(&roles, Some(committed)).await;
+        self.complete_from(&witness.log, roles.epoch).await;
+        let own = self
+            .copy_report(&roles)
+            .filter(|own| witness.vouched && own.has_all_files && own.last >= committed)?;
 
         probe!("an evicted copy takes over");
-        let floor = self.lowest_floor(counted, own.last).await;
+        let floor = self.lowest_floor(committed, own.last).await;
         self.serve_alone(roles, floor, on_survivor, suspect).await;
         Some(())
     }
@@ -70,7 +71,7 @@ impl<M: Machine> SliceCopy<M> {
     /// be the survivor's.
     async fn survivor_has_lost(&self, roles: Roles, synced: Position) -> bool {
         let asked = self.node.ask(self.peer, self.slice.id, Request::AskPeer { from: self.node.me, roles });
-        matches!(asked.await, Ok(PeerTestimony::Restarted(survivor)) if survivor.last < synced)
+        matches!(asked.await, Ok(PeerLogReport::Restarted(survivor)) if survivor.last < synced)
     }
 
     /// Asks to be the only current copy, and returns once the council has answered. The peer is
@@ -92,13 +93,13 @@ impl<M: Machine> SliceCopy<M> {
             state.missed.clear(known.max(on_peer).min(state.last), &node.missed_change_budget);
         }
         let health = node.health.borrow().clone();
-        self.watch_outsiders_if_needed(&health);
+        self.watch_outside_candidates_if_needed(&health);
         // The present witness has the record already.
         let witness = self.candidates.keep_or_replace(roles.witness, &health);
-        let claimed = Roles { acting: node.me, standby: None, witness, floor, ..roles };
+        let proposed = Roles { acting: node.me, standby: None, witness, floor, ..roles };
         // A request that fails may still take effect, so until one is answered the copy must stay
         // as it is.
-        while self.submit(claimed, suspect).await.is_err() {
+        while self.submit(proposed, suspect).await.is_err() {
             sleep(node.settings.tick()).await;
         }
     }
@@ -127,7 +128,8 @@ impl<M: Machine> SliceCopy<M> {
 
     async fn follow_third_copy(&self, third: WorkerId, epoch: Epoch) -> Option<()> {
         let (node, slice) = (&self.node, self.slice.id);
-        let asked = timeout(node.settings.silence, node.ask(third, slice, Request::ThirdCopy)).await;
+        let asked =
+            timeout(node.settings.heartbeat_timeout, node.ask(third, slice, Request::ThirdCopy)).await;
         let span: Option<Span> = asked.ok()?.ok()?;
         let span = span?;
         // From here on its silence is noticed, and ends any wait for it.
@@ -181,7 +183,7 @@ impl<M: Machine> SliceCopy<M> {
                 && self.is_intact(&file).await
                 && self.sync_files(std::slice::from_ref(&file)).await.is_ok()
             {
-                self.files.lock().whole.insert(file);
+                self.files.lock().complete.insert(file);
             }
         }
         self.lacking_files().is_empty()

@@ -15,25 +15,25 @@ use tokio::sync::oneshot;
 use understudy_placement::{Member, Position, Roles, SliceId, Witness};
 
 use crate::entry::Entry;
-use crate::messages::{Append, Receipt, Refusal, Session};
-use crate::stream::{Dispatch, Stream};
+use crate::messages::{Ack, Append, Refusal, Session};
+use crate::stream::{SentMessage, Stream};
 use crate::witness::{Note, RecordRequest};
 
 const MESSAGE_BYTES: u64 = 1 << 20;
 /// New writes wait while the entries that some copy still needs come to more than this.
-const CROWDED_BYTES: u64 = 32 << 20;
+const MAX_TAIL_BYTES: u64 = 32 << 20;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Gate {
-    Open,
+pub enum Phase {
+    Normal,
     /// The marks stand still until the joiner has passed them.
     Promoting,
     /// Nothing is appended, and what has been is left to count.
     HandingBack,
     /// The marks stand still until the epoch changes.
-    Asked,
-    /// As `Asked`, and nothing is appended.
-    AskedToHandBack,
+    AwaitingEpoch,
+    /// As `AwaitingEpoch`, and nothing is appended.
+    AwaitingHandback,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -72,12 +72,12 @@ pub struct Follower {
 
 /// An index that only rises, and those who wait for it to. Dropping it fails them.
 #[derive(Debug, Default)]
-pub struct Mark {
+pub struct Watermark {
     pub index: u64,
     waiting: BTreeMap<u64, Vec<oneshot::Sender<()>>>,
 }
 
-impl Mark {
+impl Watermark {
     /// `None` if the mark is there already.
     pub fn wait_for(&mut self, index: u64) -> Option<oneshot::Receiver<()>> {
         (index > self.index).then(|| {
@@ -98,17 +98,17 @@ impl Mark {
 }
 
 #[derive(Debug)]
-pub struct Tenure {
+pub struct PrimaryState {
     /// The position of the blank entry, which also names the tenure.
-    pub opening: Position,
-    pub gate: Gate,
+    pub noop: Position,
+    pub phase: Phase,
     pub follower: Option<Follower>,
     pub witness: Stream,
-    pub received: Mark,
-    pub secured: Position,
-    pub counted: Mark,
+    pub received: Watermark,
+    pub replicated: Position,
+    pub committed: Watermark,
     /// Everything that has ever counted is at or below this position.
-    counted_position: Position,
+    committed_position: Position,
     pub redundancy: Redundancy,
     /// The slice can have a third worker, so an evicted copy may depose this one. Without a
     /// standby, an entry is then received only once it counts, or a lock could be granted that the
@@ -123,9 +123,9 @@ pub struct Tenure {
     announced: u64,
     announcement_due: bool,
     /// The entries up to here are to be synced without delay.
-    pub urgent: u64,
+    pub sync_upto: u64,
     /// And those up to here are to be sent without delay. Later ones wait for company.
-    pub wanted: u64,
+    pub send_upto: u64,
     /// The last entry that names new files.
     pub files_named_at: u64,
     last: Position,
@@ -135,31 +135,31 @@ pub struct Tenure {
     attempts: u64,
 }
 
-impl Tenure {
+impl PrimaryState {
     /// A standby named in `roles` has the same log as this copy, durably. The opening entry must come next.
-    /// Whatever counted in earlier tenures is at or below `counted`.
-    pub fn begin(roles: &Roles, last: Position, durable: Position, counted: Position) -> Tenure {
+    /// Whatever counted in earlier tenures is at or below `committed`.
+    pub fn begin(roles: &Roles, last: Position, durable: Position, committed: Position) -> PrimaryState {
         // Attempts are numbered from the epoch, so that no receipt for an earlier tenure is taken for this one.
         let attempts = roles.epoch.0 << 32;
         let standby =
             |member| Follower { member, joining: None, stream: Stream::after(last.index, attempts) };
-        Tenure {
-            opening: Position { epoch: roles.epoch, index: last.index + 1 },
-            gate: Gate::Open,
+        PrimaryState {
+            noop: Position { epoch: roles.epoch, index: last.index + 1 },
+            phase: Phase::Normal,
             follower: roles.standby.map(standby),
             witness: Stream::after(0, attempts + 1),
-            received: Mark::default(),
-            secured: durable,
-            counted: Mark::default(),
-            counted_position: counted,
+            received: Watermark::default(),
+            replicated: durable,
+            committed: Watermark::default(),
+            committed_position: committed,
             redundancy: if roles.standby.is_some() { Redundancy::Standby } else { Redundancy::Awaited },
             may_be_taken_over: false,
             may_write_to_one_disk: false,
             third_copy_abandoned: false,
             announced: 0,
             announcement_due: false,
-            urgent: last.index + 1,
-            wanted: 0,
+            sync_upto: last.index + 1,
+            send_upto: 0,
             files_named_at: 0,
             last,
             tail: VecDeque::new(),
@@ -170,9 +170,9 @@ impl Tenure {
 
     /// Carries the tenure into a new epoch.
     pub fn continue_under(&mut self, roles: &Roles) {
-        (self.gate, self.may_write_to_one_disk) = (Gate::Open, false);
+        (self.phase, self.may_write_to_one_disk) = (Phase::Normal, false);
         self.third_copy_abandoned &= roles.standby.is_none();
-        self.witness = Stream::after(self.counted.index, self.new_attempt());
+        self.witness = Stream::after(self.committed.index, self.new_attempt());
         let attempt = self.new_attempt();
         self.follower.take_if(|follower| follower.joining.is_none() && roles.standby.is_none());
         if let Some(follower) = &mut self.follower {
@@ -206,53 +206,53 @@ impl Tenure {
     }
 
     pub fn is_established(&self) -> bool {
-        self.secured >= self.opening
+        self.replicated >= self.noop
     }
 
     pub fn takes_entries(&self) -> bool {
-        !matches!(self.gate, Gate::HandingBack | Gate::AskedToHandBack)
+        !matches!(self.phase, Phase::HandingBack | Phase::AwaitingHandback)
     }
 
-    pub fn is_crowded(&self) -> bool {
-        self.tail_bytes > CROWDED_BYTES
+    pub fn is_congested(&self) -> bool {
+        self.tail_bytes > MAX_TAIL_BYTES
     }
 
     pub fn has_drained(&self) -> bool {
-        self.counted.index == self.last.index
+        self.committed.index == self.last.index
     }
 
     /// No copy will ask again for an entry up to here, or for a file because such an entry names it.
     pub fn released(&self) -> u64 {
         // That an entry has counted shows that the third worker, if there is one, has it too.
-        self.secured
+        self.replicated
             .index
-            .min(self.counted.index)
+            .min(self.committed.index)
             .min(self.follower.as_ref().map_or(u64::MAX, |follower| follower.stream.received))
     }
 
     /// The floor for a new witness. With one copy it must not rise above what has counted, because
     /// the evicted copy can get no further than that from the old witness's record.
     pub fn floor(&self) -> Position {
-        if self.standby().is_some() { self.secured } else { self.counted_position }
+        if self.standby().is_some() { self.replicated } else { self.committed_position }
     }
 
     /// Moves the marks, given how far this copy's own log is durable.
     pub fn advance(&mut self, durable: u64) {
-        if !matches!(self.gate, Gate::Open | Gate::HandingBack) {
+        if !matches!(self.phase, Phase::Normal | Phase::HandingBack) {
             return;
         }
         let standby = self.standby().map(|standby| &standby.stream);
-        let secured = durable.min(standby.map_or(u64::MAX, |stream| stream.durable));
+        let replicated = durable.min(standby.map_or(u64::MAX, |stream| stream.durable));
         let received = standby.map(|stream| stream.received);
-        if secured > self.secured.index && secured >= self.opening.index {
-            self.secured = self.position_at(secured);
+        if replicated > self.replicated.index && replicated >= self.noop.index {
+            self.replicated = self.position_at(replicated);
         }
-        let counted = self.secured.index.min(self.witness.durable);
-        if self.is_established() && counted > self.counted.index {
-            self.counted_position = self.position_at(counted);
-            self.counted.raise(counted);
+        let committed = self.replicated.index.min(self.witness.durable);
+        if self.is_established() && committed > self.committed.index {
+            self.committed_position = self.position_at(committed);
+            self.committed.raise(committed);
         }
-        let alone = if self.may_be_taken_over { self.counted.index } else { self.last.index };
+        let alone = if self.may_be_taken_over { self.committed.index } else { self.last.index };
         self.received.raise(received.unwrap_or(alone));
         let released = self.released();
         while let Some(entry) = self.tail.pop_front_if(|entry| entry.position.index <= released) {
@@ -261,8 +261,8 @@ impl Tenure {
     }
 
     /// The planted bug: counts what only this copy is known to have synced.
-    pub fn count_too_soon(&mut self, durable: u64) {
-        self.counted.raise(durable);
+    pub fn commit_too_soon(&mut self, durable: u64) {
+        self.committed.raise(durable);
     }
 
     fn position_at(&self, index: u64) -> Position {
@@ -284,8 +284,8 @@ impl Tenure {
         self.follower.as_ref().is_some_and(|Follower { joining, stream, .. }| {
             !matches!(joining, Some((_, Stage::Backlog)))
                 && stream.has_room()
-                && (stream.sent < self.wanted.max(self.urgent)
-                    || stream.sync_requested < self.urgent
+                && (stream.sent < self.send_upto.max(self.sync_upto)
+                    || stream.sync_requested < self.sync_upto
                     || self.announcement_due)
         })
     }
@@ -301,11 +301,11 @@ impl Tenure {
         let stream = &self.witness;
         let may_send = match self.may_send_entries_to(witness) {
             true => stream.has_room(),
-            false => stream.is_idle() && stream.sent < self.secured.index,
+            false => stream.is_idle() && stream.sent < self.replicated.index,
         };
         may_send
             && self.is_established()
-            && stream.sent < self.urgent
+            && stream.sent < self.sync_upto
             && self.redundancy != Redundancy::Awaited
     }
 
@@ -313,15 +313,15 @@ impl Tenure {
         self.owes_follower() || self.owes_witness(roles.witness)
     }
 
-    pub fn next_append(&mut self, slice: SliceId, roles: Roles) -> Option<(Member, Append, Dispatch)> {
+    pub fn next_append(&mut self, slice: SliceId, roles: Roles) -> Option<(Member, Append, SentMessage)> {
         let sent = self.follower.as_ref().filter(|_| self.owes_follower())?.stream.sent;
         let entries = self.entries_after(sent);
         let upto = entries.last().map_or(self.last, |entry| entry.position);
-        (self.announced, self.announcement_due) = (self.secured.index, false);
+        (self.announced, self.announcement_due) = (self.replicated.index, false);
         let Follower { member, joining, stream } = self.follower.as_mut()?;
-        let (session, sync) = (joining.map(|(session, _)| session), stream.sync_requested < self.urgent);
-        let append = Append { slice, roles, session, entries, upto, secured: self.secured, sync };
-        Some((*member, append, stream.dispatch(upto.index, sync)))
+        let (session, sync) = (joining.map(|(session, _)| session), stream.sync_requested < self.sync_upto);
+        let append = Append { slice, roles, session, entries, upto, replicated: self.replicated, sync };
+        Some((*member, append, stream.record_sent(upto.index, sync)))
     }
 
     /// The council, as a witness, is told only positions, and so only once they are secured.
@@ -329,7 +329,7 @@ impl Tenure {
         &mut self,
         slice: SliceId,
         roles: &Roles,
-    ) -> Option<(Note, Option<RecordRequest>, Dispatch)> {
+    ) -> Option<(Note, Option<RecordRequest>, SentMessage)> {
         if !self.owes_witness(roles.witness) {
             return None;
         }
@@ -338,24 +338,25 @@ impl Tenure {
             // A third worker needs every entry. It backfills those that are no longer in memory.
             let entries = self.entries_after(self.witness.sent.max(self.last.index - self.tail.len() as u64));
             let upto = entries.last().map_or(self.last, |entry| entry.position);
-            let note = Note { slice, epoch, secured: self.secured.min(upto), entries, upto: upto.index };
+            let note =
+                Note { slice, epoch, replicated: self.replicated.min(upto), entries, upto: upto.index };
             let record = RecordRequest { survivor, base, upto };
-            return Some((note, Some(record), self.witness.dispatch(upto.index, true)));
+            return Some((note, Some(record), self.witness.record_sent(upto.index, true)));
         }
-        let known = self.witness.sent.max(self.secured.index);
+        let known = self.witness.sent.max(self.replicated.index);
         let entries =
             if self.may_send_entries_to(roles.witness) { self.entries_after(known) } else { Vec::new() };
         let upto = entries.last().map_or(known, |entry| entry.position.index);
-        let note = Note { slice, epoch, secured: self.secured, entries, upto };
-        Some((note, None, self.witness.dispatch(upto, true)))
+        let note = Note { slice, epoch, replicated: self.replicated, entries, upto };
+        Some((note, None, self.witness.record_sent(upto, true)))
     }
 
-    pub fn take_receipt(&mut self, dispatch: Dispatch, receipt: Receipt) {
+    pub fn take_ack(&mut self, message: SentMessage, ack: Ack) {
         let streams =
             self.follower.iter_mut().map(|follower| &mut follower.stream).chain([&mut self.witness]);
-        let Some(stream) = streams.into_iter().find(|stream| stream.owns(dispatch)) else { return };
-        match receipt {
-            Ok(()) => stream.acknowledge(dispatch),
+        let Some(stream) = streams.into_iter().find(|stream| stream.owns(message)) else { return };
+        match ack {
+            Ok(()) => stream.acknowledge(message),
             Err(Refusal::Unwilling) => stream.refused = true,
             Err(refusal) => {
                 self.third_copy_abandoned |= matches!(refusal, Refusal::RecordAbandoned);
@@ -371,13 +372,13 @@ impl Tenure {
     pub fn tick(&mut self) {
         // The follower checkpoints only what it knows to be secured, and on an idle slice no later
         // entry tells it.
-        self.announcement_due = self.follower.is_some() && self.announced < self.secured.index;
-        let (crowded, established) = (self.is_crowded(), self.is_established());
+        self.announcement_due = self.follower.is_some() && self.announced < self.replicated.index;
+        let (congested, established) = (self.is_congested(), self.is_established());
         if let Some(Follower { joining, stream, .. }) = &mut self.follower {
             let in_backlog = matches!(joining, Some((_, Stage::Backlog)));
-            stream.tick(if in_backlog { crowded } else { stream.durable < self.urgent });
+            stream.tick(if in_backlog { congested } else { stream.durable < self.sync_upto });
         }
-        self.witness.tick(established && self.witness.durable < self.urgent.min(self.secured.index));
+        self.witness.tick(established && self.witness.durable < self.sync_upto.min(self.replicated.index));
     }
 }
 
@@ -394,21 +395,21 @@ mod tests {
         let (slice, start, witness) = (SliceId(0), Position::default(), Witness::Worker(member(2)));
         let roles =
             Roles { epoch: Epoch(1), acting: member(0), standby: Some(member(1)), witness, floor: start };
-        let mut tenure = Tenure::begin(&roles, start, start, start);
-        let append = |tenure: &mut Tenure| {
-            tenure.push(Entry::after(tenure.last, roles.epoch, Body::Blank));
-            tenure.urgent = tenure.last.index;
-            tenure.next_append(slice, roles).unwrap().2
+        let mut primary = PrimaryState::begin(&roles, start, start, start);
+        let append = |primary: &mut PrimaryState| {
+            primary.push(Entry::after(primary.last, roles.epoch, Body::Noop));
+            primary.sync_upto = primary.last.index;
+            primary.next_append(slice, roles).unwrap().2
         };
-        let opening = append(&mut tenure);
-        tenure.take_receipt(opening, Ok(()));
-        tenure.advance(1);
+        let noop = append(&mut primary);
+        primary.take_ack(noop, Ok(()));
+        primary.advance(1);
 
-        let naming_files = append(&mut tenure);
-        tenure.files_named_at = 2;
-        assert!(tenure.next_note(slice, &roles).is_none_or(|(note, ..)| note.entries.is_empty()));
-        tenure.take_receipt(naming_files, Ok(()));
-        tenure.advance(1);
-        assert_eq!(tenure.next_note(slice, &roles).unwrap().0.entries.len(), 1);
+        let naming_files = append(&mut primary);
+        primary.files_named_at = 2;
+        assert!(primary.next_note(slice, &roles).is_none_or(|(note, ..)| note.entries.is_empty()));
+        primary.take_ack(naming_files, Ok(()));
+        primary.advance(1);
+        assert_eq!(primary.next_note(slice, &roles).unwrap().0.entries.len(), 1);
     }
 }

@@ -118,7 +118,7 @@ impl<M: Machine> Fallback<M> {
     pub(crate) async fn clean_third_copies(self) {
         let node = &self.node;
         loop {
-            self.rest(node.settings.silence * 2).await;
+            self.sleep_aligned(node.settings.heartbeat_timeout * 2).await;
             let slices: Vec<_> = node.third_copies.lock().records.keys().copied().collect();
             // A worker hears no news of a slice once it is no longer the witness.
             if !slices.is_empty() && node.council.refresh_slices(slices.clone()).await.is_ok() {
@@ -190,9 +190,9 @@ impl Node {
             };
             let entries: Vec<Entry> = if last.index + 1 >= first_in_note {
                 note.entries.iter().skip_while(|entry| !entry.follows(last)).cloned().collect()
-            } else if last.index < note.secured.index {
+            } else if last.index < note.replicated.index {
                 probe!("a third worker backfills a missed-change record");
-                let replay = Request::Replay { after: last, upto: note.secured.index };
+                let replay = Request::Replay { after: last, upto: note.replicated.index };
                 self.ask(survivor.worker, slice, replay).await.map_err(|_| Failure::Transient)?
             } else {
                 // The survivor has yet to sync the missing entries, and will send them again.
@@ -297,8 +297,9 @@ impl Node {
         // whole record will not need it. So a long outage costs the size of what changed, and not
         // that of all its compactions.
         let source = Source { slice, survivor: roles.acting, epoch: roles.epoch };
-        let retained =
-            timeout(self.settings.silence, self.ask_retained(source, stored.clone())).await.ok()??;
+        let retained = timeout(self.settings.heartbeat_timeout, self.ask_retained(source, stored.clone()))
+            .await
+            .ok()??;
         let dropped: Vec<_> = stored.into_iter().filter(|file| !retained.files.contains_key(file)).collect();
         if !dropped.is_empty() {
             sleep(self.settings.tick()).await;

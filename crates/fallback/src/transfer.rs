@@ -19,14 +19,14 @@ use understudy_host::{Disk, probe};
 use understudy_placement::{Member, Roles, SliceId, Witness, WorkerId};
 
 use crate::durable::{Durably, is_full};
-use crate::files::Files;
+use crate::files::FileSet;
 use crate::messages::{Chunk, PullFailure, Request};
 use crate::node::Node;
 use crate::tenure::Redundancy;
 use crate::{DiskFull, FileError, FilePath, Machine, SliceCopy, directory_of};
 
 const CHUNK_BYTES: u64 = 1 << 20;
-const CHUNKS_AT_ONCE: usize = 3;
+const MAX_CONCURRENT_CHUNKS: usize = 3;
 /// A large file is synced as it grows, so that no commit waits for the device behind all of it.
 const SYNC_EVERY_BYTES: u64 = 8 * CHUNK_BYTES;
 pub(crate) const RETRY_DELAY: Duration = Duration::from_millis(20);
@@ -34,9 +34,9 @@ pub(crate) const RETRY_DELAY: Duration = Duration::from_millis(20);
 const SHIPPING_ATTEMPTS: u32 = 50;
 
 /// Only one task at a time writes or deletes a file of a given name.
-struct Busy<'f>(&'f Mutex<Files>, &'f str);
+struct FileLock<'f>(&'f Mutex<FileSet>, &'f str);
 
-impl Drop for Busy<'_> {
+impl Drop for FileLock<'_> {
     fn drop(&mut self) {
         self.0.lock().busy.remove(self.1);
     }
@@ -65,7 +65,7 @@ impl<M: Machine> SliceCopy<M> {
             return Ok(());
         }
         assert!(files.iter().all(|file| self.owns(file)), "{files:?} are not all in the slice's directory");
-        self.files.lock().whole.extend(files.iter().cloned());
+        self.files.lock().complete.extend(files.iter().cloned());
         let (here, there, ()) =
             futures::join!(self.sync_files(files), self.offer(files), self.offer_to_third_worker(files));
         here.and(there)
@@ -73,7 +73,7 @@ impl<M: Machine> SliceCopy<M> {
 
     /// Replaces a damaged or missing file with the other copy's. It must then be opened anew.
     pub async fn repair(&self, file: &str) -> Result<(), FileError> {
-        let _busy = self.monopolise(file).await;
+        let _busy = self.lock_file(file).await;
         self.fetch(self.peer, file, false).await?;
         probe!("a file is repaired from the other copy");
         tracing::warn!("repaired {file} from {}", self.peer);
@@ -111,7 +111,7 @@ impl<M: Machine> SliceCopy<M> {
     /// The other copy, if it follows this one, and whether it is the standby.
     fn follower(&self) -> Option<(Member, bool)> {
         let state = self.state.lock();
-        state.tenure.as_ref()?.follower.as_ref().map(|it| (it.member, it.joining.is_none()))
+        state.primary.as_ref()?.follower.as_ref().map(|it| (it.member, it.joining.is_none()))
     }
 
     /// A copy that is catching up is waited for too, which is what keeps its backlog from growing.
@@ -148,16 +148,16 @@ impl<M: Machine> SliceCopy<M> {
     async fn offer_to_third_worker(&self, files: &[FilePath]) {
         let roles = {
             let state = self.state.lock();
-            let redundancy = state.tenure.as_ref().map(|tenure| tenure.redundancy);
+            let redundancy = state.primary.as_ref().map(|primary| primary.redundancy);
             matches!(redundancy, Some(Redundancy::ThirdCopy { .. })).then_some(state.roles)
         };
         let Some(roles @ Roles { witness: Witness::Worker(third), .. }) = roles else { return };
         let request = Request::Store { survivor: self.node.me, epoch: roles.epoch, files: files.to_vec() };
-        let mut standing = self.standing.subscribe();
+        let mut published = self.published.subscribe();
         tokio::select! {
             biased;
             _ = self.node.ask::<()>(third.worker, self.slice.id, request) => {}
-            () = async { _ = standing.wait_for(|standing| standing.epoch > roles.epoch).await } => {}
+            () = async { _ = published.wait_for(|published| published.epoch > roles.epoch).await } => {}
         }
     }
 
@@ -165,7 +165,7 @@ impl<M: Machine> SliceCopy<M> {
     pub(crate) async fn pull(&self, files: Vec<FilePath>) -> Result<(), PullFailure> {
         files.iter().for_each(|file| self.files.lock().lease(file));
         let fetch = |file: FilePath| async move { self.obtain(&file, false).await };
-        let mut fetching = stream::iter(files).map(fetch).buffer_unordered(CHUNKS_AT_ONCE);
+        let mut fetching = stream::iter(files).map(fetch).buffer_unordered(MAX_CONCURRENT_CHUNKS);
         while let Some(outcome) = fetching.next().await {
             outcome.map_err(|error| match error {
                 FileError::DiskFull(_) => PullFailure::DiskFull,
@@ -184,17 +184,17 @@ impl<M: Machine> SliceCopy<M> {
         }
     }
 
-    async fn monopolise<'f>(&'f self, file: &'f str) -> Busy<'f> {
+    async fn lock_file<'f>(&'f self, file: &'f str) -> FileLock<'f> {
         while !self.files.lock().busy.insert(file.to_owned()) {
             sleep(RETRY_DELAY).await;
         }
-        Busy(&self.files, file)
+        FileLock(&self.files, file)
     }
 
     /// Makes the file whole on this disk, unless it is. In `catching_up`, it counts as progress.
     pub(crate) async fn obtain(&self, file: &str, catching_up: bool) -> Result<(), FileError> {
-        let _busy = self.monopolise(file).await;
-        if self.files.lock().whole.contains(file) || self.adopt(file, catching_up).await? {
+        let _busy = self.lock_file(file).await;
+        if self.files.lock().complete.contains(file) || self.adopt(file, catching_up).await? {
             return Ok(());
         }
         self.fetch(self.peer, file, catching_up).await
@@ -202,8 +202,8 @@ impl<M: Machine> SliceCopy<M> {
 
     /// Makes the file whole on this disk, unless it is, from the record that a third worker stores.
     pub(crate) async fn obtain_from(&self, third: WorkerId, file: &str) -> Result<(), FileError> {
-        let _busy = self.monopolise(file).await;
-        if self.is_whole(file) { Ok(()) } else { self.fetch(third, file, false).await }
+        let _busy = self.lock_file(file).await;
+        if self.is_complete(file) { Ok(()) } else { self.fetch(third, file, false).await }
     }
 
     /// Takes a file that was already on the disk, but that the recovered state did not name, if it is right.
@@ -219,9 +219,9 @@ impl<M: Machine> SliceCopy<M> {
         }
         probe!("a file found on the disk is kept");
         self.sync_files(&[file.to_owned()]).await?;
-        self.files.lock().whole.insert(file.to_owned());
+        self.files.lock().complete.insert(file.to_owned());
         if catching_up {
-            self.meter.lock().advance(bytes);
+            self.progress.lock().advance(bytes);
         }
         Ok(true)
     }
@@ -234,7 +234,7 @@ impl<M: Machine> SliceCopy<M> {
         let _pinned = self.pin(vec![partial.clone()]);
         let progress = |length| {
             if catching_up {
-                self.meter.lock().advance(length);
+                self.progress.lock().advance(length);
             }
         };
         self.node.download(source, self.slice.id, file, &partial, progress).await?;
@@ -247,12 +247,12 @@ impl<M: Machine> SliceCopy<M> {
             tracing::warn!("{file} is damaged on {}, which has the only current copy", self.peer);
             if self.is_intact(file).await {
                 self.sync_files(&[file.to_owned()]).await?;
-                self.files.lock().whole.insert(file.to_owned());
+                self.files.lock().complete.insert(file.to_owned());
                 return Ok(());
             }
         }
         self.node.publish(&partial, file).await?;
-        self.files.lock().whole.insert(file.to_owned());
+        self.files.lock().complete.insert(file.to_owned());
         Ok(())
     }
 
@@ -261,8 +261,8 @@ impl<M: Machine> SliceCopy<M> {
         self.node.host.compute(move || M::is_intact(&context, &file)).await
     }
 
-    pub(crate) fn is_whole(&self, file: &str) -> bool {
-        self.files.lock().whole.contains(file)
+    pub(crate) fn is_complete(&self, file: &str) -> bool {
+        self.files.lock().complete.contains(file)
     }
 
     pub(crate) async fn checksum(&self, file: FilePath) -> Option<u32> {
@@ -287,7 +287,7 @@ impl<M: Machine> SliceCopy<M> {
 
     /// Those of the files that are whole here.
     pub(crate) async fn sizes_by_name(&self, mut files: Vec<FilePath>) -> BTreeMap<FilePath, u64> {
-        files.retain(|file| self.is_whole(file));
+        files.retain(|file| self.is_complete(file));
         let disk = self.node.host.disk.clone();
         let sized =
             move |file: FilePath| disk.open(&file).and_then(|it| it.size()).ok().map(|size| (file, size));
@@ -317,7 +317,7 @@ impl Node {
         let first = read(0).await?;
         let offsets = (CHUNK_BYTES..first.1.file_bytes).step_by(CHUNK_BYTES as usize);
         let mut chunks =
-            stream::iter([Ok(first)]).chain(stream::iter(offsets).map(read).buffered(CHUNKS_AT_ONCE));
+            stream::iter([Ok(first)]).chain(stream::iter(offsets).map(read).buffered(MAX_CONCURRENT_CHUNKS));
 
         let target = host.disk.create(target).map_err(failed)?;
         while let Some(chunk) = chunks.next().await {

@@ -11,7 +11,7 @@ use understudy_placement::{Position, SliceId};
 
 use crate::checkpoint::{self, Checkpoint};
 use crate::entry::Body;
-use crate::log::{self, FileName, Record, Serial};
+use crate::log::{self, FileName, Lsn, Record};
 use crate::{Machine, SliceCopy};
 
 impl<M: Machine> SliceCopy<M> {
@@ -46,7 +46,7 @@ fn rebuild<M: Machine>(
 ) -> Option<(M, Bytes, Position)> {
     let is_kept = |position: Position| position.epoch <= keep.epoch && position.index <= keep.index;
     let (mut machine, mut last, replay_from) = match disk.read(&checkpoint::path_of(slice)).ok()? {
-        None => (M::new(context, slice), Position::default(), Serial::default()),
+        None => (M::new(context, slice), Position::default(), Lsn::default()),
         Some(sealed) => {
             let Checkpoint { position, replay_from, snapshot, .. } = codec::unseal(&sealed).ok()?;
             (M::restore(context, slice, snapshot).ok().filter(|_| is_kept(position))?, position, replay_from)
@@ -54,9 +54,9 @@ fn rebuild<M: Machine>(
     };
     for &file in files {
         let contents = disk.read(&file.path()).ok()?.unwrap_or_default();
-        for (serial, record) in log::batches(&contents, file).flat_map(|batch| batch.records()) {
+        for (lsn, record) in log::batches(&contents, file).flat_map(|batch| batch.records()) {
             let Record::Entry { slice: written, entry, .. } = record else { continue };
-            if written != slice || serial < replay_from || !entry.follows(last) {
+            if written != slice || lsn < replay_from || !entry.follows(last) {
                 continue;
             }
             if !is_kept(entry.position) {

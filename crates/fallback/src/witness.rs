@@ -24,7 +24,7 @@ pub struct Note {
     pub slice: SliceId,
     pub epoch: Epoch,
     /// Durable on every current copy.
-    pub secured: Position,
+    pub replicated: Position,
     pub entries: Vec<Entry>,
     /// How far this note and the earlier ones reach.
     pub upto: u64,
@@ -43,37 +43,37 @@ pub struct RecordRequest {
 
 /// What a witness knows of one slice.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Page {
+pub struct WitnessedLog {
     epoch: Epoch,
-    pub secured: Position,
-    /// The entries that follow `secured`.
+    pub replicated: Position,
+    /// The entries that follow `replicated`.
     pub tail: VecDeque<Entry>,
     /// The incarnation that took the last note, unless damage may have swallowed a later one.
     kept_by: Option<Incarnation>,
 }
 
-impl Page {
+impl WitnessedLog {
     /// Every entry that counted under this witness is at or below this position.
     pub fn last(&self) -> Position {
-        self.tail.back().map_or(self.secured, |entry| entry.position)
+        self.tail.back().map_or(self.replicated, |entry| entry.position)
     }
 }
 
 /// Everything that a worker can testify to.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Book {
+pub struct WitnessState {
     /// The incarnations whose notes this disk holds intact, oldest first.
     incarnations: VecDeque<Incarnation>,
     /// The copies of incarnations before this one may have had more than the disk shows.
     undamaged_since: Incarnation,
-    pages: BTreeMap<SliceId, Page>,
+    logs: BTreeMap<SliceId, WitnessedLog>,
     /// For each slice, the last epoch in which testimony was given. A restart closes those epochs anyway,
     /// because a note is addressed to one incarnation.
     #[serde(skip)]
     closed: BTreeMap<SliceId, Epoch>,
 }
 
-impl Book {
+impl WitnessState {
     pub fn begin(&mut self, incarnation: Incarnation) {
         self.incarnations.push_back(incarnation);
         if self.incarnations.len() > INCARNATIONS_REMEMBERED {
@@ -88,7 +88,7 @@ impl Book {
     /// Recovery has skipped part of the log. A later note makes up for that, for its own slice.
     pub fn notes_were_lost(&mut self) {
         self.incarnations.clear();
-        self.pages.values_mut().for_each(|page| page.kept_by = None);
+        self.logs.values_mut().for_each(|log| log.kept_by = None);
     }
 
     pub fn copies_were_damaged(&mut self, writer: Incarnation) {
@@ -97,7 +97,7 @@ impl Book {
 
     pub fn vouches_as_witness(&self, slice: SliceId, appointed: Incarnation) -> bool {
         self.incarnations.contains(&appointed)
-            || self.pages.get(&slice).is_some_and(|page| page.kept_by == Some(appointed))
+            || self.logs.get(&slice).is_some_and(|log| log.kept_by == Some(appointed))
     }
 
     /// An incarnation that never ran has nothing to forget.
@@ -108,35 +108,35 @@ impl Book {
 
     pub fn is_open(&self, slice: SliceId, epoch: Epoch) -> bool {
         self.closed.get(&slice).is_none_or(|closed| epoch > *closed)
-            && self.pages.get(&slice).is_none_or(|page| epoch >= page.epoch)
+            && self.logs.get(&slice).is_none_or(|log| epoch >= log.epoch)
     }
 
     /// False if an earlier note is missing.
     pub fn take(&mut self, note: &Note, taken_by: Incarnation) -> bool {
-        let page = self.pages.entry(note.slice).or_default();
-        if note.epoch > page.epoch {
-            *page = Page { epoch: note.epoch, secured: note.secured, ..Page::default() };
+        let log = self.logs.entry(note.slice).or_default();
+        if note.epoch > log.epoch {
+            *log = WitnessedLog { epoch: note.epoch, replicated: note.replicated, ..WitnessedLog::default() };
         }
-        page.secured = page.secured.max(note.secured);
-        while page.tail.front().is_some_and(|entry| entry.position.index <= page.secured.index) {
-            page.tail.pop_front();
+        log.replicated = log.replicated.max(note.replicated);
+        while log.tail.front().is_some_and(|entry| entry.position.index <= log.replicated.index) {
+            log.tail.pop_front();
         }
         for entry in &note.entries {
-            if entry.follows(page.last()) {
-                page.tail.push_back(entry.clone());
+            if entry.follows(log.last()) {
+                log.tail.push_back(entry.clone());
             }
         }
-        let complete = page.last().index >= note.upto;
-        page.kept_by = if complete { Some(taken_by) } else { page.kept_by };
+        let complete = log.last().index >= note.upto;
+        log.kept_by = if complete { Some(taken_by) } else { log.kept_by };
         complete
     }
 
     /// Also closes the epoch. Otherwise a primary that is alive but out of the asker's reach could go on to
     /// count an entry that the asker acknowledged before it lost its disk.
-    pub fn testify(&mut self, slice: SliceId, epoch: Epoch) -> Page {
+    pub fn report_log(&mut self, slice: SliceId, epoch: Epoch) -> WitnessedLog {
         let closed = self.closed.entry(slice).or_default();
         *closed = epoch.max(*closed);
-        self.pages.get(&slice).cloned().unwrap_or_default()
+        self.logs.get(&slice).cloned().unwrap_or_default()
     }
 }
 
@@ -148,41 +148,44 @@ mod tests {
     const SLICE: SliceId = SliceId(3);
     const ME: Incarnation = Incarnation(1);
 
-    fn note(epoch: u64, secured: u64, entries: std::ops::RangeInclusive<u64>) -> Note {
+    fn note(epoch: u64, replicated: u64, entries: std::ops::RangeInclusive<u64>) -> Note {
         let epoch = Epoch(epoch);
         let at = |index| Position { epoch, index };
         let upto = *entries.end();
-        let entries = entries.map(|index| Entry::after(at(index - 1), epoch, Body::Blank)).collect();
-        Note { slice: SLICE, epoch, secured: at(secured), entries, upto }
+        let entries = entries.map(|index| Entry::after(at(index - 1), epoch, Body::Noop)).collect();
+        Note { slice: SLICE, epoch, replicated: at(replicated), entries, upto }
     }
 
     #[test]
     fn keeps_only_what_the_copies_may_lack() {
-        let mut book = Book::default();
-        assert!(book.take(&note(1, 4, 5..=7), ME));
-        assert!(book.take(&note(1, 6, 8..=9), ME));
-        assert!(!book.take(&note(1, 6, 12..=12), ME), "entries 10 and 11 were lost on the way");
-        let page = book.testify(SLICE, Epoch(1));
-        assert_eq!((page.secured.index, page.tail.len(), page.last().index), (6, 3, 9));
+        let mut witness_state = WitnessState::default();
+        assert!(witness_state.take(&note(1, 4, 5..=7), ME));
+        assert!(witness_state.take(&note(1, 6, 8..=9), ME));
+        assert!(!witness_state.take(&note(1, 6, 12..=12), ME), "entries 10 and 11 were lost on the way");
+        let log = witness_state.report_log(SLICE, Epoch(1));
+        assert_eq!((log.replicated.index, log.tail.len(), log.last().index), (6, 3, 9));
     }
 
     #[test]
     fn after_damage_it_vouches_only_for_slices_with_a_later_note() {
-        let mut book = Book::default();
-        book.begin(ME);
-        book.take(&note(1, 4, 5..=7), ME);
-        book.notes_were_lost();
-        assert!(!book.vouches_as_witness(SLICE, ME));
-        book.take(&note(1, 8, 9..=9), ME);
-        assert!(book.vouches_as_witness(SLICE, ME) && !book.vouches_as_witness(SLICE.next(), ME));
+        let mut witness_state = WitnessState::default();
+        witness_state.begin(ME);
+        witness_state.take(&note(1, 4, 5..=7), ME);
+        witness_state.notes_were_lost();
+        assert!(!witness_state.vouches_as_witness(SLICE, ME));
+        witness_state.take(&note(1, 8, 9..=9), ME);
+        assert!(
+            witness_state.vouches_as_witness(SLICE, ME)
+                && !witness_state.vouches_as_witness(SLICE.next(), ME)
+        );
     }
 
     #[test]
-    fn nothing_more_counts_in_an_epoch_once_testimony_is_given() {
-        let mut book = Book::default();
-        book.take(&note(2, 4, 5..=5), ME);
-        assert!(!book.is_open(SLICE, Epoch(1)) && book.is_open(SLICE, Epoch(2)));
-        book.testify(SLICE, Epoch(2));
-        assert!(!book.is_open(SLICE, Epoch(2)) && book.is_open(SLICE, Epoch(3)));
+    fn nothing_more_commits_in_an_epoch_once_its_log_is_reported() {
+        let mut witness_state = WitnessState::default();
+        witness_state.take(&note(2, 4, 5..=5), ME);
+        assert!(!witness_state.is_open(SLICE, Epoch(1)) && witness_state.is_open(SLICE, Epoch(2)));
+        witness_state.report_log(SLICE, Epoch(2));
+        assert!(!witness_state.is_open(SLICE, Epoch(2)) && witness_state.is_open(SLICE, Epoch(3)));
     }
 }

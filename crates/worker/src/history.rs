@@ -44,7 +44,7 @@ impl Worker {
     pub(crate) async fn trim_history(self, store: Arc<Store>, undo_budget: u64) {
         let (mut samples, mut horizon) = (TimestampSamples::default(), Timestamp::default());
         loop {
-            self.fallback.doze(POLL_INTERVAL).await;
+            self.fallback.sleep_aligned_or_idle(POLL_INTERVAL).await;
             horizon = horizon.max(self.council.horizon());
             self.advance_horizon(horizon);
             if store.has_dropped_files() {

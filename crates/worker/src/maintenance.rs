@@ -42,7 +42,7 @@ impl Worker {
             let job;
             (job, maintenance) = self.host.compute_over(parts, choose).await;
             let Some(job) = job else {
-                self.fallback.doze(POLL_INTERVAL).await;
+                self.fallback.sleep_aligned_or_idle(POLL_INTERVAL).await;
                 continue;
             };
             if let Err(error) = self.run_job(&copy, job).await {

@@ -17,39 +17,39 @@ use tokio::time::{Instant, sleep};
 use understudy_host::{File, Host, probe};
 use understudy_placement::SliceId;
 
-use super::format::{DIRECTORY, FileName, Record, Serial};
+use super::format::{DIRECTORY, FileName, Lsn, Record};
 use crate::durable::Durably;
 
-const SMALLEST_FILE_BYTES: u64 = 64 << 10;
+const MIN_FILE_BYTES: u64 = 64 << 10;
 const FILES_PER_LOG: u64 = 8;
 const GROWTH: u64 = 4;
 /// A file that is half full this soon is followed by a larger one.
-const QUICKLY: Duration = Duration::from_secs(10);
+const FAST_FILL_TIME: Duration = Duration::from_secs(10);
 /// Zeros are synced in pieces, so that no commit waits for the device behind a whole file of them.
 const ZEROS_BYTES: u64 = 512 << 10;
 
 /// For each slice with entries in a stretch of the log, the last record and the highest index.
 #[derive(Clone, Debug, Default)]
-pub struct Contents(BTreeMap<SliceId, (Serial, u64)>);
+pub struct Contents(BTreeMap<SliceId, (Lsn, u64)>);
 
 impl Contents {
-    pub fn add(&mut self, serial: Serial, record: &Record) {
+    pub fn add(&mut self, lsn: Lsn, record: &Record) {
         if let Some((slice, [.., entry])) = record.entries() {
-            self.extend_to(slice, serial, entry.position.index);
+            self.extend_to(slice, lsn, entry.position.index);
         }
     }
 
-    fn extend_to(&mut self, slice: SliceId, serial: Serial, index: u64) {
+    fn extend_to(&mut self, slice: SliceId, lsn: Lsn, index: u64) {
         let known = self.0.entry(slice).or_default();
-        *known = (serial, index.max(known.1));
+        *known = (lsn, index.max(known.1));
     }
 
     pub fn slices(&self) -> impl Iterator<Item = SliceId> {
         self.0.keys().copied()
     }
 
-    pub fn has_record_from(&self, slice: SliceId, serial: Serial) -> bool {
-        self.0.get(&slice).is_some_and(|(last, _)| *last >= serial)
+    pub fn has_record_from(&self, slice: SliceId, lsn: Lsn) -> bool {
+        self.0.get(&slice).is_some_and(|(last, _)| *last >= lsn)
     }
 
     pub fn has_entry_after(&self, slice: SliceId, index: u64) -> bool {
@@ -71,7 +71,7 @@ struct Writable {
 
 pub struct LogFiles {
     host: Host,
-    largest_bytes: u64,
+    max_file_bytes: u64,
     /// Only files that this incarnation made are reused: a crash may have left an older one with two names.
     first_own: u64,
     state: Mutex<State>,
@@ -91,12 +91,12 @@ struct State {
 impl LogFiles {
     /// Starts file `number` after the `sealed` ones: nothing is ever written behind a torn batch.
     pub async fn open(host: Host, log_bytes: u64, sealed: Vec<LogFile>, number: u64) -> io::Result<LogFiles> {
-        let largest_bytes = log_bytes / FILES_PER_LOG;
-        let active = prewrite(&host, number, SMALLEST_FILE_BYTES.min(largest_bytes)).await?;
+        let max_file_bytes = log_bytes / FILES_PER_LOG;
+        let active = prewrite(&host, number, MIN_FILE_BYTES.min(max_file_bytes)).await?;
         let (sealed, spares) = (sealed.into(), VecDeque::new());
         Ok(LogFiles {
             host,
-            largest_bytes,
+            max_file_bytes,
             first_own: number,
             state: Mutex::new(State { sealed, active, written: 0, active_since: Instant::now(), spares }),
             numbering: tokio::sync::Mutex::new(number + 1),
@@ -116,10 +116,7 @@ impl LogFiles {
         let (offset, active) = (state.written, &mut state.active.described);
         state.written += bytes;
         active.bytes = active.bytes.max(state.written);
-        contents
-            .0
-            .iter()
-            .for_each(|(slice, (serial, index))| active.contents.extend_to(*slice, *serial, *index));
+        contents.0.iter().for_each(|(slice, (lsn, index))| active.contents.extend_to(*slice, *lsn, *index));
         if state.written > active.bytes / 2 && state.spares.is_empty() {
             self.spare_wanted.notify_one();
         }
@@ -147,9 +144,9 @@ impl LogFiles {
     fn spare_bytes(&self) -> Option<u64> {
         let state = self.state.lock();
         let bytes = state.active.described.bytes;
-        let growth = if state.active_since.elapsed() < QUICKLY { GROWTH } else { 1 };
+        let growth = if state.active_since.elapsed() < FAST_FILL_TIME { GROWTH } else { 1 };
         (state.spares.is_empty() && state.written > bytes / 2)
-            .then(|| (bytes * growth).min(self.largest_bytes))
+            .then(|| (bytes * growth).min(self.max_file_bytes))
     }
 
     /// The files that are no longer written, oldest first.
@@ -181,7 +178,7 @@ impl LogFiles {
         };
         let mut reused = Vec::new();
         for old in trimmed {
-            if old.name.number >= self.first_own && old.bytes == self.largest_bytes && reused.len() < room {
+            if old.name.number >= self.first_own && old.bytes == self.max_file_bytes && reused.len() < room {
                 probe!("a log file is reused");
                 let name = new_name(&self.host, *number);
                 *number += 1;

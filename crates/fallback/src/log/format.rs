@@ -13,7 +13,7 @@ use understudy_placement::{Incarnation, Position, SliceId, WorkerId};
 use crate::entry::Entry;
 use crate::missed_changes::MissedChanges;
 use crate::third_copy::StoredRecord;
-use crate::witness::{Book, Note};
+use crate::witness::{Note, WitnessState};
 
 pub const DIRECTORY: &str = "log";
 
@@ -23,7 +23,7 @@ const CHECKED_FROM: usize = 8 + 4;
 
 /// Orders all the records that a worker ever writes. Each incarnation numbers its own from 1.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct Serial {
+pub struct Lsn {
     pub incarnation: Incarnation,
     pub number: u64,
 }
@@ -72,7 +72,7 @@ pub struct Summary {
     pub worker: WorkerId,
     /// Files with lower numbers have been trimmed, though a power cut may bring some back.
     pub first_file: u64,
-    pub book: Book,
+    pub witness_state: WitnessState,
     pub third_copies: BTreeMap<SliceId, StoredRecord>,
 }
 
@@ -94,7 +94,7 @@ impl FileName {
 }
 
 /// Fills in the header of `batch`, which is room for one and then the records.
-pub fn frame(mut batch: Vec<u8>, file: FileName, first: Serial) -> Bytes {
+pub fn frame(mut batch: Vec<u8>, file: FileName, first: Lsn) -> Bytes {
     let length = u32::try_from(batch.len() - HEADER_BYTES).expect("back pressure keeps a batch small");
     batch[..8].copy_from_slice(&file.marker.to_le_bytes());
     batch[12..16].copy_from_slice(&length.to_le_bytes());
@@ -116,7 +116,7 @@ fn checksum_of(batch: &[u8]) -> u32 {
 /// A batch whose checksum matched.
 pub struct Batch<'f> {
     pub offset: usize,
-    pub first: Serial,
+    pub first: Lsn,
     pub framed: &'f [u8],
 }
 
@@ -126,17 +126,17 @@ impl<'f> Batch<'f> {
         let half = |at: usize| u32::from_le_bytes(header[at..at + 4].try_into().expect("four bytes"));
         let word = |at: usize| u64::from_le_bytes(header[at..at + 8].try_into().expect("eight bytes"));
         let framed = contents.get(offset..offset + HEADER_BYTES + half(12) as usize)?;
-        let first = Serial { incarnation: Incarnation(word(16)), number: word(24) };
+        let first = Lsn { incarnation: Incarnation(word(16)), number: word(24) };
         (checksum_of(framed) == half(8)).then_some(Batch { offset, first, framed })
     }
 
-    pub fn records(&self) -> impl Iterator<Item = (Serial, Record)> + use<'f> {
+    pub fn records(&self) -> impl Iterator<Item = (Lsn, Record)> + use<'f> {
         let (mut rest, mut next) = (&self.framed[HEADER_BYTES..], self.first);
         std::iter::from_fn(move || {
-            let (record, serial);
-            ((record, rest), serial) = (postcard::take_from_bytes(rest).ok()?, next);
+            let (record, lsn);
+            ((record, rest), lsn) = (postcard::take_from_bytes(rest).ok()?, next);
             next.number += 1;
-            Some((serial, record))
+            Some((lsn, record))
         })
     }
 }
@@ -164,7 +164,7 @@ mod tests {
     const FILE: FileName = FileName { number: 7, marker: 0x0123_4567_89ab_cdef };
 
     fn three_batches(file: FileName) -> Vec<u8> {
-        let batch = |number| frame(vec![9; HEADER_BYTES + 20], file, Serial { number, ..Serial::default() });
+        let batch = |number| frame(vec![9; HEADER_BYTES + 20], file, Lsn { number, ..Lsn::default() });
         [batch(1), batch(2), batch(3)].concat()
     }
 

@@ -18,48 +18,48 @@ use understudy_placement::{Incarnation, SliceId};
 
 use crate::durable::is_full;
 pub use files::{Contents, LogFile, LogFiles};
-pub use format::{Batch, DIRECTORY, FileName, HEADER_BYTES, Record, Serial, Summary, batches};
+pub use format::{Batch, DIRECTORY, FileName, HEADER_BYTES, Lsn, Record, Summary, batches};
 
-const SLOW: Duration = Duration::from_millis(100);
+const SLOW_SYNC: Duration = Duration::from_millis(100);
 /// How long a slow sync is held against the disk.
-const SLOWNESS_REMEMBERED: Duration = Duration::from_secs(10);
+const SLOW_SYNC_MEMORY: Duration = Duration::from_secs(10);
 /// And for how long peers hear of it. This is shorter, so that when all disks recover together, the first worker
 /// to forget its own slowness does not blame the others for theirs.
-const SLOWNESS_REPORTED: Duration = Duration::from_secs(3);
+const SLOW_SYNC_REPORT_TIME: Duration = Duration::from_secs(3);
 const FULL_DISK_RETRY: Duration = Duration::from_millis(100);
 
 pub struct Log {
     host: Host,
     pub files: LogFiles,
     buffer: Mutex<Buffer>,
-    hurried: Notify,
+    sync_requested: Notify,
     /// The number of the last record that is durable.
     durable: watch::Sender<u64>,
-    pace: Mutex<Pace>,
+    sync_times: Mutex<SyncTimes>,
 }
 
 struct Buffer {
     bytes: Vec<u8>,
     contents: Contents,
-    first: Serial,
-    next: Serial,
+    first: Lsn,
+    next: Lsn,
 }
 
 impl Buffer {
-    fn starting_at(first: Serial) -> Buffer {
+    fn starting_at(first: Lsn) -> Buffer {
         Buffer { bytes: vec![0; format::HEADER_BYTES], contents: Contents::default(), first, next: first }
     }
 }
 
 #[derive(Default)]
-struct Pace {
+struct SyncTimes {
     /// Of the sync under way. It is counted in waits, so that a pause of the process is not blamed on the disk.
     waited: Duration,
     /// How long each of the recent slow syncs took, and when it ended.
     slow: Vec<(Duration, Instant)>,
 }
 
-impl Pace {
+impl SyncTimes {
     fn slowest_within(&self, period: Duration) -> Duration {
         let recent = self.slow.iter().filter(|(_, ended)| ended.elapsed() < period);
         recent.map(|(took, _)| *took).fold(self.waited, Duration::max)
@@ -71,38 +71,38 @@ impl Log {
         Log {
             host,
             files,
-            buffer: Mutex::new(Buffer::starting_at(Serial { incarnation, number: 1 })),
-            hurried: Notify::new(),
+            buffer: Mutex::new(Buffer::starting_at(Lsn { incarnation, number: 1 })),
+            sync_requested: Notify::new(),
             durable: watch::Sender::new(0),
-            pace: Mutex::default(),
+            sync_times: Mutex::default(),
         }
     }
 
     /// Gives the record's number.
     pub fn append(&self, record: &Record) -> u64 {
         let buffer = &mut *self.buffer.lock();
-        let serial = buffer.next;
+        let lsn = buffer.next;
         postcard::to_io(record, &mut buffer.bytes).expect("writing to memory cannot fail");
-        buffer.contents.add(serial, record);
+        buffer.contents.add(lsn, record);
         buffer.next.number += 1;
-        serial.number
+        lsn.number
     }
 
     /// Above every record appended so far, and at or below every later one.
-    pub fn next_serial(&self) -> Serial {
+    pub fn next_lsn(&self) -> Lsn {
         self.buffer.lock().next
     }
 
     /// Starts to make the records up to this one durable.
-    pub fn hurry(&self, record: u64) {
+    pub fn request_sync(&self, record: u64) {
         if record >= self.buffer.lock().first.number {
-            self.hurried.notify_one();
+            self.sync_requested.notify_one();
         }
     }
 
     /// Hurries at once, whether or not the result is awaited.
     pub fn sync(&self, record: u64) -> impl Future<Output = ()> + Send + use<> {
-        self.hurry(record);
+        self.request_sync(record);
         let mut durable = self.durable.subscribe();
         async move {
             if durable.wait_for(|durable| *durable >= record).await.is_err() {
@@ -113,23 +113,23 @@ impl Log {
 
     /// Makes every record that has been appended durable.
     pub fn sync_all(&self) -> impl Future<Output = ()> + Send + use<> {
-        self.sync(self.next_serial().number - 1)
+        self.sync(self.next_lsn().number - 1)
     }
 
     /// The longest that a sync has lately taken, or is taking.
-    pub fn slowness(&self) -> Duration {
-        self.pace.lock().slowest_within(SLOWNESS_REMEMBERED)
+    pub fn sync_latency(&self) -> Duration {
+        self.sync_times.lock().slowest_within(SLOW_SYNC_MEMORY)
     }
 
-    pub fn slowness_to_report(&self) -> Duration {
-        self.pace.lock().slowest_within(SLOWNESS_REPORTED)
+    pub fn sync_latency_to_report(&self) -> Duration {
+        self.sync_times.lock().slowest_within(SLOW_SYNC_REPORT_TIME)
     }
 
     /// Runs for the life of the process. Each slice with entries in a batch is told the number of the batch's
     /// last record before anyone who waits in [`Log::sync`] is.
     pub async fn write_batches(&self, synced: impl Fn(SliceId, u64)) {
         loop {
-            self.hurried.notified().await;
+            self.sync_requested.notified().await;
             let Some(batch) = self.take_batch() else { continue };
             let (name, file, offset) = self.files.allocate(batch.bytes.len() as u64, &batch.contents);
             self.timed(self.write(&*file, offset, format::frame(batch.bytes, name, batch.first))).await;
@@ -158,14 +158,14 @@ impl Log {
 
     async fn timed(&self, sync: impl Future<Output = ()>) {
         let mut sync = pin!(sync);
-        while timeout(SLOW, &mut sync).await.is_err() {
-            self.pace.lock().waited += SLOW;
+        while timeout(SLOW_SYNC, &mut sync).await.is_err() {
+            self.sync_times.lock().waited += SLOW_SYNC;
         }
-        let mut pace = self.pace.lock();
-        let took = std::mem::take(&mut pace.waited);
-        if took >= SLOW {
-            pace.slow.retain(|(_, ended)| ended.elapsed() < SLOWNESS_REMEMBERED);
-            pace.slow.push((took, Instant::now()));
+        let mut sync_times = self.sync_times.lock();
+        let took = std::mem::take(&mut sync_times.waited);
+        if took >= SLOW_SYNC {
+            sync_times.slow.retain(|(_, ended)| ended.elapsed() < SLOW_SYNC_MEMORY);
+            sync_times.slow.push((took, Instant::now()));
         }
     }
 }

@@ -339,7 +339,7 @@ fn full_disks_refuse_new_writes_by_name_and_evict_nobody_until_they_have_room() 
         set_all(DiskFaults { capacity_bytes: 0, ..DiskFaults::default() });
         sleep(seconds(30)).await;
         let primary = system.copies(SliceId(0))[0].clone();
-        assert_eq!(primary.room().await, Err(DiskFull(A)));
+        assert_eq!(primary.wait_for_room().await, Err(DiskFull(A)));
         assert_eq!(primary.fail_over_from(DiskFull(A)).await, Err(DiskFull(A)));
         assert!(system.layout.workers().all(|worker| system.worker(worker).unwrap().status().failovers == 0));
         set_all(DiskFaults::default());
@@ -383,7 +383,7 @@ fn a_deposed_primary_cannot_confirm() {
         system.world.isolate(A);
         sleep(seconds(3)).await;
         assert_eq!(*deposed.role().borrow(), Role::Acting, "it has heard nothing");
-        let confirming = tokio::spawn(async move { deposed.confirm().await });
+        let confirming = tokio::spawn(async move { deposed.confirm_primary().await });
         sleep(seconds(1)).await;
         system.world.heal();
         assert!(confirming.await.unwrap().is_err());

@@ -154,8 +154,8 @@ impl System {
     }
 
     async fn write_once(&self, host: &Host, copy: &SliceCopy<Ledger>) -> Option<()> {
-        copy.reach(Epoch::default()).await;
-        copy.room().await.ok()?;
+        copy.wait_for_epoch(Epoch::default()).await;
+        copy.wait_for_room().await.ok()?;
         let number = host.random();
         let file = number.is_multiple_of(8).then(|| format!("{}/{number:x}", directory_of(copy.slice())));
         let _pinned = copy.pin(file.iter().cloned().collect());
@@ -171,9 +171,9 @@ impl System {
         };
         if number.is_multiple_of(5) {
             copy.received(ticket).await.ok()?;
-            copy.counted_eventually(ticket).await.ok()?;
+            copy.committed_eventually(ticket).await.ok()?;
         }
-        copy.counted(ticket).await.ok()?;
+        copy.committed(ticket).await.ok()?;
 
         let mut counted = self.counted.lock();
         let counted = counted.entry(copy.slice()).or_default();

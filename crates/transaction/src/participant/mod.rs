@@ -186,7 +186,7 @@ impl Participant {
     async fn slice_request(&self, slice: SliceId, epoch: Epoch) -> Result<SliceRequest<'_>> {
         let try_other_copy = TransactionError::TryOtherCopy { slice, worker: self.0.member.worker };
         let copy = self.0.fallback.copy(slice).ok_or(try_other_copy)?;
-        copy.reach(epoch).await;
+        copy.wait_for_epoch(epoch).await;
         Ok(SliceRequest { participant: self, copy, slice, epoch })
     }
 

@@ -45,7 +45,12 @@ impl Participant {
         let check_interval = (CHECK_INTERVAL_PER_WORKER * workers).saturating_sub(SWEEP_EVERY);
         for sweep in 0_u64.. {
             let fallback = &self.0.fallback;
-            if seen.is_empty() { fallback.doze(SWEEP_EVERY) } else { fallback.rest(SWEEP_EVERY) }.await;
+            if seen.is_empty() {
+                fallback.sleep_aligned_or_idle(SWEEP_EVERY)
+            } else {
+                fallback.sleep_aligned(SWEEP_EVERY)
+            }
+            .await;
             let seen_before = std::mem::take(&mut seen);
             let mut by_gateway = BTreeMap::<GatewayId, Vec<OrphanCandidate>>::new();
             for copy in self.0.fallback.copies() {
@@ -169,7 +174,7 @@ impl SliceRequest<'_> {
         } else {
             probe!("transaction: a prepared orphan is aborted");
             // Had it committed and been forgotten, a copy that is still acting would have logged that.
-            self.replicated(self.copy.confirm()).await?;
+            self.replicated(self.copy.confirm_primary()).await?;
             self.resolve_if_acting(transaction, Outcome::Aborted);
             if !self.primary()?.transactions.is_over(transaction) {
                 return Err(self.try_other_copy());

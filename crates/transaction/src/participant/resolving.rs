@@ -55,7 +55,7 @@ impl SliceRequest<'_> {
             };
             blocked.wait(until).await;
         };
-        self.replicated(self.copy.counted_eventually(ticket)).await
+        self.replicated(self.copy.committed_eventually(ticket)).await
     }
 
     /// If this copy is no longer acting, its successor finds the transaction and settles it.

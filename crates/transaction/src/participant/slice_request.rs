@@ -115,12 +115,12 @@ impl<'p> SliceRequest<'p> {
     }
 
     pub async fn counted(&self, ticket: Ticket) -> Result<()> {
-        self.replicated(self.copy.counted(ticket)).await
+        self.replicated(self.copy.committed(ticket)).await
     }
 
     /// Waits until the log can take new rows.
     pub async fn room(&self) -> Result<()> {
-        self.with_timeout(self.copy.room()).await?.map_err(|full| TransactionError::DiskFull(full.0))
+        self.with_timeout(self.copy.wait_for_room()).await?.map_err(|full| TransactionError::DiskFull(full.0))
     }
 
     /// Fails a large write early enough that small ones never find the disk full.
