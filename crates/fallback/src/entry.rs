@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use understudy_host::codec;
 use understudy_placement::{Epoch, Position};
 
-use crate::{FilePath, Machine};
+use crate::machine::{FilePath, Machine};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Entry {

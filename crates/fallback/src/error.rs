@@ -5,7 +5,7 @@ use std::io;
 use understudy_council::CouncilError;
 use understudy_placement::{SliceId, WorkerId};
 
-use crate::FilePath;
+use crate::machine::FilePath;
 
 /// The caller should ask again under a newer map. An entry that was being awaited may still take effect.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]

@@ -3,15 +3,15 @@
 use understudy_host::codec::{self, exercise};
 use understudy_placement::SliceId;
 
-use crate::Machine;
-use crate::checkpoint::Checkpoint;
 use crate::entry::Entry;
 use crate::log::{self, Batch, FileName};
+use crate::machine::Machine;
 use crate::messages::{
     Ack, Admission, Chunk, Heartbeat, HeartbeatReply, PeerLogReport, ReplicationRequest, Request, Retained,
     WitnessLogReport,
 };
-use crate::third_copy::Span;
+use crate::recovery::checkpoint::Checkpoint;
+use crate::witness::third_copy::Span;
 
 pub fn messages(bytes: &[u8]) {
     exercise::<Heartbeat>(bytes);

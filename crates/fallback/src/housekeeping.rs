@@ -9,8 +9,13 @@ use tokio::time::sleep;
 use understudy_host::probe;
 use understudy_placement::{Position, SliceId};
 
+use crate::copy::SliceCopy;
+use crate::copy::local::LocalCopies;
+use crate::files::{compare, sweep};
 use crate::log::{LogFile, Lsn};
-use crate::{Fallback, Machine, SliceCopy};
+use crate::machine::{Machine, Role};
+use crate::recovery::checkpoint;
+use crate::third_worker;
 
 /// Every start adds a file, however little is written.
 const MAX_REPLAYED_FILES: usize = 24;
@@ -19,101 +24,97 @@ fn bytes(files: &[LogFile]) -> u64 {
     files.iter().map(|file| file.bytes).sum()
 }
 
-impl<M: Machine> Fallback<M> {
-    pub(crate) async fn sweep_files(self) {
-        loop {
-            self.sleep_aligned(self.node.settings.heartbeat_timeout * 2).await;
-            for copy in self.copies() {
-                copy.forget_old_comparisons();
-                copy.sweep().await;
+pub(crate) async fn sweep_files<M: Machine>(local: LocalCopies<M>) {
+    loop {
+        local.node.sleep_aligned(local.node.settings.heartbeat_timeout * 2).await;
+        for copy in local.copies() {
+            compare::forget_old_comparisons(copy);
+            sweep::sweep(copy).await;
+        }
+    }
+}
+
+/// If recovery found damage, everything is written afresh once the copies are current again.
+pub(crate) async fn trim_log<M: Machine>(local: LocalCopies<M>, mut damaged: bool) {
+    loop {
+        // While it is written to, a whole period passes between rounds, however long the last one took.
+        let period = local.node.settings.heartbeat_timeout;
+        if local.node.is_idle() { local.node.sleep_aligned(period) } else { sleep(period) }.await;
+        let sealed = local.node.log.files.sealed();
+        let rewrite = damaged && local.copies().all(|copy| *copy.role.borrow() != Role::Stale);
+        if sealed.is_empty() && !rewrite {
+            continue;
+        }
+        let replayed = &sealed[checkpointed_files(&local, &sealed).await..];
+        if rewrite || bytes(replayed) > local.node.settings.log_bytes || replayed.len() > MAX_REPLAYED_FILES {
+            let complete = write_checkpoints(&local, replayed, rewrite).await;
+            damaged &= !(rewrite && complete);
+        }
+        // The newest is spared, for a peer that has just failed and whose record is yet to begin.
+        let spared = usize::from(!rewrite).min(sealed.len());
+        let checkpointed = checkpointed_files(&local, &sealed[..sealed.len() - spared]).await;
+        let unneeded = before_missed_changes(&local, &sealed[..checkpointed]);
+        if let Some(last) = sealed[..unneeded].last() {
+            probe!("the log is trimmed");
+            local.node.log_summary(last.name.number + 1).await;
+            if let Err(error) = local.node.log.files.trim(last.name.number + 1).await {
+                tracing::warn!(%error, "cannot trim the log");
             }
         }
     }
+}
 
-    /// If recovery found damage, everything is written afresh once the copies are current again.
-    pub(crate) async fn trim_log(self, mut damaged: bool) {
-        loop {
-            // While it is written to, a whole period passes between rounds, however long the last one took.
-            let period = self.node.settings.heartbeat_timeout;
-            if self.node.is_idle() { self.sleep_aligned(period) } else { sleep(period) }.await;
-            let sealed = self.node.log.files.sealed();
-            let rewrite = damaged && self.status().serving;
-            if sealed.is_empty() && !rewrite {
-                continue;
-            }
-            let replayed = &sealed[self.checkpointed_files(&sealed).await..];
-            if rewrite
-                || bytes(replayed) > self.node.settings.log_bytes
-                || replayed.len() > MAX_REPLAYED_FILES
-            {
-                let complete = self.checkpoint(replayed, rewrite).await;
-                damaged &= !(rewrite && complete);
-            }
-            // The newest is spared, for a peer that has just failed and whose record is yet to begin.
-            let spared = usize::from(!rewrite).min(sealed.len());
-            let checkpointed = self.checkpointed_files(&sealed[..sealed.len() - spared]).await;
-            let unneeded = self.before_missed_changes(&sealed[..checkpointed]);
-            if let Some(last) = sealed[..unneeded].last() {
-                probe!("the log is trimmed");
-                self.node.log_summary(last.name.number + 1).await;
-                if let Err(error) = self.node.log.files.trim(last.name.number + 1).await {
-                    tracing::warn!(%error, "cannot trim the log");
-                }
-            }
+/// How many of the oldest files recovery no longer needs.
+async fn checkpointed_files<M: Machine>(local: &LocalCopies<M>, files: &[LogFile]) -> usize {
+    let mut replay_from: BTreeMap<SliceId, Lsn> = BTreeMap::new();
+    for copy in local.copies() {
+        replay_from.insert(copy.slice(), *copy.checkpointed.lock().await);
+    }
+    let is_replayed =
+        |file: &LogFile| replay_from.iter().any(|(slice, from)| file.contents.has_record_from(*slice, *from));
+    files.iter().position(is_replayed).unwrap_or(files.len())
+}
+
+/// Checkpoints the slices that need `files`, or all. False if any could not be written.
+async fn write_checkpoints<M: Machine>(local: &LocalCopies<M>, files: &[LogFile], all: bool) -> bool {
+    // A copy that cannot learn whether its last entries will stay holds the log for as long as
+    // a record could.
+    let force = bytes(files) > local.node.settings.log_bytes + local.node.missed_change_budget.limit;
+    let mut complete = true;
+    for copy in local.copies() {
+        let from = *copy.checkpointed.lock().await;
+        if all || files.iter().any(|file| file.contents.has_record_from(copy.slice(), from)) {
+            complete &= checkpoint::checkpoint(copy, force).await.unwrap_or_else(|error| {
+                tracing::warn!(slice = %copy.slice(), %error, "cannot write a checkpoint");
+                false
+            });
         }
     }
+    complete
+}
 
-    /// How many of the oldest files recovery no longer needs.
-    async fn checkpointed_files(&self, files: &[LogFile]) -> usize {
-        let mut replay_from: BTreeMap<SliceId, Lsn> = BTreeMap::new();
-        for copy in self.copies() {
-            replay_from.insert(copy.slice(), *copy.checkpointed.lock().await);
+/// How many of the oldest files no missed-change record needs.
+fn before_missed_changes<M: Machine>(local: &LocalCopies<M>, files: &[LogFile]) -> usize {
+    let own = local.copies().map(|copy| before_record_of(copy, files)).min().unwrap_or(files.len());
+    own.min(before_third_copies(local, files))
+}
+
+fn before_third_copies<M: Machine>(local: &LocalCopies<M>, files: &[LogFile]) -> usize {
+    let copies = &mut *local.node.third_copies.lock();
+    let starts: Vec<_> = copies.records.iter().map(|(slice, record)| (*slice, record.span.after)).collect();
+    let mut unneeded = files.len();
+    for (slice, after) in starts {
+        match first_needed(files, slice, after, local.node.missed_change_budget.limit) {
+            Some(first) => unneeded = unneeded.min(first),
+            None => third_worker::abandon_record(
+                &local.node,
+                copies,
+                slice,
+                "the log that holds it has outgrown the budget",
+            ),
         }
-        let is_replayed = |file: &LogFile| {
-            replay_from.iter().any(|(slice, from)| file.contents.has_record_from(*slice, *from))
-        };
-        files.iter().position(is_replayed).unwrap_or(files.len())
     }
-
-    /// Checkpoints the slices that need `files`, or all. False if any could not be written.
-    async fn checkpoint(&self, files: &[LogFile], all: bool) -> bool {
-        // A copy that cannot learn whether its last entries will stay holds the log for as long as
-        // a record could.
-        let force = bytes(files) > self.node.settings.log_bytes + self.node.missed_change_budget.limit;
-        let mut complete = true;
-        for copy in self.copies() {
-            let from = *copy.checkpointed.lock().await;
-            if all || files.iter().any(|file| file.contents.has_record_from(copy.slice(), from)) {
-                complete &= copy.checkpoint(force).await.unwrap_or_else(|error| {
-                    tracing::warn!(slice = %copy.slice(), %error, "cannot write a checkpoint");
-                    false
-                });
-            }
-        }
-        complete
-    }
-
-    /// How many of the oldest files no missed-change record needs.
-    fn before_missed_changes(&self, files: &[LogFile]) -> usize {
-        let own = self.copies().map(|copy| copy.before_missed_changes(files)).min().unwrap_or(files.len());
-        own.min(self.before_third_copies(files))
-    }
-
-    fn before_third_copies(&self, files: &[LogFile]) -> usize {
-        let copies = &mut *self.node.third_copies.lock();
-        let starts: Vec<_> =
-            copies.records.iter().map(|(slice, record)| (*slice, record.span.after)).collect();
-        let mut unneeded = files.len();
-        for (slice, after) in starts {
-            match first_needed(files, slice, after, self.node.missed_change_budget.limit) {
-                Some(first) => unneeded = unneeded.min(first),
-                None => {
-                    self.node.abandon_record(copies, slice, "the log that holds it has outgrown the budget")
-                }
-            }
-        }
-        unneeded
-    }
+    unneeded
 }
 
 /// How many of the oldest files hold no entry of the slice past `after`. `None` if the rest exceed
@@ -124,16 +125,14 @@ fn first_needed(files: &[LogFile], slice: SliceId, after: Position, budget: u64)
     (bytes(&files[first..]) <= budget).then_some(first)
 }
 
-impl<M: Machine> SliceCopy<M> {
-    fn before_missed_changes(&self, files: &[LogFile]) -> usize {
-        let (state, budget) = (&mut *self.state.lock(), &self.node.missed_change_budget);
-        // A last copy that has restarted will need its record again as soon as it is confirmed.
-        let is_alone = state.roles.acting.worker == self.node.me.worker && state.roles.standby.is_none();
-        let Some(base) = state.missed.base().filter(|_| is_alone) else { return files.len() };
-        first_needed(files, self.slice.id, base, budget.limit).unwrap_or_else(|| {
-            state.missed.abandon(budget);
-            self.propagate(state);
-            files.len()
-        })
-    }
+fn before_record_of<M: Machine>(copy: &SliceCopy<M>, files: &[LogFile]) -> usize {
+    let (state, budget) = (&mut *copy.state.lock(), &copy.node.missed_change_budget);
+    // A last copy that has restarted will need its record again as soon as it is confirmed.
+    let is_alone = state.roles.acting.worker == copy.node.me.worker && state.roles.standby.is_none();
+    let Some(base) = state.missed.base().filter(|_| is_alone) else { return files.len() };
+    first_needed(files, copy.slice.id, base, budget.limit).unwrap_or_else(|| {
+        state.missed.abandon(budget);
+        copy.propagate(state);
+        files.len()
+    })
 }

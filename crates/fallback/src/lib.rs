@@ -13,59 +13,40 @@
 //! | a file | `transfer`, `files` |
 //! | the disk being freed | `housekeeping`, `checkpoint` |
 
-mod access;
-mod backlog;
 mod catch_up;
-mod checkpoint;
-mod claim;
-mod compare;
 mod copy;
-mod disk_space;
-mod drain;
 mod durable;
 mod entry;
 mod error;
 mod failover;
 mod files;
 pub mod fuzzing;
-mod health;
 mod housekeeping;
-mod lateness;
-mod levelling;
+mod last_copy;
 mod log;
 mod machine;
 mod messages;
 mod missed_changes;
 mod node;
-mod receiving;
 mod recovery;
-mod requests;
-mod rhythm;
-mod salvage;
-mod scrub;
-mod sending;
+mod replication;
+mod service;
 mod settings;
-mod start;
-mod status;
-mod steward;
-mod stream;
-mod takeover;
-mod tenure;
-mod third_copy;
 mod third_worker;
-mod transfer;
-mod truncation;
 mod witness;
 
-pub use access::{Locked, Primary, Ticket};
-pub use compare::Comparison;
 pub use copy::SliceCopy;
+pub use copy::access::{Locked, Primary, Ticket};
+pub use copy::file_set::Pinned;
 pub use error::{
     CompareError, DiskFull, DrainError, FileError, NotCurrent, NotPrimary, SalvageError, StartError,
 };
-pub use files::Pinned;
+pub use failover::full_disk::fail_over_from;
+pub use files::compare::{Comparison, compare};
+pub use files::sweep::unswept_files;
+pub use files::transfer::{repair, room_for, ship};
+pub use last_copy::salvage::{Assessment, assess, salvage};
 pub use machine::{FilePath, Machine, MachineError, Role, directory_of};
-pub use salvage::Assessment;
+pub use service::Fallback;
+pub use service::status::{Progress, Status};
 pub use settings::Settings;
-pub use start::Fallback;
-pub use status::{Progress, Status};

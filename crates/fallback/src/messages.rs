@@ -7,9 +7,8 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use understudy_placement::{Epoch, Incarnation, Member, Position, Roles, SliceId};
 
-use crate::FilePath;
-use crate::disk_space::DiskSpace;
 use crate::entry::Entry;
+use crate::machine::FilePath;
 use crate::witness::{Note, RecordRequest, WitnessedLog};
 
 /// On the `Ping` service. The answer is a [`HeartbeatReply`].
@@ -183,4 +182,22 @@ pub struct Chunk {
 pub enum PullFailure {
     DiskFull,
     Other(String),
+}
+
+/// How much of a worker's disk is free.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum DiskSpace {
+    /// Less than the reserve.
+    Full,
+    /// Less than twice the reserve.
+    Low,
+    #[default]
+    Ample,
+}
+
+/// What explains a write that a disk has refused.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct DiskReport {
+    pub space: DiskSpace,
+    pub was_lately_full: bool,
 }

@@ -10,7 +10,8 @@
 //! Past its budget the record is abandoned. That fails nothing: the peer takes a snapshot
 //! instead, and again only the files that it lacks.
 
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 
 use serde::{Deserialize, Serialize};
 use understudy_host::probe;

@@ -61,7 +61,7 @@ impl Worker {
         let built = self.host.compute(move || job.run()).await;
         let built = built.map_err(|error| self.scan_failed(copy.slice(), error))?;
         let _pinned = copy.pin(built.files());
-        copy.ship(&built.files()).await?;
+        understudy_fallback::ship(copy, &built.files()).await?;
         let mut state = copy.primary(Epoch::default())?;
         match state.rows().finish(&built) {
             Some(change) => _ = state.append_lazily(Entry::housekeeping(change)),

@@ -21,17 +21,18 @@ impl Worker {
         current.map(|copy| copy.slice()).collect()
     }
 
-    /// See [`SliceCopy::assess`](understudy_fallback::SliceCopy::assess).
+    /// See [`understudy_fallback::assess`].
     pub async fn assess(&self, slice: SliceId) -> Result<SalvageOffer, SalvageError> {
         let copy = self.fallback.copy(slice).ok_or(SalvageError::NoCopy)?;
-        let assessment = copy.assess().await?;
+        let assessment = understudy_fallback::assess(copy).await?;
         let state = copy.inspect();
         let rows = state.rows().tables().into_iter().map(|table| state.rows().size(table).rows).sum();
         Ok(SalvageOffer { assessment, rows })
     }
 
-    /// See [`SliceCopy::salvage`](understudy_fallback::SliceCopy::salvage).
+    /// See [`understudy_fallback::salvage`].
     pub async fn salvage(&self, agreed: Assessment) -> Result<(), SalvageError> {
-        self.fallback.copy(agreed.slice).ok_or(SalvageError::NoCopy)?.salvage(agreed).await
+        let copy = self.fallback.copy(agreed.slice).ok_or(SalvageError::NoCopy)?;
+        understudy_fallback::salvage(copy, agreed).await
     }
 }

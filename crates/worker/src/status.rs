@@ -40,7 +40,7 @@ impl Worker {
         let mut status = Status { fallback: self.fallback.status(), ..Status::default() };
         let mut open = BTreeSet::new();
         for copy in self.fallback.copies() {
-            for bytes in copy.unswept_files() {
+            for bytes in understudy_fallback::unswept_files(copy) {
                 status.unswept_files += 1;
                 status.unswept_bytes += bytes;
             }
@@ -78,7 +78,7 @@ impl Worker {
     pub async fn compare_copies(&self) -> Vec<(SliceId, Result<Comparison, CompareError>)> {
         let mut comparisons = Vec::new();
         for copy in self.fallback.copies() {
-            match copy.compare().await {
+            match understudy_fallback::compare(copy).await {
                 Err(CompareError::NotPrimary(_)) => {}
                 compared => comparisons.push((copy.slice(), compared)),
             }

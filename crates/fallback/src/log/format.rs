@@ -12,11 +12,10 @@ use understudy_placement::{Incarnation, Position, SliceId, WorkerId};
 
 use crate::entry::Entry;
 use crate::missed_changes::MissedChanges;
-use crate::third_copy::StoredRecord;
+use crate::witness::third_copy::StoredRecord;
 use crate::witness::{Note, WitnessState};
 
 pub const DIRECTORY: &str = "log";
-
 /// Marker, checksum of the rest, length of the records, incarnation, number of the first record.
 pub const HEADER_BYTES: usize = 8 + 4 + 4 + 8 + 8;
 const CHECKED_FROM: usize = 8 + 4;

@@ -17,6 +17,7 @@ use understudy_host::{Host, probe};
 use understudy_placement::{Incarnation, SliceId};
 
 use crate::durable::is_full;
+
 pub use files::{Contents, LogFile, LogFiles};
 pub use format::{Batch, DIRECTORY, FileName, HEADER_BYTES, Lsn, Record, Summary, batches};
 

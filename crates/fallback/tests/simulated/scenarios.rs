@@ -340,7 +340,7 @@ fn full_disks_refuse_new_writes_by_name_and_evict_nobody_until_they_have_room() 
         sleep(seconds(30)).await;
         let primary = system.copies(SliceId(0))[0].clone();
         assert_eq!(primary.wait_for_room().await, Err(DiskFull(A)));
-        assert_eq!(primary.fail_over_from(DiskFull(A)).await, Err(DiskFull(A)));
+        assert_eq!(understudy_fallback::fail_over_from(&primary, DiskFull(A)).await, Err(DiskFull(A)));
         assert!(system.layout.workers().all(|worker| system.worker(worker).unwrap().status().failovers == 0));
         set_all(DiskFaults::default());
         sleep(seconds(1)).await;
@@ -357,9 +357,9 @@ fn a_damaged_file_is_found_by_comparison_and_repaired() {
         let copies = system.copies(SliceId(0));
         let file = copies[1].inspect().files[0].clone();
         system.world.disk(B).flip_bit(&file, 10);
-        assert!(!copies[0].compare().await.unwrap().agrees());
-        copies[1].repair(&file).await.unwrap();
-        assert!(copies[0].compare().await.unwrap().agrees());
+        assert!(!understudy_fallback::compare(&copies[0]).await.unwrap().agrees());
+        understudy_fallback::repair(&copies[1], &file).await.unwrap();
+        assert!(understudy_fallback::compare(&copies[0]).await.unwrap().agrees());
     });
 }
 

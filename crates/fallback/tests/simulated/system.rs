@@ -161,7 +161,7 @@ impl System {
         let _pinned = copy.pin(file.iter().cloned().collect());
         if let Some(file) = &file {
             host.disk.create(file).ok()?.write_at(0, &contents_of(file)).ok()?;
-            copy.ship(std::slice::from_ref(file)).await.ok()?;
+            understudy_fallback::ship(copy, std::slice::from_ref(file)).await.ok()?;
         }
         let line = Line { number, file, padding: vec![7; number as usize % 300].into() };
         let (place, ticket) = {
@@ -263,7 +263,10 @@ impl System {
         sleep(seconds(1)).await;
         for slice in self.slices() {
             let copies = self.copies(slice);
-            assert!(copies[0].compare().await.unwrap().agrees(), "the copies of {slice} differ");
+            assert!(
+                understudy_fallback::compare(&copies[0]).await.unwrap().agrees(),
+                "the copies of {slice} differ"
+            );
             let ledger = copies[0].inspect();
             for (place, number) in &self.counted.lock()[&slice].places {
                 assert_eq!(ledger.numbers.get(*place), Some(number), "{slice} lost an entry that counted");

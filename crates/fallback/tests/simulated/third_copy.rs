@@ -459,12 +459,15 @@ fn salvage_acts_only_on_what_was_agreed_and_overrules_a_newer_disk_that_returns(
             sleep(seconds(3)).await;
             for slice in system.shared() {
                 let copy = system.worker(EVICTED).unwrap().copy(slice).unwrap().clone();
-                let assessment = copy.assess().await.unwrap();
+                let assessment = understudy_fallback::assess(&copy).await.unwrap();
                 assert!(assessment.is_witnessed && assessment.missing_entries() > 0, "{assessment:?}");
                 let hopeful = Assessment { known: assessment.last, ..assessment };
-                assert!(matches!(copy.salvage(hopeful).await, Err(SalvageError::Changed)));
+                assert!(matches!(
+                    understudy_fallback::salvage(&copy, hopeful).await,
+                    Err(SalvageError::Changed)
+                ));
                 system.forget_what_counted(slice);
-                copy.salvage(assessment).await.unwrap();
+                understudy_fallback::salvage(&copy, assessment).await.unwrap();
             }
             system.assert_takes_over(EVICTED).await;
             system.recover().await;

@@ -124,7 +124,7 @@ impl SliceRequest<'_> {
         if files.is_empty() {
             return Ok(());
         }
-        match timeout(SHIPPING_TIMEOUT, self.copy.ship(files)).await {
+        match timeout(SHIPPING_TIMEOUT, understudy_fallback::ship(self.copy, files)).await {
             Ok(Ok(())) => Ok(()),
             Ok(Err(FileError::DiskFull(full))) => Err(TransactionError::DiskFull(full.0)),
             Ok(Err(_)) | Err(_) => Err(self.try_other_copy()),

@@ -158,7 +158,7 @@ impl Participant {
         let Some(copy) = self.0.fallback.copy(slice).cloned() else { return };
         probe!("transaction: a damaged file is met");
         self.spawn_unless_running(BackgroundJob::Repair(path.clone()), |_| async move {
-            match copy.repair(&path).await {
+            match understudy_fallback::repair(&copy, &path).await {
                 Ok(()) => tracing::warn!(path, "replaced a damaged file by the other copy's"),
                 Err(error) => tracing::warn!(path, %error, "cannot yet replace a damaged file"),
             }

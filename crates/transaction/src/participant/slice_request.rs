@@ -125,13 +125,17 @@ impl<'p> SliceRequest<'p> {
 
     /// Fails a large write early enough that small ones never find the disk full.
     pub async fn room_for(&self, bytes: u64) -> Result<()> {
-        self.with_timeout(self.copy.room_for(bytes)).await?.map_err(|full| TransactionError::DiskFull(full.0))
+        self.with_timeout(understudy_fallback::room_for(self.copy, bytes))
+            .await?
+            .map_err(|full| TransactionError::DiskFull(full.0))
     }
 
     /// A write that a full disk has refused is sent again if the slice carries on without that disk.
     pub async fn retry_if_disk_fails_over(&self, written: Result<Answer>) -> Result<Answer> {
         let Err(TransactionError::DiskFull(worker)) = written else { return written };
-        match Box::pin(self.with_timeout(self.copy.fail_over_from(DiskFull(worker)))).await? {
+        match Box::pin(self.with_timeout(understudy_fallback::fail_over_from(self.copy, DiskFull(worker))))
+            .await?
+        {
             Ok(()) => Err(self.try_other_copy()),
             Err(_) => written,
         }

@@ -1,0 +1,120 @@
+//! The acting primary's side of catch-up: admitting a returning copy, and handing out what it missed.
+
+use understudy_host::Disk;
+use understudy_placement::{Epoch, Member, Position, SliceId};
+
+use crate::copy::SliceCopy;
+use crate::copy::primary_state::{Phase, Stage};
+use crate::entry::Entry;
+use crate::files::transfer;
+use crate::log::{self, FileName};
+use crate::machine::{FilePath, Machine, Role};
+use crate::messages::{Admission, Backlog, Retained, Session};
+use crate::missed_changes::MissedChanges;
+use crate::node::Node;
+
+/// Refuses while a promotion may be on its way, because a copy that is admitted may discard its state.
+pub(crate) async fn admit<M: Machine>(
+    copy: &SliceCopy<M>,
+    joiner: Member,
+    last: Option<Position>,
+) -> Option<Admission> {
+    let (node, slice) = (&copy.node, copy.slice.id);
+    node.heard_of(joiner);
+    // The joiner may hold entries that are not yet durable here, and only durable ones can be replayed.
+    let record = copy.state.lock().last_record();
+    node.log.sync(record).await;
+
+    let session = Session(node.host.random());
+    let (roles, joined_at, snapshot, record) = {
+        let state = &mut *copy.state.lock();
+        let primary = state.primary.as_mut().filter(|it| it.phase == Phase::Normal && it.is_established())?;
+        if state.roles.standby.is_some() || node.health.borrow().fault(joiner).is_some() {
+            return None;
+        }
+        if let (Some(last), MissedChanges::Kept { after, bytes }) = (last, state.missed)
+            && (after.index..=primary.replicated.index).contains(&last.index)
+        {
+            primary.admit(joiner, session, primary.replicated.index);
+            let backlog = Backlog::MissedChanges { bytes };
+            return Some(Admission { session, roles: state.roles, joined_at: primary.replicated, backlog });
+        }
+        primary.admit(joiner, session, state.last.index);
+        (state.roles, state.last, state.machine.snapshot(), state.last_record())
+    };
+    // The joiner makes a checkpoint of it, which must hold nothing that a power cut here could
+    // take back.
+    node.log.sync(record).await;
+    let backlog = Backlog::Snapshot(node.host.compute(move || M::encode(snapshot)).await);
+    tracing::info!(%slice, "{} catches up from a snapshot", joiner.worker);
+    Some(Admission { session, roles, joined_at, backlog })
+}
+
+/// False if the session no longer stands.
+pub(crate) fn take_report<M: Machine>(copy: &SliceCopy<M>, session: Session, ready: bool) -> bool {
+    let state = &mut *copy.state.lock();
+    let follower = state.primary.as_mut().and_then(|primary| primary.follower.as_mut());
+    let Some((_, stage)) = follower.and_then(|it| it.joining.as_mut()).filter(|(it, _)| *it == session)
+    else {
+        return false;
+    };
+    *stage = match *stage {
+        Stage::Backlog | Stage::Live if ready => Stage::Ready(state.last.index),
+        Stage::Backlog => Stage::Live,
+        unchanged => unchanged,
+    };
+    copy.request_sync(state);
+    copy.propagate(state);
+    true
+}
+
+/// `None` unless this copy is the acting primary in `epoch`.
+pub(crate) async fn retained_files<M: Machine>(
+    copy: &SliceCopy<M>,
+    epoch: Epoch,
+    files: Vec<FilePath>,
+) -> Option<Retained> {
+    let files = transfer::sizes_by_name(copy, files).await;
+    let state = copy.state.lock();
+    (state.role == Role::Acting && state.roles.epoch == epoch)
+        .then_some(Retained { files, as_of: state.last })
+}
+
+/// The entries that follow `after` in one file of the log, from this worker's copy of the slice
+/// or from the record that it stores as a third worker. None, if that does not lead on from
+/// there.
+pub(crate) async fn missed_changes(node: &Node, slice: SliceId, after: Position, upto: u64) -> Vec<Entry> {
+    let disk = node.host.disk.clone();
+    let files = node.log.files.with_entries_after(slice, after.index);
+    // The log may still hold earlier records of the slice, with tails that were overwritten.
+    let span = node.third_copies.lock().span(slice).cloned();
+    let is_wanted = move |position: Position| {
+        position.index <= upto && span.as_ref().is_none_or(|span| span.contains(position))
+    };
+    let read = move || {
+        let mut stretches = files.into_iter().map(|file| entries_in(&*disk, file, slice, after, &is_wanted));
+        stretches.find(|entries| !entries.is_empty()).unwrap_or_default()
+    };
+    node.host.compute(read).await
+}
+
+fn entries_in(
+    disk: &dyn Disk,
+    file: FileName,
+    wanted: SliceId,
+    mut last: Position,
+    is_wanted: impl Fn(Position) -> bool,
+) -> Vec<Entry> {
+    let contents = disk.read(&file.path()).ok().flatten().unwrap_or_default();
+    let mut entries = Vec::new();
+    for (_, record) in log::batches(&contents, file).flat_map(|batch| batch.records()) {
+        let Some((_, found)) = record.entries().filter(|(slice, _)| *slice == wanted) else { continue };
+        for entry in found {
+            if entry.follows(last) && is_wanted(entry.position) {
+                last = entry.position;
+                entries.push(entry.clone());
+            }
+        }
+    }
+    entries
+}

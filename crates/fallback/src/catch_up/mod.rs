@@ -1,0 +1,219 @@
+//! How a stale copy catches up from the acting primary.
+//!
+//! 1. It joins. From then on the primary keeps the live log for it and ships it every new file, so the
+//!    backlog is fixed, however fast the slice is written.
+//! 2. It brings its machine to the point where it joined: by replaying the missed-change record if its own log
+//!    leads into that, and otherwise from a snapshot. The positions in the entries tell which.
+//! 3. It follows the live log, and meanwhile fetches the files that its state names and its disk lacks.
+//! 4. It reports that it is ready, and waits for the primary to have it promoted.
+//!
+//! Any failure starts it over, and whatever it has logged or fetched by then is kept.
+
+pub mod backlog;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::{StreamExt, TryStreamExt, stream};
+use tokio::time::{sleep, timeout};
+use understudy_host::{Bug, NetworkError, probe};
+use understudy_placement::{Position, Roles};
+
+use crate::copy::{Following, SliceCopy};
+use crate::entry::Entry;
+use crate::error::FileError;
+use crate::files::transfer;
+use crate::last_copy::{restart, takeover};
+use crate::machine::{FilePath, Machine, MachineError, Role};
+use crate::messages::{Admission, Backlog, Request, Session};
+use crate::node::health::{Fault, Health};
+use crate::recovery::checkpoint;
+use crate::replication::receiving;
+
+const FIRST_RETRY: Duration = Duration::from_millis(5);
+const MAX_CONCURRENT_DOWNLOADS: usize = 4;
+
+#[derive(Debug, thiserror::Error)]
+enum CatchUpError {
+    #[error(transparent)]
+    Network(#[from] NetworkError),
+    #[error("the primary cannot take it on yet")]
+    NotAdmitted,
+    #[error("its own disk is full or has stalled")]
+    Unfit,
+    #[error("its worker is being drained")]
+    Leaving,
+    #[error("its log does not lead into the missed-change record")]
+    Diverged,
+    #[error("the primary gave up on it")]
+    Dropped,
+    #[error("cannot restore the snapshot: {0}")]
+    Restore(MachineError),
+    #[error(transparent)]
+    File(#[from] FileError),
+}
+
+/// Makes the copy current whenever it is not, for the life of the process.
+pub(crate) async fn stay_current<M: Machine>(copy: Arc<SliceCopy<M>>) {
+    let (mut role, mut published) = (copy.role(), copy.published.subscribe());
+    while role.wait_for(|role| *role == Role::Stale).await.is_ok() {
+        copy.progress.lock().restart();
+        let (mut delay, mut diverged, mut reported) = (FIRST_RETRY, false, None);
+        while *role.borrow() == Role::Stale {
+            published.mark_unchanged();
+            let recovering = copy.recovering.lock().await;
+            let roles = copy.state.lock().roles;
+            let obstacle = if roles.copies().any(|member| member.worker == copy.node.me.worker) {
+                restart::recover_last_copy(&copy, roles).await.err().map(str::to_owned)
+            } else {
+                let error = catch_up(&copy, roles, diverged).await.err();
+                match error {
+                    Some(CatchUpError::Diverged) => (diverged, delay) = (true, Duration::ZERO),
+                    None => {}
+                    Some(_) => _ = takeover::take_over(&copy, roles).await,
+                }
+                error.map(|error| error.to_string())
+            };
+            drop(recovering);
+            let longest_delay = copy.node.settings.heartbeat_timeout / 4;
+            if let Some(lasting) =
+                obstacle.filter(|it| delay == longest_delay && Some(it) != reported.as_ref())
+            {
+                tracing::warn!(slice = %copy.slice.id, "the copy is not current: {lasting}");
+                reported = Some(lasting);
+            }
+            _ = timeout(delay, published.changed()).await;
+            delay = (delay * 2).clamp(FIRST_RETRY, longest_delay);
+        }
+    }
+}
+
+async fn catch_up<M: Machine>(
+    copy: &Arc<SliceCopy<M>>,
+    roles: Roles,
+    diverged: bool,
+) -> Result<(), CatchUpError> {
+    let node = &copy.node;
+    if node.is_leaving() {
+        return Err(CatchUpError::Leaving);
+    }
+    if node.is_disk_full() || node.log.sync_latency() > node.settings.stall_timeout() {
+        return Err(CatchUpError::Unfit);
+    }
+    let last = {
+        let mut state = copy.state.lock();
+        if state.roles != roles {
+            return Ok(());
+        }
+        state.following = None;
+        state.last
+    };
+    let join = Request::Join { from: node.me, last: Some(last).filter(|_| !diverged) };
+    let mut health = node.health.subscribe();
+    let has_stalled = |health: &Health| health.fault(roles.acting) == Some(Fault::SlowDisk);
+    let admission: Option<Admission> = tokio::select! {
+        biased;
+        admission = node.ask(copy.peer, copy.slice.id, join) => admission?,
+        () = async { _ = health.wait_for(has_stalled).await } => None,
+    };
+    let Admission { session, roles, joined_at, backlog } = admission.ok_or(CatchUpError::NotAdmitted)?;
+    copy.adopt_roles(roles);
+    match backlog {
+        _ if node.host.planted(Bug::ServeBeforeCatchUp) => copy.state.lock().last = joined_at,
+        Backlog::MissedChanges { bytes } => replay_record(copy, last, joined_at, bytes).await?,
+        Backlog::Snapshot(encoded) => restore(copy, encoded, joined_at).await?,
+    }
+    copy.state.lock().following = Some(Following { session, ready: false });
+    let mut role = copy.role();
+    tokio::select! {
+        biased;
+        () = async { _ = role.wait_for(|role| *role != Role::Stale).await } => {
+            tracing::info!(slice = %copy.slice.id, took = ?copy.progress.lock().elapsed(), "caught up");
+            Ok(())
+        }
+        Err(error) = keep_reporting(copy, session) => Err(error),
+        Err(error) = become_ready(copy, session) => Err(error),
+    }
+}
+
+async fn replay_record<M: Machine>(
+    copy: &SliceCopy<M>,
+    mut last: Position,
+    joined_at: Position,
+    bytes: u64,
+) -> Result<(), CatchUpError> {
+    copy.progress.lock().expect(bytes);
+    while last.index < joined_at.index {
+        let request = Request::Replay { after: last, upto: joined_at.index };
+        let entries: Vec<Entry> = copy.node.ask(copy.peer, copy.slice.id, request).await?;
+        last = entries.last().ok_or(CatchUpError::Diverged)?.position;
+        receiving::apply_backlog(copy, &entries, None).await;
+        // The primary replays only what it has synced.
+        copy.state.lock().note_permanent(last);
+        probe!("the missed-change record is replayed");
+    }
+    if copy.state.lock().last == joined_at { Ok(()) } else { Err(CatchUpError::Diverged) }
+}
+
+async fn restore<M: Machine>(
+    copy: &SliceCopy<M>,
+    encoded: Bytes,
+    position: Position,
+) -> Result<(), CatchUpError> {
+    probe!("a copy is replaced from a snapshot");
+    let bytes = encoded.len() as u64;
+    copy.progress.lock().expect(bytes);
+    let (context, slice, snapshot) = (copy.context.clone(), copy.slice.id, encoded.clone());
+    let machine = copy.node.host.compute(move || M::restore(&context, slice, snapshot)).await;
+    checkpoint::install(copy, machine.map_err(CatchUpError::Restore)?, encoded, position).await?;
+    copy.progress.lock().advance(bytes);
+    Ok(())
+}
+
+/// The first report starts the live log. The later ones only ask whether the session still stands.
+async fn keep_reporting<M: Machine>(copy: &SliceCopy<M>, session: Session) -> Result<(), CatchUpError> {
+    loop {
+        send_report(copy, session, false).await?;
+        sleep(copy.node.settings.heartbeat_timeout / 4).await;
+    }
+}
+
+async fn send_report<M: Machine>(
+    copy: &SliceCopy<M>,
+    session: Session,
+    ready: bool,
+) -> Result<(), CatchUpError> {
+    let stands = copy.node.ask(copy.peer, copy.slice.id, Request::Report { session, ready }).await?;
+    if stands { Ok(()) } else { Err(CatchUpError::Dropped) }
+}
+
+async fn become_ready<M: Machine>(copy: &SliceCopy<M>, session: Session) -> Result<(), CatchUpError> {
+    while let Some(lacking) = lacking_or_ready(copy) {
+        let sizes = Request::Sizes(lacking.clone());
+        let sizes: Vec<u64> = copy.node.ask(copy.peer, copy.slice.id, sizes).await?;
+        copy.progress.lock().expect(sizes.iter().sum());
+        let fetch = |file: FilePath| async move {
+            match transfer::obtain(copy, &file, true).await {
+                // Most likely an entry that drops the file is on its way here.
+                Err(FileError::Peer { .. }) => sleep(FIRST_RETRY * 10).await,
+                outcome => outcome?,
+            }
+            Ok::<_, FileError>(())
+        };
+        stream::iter(lacking)
+            .map(fetch)
+            .buffer_unordered(MAX_CONCURRENT_DOWNLOADS)
+            .try_collect::<()>()
+            .await?;
+    }
+    send_report(copy, session, true).await
+}
+
+/// Under one lock, so that no entry can add a file in between.
+fn lacking_or_ready<M: Machine>(copy: &SliceCopy<M>) -> Option<Vec<FilePath>> {
+    let state = &mut *copy.state.lock();
+    let lacking = copy.files.lock().lacking(M::files_of_snapshot(&state.machine.snapshot()));
+    state.following.as_mut()?.ready = lacking.is_empty();
+    Some(lacking).filter(|lacking| !lacking.is_empty())
+}

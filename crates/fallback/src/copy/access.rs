@@ -1,0 +1,261 @@
+//! How requests use a copy: lock it in the role that they need, append, and wait.
+
+use std::ops::{Deref, DerefMut};
+
+use parking_lot::MutexGuard;
+use tokio::sync::watch;
+use tokio::time::timeout;
+use understudy_host::{Bug, codec};
+use understudy_placement::{Epoch, Position, Witness};
+
+use crate::copy::primary_state::{Phase, PrimaryState};
+use crate::copy::{PublishedState, SliceCopy, State};
+use crate::entry::Body;
+use crate::error::{DiskFull, NotCurrent, NotPrimary};
+use crate::machine::{Machine, Role};
+
+/// Names an appended entry, and with it all earlier ones, to wait for.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Ticket {
+    /// The epoch in which the tenure began. In a later tenure, the index may name another entry.
+    primary_since: Epoch,
+    index: u64,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Awaited {
+    Received,
+    Committed,
+    CommittedEventually,
+}
+
+impl<M: Machine> SliceCopy<M> {
+    /// Follows the copy's role. [`Machine::role_changed`] hears of the same changes under the lock.
+    pub fn role(&self) -> watch::Receiver<Role> {
+        self.role.subscribe()
+    }
+
+    /// Waits, briefly, until this copy has heard of `epoch` and any handback under way is over. A request
+    /// may know of a failover before the worker does. Returns at once in the usual case.
+    pub async fn wait_for_epoch(&self, epoch: Epoch) {
+        let reached = |published: &PublishedState| published.epoch >= epoch && !published.handing_back;
+        if !reached(&self.published.borrow()) {
+            _ = timeout(self.node.settings.tick(), self.published.subscribe().wait_for(reached)).await;
+        }
+    }
+
+    /// Locks the copy, if it is current in `epoch` or a later one.
+    pub fn current(&self, epoch: Epoch) -> Result<Locked<'_, M>, NotCurrent> {
+        let (state, host) = (self.state.lock(), &self.node.host);
+        let is_current = state.role != Role::Stale || host.planted(Bug::ServeBeforeCatchUp);
+        let is_recent = state.roles.epoch >= epoch || host.planted(Bug::AcceptOldEpoch);
+        if is_current && is_recent { Ok(Locked(state)) } else { Err(NotCurrent(self.slice.id)) }
+    }
+
+    /// Locks the copy, if it is the acting primary in `epoch` or a later one.
+    pub fn primary(&self, epoch: Epoch) -> Result<Primary<'_, M>, NotPrimary> {
+        let state = self.state.lock();
+        self.node.stall_detector.note_work();
+        if state.roles.epoch >= epoch && state.primary.as_ref().is_some_and(PrimaryState::takes_entries) {
+            Ok(Primary { copy: self, state })
+        } else {
+            Err(NotPrimary(self.slice.id))
+        }
+    }
+
+    /// Locks the copy whatever its role: for statistics and housekeeping, never for an answer.
+    pub fn inspect(&self) -> Locked<'_, M> {
+        Locked(self.state.lock())
+    }
+
+    /// Waits until the standby holds the entry in memory, so that it outlives the loss of either
+    /// copy. Without a standby it waits until the entry counts, if the evicted copy could take
+    /// over.
+    pub async fn received(&self, ticket: Ticket) -> Result<(), NotPrimary> {
+        self.wait(ticket, Awaited::Received).await
+    }
+
+    /// Waits until the entry counts: it is durable on every current copy, and witnessed. Hurries a lazy entry.
+    pub async fn committed(&self, ticket: Ticket) -> Result<(), NotPrimary> {
+        self.wait(ticket, Awaited::Committed).await
+    }
+
+    /// Like [`committed`](Self::committed), but lets a lazy entry wait for a sync that happens anyway.
+    pub async fn committed_eventually(&self, ticket: Ticket) -> Result<(), NotPrimary> {
+        self.wait(ticket, Awaited::CommittedEventually).await
+    }
+
+    /// Lasts through any change of roles in which this copy stays the acting primary.
+    async fn wait(&self, ticket: Ticket, awaited: Awaited) -> Result<(), NotPrimary> {
+        let deposed = NotPrimary(self.slice.id);
+        let waiting = {
+            let state = &mut *self.state.lock();
+            let is_alone = state.roles.standby.is_none();
+            let primary =
+                state.primary.as_mut().filter(|it| it.noop.epoch == ticket.primary_since).ok_or(deposed)?;
+            let watermark =
+                if awaited == Awaited::Received { &mut primary.received } else { &mut primary.committed };
+            let Some(waiting) = watermark.wait_for(ticket.index) else { return Ok(()) };
+            let needs_sync = awaited == Awaited::Committed || (awaited == Awaited::Received && is_alone);
+            if needs_sync && primary.sync_upto < ticket.index {
+                self.request_sync(state);
+                self.propagate(state);
+            } else if awaited == Awaited::Received && primary.send_upto < ticket.index {
+                primary.send_upto = ticket.index;
+                self.propagate(state);
+            }
+            waiting
+        };
+        waiting.await.map_err(|_| deposed)
+    }
+
+    /// Proves that this copy was the acting primary at some moment after the call, and that all that it had
+    /// applied before the call counts.
+    pub async fn confirm_primary(&self) -> Result<(), NotPrimary> {
+        let ticket = self.primary(Epoch::default())?.append_own(Body::Noop);
+        self.committed(ticket).await
+    }
+
+    /// Whether entries wait only for disks: everyone whom they need answers, and nothing hangs on the council.
+    pub fn waits_only_for_disks(&self) -> bool {
+        let (roles, is_open) = {
+            let state = self.state.lock();
+            (state.roles, state.primary.as_ref().is_some_and(|primary| primary.phase == Phase::Normal))
+        };
+        let is_well = |member| self.node.health.borrow().fault(member).is_none();
+        let witness_is_well = match roles.witness {
+            Witness::Worker(member) => is_well(member),
+            // The council is not watched, so only a slow disk here speaks for it.
+            Witness::Council => !self.node.is_responsive(),
+        };
+        is_open && witness_is_well && roles.standby.is_none_or(is_well)
+    }
+
+    /// To be awaited before taking on new writes, though not before finishing old ones. It waits while too
+    /// much of the log has yet to reach the other copy, and fails while a current copy's disk is nearly full.
+    pub async fn wait_for_room(&self) -> Result<(), DiskFull> {
+        let published = *self.published.borrow();
+        if self.node.is_disk_full() {
+            return Err(DiskFull(self.node.me.worker));
+        }
+        if published.has_standby && self.node.health.borrow().is_full(self.peer) {
+            return Err(DiskFull(self.peer));
+        }
+        if published.congested {
+            _ = self.published.subscribe().wait_for(|published| !published.congested).await;
+        }
+        Ok(())
+    }
+}
+
+/// A locked copy. Only state that is not replicated may be changed through it.
+pub struct Locked<'c, M: Machine>(MutexGuard<'c, State<M>>);
+
+impl<M: Machine> Locked<'_, M> {
+    pub fn role(&self) -> Role {
+        self.0.role
+    }
+
+    pub fn epoch(&self) -> Epoch {
+        self.0.roles.epoch
+    }
+
+    /// The last entry that the machine has applied.
+    pub fn position(&self) -> Position {
+        self.0.last
+    }
+}
+
+impl<M: Machine> Deref for Locked<'_, M> {
+    type Target = M;
+
+    fn deref(&self) -> &M {
+        &self.0.machine
+    }
+}
+
+impl<M: Machine> DerefMut for Locked<'_, M> {
+    fn deref_mut(&mut self) -> &mut M {
+        &mut self.0.machine
+    }
+}
+
+/// The locked acting primary: plan against the machine, then append.
+pub struct Primary<'c, M: Machine> {
+    copy: &'c SliceCopy<M>,
+    state: MutexGuard<'c, State<M>>,
+}
+
+impl<M: Machine> Primary<'_, M> {
+    /// Logs the entry, applies it here, and sends it on its way to counting.
+    pub fn append(&mut self, entry: M::Entry) -> Ticket {
+        let body = self.body_of(&entry);
+        let ticket = self.append_own(body);
+        self.state.machine.apply(entry);
+        ticket
+    }
+
+    /// Like [`append`](Self::append), but causes no sync of its own for some milliseconds.
+    pub fn append_lazily(&mut self, entry: M::Entry) -> Ticket {
+        self.state.primary.as_mut().expect("the acting primary has its state").send_upto =
+            self.state.last.index + 1;
+        self.append_quietly(entry)
+    }
+
+    /// Like [`append_lazily`](Self::append_lazily), and causes no message of its own either.
+    pub fn append_quietly(&mut self, entry: M::Entry) -> Ticket {
+        let body = self.body_of(&entry);
+        self.copy.append(&mut self.state, body);
+        self.state.machine.apply(entry);
+        self.copy.propagate(&mut self.state);
+        self.copy.node.appended_lazily.notify_one();
+        self.ticket()
+    }
+
+    pub(crate) fn append_own(&mut self, body: Body) -> Ticket {
+        self.copy.append(&mut self.state, body);
+        self.copy.request_sync(&mut self.state);
+        self.copy.propagate(&mut self.state);
+        self.ticket()
+    }
+
+    fn body_of(&mut self, entry: &M::Entry) -> Body {
+        let named = M::files_of_entry(entry);
+        if !named.is_empty() {
+            let unshipped = self.copy.files.lock().name(named);
+            assert!(unshipped.is_empty(), "an entry names {unshipped:?}, which were not shipped");
+            self.state.primary.as_mut().expect("the acting primary has its state").files_named_at =
+                self.state.last.index + 1;
+        }
+        Body::Machine(codec::encode(entry))
+    }
+
+    /// Covers everything applied so far: what a repeated request waits for.
+    pub fn ticket(&self) -> Ticket {
+        let primary = self.state.primary.as_ref().expect("the acting primary has its state");
+        Ticket { primary_since: primary.noop.epoch, index: self.state.last.index }
+    }
+
+    pub fn epoch(&self) -> Epoch {
+        self.state.roles.epoch
+    }
+
+    /// The last entry that the machine has applied.
+    pub fn position(&self) -> Position {
+        self.state.last
+    }
+}
+
+impl<M: Machine> Deref for Primary<'_, M> {
+    type Target = M;
+
+    fn deref(&self) -> &M {
+        &self.state.machine
+    }
+}
+
+impl<M: Machine> DerefMut for Primary<'_, M> {
+    fn deref_mut(&mut self) -> &mut M {
+        &mut self.state.machine
+    }
+}

@@ -1,0 +1,90 @@
+//! The workers that may witness a slice.
+
+use understudy_placement::{Layout, Slice, Witness, WorkerId};
+
+use crate::node::health::Health;
+
+/// How many workers outside the cluster may be asked to witness.
+const MAX_OUTSIDE_CANDIDATES: usize = 2;
+
+/// The workers that may witness one slice, in order of preference.
+#[derive(Clone, Debug)]
+pub struct Candidates {
+    pub in_cluster: Vec<WorkerId>,
+    pub outside_cluster: Vec<WorkerId>,
+    /// Those that would be lost together with this worker, and so make a poor third worker for it.
+    on_own_machine: Vec<WorkerId>,
+}
+
+impl Candidates {
+    pub fn of(layout: &Layout, slice: &Slice, me: WorkerId, machines: &[u32]) -> Candidates {
+        let members = layout.members(slice.cluster);
+        let holders = [slice.primary, slice.fallback];
+        let mut in_cluster: Vec<_> =
+            members.iter().copied().filter(|member| !holders.contains(member)).collect();
+        let machine = |worker: &WorkerId| machines.get(worker.0 as usize);
+        let apart = |worker: &WorkerId| holders.iter().all(|holder| machine(holder) != machine(worker));
+        // One on a third machine, and then the next member after the fallback, which spreads the
+        // work evenly.
+        in_cluster.sort_by_key(|candidate| (!apart(candidate), candidate.0.wrapping_sub(slice.fallback.0)));
+
+        if in_cluster.is_empty() {
+            // One machine of every cluster may be lost in a power cut, and a pair's outside witness could be among
+            // them. Only the council is sure to be left.
+            return Candidates { in_cluster, outside_cluster: Vec::new(), on_own_machine: Vec::new() };
+        }
+
+        let count = layout.worker_count() as u32;
+        let following = (1..count).map(|step| WorkerId((slice.fallback.0 + step) % count));
+        let outside = following.filter(|worker| !members.contains(worker));
+        let mut outside_cluster: Vec<_> =
+            outside.clone().filter(apart).take(MAX_OUTSIDE_CANDIDATES).collect();
+        if outside_cluster.is_empty() {
+            outside_cluster = outside.take(MAX_OUTSIDE_CANDIDATES).collect();
+        }
+        let mut on_own_machine: Vec<_> = in_cluster.iter().chain(&outside_cluster).copied().collect();
+        // Where they all are, none is worse than another.
+        let has_choice = on_own_machine.iter().any(|worker| machine(worker) != machine(&me));
+        on_own_machine.retain(|worker| has_choice && machine(worker) == machine(&me));
+        Candidates { in_cluster, outside_cluster, on_own_machine }
+    }
+
+    pub fn all(&self) -> impl Iterator<Item = WorkerId> {
+        self.in_cluster.iter().chain(&self.outside_cluster).copied()
+    }
+
+    pub fn shares_own_machine(&self, worker: WorkerId) -> bool {
+        self.on_own_machine.contains(&worker)
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.in_cluster.is_empty() && self.outside_cluster.is_empty()
+    }
+
+    /// The witness of a copy that is `alone` is also its third worker.
+    pub fn best(&self, health: &Health, except: Option<WorkerId>, alone: bool) -> Witness {
+        let fit = self.all().filter(|worker| Some(*worker) != except).filter_map(|worker| health.fit(worker));
+        fit.map(Witness::Worker)
+            .min_by_key(|witness| self.distance(*witness, alone))
+            .unwrap_or(Witness::Council)
+    }
+
+    /// For a copy that is about to serve alone: the present witness's worker, unless another is
+    /// better.
+    pub fn keep_or_replace(&self, present: Witness, health: &Health) -> Witness {
+        let best = self.best(health, None, true);
+        let Witness::Worker(present) = present else { return best };
+        let kept = health.fit(present.worker).map(Witness::Worker);
+        kept.filter(|kept| self.distance(*kept, true) <= self.distance(best, true)).unwrap_or(best)
+    }
+
+    /// A third worker is not replaced merely for being outside the cluster: its successor would
+    /// need the whole record.
+    pub fn distance(&self, witness: Witness, alone: bool) -> u8 {
+        match witness {
+            Witness::Worker(member) if alone => u8::from(self.shares_own_machine(member.worker)),
+            Witness::Worker(member) => u8::from(!self.in_cluster.contains(&member.worker)),
+            Witness::Council => 2,
+        }
+    }
+}

@@ -1,0 +1,326 @@
+//! One worker's copy of one slice: its machine and its log, under one lock.
+//!
+//! An entry is logged and applied in one step, on the acting primary when it is appended and on the other copy
+//! when it arrives. So a machine may hold entries that do not count yet, and some that never will. A copy that
+//! is left holding those is replaced from a snapshot, or rebuilt without them.
+
+pub mod access;
+pub mod candidates;
+pub mod file_set;
+pub mod local;
+pub mod primary_state;
+pub mod progress;
+pub mod stream;
+
+use std::collections::{BTreeSet, VecDeque};
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use parking_lot::Mutex;
+use tokio::sync::watch;
+use tokio::time::Instant;
+use understudy_host::{Bug, probe};
+use understudy_placement::{Epoch, Position, Roles, Slice, SliceId, Witness, WorkerId};
+
+use crate::copy::candidates::Candidates;
+use crate::copy::file_set::{FileSet, Pinned};
+use crate::copy::primary_state::{Phase, PrimaryState, Redundancy, Stage};
+use crate::copy::progress::ProgressMeter;
+use crate::entry::{Body, Entry};
+use crate::log::{Lsn, Record};
+use crate::machine::{FilePath, Machine, Role};
+use crate::messages::Session;
+use crate::missed_changes::MissedChanges;
+use crate::node::Node;
+
+/// This worker's copy of one slice.
+pub struct SliceCopy<M: Machine> {
+    pub(crate) node: Arc<Node>,
+    pub(crate) context: Arc<M::Context>,
+    pub(crate) slice: Slice,
+    pub(crate) peer: WorkerId,
+    pub(crate) candidates: Candidates,
+    pub(crate) state: Mutex<State<M>>,
+    pub(crate) files: Arc<Mutex<FileSet>>,
+    /// The checkpoint on disk covers the records below this. Held while another is written.
+    pub(crate) checkpointed: tokio::sync::Mutex<Lsn>,
+    /// Held for each attempt to make the copy current, so that an operator's does not overlap the
+    /// worker's own.
+    pub(crate) recovering: tokio::sync::Mutex<()>,
+    pub(crate) published: watch::Sender<PublishedState>,
+    pub(crate) role: watch::Sender<Role>,
+    pub(crate) progress: Mutex<ProgressMeter>,
+}
+
+pub struct State<M: Machine> {
+    pub machine: M,
+    pub roles: Roles,
+    pub role: Role,
+    pub last: Position,
+    pub durable: Position,
+    /// No later primary will overwrite the entries up to this index.
+    pub permanent: u64,
+    /// The entries after `durable`, with the numbers of their records in the physical log.
+    unsynced: VecDeque<(u64, Position)>,
+    pub missed: MissedChanges,
+    /// Present exactly while the role is `Acting`.
+    pub primary: Option<PrimaryState>,
+    pub following: Option<Following>,
+    pub saved_snapshots: VecDeque<SavedSnapshot<M>>,
+    last_published: PublishedState,
+}
+
+/// A stale copy's place on the live log.
+#[derive(Clone, Copy, Debug)]
+pub struct Following {
+    pub session: Session,
+    /// It has every file, and like a standby takes no entry before that entry's files.
+    pub ready: bool,
+}
+
+/// What requests wait on, readable without the lock.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct PublishedState {
+    pub epoch: Epoch,
+    pub handing_back: bool,
+    pub congested: bool,
+    pub has_standby: bool,
+    /// The copy is the acting primary, and what it acknowledges is on no other disk.
+    pub on_one_disk: bool,
+    pub awaits_third_worker: bool,
+}
+
+impl<M: Machine> State<M> {
+    /// The record that must be durable for every entry to be.
+    pub fn last_record(&self) -> u64 {
+        self.unsynced.back().map_or(0, |(record, _)| *record)
+    }
+
+    /// The acting primary has said that the log up to `position`, which ends on the same branch, is
+    /// secured.
+    pub fn note_permanent(&mut self, position: Position) {
+        self.permanent = self.permanent.max(position.index.min(self.last.index));
+    }
+
+    /// Takes up a state that a checkpoint has made durable.
+    pub fn install(&mut self, machine: M, position: Position) -> M {
+        assert_eq!(self.role, Role::Stale, "only a stale copy is replaced");
+        (self.last, self.durable, self.permanent) = (position, position, position.index);
+        self.unsynced.clear();
+        std::mem::replace(&mut self.machine, machine)
+    }
+}
+
+impl<M: Machine> SliceCopy<M> {
+    pub(crate) fn new(
+        node: Arc<Node>,
+        context: Arc<M::Context>,
+        candidates: Candidates,
+        recovered: RecoveredCopy<M>,
+    ) -> SliceCopy<M> {
+        let RecoveredCopy { slice, machine, last, missed, checkpointed, files } = recovered;
+        let state = State {
+            machine,
+            roles: Roles::initial(&slice),
+            role: Role::Stale,
+            last,
+            durable: last,
+            permanent: 0,
+            unsynced: VecDeque::new(),
+            missed,
+            primary: None,
+            following: None,
+            saved_snapshots: VecDeque::new(),
+            last_published: PublishedState::default(),
+        };
+        SliceCopy {
+            peer: slice.peer_of(node.me.worker),
+            node,
+            context,
+            slice,
+            candidates,
+            state: Mutex::new(state),
+            files: Arc::new(Mutex::new(FileSet::containing(files))),
+            checkpointed: tokio::sync::Mutex::new(checkpointed),
+            recovering: tokio::sync::Mutex::default(),
+            published: watch::Sender::default(),
+            role: watch::Sender::new(Role::Stale),
+            progress: Mutex::default(),
+        }
+    }
+
+    pub fn slice(&self) -> SliceId {
+        self.slice.id
+    }
+
+    pub(crate) fn adopt_roles(&self, roles: Roles) {
+        self.adopt_roles_locked(&mut self.state.lock(), roles);
+    }
+
+    /// Takes up the role that `roles` give this process, unless newer ones are known.
+    pub(crate) fn adopt_roles_locked(&self, state: &mut State<M>, roles: Roles) {
+        if roles.epoch <= state.roles.epoch {
+            return;
+        }
+        let role = match self.node.me {
+            me if roles.acting == me => Role::Acting,
+            me if roles.standby == Some(me) => Role::Standby,
+            _ => Role::Stale,
+        };
+        let before = std::mem::replace(&mut state.roles, roles);
+        let was = std::mem::replace(&mut state.role, role);
+        if was != Role::Stale && before.standby.is_some() && role == Role::Acting && roles.standby.is_none() {
+            self.node.failovers.fetch_add(1, Relaxed);
+        }
+        roles.copies().for_each(|member| self.node.heard_of(member));
+        if let (Role::Acting, Witness::Worker(witness)) = (role, roles.witness) {
+            self.node.watch(witness.worker);
+            self.node.heard_of(witness);
+        }
+        match (&mut state.primary, role) {
+            (Some(primary), Role::Acting) => {
+                primary.continue_under(&roles);
+                if matches!(self.redundancy(state), Redundancy::ThirdCopy { .. }) {
+                    // A new third worker is given the record now, and not at the next write.
+                    self.append(state, Body::Noop);
+                    self.request_sync(state);
+                }
+            }
+            (None, Role::Acting) => {
+                // A standby that takes over leaves the floor as it was, and any other new primary
+                // sets it.
+                let committed = if was == Role::Standby { state.durable } else { roles.floor };
+                let primary =
+                    state.primary.insert(PrimaryState::begin(&roles, state.last, state.durable, committed));
+                primary.may_be_taken_over = !self.candidates.is_empty();
+                self.append(state, Body::Noop);
+                self.request_sync(state);
+            }
+            _ => state.primary = None,
+        }
+        if role != was {
+            if role == Role::Stale {
+                probe!("a live copy is evicted");
+                tracing::warn!(slice = %self.slice.id, epoch = %roles.epoch, "evicted by {}", self.peer);
+            }
+            state.following = None;
+            state.machine.role_changed(role);
+            self.role.send_replace(role);
+        }
+        self.propagate(state);
+        self.node.review_roles.notify_one();
+    }
+
+    fn redundancy(&self, state: &State<M>) -> Redundancy {
+        let may_write_to_one_disk =
+            state.primary.as_ref().is_some_and(|primary| primary.may_write_to_one_disk);
+        let is_abandoned = state.primary.as_ref().is_some_and(|primary| primary.third_copy_abandoned);
+        match (state.missed.base().filter(|_| !is_abandoned), state.roles.witness) {
+            _ if state.roles.standby.is_some() => Redundancy::Standby,
+            (Some(base), Witness::Worker(_)) => Redundancy::ThirdCopy { base },
+            (Some(_), Witness::Council) if !self.candidates.is_empty() && !may_write_to_one_disk => {
+                Redundancy::Awaited
+            }
+            _ => Redundancy::None,
+        }
+    }
+
+    /// Logs the next entry. The caller applies it.
+    pub(crate) fn log(&self, state: &mut State<M>, entry: Entry) {
+        assert!(entry.follows(state.last), "{:?} does not follow {:?}", entry.position, state.last);
+        state.last = entry.position;
+        let record =
+            self.node.log.append(&Record::Entry { slice: self.slice.id, entry, missed: state.missed });
+        state.unsynced.push_back((record, state.last));
+    }
+
+    /// Writes the next entry, as the acting primary. The caller applies it, and then settles.
+    pub(crate) fn append(&self, state: &mut State<M>, body: Body) {
+        let entry = Entry::after(state.last, state.roles.epoch, body);
+        if state.roles.standby.is_none() {
+            state.missed.add(entry.bytes(), &self.node.missed_change_budget);
+        }
+        state.primary.as_mut().expect("only the acting primary appends").push(entry.clone());
+        self.log(state, entry);
+    }
+
+    /// Has every entry so far synced without delay, here and elsewhere. The caller then settles.
+    pub(crate) fn request_sync(&self, state: &mut State<M>) {
+        self.node.log.request_sync(state.last_record());
+        if let Some(primary) = &mut state.primary {
+            primary.sync_upto = state.last.index;
+        }
+    }
+
+    /// The physical log is durable up to this record.
+    pub(crate) fn log_synced(&self, record: u64) {
+        let state = &mut *self.state.lock();
+        while let Some((_, position)) = state.unsynced.pop_front_if(|(number, _)| *number <= record) {
+            state.durable = position;
+        }
+        self.propagate(state);
+    }
+
+    /// Draws the consequences of any change to the state: wakes whoever can now go on.
+    pub(crate) fn propagate(&self, state: &mut State<M>) {
+        let node = &self.node;
+        let mut published = PublishedState { epoch: state.roles.epoch, ..PublishedState::default() };
+        let redundancy = self.redundancy(state);
+        if let Some(primary) = &mut state.primary {
+            primary.redundancy = redundancy;
+            primary.advance(state.durable.index);
+            state.permanent = state.permanent.max(primary.committed.index);
+            let is_alone = state.roles.standby.is_none();
+            if node.host.planted(Bug::AcknowledgeBeforeFallbackSyncs)
+                || (is_alone && node.host.planted(Bug::AcknowledgeBeforeThirdCopy))
+            {
+                primary.commit_too_soon(state.durable.index);
+            }
+            if state.roles.standby.is_some() {
+                state.missed.clear(primary.replicated, &node.missed_change_budget);
+            }
+            if primary.has_messages(&state.roles) && node.outbox.lock().insert(self.slice.id) {
+                node.outbox_filled.notify_one();
+            }
+            let joining = primary.follower.as_ref().and_then(|follower| follower.joining);
+            if primary.phase == Phase::HandingBack || matches!(joining, Some((_, Stage::Ready(_)))) {
+                node.review_roles.notify_one();
+            }
+            published.handing_back = !primary.takes_entries();
+            published.congested = primary.is_congested();
+            published.has_standby = state.roles.standby.is_some();
+            published.on_one_disk = match redundancy {
+                Redundancy::Standby => false,
+                Redundancy::None => true,
+                // A new third worker has the earlier commits once an entry has counted under it.
+                _ => state.last_published.on_one_disk && primary.floor().epoch < state.roles.epoch,
+            };
+            published.awaits_third_worker = redundancy == Redundancy::Awaited;
+        }
+        if published.on_one_disk && !state.last_published.on_one_disk && !self.candidates.is_empty() {
+            probe!("commits are acknowledged from one disk");
+            tracing::warn!(slice = %self.slice.id, "new commits are on this disk only");
+        }
+        if std::mem::replace(&mut state.last_published, published) != published {
+            self.published.send_replace(published);
+        }
+    }
+}
+
+/// A snapshot set aside, with its files.
+pub struct SavedSnapshot<M: Machine> {
+    pub position: Position,
+    pub snapshot: M::Snapshot,
+    pub since: Instant,
+    pub pinned: Pinned,
+}
+
+pub struct RecoveredCopy<M> {
+    pub slice: Slice,
+    pub machine: M,
+    pub last: Position,
+    pub missed: MissedChanges,
+    pub checkpointed: Lsn,
+    /// The files that the state names and the disk has.
+    pub files: BTreeSet<FilePath>,
+}

@@ -1,0 +1,415 @@
+//! What a copy knows for as long as it is the acting primary: which entries have got how far.
+//!
+//! An entry is *received* once the standby holds it in memory, *secured* once it is durable on every current
+//! copy, and *counted* once it is also witnessed. A tenure opens with a blank entry, and nothing is secured or
+//! counted before that is. Hence every position that a witness or a floor ever names is above whatever a
+//! deposed primary went on writing, and "is this disk new enough" is a comparison of two positions.
+//!
+//! A request to the council may take effect at any later time, even after an error. So from the moment it
+//! asks for roles under which the present marks would be wrong, the primary stops moving them, until it hears
+//! of a new epoch.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use tokio::sync::oneshot;
+use understudy_placement::{Member, Position, Roles, SliceId, Witness};
+
+use crate::copy::stream::{SentMessage, Stream};
+use crate::entry::Entry;
+use crate::messages::{Ack, Append, Refusal, Session};
+use crate::witness::{Note, RecordRequest};
+
+const MESSAGE_BYTES: u64 = 1 << 20;
+/// New writes wait while the entries that some copy still needs come to more than this.
+const MAX_TAIL_BYTES: u64 = 32 << 20;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Phase {
+    Normal,
+    /// The marks stand still until the joiner has passed them.
+    Promoting,
+    /// Nothing is appended, and what has been is left to count.
+    HandingBack,
+    /// The marks stand still until the epoch changes.
+    AwaitingEpoch,
+    /// As `AwaitingEpoch`, and nothing is appended.
+    AwaitingHandback,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Stage {
+    /// The live log is kept for it while it takes the backlog.
+    Backlog,
+    /// It follows the live log, and fetches files.
+    Live,
+    /// It has every file, and can be promoted once it has synced up to here.
+    Ready(u64),
+}
+
+/// What keeps an entry safe from the loss of the acting primary's disk.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Redundancy {
+    Standby,
+    /// The witness stores the missed-change record, which begins after `base`.
+    ThirdCopy {
+        base: Position,
+    },
+    /// No worker is the witness, which may be this worker's own fault. Nothing counts until one is,
+    /// or until the council confirms that the others are down.
+    Awaited,
+    /// Nothing does: see `docs/promises.md`.
+    None,
+}
+
+/// The other copy.
+#[derive(Debug)]
+pub struct Follower {
+    pub member: Member,
+    /// `None` for the standby.
+    pub joining: Option<(Session, Stage)>,
+    pub stream: Stream,
+}
+
+/// An index that only rises, and those who wait for it to. Dropping it fails them.
+#[derive(Debug, Default)]
+pub struct Watermark {
+    pub index: u64,
+    waiting: BTreeMap<u64, Vec<oneshot::Sender<()>>>,
+}
+
+impl Watermark {
+    /// `None` if the mark is there already.
+    pub fn wait_for(&mut self, index: u64) -> Option<oneshot::Receiver<()>> {
+        (index > self.index).then(|| {
+            let (sender, receiver) = oneshot::channel();
+            let waiting = self.waiting.entry(index).or_default();
+            waiting.retain(|sender| !sender.is_closed());
+            waiting.push(sender);
+            receiver
+        })
+    }
+
+    fn raise(&mut self, index: u64) {
+        self.index = self.index.max(index);
+        while let Some(first) = self.waiting.first_entry().filter(|first| *first.key() <= index) {
+            first.remove().into_iter().for_each(|sender| _ = sender.send(()));
+        }
+    }
+}
+
+#[derive(Debug)]
+pub struct PrimaryState {
+    /// The position of the blank entry, which also names the tenure.
+    pub noop: Position,
+    pub phase: Phase,
+    pub follower: Option<Follower>,
+    pub witness: Stream,
+    pub received: Watermark,
+    pub replicated: Position,
+    pub committed: Watermark,
+    /// Everything that has ever counted is at or below this position.
+    committed_position: Position,
+    pub redundancy: Redundancy,
+    /// The slice can have a third worker, so an evicted copy may depose this one. Without a
+    /// standby, an entry is then received only once it counts, or a lock could be granted that the
+    /// successor knows nothing of.
+    pub may_be_taken_over: bool,
+    /// The council has confirmed, in this epoch, that no third worker is to be had.
+    pub may_write_to_one_disk: bool,
+    /// The third worker could not store the record. It is not tried again until the slice has had
+    /// two copies.
+    pub third_copy_abandoned: bool,
+    /// The secured index that the follower was last sent.
+    announced: u64,
+    announcement_due: bool,
+    /// The entries up to here are to be synced without delay.
+    pub sync_upto: u64,
+    /// And those up to here are to be sent without delay. Later ones wait for company.
+    pub send_upto: u64,
+    /// The last entry that names new files.
+    pub files_named_at: u64,
+    last: Position,
+    /// The entries that are not yet secured, or that the follower has not yet received.
+    tail: VecDeque<Entry>,
+    tail_bytes: u64,
+    attempts: u64,
+}
+
+impl PrimaryState {
+    /// A standby named in `roles` has the same log as this copy, durably. The opening entry must come next.
+    /// Whatever counted in earlier tenures is at or below `committed`.
+    pub fn begin(roles: &Roles, last: Position, durable: Position, committed: Position) -> PrimaryState {
+        // Attempts are numbered from the epoch, so that no receipt for an earlier tenure is taken for this one.
+        let attempts = roles.epoch.0 << 32;
+        let standby =
+            |member| Follower { member, joining: None, stream: Stream::after(last.index, attempts) };
+        PrimaryState {
+            noop: Position { epoch: roles.epoch, index: last.index + 1 },
+            phase: Phase::Normal,
+            follower: roles.standby.map(standby),
+            witness: Stream::after(0, attempts + 1),
+            received: Watermark::default(),
+            replicated: durable,
+            committed: Watermark::default(),
+            committed_position: committed,
+            redundancy: if roles.standby.is_some() { Redundancy::Standby } else { Redundancy::Awaited },
+            may_be_taken_over: false,
+            may_write_to_one_disk: false,
+            third_copy_abandoned: false,
+            announced: 0,
+            announcement_due: false,
+            sync_upto: last.index + 1,
+            send_upto: 0,
+            files_named_at: 0,
+            last,
+            tail: VecDeque::new(),
+            tail_bytes: 0,
+            attempts: attempts + 1,
+        }
+    }
+
+    /// Carries the tenure into a new epoch.
+    pub fn continue_under(&mut self, roles: &Roles) {
+        (self.phase, self.may_write_to_one_disk) = (Phase::Normal, false);
+        self.third_copy_abandoned &= roles.standby.is_none();
+        self.witness = Stream::after(self.committed.index, self.new_attempt());
+        let attempt = self.new_attempt();
+        self.follower.take_if(|follower| follower.joining.is_none() && roles.standby.is_none());
+        if let Some(follower) = &mut self.follower {
+            follower.joining.take_if(|_| roles.standby == Some(follower.member));
+            follower.stream.rewind(attempt);
+        }
+        assert_eq!(self.standby().map(|standby| standby.member), roles.standby, "only the primary promotes");
+    }
+
+    fn new_attempt(&mut self) -> u64 {
+        self.attempts += 1;
+        self.attempts
+    }
+
+    pub fn standby(&self) -> Option<&Follower> {
+        self.follower.as_ref().filter(|follower| follower.joining.is_none())
+    }
+
+    /// Keeps the live log after `joined_at`, which is not below the secured position, for a returning copy.
+    pub fn admit(&mut self, member: Member, session: Session, joined_at: u64) {
+        let mut stream = Stream::after(joined_at, self.new_attempt());
+        // It promises nothing about its disk until it is asked to.
+        (stream.durable, stream.sync_requested) = (0, 0);
+        self.follower = Some(Follower { member, joining: Some((session, Stage::Backlog)), stream });
+    }
+
+    pub fn push(&mut self, entry: Entry) {
+        self.last = entry.position;
+        self.tail_bytes += entry.bytes();
+        self.tail.push_back(entry);
+    }
+
+    pub fn is_established(&self) -> bool {
+        self.replicated >= self.noop
+    }
+
+    pub fn takes_entries(&self) -> bool {
+        !matches!(self.phase, Phase::HandingBack | Phase::AwaitingHandback)
+    }
+
+    pub fn is_congested(&self) -> bool {
+        self.tail_bytes > MAX_TAIL_BYTES
+    }
+
+    pub fn has_drained(&self) -> bool {
+        self.committed.index == self.last.index
+    }
+
+    /// No copy will ask again for an entry up to here, or for a file because such an entry names it.
+    pub fn released(&self) -> u64 {
+        // That an entry has counted shows that the third worker, if there is one, has it too.
+        self.replicated
+            .index
+            .min(self.committed.index)
+            .min(self.follower.as_ref().map_or(u64::MAX, |follower| follower.stream.received))
+    }
+
+    /// The floor for a new witness. With one copy it must not rise above what has counted, because
+    /// the evicted copy can get no further than that from the old witness's record.
+    pub fn floor(&self) -> Position {
+        if self.standby().is_some() { self.replicated } else { self.committed_position }
+    }
+
+    /// Moves the marks, given how far this copy's own log is durable.
+    pub fn advance(&mut self, durable: u64) {
+        if !matches!(self.phase, Phase::Normal | Phase::HandingBack) {
+            return;
+        }
+        let standby = self.standby().map(|standby| &standby.stream);
+        let replicated = durable.min(standby.map_or(u64::MAX, |stream| stream.durable));
+        let received = standby.map(|stream| stream.received);
+        if replicated > self.replicated.index && replicated >= self.noop.index {
+            self.replicated = self.position_at(replicated);
+        }
+        let committed = self.replicated.index.min(self.witness.durable);
+        if self.is_established() && committed > self.committed.index {
+            self.committed_position = self.position_at(committed);
+            self.committed.raise(committed);
+        }
+        let alone = if self.may_be_taken_over { self.committed.index } else { self.last.index };
+        self.received.raise(received.unwrap_or(alone));
+        let released = self.released();
+        while let Some(entry) = self.tail.pop_front_if(|entry| entry.position.index <= released) {
+            self.tail_bytes -= entry.bytes();
+        }
+    }
+
+    /// The planted bug: counts what only this copy is known to have synced.
+    pub fn commit_too_soon(&mut self, durable: u64) {
+        self.committed.raise(durable);
+    }
+
+    fn position_at(&self, index: u64) -> Position {
+        self.tail[self.tail.len() - 1 - (self.last.index - index) as usize].position
+    }
+
+    fn entries_after(&self, index: u64) -> Vec<Entry> {
+        let mut bytes = 0;
+        let entries = self.tail.range(self.tail.len() - (self.last.index - index) as usize..);
+        let fitting = entries.take_while(|entry| {
+            let before = bytes;
+            bytes += entry.bytes();
+            before < MESSAGE_BYTES
+        });
+        fitting.cloned().collect()
+    }
+
+    fn owes_follower(&self) -> bool {
+        self.follower.as_ref().is_some_and(|Follower { joining, stream, .. }| {
+            !matches!(joining, Some((_, Stage::Backlog)))
+                && stream.has_room()
+                && (stream.sent < self.send_upto.max(self.sync_upto)
+                    || stream.sync_requested < self.sync_upto
+                    || self.announcement_due)
+        })
+    }
+
+    /// A copy must be able to complete its log from the witness, which keeps no files. So the witness gets an
+    /// entry that names some only once the standby has taken it, and so has shown that it holds them.
+    fn may_send_entries_to(&self, witness: Witness) -> bool {
+        witness != Witness::Council
+            && (self.standby().is_none() || self.received.index >= self.files_named_at)
+    }
+
+    fn owes_witness(&self, witness: Witness) -> bool {
+        let stream = &self.witness;
+        let may_send = match self.may_send_entries_to(witness) {
+            true => stream.has_room(),
+            false => stream.is_idle() && stream.sent < self.replicated.index,
+        };
+        may_send
+            && self.is_established()
+            && stream.sent < self.sync_upto
+            && self.redundancy != Redundancy::Awaited
+    }
+
+    pub fn has_messages(&self, roles: &Roles) -> bool {
+        self.owes_follower() || self.owes_witness(roles.witness)
+    }
+
+    pub fn next_append(&mut self, slice: SliceId, roles: Roles) -> Option<(Member, Append, SentMessage)> {
+        let sent = self.follower.as_ref().filter(|_| self.owes_follower())?.stream.sent;
+        let entries = self.entries_after(sent);
+        let upto = entries.last().map_or(self.last, |entry| entry.position);
+        (self.announced, self.announcement_due) = (self.replicated.index, false);
+        let Follower { member, joining, stream } = self.follower.as_mut()?;
+        let (session, sync) = (joining.map(|(session, _)| session), stream.sync_requested < self.sync_upto);
+        let append = Append { slice, roles, session, entries, upto, replicated: self.replicated, sync };
+        Some((*member, append, stream.record_sent(upto.index, sync)))
+    }
+
+    /// The council, as a witness, is told only positions, and so only once they are secured.
+    pub fn next_note(
+        &mut self,
+        slice: SliceId,
+        roles: &Roles,
+    ) -> Option<(Note, Option<RecordRequest>, SentMessage)> {
+        if !self.owes_witness(roles.witness) {
+            return None;
+        }
+        let (epoch, survivor) = (roles.epoch, roles.acting);
+        if let Redundancy::ThirdCopy { base } = self.redundancy {
+            // A third worker needs every entry. It backfills those that are no longer in memory.
+            let entries = self.entries_after(self.witness.sent.max(self.last.index - self.tail.len() as u64));
+            let upto = entries.last().map_or(self.last, |entry| entry.position);
+            let note =
+                Note { slice, epoch, replicated: self.replicated.min(upto), entries, upto: upto.index };
+            let record = RecordRequest { survivor, base, upto };
+            return Some((note, Some(record), self.witness.record_sent(upto.index, true)));
+        }
+        let known = self.witness.sent.max(self.replicated.index);
+        let entries =
+            if self.may_send_entries_to(roles.witness) { self.entries_after(known) } else { Vec::new() };
+        let upto = entries.last().map_or(known, |entry| entry.position.index);
+        let note = Note { slice, epoch, replicated: self.replicated, entries, upto };
+        Some((note, None, self.witness.record_sent(upto, true)))
+    }
+
+    pub fn take_ack(&mut self, message: SentMessage, ack: Ack) {
+        let streams =
+            self.follower.iter_mut().map(|follower| &mut follower.stream).chain([&mut self.witness]);
+        let Some(stream) = streams.into_iter().find(|stream| stream.owns(message)) else { return };
+        match ack {
+            Ok(()) => stream.acknowledge(message),
+            Err(Refusal::Unwilling) => stream.refused = true,
+            Err(refusal) => {
+                self.third_copy_abandoned |= matches!(refusal, Refusal::RecordAbandoned);
+                if let Refusal::Backfilling { fetched_bytes } = refusal {
+                    stream.note_backfill(fetched_bytes);
+                }
+                self.attempts += 1;
+                stream.rewind(self.attempts);
+            }
+        }
+    }
+
+    pub fn tick(&mut self) {
+        // The follower checkpoints only what it knows to be secured, and on an idle slice no later
+        // entry tells it.
+        self.announcement_due = self.follower.is_some() && self.announced < self.replicated.index;
+        let (congested, established) = (self.is_congested(), self.is_established());
+        if let Some(Follower { joining, stream, .. }) = &mut self.follower {
+            let in_backlog = matches!(joining, Some((_, Stage::Backlog)));
+            stream.tick(if in_backlog { congested } else { stream.durable < self.sync_upto });
+        }
+        self.witness.tick(established && self.witness.durable < self.sync_upto.min(self.replicated.index));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use understudy_placement::{Epoch, Incarnation, WorkerId};
+
+    use super::*;
+    use crate::entry::Body;
+
+    #[test]
+    fn the_witness_gets_no_entry_whose_files_the_standby_may_lack() {
+        let member = |worker| Member { worker: WorkerId(worker), incarnation: Incarnation(1) };
+        let (slice, start, witness) = (SliceId(0), Position::default(), Witness::Worker(member(2)));
+        let roles =
+            Roles { epoch: Epoch(1), acting: member(0), standby: Some(member(1)), witness, floor: start };
+        let mut primary = PrimaryState::begin(&roles, start, start, start);
+        let append = |primary: &mut PrimaryState| {
+            primary.push(Entry::after(primary.last, roles.epoch, Body::Noop));
+            primary.sync_upto = primary.last.index;
+            primary.next_append(slice, roles).unwrap().2
+        };
+        let noop = append(&mut primary);
+        primary.take_ack(noop, Ok(()));
+        primary.advance(1);
+
+        let naming_files = append(&mut primary);
+        primary.files_named_at = 2;
+        assert!(primary.next_note(slice, &roles).is_none_or(|(note, ..)| note.entries.is_empty()));
+        primary.take_ack(naming_files, Ok(()));
+        primary.advance(1);
+        assert_eq!(primary.next_note(slice, &roles).unwrap().0.entries.len(), 1);
+    }
+}

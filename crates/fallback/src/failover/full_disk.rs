@@ -1,0 +1,42 @@
+//! Waits for a failover from a full disk.
+
+use std::time::Duration;
+
+use tokio::time::sleep;
+use understudy_host::probe;
+
+use crate::copy::SliceCopy;
+use crate::error::DiskFull;
+use crate::machine::Machine;
+use crate::messages::{DiskSpace, Request};
+
+const FAILOVER_POLL_PERIOD: Duration = Duration::from_millis(50);
+
+/// For a write that a disk has refused. If the slice is failing over from that disk, this waits
+/// until it has, or until the disk has room again, and gives `Ok`: the write can be sent again.
+pub async fn fail_over_from<M: Machine>(
+    copy: &SliceCopy<M>,
+    DiskFull(full): DiskFull,
+) -> Result<(), DiskFull> {
+    loop {
+        let roles = copy.state.lock().roles;
+        if roles.copies().all(|copy| copy.worker != full) {
+            probe!("a write waits for a full disk to be left behind");
+            return Ok(());
+        }
+        if roles.standby.is_none() {
+            return Err(DiskFull(full));
+        }
+        // A peer that does not answer is about to lose its copy, or to take this one's.
+        if let Ok(peer) = copy.node.ask(copy.peer, copy.slice.id, Request::DiskSpace).await {
+            let own = copy.node.report_disk();
+            let (refusing, other) = if full == copy.peer { (peer, own) } else { (own, peer) };
+            match (refusing.space, other.space) {
+                (DiskSpace::Full, DiskSpace::Ample) => {}
+                (DiskSpace::Low | DiskSpace::Ample, _) if refusing.was_lately_full => return Ok(()),
+                _ => return Err(DiskFull(full)),
+            }
+        }
+        sleep(FAILOVER_POLL_PERIOD).await;
+    }
+}

@@ -1,0 +1,6 @@
+//! Failover.
+
+pub mod drain;
+pub mod full_disk;
+pub mod proposals;
+pub mod reconfiguration;

@@ -1,0 +1,145 @@
+//! Decides how a slice's roles should change, from what one current copy can see. No I/O happens here.
+//!
+//! A copy only proposes. The council applies one proposal for each epoch, and a copy acts in a new role only
+//! after it has heard of the epoch that gives it.
+
+use std::fmt;
+
+use understudy_placement::{Member, Roles, Slice, Witness, WorkerId};
+
+use crate::copy::candidates::Candidates;
+use crate::copy::primary_state::{Phase, PrimaryState, Stage};
+use crate::copy::stream::Stream;
+use crate::node::health::{Fault, Health};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Proposal {
+    pub roles: Roles,
+    pub reason: Reason,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Reason {
+    TakeOver(WorkerId, Fault),
+    Evict(WorkerId, Fault),
+    ReplaceWitness(WorkerId, Fault),
+    BetterWitness,
+    Promote(WorkerId),
+    HandBack(WorkerId),
+    /// Ends an epoch in which something was asked for that is no longer wanted.
+    Withdraw,
+}
+
+impl Reason {
+    pub fn suspect(self) -> Option<WorkerId> {
+        match self {
+            Reason::TakeOver(peer, fault) | Reason::Evict(peer, fault) => {
+                fault.needs_corroboration().then_some(peer)
+            }
+            _ => None,
+        }
+    }
+}
+
+impl fmt::Display for Reason {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Reason::TakeOver(peer, fault) => write!(formatter, "taking over from {peer}, which {fault}"),
+            Reason::Evict(peer, fault) => write!(formatter, "writing without {peer}, which {fault}"),
+            Reason::ReplaceWitness(old, fault) => write!(formatter, "the witness, {old}, {fault}"),
+            Reason::BetterWitness => write!(formatter, "a nearer witness is available"),
+            Reason::Promote(peer) => write!(formatter, "{peer} has caught up"),
+            Reason::HandBack(peer) => write!(formatter, "handing back to {peer}"),
+            Reason::Withdraw => write!(formatter, "withdrawing an earlier request"),
+        }
+    }
+}
+
+/// What a copy goes by.
+pub struct LocalView<'a> {
+    pub me: Member,
+    pub slice: &'a Slice,
+    pub roles: Roles,
+    pub health: &'a Health,
+    pub candidates: &'a Candidates,
+    /// This worker's own disk is doing well.
+    pub is_responsive: bool,
+}
+
+impl LocalView<'_> {
+    /// The witness stays, so that the floor can: what counted in this epoch is the witness's to remember.
+    pub fn as_standby(&self) -> Option<Proposal> {
+        let fault = self.health.fault(self.roles.acting)?;
+        let roles = Roles { acting: self.me, standby: None, ..self.roles };
+        Some(Proposal { roles, reason: Reason::TakeOver(self.roles.acting.worker, fault) })
+    }
+
+    /// Also sets the tenure's gate as the proposal requires.
+    pub fn as_acting(&self, primary: &mut PrimaryState) -> Option<Proposal> {
+        let asked = matches!(primary.phase, Phase::AwaitingEpoch | Phase::AwaitingHandback);
+        let follower = primary.follower.as_ref();
+        let faulty = follower.and_then(|it| Some((it.member.worker, self.fault(it.member, &it.stream)?)));
+        if faulty.is_some() && !asked {
+            primary.phase = Phase::Normal;
+            primary.follower.take_if(|follower| follower.joining.is_some());
+        }
+        let eviction = faulty.filter(|_| self.roles.standby.is_some());
+        let eviction = eviction.map(|(peer, fault)| Reason::Evict(peer, fault));
+        let standby = self.roles.standby.filter(|_| eviction.is_none());
+
+        if let Some((witness, reason)) = self.new_witness(primary, standby.is_none()) {
+            // The new witness knows nothing, so the floor must cover all that the old one let count.
+            primary.phase = if asked { primary.phase } else { Phase::AwaitingEpoch };
+            let roles =
+                Roles { standby, witness, floor: primary.floor().max(self.roles.floor), ..self.roles };
+            return Some(Proposal { roles, reason: eviction.unwrap_or(reason) });
+        }
+        if let Some(reason) = eviction.or(asked.then_some(Reason::Withdraw)) {
+            return Some(Proposal { roles: Roles { standby, ..self.roles }, reason });
+        }
+        self.promotion(primary).or_else(|| self.handback(primary))
+    }
+
+    fn fault(&self, member: Member, stream: &Stream) -> Option<Fault> {
+        let is_excused = !self.is_responsive || self.health.is_busy(member.worker);
+        let stalled = (stream.is_stalled() && !is_excused).then_some(Fault::Stalled);
+        self.health.fault(member).or(stream.refused.then_some(Fault::Refusing)).or(stalled)
+    }
+
+    fn new_witness(&self, primary: &PrimaryState, alone: bool) -> Option<(Witness, Reason)> {
+        if let Witness::Worker(member) = self.roles.witness
+            && let Some(fault) = self.fault(member, &primary.witness)
+        {
+            let except = (fault == Fault::Stalled).then_some(member.worker);
+            return Some((
+                self.candidates.best(self.health, except, alone),
+                Reason::ReplaceWitness(member.worker, fault),
+            ));
+        }
+        let best = self.candidates.best(self.health, None, alone);
+        let nearer =
+            self.candidates.distance(best, alone) < self.candidates.distance(self.roles.witness, alone);
+        (nearer && (alone || primary.is_established())).then_some((best, Reason::BetterWitness))
+    }
+
+    fn promotion(&self, primary: &mut PrimaryState) -> Option<Proposal> {
+        let joiner = primary.follower.as_ref()?;
+        let Some((_, Stage::Ready(ready_at))) = joiner.joining else { return None };
+        // Only a joiner that has shown that it keeps up is worth standing still for.
+        if joiner.stream.durable < ready_at {
+            return None;
+        }
+        let passed = joiner.stream.durable >= primary.received.index.max(primary.replicated.index);
+        primary.phase = if passed { Phase::AwaitingEpoch } else { Phase::Promoting };
+        let roles = Roles { standby: Some(joiner.member), floor: primary.replicated, ..self.roles };
+        passed.then_some(Proposal { roles, reason: Reason::Promote(joiner.member.worker) })
+    }
+
+    fn handback(&self, primary: &mut PrimaryState) -> Option<Proposal> {
+        let home = self.roles.standby.filter(|standby| standby.worker == self.slice.primary)?;
+        let drained = primary.has_drained();
+        primary.phase = if drained { Phase::AwaitingHandback } else { Phase::HandingBack };
+        let roles = Roles { acting: home, standby: Some(self.me), floor: primary.replicated, ..self.roles };
+        drained.then_some(Proposal { roles, reason: Reason::HandBack(home.worker) })
+    }
+}

@@ -1,0 +1,191 @@
+//! Takes the proposals of a worker's copies to the council, and the council's news to the copies.
+//!
+//! When a peer fails, all the slices shared with it are in one request.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::future::{join, join_all};
+use futures::stream::FuturesUnordered;
+use tokio::time::sleep;
+use understudy_council::{Change, Suspicion};
+use understudy_host::probe;
+use understudy_placement::{Incarnation, SliceId, WorkerId};
+
+use crate::copy::SliceCopy;
+use crate::copy::local::LocalCopies;
+use crate::copy::primary_state::Phase;
+use crate::failover::proposals::{LocalView, Proposal, Reason};
+use crate::machine::{Machine, Role};
+use crate::node::health::Health;
+
+const RETRY_DELAY: Duration = Duration::from_millis(50);
+
+pub(crate) async fn follow_council<M: Machine>(local: LocalCopies<M>) {
+    let mut maps = local.node.council.watch_map();
+    loop {
+        let map = maps.borrow_and_update().clone();
+        local.copies().for_each(|copy| copy.adopt_roles(*map.roles(copy.slice())));
+        drop(map);
+        if maps.changed().await.is_err() {
+            return;
+        }
+    }
+}
+
+pub(crate) async fn review_roles<M: Machine>(local: LocalCopies<M>) {
+    let mut health = local.node.health.subscribe();
+    let mut tick = std::pin::pin!(sleep(Duration::ZERO));
+    let mut requests = FuturesUnordered::new();
+    let mut asking = BTreeSet::new();
+    loop {
+        tokio::select! {
+            biased;
+            Some(answered) = requests.next() => asking = &asking - &answered,
+            _ = health.changed() => {}
+            () = &mut tick => {
+                tick.set(local.node.sleep_aligned(local.node.settings.tick()));
+                local.node.stall_detector.tick();
+                local.node.measure_disk();
+                local.copies().for_each(|copy| count_tick(copy));
+            }
+            () = local.node.review_roles.notified() => {}
+        }
+        let health = health.borrow_and_update().clone();
+        let mut by_suspicion: BTreeMap<_, Vec<_>> = BTreeMap::new();
+        for copy in local.copies() {
+            if !asking.contains(&copy.slice())
+                && let Some(proposal) = propose(copy, &health)
+            {
+                asking.insert(copy.slice());
+                let suspicion = proposal.reason.suspect().map(|suspect| health.suspicion(suspect));
+                by_suspicion.entry(suspicion).or_default().push((copy.slice(), proposal));
+            }
+        }
+        requests.extend(
+            by_suspicion
+                .into_iter()
+                .map(|(suspicion, proposals)| submit_proposals(&local, suspicion, proposals)),
+        );
+    }
+}
+
+/// Gives the slices that may be asked about again.
+async fn submit_proposals<M: Machine>(
+    local: &LocalCopies<M>,
+    suspicion: Option<Suspicion>,
+    proposals: Vec<(SliceId, Proposal)>,
+) -> BTreeSet<SliceId> {
+    let change = |&(slice, Proposal { roles, .. }): &_| Change { slice, from_epoch: roles.epoch, roles };
+    let changes = proposals.iter().map(change).collect();
+    let verdicts = local.node.council.reconfigure(local.node.me, changes, suspicion).await;
+    let mut moved = 0;
+    for ((slice, proposal), verdict) in proposals.iter().zip(verdicts.iter().flatten()) {
+        local.copies[slice].adopt_roles(verdict.roles);
+        moved += usize::from(verdict.roles.epoch > proposal.roles.epoch);
+        match verdict.refusal {
+            None => announce(*slice, verdict.roles.epoch, proposal.reason),
+            Some(refusal) => tracing::debug!(%slice, ?refusal, "refused: {}", proposal.reason),
+        }
+    }
+    if let Err(error) = verdicts {
+        tracing::warn!(%error, "cannot change the roles of {} slices", proposals.len());
+    }
+    if moved < proposals.len() {
+        sleep(RETRY_DELAY).await;
+    }
+    proposals.into_iter().map(|(slice, _)| slice).collect()
+}
+
+fn announce(slice: SliceId, epoch: understudy_placement::Epoch, reason: Reason) {
+    match reason {
+        Reason::TakeOver(..) => probe!("a standby takes over"),
+        Reason::Evict(..) => probe!("a standby is evicted"),
+        Reason::ReplaceWitness(..) | Reason::BetterWitness => probe!("a witness is replaced"),
+        Reason::Promote(_) => probe!("a returned copy is promoted"),
+        Reason::HandBack(_) => probe!("a slice is handed back"),
+        Reason::Withdraw => probe!("a request to the council is withdrawn"),
+    }
+    match reason {
+        Reason::TakeOver(..) | Reason::Evict(..) => tracing::warn!(%slice, %epoch, "failover: {reason}"),
+        _ => tracing::info!(%slice, %epoch, "new roles: {reason}"),
+    }
+}
+
+fn count_tick<M: Machine>(copy: &SliceCopy<M>) {
+    let state = &mut *copy.state.lock();
+    if let Some(primary) = &mut state.primary {
+        primary.tick();
+        copy.propagate(state);
+    }
+}
+
+/// Lets a copy that has no third worker write to its own disk alone, once the council confirms
+/// that the fault is not its own. A worker with a bad link finds all the others silent, and is
+/// the last that should hold the only copy.
+pub(crate) async fn confirm_lack_of_third_worker<M: Machine>(copy: Arc<SliceCopy<M>>) {
+    let (node, mut published) = (&copy.node, copy.published.subscribe());
+    loop {
+        let awaited = published.wait_for(|published| published.awaits_third_worker).await.map(|it| it.epoch);
+        let Ok(epoch) = awaited else { return };
+        copy.candidates.all().for_each(|candidate| node.watch(candidate));
+        let is_down = |worker| node.council.cannot_reach(worker, node.settings.tick());
+        let is_unusable = |worker| async move {
+            let (is_fit, has_said_why) = {
+                let health = node.health.borrow();
+                let is_heard =
+                    health.0.get(&worker).is_some_and(|it| it.incarnation != Incarnation::default());
+                (health.fit(worker).is_some(), is_heard && !health.is_unreachable(worker))
+            };
+            !is_fit && (has_said_why || is_down(worker).await)
+        };
+        // If the evicted copy is down too, the loss of this one would be a second failure in
+        // any case.
+        let (peer_is_down, unusable) =
+            join(is_down(copy.peer), join_all(copy.candidates.all().map(is_unusable))).await;
+        if peer_is_down || unusable.into_iter().all(|is_unusable| is_unusable) {
+            let state = &mut *copy.state.lock();
+            if let Some(primary) = state.primary.as_mut().filter(|_| state.roles.epoch == epoch) {
+                primary.may_write_to_one_disk = true;
+                copy.propagate(state);
+            }
+        }
+        sleep(RETRY_DELAY).await;
+    }
+}
+
+fn propose<M: Machine>(copy: &SliceCopy<M>, health: &Health) -> Option<Proposal> {
+    let state = &mut *copy.state.lock();
+    let (me, is_responsive) = (copy.node.me, copy.node.is_responsive());
+    let view = LocalView {
+        me,
+        slice: &copy.slice,
+        roles: state.roles,
+        health,
+        candidates: &copy.candidates,
+        is_responsive,
+    };
+    let Some(primary) = &mut state.primary else {
+        return view.as_standby().filter(|_| state.role == Role::Standby);
+    };
+    watch_outside_candidates_if_needed(copy, health);
+    let before = (primary.phase, primary.follower.is_some());
+    let proposal = view.as_acting(primary);
+    if before != (primary.phase, primary.follower.is_some()) {
+        if primary.phase != Phase::Normal {
+            copy.request_sync(state);
+        }
+        copy.propagate(state);
+    }
+    proposal
+}
+
+/// Heartbeats leave the cluster only once it has been short of a witness.
+pub(crate) fn watch_outside_candidates_if_needed<M: Machine>(copy: &SliceCopy<M>, health: &Health) {
+    let has_fault = |candidate: &WorkerId| health.0.get(candidate).is_some_and(|it| it.fault.is_some());
+    if copy.candidates.in_cluster.iter().all(|it| has_fault(it) || copy.candidates.shares_own_machine(*it)) {
+        copy.candidates.outside_cluster.iter().for_each(|candidate| copy.node.watch(*candidate));
+    }
+}

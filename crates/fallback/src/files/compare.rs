@@ -1,0 +1,112 @@
+//! Compares the two copies of a slice while it is being written.
+//!
+//! The primary logs an entry at which each copy sets a snapshot aside, and each then digests its own. Each
+//! reads all its files on the way, so a comparison also finds and repairs damage that no query has met.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
+use understudy_host::probe;
+use understudy_placement::{Epoch, Position, SliceId};
+
+use crate::copy::{SavedSnapshot, SliceCopy, State};
+use crate::entry::Body;
+use crate::error::CompareError;
+use crate::files::transfer;
+use crate::machine::{FilePath, Machine};
+use crate::messages::Request;
+
+const MAX_SAVED_SNAPSHOTS: usize = 4;
+const SAVED_SNAPSHOT_LIFETIME: Duration = Duration::from_secs(30);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Comparison {
+    pub slice: SliceId,
+    pub position: Position,
+    pub acting_digest: u64,
+    pub standby_digest: u64,
+}
+
+impl Comparison {
+    pub fn agrees(&self) -> bool {
+        self.acting_digest == self.standby_digest
+    }
+}
+
+/// On the acting primary: digests both copies at one position of the log.
+pub async fn compare<M: Machine>(copy: &SliceCopy<M>) -> Result<Comparison, CompareError> {
+    let slice = copy.slice.id;
+    copy.wait_for_epoch(Epoch::default()).await;
+    let (ticket, saved) = {
+        let mut primary = copy.primary(Epoch::default())?;
+        if !copy.published.borrow().has_standby {
+            return Err(CompareError::OneCopy(slice));
+        }
+        (primary.append_own(Body::Compare), save(copy, &primary, primary.position()))
+    };
+    copy.received(ticket).await?;
+    let position = saved.position;
+    let theirs = copy.node.ask::<Result<u64, String>>(copy.peer, slice, Request::Digest(position));
+    let (ours, theirs) = futures::join!(digest_of(copy, saved), theirs);
+    let theirs = theirs.unwrap_or_else(|error| Err(error.to_string()));
+    let unreadable = |worker| move |reason| CompareError::Unreadable { worker, reason };
+    let acting_digest = ours.map_err(unreadable(copy.node.me.worker))?;
+    Ok(Comparison { slice, position, acting_digest, standby_digest: theirs.map_err(unreadable(copy.peer))? })
+}
+
+fn save<M: Machine>(copy: &SliceCopy<M>, machine: &M, position: Position) -> SavedSnapshot<M> {
+    let snapshot = machine.snapshot();
+    SavedSnapshot {
+        position,
+        pinned: copy.pin(M::files_of_snapshot(&snapshot)),
+        snapshot,
+        since: Instant::now(),
+    }
+}
+
+pub(crate) fn save_for_comparison<M: Machine>(copy: &SliceCopy<M>, state: &mut State<M>, position: Position) {
+    if state.saved_snapshots.len() == MAX_SAVED_SNAPSHOTS {
+        state.saved_snapshots.pop_front();
+    }
+    state.saved_snapshots.push_back(save(copy, &state.machine, position));
+}
+
+pub(crate) fn forget_old_comparisons<M: Machine>(copy: &SliceCopy<M>) {
+    copy.state.lock().saved_snapshots.retain(|saved| saved.since.elapsed() < SAVED_SNAPSHOT_LIFETIME);
+}
+
+pub(crate) async fn digest_saved<M: Machine>(copy: &SliceCopy<M>, position: Position) -> Result<u64, String> {
+    let saved = {
+        let all = &mut copy.state.lock().saved_snapshots;
+        all.iter().position(|saved| saved.position == position).and_then(|found| all.remove(found))
+    };
+    digest_of(copy, saved.ok_or("it did not keep its state at that position")?).await
+}
+
+async fn digest_of<M: Machine>(
+    copy: &SliceCopy<M>,
+    SavedSnapshot { snapshot, pinned, .. }: SavedSnapshot<M>,
+) -> Result<u64, String> {
+    repair_damaged(copy, M::files_of_snapshot(&snapshot)).await?;
+    let context = copy.context.clone();
+    let digest = copy.node.host.compute(move || M::digest(&context, snapshot)).await;
+    drop(pinned);
+    digest.map_err(|error| error.to_string())
+}
+
+/// Damage is an error even once it is repaired, because the operator should hear of a failing disk.
+async fn repair_damaged<M: Machine>(copy: &SliceCopy<M>, files: Vec<FilePath>) -> Result<(), String> {
+    let mut damaged = Vec::new();
+    for file in files {
+        if !transfer::is_intact(copy, &file).await {
+            probe!("a comparison finds a damaged file");
+            transfer::repair(copy, &file).await.map_err(|error| format!("{file} is damaged: {error}"))?;
+            damaged.push(file);
+        }
+    }
+    match damaged.is_empty() {
+        true => Ok(()),
+        false => Err(format!("damaged, and now replaced from {}: {}", copy.peer, damaged.join(", "))),
+    }
+}

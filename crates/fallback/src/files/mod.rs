@@ -1,0 +1,6 @@
+//! Immutable files.
+
+pub mod compare;
+pub mod scrub;
+pub mod sweep;
+pub mod transfer;

@@ -1,0 +1,98 @@
+//! Deletes files that nothing names.
+
+use std::collections::HashSet;
+use std::time::Duration;
+
+use tokio::time::Instant;
+use understudy_host::probe;
+use understudy_placement::Position;
+
+use crate::copy::SliceCopy;
+use crate::machine::{FilePath, Machine, Role, directory_of};
+
+/// A slice whose log stands still is swept this often, for the files that readers have let go.
+const IDLE_SWEEP: Duration = Duration::from_secs(20);
+/// A sweep lists every file, so between two there is a second's rest for each this many.
+const FILES_PER_SECOND_OF_REST: usize = 2000;
+
+/// The sizes of the files that nothing wants any more, and that sweeps have yet to delete.
+pub fn unswept_files<M: Machine>(copy: &SliceCopy<M>) -> Vec<u64> {
+    let snapshot = copy.state.lock().machine.snapshot();
+    let complete = copy.files.lock().complete.iter().cloned().collect();
+    let unnamed = without(complete, || M::files_of_snapshot(&snapshot));
+    let mut unwanted = without(unnamed, || copy.state.lock().machine.files_in_use());
+    unwanted.retain(|file| !copy.files.lock().is_held(file));
+    let size = |file: &FilePath| copy.node.host.disk.open(file).and_then(|file| file.size()).ok();
+    unwanted.iter().filter_map(size).collect()
+}
+
+pub(crate) async fn sweep<M: Machine>(copy: &SliceCopy<M>) {
+    if !is_due_for_sweep(copy) {
+        return;
+    }
+    let (disk, directory) = (copy.node.host.disk.clone(), directory_of(copy.slice.id));
+    let snapshot = copy.state.lock().machine.snapshot();
+    // Listed first: a file that is created after this is not considered at all. Nor is one that the state names,
+    // so that usually there is nothing to look for under the lock.
+    let list = move || {
+        let listed = disk.list(&directory).ok()?.iter().map(|name| format!("{directory}/{name}")).collect();
+        Some(without(listed, || M::files_of_snapshot(&snapshot)))
+    };
+    let listed = copy.node.host.compute_over(copy.file_count(), list).await;
+    // The copy's role may have changed meanwhile.
+    let Some(unnamed) = listed.filter(|_| is_due_for_sweep(copy)) else { return };
+    let deletable = mark_and_collect(copy, unnamed);
+    if deletable.is_empty() {
+        return;
+    }
+    probe!("unnamed files are deleted");
+    let (disk, files) = (copy.node.host.disk.clone(), copy.files.clone());
+    let delete = move || {
+        for file in deletable {
+            if let Err(error) = disk.remove(&file) {
+                tracing::warn!(%error, "cannot delete {file}");
+            }
+            files.lock().busy.remove(&file);
+        }
+    };
+    copy.node.host.compute(delete).await;
+}
+
+fn is_due_for_sweep<M: Machine>(copy: &SliceCopy<M>) -> bool {
+    let state = copy.state.lock();
+    let files = copy.files.lock();
+    let released =
+        state.primary.as_ref().map_or(state.durable.index.min(state.permanent), |primary| primary.released());
+    let rest = Duration::from_secs((files.complete.len() / FILES_PER_SECOND_OF_REST) as u64);
+    let is_due = |(position, when): (Position, Instant)| match files.marked.is_empty() {
+        _ if when.elapsed() < rest => false,
+        true => position != state.last || when.elapsed() > IDLE_SWEEP,
+        false => released >= position.index,
+    };
+    (state.role != Role::Stale || state.following.is_some()) && files.swept.is_none_or(is_due)
+}
+
+/// Gives the files that were doomed and are still unwanted, and dooms those that are newly so.
+fn mark_and_collect<M: Machine>(copy: &SliceCopy<M>, listed: Vec<FilePath>) -> Vec<FilePath> {
+    let state = copy.state.lock();
+    let unused = without(listed, || state.machine.files_in_use());
+    let files = &mut *copy.files.lock();
+    let now = Instant::now();
+    files.leases.retain(|_, expiry| *expiry > now);
+    let unwanted = unused.into_iter().filter(|file| !files.is_held(file));
+    let (deletable, marked): (Vec<_>, Vec<_>) = unwanted.partition(|file| files.marked.contains(file));
+    (files.marked, files.swept) = (marked.into_iter().collect(), Some((state.last, now)));
+    for file in &deletable {
+        files.complete.remove(file);
+        files.busy.insert(file.clone());
+    }
+    deletable
+}
+
+fn without(mut files: Vec<FilePath>, others: impl FnOnce() -> Vec<FilePath>) -> Vec<FilePath> {
+    if !files.is_empty() {
+        let others: HashSet<_> = others().into_iter().collect();
+        files.retain(|file| !others.contains(file));
+    }
+    files
+}

@@ -1,0 +1,387 @@
+//! Moves a slice's files from one copy to the other: ahead of the entry that names them, in catch-up, and to
+//! repair damage.
+//!
+//! The copy that wants a file always fetches it. Shipping only asks it to do so early. What keeps a standby
+//! whole is that it takes no entry before it has that entry's files, so a change of roles between shipping and
+//! appending costs a delay and nothing more. A file gets its name only once it is complete, synced
+//! and checked, so that damage to one copy does not spread to the other.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::try_join_all;
+use futures::{StreamExt, stream};
+use parking_lot::Mutex;
+use tokio::time::sleep;
+use understudy_host::{Disk, probe};
+use understudy_placement::{Member, Roles, SliceId, Witness, WorkerId};
+
+use crate::copy::SliceCopy;
+use crate::copy::file_set::FileSet;
+use crate::copy::primary_state::Redundancy;
+use crate::durable::{Durably, is_full};
+use crate::error::{DiskFull, FileError};
+use crate::machine::{FilePath, Machine, directory_of};
+use crate::messages::{Chunk, PullFailure, Request};
+use crate::node::Node;
+
+const CHUNK_BYTES: u64 = 1 << 20;
+const MAX_CONCURRENT_CHUNKS: usize = 3;
+/// A large file is synced as it grows, so that no commit waits for the device behind all of it.
+const SYNC_EVERY_BYTES: u64 = 8 * CHUNK_BYTES;
+pub(crate) const RETRY_DELAY: Duration = Duration::from_millis(20);
+/// A standby that is well and yet cannot fetch a file this many times in a row fails the shipment.
+const SHIPPING_ATTEMPTS: u32 = 50;
+
+/// Only one task at a time writes or deletes a file of a given name.
+struct FileLock<'f>(&'f Mutex<FileSet>, &'f str);
+
+impl Drop for FileLock<'_> {
+    fn drop(&mut self) {
+        self.0.lock().busy.remove(self.1);
+    }
+}
+
+/// To be awaited before writing a large file to ship. Both disks are measured now, since a batch can fill one
+/// between two heartbeats.
+pub async fn room_for<M: Machine>(copy: &SliceCopy<M>, bytes: u64) -> Result<(), DiskFull> {
+    if !copy.node.has_room_for(bytes) {
+        return Err(DiskFull(copy.node.me.worker));
+    }
+    let has_standby = follower_of(copy).is_some_and(|(_, is_standby)| is_standby);
+    if has_standby
+        && matches!(copy.node.ask(copy.peer, copy.slice.id, Request::HasRoom(bytes)).await, Ok(false))
+    {
+        return Err(DiskFull(copy.peer));
+    }
+    Ok(())
+}
+
+/// Makes pinned, fully written files durable here and on the standby or the third worker, so
+/// that an entry may name them.
+pub async fn ship<M: Machine>(copy: &SliceCopy<M>, files: &[FilePath]) -> Result<(), FileError> {
+    if files.is_empty() {
+        return Ok(());
+    }
+    assert!(files.iter().all(|file| owns(copy, file)), "{files:?} are not all in the slice's directory");
+    copy.files.lock().complete.extend(files.iter().cloned());
+    let (here, there, ()) =
+        futures::join!(sync_files(copy, files), offer(copy, files), offer_to_third_worker(copy, files));
+    here.and(there)
+}
+
+/// Replaces a damaged or missing file with the other copy's. It must then be opened anew.
+pub async fn repair<M: Machine>(copy: &SliceCopy<M>, file: &str) -> Result<(), FileError> {
+    let _busy = lock_file(copy, file).await;
+    download_checked(copy, copy.peer, file, false).await?;
+    probe!("a file is repaired from the other copy");
+    tracing::warn!("repaired {file} from {}", copy.peer);
+    Ok(())
+}
+
+fn owns<M: Machine>(copy: &SliceCopy<M>, file: &str) -> bool {
+    let inside = |(directory, name): (&str, &str)| {
+        directory == directory_of(copy.slice.id) && !name.contains('/') && !name.starts_with('.')
+    };
+    file.split_once('/').is_some_and(inside)
+}
+
+fn peer_error<M: Machine>(copy: &SliceCopy<M>, path: &str, reason: impl ToString) -> FileError {
+    source_error(copy.peer, path, reason)
+}
+
+pub(crate) async fn sync_files<M: Machine>(copy: &SliceCopy<M>, files: &[FilePath]) -> Result<(), FileError> {
+    let (host, directory) = (&copy.node.host, directory_of(copy.slice.id));
+    let sync = async |path: &FilePath| {
+        let file = host.disk.open(path).map_err(|error| disk_error(&copy.node, path, error))?;
+        host.durably(file.sync()).await.map_err(|error| disk_error(&copy.node, path, error))
+    };
+    let named = async {
+        let synced = host.durably(host.disk.sync_directory(&directory)).await;
+        synced.map_err(|error| disk_error(&copy.node, &directory, error))
+    };
+    futures::try_join!(try_join_all(files.iter().map(sync)), named).map(drop)
+}
+
+/// The other copy, if it follows this one, and whether it is the standby.
+fn follower_of<M: Machine>(copy: &SliceCopy<M>) -> Option<(Member, bool)> {
+    let state = copy.state.lock();
+    state.primary.as_ref()?.follower.as_ref().map(|it| (it.member, it.joining.is_none()))
+}
+
+/// A copy that is catching up is waited for too, which is what keeps its backlog from growing.
+async fn offer<M: Machine>(copy: &SliceCopy<M>, files: &[FilePath]) -> Result<(), FileError> {
+    let mut failures = 0;
+    while let Some((follower, is_standby)) = follower_of(copy) {
+        let gone = async {
+            while follower_of(copy).is_some_and(|(member, _)| member == follower) {
+                sleep(RETRY_DELAY).await;
+            }
+        };
+        let pulled = tokio::select! {
+            biased;
+            pulled = copy.node.ask(copy.peer, copy.slice.id, Request::Pull(files.to_vec())) => pulled,
+            () = gone => continue,
+        };
+        match pulled {
+            Ok(Ok(())) => break,
+            _ if !is_standby => break,
+            Ok(Err(PullFailure::DiskFull)) => return Err(DiskFull(copy.peer).into()),
+            Ok(Err(PullFailure::Other(reason))) if failures == SHIPPING_ATTEMPTS => {
+                return Err(peer_error(copy, &files[0], reason));
+            }
+            Ok(Err(PullFailure::Other(_))) => failures += 1,
+            Err(_) => {}
+        }
+        sleep(RETRY_DELAY).await;
+    }
+    Ok(())
+}
+
+/// A failure needs no handling: the third worker takes no entry before it has fetched the
+/// entry's files.
+async fn offer_to_third_worker<M: Machine>(copy: &SliceCopy<M>, files: &[FilePath]) {
+    let roles = {
+        let state = copy.state.lock();
+        let redundancy = state.primary.as_ref().map(|primary| primary.redundancy);
+        matches!(redundancy, Some(Redundancy::ThirdCopy { .. })).then_some(state.roles)
+    };
+    let Some(roles @ Roles { witness: Witness::Worker(third), .. }) = roles else { return };
+    let request = Request::Store { survivor: copy.node.me, epoch: roles.epoch, files: files.to_vec() };
+    let mut published = copy.published.subscribe();
+    tokio::select! {
+        biased;
+        _ = copy.node.ask::<()>(third.worker, copy.slice.id, request) => {}
+        () = async { _ = published.wait_for(|published| published.epoch > roles.epoch).await } => {}
+    }
+}
+
+/// Fetches files that an entry is about to name.
+pub(crate) async fn pull<M: Machine>(copy: &SliceCopy<M>, files: Vec<FilePath>) -> Result<(), PullFailure> {
+    files.iter().for_each(|file| copy.files.lock().lease(file));
+    let fetch = |file: FilePath| async move { obtain(copy, &file, false).await };
+    let mut fetching = stream::iter(files).map(fetch).buffer_unordered(MAX_CONCURRENT_CHUNKS);
+    while let Some(outcome) = fetching.next().await {
+        outcome.map_err(|error| match error {
+            FileError::DiskFull(_) => PullFailure::DiskFull,
+            other => PullFailure::Other(other.to_string()),
+        })?;
+    }
+    Ok(())
+}
+
+/// A failure needs no handling: the entry that wants the files is sent again and again.
+pub(crate) fn fetch_soon<M: Machine>(copy: &Arc<SliceCopy<M>>, mut files: Vec<FilePath>) {
+    files.retain(|file| !copy.files.lock().busy.contains(file));
+    if !files.is_empty() {
+        let (host, copy) = (&copy.node.host, copy.clone());
+        host.spawn(async move { _ = pull(&copy, files).await });
+    }
+}
+
+async fn lock_file<'f, M: Machine>(copy: &'f SliceCopy<M>, file: &'f str) -> FileLock<'f> {
+    while !copy.files.lock().busy.insert(file.to_owned()) {
+        sleep(RETRY_DELAY).await;
+    }
+    FileLock(&copy.files, file)
+}
+
+/// Makes the file whole on this disk, unless it is. In `catching_up`, it counts as progress.
+pub(crate) async fn obtain<M: Machine>(
+    copy: &SliceCopy<M>,
+    file: &str,
+    catching_up: bool,
+) -> Result<(), FileError> {
+    let _busy = lock_file(copy, file).await;
+    if copy.files.lock().complete.contains(file) || adopt(copy, file, catching_up).await? {
+        return Ok(());
+    }
+    download_checked(copy, copy.peer, file, catching_up).await
+}
+
+/// Makes the file whole on this disk, unless it is, from the record that a third worker stores.
+pub(crate) async fn obtain_from<M: Machine>(
+    copy: &SliceCopy<M>,
+    third: WorkerId,
+    file: &str,
+) -> Result<(), FileError> {
+    let _busy = lock_file(copy, file).await;
+    if copy.is_complete(file) { Ok(()) } else { download_checked(copy, third, file, false).await }
+}
+
+/// Takes a file that was already on the disk, but that the recovered state did not name, if it is right.
+async fn adopt<M: Machine>(copy: &SliceCopy<M>, file: &str, catching_up: bool) -> Result<bool, FileError> {
+    let Ok(Ok(bytes)) = copy.node.host.disk.open(file).map(|found| found.size()) else {
+        return Ok(false);
+    };
+    let theirs = copy.node.ask::<Option<u32>>(copy.peer, copy.slice.id, Request::Checksum(file.to_owned()));
+    let (theirs, ours) = futures::join!(theirs, checksum(copy, file.to_owned()));
+    if ours.is_none() || theirs.map_err(|error| peer_error(copy, file, error))? != ours {
+        return Ok(false);
+    }
+    probe!("a file found on the disk is kept");
+    sync_files(copy, &[file.to_owned()]).await?;
+    copy.files.lock().complete.insert(file.to_owned());
+    if catching_up {
+        copy.progress.lock().advance(bytes);
+    }
+    Ok(true)
+}
+
+async fn download_checked<M: Machine>(
+    copy: &SliceCopy<M>,
+    source: WorkerId,
+    file: &str,
+    catching_up: bool,
+) -> Result<(), FileError> {
+    if !owns(copy, file) {
+        return Err(source_error(source, file, "it is not in the slice's directory"));
+    }
+    let partial = partial_path(file);
+    let _pinned = copy.pin(vec![partial.clone()]);
+    let progress = |length| {
+        if catching_up {
+            copy.progress.lock().advance(length);
+        }
+    };
+    download(&copy.node, source, copy.slice.id, file, &partial, progress).await?;
+    if !is_intact(copy, &partial).await {
+        probe!("a file arrives damaged");
+        if !catching_up {
+            return Err(source_error(source, file, "its copy is damaged"));
+        }
+        // One bad file must not leave all the others with one copy for good.
+        tracing::warn!("{file} is damaged on {}, which has the only current copy", copy.peer);
+        if is_intact(copy, file).await {
+            sync_files(copy, &[file.to_owned()]).await?;
+            copy.files.lock().complete.insert(file.to_owned());
+            return Ok(());
+        }
+    }
+    publish(&copy.node, &partial, file).await?;
+    copy.files.lock().complete.insert(file.to_owned());
+    Ok(())
+}
+
+pub(crate) async fn is_intact<M: Machine>(copy: &SliceCopy<M>, file: &str) -> bool {
+    let (context, file) = (copy.context.clone(), file.to_owned());
+    copy.node.host.compute(move || M::is_intact(&context, &file)).await
+}
+
+pub(crate) async fn checksum<M: Machine>(copy: &SliceCopy<M>, file: FilePath) -> Option<u32> {
+    let disk = copy.node.host.disk.clone();
+    let sum = move || {
+        let (mut hasher, mut offset) = (crc32fast::Hasher::new(), 0);
+        loop {
+            let chunk = chunk_of(&*disk, &file, offset).ok()?;
+            hasher.update(&chunk.bytes);
+            offset += CHUNK_BYTES;
+            if offset >= chunk.file_bytes {
+                return Some(hasher.finalize());
+            }
+        }
+    };
+    copy.node.host.compute(sum).await
+}
+
+pub(crate) async fn file_sizes<M: Machine>(copy: &SliceCopy<M>, files: Vec<FilePath>) -> Vec<u64> {
+    sizes_by_name(copy, files).await.into_values().collect()
+}
+
+/// Those of the files that are whole here.
+pub(crate) async fn sizes_by_name<M: Machine>(
+    copy: &SliceCopy<M>,
+    mut files: Vec<FilePath>,
+) -> BTreeMap<FilePath, u64> {
+    files.retain(|file| copy.is_complete(file));
+    let disk = copy.node.host.disk.clone();
+    let sized = move |file: FilePath| disk.open(&file).and_then(|it| it.size()).ok().map(|size| (file, size));
+    copy.node.host.compute(move || files.into_iter().filter_map(sized).collect()).await
+}
+
+/// Copies `file` from another worker to `target`, and syncs its contents. `progress` is told of
+/// each chunk's length.
+pub(crate) async fn download(
+    node: &Node,
+    source: WorkerId,
+    slice: SliceId,
+    file: &str,
+    target: &str,
+    progress: impl Fn(u64),
+) -> Result<(), FileError> {
+    let host = &node.host;
+    let failed = |error| disk_error(node, file, error);
+    let read = |offset| async move {
+        let request = Request::Read { file: file.to_owned(), offset };
+        let chunk = node.ask::<Result<Chunk, String>>(source, slice, request).await;
+        let chunk = chunk.map_err(|error| source_error(source, file, error))?;
+        chunk.map(|chunk| (offset, chunk)).map_err(|reason| source_error(source, file, reason))
+    };
+    let first = read(0).await?;
+    let offsets = (CHUNK_BYTES..first.1.file_bytes).step_by(CHUNK_BYTES as usize);
+    let mut chunks =
+        stream::iter([Ok(first)]).chain(stream::iter(offsets).map(read).buffered(MAX_CONCURRENT_CHUNKS));
+
+    let target = host.disk.create(target).map_err(failed)?;
+    while let Some(chunk) = chunks.next().await {
+        let (offset, Chunk { file_bytes, bytes }) = chunk?;
+        let (length, end) = (bytes.len() as u64, offset + bytes.len() as u64);
+        if end == file_bytes || end % SYNC_EVERY_BYTES == 0 {
+            host.durably(target.write_and_sync(offset, bytes)).await.map_err(failed)?;
+        } else {
+            let target = target.clone();
+            host.compute(move || target.write_at(offset, &bytes)).await.map_err(failed)?;
+        }
+        progress(length);
+    }
+    Ok(())
+}
+
+/// Durably gives a downloaded file its name.
+pub(crate) async fn publish(node: &Node, partial: &str, path: &str) -> Result<(), FileError> {
+    let (host, failed) = (&node.host, |error| disk_error(node, path, error));
+    host.disk.rename(partial, path).map_err(failed)?;
+    let directory = path.split_once('/').map_or("", |(directory, _)| directory);
+    host.durably(host.disk.sync_directory(directory)).await.map_err(failed)
+}
+
+/// Without a `path`, the worker does not have the file that was asked for.
+pub(crate) async fn read_chunk(node: &Node, path: Option<String>, offset: u64) -> Result<Chunk, String> {
+    let (disk, path) = (node.host.disk.clone(), path.ok_or("it has no such file")?);
+    node.host.compute(move || chunk_of(&*disk, &path, offset).map_err(|error| error.to_string())).await
+}
+
+pub(crate) fn disk_error(node: &Node, path: &str, source: io::Error) -> FileError {
+    match is_full(&source) {
+        true => {
+            // Noted now, because the disk may have room again by the time that the error is judged.
+            node.measure_disk();
+            DiskFull(node.me.worker).into()
+        }
+        false => FileError::Disk { path: path.to_owned(), source },
+    }
+}
+
+/// Where a file is written until it is complete.
+pub(crate) fn partial_path(path: &str) -> String {
+    format!("{path}.partial")
+}
+
+fn source_error(source: WorkerId, path: &str, reason: impl ToString) -> FileError {
+    FileError::Peer { path: path.to_owned(), peer: source, reason: reason.to_string() }
+}
+
+fn chunk_of(disk: &dyn Disk, path: &str, offset: u64) -> io::Result<Chunk> {
+    let file = disk.open(path)?;
+    let file_bytes = file.size()?;
+    let bytes = file.read_at(offset, file_bytes.saturating_sub(offset).min(CHUNK_BYTES) as usize)?;
+    Ok(Chunk { file_bytes, bytes })
+}
+
+pub(crate) fn lacking_files<M: Machine>(copy: &SliceCopy<M>) -> Vec<FilePath> {
+    let snapshot = copy.state.lock().machine.snapshot();
+    let named = M::files_of_snapshot(&snapshot);
+    copy.files.lock().lacking(named)
+}

@@ -1,0 +1,78 @@
+//! The last resort for a slice whose latest commits are gone: an operator names an older copy
+//! current.
+//!
+//! It takes two steps, so that nothing is lost unannounced. An assessment says how far a copy
+//! reaches and how far the slice is known to have got. Salvage then acts only if that assessment
+//! still holds.
+
+use serde::{Deserialize, Serialize};
+use understudy_host::probe;
+use understudy_placement::{Epoch, Position, Roles, SliceId};
+
+use crate::copy::SliceCopy;
+use crate::error::SalvageError;
+use crate::files::transfer;
+use crate::last_copy::{evidence, replay};
+use crate::machine::{Machine, Role};
+
+/// What a copy that is not current has to offer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Assessment {
+    pub slice: SliceId,
+    pub epoch: Epoch,
+    /// The end of the copy's log.
+    pub last: Position,
+    /// How far the council and the witness know the slice's log to have got.
+    pub known: Position,
+    /// Whether the witness answered and has run all along. If not, the log may have gone further
+    /// than `known`.
+    pub is_witnessed: bool,
+    /// Files that the copy's state names and its disk lacks.
+    pub missing_files: usize,
+}
+
+impl Assessment {
+    /// How many entries the copy is known to lack. A tail that was overwritten makes this an
+    /// underestimate.
+    pub fn missing_entries(&self) -> u64 {
+        if self.last >= self.known { 0 } else { self.known.index.saturating_sub(self.last.index).max(1) }
+    }
+}
+
+/// Only for a slice with no current copy running, because asking the witness ends the epoch.
+pub async fn assess<M: Machine>(copy: &SliceCopy<M>) -> Result<Assessment, SalvageError> {
+    let _recovering = copy.recovering.lock().await;
+    Ok(assess_in_place(copy).await?.1)
+}
+
+/// Makes this copy the only current one, whatever it lacks, provided that it is still as
+/// `agreed`.
+pub async fn salvage<M: Machine>(copy: &SliceCopy<M>, agreed: Assessment) -> Result<(), SalvageError> {
+    let _recovering = copy.recovering.lock().await;
+    let (roles, found) = assess_in_place(copy).await?;
+    if found != agreed {
+        return Err(SalvageError::Changed);
+    }
+    // The floor does not fall. The copy passes it with its first entry, which is of a later
+    // epoch.
+    evidence::serve_alone(copy, roles, found.last.max(found.known), found.last, None).await;
+    if *copy.role.borrow() != Role::Acting {
+        return Err(SalvageError::Changed);
+    }
+    probe!("an operator salvages a copy");
+    tracing::warn!(slice = %copy.slice.id, "an operator has salvaged this copy: {found:?}");
+    Ok(())
+}
+
+async fn assess_in_place<M: Machine>(copy: &SliceCopy<M>) -> Result<(Roles, Assessment), SalvageError> {
+    let (slice, roles) = (copy.slice.id, copy.state.lock().roles);
+    let witnessed = copy.node.council.witnessed(slice).await?;
+    let witness = evidence::ask_witness(copy, &roles).await.unwrap_or_default();
+    let known = witnessed.max(witness.log.last());
+    replay::follow_third_copies(copy, &roles, Some(known)).await;
+    evidence::complete_from(copy, &witness.log, roles.epoch).await;
+    let last = evidence::copy_report(copy, &roles).ok_or(SalvageError::Changed)?.last;
+    let (is_witnessed, missing_files) =
+        (witness.vouched && !witness.has_restarted, transfer::lacking_files(copy).len());
+    Ok((roles, Assessment { slice, epoch: roles.epoch, last, known, is_witnessed, missing_files }))
+}

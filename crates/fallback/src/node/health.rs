@@ -1,0 +1,115 @@
+//! What a worker believes about the health of others.
+
+use std::collections::BTreeMap;
+use std::fmt;
+
+use tokio::sync::watch;
+use understudy_council::Suspicion;
+use understudy_placement::{Incarnation, Member, WorkerId};
+
+/// Why a member cannot be relied on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Fault {
+    Dead,
+    Silent,
+    /// Its process runs, but its tasks do not.
+    Stuck,
+    Restarted,
+    /// By its own account.
+    SlowDisk,
+    Stalled,
+    Refusing,
+    /// An operator is draining it.
+    Leaving,
+    /// The council has found that its machine loses packets, or that it keeps falling silent.
+    Quarantined,
+    /// Its disk is full, and the observer's is not.
+    DiskFull,
+}
+
+impl Fault {
+    /// Whether the fault could as well be the observer's, so that the council must look for itself.
+    pub fn needs_corroboration(self) -> bool {
+        matches!(self, Fault::Dead | Fault::Silent | Fault::Stuck | Fault::Stalled)
+    }
+}
+
+impl Fault {
+    /// Whether a slice whose only current copy has this trouble stands still, so that the evicted
+    /// copy should take over.
+    pub fn stops_commits(self) -> bool {
+        self.needs_corroboration() || matches!(self, Fault::Restarted | Fault::SlowDisk)
+    }
+}
+
+impl fmt::Display for Fault {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(match self {
+            Fault::Dead => "refuses connections",
+            Fault::Silent => "does not answer heartbeats",
+            Fault::Stuck => "answers heartbeats but does nothing else",
+            Fault::Restarted => "has restarted",
+            Fault::SlowDisk => "reports that its disk has stalled",
+            Fault::Stalled => "answers heartbeats but makes nothing durable",
+            Fault::Refusing => "refuses the log",
+            Fault::Leaving => "is being drained",
+            Fault::Quarantined => "is in quarantine",
+            Fault::DiskFull => "reports that its disk is full",
+        })
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct WorkerHealth {
+    /// The latest heard of.
+    pub incarnation: Incarnation,
+    pub fault: Option<Fault>,
+    pub disk_full: bool,
+    pub(super) busy: bool,
+    /// How many of its troubles have ended.
+    pub(super) recoveries: u32,
+}
+
+/// The condition of each watched worker.
+#[derive(Clone, Debug, Default)]
+pub struct Health(pub BTreeMap<WorkerId, WorkerHealth>);
+
+impl Health {
+    /// A member is given the benefit of the doubt until something is known against it.
+    pub fn fault(&self, member: Member) -> Option<Fault> {
+        let condition = self.0.get(&member.worker)?;
+        match condition.incarnation.cmp(&member.incarnation) {
+            std::cmp::Ordering::Greater => Some(Fault::Restarted),
+            std::cmp::Ordering::Equal => condition.fault,
+            std::cmp::Ordering::Less => None,
+        }
+    }
+
+    /// The worker's running incarnation, if it is known to be well.
+    pub fn fit(&self, worker: WorkerId) -> Option<Member> {
+        let WorkerHealth { incarnation, fault, disk_full, .. } = *self.0.get(&worker)?;
+        (incarnation != Incarnation::default() && fault.is_none() && !disk_full)
+            .then_some(Member { worker, incarnation })
+    }
+
+    pub fn is_unreachable(&self, worker: WorkerId) -> bool {
+        self.0.get(&worker).and_then(|condition| condition.fault).is_some_and(Fault::needs_corroboration)
+    }
+
+    pub fn suspicion(&self, suspect: WorkerId) -> Suspicion {
+        Suspicion { suspect, episode: self.0.get(&suspect).map_or(0, |condition| condition.recoveries) }
+    }
+
+    pub fn is_busy(&self, worker: WorkerId) -> bool {
+        self.0.get(&worker).is_some_and(|condition| condition.busy)
+    }
+
+    pub fn is_full(&self, worker: WorkerId) -> bool {
+        self.0.get(&worker).is_some_and(|condition| condition.disk_full)
+    }
+}
+
+/// Resolves once `worker` seems dead or silent.
+pub async fn unreachable(health: &watch::Sender<Health>, worker: WorkerId) {
+    _ = health.subscribe().wait_for(|health| health.is_unreachable(worker)).await;
+}

@@ -1,0 +1,190 @@
+//! What a worker believes about the few others that it depends on, and how it finds out.
+//!
+//! It keeps one heartbeat outstanding to each, which the other holds for a while before it answers. So a
+//! killed process is noticed as soon as its connection breaks, at the cost of three messages a second.
+//! Silence takes longer to notice. Either is only a suspicion: the council decides.
+//!
+//! A worker that [dozes](crate::rhythm) lets its heartbeats linger longer, and so may notice silence that much later.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::FutureExt;
+use tokio::time::timeout;
+use understudy_host::{NetworkError, Service, codec};
+use understudy_placement::{Member, WorkerId};
+
+use crate::messages::{DiskSpace, Heartbeat, HeartbeatReply};
+use crate::node::Node;
+use crate::node::health::{Fault, Health, WorkerHealth};
+
+/// Silence is measured in several waits, each this fraction of it, so that one long pause of the watcher's
+/// own is not taken for it. The first outlasts a lingering answer, and so costs an idle worker no wake-up.
+const WAIT_FRACTIONS: [u32; 3] = [2, 4, 4];
+const LINGER_FRACTION: u32 = 3;
+const IDLE_LINGER_QUARTERS: u32 = 3;
+
+impl Node {
+    /// Starts heartbeats to `worker`, unless they are running.
+    pub fn watch(self: &Arc<Node>, worker: WorkerId) {
+        let add = |health: &mut Health| {
+            let new = !health.0.contains_key(&worker);
+            health.0.entry(worker).or_default();
+            new
+        };
+        if self.health.send_if_modified(add) {
+            self.host.spawn_heartbeats(self.clone().send_heartbeats(worker));
+        }
+    }
+
+    /// A new incarnation starts with a clean record.
+    pub fn heard_of(&self, Member { worker, incarnation }: Member) {
+        self.revise(worker, |known| {
+            if incarnation > known.incarnation {
+                WorkerHealth { incarnation, ..WorkerHealth::default() }
+            } else {
+                known
+            }
+        });
+    }
+
+    fn revise(&self, worker: WorkerId, revised: impl FnOnce(WorkerHealth) -> WorkerHealth) {
+        self.health.send_if_modified(|health| {
+            let Some(known) = health.0.get_mut(&worker) else { return false };
+            let (old, new) = (*known, revised(*known));
+            let has_recovered = old.fault.is_some() && new.fault.is_none();
+            *known = WorkerHealth { recoveries: old.recoveries + u32::from(has_recovered), ..new };
+            *known != old
+        });
+    }
+
+    async fn send_heartbeats(self: Arc<Node>, worker: WorkerId) {
+        let mut health = self.health.subscribe();
+        let mut failures = 0;
+        let mut has_answered = false;
+        let usual = self.settings.heartbeat_timeout / LINGER_FRACTION;
+        loop {
+            let called = health.borrow().0[&worker].incarnation;
+            // What befalls a call to one incarnation says nothing of its successor.
+            let suspect = |fault| {
+                let blamed = |known| WorkerHealth { fault: Some(fault), ..known };
+                self.revise(worker, |known| if known.incarnation == called { blamed(known) } else { known });
+            };
+            let linger = match has_answered {
+                true if self.is_idle() => self.settings.heartbeat_timeout * IDLE_LINGER_QUARTERS / 4,
+                true => usual,
+                false => Duration::ZERO,
+            };
+            let heartbeat = Heartbeat { from: self.me, linger };
+            let mut call =
+                Box::pin(self.host.call::<_, HeartbeatReply>(worker.into(), Service::Ping, &heartbeat));
+            let mut waits = 0;
+            let answer = loop {
+                let wait = self.settings.heartbeat_timeout / WAIT_FRACTIONS[waits % WAIT_FRACTIONS.len()];
+                let grace = if waits == 0 { linger.saturating_sub(usual) } else { Duration::ZERO };
+                match timeout(wait + grace, &mut call).await {
+                    Ok(answer) => break answer,
+                    Err(_) => waits += 1,
+                }
+                if waits % WAIT_FRACTIONS.len() == 0 {
+                    suspect(Fault::Silent);
+                    if health.borrow().0[&worker].incarnation != called {
+                        break Err(NetworkError::Broken(worker.into()));
+                    }
+                }
+            };
+            has_answered = answer.is_ok();
+            match answer {
+                Ok(reply) => {
+                    failures = 0;
+                    self.take_heartbeat_reply(worker, reply);
+                    continue;
+                }
+                // A broken connection proves nothing, so the next call is made at once.
+                Err(NetworkError::Broken(_)) if failures < 2 => {}
+                Err(_) => {
+                    suspect(Fault::Dead);
+                    let pause = (Duration::from_millis(10) * failures).min(self.settings.tick());
+                    _ = timeout(pause, health.wait_for(|health| health.0[&worker].incarnation != called))
+                        .await;
+                }
+            }
+            failures = failures.saturating_add(1);
+        }
+    }
+
+    fn take_heartbeat_reply(&self, worker: WorkerId, reply: HeartbeatReply) {
+        let HeartbeatReply { incarnation, sync_latency, stuck_for, busy, disk_space, leaving } = reply;
+        // A commit waits for several syncs in a row, so a disk far slower than this one is given up sooner.
+        let own = self.log.sync_latency().max(self.stall_detector.max_recent_delay());
+        let is_outpaced = sync_latency > self.settings.stall_timeout() / 2
+            && own < sync_latency / 8
+            && !self.is_disk_full();
+        let is_slow = is_outpaced || (sync_latency > self.settings.stall_timeout() && self.is_responsive());
+        let is_stuck = stuck_for > self.settings.stall_timeout() && self.is_responsive();
+        // Two workers in quarantine are no better than each other, and two copies are better than one.
+        let is_quarantined =
+            self.council.is_quarantined(worker) && !self.council.is_quarantined(self.me.worker);
+        let known_fault = self.health.borrow().0.get(&worker).and_then(|known| known.fault);
+        let is_full = self.should_leave_behind(disk_space, known_fault == Some(Fault::DiskFull));
+        let disk_full = disk_space == DiskSpace::Full;
+        let faults = [
+            (is_full, Fault::DiskFull),
+            (leaving, Fault::Leaving),
+            (is_stuck, Fault::Stuck),
+            (is_slow, Fault::SlowDisk),
+            (is_quarantined, Fault::Quarantined),
+        ];
+        let fault = faults.into_iter().find_map(|(holds, fault)| holds.then_some(fault));
+        self.revise(worker, |known| match incarnation >= known.incarnation {
+            true => WorkerHealth { incarnation, fault, disk_full, busy, ..known },
+            false => known,
+        });
+    }
+
+    /// Whether this worker's disk and tasks are doing well enough for it to blame another's. When all are
+    /// saturated or full, evicting a copy helps nobody.
+    pub fn is_responsive(&self) -> bool {
+        self.log.sync_latency().max(self.stall_detector.max_recent_delay())
+            < self.settings.stall_timeout() / 4
+            && !self.is_disk_full()
+    }
+
+    pub fn serve_heartbeats(self: &Arc<Node>) {
+        let node = self.clone();
+        let handler = move |_, request: Bytes| {
+            let node = node.clone();
+            let answering = async move {
+                if request.is_empty() {
+                    // Peers leave a stuck worker behind sooner. This is for a last copy, which has none to do so.
+                    let hangs = node.stall_detector.stuck_for() > 2 * node.settings.stall_timeout();
+                    return (!hangs).then(|| codec::encode(&node.me.incarnation));
+                }
+                let Heartbeat { from, linger } = codec::decode(&request).ok()?;
+                node.heard_of(from);
+                if !linger.is_zero() {
+                    // All its peers are answered in one waking.
+                    node.timers
+                        .sleep_aligned(linger.min(node.settings.heartbeat_timeout), Duration::ZERO)
+                        .await;
+                }
+                let (sync_latency, disk_space) =
+                    (node.log.sync_latency_to_report(), node.disk_space_to_report());
+                let (incarnation, leaving) = (node.me.incarnation, node.is_leaving());
+                let stuck_for = node.stall_detector.stuck_for();
+                let busy = node.stall_detector.max_recent_delay() > node.settings.tick();
+                Some(codec::encode(&HeartbeatReply {
+                    incarnation,
+                    sync_latency,
+                    stuck_for,
+                    busy,
+                    disk_space,
+                    leaving,
+                }))
+            };
+            answering.boxed()
+        };
+        self.host.network.serve(Service::Ping, Arc::new(handler));
+    }
+}

@@ -1,0 +1,114 @@
+//! What all the copies on one worker share.
+
+pub mod disk_space;
+pub mod health;
+pub mod heartbeats;
+pub mod stall_detector;
+pub mod timers;
+
+use std::collections::BTreeSet;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use serde::de::DeserializeOwned;
+use tokio::sync::{Notify, watch};
+use tokio::time::{Instant, Sleep};
+use understudy_council::Client;
+use understudy_host::codec::FORMAT_VERSION;
+use understudy_host::{Host, NetworkError, Service};
+use understudy_placement::{Member, SliceId, WorkerId};
+
+use crate::log::{Log, Record, Summary};
+use crate::messages::Request;
+use crate::missed_changes::Budget;
+use crate::node::disk_space::DiskMeasurements;
+use crate::node::health::Health;
+use crate::node::stall_detector::StallDetector;
+use crate::node::timers::AlignedTimers;
+use crate::settings::Settings;
+use crate::witness::WitnessState;
+use crate::witness::third_copy::ThirdCopies;
+
+/// Locks are taken in this order: a copy, its files or the book, the third copies, the log.
+pub struct Node {
+    pub host: Host,
+    pub me: Member,
+    pub settings: Settings,
+    pub council: Client,
+    pub log: Log,
+    pub witness_state: Mutex<WitnessState>,
+    pub third_copies: Mutex<ThirdCopies>,
+    pub health: watch::Sender<Health>,
+    pub missed_change_budget: Budget,
+    pub started: Instant,
+    pub stall_detector: StallDetector,
+    pub timers: AlignedTimers,
+    /// The slices that have something to send.
+    pub outbox: Mutex<BTreeSet<SliceId>>,
+    pub outbox_filled: Notify,
+    pub appended_lazily: Notify,
+    /// Some slice's roles may need to change.
+    pub review_roles: Notify,
+    pub disk_space: Mutex<DiskMeasurements>,
+    /// An operator is draining this worker.
+    pub leaving: AtomicBool,
+    pub operator_vouches: AtomicBool,
+    pub failovers: AtomicU64,
+}
+
+impl Node {
+    /// Asks another worker about a slice. Fails rather than waits if that worker seems dead or silent.
+    pub async fn ask<Reply: DeserializeOwned>(
+        &self,
+        worker: WorkerId,
+        slice: SliceId,
+        request: Request,
+    ) -> Result<Reply, NetworkError> {
+        tokio::select! {
+            biased;
+            () = health::unreachable(&self.health, worker) => Err(NetworkError::Broken(worker.into())),
+            reply = async { self.host.call(worker.into(), Service::Transfer, &(slice, request)).await } => reply,
+        }
+    }
+
+    pub fn is_idle(&self) -> bool {
+        self.timers.is_idle(self.log.next_lsn().number)
+    }
+
+    /// The wait between two rounds of a periodic task.
+    pub fn sleep_aligned(&self, period: Duration) -> Sleep {
+        self.timers.sleep_aligned(period, period / 2)
+    }
+
+    pub fn is_leaving(&self) -> bool {
+        self.leaving.load(Relaxed)
+    }
+
+    /// A large write must leave a second reserve, so that it is refused while small ones still have room.
+    pub fn has_room_for(&self, bytes: u64) -> bool {
+        /// Other slices' writes are under way too, and other workers may share the disk.
+        const WRITES_AT_ONCE: u64 = 8;
+        let needed = self.settings.disk_reserve.saturating_mul(2).saturating_add(WRITES_AT_ONCE * bytes);
+        !self.host.disk.free_bytes().is_ok_and(|free| free < needed)
+    }
+
+    /// Logs all that the files below `first_file` hold besides entries.
+    pub async fn log_summary(&self, first_file: u64) {
+        let record = {
+            let (witness_state, copies) = (self.witness_state.lock(), self.third_copies.lock());
+            let (format_version, worker, witness_state) =
+                (FORMAT_VERSION, self.me.worker, witness_state.clone());
+            let third_copies = copies.records.clone();
+            self.log.append(&Record::Summary(Summary {
+                format_version,
+                worker,
+                first_file,
+                witness_state,
+                third_copies,
+            }))
+        };
+        self.log.sync(record).await;
+    }
+}

@@ -1,0 +1,266 @@
+//! Rebuilds a worker's copies, and its book as a witness, from whatever its disk holds.
+//!
+//! Recovery never fails because of damage, and never decides that a copy is current. Each copy comes back as
+//! some true earlier state of its slice: its checkpoint, and the entries that follow on from it without a gap.
+//! A torn last batch is normal. A gap before an intact batch, or a bad checkpoint, is damage, and the worker
+//! then vouches to nobody for what that may have swallowed. Damage stays in the log until it is trimmed, but says
+//! nothing against a later incarnation, which caught up before it was named current.
+
+pub mod checkpoint;
+pub mod truncation;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use understudy_host::codec::{self, DecodeError, FORMAT_VERSION};
+use understudy_host::{Disk, Host, probe};
+use understudy_placement::{Incarnation, Member, Position, Slice, SliceId};
+
+use crate::copy::RecoveredCopy;
+use crate::entry::{Body, Entry};
+use crate::error::StartError;
+use crate::log::{self, Batch, Contents, FileName, LogFile, Lsn, Record, Summary};
+use crate::machine::{Machine, directory_of};
+use crate::missed_changes::MissedChanges;
+use crate::recovery::checkpoint::Checkpoint;
+use crate::witness::WitnessState;
+use crate::witness::third_copy::{self, ThirdCopies};
+
+pub struct Recovered<M> {
+    me: Member,
+    pub copies: BTreeMap<SliceId, RecoveredCopy<M>>,
+    pub witness_state: WitnessState,
+    pub third_copies: ThirdCopies,
+    pub log_files: Vec<LogFile>,
+    pub first_file: u64,
+    pub next_file: u64,
+    /// The latest incarnation that may have written what cannot be read.
+    pub damaged: Option<Incarnation>,
+    expected: Lsn,
+    /// The file, offset and writer of the last batch that came after a gap.
+    last_gap: (u64, usize, Incarnation),
+    last_batch: Option<(FileName, u64, Bytes)>,
+}
+
+pub async fn recover<M: Machine>(
+    host: &Host,
+    me: Member,
+    slices: Vec<Slice>,
+    context: Arc<M::Context>,
+) -> Result<Recovered<M>, StartError> {
+    let disk = host.disk.clone();
+    let mut recovered = host.compute(move || Recovered::read(&*disk, me, slices, &*context)).await?;
+    // What was read may be in the page cache only. The last batch is written again and not just synced,
+    // because it may be one whose sync failed.
+    if let Some((file, offset, batch)) = recovered.last_batch.take() {
+        host.disk.open(&file.path())?.write_and_sync(offset, batch).await?;
+    }
+    // Only now is the summary that let these go sure to outlast them.
+    let first_file = recovered.first_file;
+    for trimmed in recovered.log_files.extract_if(.., |file| file.name.number < first_file) {
+        host.disk.remove(&trimmed.name.path())?;
+    }
+    let with_files = recovered.copies.values().filter(|copy| !copy.files.is_empty());
+    let mut directories: Vec<_> = with_files.map(|copy| directory_of(copy.slice.id)).collect();
+    directories.push(checkpoint::DIRECTORY.to_owned());
+    if !recovered.third_copies.files.is_empty() {
+        directories.push(third_copy::DIRECTORY.to_owned());
+    }
+    for directory in directories {
+        host.disk.sync_directory(&directory).await?;
+    }
+    Ok(recovered)
+}
+
+impl<M: Machine> Recovered<M> {
+    fn read(
+        disk: &dyn Disk,
+        me: Member,
+        slices: Vec<Slice>,
+        context: &M::Context,
+    ) -> Result<Self, StartError> {
+        let mut recovered = Recovered {
+            me,
+            copies: BTreeMap::new(),
+            witness_state: WitnessState::default(),
+            third_copies: ThirdCopies::default(),
+            log_files: Vec::new(),
+            first_file: 0,
+            next_file: 0,
+            damaged: None,
+            expected: Lsn::default(),
+            last_gap: Default::default(),
+            last_batch: None,
+        };
+        for slice in slices {
+            recovered.read_checkpoint(disk, slice, context)?;
+        }
+        for name in disk.list(log::DIRECTORY)?.iter().filter_map(|name| FileName::parse(name)) {
+            recovered.read_log_file(disk, name)?;
+        }
+        recovered.finish(disk)?;
+        Ok(recovered)
+    }
+
+    fn report_damage(&mut self, writer: Incarnation, what: std::fmt::Arguments) {
+        probe!("recovery finds damage");
+        if self.damaged.is_none() {
+            tracing::warn!(worker = %self.me.worker, "{what}; the other copy will make it good");
+        }
+        self.damaged = self.damaged.max(Some(writer));
+    }
+
+    fn read_checkpoint(
+        &mut self,
+        disk: &dyn Disk,
+        slice: Slice,
+        context: &M::Context,
+    ) -> Result<(), StartError> {
+        let path = checkpoint::path_of(slice.id);
+        let restore = |found: Checkpoint| {
+            let machine =
+                M::restore(context, slice.id, found.snapshot).ok().filter(|_| found.slice == slice.id)?;
+            Some((machine, found.position, found.replay_from))
+        };
+        let restored = match disk.read(&path)?.map(|sealed| codec::unseal(&sealed)) {
+            None => None,
+            Some(Err(error @ DecodeError::Version(_))) => {
+                return Err(StartError::Foreign(format!("{path} was {error}")));
+            }
+            Some(found) => found.ok().and_then(restore).or_else(|| {
+                let any_earlier = Incarnation(self.me.incarnation.0 - 1);
+                self.report_damage(any_earlier, format_args!("{path} is damaged"));
+                None
+            }),
+        };
+        let (machine, last, checkpointed) =
+            restored.unwrap_or_else(|| (M::new(context, slice.id), Position::default(), Lsn::default()));
+        let (missed, files) = (MissedChanges::nothing_after(last), BTreeSet::new());
+        self.copies.insert(slice.id, RecoveredCopy { slice, machine, last, missed, checkpointed, files });
+        Ok(())
+    }
+
+    fn read_log_file(&mut self, disk: &dyn Disk, name: FileName) -> Result<(), StartError> {
+        self.next_file = name.number + 1;
+        let bytes = disk.read(&name.path())?.unwrap_or_default();
+        let mut contents = Contents::default();
+        let mut last = None;
+        for batch in log::batches(&bytes, name) {
+            self.read_batch(name, &batch, &mut contents)?;
+            last = Some(batch);
+        }
+        match last {
+            Some(batch) => {
+                self.last_batch = Some((name, batch.offset as u64, Bytes::copy_from_slice(batch.framed)));
+                self.log_files.push(LogFile { name, bytes: bytes.len() as u64, contents });
+            }
+            None => disk.remove(&name.path())?,
+        }
+        Ok(())
+    }
+
+    fn read_batch(
+        &mut self,
+        file: FileName,
+        batch: &Batch,
+        contents: &mut Contents,
+    ) -> Result<(), StartError> {
+        let is_new_incarnation =
+            batch.first.incarnation > self.expected.incarnation && batch.first.number == 1;
+        if batch.first != self.expected && !is_new_incarnation {
+            let is_first = self.log_files.is_empty() && batch.offset == 0;
+            if !is_first {
+                self.last_gap = (file.number, batch.offset, batch.first.incarnation);
+            }
+            self.witness_state.notes_were_lost();
+            self.third_copies.records.clear();
+        }
+        for (lsn, record) in batch.records() {
+            self.expected = Lsn { number: lsn.number + 1, ..lsn };
+            contents.add(lsn, &record);
+            match record {
+                Record::Summary(summary) => self.read_summary(summary)?,
+                Record::Note(note) => _ = self.witness_state.take(&note, lsn.incarnation),
+                Record::ThirdCopyReset { slice, after } => self.third_copies.reset(slice, after),
+                Record::ThirdCopyEntries { slice, entries } => self.third_copies.extend(slice, &entries),
+                Record::ThirdCopyNote(note) => {
+                    self.third_copies.extend(note.slice, &note.entries);
+                    self.witness_state.take(&note, lsn.incarnation);
+                }
+                Record::Entry { slice, entry, missed } => self.read_entry(lsn, slice, entry, missed)?,
+            }
+        }
+        Ok(())
+    }
+
+    fn read_summary(&mut self, summary: Summary) -> Result<(), StartError> {
+        let complaint = if summary.format_version != FORMAT_VERSION {
+            format!("its log was {}", DecodeError::Version(summary.format_version))
+        } else if summary.worker != self.me.worker {
+            format!("it belongs to {}, not to {}", summary.worker, self.me.worker)
+        } else if summary.witness_state.latest_incarnation() >= self.me.incarnation {
+            "it has seen more starts than the council has, so it belongs to another system".to_owned()
+        } else {
+            (self.witness_state, self.first_file) = (summary.witness_state, summary.first_file);
+            self.third_copies.records = summary.third_copies;
+            return Ok(());
+        };
+        Err(StartError::Foreign(complaint))
+    }
+
+    fn read_entry(
+        &mut self,
+        lsn: Lsn,
+        slice: SliceId,
+        entry: Entry,
+        missed: MissedChanges,
+    ) -> Result<(), StartError> {
+        let foreign = |what| StartError::Foreign(format!("its log has {what} of {slice}"));
+        let copy = self.copies.get_mut(&slice).ok_or_else(|| foreign("another worker's entries"))?;
+        if lsn >= copy.checkpointed && entry.follows(copy.last) {
+            if let Body::Machine(encoded) = &entry.body {
+                copy.machine.apply(codec::decode(encoded).map_err(|_| foreign("an unintelligible entry"))?);
+            }
+            copy.last = entry.position;
+        }
+        if entry.position == copy.last {
+            copy.missed = missed;
+        } else if lsn >= copy.checkpointed {
+            self.report_damage(
+                lsn.incarnation,
+                format_args!("the log of {slice} has a gap before entry {}", entry.position.index),
+            );
+        }
+        Ok(())
+    }
+
+    fn finish(&mut self, disk: &dyn Disk) -> io::Result<()> {
+        let (gap_file, gap_offset, writer) = self.last_gap;
+        if (gap_file, gap_offset) > (self.first_file, 0) {
+            self.report_damage(
+                writer,
+                format_args!("log file {gap_file} is damaged before byte {gap_offset}"),
+            );
+        }
+        if let Some(writer) = self.damaged {
+            self.witness_state.copies_were_damaged(writer);
+        }
+        for copy in self.copies.values_mut() {
+            let directory = directory_of(copy.slice.id);
+            let found: BTreeSet<_> =
+                disk.list(&directory)?.iter().map(|name| format!("{directory}/{name}")).collect();
+            let named = M::files_of_snapshot(&copy.machine.snapshot());
+            copy.files = named.into_iter().filter(|file| found.contains(file)).collect();
+        }
+        for name in disk.list(third_copy::DIRECTORY)? {
+            let path = format!("{}/{name}", third_copy::DIRECTORY);
+            match third_copy::file_stored_as(&name) {
+                Some(file) => _ = self.third_copies.files.insert(file, disk.open(&path)?.size()?),
+                None => disk.remove(&path)?,
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,72 @@
+//! Takes back the tail of a deposed primary's log.
+//!
+//! A machine cannot undo an entry, so it is rebuilt from its checkpoint and the entries before the
+//! tail. That is why a checkpoint holds only entries that can never be overwritten. A copy that can
+//! reach the acting primary takes a snapshot from it instead; this is for one that has only a third
+//! worker's record to go by.
+
+use bytes::Bytes;
+use understudy_host::{Disk, codec, probe};
+use understudy_placement::{Position, SliceId};
+
+use crate::copy::SliceCopy;
+use crate::entry::Body;
+use crate::log::{self, FileName, Lsn, Record};
+use crate::machine::Machine;
+use crate::recovery::checkpoint::{self, Checkpoint};
+
+/// Drops this stale copy's entries after `keep`. `None` if it cannot, and then nothing has
+/// changed.
+pub(crate) async fn truncate<M: Machine>(copy: &SliceCopy<M>, keep: Position) -> Option<()> {
+    let (node, slice) = (&copy.node, copy.slice.id);
+    node.log.sync_all().await;
+    let (machine, encoded, position) = {
+        // No checkpoint is written meanwhile, so the log files that this one needs are not
+        // trimmed.
+        let _checkpointed = copy.checkpointed.lock().await;
+        let (disk, context) = (node.host.disk.clone(), copy.context.clone());
+        let files = node.log.files.with_entries_after(slice, 0);
+        node.host.compute(move || rebuild::<M>(&*disk, &context, slice, &files, keep)).await?
+    };
+    checkpoint::install(copy, machine, encoded, position).await.ok()?;
+    probe!("a diverged tail is truncated");
+    tracing::info!(%slice, ?position, "dropped the entries that a later primary overwrote");
+    Some(())
+}
+
+/// The machine just before its first entry past `keep`, with its encoding and its position. `None`
+/// if the checkpoint is past `keep` already, or if damage ends the replay early.
+fn rebuild<M: Machine>(
+    disk: &dyn Disk,
+    context: &M::Context,
+    slice: SliceId,
+    files: &[FileName],
+    keep: Position,
+) -> Option<(M, Bytes, Position)> {
+    let is_kept = |position: Position| position.epoch <= keep.epoch && position.index <= keep.index;
+    let (mut machine, mut last, replay_from) = match disk.read(&checkpoint::path_of(slice)).ok()? {
+        None => (M::new(context, slice), Position::default(), Lsn::default()),
+        Some(sealed) => {
+            let Checkpoint { position, replay_from, snapshot, .. } = codec::unseal(&sealed).ok()?;
+            (M::restore(context, slice, snapshot).ok().filter(|_| is_kept(position))?, position, replay_from)
+        }
+    };
+    for &file in files {
+        let contents = disk.read(&file.path()).ok()?.unwrap_or_default();
+        for (lsn, record) in log::batches(&contents, file).flat_map(|batch| batch.records()) {
+            let Record::Entry { slice: written, entry, .. } = record else { continue };
+            if written != slice || lsn < replay_from || !entry.follows(last) {
+                continue;
+            }
+            if !is_kept(entry.position) {
+                let encoded = M::encode(machine.snapshot());
+                return Some((machine, encoded, last));
+            }
+            if let Body::Machine(encoded) = &entry.body {
+                machine.apply(codec::decode(encoded).ok()?);
+            }
+            last = entry.position;
+        }
+    }
+    None
+}

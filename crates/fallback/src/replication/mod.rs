@@ -1,0 +1,4 @@
+//! Replication.
+
+pub mod receiving;
+pub mod sending;

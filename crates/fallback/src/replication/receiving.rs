@@ -1,0 +1,165 @@
+//! Takes in other workers' logs, as a standby, as a copy that is catching up, or as a witness.
+//!
+//! Entries are applied as they arrive. A receipt is given only for the epoch that the copy is in when the
+//! receipt is written, so once a standby has taken over, the primary that it deposed can count nothing.
+
+use std::sync::Arc;
+
+use understudy_host::{Bug, Service, codec, probe};
+use understudy_placement::{Epoch, Incarnation, SliceId};
+
+use crate::copy::local::LocalCopies;
+use crate::copy::{SliceCopy, State};
+use crate::entry::{Body, Entry};
+use crate::files::{compare, transfer};
+use crate::log::Record;
+use crate::machine::{FilePath, Machine, Role};
+use crate::messages::{Ack, Append, Item, Refusal, ReplicationRequest};
+use crate::third_worker;
+use crate::witness::{Note, RecordRequest};
+
+/// Replay lets go of the lock, and of the thread, this often.
+const MAX_ENTRIES_PER_LOCK: usize = 256;
+
+/// An item that has been taken in.
+#[derive(Default)]
+struct Taken {
+    /// The receipt waits until this record of the physical log is durable.
+    record: u64,
+    /// And is void unless this copy is then still in this epoch.
+    valid_in: Option<(SliceId, Epoch)>,
+}
+
+pub(crate) fn serve_replication<M: Machine>(local: &LocalCopies<M>) {
+    let (host, local) = (&local.node.host, local.clone());
+    host.serve(Service::Replication, move |_, request: ReplicationRequest| {
+        let taken: Vec<_> = request.into_iter().map(|item| take_item(&local, item)).collect();
+        let last_record = taken.iter().flatten().map(|taken| taken.record).max();
+        let synced = local.node.log.sync(last_record.unwrap_or(0));
+        let local = local.clone();
+        async move {
+            synced.await;
+            taken.into_iter().map(|taken| acknowledge(&local, taken?)).collect::<Vec<Ack>>()
+        }
+    });
+}
+
+fn take_item<M: Machine>(local: &LocalCopies<M>, item: Item) -> Result<Taken, Refusal> {
+    match item {
+        Item::Append(append) => take_append(local.copy(append.slice).ok_or(Refusal::Unwilling)?, append),
+        Item::Note { to, note, record } => take_note(local, to, note, record),
+    }
+}
+
+fn take_note<M: Machine>(
+    local: &LocalCopies<M>,
+    to: Incarnation,
+    note: Note,
+    record: Option<RecordRequest>,
+) -> Result<Taken, Refusal> {
+    if let Some(request) = record {
+        // An evicted copy may ask whether this worker still hears the survivor.
+        local.node.watch(request.survivor.worker);
+        local.node.heard_of(request.survivor);
+    }
+    let mut witness_state = local.node.witness_state.lock();
+    if to != local.node.me.incarnation || !witness_state.is_open(note.slice, note.epoch) {
+        probe!("a witness refuses an old epoch");
+        let planted = local.node.host.planted(Bug::AcceptOldEpoch);
+        return if planted { Ok(Taken::default()) } else { Err(Refusal::Unwilling) };
+    }
+    let stored =
+        record.map(|request| third_worker::store_missed_changes(local, &note, request)).transpose()?;
+    let complete = witness_state.take(&note, to);
+    let record = stored.unwrap_or_else(|| local.node.log.append(&Record::Note(note)));
+    if complete { Ok(Taken { record, valid_in: None }) } else { Err(Refusal::Gap) }
+}
+
+fn acknowledge<M: Machine>(local: &LocalCopies<M>, taken: Taken) -> Ack {
+    let Some((slice, epoch)) = taken.valid_in else { return Ok(()) };
+    let roles = local.copies[&slice].state.lock().roles;
+    if roles.epoch == epoch { Ok(()) } else { Err(Refusal::Outdated(roles)) }
+}
+
+fn take_append<M: Machine>(copy: &Arc<SliceCopy<M>>, append: Append) -> Result<Taken, Refusal> {
+    let state = &mut *copy.state.lock();
+    copy.adopt_roles_locked(state, append.roles);
+    if append.roles.epoch < state.roles.epoch {
+        probe!("a copy refuses an old epoch");
+        let planted = copy.node.host.planted(Bug::AcceptOldEpoch);
+        return if planted { Ok(Taken::default()) } else { Err(Refusal::Outdated(state.roles)) };
+    }
+    let needs_files = match (state.role, state.following) {
+        (Role::Standby, _) => true,
+        (Role::Stale, Some(following)) if append.session == Some(following.session) => following.ready,
+        _ => return Err(Refusal::Unwilling),
+    };
+    state.missed.clear(append.replicated, &copy.node.missed_change_budget);
+    let is_contiguous = append.entries.first().is_some_and(|it| it.position.index <= state.last.index + 1);
+    if let Err(lacking) = follow(copy, state, append.entries, needs_files) {
+        probe!("an entry arrives before its files");
+        transfer::fetch_soon(copy, lacking);
+        return Err(Refusal::Gap);
+    }
+    // An entry of the sender's epoch can only have come from the sender.
+    if state.last.epoch < append.upto.epoch || state.last.index < append.upto.index {
+        return Err(if is_contiguous { Refusal::Unwilling } else { Refusal::Gap });
+    }
+    state.note_permanent(append.replicated);
+    Ok(if append.sync {
+        Taken { record: state.last_record(), valid_in: Some((copy.slice.id, append.roles.epoch)) }
+    } else {
+        Taken::default()
+    })
+}
+
+/// Logs and applies those of `entries` that continue this copy's log. With `needs_files`, it stops at
+/// an entry whose files are not all here, and gives those.
+pub(crate) fn follow<M: Machine>(
+    copy: &SliceCopy<M>,
+    state: &mut State<M>,
+    entries: impl IntoIterator<Item = Entry>,
+    needs_files: bool,
+) -> Result<(), Vec<FilePath>> {
+    for entry in entries {
+        if !entry.follows(state.last) {
+            continue;
+        }
+        match &entry.body {
+            Body::Machine(encoded) => {
+                let change = codec::decode(encoded).expect("an entry is checksummed on every journey");
+                let named = M::files_of_entry(&change);
+                let lacking = if named.is_empty() { named } else { copy.files.lock().name(named) };
+                if needs_files && !lacking.is_empty() {
+                    return Err(lacking);
+                }
+                state.machine.apply(change);
+            }
+            Body::Compare if state.role == Role::Standby => {
+                compare::save_for_comparison(copy, state, entry.position)
+            }
+            Body::Compare | Body::Noop => {}
+        }
+        copy.log(state, entry);
+    }
+    Ok(())
+}
+
+/// Logs, applies and syncs entries without regard to their files, unless `epoch` is given and
+/// ends.
+pub(crate) async fn apply_backlog<M: Machine>(copy: &SliceCopy<M>, entries: &[Entry], epoch: Option<Epoch>) {
+    let mut record = 0;
+    for entries in entries.chunks(MAX_ENTRIES_PER_LOCK) {
+        {
+            let state = &mut *copy.state.lock();
+            if epoch.is_some_and(|epoch| epoch != state.roles.epoch) {
+                break;
+            }
+            _ = follow(copy, state, entries.iter().cloned(), false);
+            record = state.last_record();
+        }
+        copy.progress.lock().advance(entries.iter().map(Entry::bytes).sum());
+        tokio::task::yield_now().await;
+    }
+    copy.node.log.sync(record).await;
+}

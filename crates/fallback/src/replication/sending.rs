@@ -1,0 +1,129 @@
+//! Carries the logs of a worker's acting primaries to their followers and witnesses.
+//!
+//! One task sends for all slices, so whatever has gathered for one worker since the last look travels in one
+//! shipment. Entries that need only be received go apart from those that must be synced, so that a lock never
+//! waits for another slice's disk.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use futures::future::BoxFuture;
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
+use tokio::time::sleep;
+use understudy_host::Service;
+use understudy_placement::{SliceId, Witness, WorkerId};
+
+use crate::copy::local::LocalCopies;
+use crate::copy::stream::SentMessage;
+use crate::machine::Machine;
+use crate::messages::{Ack, Item, Refusal, ReplicationRequest};
+use crate::witness::Note;
+
+const RESEND_DELAY: Duration = Duration::from_millis(20);
+/// The longest that a lazy entry waits for somebody else's sync.
+const LAZY_DELAY: Duration = Duration::from_millis(20);
+
+type Sent = (SliceId, SentMessage);
+
+type Call = BoxFuture<'static, Vec<(Sent, Ack)>>;
+
+pub(crate) async fn send_entries<M: Machine>(local: LocalCopies<M>) {
+    let mut calls = FuturesUnordered::new();
+    loop {
+        tokio::select! {
+            biased;
+            Some(acks) = calls.next() => take_acks(&local, acks),
+            () = local.node.outbox_filled.notified() => calls.extend(empty_outbox(&local)),
+        }
+    }
+}
+
+fn empty_outbox<M: Machine>(local: &LocalCopies<M>) -> Vec<Call> {
+    let mut calls = Vec::new();
+    let mut requests: BTreeMap<(bool, WorkerId), (ReplicationRequest, Vec<Sent>)> = BTreeMap::new();
+    let mut add = |sync, worker, item, sent| {
+        let (items, messages) = requests.entry((sync, worker)).or_default();
+        items.push(item);
+        messages.push(sent);
+    };
+    let slices = std::mem::take(&mut *local.node.outbox.lock());
+    for slice in slices {
+        let state = &mut *local.copies[&slice].state.lock();
+        let Some(primary) = &mut state.primary else { continue };
+        while let Some((to, append, message)) = primary.next_append(slice, state.roles) {
+            add(append.sync, to.worker, Item::Append(append), (slice, message));
+        }
+        while let Some((note, record, message)) = primary.next_note(slice, &state.roles) {
+            match state.roles.witness {
+                Witness::Worker(to) => {
+                    add(true, to.worker, Item::Note { to: to.incarnation, note, record }, (slice, message));
+                }
+                Witness::Council => calls.push(tell_council(local, note, message)),
+            }
+        }
+    }
+    calls.extend(requests.into_iter().map(|((_, to), (items, sent))| send_request(local, to, &items, sent)));
+    calls
+}
+
+fn send_request<M: Machine>(
+    local: &LocalCopies<M>,
+    to: WorkerId,
+    request: &ReplicationRequest,
+    sent: Vec<Sent>,
+) -> Call {
+    let call = local.node.host.call::<_, Vec<Ack>>(to.into(), Service::Replication, request);
+    async move {
+        let acks = call.await.ok().filter(|acks| acks.len() == sent.len());
+        let acks = acks.unwrap_or_else(|| vec![Err(Refusal::Gap); sent.len()]);
+        if acks.iter().any(|ack| matches!(ack, Err(Refusal::Gap | Refusal::Backfilling { .. }))) {
+            sleep(RESEND_DELAY).await;
+        }
+        sent.into_iter().zip(acks).collect()
+    }
+    .boxed()
+}
+
+fn tell_council<M: Machine>(local: &LocalCopies<M>, note: Note, message: SentMessage) -> Call {
+    let council = local.node.council.clone();
+    async move {
+        let ack = match council.witness(note.slice, note.epoch, note.replicated).await {
+            Ok(true) => Ok(()),
+            Ok(false) => Err(Refusal::Unwilling),
+            Err(_) => sleep(RESEND_DELAY).map(|()| Err(Refusal::Gap)).await,
+        };
+        vec![((note.slice, message), ack)]
+    }
+    .boxed()
+}
+
+fn take_acks<M: Machine>(local: &LocalCopies<M>, acks: Vec<(Sent, Ack)>) {
+    for ((slice, message), ack) in acks {
+        let copy = &local.copies[&slice];
+        let state = &mut *copy.state.lock();
+        match ack {
+            Err(Refusal::Outdated(roles)) => copy.adopt_roles_locked(state, roles),
+            Err(Refusal::Unwilling) => local.node.review_roles.notify_one(),
+            Ok(()) | Err(_) => {}
+        }
+        if let Some(primary) = &mut state.primary {
+            primary.take_ack(message, ack);
+            copy.propagate(state);
+        }
+    }
+}
+
+pub(crate) async fn sync_lazy_entries<M: Machine>(local: LocalCopies<M>) {
+    loop {
+        local.node.appended_lazily.notified().await;
+        sleep(LAZY_DELAY).await;
+        for copy in local.copies() {
+            let state = &mut *copy.state.lock();
+            if state.primary.as_ref().is_some_and(|primary| primary.sync_upto < state.last.index) {
+                copy.request_sync(state);
+                copy.propagate(state);
+            }
+        }
+    }
+}

@@ -1,0 +1,177 @@
+//! Assembles one worker's copies, and starts the tasks that look after them.
+
+pub mod requests;
+pub mod status;
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::time::{Instant, Sleep};
+use understudy_council::Client;
+use understudy_host::Host;
+use understudy_placement::{Incarnation, Layout, Member, NodeId, SliceId};
+
+use crate::copy::SliceCopy;
+use crate::copy::candidates::Candidates;
+use crate::copy::local::LocalCopies;
+use crate::error::{DrainError, StartError};
+use crate::failover::drain;
+use crate::failover::reconfiguration;
+use crate::files::scrub;
+use crate::log::{Log, LogFiles};
+use crate::machine::Machine;
+use crate::missed_changes::Budget;
+use crate::node::Node;
+use crate::node::stall_detector::StallDetector;
+use crate::node::timers::AlignedTimers;
+use crate::recovery::{Recovered, recover};
+use crate::replication::{receiving, sending};
+use crate::settings::Settings;
+use crate::{catch_up, housekeeping, third_worker};
+
+/// One worker's copies of its slices. Clones share everything.
+pub struct Fallback<M: Machine> {
+    local: LocalCopies<M>,
+}
+
+impl<M: Machine> Clone for Fallback<M> {
+    fn clone(&self) -> Self {
+        Fallback { local: self.local.clone() }
+    }
+}
+
+impl<M: Machine> Fallback<M> {
+    /// Recovers every copy from the disk, and serves `Ping`, `Replication` and `Transfer`. The copies are
+    /// stale on return, and become current by themselves. `incarnation` is what the council's `register` gave.
+    pub async fn start(
+        host: Host,
+        council: Client,
+        incarnation: Incarnation,
+        layout: Arc<Layout>,
+        settings: Settings,
+        context: Arc<M::Context>,
+    ) -> Result<Fallback<M>, StartError> {
+        let NodeId::Worker(worker) = host.node else { panic!("{} is not a worker", host.node) };
+        let me = Member { worker, incarnation };
+        let slices = layout.slices_on(worker).copied().collect();
+        let Recovered {
+            copies,
+            mut witness_state,
+            third_copies,
+            log_files,
+            first_file,
+            next_file,
+            damaged,
+            ..
+        } = recover::<M>(&host, me, slices, context.clone()).await?;
+        witness_state.begin(incarnation);
+        let log_files = LogFiles::open(host.clone(), settings.log_bytes, log_files, next_file).await?;
+        let missed = copies.values().map(|copy| copy.missed);
+        let node = Arc::new(Node {
+            log: Log::new(host.clone(), incarnation, log_files),
+            witness_state: Mutex::new(witness_state),
+            third_copies: Mutex::new(third_copies),
+            missed_change_budget: Budget::new(settings.missed_change_budget, missed),
+            started: Instant::now(),
+            stall_detector: StallDetector::of_ticks_every(settings.tick()),
+            timers: AlignedTimers::starting_now(),
+            host,
+            me,
+            settings,
+            council,
+            health: Default::default(),
+            outbox: Default::default(),
+            outbox_filled: Default::default(),
+            appended_lazily: Default::default(),
+            review_roles: Default::default(),
+            disk_space: Default::default(),
+            leaving: Default::default(),
+            operator_vouches: Default::default(),
+            failovers: Default::default(),
+        });
+        let copies = copies.into_iter().map(|(slice, recovered)| {
+            let candidates = Candidates::of(&layout, &recovered.slice, worker, &node.settings.machines);
+            (slice, Arc::new(SliceCopy::new(node.clone(), context.clone(), candidates, recovered)))
+        });
+        let local = LocalCopies { copies: Arc::new(copies.collect()), node: node.clone() };
+
+        start_log(&local);
+        // Nobody may rely on this incarnation before the disk can show that it ran.
+        node.log_summary(first_file).await;
+        node.measure_disk();
+        let peers = layout.members(layout.cluster_of(worker)).iter().filter(|member| **member != worker);
+        peers.for_each(|peer| node.watch(*peer));
+        start_replication(&local, damaged.is_some());
+        Ok(Fallback { local })
+    }
+
+    /// The wait between two rounds of a periodic task. It ends when the worker's other tasks wake.
+    pub fn sleep_aligned(&self, period: Duration) -> Sleep {
+        self.local.node.sleep_aligned(period)
+    }
+
+    /// The same, but longer while nothing is being written.
+    pub fn sleep_aligned_or_idle(&self, period: Duration) -> Sleep {
+        self.sleep_aligned(if self.local.node.is_idle() {
+            period.max(self.local.node.settings.heartbeat_timeout)
+        } else {
+            period
+        })
+    }
+
+    /// `None` if the layout gives this worker no copy of the slice.
+    pub fn copy(&self, slice: SliceId) -> Option<&Arc<SliceCopy<M>>> {
+        self.local.copy(slice)
+    }
+
+    pub fn copies(&self) -> impl Iterator<Item = &Arc<SliceCopy<M>>> {
+        self.local.copies()
+    }
+
+    /// Gives up every copy, so that the worker can be stopped without a failure being seen.
+    ///
+    /// On success no copy here is current, or will become so. On failure the worker carries on, and
+    /// catches up with whatever it had given up.
+    pub async fn drain(&self) -> Result<(), DrainError> {
+        drain::drain(&self.local).await
+    }
+
+    /// Takes the operator's word that this process started on its worker's latest disk. It is for
+    /// a last copy whose witness is lost for good, and does not help a disk that is known to be old.
+    pub fn vouch_for_disk(&self) {
+        self.local.node.operator_vouches.store(true, Relaxed);
+    }
+}
+
+fn start_log<M: Machine>(local: &LocalCopies<M>) {
+    let LocalCopies { node, copies } = local.clone();
+    local.node.host.spawn(async move {
+        let synced = |slice, record| copies.get(&slice).into_iter().for_each(|copy| copy.log_synced(record));
+        node.log.write_batches(synced).await;
+    });
+    let node = local.node.clone();
+    local.node.host.spawn(async move { node.log.files.make_spares().await });
+}
+
+fn start_replication<M: Machine>(local: &LocalCopies<M>, damaged: bool) {
+    let (host, map) = (&local.node.host, local.node.council.map());
+    for copy in local.copies() {
+        copy.adopt_roles(*map.roles(copy.slice()));
+        host.spawn(catch_up::stay_current(copy.clone()));
+        host.spawn(reconfiguration::confirm_lack_of_third_worker(copy.clone()));
+    }
+    local.node.stall_detector.tick();
+    receiving::serve_replication(local);
+    requests::serve_requests(local);
+    local.node.serve_heartbeats();
+    host.spawn(sending::send_entries(local.clone()));
+    host.spawn(sending::sync_lazy_entries(local.clone()));
+    host.spawn(reconfiguration::follow_council(local.clone()));
+    host.spawn(reconfiguration::review_roles(local.clone()));
+    host.spawn(housekeeping::trim_log(local.clone(), damaged));
+    host.spawn(housekeeping::sweep_files(local.clone()));
+    host.spawn(scrub::scrub_files(local.clone()));
+    host.spawn(third_worker::clean_third_copies(local.clone()));
+}

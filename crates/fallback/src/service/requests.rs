@@ -1,0 +1,97 @@
+//! Answers the `Transfer` service.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::FutureExt;
+use understudy_host::Service;
+use understudy_host::codec::{decode, encode};
+use understudy_placement::{Epoch, Incarnation, Roles, SliceId, Witness};
+
+use crate::catch_up::backlog;
+use crate::copy::local::LocalCopies;
+use crate::files::{compare, transfer};
+use crate::last_copy::{equalize, evidence};
+use crate::machine::Machine;
+use crate::messages::{Request, WitnessLogReport};
+use crate::node::health::Fault;
+use crate::third_worker;
+use crate::witness::third_copy::stored_path;
+
+pub(crate) fn serve_requests<M: Machine>(local: &LocalCopies<M>) {
+    let (host, local) = (&local.node.host, local.clone());
+    let handler = move |_, request| answer(local.clone(), request).boxed();
+    host.network.serve(Service::Transfer, Arc::new(handler));
+}
+
+async fn answer<M: Machine>(local: LocalCopies<M>, request: Bytes) -> Option<Bytes> {
+    let (slice, request): (SliceId, Request) = decode(&request).ok()?;
+    let copy = local.copy(slice);
+    Some(match request {
+        Request::AskWitness { epoch, appointed } => {
+            encode(&report_witnessed_log(&local, slice, epoch, appointed))
+        }
+        Request::Fence(roles) => encode(&fence(&local, slice, roles)),
+        Request::ThirdCopy => {
+            let span = local.node.third_copies.lock().span(slice).cloned();
+            local.node.log.sync_all().await;
+            encode(&span)
+        }
+        Request::Stored(mut files) => {
+            let copies = local.node.third_copies.lock();
+            files.retain(|file| copies.files.contains_key(file));
+            encode(&files)
+        }
+        Request::Store { survivor, epoch, files } => {
+            encode(&third_worker::store_files(&local, slice, survivor, epoch, files).await)
+        }
+        Request::Retained { epoch, files } => encode(&backlog::retained_files(copy?, epoch, files).await),
+        Request::AskPeer { from, roles } => encode(&evidence::report_log(copy?, from, roles)),
+        Request::Equalize { from, roles, upto } => {
+            encode(&equalize::equalize_with(copy?, from, roles, upto).await)
+        }
+        Request::Join { from, last } => encode(&backlog::admit(copy?, from, last).await),
+        Request::Replay { after, upto } => {
+            encode(&backlog::missed_changes(&local.node, slice, after, upto).await)
+        }
+        Request::Report { session, ready } => encode(&backlog::take_report(copy?, session, ready)),
+        Request::Sizes(files) => encode(&transfer::file_sizes(copy?, files).await),
+        Request::Checksum(file) if copy?.is_complete(&file) => encode(&transfer::checksum(copy?, file).await),
+        Request::Checksum(_) => encode(&None::<u32>),
+        Request::Read { file, offset } => {
+            let path = match copy {
+                Some(copy) => copy.is_complete(&file).then_some(file),
+                None => local.node.third_copies.lock().files.contains_key(&file).then(|| stored_path(&file)),
+            };
+            encode(&transfer::read_chunk(&local.node, path, offset).await)
+        }
+        Request::Pull(files) => encode(&transfer::pull(copy?, files).await),
+        Request::HasRoom(bytes) => encode(&local.node.has_room_for(bytes)),
+        Request::DiskSpace => encode(&local.node.report_disk()),
+        Request::Digest(position) => encode(&compare::digest_saved(copy?, position).await),
+    })
+}
+
+fn report_witnessed_log<M: Machine>(
+    local: &LocalCopies<M>,
+    slice: SliceId,
+    epoch: Epoch,
+    appointed: Incarnation,
+) -> WitnessLogReport {
+    let mut witness_state = local.node.witness_state.lock();
+    WitnessLogReport {
+        log: witness_state.report_log(slice, epoch),
+        vouched: witness_state.vouches_as_witness(slice, appointed),
+        has_restarted: appointed != local.node.me.incarnation,
+    }
+}
+
+/// Testimony ends the survivor's epoch, so it is given only if the survivor seems lost from
+/// here too.
+fn fence<M: Machine>(local: &LocalCopies<M>, slice: SliceId, roles: Roles) -> Option<WitnessLogReport> {
+    let Witness::Worker(appointed) = roles.witness else { return None };
+    local.node.watch(roles.acting.worker);
+    local.node.heard_of(roles.acting);
+    let is_lost = local.node.health.borrow().fault(roles.acting).is_some_and(Fault::stops_commits);
+    is_lost.then(|| report_witnessed_log(local, slice, roles.epoch, appointed.incarnation))
+}
