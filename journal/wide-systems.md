@@ -16,7 +16,7 @@ found by arithmetic, before any run.
 Every worker runs the whole plan and [pushes rows on](../crates/query/src/operators/forwarding), so a plan with exchanges goes
 out through the delegates like any other. Writes that are not in place take the ring to their slices too.
 
-**Relays** become [parcels](../crates/query/src/transport/parcels.rs): named by a hash, kept by workers, and handed down through
+**Relays** become [parcels](../crates/query/src/transport/broadcast_cache.rs): named by a hash, kept by workers, and handed down through
 the delegates only when one is lacking. Delegates also carry the check that a kept table is unchanged, which saves a round.
 
 **Measured** ([in full](../docs/scale.md)). At 400 workers a report that joins 200,000 products takes 130 ms at the median. At

@@ -20,15 +20,17 @@ use understudy_rows::TableId;
 use understudy_transaction::{BulkGrant, ReadView, Transaction, TransactionError};
 
 use crate::failure::Failure;
-use crate::lanes::Lane;
 use crate::node::{Node, Settings};
 use crate::operators::{Output, Sink};
 use crate::planning::Sizes;
-use crate::running::{Admission, Kept, Query, Queueing, Recall, Restarts, Room, Setbacks};
+use crate::pools::PriorityPool;
+use crate::running::{
+    Admission, CardinalityFeedback, MemoryMode, Query, Queueing, Restarts, RetryState, TableCache,
+};
 use crate::transport::{QueryId, WhichEnded};
 
 /// Small tables are kept between queries in up to this fraction more than a gateway's memory for queries.
-const KEPT_SHARE: usize = 32;
+const TABLE_CACHE_SHARE: usize = 32;
 
 /// Runs one gateway's queries. Clones share everything.
 #[derive(Clone)]
@@ -48,13 +50,13 @@ pub(crate) struct Gateway {
     pub tuning: Tuning,
     pub sizes: Arc<Sizes>,
     pub admission: Arc<Admission>,
-    pub kept: Arc<Kept>,
-    pub recall: Arc<Recall>,
+    pub table_cache: Arc<TableCache>,
+    pub feedback: Arc<CardinalityFeedback>,
 
     /// The attempts under way. A worker that asks is told that all others have ended.
     pub live: Arc<Mutex<HashSet<QueryId>>>,
     /// Wakes whoever waits, each time that a worker says that it is short of memory.
-    pub crowding: Arc<Notify>,
+    pub memory_pressure: Arc<Notify>,
 }
 
 /// The sizes at which plans change their shape. They decide only speed, and tests lower them to reach every shape
@@ -66,7 +68,7 @@ pub struct Tuning {
     /// A side of a join of up to this many bytes goes to the gateway, if the other side is there already.
     pub gather_bytes: f64,
     /// Up to this many bytes go to each task inside its plan.
-    pub relay_bytes: f64,
+    pub gateway_broadcast_bytes: f64,
     /// What it costs to ask the workers for a side of a join before the join can start, as if it were bytes moved.
     pub round_bytes: f64,
     /// What it costs to set up an exchange, as if it were bytes moved.
@@ -80,13 +82,13 @@ pub struct Tuning {
     /// To find them the gateway may have this share of that scan's rows read, perhaps for a second time.
     pub read_twice: f64,
     /// A fragment with more tasks than this is sent through delegates.
-    pub most_direct_tasks: usize,
+    pub max_direct_tasks: usize,
     /// A system with more workers than this is *wide*: its exchanges are forwarded, and its workers keep relayed tables.
-    pub most_narrow_workers: usize,
+    pub max_narrow_workers: usize,
     /// Fewer bytes than this cost less inside every task's plan than it does to hand them over as a parcel.
-    pub least_parcel_bytes: usize,
+    pub min_cached_broadcast_bytes: usize,
     /// In a wide system, an exchange takes as many hops as keep each task to this many peers in each.
-    pub most_peers: u32,
+    pub max_peers: u32,
     /// Runs even fragments without exchanges as stages, to measure what sending them straight saves.
     pub always_staged: bool,
 }
@@ -96,17 +98,17 @@ impl Default for Tuning {
         Tuning {
             gather_rows: 200e3,
             gather_bytes: 256e3,
-            relay_bytes: 4e6,
+            gateway_broadcast_bytes: 4e6,
             round_bytes: 2e6,
             exchange_bytes: 8e6,
             rows_per_task: 50e3,
             large_scan_rows: 100e3,
             passing: 0.5,
             read_twice: 0.8,
-            most_direct_tasks: 128,
-            most_narrow_workers: 32,
-            least_parcel_bytes: 2048,
-            most_peers: 20,
+            max_direct_tasks: 128,
+            max_narrow_workers: 32,
+            min_cached_broadcast_bytes: 2048,
+            max_peers: 20,
             always_staged: false,
         }
     }
@@ -114,20 +116,20 @@ impl Default for Tuning {
 
 impl Tuning {
     /// Sifts even the smallest scan.
-    pub fn sifting() -> Tuning {
+    pub fn runtime_filters() -> Tuning {
         Tuning { large_scan_rows: 0.0, read_twice: f64::MAX, passing: 1.0, ..Tuning::default() }
     }
 
     /// Has workers exchange the rows of every join and grouping that must move any.
     pub fn exchanging() -> Tuning {
-        let sifting = Tuning::sifting();
+        let runtime_filters = Tuning::runtime_filters();
         Tuning {
             gather_rows: 0.0,
             gather_bytes: 0.0,
-            relay_bytes: 0.0,
+            gateway_broadcast_bytes: 0.0,
             exchange_bytes: 0.0,
             rows_per_task: 100.0,
-            ..sifting
+            ..runtime_filters
         }
     }
 }
@@ -175,17 +177,17 @@ impl Engine {
     /// Serves [`Service::Query`], on which workers ask whether queries still run.
     pub fn new(host: Host, council: Client, settings: Settings) -> Engine {
         let live = Arc::new(Mutex::new(HashSet::new()));
-        let crowding = Arc::new(Notify::new());
-        let (running, crowded) = (live.clone(), crowding.clone());
-        host.serve(Service::Query, move |_, WhichEnded { mut queries, is_crowded }| {
-            if is_crowded {
-                crowded.notify_waiters();
+        let memory_pressure = Arc::new(Notify::new());
+        let (running, pressure) = (live.clone(), memory_pressure.clone());
+        host.serve(Service::Query, move |_, WhichEnded { mut queries, is_short_of_memory }| {
+            if is_short_of_memory {
+                pressure.notify_waiters();
             }
             let running = running.lock();
             queries.retain(|query| !running.contains(query));
             std::future::ready(queries)
         });
-        Engine::assemble(Node::new(host, council, settings), live, crowding)
+        Engine::assemble(Node::new(host, council, settings), live, memory_pressure)
     }
 
     /// The same engine, which plans by other sizes.
@@ -205,11 +207,20 @@ impl Engine {
         Engine(self.0.clone(), queueing.clone(), self.2)
     }
 
-    fn assemble(node: Arc<Node>, live: Arc<Mutex<HashSet<QueryId>>>, crowding: Arc<Notify>) -> Engine {
-        let (tuning, sizes, admission, recall) = Default::default();
-        let kept = Arc::new(Kept::new(node.settings.memory_bytes / KEPT_SHARE));
+    fn assemble(node: Arc<Node>, live: Arc<Mutex<HashSet<QueryId>>>, memory_pressure: Arc<Notify>) -> Engine {
+        let (tuning, sizes, admission, feedback) = Default::default();
+        let table_cache = Arc::new(TableCache::new(node.settings.memory_bytes / TABLE_CACHE_SHARE));
         Engine(
-            Arc::new(Gateway { node, tuning, sizes, admission, kept, recall, live, crowding }),
+            Arc::new(Gateway {
+                node,
+                tuning,
+                sizes,
+                admission,
+                table_cache,
+                feedback,
+                live,
+                memory_pressure,
+            }),
             Queueing::default(),
             Reuse::Allowed,
         )
@@ -238,7 +249,8 @@ impl Engine {
                 reason = watched.until_overdrawn() => Err(Failure::Sql(reason.into())),
             }
         };
-        let start = || self.1.user.run(|| self.0.node.lanes.stream(Lane::Quick, running.into_stream()));
+        let start =
+            || self.1.user.run(|| self.0.node.pools.stream(PriorityPool::Quick, running.into_stream()));
         let outcome = budget.budget().run(start);
         let batches = batches.map(Ok).chain(outcome.filter_map(async |ended| ended.err().map(Err)));
         Rows { batches: batches.fuse().boxed(), budget }
@@ -254,16 +266,16 @@ impl Engine {
         mut grant: BulkGrant,
         view: ReadView,
     ) -> Result<u64, WriteError> {
-        let (mut query, mut setbacks) = (self.query(plan, view), Setbacks::default());
+        let (mut query, mut retry_state) = (self.query(plan, view), RetryState::default());
         loop {
             let (restarts, serving) = Restarts::serve(transaction, &grant);
             let sink = Sink {
                 grant: grant.clone(),
                 outputs: outputs.clone(),
-                spills_joins: setbacks.room > Room::Ample,
+                spills_joins: retry_state.memory_mode > MemoryMode::InMemory,
                 restarts: Some(restarts),
             };
-            let writing = self.run_until_dropped(query.clone().write(sink, setbacks.clone()));
+            let writing = self.run_until_dropped(query.clone().write(sink, retry_state.clone()));
             let outcome = tokio::select! {
                 outcome = writing => outcome,
                 error = serving => return Err(error.into()),
@@ -273,7 +285,7 @@ impl Engine {
                     self.forget_size(grant.table.id);
                     return Ok(written);
                 }
-                Err(failure) => query.recover(&mut setbacks, failure).await?,
+                Err(failure) => query.recover(&mut retry_state, failure).await?,
             }
             (grant, query.view) = transaction.restart_statement(&grant, query.view).await?;
         }
@@ -311,7 +323,7 @@ impl Engine {
         work: impl Future<Output = Result<T, Failure>> + Send + 'static,
     ) -> Result<T, Failure> {
         let budget = Budget::until_dropped();
-        budget.budget().attach(self.1.user.attach(self.0.node.lanes.run(Lane::Quick, work))).await
+        budget.budget().attach(self.1.user.attach(self.0.node.pools.run(PriorityPool::Quick, work))).await
     }
 
     fn query(&self, plan: LogicalPlan, view: ReadView) -> Query {

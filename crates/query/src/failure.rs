@@ -19,10 +19,10 @@ pub(crate) enum Failure {
     Refused(WorkerId, TransactionError),
     /// Rows that the gateway had kept are not those of the snapshot.
     #[error("{0} has changed")]
-    Outdated(TableId),
+    StaleCache(TableId),
     /// The worker has not been sent a parcel, or no longer keeps it.
-    #[error("a worker lacks relayed rows")]
-    Lacking,
+    #[error("a worker lacks a cached broadcast")]
+    BroadcastMissing,
     /// Materialized rows were lost with the worker that held them. No task can make up for that:
     /// they would come out differently, so all that has read them must run again too.
     #[error("{0} does not answer, and held intermediate rows")]
@@ -35,11 +35,11 @@ pub(crate) enum Failure {
 
 impl Failure {
     /// The worker without which another try may succeed.
-    pub fn culprit(&self) -> Option<WorkerId> {
+    pub fn failed_worker(&self) -> Option<WorkerId> {
         match self {
             Failure::Lost(worker) | Failure::Refused(worker, _) => Some(*worker),
-            Failure::Outdated(_)
-            | Failure::Lacking
+            Failure::StaleCache(_)
+            | Failure::BroadcastMissing
             | Failure::MaterializationLost(_)
             | Failure::Transaction(_)
             | Failure::Sql(_) => None,
@@ -80,7 +80,7 @@ impl From<Failure> for SqlError {
             Failure::Refused(_, error) | Failure::Transaction(error) => {
                 SqlState::new(error.sqlstate()).error(error.to_string())
             }
-            Failure::Outdated(_) | Failure::Lacking => SqlError::internal(failure),
+            Failure::StaleCache(_) | Failure::BroadcastMissing => SqlError::internal(failure),
             Failure::Sql(error) => error,
         }
     }

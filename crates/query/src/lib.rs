@@ -11,17 +11,17 @@
 //! - `transport` carries plans out and pages of rows back, and notices workers that have gone silent.
 //! - `serving` runs tasks on a worker.
 //!
-//! On both sides all computing happens in `lanes`, which keep short queries ahead of long ones, and within
+//! On both sides all computing happens in `pools`, which keep short queries ahead of long ones, and within
 //! the pool of `memory`.
 
 mod engine;
 mod failure;
 pub mod fuzzing;
-mod lanes;
 mod memory;
 mod node;
 mod operators;
 mod planning;
+mod pools;
 mod row_functions;
 mod running;
 mod serving;

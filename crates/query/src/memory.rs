@@ -27,7 +27,7 @@ pub(crate) fn was_crowded_out(error: &SqlError) -> bool {
 }
 
 #[derive(Debug)]
-pub(crate) struct Pool {
+pub(crate) struct QueryMemory {
     node: NodeId,
     capacity: usize,
     reserved: AtomicUsize,
@@ -35,9 +35,9 @@ pub(crate) struct Pool {
     consumers: Mutex<HashMap<usize, (UserId, usize)>>,
 }
 
-impl Pool {
-    pub fn new(node: NodeId, capacity: usize) -> Pool {
-        Pool { node, capacity, reserved: AtomicUsize::new(0), consumers: Mutex::default() }
+impl QueryMemory {
+    pub fn new(node: NodeId, capacity: usize) -> QueryMemory {
+        QueryMemory { node, capacity, reserved: AtomicUsize::new(0), consumers: Mutex::default() }
     }
 
     /// How far past its ceiling the reservation may take the pool: as far as the user who holds most
@@ -70,7 +70,7 @@ impl Pool {
     }
 }
 
-impl MemoryPool for Pool {
+impl MemoryPool for QueryMemory {
     fn name(&self) -> &str {
         if matches!(self.node, NodeId::Worker(_)) { "worker_memory" } else { "gateway_memory" }
     }
@@ -117,9 +117,9 @@ impl MemoryPool for Pool {
             grow_upto(ceiling).or_else(|_| grow_upto(ceiling + self.overdraft(reservation, additional)));
         grown.map(|_| self.account(reservation, |bytes| bytes + additional)).map_err(|_| {
             let is_modest = reservation.size().saturating_add(additional) < self.capacity / 2;
-            let blame = if is_modest { CROWDED_OUT } else { "and one operator wants most of it" };
+            let cause = if is_modest { CROWDED_OUT } else { "and one operator wants most of it" };
             DataFusionError::ResourcesExhausted(format!(
-                "{} is out of memory for queries ({self}, {blame}): raise {}",
+                "{} is out of memory for queries ({self}, {cause}): raise {}",
                 self.node,
                 self.name()
             ))
@@ -135,7 +135,7 @@ impl MemoryPool for Pool {
     }
 }
 
-impl fmt::Display for Pool {
+impl fmt::Display for QueryMemory {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let (reserved, capacity) = (human_readable_size(self.reserved()), human_readable_size(self.capacity));
         write!(formatter, "{reserved} of {capacity} in use")
@@ -153,7 +153,7 @@ mod tests {
 
     #[test]
     fn a_user_who_has_filled_the_pool_shuts_out_only_itself() {
-        let pool: Arc<dyn MemoryPool> = Arc::new(Pool::new(WorkerId(0).into(), 128_000));
+        let pool: Arc<dyn MemoryPool> = Arc::new(QueryMemory::new(WorkerId(0).into(), 128_000));
         let reserve = |user, bytes| {
             let reservation = UserId(user).run(|| MemoryConsumer::new("a join").register(&pool));
             reservation.try_grow(bytes).ok().map(|()| reservation)
@@ -167,7 +167,7 @@ mod tests {
 
     #[test]
     fn a_stopped_statement_is_refused_everything_but_nothing() {
-        let pool: Arc<dyn MemoryPool> = Arc::new(Pool::new(NodeId::Operator, 1 << 20));
+        let pool: Arc<dyn MemoryPool> = Arc::new(QueryMemory::new(NodeId::Operator, 1 << 20));
         let (reservation, stopped) =
             (MemoryConsumer::new("test").register(&pool), Budget::until_dropped().budget());
         assert!(stopped.run(|| reservation.try_grow(1)).is_err());

@@ -12,15 +12,15 @@ use understudy_council::Client;
 use understudy_host::Host;
 use understudy_placement::NodeId;
 
-use crate::lanes::{Lanes, QUICK_FOR_A_QUERY, QUICK_FOR_A_TASK};
-use crate::memory::Pool;
+use crate::memory::QueryMemory;
 use crate::planning::OnePartition;
-use crate::running::Hedges;
+use crate::pools::{PriorityPools, QUICK_FOR_A_QUERY, QUICK_FOR_A_TASK};
+use crate::running::HedgeBudget;
 use crate::spill::Spills;
-use crate::transport::{Parcels, Peers};
+use crate::transport::{BroadcastCache, Peers};
 
 /// Relayed rows are kept in up to this fraction more than a node's memory for queries.
-const PARCELS_SHARE: usize = 8;
+const BROADCAST_CACHE_SHARE: usize = 8;
 
 /// What queries may use on one node, gateway or worker.
 #[derive(Clone, Debug)]
@@ -41,10 +41,10 @@ pub(crate) struct Node {
     pub host: Host,
     pub council: Client,
     pub settings: Settings,
-    pub lanes: Arc<Lanes>,
+    pub pools: Arc<PriorityPools>,
     pub peers: Arc<Peers>,
-    pub hedges: Hedges,
-    pub parcels: Parcels,
+    pub hedge_budget: HedgeBudget,
+    pub broadcast_cache: BroadcastCache,
     spills: Spills,
     /// Built by the first query, so that an idle worker stays small.
     session: OnceLock<(SessionState, Arc<TaskContext>)>,
@@ -54,16 +54,17 @@ impl Node {
     pub fn new(host: Host, council: Client, settings: Settings) -> Arc<Node> {
         let spills = Spills::new(host.clone(), settings.spill_directory.clone(), settings.disk_reserve);
         let quick = if matches!(host.node, NodeId::Worker(_)) { QUICK_FOR_A_TASK } else { QUICK_FOR_A_QUERY };
-        let (lanes, peers) = (Lanes::new(settings.threads, quick), Peers::new(host.clone(), council.clone()));
+        let (pools, peers) =
+            (PriorityPools::new(settings.threads, quick), Peers::new(host.clone(), council.clone()));
         Arc::new(Node {
             host,
             council,
-            parcels: Parcels::new(settings.memory_bytes / PARCELS_SHARE),
+            broadcast_cache: BroadcastCache::new(settings.memory_bytes / BROADCAST_CACHE_SHARE),
             settings,
-            lanes,
+            pools,
             peers,
             spills,
-            hedges: Hedges::default(),
+            hedge_budget: HedgeBudget::default(),
             session: OnceLock::new(),
         })
     }
@@ -108,7 +109,7 @@ impl Node {
             let memory_bytes = self.settings.memory_bytes;
             let disk = DiskManagerBuilder::default().with_temp_file_factory(Arc::new(self.spills.clone()));
             let runtime = RuntimeEnvBuilder::new()
-                .with_memory_pool(Arc::new(Pool::new(self.host.node, memory_bytes)))
+                .with_memory_pool(Arc::new(QueryMemory::new(self.host.node, memory_bytes)))
                 .with_disk_manager_builder(disk)
                 .build_arc()
                 .expect("it touches no disk yet");

@@ -28,7 +28,7 @@ pub(crate) struct Spills(Arc<Directory>);
 struct Directory {
     host: Host,
     path: PathBuf,
-    least_free_bytes: u64,
+    min_free_bytes: u64,
     files_named: AtomicU64,
 }
 
@@ -37,8 +37,8 @@ impl Spills {
     pub fn new(host: Host, path: PathBuf, disk_reserve: u64) -> Spills {
         // Usually there is no such directory, and if it cannot be emptied only space is lost.
         let _ = std::fs::remove_dir_all(&path);
-        let least_free_bytes = disk_reserve.saturating_mul(2);
-        Spills(Arc::new(Directory { host, path, least_free_bytes, files_named: AtomicU64::new(0) }))
+        let min_free_bytes = disk_reserve.saturating_mul(2);
+        Spills(Arc::new(Directory { host, path, min_free_bytes, files_named: AtomicU64::new(0) }))
     }
 }
 
@@ -79,7 +79,7 @@ impl Write for Spill {
     fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
         checkpoint().map_err(io::Error::other)?;
         let Written { directory, path, bytes: written } = &*self.0;
-        if directory.host.disk.free_bytes().is_ok_and(|free| free < directory.least_free_bytes) {
+        if directory.host.disk.free_bytes().is_ok_and(|free| free < directory.min_free_bytes) {
             return Err(directory.full());
         }
         let append = || {

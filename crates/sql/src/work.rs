@@ -57,7 +57,7 @@ impl Work<'_> {
         let is_forbidden = self.client.variables.is_on("forbid_result_reuse");
         let reuse = if is_forbidden { Reuse::Forbidden } else { Reuse::Allowed };
         let engine = match self.client.variables.changed("force_plan_shape") {
-            Some("sifting") => &self.database.engine().tuned(Tuning::sifting()),
+            Some("sifting") => &self.database.engine().tuned(Tuning::runtime_filters()),
             Some("exchanging") => &self.database.engine().tuned(Tuning::exchanging()),
             _ => self.database.engine(),
         };

@@ -18,12 +18,12 @@ use understudy_host::codec;
 use xxhash_rust::xxh3::xxh3_128;
 
 use super::nesting::{Nester, Sealed, Socket};
-use super::outline::Blank;
+use super::template::Placeholder;
 use super::{
-    Concat, Confirm, Forwarded, Materialize, MaterializedScan, NoteKeys, Operation, PerPart, Plan, Relayed,
-    Ring, Scan, Sift, Sink, Spilling, StageHead,
+    CollectKeys, Concat, Forwarded, GatewayBroadcast, Materialize, MaterializedScan, Operation, PerPart,
+    Plan, Ring, RuntimeFilter, Scan, Sink, Spilling, StageHead, ValidateCache,
 };
-use crate::running::Delegated;
+use crate::running::IntermediateGather;
 
 /// About how much more than its bytes a plan takes while it is being decoded.
 const DECODED_GROWTH: usize = 8;
@@ -31,25 +31,25 @@ const DECODED_GROWTH: usize = 8;
 #[derive(Debug, PartialEq)]
 pub(crate) enum Codec {
     Whole,
-    /// Leaves our nodes [`Blank`].
-    Outline,
+    /// Leaves our nodes [`Placeholder`].
+    Template,
 }
 
 /// The operations that run on workers.
 #[derive(Serialize, Deserialize)]
 pub(super) enum Shipped {
     Concat,
-    Confirm(Confirm),
-    Delegated(Delegated),
+    ValidateCache(ValidateCache),
+    IntermediateGather(IntermediateGather),
     Forwarded(Forwarded),
     Materialize,
     MaterializedScan(MaterializedScan),
-    NoteKeys(NoteKeys),
+    CollectKeys(CollectKeys),
     PerPart(PerPart),
-    Relayed(Relayed),
+    GatewayBroadcast(GatewayBroadcast),
     Ring(Ring),
     Scan(Scan),
-    Sift(Sift),
+    RuntimeFilter(RuntimeFilter),
     Sink(Sink),
     Spilling,
     StageHead(StageHead),
@@ -60,43 +60,43 @@ pub(super) enum Shipped {
 impl Shipped {
     pub fn of(plan: &Plan) -> Option<Shipped> {
         (Concat::of(plan).map(|_| Shipped::Concat))
-            .or_else(|| Confirm::of(plan).cloned().map(Shipped::Confirm))
-            .or_else(|| Delegated::of(plan).cloned().map(Shipped::Delegated))
+            .or_else(|| ValidateCache::of(plan).cloned().map(Shipped::ValidateCache))
+            .or_else(|| IntermediateGather::of(plan).cloned().map(Shipped::IntermediateGather))
             .or_else(|| Forwarded::of(plan).cloned().map(Shipped::Forwarded))
             .or_else(|| Materialize::of(plan).map(|_| Shipped::Materialize))
             .or_else(|| MaterializedScan::of(plan).cloned().map(Shipped::MaterializedScan))
-            .or_else(|| NoteKeys::of(plan).cloned().map(Shipped::NoteKeys))
+            .or_else(|| CollectKeys::of(plan).cloned().map(Shipped::CollectKeys))
             .or_else(|| PerPart::of(plan).cloned().map(Shipped::PerPart))
-            .or_else(|| Relayed::of(plan).cloned().map(Shipped::Relayed))
+            .or_else(|| GatewayBroadcast::of(plan).cloned().map(Shipped::GatewayBroadcast))
             .or_else(|| Ring::of(plan).cloned().map(Shipped::Ring))
             .or_else(|| Scan::of(plan).cloned().map(Shipped::Scan))
             .or_else(|| Sealed::of(plan).cloned().map(Shipped::Sealed))
             .or_else(|| Socket::of(plan).map(|_| Shipped::Socket))
-            .or_else(|| Sift::of(plan).cloned().map(Shipped::Sift))
+            .or_else(|| RuntimeFilter::of(plan).cloned().map(Shipped::RuntimeFilter))
             .or_else(|| Sink::of(plan).cloned().map(Shipped::Sink))
             .or_else(|| Spilling::of(plan).map(|_| Shipped::Spilling))
             .or_else(|| StageHead::of(plan).cloned().map(Shipped::StageHead))
     }
 
-    pub fn in_place_of(self, blank: &Plan, inputs: Vec<Plan>) -> Plan {
+    pub fn in_place_of(self, placeholder: &Plan, inputs: Vec<Plan>) -> Plan {
         match self {
-            Shipped::Concat => Concat.in_place_of(blank, inputs),
-            Shipped::Confirm(operation) => operation.in_place_of(blank, inputs),
-            Shipped::Delegated(operation) => operation.in_place_of(blank, inputs),
-            Shipped::Forwarded(operation) => operation.in_place_of(blank, inputs),
-            Shipped::Materialize => Materialize.in_place_of(blank, inputs),
-            Shipped::MaterializedScan(operation) => operation.in_place_of(blank, inputs),
-            Shipped::NoteKeys(operation) => operation.in_place_of(blank, inputs),
-            Shipped::PerPart(operation) => operation.in_place_of(blank, inputs),
-            Shipped::Relayed(operation) => operation.in_place_of(blank, inputs),
-            Shipped::Ring(operation) => operation.in_place_of(blank, inputs),
-            Shipped::Scan(operation) => operation.in_place_of(blank, inputs),
-            Shipped::Sealed(operation) => operation.in_place_of(blank, inputs),
-            Shipped::Socket => Socket.in_place_of(blank, inputs),
-            Shipped::Sift(operation) => operation.in_place_of(blank, inputs),
-            Shipped::Sink(operation) => operation.in_place_of(blank, inputs),
-            Shipped::Spilling => Spilling.in_place_of(blank, inputs),
-            Shipped::StageHead(operation) => operation.in_place_of(blank, inputs),
+            Shipped::Concat => Concat.in_place_of(placeholder, inputs),
+            Shipped::ValidateCache(operation) => operation.in_place_of(placeholder, inputs),
+            Shipped::IntermediateGather(operation) => operation.in_place_of(placeholder, inputs),
+            Shipped::Forwarded(operation) => operation.in_place_of(placeholder, inputs),
+            Shipped::Materialize => Materialize.in_place_of(placeholder, inputs),
+            Shipped::MaterializedScan(operation) => operation.in_place_of(placeholder, inputs),
+            Shipped::CollectKeys(operation) => operation.in_place_of(placeholder, inputs),
+            Shipped::PerPart(operation) => operation.in_place_of(placeholder, inputs),
+            Shipped::GatewayBroadcast(operation) => operation.in_place_of(placeholder, inputs),
+            Shipped::Ring(operation) => operation.in_place_of(placeholder, inputs),
+            Shipped::Scan(operation) => operation.in_place_of(placeholder, inputs),
+            Shipped::Sealed(operation) => operation.in_place_of(placeholder, inputs),
+            Shipped::Socket => Socket.in_place_of(placeholder, inputs),
+            Shipped::RuntimeFilter(operation) => operation.in_place_of(placeholder, inputs),
+            Shipped::Sink(operation) => operation.in_place_of(placeholder, inputs),
+            Shipped::Spilling => Spilling.in_place_of(placeholder, inputs),
+            Shipped::StageHead(operation) => operation.in_place_of(placeholder, inputs),
         }
     }
 }
@@ -146,7 +146,10 @@ impl PhysicalExtensionCodec for Codec {
     ) -> Result<Plan> {
         let (shipped, schema): (Option<Shipped>, Bytes) = codec::decode(encoded).map_err(garbled)?;
         let schema = Schema::try_from(&protobuf::Schema::decode(schema).map_err(garbled)?)?;
-        let blank = Blank.plan(Arc::new(schema), inputs.to_vec());
-        Ok(shipped.map_or_else(|| blank.clone(), |shipped| shipped.in_place_of(&blank, inputs.to_vec())))
+        let placeholder = Placeholder.plan(Arc::new(schema), inputs.to_vec());
+        Ok(shipped.map_or_else(
+            || placeholder.clone(),
+            |shipped| shipped.in_place_of(&placeholder, inputs.to_vec()),
+        ))
     }
 }

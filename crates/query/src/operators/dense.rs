@@ -23,7 +23,7 @@ use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 
 use super::{Batches, Expression, Given, Operation, Plan, with_like_inputs};
 
-const MOST_SLOTS: usize = 1 << 17;
+const MAX_SLOTS: usize = 1 << 17;
 /// Beyond the first so many slots, there must be a row for every so many, or clearing them would cost the most.
 const FREE_SLOTS: usize = 1024;
 const SLOTS_PER_ROW: usize = 16;
@@ -114,7 +114,7 @@ impl Operation for Dense {
                     continue;
                 }
                 let rest = stream::iter([Ok(batch)]).chain(batches);
-                let hand_over = |rest: Batches| {
+                let fall_back = |rest: Batches| {
                     with_like_inputs(
                         &self.aggregate,
                         vec![Given::once(rest).in_place_of(&input, Vec::new())],
@@ -123,9 +123,9 @@ impl Operation for Dense {
                 };
                 // A partial aggregate may give a group twice. One that merges must not, and can take its own results.
                 return Result::<Batches>::Ok(if self.merges_states {
-                    hand_over(table.into_batches(&input.schema(), batch_rows)?.chain(rest).boxed())?.boxed()
+                    fall_back(table.into_batches(&input.schema(), batch_rows)?.chain(rest).boxed())?.boxed()
                 } else {
-                    table.into_batches(&schema, batch_rows)?.chain(hand_over(rest.boxed())?).boxed()
+                    table.into_batches(&schema, batch_rows)?.chain(fall_back(rest.boxed())?).boxed()
                 });
             }
             table.into_batches(&schema, batch_rows)
@@ -208,7 +208,7 @@ impl Table {
         }
         let first = self.first.min(least);
         let last = greatest.max(self.first + self.rows.len().saturating_sub(1) as i64);
-        let allowed = (FREE_SLOTS + SLOTS_PER_ROW * self.rows_seen).min(MOST_SLOTS);
+        let allowed = (FREE_SLOTS + SLOTS_PER_ROW * self.rows_seen).min(MAX_SLOTS);
         if last.abs_diff(first) >= allowed as u64 {
             return false;
         }

@@ -16,12 +16,12 @@ use futures::StreamExt;
 use serde::{Deserialize, Serialize};
 use understudy_placement::{Layout, SliceId};
 
-use super::{Batches, Confirm, Expression, MaterializedScan, Operation, Plan, Scan, nodes_of, relabel};
+use super::{Batches, Expression, MaterializedScan, Operation, Plan, Scan, ValidateCache, nodes_of, relabel};
 use crate::failure::Failure;
 use crate::node::provided;
 use crate::running::Attempt;
-use crate::serving::Running;
-use crate::transport::{FragmentId, Parcel, ParcelName, decode_batches};
+use crate::serving::RunningTask;
+use crate::transport::{BroadcastHash, CachedBroadcast, FragmentId, decode_batches};
 
 /// A piece of a plan that runs on workers.
 #[derive(Clone, Debug)]
@@ -36,8 +36,9 @@ impl Fragment {
     /// The slices that it must visit, in order. If it only reads from exchanges there are none.
     pub fn slices(&self, layout: &Layout) -> Vec<SliceId> {
         let scanned = nodes_of(&self.plan).filter_map(Scan::of).map(|scan| (&scan.table, &scan.filter));
-        let premises = nodes_of(&self.plan).filter_map(Confirm::of).flat_map(|confirm| &confirm.premises);
-        let read = scanned.chain(premises.map(|premise| (&premise.table, &premise.filter)));
+        let dependencies =
+            nodes_of(&self.plan).filter_map(ValidateCache::of).flat_map(|validate| &validate.dependencies);
+        let read = scanned.chain(dependencies.map(|dependency| (&dependency.table, &dependency.filter)));
         let slices = read.flat_map(|(table, filter)| layout.slices_for_filter(table, filter));
         let materialized =
             nodes_of(&self.plan).filter_map(MaterializedScan::of).flat_map(MaterializedScan::slices);
@@ -83,11 +84,11 @@ impl fmt::Display for Gather {
 #[derive(Clone, Debug)]
 pub(crate) struct Exchange {
     pub fragment: Fragment,
-    pub dealing: Dealing,
+    pub partitioning: RowPartitioning,
 }
 
 #[derive(Clone, Debug)]
-pub(crate) enum Dealing {
+pub(crate) enum RowPartitioning {
     /// Every task gets every row.
     Broadcast,
     /// A row goes to the task that would hold it if it were stored with this distribution key.
@@ -104,9 +105,9 @@ impl Operation for Exchange {
 
 impl fmt::Display for Exchange {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        match &self.dealing {
-            Dealing::Broadcast => formatter.write_str("Broadcast"),
-            Dealing::Shuffle(keys) => {
+        match &self.partitioning {
+            RowPartitioning::Broadcast => formatter.write_str("Broadcast"),
+            RowPartitioning::Shuffle(keys) => {
                 let keys: Vec<_> = keys.iter().map(ToString::to_string).collect();
                 write!(formatter, "Shuffle by [{}]", keys.join(", "))
             }
@@ -117,8 +118,8 @@ impl fmt::Display for Exchange {
 /// A few rows that the gateway has already computed. They cost one message a worker, where a broadcast costs one
 /// for each pair, and the tasks that use them stay independent of each other.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Relayed {
-    pub load: Load,
+pub(crate) struct GatewayBroadcast {
+    pub payload: Payload,
     /// Whether only the leading task produces them, so that they appear once in all.
     pub once: bool,
     /// Where they came from, for `EXPLAIN`.
@@ -127,40 +128,40 @@ pub(crate) struct Relayed {
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) enum Load {
+pub(crate) enum Payload {
     Inline(Bytes),
     /// Only the name travels with the plan.
-    Parcel(ParcelName, #[serde(skip)] Option<Arc<Parcel>>),
+    Cached(BroadcastHash, #[serde(skip)] Option<Arc<CachedBroadcast>>),
 }
 
-impl Relayed {
+impl GatewayBroadcast {
     /// At the gateway: the parcels that `plan` names.
-    pub fn parcels_of(plan: &Plan) -> Vec<Arc<Parcel>> {
-        let parcel = |relayed: &Relayed| match &relayed.load {
-            Load::Inline(_) => None,
-            Load::Parcel(_, parcel) => parcel.clone(),
+    pub fn cached_in(plan: &Plan) -> Vec<Arc<CachedBroadcast>> {
+        let broadcast = |broadcast_input: &GatewayBroadcast| match &broadcast_input.payload {
+            Payload::Inline(_) => None,
+            Payload::Cached(_, broadcast) => broadcast.clone(),
         };
-        nodes_of(plan).filter_map(Relayed::of).filter_map(parcel).collect()
+        nodes_of(plan).filter_map(GatewayBroadcast::of).filter_map(broadcast).collect()
     }
 }
 
-impl Operation for Relayed {
-    const NAME: &str = "Relayed";
+impl Operation for GatewayBroadcast {
+    const NAME: &str = "GatewayBroadcast";
 
     fn run(self: Arc<Self>, _: &[Plan], schema: SchemaRef, context: Arc<TaskContext>) -> Result<Batches> {
-        if self.once && !provided::<Running>(&context)?.task.leads {
+        if self.once && !provided::<RunningTask>(&context)?.task.leads {
             return Ok(futures::stream::empty().boxed());
         }
-        let batches = match &self.load {
-            Load::Inline(encoded) => decode_batches(encoded)?,
-            Load::Parcel(_, Some(parcel)) => parcel.batches()?,
-            Load::Parcel(name, None) => {
-                let running = provided::<Running>(&context)?;
+        let batches = match &self.payload {
+            Payload::Inline(encoded) => decode_batches(encoded)?,
+            Payload::Cached(_, Some(broadcast)) => broadcast.batches()?,
+            Payload::Cached(name, None) => {
+                let running = provided::<RunningTask>(&context)?;
                 running
-                    .parcels
+                    .broadcasts
                     .iter()
-                    .find(|parcel| parcel.name == *name)
-                    .ok_or(Failure::Lacking)?
+                    .find(|broadcast| broadcast.name == *name)
+                    .ok_or(Failure::BroadcastMissing)?
                     .batches()?
             }
         };
@@ -168,8 +169,10 @@ impl Operation for Relayed {
     }
 }
 
-impl fmt::Display for Relayed {
+impl fmt::Display for GatewayBroadcast {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "Relay from the gateway to {} task", if self.once { "one" } else { "every" })
+        let kind = if matches!(self.payload, Payload::Inline(_)) { "Inline" } else { "Cached" };
+        let tasks = if self.once { "one" } else { "every" };
+        write!(formatter, "{kind} broadcast from the gateway to {tasks} task")
     }
 }

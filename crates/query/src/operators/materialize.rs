@@ -25,7 +25,7 @@ use super::{Batches, Operation, Plan, relabel};
 use crate::failure::Failure;
 use crate::node::{Node, provided};
 use crate::running::{Spool, Spooled};
-use crate::serving::Running;
+use crate::serving::RunningTask;
 use crate::transport::{Request, Ticket};
 
 /// A partition keeps at most this fraction of a node's memory for queries. What it keeps cannot be
@@ -50,21 +50,21 @@ impl Partition {
         encoded.map(|encoded| codec::decode(encoded).map_err(garbled)).collect()
     }
 
-    async fn read(self, running: Arc<Running>, columns: Vec<usize>) -> Result<Batches> {
+    async fn read(self, running: Arc<RunningTask>, columns: Vec<usize>) -> Result<Batches> {
         let lost = Failure::MaterializationLost(self.worker);
         if self.worker == running.worker.id() {
             return running.materialized(self.number).ok_or(lost)?.read(columns);
         }
-        let (rows, lane) = (Ticket { query: running.line.query, number: self.number }, running.task.lane);
+        let (rows, pool) = (Ticket { query: running.caller.query, number: self.number }, running.task.pool);
         let fetching = async move {
-            let request = |ticket| Request::ReadMaterialized { ticket, rows, columns, lane };
-            Ok(running.line.open(self.worker, request).await?.into_batches())
+            let request = |ticket| Request::ReadMaterialized { ticket, rows, columns, pool };
+            Ok(running.caller.open(self.worker, request).await?.into_batches())
         };
-        let blame = move |error: DataFusionError| match Failure::from(error) {
+        let attribute = move |error: DataFusionError| match Failure::from(error) {
             Failure::Lost(_) => lost.clone().into(),
             other => other.into(),
         };
-        Ok(fetching.try_flatten_stream().map_err(blame).boxed())
+        Ok(fetching.try_flatten_stream().map_err(attribute).boxed())
     }
 }
 
@@ -94,10 +94,10 @@ impl Operation for Materialize {
         schema: SchemaRef,
         context: Arc<TaskContext>,
     ) -> Result<Batches> {
-        let running = provided::<Running>(&context)?;
+        let running = provided::<RunningTask>(&context)?;
         let batches = inputs[0].execute(0, context)?.boxed();
         let kept = async move {
-            let spooled = Materialize::hold(&running.line.node, batches).await?;
+            let spooled = Materialize::hold(&running.caller.node, batches).await?;
             if spooled.rows == 0 {
                 return Ok(RecordBatch::new_empty(schema));
             }
@@ -116,8 +116,8 @@ impl Operation for Materialize {
 }
 
 /// A slice whose next reader will probably run on the task's worker.
-fn slice_of(running: &Running) -> SliceId {
-    let (layout, me) = (running.line.node.council.map().layout.clone(), running.worker.id());
+fn slice_of(running: &RunningTask) -> SliceId {
+    let (layout, me) = (running.caller.node.council.map().layout.clone(), running.worker.id());
     let own = || layout.slices_on(me).min_by_key(|slice| slice.primary != me).map(|slice| slice.id);
     running.task.slices.first().map(|&(slice, _)| slice).or_else(own).expect("every worker has a slice")
 }
@@ -164,7 +164,7 @@ impl Operation for MaterializedScan {
             Location::Gateway(spooled) => spooled.clone().read(columns)?,
             Location::Workers(partitions) if partitions.is_empty() => stream::empty().boxed(),
             Location::Workers(partitions) => {
-                let running = provided::<Running>(&context)?;
+                let running = provided::<RunningTask>(&context)?;
                 let is_own = |partition: &Partition| {
                     running.task.slices.iter().any(|(slice, _)| *slice == partition.slice)
                 };

@@ -5,30 +5,30 @@
 
 mod bad_row;
 mod barrier;
+mod cached_scan;
 mod checked;
 mod codec;
 mod concat;
-mod confirm;
 mod deduplicate;
 mod dense;
 mod edges;
 mod forwarding;
-mod frugal;
 mod given;
 mod key_set;
 mod materialize;
 mod nesting;
-mod outline;
 mod parallel;
 mod per_part;
-mod picked;
 mod ranged_join;
 mod repetition;
+mod runtime_filter;
 mod scan;
-mod sift;
 mod sink;
 mod spilled_join;
 mod stage_head;
+mod template;
+mod validate_cache;
+mod window_memory;
 
 use std::fmt;
 use std::sync::Arc;
@@ -51,25 +51,25 @@ pub(crate) use barrier::Barrier;
 pub(crate) use checked::in_safe_batches;
 pub(crate) use codec::Codec;
 pub(crate) use concat::Concat;
-pub(crate) use confirm::{Confirm, Premise};
+pub(crate) use validate_cache::{CacheDependency, ValidateCache};
 
-pub(crate) use edges::{Dealing, Exchange, Fragment, Gather, Load, Relayed};
+pub(crate) use cached_scan::CachedScan;
+pub(crate) use edges::{Exchange, Fragment, GatewayBroadcast, Gather, Payload, RowPartitioning};
 pub(crate) use forwarding::{Forwarded, Ring};
 use given::Given;
 pub(crate) use key_set::KeySet;
 pub(crate) use materialize::{Location, Materialize, MaterializedScan, Partition};
 pub(crate) use nesting::Sealed;
-pub(crate) use outline::{Outlines, pack};
 pub(crate) use per_part::{PartCache, PerPart};
-pub(crate) use picked::Picked;
+pub(crate) use runtime_filter::{CollectKeys, CollectedKeys, KeyFilter, Keys, RuntimeFilter};
 pub(crate) use scan::Scan;
-pub(crate) use sift::{Keys, NoteKeys, Notes, Sieve, Sift};
 pub use sink::Output;
 pub(crate) use sink::Sink;
 pub(crate) use spilled_join::Spilling;
 pub(crate) use stage_head::{Routes, StageHead};
+pub(crate) use template::{PlanTemplates, pack};
 
-use crate::lanes::taking_turns;
+use crate::pools::yielding;
 
 pub(crate) type Plan = Arc<dyn ExecutionPlan>;
 pub(crate) type Expression = Arc<dyn PhysicalExpr>;
@@ -150,7 +150,7 @@ impl<T: Operation> ExecutionPlan for Operator<T> {
     fn execute(&self, partition: usize, context: Arc<TaskContext>) -> Result<SendableRecordBatchStream> {
         assert_eq!(partition, 0, "{} has one partition", T::NAME);
         let batches = in_safe_batches(self.operation.clone().run(&self.inputs, self.schema(), context)?);
-        Ok(Box::pin(RecordBatchStreamAdapter::new(self.schema(), taking_turns(batches))))
+        Ok(Box::pin(RecordBatchStreamAdapter::new(self.schema(), yielding(batches))))
     }
 }
 
@@ -162,7 +162,7 @@ fn for_this_worker(plan: Plan) -> Result<Plan> {
 /// Those of them that a gateway makes too.
 pub(crate) fn for_running(plan: &Plan) -> Result<Plan> {
     let plan = deduplicate::before_semi_joins(&dense::with_dense_aggregates(plan)?)?;
-    checked::with_checkpoints(&frugal::within_memory(&plan)?)
+    checked::with_checkpoints(&window_memory::within_memory(&plan)?)
 }
 
 /// The same columns under the names that `schema` gives them.

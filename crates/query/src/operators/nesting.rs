@@ -28,12 +28,12 @@ use serde::{Deserialize, Serialize};
 use super::codec::garbled;
 use super::{Batches, Codec, Exchange, Expression, Operation, Plan, for_this_worker, with_like_inputs};
 use crate::node::provided;
-use crate::serving::Running;
+use crate::serving::RunningTask;
 
 /// A node or an expression takes two or three levels of a message.
 const LEVELS_IN_A_MESSAGE: usize = 24;
 /// A plan is run by recursion too, on a stack that does not grow.
-const MOST_LEVELS: usize = 600;
+const MAX_LEVELS: usize = 600;
 /// Starts the bytes of a nested plan, and of none of our own nodes.
 const NESTED: u8 = u8::MAX;
 
@@ -48,8 +48,8 @@ impl Nester {
     fn deeper<T>(&self, convert: impl FnOnce() -> Result<T>) -> Result<(T, bool)> {
         understudy_dialect::checkpoint()?;
         let depth = self.depth.get() + 1;
-        if depth > MOST_LEVELS {
-            return not_impl_err!("a plan of more than {MOST_LEVELS} levels");
+        if depth > MAX_LEVELS {
+            return not_impl_err!("a plan of more than {MAX_LEVELS} levels");
         }
         self.depth.set(depth);
         let converted = convert();
@@ -174,7 +174,8 @@ impl Operation for Sealed {
     const NAME: &str = "Sealed";
 
     fn run(self: Arc<Self>, inputs: &[Plan], _: SchemaRef, context: Arc<TaskContext>) -> Result<Batches> {
-        let fragment = Codec::Whole.read(&self.0, provided::<Running>(&context)?.line.node.functions())?;
+        let fragment =
+            Codec::Whole.read(&self.0, provided::<RunningTask>(&context)?.caller.node.functions())?;
         Ok(Box::pin(for_this_worker(plug_in(&fragment, &mut inputs.iter())?)?.execute(0, context)?))
     }
 }

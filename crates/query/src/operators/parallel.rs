@@ -21,11 +21,13 @@ use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 
 use super::scan::{ChosenParts, Parts};
-use super::{Batches, Operation, PerPart, Plan, Scan, Sift, Sink, Spilling, nodes_of, with_like_inputs};
+use super::{
+    Batches, Operation, PerPart, Plan, RuntimeFilter, Scan, Sink, Spilling, nodes_of, with_like_inputs,
+};
 use crate::failure::Failure;
-use crate::lanes::Lane;
 use crate::node::provided;
-use crate::serving::Running;
+use crate::pools::PriorityPool;
+use crate::serving::RunningTask;
 
 pub(super) fn with_threads(plan: Plan) -> Result<Plan> {
     if nodes_of(&plan).filter_map(Scan::of).any(|scan| scan.is_large) { arrange(&plan) } else { Ok(plan) }
@@ -59,7 +61,7 @@ fn scan_beneath(plan: &Plan) -> Option<&Scan> {
     let streams = plan.is::<ProjectionExec>()
         || plan.is::<FilterExec>()
         || plan.is::<CooperativeExec>()
-        || Sift::of(plan).is_some()
+        || RuntimeFilter::of(plan).is_some()
         || plan.downcast_ref::<HashJoinExec>().is_some_and(probes);
     if streams && plan.fetch().is_none() { scan_beneath(plan.children().pop()?) } else { Scan::of(plan) }
 }
@@ -91,7 +93,7 @@ impl Operation for Parallel {
     const NAME: &str = "Parallel";
 
     fn run(self: Arc<Self>, inputs: &[Plan], _: SchemaRef, context: Arc<TaskContext>) -> Result<Batches> {
-        let (running, pipeline) = (provided::<Running>(&context)?, inputs[0].clone());
+        let (running, pipeline) = (provided::<RunningTask>(&context)?, inputs[0].clone());
         let batches = async move {
             let parts = self.scan.parts(&running).await?.into_iter();
             let mut parts: Vec<_> =
@@ -103,9 +105,9 @@ impl Operation for Parallel {
             if threads <= 1 {
                 return Ok(pipeline.execute(0, context)?.boxed());
             }
-            let (lanes, lane) = (&running.line.node.lanes, running.task.lane.max(Lane::Steady));
+            let (pools, pool) = (&running.caller.node.pools, running.task.pool.max(PriorityPool::Steady));
             let start =
-                |_| Ok(lanes.stream(lane, pipeline.execute(0, context.clone())?.map_err(Failure::from)));
+                |_| Ok(pools.stream(pool, pipeline.execute(0, context.clone())?.map_err(Failure::from)));
             let threads = (0..threads).map(start).collect::<Result<Vec<_>>>()?;
             Result::<Batches>::Ok(stream::select_all(threads).err_into().boxed())
         };
@@ -114,8 +116,8 @@ impl Operation for Parallel {
 }
 
 /// The task's share of the worker's cores, of which a lane has two threads for each.
-fn threads_for(running: &Running) -> usize {
-    let node = &running.line.node;
+fn threads_for(running: &RunningTask) -> usize {
+    let node = &running.caller.node;
     let layout = &node.council.map().layout;
     (node.settings.threads * running.task.slices.len() * layout.worker_count())
         .div_ceil(2 * layout.slices().len())
@@ -125,10 +127,10 @@ impl Operation for Queued {
     const NAME: &str = "Queued";
 
     fn run(self: Arc<Self>, _: &[Plan], _: SchemaRef, context: Arc<TaskContext>) -> Result<Batches> {
-        let (running, queue) = (provided::<Running>(&context)?, self.queue.clone());
+        let (running, queue) = (provided::<RunningTask>(&context)?, self.queue.clone());
         let read = move |parts| {
             let config = context.session_config().clone().with_extension(Arc::new(ChosenParts(parts)));
-            self.scan.execute(0, running.line.node.context(config))
+            self.scan.execute(0, running.caller.node.context(config))
         };
         Ok(stream::iter(std::iter::from_fn(move || queue.lock().pop_front())).map(read).try_flatten().boxed())
     }

@@ -22,12 +22,12 @@ use understudy_storage::PartIdentity;
 use super::scan::{ChosenParts, Parts};
 use super::{Batches, Given, Operation, Plan, Scan, nodes_of, relabel, with_like_inputs};
 use crate::node::provided;
-use crate::serving::Running;
+use crate::serving::RunningTask;
 use crate::transport::compact;
 
 /// Fewer rows are scanned faster than a plan can be started for each.
-const LEAST_ROWS: usize = 2048;
-const MOST_ENTRY_BYTES: usize = 1 << 20;
+const MIN_ROWS: usize = 2048;
+const MAX_ENTRY_BYTES: usize = 1 << 20;
 const PLANS_REMEMBERED: usize = 4096;
 
 /// Its input merges the states of a partial aggregate over one scan, with nothing between those two that is volatile or
@@ -77,7 +77,7 @@ impl Operation for PerPart {
         context: Arc<TaskContext>,
     ) -> Result<Batches> {
         let (running, merging, fingerprint) =
-            (provided::<Running>(&context)?, inputs[0].clone(), self.fingerprint);
+            (provided::<RunningTask>(&context)?, inputs[0].clone(), self.fingerprint);
         let input = merging.children()[0].clone();
         let cache = running.cache.clone();
         if cache.seen.get(&fingerprint).is_none() {
@@ -93,7 +93,7 @@ impl Operation for PerPart {
                 for part in parts {
                     let key = part.identity().map(|identity| (fingerprint, slice, identity));
                     // A damaged part is for the scan to report.
-                    let is_large = || part.examines_at_least(LEAST_ROWS, &scan.filter).unwrap_or(false);
+                    let is_large = || part.examines_at_least(MIN_ROWS, &scan.filter).unwrap_or(false);
                     match key.map(|key| (key, cache.entries.get(&key))) {
                         Some((_, Some(entry))) => found.extend(entry.iter().cloned()),
                         Some((key, None)) if is_large() => missing.push((key, part)),
@@ -105,7 +105,7 @@ impl Operation for PerPart {
             let (partial, merging_context) = (input.clone(), context.clone());
             let aggregate = move |parts: Parts| -> Result<Batches> {
                 let config = context.session_config().clone().with_extension(Arc::new(ChosenParts(parts)));
-                Ok(reset_plan_states(input.clone())?.execute(0, running.line.node.context(config))?.boxed())
+                Ok(reset_plan_states(input.clone())?.execute(0, running.caller.node.context(config))?.boxed())
             };
             let rest = aggregate(rest)?;
             if found.is_empty() && missing.is_empty() {
@@ -116,7 +116,7 @@ impl Operation for PerPart {
                 async move {
                     let batches: Vec<_> = computing?.try_collect().await?;
                     let entry = batches.iter().map(compact).collect::<Result<Entry>>()?;
-                    if bytes_of(&entry) <= MOST_ENTRY_BYTES {
+                    if bytes_of(&entry) <= MAX_ENTRY_BYTES {
                         cache.entries.insert(key, entry);
                     }
                     Result::<_>::Ok(futures::stream::iter(batches).map(Ok))

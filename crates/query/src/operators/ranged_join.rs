@@ -23,11 +23,11 @@ use super::deduplicate::is_deduplication;
 use super::spilled_join::divisible_join;
 use super::{Batches, Expression, Operation, Plan, Scan, nodes_of, with_like_inputs};
 use crate::node::provided;
-use crate::serving::Running;
+use crate::serving::RunningTask;
 
 const ROWS_PER_RANGE: usize = 32 << 10;
 /// Every range costs a look at each segment's summary.
-const MOST_RANGES: usize = 4096;
+const MAX_RANGES: usize = 4096;
 /// How finely a segment's rows are supposed to be spread between its least and greatest integer.
 const ROWS_PER_MARK: usize = 4 << 10;
 
@@ -80,7 +80,7 @@ impl Operation for RangedJoin {
     const NAME: &str = "RangedJoin";
 
     fn run(self: Arc<Self>, _: &[Plan], _: SchemaRef, context: Arc<TaskContext>) -> Result<Batches> {
-        let running = provided::<Running>(&context)?;
+        let running = provided::<RunningTask>(&context)?;
         let joined = async move {
             let hashed = nodes_of(&self.0).find_map(Scan::of).expect("each side has a scan");
             let column = hashed.table.columns[hashed.table.order[0]].id;
@@ -109,7 +109,7 @@ fn marks(bounds: Option<(&Value, &Value)>, rows: usize) -> Vec<(Value, usize)> {
 /// Between them they hold every value once, however wrong the marks are.
 fn ranges(mut marks: Vec<(Value, usize)>) -> Vec<Test> {
     marks.sort();
-    let enough = ROWS_PER_RANGE.max(marks.iter().map(|(_, rows)| rows).sum::<usize>() / MOST_RANGES);
+    let enough = ROWS_PER_RANGE.max(marks.iter().map(|(_, rows)| rows).sum::<usize>() / MAX_RANGES);
     let (mut ranges, mut start, mut held) = (Vec::new(), Bound::Unbounded, 0);
     for same in marks.chunk_by(|(one, _), (other, _)| one == other) {
         if held >= enough {

@@ -20,7 +20,7 @@ use understudy_storage::{PartView, TableView};
 use super::{Batches, Operation, Plan, relabel};
 use crate::failure::Failure;
 use crate::node::provided;
-use crate::serving::Running;
+use crate::serving::RunningTask;
 use crate::transport::Count;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -45,13 +45,13 @@ pub(super) struct ChosenParts(pub Parts);
 
 /// The task's slices of a table, right for the rows that pass `filter`.
 pub(super) async fn open_views(
-    running: &Arc<Running>,
+    running: &Arc<RunningTask>,
     table: &Arc<TableShape>,
     filter: &Filter,
 ) -> Result<Vec<(SliceId, TableView)>, Failure> {
     let (table, filter, owned) = (table.clone(), filter.clone(), running.clone());
     let opening = async move {
-        let Running { worker, task, .. } = &*owned;
+        let RunningTask { worker, task, .. } = &*owned;
         let views = task.slices.iter().map(|&(slice, epoch)| {
             worker
                 .open_view(slice, epoch, task.view.clone(), table.clone(), &filter)
@@ -59,12 +59,12 @@ pub(super) async fn open_views(
         });
         try_join_all(views).await.map_err(|error| Failure::reading(worker.id(), error))
     };
-    running.line.node.lanes.run_promptly(opening).await
+    running.caller.node.pools.run_at_high_priority(opening).await
 }
 
 impl Scan {
     /// The parts of the task's slices that may hold rows for this scan.
-    pub(super) async fn parts(&self, running: &Arc<Running>) -> Result<Parts, Failure> {
+    pub(super) async fn parts(&self, running: &Arc<RunningTask>) -> Result<Parts, Failure> {
         let views = open_views(running, &self.table, &self.filter).await?;
         Ok(views.into_iter().map(|(slice, view)| (slice, view.parts(&self.filter))).collect())
     }
@@ -74,7 +74,7 @@ impl Operation for Scan {
     const NAME: &str = "Scan";
 
     fn run(self: Arc<Self>, _: &[Plan], schema: SchemaRef, context: Arc<TaskContext>) -> Result<Batches> {
-        let running = provided::<Running>(&context)?;
+        let running = provided::<RunningTask>(&context)?;
         let batches = async move {
             let parts = match provided::<ChosenParts>(&context) {
                 Ok(chosen) => chosen.0.clone(),

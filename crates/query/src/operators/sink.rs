@@ -20,14 +20,14 @@ use super::ranged_join::with_ranged_joins;
 use super::spilled_join::with_spilled_joins;
 use super::{Batches, Operation, Plan, in_safe_batches};
 use crate::failure::Failure;
-use crate::lanes::Lane;
 use crate::node::{Node, provided};
+use crate::pools::PriorityPool;
 use crate::running::Restarts;
-use crate::serving::Running;
+use crate::serving::RunningTask;
 
 /// A task that writes more than this goes on in the bulk lane.
 const SMALL_WRITE_ROWS: usize = 4096;
-const MOST_BUFFERED_BYTES: usize = 64 << 20;
+const MAX_BUFFERED_BYTES: usize = 64 << 20;
 /// A small share, because the slice holds each row several times over while it sorts, encodes and looks for it.
 const BUFFER_SHARE: usize = 16;
 
@@ -97,26 +97,26 @@ impl Operation for Sink {
         let written = async move {
             // With less memory the rows go in smaller batches, which is slower but as right.
             let reservation = MemoryConsumer::new(Self::NAME).register(context.memory_pool());
-            let mut buffer_bytes = MOST_BUFFERED_BYTES.min(node.settings.memory_bytes / BUFFER_SHARE);
+            let mut buffer_bytes = MAX_BUFFERED_BYTES.min(node.settings.memory_bytes / BUFFER_SHARE);
             // A statement that has been stopped is refused even nothing.
             while buffer_bytes > 0 && reservation.try_grow(buffer_bytes).is_err() {
                 buffer_bytes /= 2;
             }
             let grant = self.grant.clone();
-            let writer = match provided::<Running>(&context) {
+            let writer = match provided::<RunningTask>(&context) {
                 Ok(task) => task.worker.bulk_writer(grant, buffer_bytes),
                 Err(_) => BulkWriter::new(node.host.clone(), node.council.clone(), grant, buffer_bytes),
             };
-            let mut pouring = Pouring { sink: self, batches, computation, key, writer };
-            let written = if pouring.pour(SMALL_WRITE_ROWS).await? {
-                pouring.finish().await?
+            let mut run = SinkRun { sink: self, batches, computation, key, writer };
+            let written = if run.write_rows(SMALL_WRITE_ROWS).await? {
+                run.finish().await?
             } else {
-                let (host, mut rest) = (node.host.clone(), pouring.finish().boxed());
+                let (host, mut rest) = (node.host.clone(), run.finish().boxed());
                 let making_way = poll_fn(move |context| {
                     host.make_way();
                     rest.poll_unpin(context)
                 });
-                node.lanes.run(Lane::Bulk, making_way).await?
+                node.pools.run(PriorityPool::Bulk, making_way).await?
             };
             Ok(RecordBatch::try_new(schema, vec![Arc::new(UInt64Array::from(vec![written]))])?)
         };
@@ -125,7 +125,7 @@ impl Operation for Sink {
 }
 
 /// A sink at work.
-struct Pouring {
+struct SinkRun {
     sink: Arc<Sink>,
     batches: Batches,
     computation: Computation,
@@ -133,9 +133,9 @@ struct Pouring {
     writer: BulkWriter,
 }
 
-impl Pouring {
+impl SinkRun {
     /// Takes in about so many rows, and says whether there were no more.
-    async fn pour(&mut self, mut rows_left: usize) -> Result<bool> {
+    async fn write_rows(&mut self, mut rows_left: usize) -> Result<bool> {
         while rows_left > 0 {
             let Some(batch) = self.batches.try_next().await? else { return Ok(true) };
             rows_left = rows_left.saturating_sub(batch.num_rows());
@@ -155,7 +155,7 @@ impl Pouring {
     }
 
     async fn finish(mut self) -> Result<u64, Failure> {
-        self.pour(usize::MAX).await?;
+        self.write_rows(usize::MAX).await?;
         self.writer.finish().await.map_err(Failure::Transaction)
     }
 }

@@ -77,13 +77,13 @@ impl Operation for SpilledJoin {
     const NAME: &str = "SpilledJoin";
 
     fn run(self: Arc<Self>, inputs: &[Plan], _: SchemaRef, context: Arc<TaskContext>) -> Result<Batches> {
-        let most_bytes = provided::<Node>(&context)?.settings.memory_bytes / PIECE_SHARE;
+        let max_bytes = provided::<Node>(&context)?.settings.memory_bytes / PIECE_SHARE;
         let (left, right) = (inputs[0].clone(), inputs[1].clone());
         let joined = async move {
             let join = self.0.downcast_ref::<HashJoinExec>().expect("only a hash join is spilled");
             let (left_keys, right_keys) = join.on().iter().cloned().unzip();
             let (mut hashed, mut held, mut bytes) = (left.execute(0, context.clone())?.fuse(), Vec::new(), 0);
-            while bytes <= most_bytes {
+            while bytes <= max_bytes {
                 let Some(batch) = hashed.try_next().await? else {
                     let held = MemorySourceConfig::try_new_exec(&[held], left.schema(), None)?;
                     return Ok(with_inputs(&self.0, vec![held, right])?
@@ -95,23 +95,25 @@ impl Operation for SpilledJoin {
                 held.push(batch);
             }
             let hashed = stream::iter(held).map(Ok).chain(hashed).boxed();
-            let ours = deal(hashed, left.schema(), left_keys, &context).await?;
+            let ours = partition_to_files(hashed, left.schema(), left_keys, &context).await?;
             let streamed = right.execute(0, context.clone())?.boxed();
-            let dealt = ours.into_iter().zip(deal(streamed, right.schema(), right_keys, &context).await?);
+            let partitioned = ours
+                .into_iter()
+                .zip(partition_to_files(streamed, right.schema(), right_keys, &context).await?);
             let join_piece = move |(ours, theirs): (Spilled, Spilled)| {
                 let sides =
                     vec![ours.plan(left.schema(), Vec::new()), theirs.plan(right.schema(), Vec::new())];
                 with_inputs(&self.0, sides)?.reset_state()?.execute(0, context.clone())
             };
             Ok::<_, DataFusionError>(
-                stream::iter(pieces(dealt, most_bytes)).map(join_piece).try_flatten().boxed(),
+                stream::iter(pieces(partitioned, max_bytes)).map(join_piece).try_flatten().boxed(),
             )
         };
         Ok(joined.try_flatten_stream().boxed())
     }
 }
 
-async fn deal(
+async fn partition_to_files(
     mut batches: Batches,
     schema: SchemaRef,
     keys: Vec<Expression>,
@@ -121,9 +123,9 @@ async fn deal(
     let mut files = (0..FILES)
         .map(|_| Ok((spills.create_in_progress_file(SpilledJoin::NAME)?, 0)))
         .collect::<Result<Vec<_>>>()?;
-    let mut dealer = BatchPartitioner::new_hash_partitioner(keys, FILES, Time::new())?;
+    let mut partitioner = BatchPartitioner::new_hash_partitioner(keys, FILES, Time::new())?;
     while let Some(batch) = batches.try_next().await? {
-        dealer.partition(batch, |number, rows| {
+        partitioner.partition(batch, |number, rows| {
             let (file, bytes) = &mut files[number];
             file.append_batch(&rows).map(|more| *bytes += more)
         })?;
@@ -134,10 +136,13 @@ async fn deal(
         .collect()
 }
 
-fn pieces(dealt: impl Iterator<Item = (Spilled, Spilled)>, most_bytes: usize) -> Vec<(Spilled, Spilled)> {
+fn pieces(
+    partitioned: impl Iterator<Item = (Spilled, Spilled)>,
+    max_bytes: usize,
+) -> Vec<(Spilled, Spilled)> {
     let mut pieces: Vec<(Spilled, Spilled)> = Vec::new();
-    for (left, right) in dealt {
-        match pieces.last_mut().filter(|(held, _)| held.bytes + left.bytes <= most_bytes) {
+    for (left, right) in partitioned {
+        match pieces.last_mut().filter(|(held, _)| held.bytes + left.bytes <= max_bytes) {
             Some((held, streamed)) => {
                 held.bytes += left.bytes;
                 held.files.extend(left.files);

@@ -22,7 +22,7 @@ use understudy_placement::{BUCKETS, Bucket, buckets_of};
 use super::{Batches, Expression, Operation, Plan, for_this_worker};
 use crate::failure::Failure;
 use crate::node::provided;
-use crate::serving::Running;
+use crate::serving::RunningTask;
 use crate::transport::FragmentId;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -108,7 +108,7 @@ impl Operation for StageHead {
         schema: SchemaRef,
         context: Arc<TaskContext>,
     ) -> Result<Batches> {
-        let running = provided::<Running>(&context)?;
+        let running = provided::<RunningTask>(&context)?;
         // The library lets go of a plan some time after its query ends. A copy that only this stream holds frees
         // its hash tables at once.
         let batches = for_this_worker(reset_plan_states(inputs[0].clone())?)?.execute(0, context)?;

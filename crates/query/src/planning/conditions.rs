@@ -19,13 +19,13 @@ const NANOSECONDS_PER_DAY: i128 = 86_400_000_000_000;
 pub fn filter_of<'e>(table: &StoredTable, conditions: impl IntoIterator<Item = &'e Expr>) -> Filter {
     let mut filter = Filter::default();
     for condition in conditions.into_iter().flat_map(|condition| translate(table, condition).conditions) {
-        narrow(&mut filter, condition);
+        add_condition(&mut filter, condition);
     }
     filter
 }
 
 /// Adds a condition, keeping to one for each column.
-pub(crate) fn narrow(filter: &mut Filter, condition: Condition) {
+pub(crate) fn add_condition(filter: &mut Filter, condition: Condition) {
     let Some(known) = filter.conditions.iter_mut().find(|known| known.column == condition.column) else {
         return filter.conditions.push(condition);
     };
@@ -123,7 +123,7 @@ struct Operand {
 }
 
 /// Where a literal falls among the values that a column can hold.
-enum Place {
+enum Position {
     At(Value),
     JustAbove(Value),
     Nowhere,
@@ -144,15 +144,17 @@ impl Operand {
 
     fn compare(&self, operator: Operator, literal: &ScalarValue) -> Option<Condition> {
         use Operator::{Eq, Gt, GtEq, Lt, LtEq};
-        let test = match (operator, self.place(literal)?) {
-            (Eq, Place::At(value)) => Test::OneOf(vec![value]),
-            (Eq, Place::JustAbove(_)) | (Eq | Lt | LtEq | Gt | GtEq, Place::Nowhere) => Test::OneOf(vec![]),
-            (Lt, Place::At(value)) => Test::Between(Unbounded, Excluded(value)),
-            (LtEq, Place::At(value)) | (Lt | LtEq, Place::JustAbove(value)) => {
+        let test = match (operator, self.position(literal)?) {
+            (Eq, Position::At(value)) => Test::OneOf(vec![value]),
+            (Eq, Position::JustAbove(_)) | (Eq | Lt | LtEq | Gt | GtEq, Position::Nowhere) => {
+                Test::OneOf(vec![])
+            }
+            (Lt, Position::At(value)) => Test::Between(Unbounded, Excluded(value)),
+            (LtEq, Position::At(value)) | (Lt | LtEq, Position::JustAbove(value)) => {
                 Test::Between(Unbounded, Included(value))
             }
-            (GtEq, Place::At(value)) => Test::Between(Included(value), Unbounded),
-            (Gt, Place::At(value)) | (Gt | GtEq, Place::JustAbove(value)) => {
+            (GtEq, Position::At(value)) => Test::Between(Included(value), Unbounded),
+            (Gt, Position::At(value)) | (Gt | GtEq, Position::JustAbove(value)) => {
                 Test::Between(Excluded(value), Unbounded)
             }
             _ => return None,
@@ -163,30 +165,30 @@ impl Operand {
     fn one_of(&self, list: &[Expr]) -> Option<Condition> {
         let mut values = Vec::with_capacity(list.len());
         for item in list {
-            if let Place::At(value) = self.place(literal(item)?)? {
+            if let Position::At(value) = self.position(literal(item)?)? {
                 values.push(value);
             }
         }
         Some(Condition { column: self.column, test: Test::one_of(values) })
     }
 
-    fn place(&self, literal: &ScalarValue) -> Option<Place> {
+    fn position(&self, literal: &ScalarValue) -> Option<Position> {
         use ColumnType as Stored;
         use ScalarValue as Given;
-        Some(Place::At(match (self.column_type, literal) {
-            _ if literal.is_null() => return Some(Place::Nowhere),
+        Some(Position::At(match (self.column_type, literal) {
+            _ if literal.is_null() => return Some(Position::Nowhere),
             (Stored::Boolean, Given::Boolean(boolean)) => Value::Boolean((*boolean)?),
             (Stored::Float32, Given::Float32(float)) => Value::Float(Float((*float)?.into())),
             (Stored::Float64, Given::Float64(float)) => Value::Float(Float((*float)?)),
             (Stored::Text, text) => Value::Text(text.try_as_str()??.to_owned()),
             (Stored::Bytes, Given::Binary(bytes) | Given::BinaryView(bytes)) => Value::Bytes(bytes.clone()?),
             (Stored::Time, Given::Time64Microsecond(time)) => Value::Integer((*time)?),
-            _ => return self.place_on_scale(literal),
+            _ => return self.position_on_scale(literal),
         }))
     }
 
     /// For exact numbers and instants, where the literal may be finer than the column.
-    fn place_on_scale(&self, literal: &ScalarValue) -> Option<Place> {
+    fn position_on_scale(&self, literal: &ScalarValue) -> Option<Position> {
         let (scale, column_unit) = unit_of(&self.column_type.arrow())?;
         let (literal_scale, literal_unit) = unit_of(&literal.data_type())?;
         if scale != literal_scale {
@@ -213,7 +215,7 @@ impl Operand {
             ColumnType::Int32 | ColumnType::Date => Value::Integer(i32::try_from(whole).ok()?.into()),
             _ => Value::Integer(whole.try_into().ok()?),
         };
-        Some(if rest == 0 { Place::At(value) } else { Place::JustAbove(value) })
+        Some(if rest == 0 { Position::At(value) } else { Position::JustAbove(value) })
     }
 }
 

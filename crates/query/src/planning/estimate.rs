@@ -23,7 +23,7 @@ use understudy_rows::{TableId, Test, Value};
 
 use super::lineage::{Join, columns_in, origin};
 use super::sizes::{ColumnSize, TableSize, magnitude};
-use crate::operators::{Expression, MaterializedScan, Operation, Plan, Scan, Sift};
+use crate::operators::{Expression, MaterializedScan, Operation, Plan, RuntimeFilter, Scan};
 
 /// A stored table that could not be sampled is taken to be large, which is the cheaper mistake.
 const UNSAMPLED_ROWS: f64 = 1e7;
@@ -142,8 +142,9 @@ impl Estimator {
             (None, None) => Domain { distinct: rows, table_rows: rows },
         };
         let mut domains: Vec<_> = (0..plan.schema().fields().len()).map(domain).collect();
-        for sieve in Sift::of(plan).into_iter().flat_map(|sift| &sift.0) {
-            domains[sieve.column].distinct = (domains[sieve.column].distinct * sieve.share).max(1.0);
+        for key_filter in RuntimeFilter::of(plan).into_iter().flat_map(|runtime_filter| &runtime_filter.0) {
+            domains[key_filter.column].distinct =
+                (domains[key_filter.column].distinct * key_filter.share).max(1.0);
         }
         Estimate { rows, domains }
     }
@@ -167,8 +168,8 @@ impl Estimator {
             let groups = inputs[0].combinations(&aggregate.group_expr().input_exprs());
             let partial = aggregate.mode().output_mode() == AggregateOutputMode::Partial;
             inputs[0].rows.min(groups * if partial { self.workers as f64 } else { 1.0 })
-        } else if let Some(Sift(sieves)) = Sift::of(plan) {
-            inputs[0].rows * sieves.iter().map(|sieve| sieve.share).product::<f64>()
+        } else if let Some(RuntimeFilter(key_filters)) = RuntimeFilter::of(plan) {
+            inputs[0].rows * key_filters.iter().map(|key_filter| key_filter.share).product::<f64>()
         } else if inputs.is_empty() {
             let statistics = StatisticsContext::new().compute(plan.as_ref(), &StatisticsArgs::new());
             let rows = statistics.ok().and_then(|statistics| statistics.num_rows.get_value().copied());

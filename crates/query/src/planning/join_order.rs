@@ -20,8 +20,8 @@ use datafusion::physical_plan::joins::{
 use datafusion::physical_plan::projection::ProjectionExec;
 
 use super::estimate::{Estimate, Estimator, matches};
-use super::lineage::{Join, column_of, columns_in, is_steady, substitute};
-use super::residence::residence;
+use super::likely_distribution::likely_distribution;
+use super::lineage::{Join, column_of, columns_in, is_deterministic, substitute};
 use crate::operators::{Expression, Plan, with_inputs};
 
 /// A side with so few rows is simply copied to the other.
@@ -64,7 +64,7 @@ fn is_inner_join(plan: &Plan) -> bool {
     let hash_join = plan.downcast_ref::<HashJoinExec>();
     let nulls_match = hash_join.is_some_and(|join| join.null_equality() == NullEquality::NullEqualsNull);
     // A volatile condition is tested once for each pair of the rows that it was written for.
-    Join::of(plan).is_some_and(|join| join.kind == JoinType::Inner && !nulls_match) && is_steady(plan)
+    Join::of(plan).is_some_and(|join| join.kind == JoinType::Inner && !nulls_match) && is_deterministic(plan)
 }
 
 /// Each column of each input has an id, and the conditions' columns are these ids.
@@ -81,7 +81,7 @@ struct Input {
     ids: Vec<usize>,
     estimate: Estimate,
     /// The ids of the columns by which its rows will probably lie.
-    residence: Vec<usize>,
+    likely_distribution: Vec<usize>,
 }
 
 struct Condition {
@@ -163,8 +163,14 @@ impl Graph<'_> {
             let plan = rewrite(plan, self.estimator)?;
             let ids: Vec<_> = (self.types.len()..).take(plan.schema().fields().len()).collect();
             self.types.extend(plan.schema().fields().iter().map(|field| field.data_type().clone()));
-            let residence = residence(&plan).into_iter().map(|column| ids[column]).collect();
-            self.inputs.push(Input { estimate: self.estimator.of(&plan), plan, ids: ids.clone(), residence });
+            let likely_distribution =
+                likely_distribution(&plan).into_iter().map(|column| ids[column]).collect();
+            self.inputs.push(Input {
+                estimate: self.estimator.of(&plan),
+                plan,
+                ids: ids.clone(),
+                likely_distribution,
+            });
             return Ok(ids);
         }
         let sides =
@@ -256,14 +262,14 @@ impl Graph<'_> {
             let mut keys = self.conditions.iter().filter(|condition| condition.equates.is_some());
             keys.any(|key| key.ids.contains(id) && key.is_within(input, other))
         };
-        !input.residence.is_empty() && input.residence.iter().all(is_key)
+        !input.likely_distribution.is_empty() && input.likely_distribution.iter().all(is_key)
     }
 
     /// Applies every condition that it can, and keeps only the columns that are still needed.
     fn join(&mut self, left: &Input, right: &Input, output: &mut [usize]) -> Result<Input> {
         let moves_right =
             left.estimate.rows > TINY_ROWS && self.stays(left, right) && !self.stays(right, left);
-        let mut residence = if moves_right { left } else { right }.residence.clone();
+        let mut likely_distribution = if moves_right { left } else { right }.likely_distribution.clone();
         let (mut on, mut others, mut twins) = (Vec::new(), Vec::new(), Vec::new());
         for condition in self.conditions.extract_if(.., |condition| condition.is_within(left, right)) {
             twins.extend(condition.twins(&self.types));
@@ -276,7 +282,7 @@ impl Graph<'_> {
         for [one, other] in twins {
             let (old, new) = if left.has(&one) { (one, other) } else { (other, one) };
             self.identify(old, new, output)?;
-            residence.iter_mut().filter(|id| **id == old).for_each(|id| *id = new);
+            likely_distribution.iter_mut().filter(|id| **id == old).for_each(|id| *id = new);
         }
         let filter =
             (!others.is_empty()).then(|| join_filter(&conjunction(others), left, right)).transpose()?;
@@ -302,7 +308,7 @@ impl Graph<'_> {
                     .build_exec()?
             }
         };
-        Ok(Input { estimate: self.estimator.of(&plan), plan, ids, residence })
+        Ok(Input { estimate: self.estimator.of(&plan), plan, ids, likely_distribution })
     }
 }
 

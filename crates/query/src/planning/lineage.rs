@@ -17,7 +17,7 @@ use datafusion::physical_plan::sorts::sort::SortExec;
 use datafusion::physical_plan::windows::{BoundedWindowAggExec, WindowAggExec};
 use understudy_placement::hash_alike;
 
-use crate::operators::{Barrier, Expression, NoteKeys, Operation, PerPart, Plan, Scan, Sift};
+use crate::operators::{Barrier, CollectKeys, Expression, Operation, PerPart, Plan, RuntimeFilter, Scan};
 
 /// Any of DataFusion's three joins.
 pub(super) struct Join<'p> {
@@ -106,7 +106,9 @@ pub(super) fn origin(plan: &Plan, column: usize) -> Option<(usize, usize)> {
         Some(column).filter(|&column| column < input.schema().fields().len())?
     } else {
         let limits = plan.is::<GlobalLimitExec>() || plan.is::<LocalLimitExec>();
-        let is_ours = PerPart::of(plan).is_some() || Sift::of(plan).is_some() || NoteKeys::of(plan).is_some();
+        let is_ours = PerPart::of(plan).is_some()
+            || RuntimeFilter::of(plan).is_some()
+            || CollectKeys::of(plan).is_some();
         let passes = limits
             || is_ours
             || Barrier::of(plan).is_some()
@@ -158,7 +160,7 @@ pub(super) fn scanned_row_by_row(plan: &Plan) -> Option<&Scan> {
 }
 
 /// Whether a node computes the same from the same input each time.
-pub(super) fn is_steady(node: &Plan) -> bool {
+pub(super) fn is_deterministic(node: &Plan) -> bool {
     let stop_at_volatile = &mut |expression: &Expression| {
         Ok(if is_volatile(expression) { TreeNodeRecursion::Stop } else { TreeNodeRecursion::Continue })
     };

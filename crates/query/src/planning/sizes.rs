@@ -18,11 +18,11 @@ use understudy_rows::{ColumnId, ColumnType, TableId, TableShape, Value};
 use understudy_transaction::ReadView;
 
 use crate::node::Node;
-use crate::running::Setbacks;
+use crate::running::RetryState;
 use crate::transport::{Reply, Request};
 
 const REFRESH_AFTER: Duration = Duration::from_secs(2);
-const DISTRUST_AFTER: Duration = Duration::from_secs(20);
+const EXPIRES_AFTER: Duration = Duration::from_secs(20);
 const SAMPLE_WAIT: Duration = Duration::from_millis(250);
 const COLUMNS_WAIT: Duration = Duration::from_secs(1);
 const WORKERS_COUNTED: usize = 16;
@@ -30,7 +30,7 @@ const WORKERS_SAMPLED: usize = 2;
 const TABLES_KEPT: usize = 4096;
 
 /// A value that is sampled less often than this may be common only by chance.
-const LEAST_COMMON: usize = 16;
+const MIN_COMMON: usize = 16;
 
 /// One worker's answer for some of its slices.
 #[derive(Debug, Serialize, Deserialize)]
@@ -93,7 +93,7 @@ impl Sizes {
                     entries.retain(|_, entry| entry.asked_at.elapsed() < REFRESH_AFTER);
                 }
                 let trusted =
-                    entries.remove(&table.id).filter(|entry| entry.asked_at.elapsed() < DISTRUST_AFTER);
+                    entries.remove(&table.id).filter(|entry| entry.asked_at.elapsed() < EXPIRES_AFTER);
                 let before =
                     trusted.and_then(|entry| entry.latest.peek().cloned().flatten().or(entry.before));
                 let latest = measure(node.clone(), table.clone(), view).boxed().shared();
@@ -120,8 +120,8 @@ impl Sizes {
 async fn measure(node: Arc<Node>, table: Arc<TableShape>, view: ReadView) -> Option<Arc<TableSize>> {
     let map = node.council.map();
     let slices = map.layout.slices();
-    let shares = Setbacks::default().share_out(&node, &map, counted_slices(&map.layout));
-    let asked = shares.into_iter().enumerate().map(|(nth, (worker, slices))| {
+    let assignments = RetryState::default().assign(&node, &map, counted_slices(&map.layout));
+    let asked = assignments.into_iter().enumerate().map(|(nth, (worker, slices))| {
         let request = Request::Sample {
             table: table.clone(),
             view: view.clone(),
@@ -180,7 +180,7 @@ fn extrapolate(table: &TableShape, samples: &[Sample], all_slices: usize) -> Tab
         };
         // A sample takes the first rows of segments, so it exaggerates the column by which they are sorted.
         let skewed =
-            fullest.filter(|found| found.commonest >= LEAST_COMMON && table.order.first() != Some(&position));
+            fullest.filter(|found| found.commonest >= MIN_COMMON && table.order.first() != Some(&position));
         let commonest = skewed.map_or(0.0, |found| found.commonest as f64 / found.sampled as f64);
         (column.id, ColumnSize { distinct: distinct.min(rows).max(1.0), commonest, range })
     };

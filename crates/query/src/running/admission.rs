@@ -24,29 +24,29 @@ use super::fair_queue::FairQueue;
 use crate::UserId;
 
 /// Where workers have this much memory, only joins, sorts and large groupings wait.
-const AMPLE_BYTES: u64 = 1 << 30;
+const PLENTIFUL_MEMORY_BYTES: u64 = 1 << 30;
 /// With this many, short queries wait too. A waiting task costs timers and probes, so a backlog of them feeds itself.
 const MANY_WORKERS: u64 = 256;
-const MOST_SLIGHT_TASKS: u64 = 1 << 15;
-const LAPSE: Duration = Duration::from_secs(20);
+const MAX_SHORT_TASKS: u64 = 1 << 15;
+const SLOT_TIMEOUT: Duration = Duration::from_secs(20);
 
 /// What a query has found of the workers' memory.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum Room {
+pub(crate) enum MemoryMode {
     #[default]
-    Ample,
+    InMemory,
     /// It has run out, so large joins go through the disk, and the query waits with the heavy ones.
-    Cramped,
+    Spilling,
     /// It has run out again, so the query runs beside none of its user's others but short ones. It also
     /// waits a while for other users' to end, but never holds those up.
-    Alone,
+    Exclusive,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Demand {
     /// It never waits.
     Negligible,
-    Slight,
+    Short,
     /// It reads many rows, and keeps few.
     Scanning,
     Steady,
@@ -60,7 +60,7 @@ pub(crate) struct Admission {
 }
 
 /// Given up when dropped.
-pub(crate) struct Place(#[expect(dead_code)] Sender<()>);
+pub(crate) struct AdmissionSlot(#[expect(dead_code)] Sender<()>);
 
 /// Tells whoever started a query whether it is waiting here. Clones share the answer.
 #[derive(Clone, Default)]
@@ -112,19 +112,19 @@ impl Admission {
             (Demand::Steady, one_for_each(32).clamp(2, 24)),
             (Demand::Heavy, one_for_each(128).clamp(1, 3)),
         ]);
-        if memory_bytes < AMPLE_BYTES {
+        if memory_bytes < PLENTIFUL_MEMORY_BYTES {
             counts.extend([
-                (Demand::Slight, one_for_each(2).max(8)),
+                (Demand::Short, one_for_each(2).max(8)),
                 (Demand::Scanning, one_for_each(16).max(2)),
             ]);
         }
         if workers >= MANY_WORKERS {
-            let most = (MOST_SLIGHT_TASKS / workers).max(8);
-            counts.entry(Demand::Slight).and_modify(|count| *count = most.min(*count)).or_insert(most);
+            let most = (MAX_SHORT_TASKS / workers).max(8);
+            counts.entry(Demand::Short).and_modify(|count| *count = most.min(*count)).or_insert(most);
         }
-        let places =
+        let slots =
             || counts.iter().map(|(&demand, &count)| (demand, FairQueue::new(count as usize))).collect();
-        Admission { for_readers: places(), for_lock_holders: places() }
+        Admission { for_readers: slots(), for_lock_holders: slots() }
     }
 
     pub fn limits(&self, demand: Demand) -> bool {
@@ -132,31 +132,37 @@ impl Admission {
     }
 
     /// Waits for a place. The queue is bounded by the gateway's connections.
-    pub async fn enter(&self, host: &Host, demand: Demand, room: Room, queueing: &Queueing) -> Option<Place> {
-        let places = if queueing.holds_locks { &self.for_lock_holders } else { &self.for_readers };
-        let wanted = match (room, demand) {
-            (Room::Alone, _) => {
+    pub async fn enter(
+        &self,
+        host: &Host,
+        demand: Demand,
+        memory_mode: MemoryMode,
+        queueing: &Queueing,
+    ) -> Option<AdmissionSlot> {
+        let slots = if queueing.holds_locks { &self.for_lock_holders } else { &self.for_readers };
+        let wanted = match (memory_mode, demand) {
+            (MemoryMode::Exclusive, _) => {
                 let large = [&self.for_readers, &self.for_lock_holders]
                     .map(|all| all.range(Demand::Scanning..).rev());
                 large.into_iter().flatten().map(|(_, queue)| queue).collect()
             }
-            (Room::Cramped, Demand::Steady) => vec![places.get(&Demand::Heavy)?],
-            _ => vec![places.get(&demand)?],
+            (MemoryMode::Spilling, Demand::Steady) => vec![slots.get(&Demand::Heavy)?],
+            _ => vec![slots.get(&demand)?],
         };
         let (_in_queue, user, mut permits) = (queueing.join(), queueing.user, Vec::new());
-        if room == Room::Alone {
+        if memory_mode == MemoryMode::Exclusive {
             let others_are_idle = join_all(wanted.iter().map(|queue| queue.others_are_idle(user)));
-            _ = tokio::time::timeout(LAPSE, others_are_idle).await;
+            _ = tokio::time::timeout(SLOT_TIMEOUT, others_are_idle).await;
         }
         for queue in wanted {
-            permits.push(queue.acquire(user, room == Room::Alone).await);
+            permits.push(queue.acquire(user, memory_mode == MemoryMode::Exclusive).await);
         }
-        let (place, given_up) = oneshot::channel();
+        let (slot, given_up) = oneshot::channel();
         host.spawn(async move {
-            let _ = tokio::time::timeout(LAPSE, given_up).await;
+            let _ = tokio::time::timeout(SLOT_TIMEOUT, given_up).await;
             drop(permits);
         });
-        Some(Place(place))
+        Some(AdmissionSlot(slot))
     }
 }
 
@@ -172,15 +178,17 @@ mod tests {
         let peers = Peers { system: 1, addresses: Arc::default(), tls: None };
         let host = real::operator(&std::env::temp_dir(), peers).unwrap();
         let admission = Admission::for_workers(1, 64 << 20);
-        let try_to_enter = |demand, room, holds_locks| {
+        let try_to_enter = |demand, memory_mode, holds_locks| {
             admission
-                .enter(&host, demand, room, &Queueing::default().holding_locks(holds_locks))
+                .enter(&host, demand, memory_mode, &Queueing::default().holding_locks(holds_locks))
                 .now_or_never()
         };
-        let scans = Vec::from_iter(std::iter::from_fn(|| try_to_enter(Demand::Scanning, Room::Ample, false)));
+        let scans = Vec::from_iter(std::iter::from_fn(|| {
+            try_to_enter(Demand::Scanning, MemoryMode::InMemory, false)
+        }));
         assert_eq!(scans.len(), 4);
-        assert!(try_to_enter(Demand::Slight, Room::Ample, false).is_some());
-        assert!(try_to_enter(Demand::Scanning, Room::Ample, true).is_some());
-        assert!(try_to_enter(Demand::Heavy, Room::Alone, false).is_none());
+        assert!(try_to_enter(Demand::Short, MemoryMode::InMemory, false).is_some());
+        assert!(try_to_enter(Demand::Scanning, MemoryMode::InMemory, true).is_some());
+        assert!(try_to_enter(Demand::Heavy, MemoryMode::Exclusive, false).is_none());
     }
 }

@@ -9,16 +9,16 @@ use parking_lot::Mutex;
 use understudy_placement::{Layout, Timestamp};
 use understudy_transaction::ReadView;
 
-use super::admission::{Demand, Place, Queueing, Room};
-use super::premises::Premises;
-use super::routing::Share;
+use super::admission::{AdmissionSlot, Demand, MemoryMode, Queueing};
+use super::cache_validation::CacheDependencies;
+use super::routing::Assignment;
 use super::spool::Spool;
-use super::{Kept, Relay, Setbacks, direct, staged};
+use super::{BroadcastRows, RetryState, TableCache, direct, staged};
 use crate::engine::{Gateway, Reuse, Tuning};
-use crate::lanes::Lane;
 use crate::node::Node;
 use crate::operators::{Batches, Fragment, Gather, Operation, Plan, for_running, nodes_of};
-use crate::transport::{FragmentId, Line, QueryId};
+use crate::pools::PriorityPool;
+use crate::transport::{Caller, FragmentId, QueryId};
 
 /// Rows for each worker to join, sort or group, from which a query counts as steady or as heavy.
 const STEADY_WORK: f64 = 30_000.0;
@@ -30,16 +30,16 @@ const ROWS_TO_SPLIT: f64 = 200_000.0;
 const ROWS_TO_OUTLAST_QUICK: f64 = 100_000.0;
 
 /// Streams between stages grow as the square of their tasks, so only small systems split theirs.
-const MOST_SPLIT_TASKS: usize = 64;
-const MOST_SPLIT_STAGE_TASKS: usize = 24;
+const MAX_SPLIT_TASKS: usize = 64;
+const MAX_SPLIT_STAGE_TASKS: usize = 24;
 
 /// Workers stop their tasks once this is dropped, even if nothing tells them to.
 pub(crate) struct Attempt {
     pub(super) gateway: Arc<Gateway>,
-    pub(super) line: Line,
-    pub(super) setbacks: Setbacks,
+    pub(super) caller: Caller,
+    pub(super) retry_state: RetryState,
     pub(super) view: ReadView,
-    pub(super) premises: Premises,
+    pub(super) dependencies: CacheDependencies,
     queueing: Queueing,
     layout: Arc<Layout>,
     reuse: Reuse,
@@ -54,7 +54,7 @@ struct Progress {
     work: f64,
     gathered: Vec<Fragment>,
     materializations: Vec<Plan>,
-    admitted: Option<(Demand, Option<Place>)>,
+    admitted: Option<(Demand, Option<AdmissionSlot>)>,
 }
 
 impl Attempt {
@@ -63,20 +63,20 @@ impl Attempt {
         view: ReadView,
         queueing: Queueing,
         reuse: Reuse,
-        setbacks: Setbacks,
+        retry_state: RetryState,
         executes: bool,
     ) -> Arc<Attempt> {
         let node = gateway.node.clone();
         let query = QueryId { gateway: node.host.node, number: node.host.random(), user: queueing.user };
         gateway.live.lock().insert(query);
         let (layout, progress) = (node.council.map().layout.clone(), Mutex::default());
-        let line = Line { node, query, tally: Arc::default() };
+        let caller = Caller { node, query, row_counts: Arc::default() };
         Arc::new(Attempt {
             gateway,
-            line,
-            setbacks,
+            caller,
+            retry_state,
             view,
-            premises: Premises::default(),
+            dependencies: CacheDependencies::default(),
             queueing,
             layout,
             reuse,
@@ -86,7 +86,7 @@ impl Attempt {
     }
 
     pub fn node(&self) -> &Arc<Node> {
-        &self.line.node
+        &self.caller.node
     }
 
     pub fn layout(&self) -> &Layout {
@@ -106,7 +106,7 @@ impl Attempt {
     }
 
     pub fn spills_joins(&self) -> bool {
-        self.setbacks.room > Room::Ample
+        self.retry_state.memory_mode > MemoryMode::InMemory
     }
 
     pub fn may_reuse(&self) -> bool {
@@ -114,15 +114,16 @@ impl Attempt {
     }
 
     /// What the gateway keeps, if this attempt may use it or add to it. One that has written sees rows of its own.
-    pub fn kept(&self) -> Option<&Kept> {
-        (self.may_reuse() && self.view.own.is_none() && !self.setbacks.wary).then_some(&*self.gateway.kept)
+    pub fn table_cache(&self) -> Option<&TableCache> {
+        (self.may_reuse() && self.view.own.is_none() && !self.retry_state.bypasses_cache)
+            .then_some(&*self.gateway.table_cache)
     }
 
     /// The kept rows of a plan. Nothing more comes out of this attempt unless they prove to be right.
-    pub fn assume_kept(&self, fingerprint: u128) -> Option<Arc<Relay>> {
-        let (relay, premise) = self.kept()?.get(fingerprint, self.view.snapshot)?;
-        self.premises.assume(premise);
-        Some(relay)
+    pub fn use_cached(&self, fingerprint: u128) -> Option<Arc<BroadcastRows>> {
+        let (rows, dependency) = self.table_cache()?.get(fingerprint, self.view.snapshot)?;
+        self.dependencies.add(dependency);
+        Some(rows)
     }
 
     pub fn next_fragment(&self) -> FragmentId {
@@ -146,49 +147,49 @@ impl Attempt {
     }
 
     /// The lane for work that cannot find its own, because it is spread over tasks that the library spawns.
-    pub(super) fn expected_lane(&self) -> Lane {
+    pub(super) fn expected_pool(&self) -> PriorityPool {
         match self.progress.lock().work / self.layout.worker_count() as f64 {
-            HEAVY_WORK.. => Lane::Heavy,
-            STEADY_WORK.. => Lane::Steady,
-            _ => Lane::Quick,
+            HEAVY_WORK.. => PriorityPool::Heavy,
+            STEADY_WORK.. => PriorityPool::Steady,
+            _ => PriorityPool::Quick,
         }
     }
 
     /// The fragment, with what is known of it from earlier runs. This run is noted in its turn.
     pub(super) fn as_expected(&self, fragment: &Fragment) -> Fragment {
         self.progress.lock().gathered.push(fragment.clone());
-        Fragment { rows: self.gateway.recall.rows_of(fragment), ..fragment.clone() }
+        Fragment { rows: self.gateway.feedback.rows_of(fragment), ..fragment.clone() }
     }
 
     /// Tasks that are sure to outlast the quick lane stay out of it. There they would all start at once, and for
     /// some milliseconds take every core from the commits and the short queries.
-    pub(super) fn first_lane(&self, fragment: &Fragment) -> Lane {
+    pub(super) fn first_pool(&self, fragment: &Fragment) -> PriorityPool {
         if fragment.rows / self.layout.worker_count() as f64 >= ROWS_TO_OUTLAST_QUICK {
-            Lane::Steady
+            PriorityPool::Steady
         } else {
-            Lane::Quick
+            PriorityPool::Quick
         }
     }
 
     fn demand_of(&self, plan: &Plan) -> Demand {
         let of_reading = |Gather { fragment, .. }: &Gather| {
-            if self.gateway.recall.rows_of(fragment) / self.layout.worker_count() as f64
+            if self.gateway.feedback.rows_of(fragment) / self.layout.worker_count() as f64
                 >= ROWS_TO_OUTLAST_QUICK
             {
                 Demand::Scanning
             } else if fragment.slices(&self.layout).len() == 1 {
                 Demand::Negligible
             } else {
-                Demand::Slight
+                Demand::Short
             }
         };
-        match self.expected_lane() {
-            Lane::Quick if self.gateway.admission.limits(Demand::Slight) => {
+        match self.expected_pool() {
+            PriorityPool::Quick if self.gateway.admission.limits(Demand::Short) => {
                 nodes_of(plan).filter_map(Gather::of).map(of_reading).max().unwrap_or(Demand::Negligible)
             }
-            Lane::Quick => Demand::Negligible,
-            Lane::Steady => Demand::Steady,
-            Lane::Heavy | Lane::Bulk => Demand::Heavy,
+            PriorityPool::Quick => Demand::Negligible,
+            PriorityPool::Steady => Demand::Steady,
+            PriorityPool::Heavy | PriorityPool::Bulk => Demand::Heavy,
         }
     }
 
@@ -197,24 +198,24 @@ impl Attempt {
         if !self.executes {
             return Ok(futures::stream::empty().boxed());
         }
-        let carries = |gather: &Gather| direct::can_confirm(self, &gather.fragment);
-        if !self.premises.are_confirmed() && !nodes_of(plan).filter_map(Gather::of).any(carries) {
-            self.confirm().await?;
+        let carries = |gather: &Gather| direct::can_validate_cache(self, &gather.fragment);
+        if !self.dependencies.are_validated() && !nodes_of(plan).filter_map(Gather::of).any(carries) {
+            self.validate().await?;
         }
         let demand = self.demand_of(plan);
         if self.progress.lock().admitted.as_ref().is_none_or(|(admitted, _)| *admitted < demand) {
             self.leave_admission();
-            let place = self
+            let slot = self
                 .gateway
                 .admission
-                .enter(&self.node().host, demand, self.setbacks.room, &self.queueing)
+                .enter(&self.node().host, demand, self.retry_state.memory_mode, &self.queueing)
                 .await;
-            self.progress.lock().admitted = Some((demand, place));
+            self.progress.lock().admitted = Some((demand, slot));
         }
         let node = self.node();
         let batches =
             for_running(plan)?.execute(0, node.context(node.config().with_extension(self.clone())))?.boxed();
-        Ok(if self.premises.are_confirmed() { batches } else { self.clone().once_confirmed(batches) })
+        Ok(if self.dependencies.are_validated() { batches } else { self.clone().once_validated(batches) })
     }
 
     pub(super) fn leave_admission(&self) {
@@ -224,7 +225,7 @@ impl Attempt {
     pub fn gather(self: Arc<Self>, gather: &Gather, context: &Arc<TaskContext>) -> Result<Batches> {
         if self.is_direct(&gather.fragment) || self.is_wide() {
             direct::gather(&self, gather, context)
-        } else if self.setbacks.holds_rows() {
+        } else if self.retry_state.holds_rows() {
             // Its tasks cannot be replaced singly, but at least they need not outlive a slow client.
             let spool = Spool::new(self.node().state().runtime_env());
             Ok(spool.fill(staged::gather(self, gather)?).try_flatten_stream().boxed())
@@ -235,7 +236,7 @@ impl Attempt {
 
     /// Whether there are too many workers for each to talk to all the others, or for the gateway to send each a table.
     pub fn is_wide(&self) -> bool {
-        self.layout.worker_count() > self.tuning().most_narrow_workers && !self.tuning().always_staged
+        self.layout.worker_count() > self.tuning().max_narrow_workers && !self.tuning().always_staged
     }
 
     pub(super) fn is_direct(&self, fragment: &Fragment) -> bool {
@@ -245,38 +246,42 @@ impl Attempt {
     /// How many tasks share a fragment that takes in this many rows, if it visits every slice.
     pub fn tasks_for(&self, rows: f64, staged: bool) -> usize {
         let (workers, slices) = (self.layout.worker_count(), self.layout.slices().len());
-        let most_split = if staged { MOST_SPLIT_STAGE_TASKS } else { MOST_SPLIT_TASKS };
-        if rows / workers as f64 >= ROWS_TO_SPLIT && slices <= most_split { slices } else { workers }
+        let max_split = if staged { MAX_SPLIT_STAGE_TASKS } else { MAX_SPLIT_TASKS };
+        if rows / workers as f64 >= ROWS_TO_SPLIT && slices <= max_split { slices } else { workers }
     }
 
     /// A fragment's tasks. Between them they hold each of its slices once.
-    pub(super) fn route(&self, fragment: &Fragment, staged: bool) -> Vec<Share> {
+    pub(super) fn route(&self, fragment: &Fragment, staged: bool) -> Vec<Assignment> {
         let (node, map) = (self.node(), self.node().council.map());
         let most = self.tasks_for(fragment.rows, staged);
         let slices = fragment.slices(&self.layout);
         if slices.is_empty() {
             let count = ((fragment.rows / self.tuning().rows_per_task) as usize).clamp(1, most);
             return self
-                .setbacks
+                .retry_state
                 .pick(node, &map, count)
                 .into_iter()
                 .map(|worker| (worker, Vec::new()))
                 .collect();
         }
-        let shares = self.setbacks.share_out(node, &map, slices);
-        let split = |(worker, slices): Share| slices.into_iter().map(move |slice| (worker, vec![slice]));
-        if most > self.layout.worker_count() { shares.into_iter().flat_map(split).collect() } else { shares }
+        let assignments = self.retry_state.assign(node, &map, slices);
+        let split = |(worker, slices): Assignment| slices.into_iter().map(move |slice| (worker, vec![slice]));
+        if most > self.layout.worker_count() {
+            assignments.into_iter().flat_map(split).collect()
+        } else {
+            assignments
+        }
     }
 }
 
 impl Drop for Attempt {
     fn drop(&mut self) {
-        self.gateway.live.lock().remove(&self.line.query);
-        let counts = self.line.tally.take();
+        self.gateway.live.lock().remove(&self.caller.query);
+        let counts = self.caller.row_counts.take();
         self.progress
             .get_mut()
             .gathered
             .iter()
-            .for_each(|fragment| self.gateway.recall.note(fragment, &counts));
+            .for_each(|fragment| self.gateway.feedback.note(fragment, &counts));
     }
 }

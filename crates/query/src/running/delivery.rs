@@ -35,20 +35,20 @@ use crate::failure::Failure;
 use crate::operators::Batches;
 
 const ROWS_HELD_FIRST: usize = 4096;
-const MOST_RECEIPTS: usize = 16 << 20;
+const MAX_SENT_HASHES: usize = 16 << 20;
 const STALLED_AFTER: Duration = Duration::from_secs(1);
 
 /// The hash, and the count that goes with it after a failure.
-const RECEIPT_BYTES: usize = size_of::<u128>() + size_of::<u32>();
+const SENT_HASH_BYTES: usize = size_of::<u128>() + size_of::<u32>();
 
 pub(super) struct Delivery {
     client: Sender<RecordBatch>,
     runtime: Arc<RuntimeEnv>,
     policy: Policy,
-    receipts: Vec<u128>,
+    sent_hashes: Vec<u128>,
     reservation: MemoryReservation,
     /// Present if the plan holds rows on the workers.
-    crowding: Option<Arc<Notify>>,
+    memory_pressure: Option<Arc<Notify>>,
     was_suspended: bool,
 }
 
@@ -74,17 +74,18 @@ impl Delivery {
             Ok(converter) if may_stream(plan) => Policy::StreamWithReceipts(converter),
             _ => Policy::Hold,
         };
-        let reservation = MemoryConsumer::new("Receipts").with_can_spill(true).register(&runtime.memory_pool);
+        let reservation =
+            MemoryConsumer::new("SentHashes").with_can_spill(true).register(&runtime.memory_pool);
         let holds_rows = plan.exists(|node| Ok(matches!(node, LogicalPlan::Join(_) | LogicalPlan::Sort(_))));
         let may_suspend = matches!((&policy, holds_rows), (Policy::StreamWithReceipts(_), Ok(true)));
-        let crowding = may_suspend.then(|| gateway.crowding.clone());
+        let memory_pressure = may_suspend.then(|| gateway.memory_pressure.clone());
         Delivery {
             client,
             runtime,
             policy,
-            receipts: Vec::new(),
+            sent_hashes: Vec::new(),
             reservation,
-            crowding,
+            memory_pressure,
             was_suspended: false,
         }
     }
@@ -95,19 +96,19 @@ impl Delivery {
         attempt: Arc<Attempt>,
         mut batches: Batches,
     ) -> Result<Progress, Failure> {
-        self.receipts.sort_unstable();
+        self.sent_hashes.sort_unstable();
         let mut sent_before =
-            SentBefore { redeemed: vec![0; self.receipts.len()], outstanding: self.receipts.len() };
+            SentBefore { matched: vec![0; self.sent_hashes.len()], outstanding: self.sent_hashes.len() };
         let mut held = Spool::new(&self.runtime);
         let mut streaming = !matches!(self.policy, Policy::Hold) && !self.was_suspended;
         let mut unreserved_rows = 0;
         while let Some(mut batch) = batches.try_next().await? {
             if sent_before.outstanding > 0 {
-                batch = sent_before.remove_from(&batch, &self.hashes(&batch)?, &self.receipts)?;
+                batch = sent_before.remove_from(&batch, &self.hashes(&batch)?, &self.sent_hashes)?;
             }
             unreserved_rows += batch.num_rows();
             held.push(batch)?;
-            let flowing = !self.receipts.is_empty()
+            let flowing = !self.sent_hashes.is_empty()
                 || held.rows > ROWS_HELD_FIRST
                 || matches!(self.policy, Policy::Stream);
             if streaming && flowing {
@@ -115,12 +116,12 @@ impl Delivery {
                 if streaming {
                     attempt.leave_admission();
                     for batch in std::mem::replace(&mut held, Spool::new(&self.runtime)).drain()? {
-                        if !self.wait_unless_crowded().await? {
+                        if !self.wait_unless_memory_is_short().await? {
                             self.was_suspended = true;
                             return Ok(Progress::Suspended);
                         }
                         let batch = batch?;
-                        self.receipts.extend(self.hashes(&batch)?);
+                        self.sent_hashes.extend(self.hashes(&batch)?);
                         self.send(batch).await?;
                     }
                 }
@@ -143,11 +144,11 @@ impl Delivery {
     }
 
     /// Whether the client will take more. If not, it has kept the query waiting while others need the memory.
-    async fn wait_unless_crowded(&mut self) -> Result<bool, Failure> {
-        let Some(crowding) = self.crowding.clone() else { return Ok(true) };
+    async fn wait_unless_memory_is_short(&mut self) -> Result<bool, Failure> {
+        let Some(memory_pressure) = self.memory_pressure.clone() else { return Ok(true) };
         let is_in_the_way = async {
             tokio::time::sleep(STALLED_AFTER).await;
-            crowding.notified().await;
+            memory_pressure.notified().await;
         };
         tokio::select! {
             biased;
@@ -158,8 +159,8 @@ impl Delivery {
 
     fn make_room(&self, rows: usize) -> bool {
         matches!(self.policy, Policy::Stream)
-            || (self.receipts.len() + rows <= MOST_RECEIPTS
-                && self.reservation.try_grow(rows * RECEIPT_BYTES).is_ok())
+            || (self.sent_hashes.len() + rows <= MAX_SENT_HASHES
+                && self.reservation.try_grow(rows * SENT_HASH_BYTES).is_ok())
     }
 
     fn hashes(&self, batch: &RecordBatch) -> Result<Vec<u128>> {
@@ -183,7 +184,7 @@ impl Delivery {
 /// Which receipts of earlier attempts this one has met again. Those receipts are the first in the list, and sorted.
 struct SentBefore {
     /// At the first of each run of equal receipts, how many of them have been met.
-    redeemed: Vec<u32>,
+    matched: Vec<u32>,
     outstanding: usize,
 }
 
@@ -192,14 +193,14 @@ impl SentBefore {
         &mut self,
         batch: &RecordBatch,
         hashes: &[u128],
-        receipts: &[u128],
+        sent_hashes: &[u128],
     ) -> Result<RecordBatch> {
-        let receipts = &receipts[..self.redeemed.len()];
+        let sent_hashes = &sent_hashes[..self.matched.len()];
         let is_new = |hash: &u128| {
-            let first = receipts.partition_point(|receipt| receipt < hash);
-            let Some(redeemed) = self.redeemed.get_mut(first) else { return true };
-            let was_sent = receipts.get(first + *redeemed as usize) == Some(hash);
-            *redeemed += u32::from(was_sent);
+            let first = sent_hashes.partition_point(|sent_hash| sent_hash < hash);
+            let Some(matched) = self.matched.get_mut(first) else { return true };
+            let was_sent = sent_hashes.get(first + *matched as usize) == Some(hash);
+            *matched += u32::from(was_sent);
             self.outstanding -= usize::from(was_sent);
             !was_sent
         };

@@ -20,23 +20,25 @@ use futures::{StreamExt, TryFutureExt, TryStreamExt};
 use serde::{Deserialize, Serialize};
 use understudy_placement::{Roles, SliceId};
 
-use super::fan::{Errand, Fan, Job};
-use super::routing::Share;
-use super::{Attempt, Setbacks, redo, wide};
+use super::routing::Assignment;
+use super::scatter::{Job, Scatter, TaskRequest};
+use super::{Attempt, RetryState, redo, wide};
 use crate::node::provided;
-use crate::operators::{Batches, Confirm, Fragment, Gather, Operation, Plan, Relayed, Sink, pack, relabel};
+use crate::operators::{
+    Batches, Fragment, GatewayBroadcast, Gather, Operation, Plan, Sink, ValidateCache, pack, relabel,
+};
 use crate::planning::merge_again;
-use crate::serving::Running;
+use crate::serving::RunningTask;
 use crate::transport::PAGE_BYTES;
 
 /// About how much of a large result waits at the gateway, in a page from each task.
 const BYTES_IN_FLIGHT: usize = 8 << 20;
 
 /// Each keeps a connection to every worker of its group.
-const DELEGATES_PER_GROUP: usize = 8;
+const AGGREGATORS_PER_GROUP: usize = 8;
 
 /// Whether a first page from each of the fragment's tasks is word from every slice.
-pub(super) fn can_confirm(attempt: &Attempt, fragment: &Fragment) -> bool {
+pub(super) fn can_validate_cache(attempt: &Attempt, fragment: &Fragment) -> bool {
     let layout = attempt.layout();
     attempt.is_direct(fragment) && fragment.slices(layout).len() == layout.slices().len()
 }
@@ -44,46 +46,47 @@ pub(super) fn can_confirm(attempt: &Attempt, fragment: &Fragment) -> bool {
 pub(super) fn gather(attempt: &Arc<Attempt>, gather: &Gather, context: &Arc<TaskContext>) -> Result<Batches> {
     let fragment = &attempt.as_expected(&gather.fragment);
     let exchanges = !attempt.is_direct(fragment);
-    let (plan, shares) = match exchanges {
+    let (plan, assignments) = match exchanges {
         true => wide::lower(attempt, gather)?,
         false => (fragment.plan.clone(), attempt.route(fragment, false)),
     };
-    let carries = |_: &_| Confirm::of(&fragment.plan).is_none() && can_confirm(attempt, fragment);
-    let (plan, carried) = match attempt.premises.unconfirmed().filter(carries) {
-        Some((confirm, upto)) => (confirm.plan(fragment.plan.schema(), vec![plan]), Some(upto)),
+    let carries =
+        |_: &_| ValidateCache::of(&fragment.plan).is_none() && can_validate_cache(attempt, fragment);
+    let (plan, carried) = match attempt.dependencies.unvalidated().filter(carries) {
+        Some((validate, upto)) => (validate.plan(fragment.plan.schema(), vec![plan]), Some(upto)),
         None => (plan, None),
     };
     let job = Job {
         fragment: fragment.id,
         plan: pack(&plan)?,
         view: attempt.view.clone(),
-        leader: shares[0].1.first().expect("a fragment without exchanges scans some slice").0,
-        page_bytes: (BYTES_IN_FLIGHT / shares.len()).clamp(PAGE_BYTES / 16, PAGE_BYTES),
-        lane: attempt.first_lane(fragment),
-        tasks: shares.len(),
+        leader: assignments[0].1.first().expect("a fragment without exchanges scans some slice").0,
+        page_bytes: (BYTES_IN_FLIGHT / assignments.len()).clamp(PAGE_BYTES / 16, PAGE_BYTES),
+        pool: attempt.first_pool(fragment),
+        tasks: assignments.len(),
         repeatable: Sink::of(&fragment.plan).is_none() && !exchanges,
-        holds_rows: attempt.setbacks.holds_rows(),
-        confirms: carried.is_some(),
-        parcels: Relayed::parcels_of(&plan),
+        holds_rows: attempt.retry_state.holds_rows(),
+        validates_cache: carried.is_some(),
+        broadcasts: GatewayBroadcast::cached_in(&plan),
     };
     if let Some(restarts) =
         Sink::of(&fragment.plan).and_then(|sink| sink.restarts.clone()).filter(|_| !exchanges)
     {
-        return Ok(redo::gather(attempt, fragment, job, restarts, shares));
+        return Ok(redo::gather(attempt, fragment, job, restarts, assignments));
     }
     let sorts_everything = gather.order.is_some() && fragment.plan.fetch().is_none();
-    let errands = if shares.len() > attempt.tuning().most_direct_tasks
+    let requests = if assignments.len() > attempt.tuning().max_direct_tasks
         && (job.repeatable || exchanges)
         && !sorts_everything
     {
         // Groups go by the workers' numbers, so that they stay the same when some are absent and connections stay few.
         let size = attempt.layout().worker_count().isqrt() as u32;
-        let groups = shares.chunk_by(|(one, _), (other, _)| one.0 / size == other.0 / size);
-        groups.map(|group| delegate(attempt, &fragment.plan, &job, group)).collect::<Result<_>>()?
+        let groups = assignments.chunk_by(|(one, _), (other, _)| one.0 / size == other.0 / size);
+        groups.map(|group| through_aggregator(attempt, &fragment.plan, &job, group)).collect::<Result<_>>()?
     } else {
-        shares.into_iter().map(|share| Errand { share, delegation: None }).collect()
+        assignments.into_iter().map(|assignment| TaskRequest { assignment, aggregator_plan: None }).collect()
     };
-    let mut streams = Fan::out(attempt.line.clone(), job, None, errands, &attempt.setbacks);
+    let mut streams = Scatter::start(attempt.caller.clone(), job, None, requests, &attempt.retry_state);
     if let Some(upto) = carried {
         let (attempt, mut failed) = (attempt.clone(), false);
         let mut answers = streams;
@@ -91,7 +94,7 @@ pub(super) fn gather(attempt: &Arc<Attempt>, gather: &Gather, context: &Arc<Task
             let answer = ready!(answers.poll_next_unpin(context));
             failed |= matches!(answer, Some(Err(_)));
             if answer.is_none() && !failed {
-                attempt.premises.note_confirmed(upto);
+                attempt.dependencies.note_validated(upto);
             }
             Poll::Ready(answer)
         });
@@ -115,38 +118,56 @@ pub(super) fn gather(attempt: &Arc<Attempt>, gather: &Gather, context: &Arc<Task
 }
 
 /// Some of the group's workers take turns to stand for it, since that is more work than a task is.
-fn delegate(attempt: &Attempt, plan: &Plan, job: &Job, group: &[Share]) -> Result<Errand> {
+fn through_aggregator(
+    attempt: &Attempt,
+    plan: &Plan,
+    job: &Job,
+    group: &[Assignment],
+) -> Result<TaskRequest> {
     let map = attempt.node().council.map();
     let slices: Vec<_> = group.iter().flat_map(|(_, slices)| slices).copied().collect();
     let copies = slices.iter().map(|&(slice, _)| (slice, *map.roles(slice))).collect();
-    let delegated = Delegated { job: job.clone(), copies, shares: (!job.repeatable).then(|| group.to_vec()) }
-        .plan(plan.schema(), Vec::new());
-    let turn = attempt.line.query.number as usize % DELEGATES_PER_GROUP;
-    let (worker, _) = group[turn * group.len() / DELEGATES_PER_GROUP];
-    Ok(Errand { share: (worker, slices), delegation: Some(pack(&merge_again(plan, delegated)?)?) })
+    let intermediate = IntermediateGather {
+        job: job.clone(),
+        copies,
+        assignments: (!job.repeatable).then(|| group.to_vec()),
+    }
+    .plan(plan.schema(), Vec::new());
+    let turn = attempt.caller.query.number as usize % AGGREGATORS_PER_GROUP;
+    let (worker, _) = group[turn * group.len() / AGGREGATORS_PER_GROUP];
+    Ok(TaskRequest {
+        assignment: (worker, slices),
+        aggregator_plan: Some(pack(&merge_again(plan, intermediate)?)?),
+    })
 }
 
 /// On a delegate: the rows that a job gives for these slices.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Delegated {
+pub(crate) struct IntermediateGather {
     job: Job,
     copies: BTreeMap<SliceId, Roles>,
     /// Given if the delegate may not choose among the copies.
-    shares: Option<Vec<Share>>,
+    assignments: Option<Vec<Assignment>>,
 }
 
-impl Operation for Delegated {
-    const NAME: &str = "Delegated";
+impl Operation for IntermediateGather {
+    const NAME: &str = "IntermediateGather";
 
     fn run(self: Arc<Self>, _: &[Plan], schema: SchemaRef, context: Arc<TaskContext>) -> Result<Batches> {
-        let (running, setbacks) = (provided::<Running>(&context)?, Setbacks::default());
+        let (running, retry_state) = (provided::<RunningTask>(&context)?, RetryState::default());
         let copies = self.copies.iter().map(|(&slice, roles)| (slice, roles));
-        let shares =
-            self.shares.clone().unwrap_or_else(|| setbacks.choose_copies(&running.line.node, copies));
-        let errands = shares.into_iter().map(|share| Errand { share, delegation: None }).collect();
-        let job = Job { parcels: running.parcels.clone(), ..self.job.clone() };
-        let mut streams = Fan::out(running.line.clone(), job, Some(self.copies.clone()), errands, &setbacks);
-        if self.job.confirms {
+        let assignments = self
+            .assignments
+            .clone()
+            .unwrap_or_else(|| retry_state.choose_copies(&running.caller.node, copies));
+        let requests = assignments
+            .into_iter()
+            .map(|assignment| TaskRequest { assignment, aggregator_plan: None })
+            .collect();
+        let job = Job { broadcasts: running.broadcasts.clone(), ..self.job.clone() };
+        let mut streams =
+            Scatter::start(running.caller.clone(), job, Some(self.copies.clone()), requests, &retry_state);
+        if self.job.validates_cache {
             // The delegate's first page must be word from its whole group.
             let all = streams.try_collect::<Vec<_>>().map_ok(|all| futures::stream::iter(all).map(Ok));
             streams = all.try_flatten_stream().boxed();
@@ -155,7 +176,7 @@ impl Operation for Delegated {
     }
 }
 
-impl fmt::Display for Delegated {
+impl fmt::Display for IntermediateGather {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(formatter, "Gather {} slices for the gateway", self.copies.len())
     }

@@ -8,14 +8,15 @@ use datafusion::physical_plan::displayable;
 use understudy_placement::WorkerId;
 
 use super::Attempt;
-use crate::operators::{Exchange, Fragment, Gather, Operation, Plan, Relayed, Sift};
+use crate::operators::{Exchange, Fragment, GatewayBroadcast, Gather, Operation, Plan, RuntimeFilter};
 use crate::transport::Counts;
 
-const MOST_WORKERS_NAMED: usize = 8;
+const MAX_WORKERS_NAMED: usize = 8;
 
 /// `ran` is how many rows the plan gave and how long it took, if it was run.
 pub(super) fn lines(attempt: &Attempt, plan: &Plan, ran: Option<(usize, Duration)>) -> Vec<String> {
-    let mut writer = Writer { attempt, counts: ran.map(|_| attempt.line.tally.take()), lines: Vec::new() };
+    let mut writer =
+        Writer { attempt, counts: ran.map(|_| attempt.caller.row_counts.take()), lines: Vec::new() };
     writer.node(plan, 0, false);
     for (nth, materialization) in attempt.materializations().iter().enumerate() {
         writer.lines.push(format!("Materialization {}, run first", nth + 1));
@@ -45,14 +46,16 @@ impl Writer<'_> {
             .map_or(staged, |fragment| Exchange::of(node).is_some() || fragment.exchanges().next().is_some());
         line.extend(fragment.map(|fragment| self.describe(fragment, staged)));
         self.lines.push(line);
-        let source = Relayed::of(node).and_then(|relayed| relayed.source.as_ref());
-        let surveyed =
-            Sift::of(node).into_iter().flat_map(|sift| &sift.0).filter_map(|sieve| sieve.source.as_ref());
+        let source = GatewayBroadcast::of(node).and_then(|broadcast_input| broadcast_input.source.as_ref());
+        let prefetched = RuntimeFilter::of(node)
+            .into_iter()
+            .flat_map(|runtime_filter| &runtime_filter.0)
+            .filter_map(|key_filter| key_filter.source.as_ref());
         for input in node
             .children()
             .into_iter()
             .chain(source)
-            .chain(surveyed)
+            .chain(prefetched)
             .chain(fragment.map(|fragment| &fragment.plan))
         {
             self.node(input, depth + 1, staged);
@@ -77,7 +80,7 @@ fn name(workers: &BTreeSet<WorkerId>) -> String {
     let names = || workers.iter().map(ToString::to_string).collect::<Vec<_>>().join(", ");
     match workers.len() {
         1 => format!("1 worker ({})", names()),
-        count @ 2..=MOST_WORKERS_NAMED => format!("{count} workers ({})", names()),
+        count @ 2..=MAX_WORKERS_NAMED => format!("{count} workers ({})", names()),
         count => format!("{count} workers"),
     }
 }

@@ -3,7 +3,7 @@
 //! Every task reads one snapshot, which either copy of a slice can serve, so anything can be run again. There are
 //! two levels at which that happens:
 //!
-//! - A task that talks only to the gateway, and of whose rows none has been used, is replaced by itself (`fan`).
+//! - A task that talks only to the gateway, and of whose rows none has been used, is replaced by itself (`scatter`).
 //! - Otherwise the whole query starts a new `attempt`, which avoids the lost worker. `delivery` makes sure that the
 //!   client still gets each row once.
 //!
@@ -14,30 +14,30 @@
 
 mod admission;
 mod attempt;
+mod cache_validation;
 mod delivery;
 mod direct;
 mod explain;
 mod fair_queue;
-mod fan;
-mod kept;
-mod premises;
+mod feedback;
 mod query;
-mod recall;
 mod redo;
 mod routing;
+mod scatter;
 mod spool;
 mod staged;
+mod table_cache;
 mod wide;
 
 pub use admission::Queueing;
-pub(crate) use admission::{Admission, Room};
+pub(crate) use admission::{Admission, MemoryMode};
 pub(crate) use attempt::Attempt;
-pub(crate) use direct::Delegated;
-pub(crate) use fan::Hedges;
-pub(crate) use kept::{Kept, Relay};
+pub(crate) use direct::IntermediateGather;
+pub(crate) use feedback::CardinalityFeedback;
 pub(crate) use query::Query;
-pub(crate) use recall::Recall;
 pub(crate) use redo::Restarts;
-pub(crate) use routing::Setbacks;
+pub(crate) use routing::RetryState;
+pub(crate) use scatter::HedgeBudget;
 pub use spool::Spool;
 pub(crate) use spool::Spooled;
+pub(crate) use table_cache::{BroadcastRows, TableCache};

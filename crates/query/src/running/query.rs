@@ -17,7 +17,7 @@ use understudy_placement::SliceId;
 use understudy_transaction::ReadView;
 
 use super::delivery::{Delivery, Progress};
-use super::{Attempt, Queueing, Room, Setbacks, explain};
+use super::{Attempt, MemoryMode, Queueing, RetryState, explain};
 use crate::engine::{Gateway, Reuse};
 use crate::failure::Failure;
 use crate::memory::was_crowded_out;
@@ -41,10 +41,10 @@ impl Query {
     pub async fn run(mut self, client: Sender<RecordBatch>) -> Result<(), Failure> {
         self.run_subqueries(true).await?;
         let mut delivery = Delivery::new(&self.plan, client, &self.gateway);
-        let mut setbacks = Setbacks::default();
+        let mut retry_state = RetryState::default();
         loop {
             let outcome = async {
-                let (attempt, plan) = self.attempt(&setbacks, None, true).await?;
+                let (attempt, plan) = self.attempt(&retry_state, None, true).await?;
                 let batches = attempt.execute(&plan).await?;
                 drop(plan);
                 delivery.deliver(attempt, batches).await
@@ -52,15 +52,15 @@ impl Query {
             match outcome.await {
                 Ok(Progress::Complete) => return Ok(()),
                 Ok(Progress::Suspended) => delivery.client_is_ready().await?,
-                Err(failure) => self.recover(&mut setbacks, failure).await?,
+                Err(failure) => self.recover(&mut retry_state, failure).await?,
             }
         }
     }
 
     /// One attempt only: before another, the caller must undo what this one wrote.
-    pub async fn write(mut self, sink: Sink, setbacks: Setbacks) -> Result<u64, Failure> {
+    pub async fn write(mut self, sink: Sink, retry_state: RetryState) -> Result<u64, Failure> {
         self.run_subqueries(true).await?;
-        let (attempt, plan) = self.attempt(&setbacks, Some(sink), true).await?;
+        let (attempt, plan) = self.attempt(&retry_state, Some(sink), true).await?;
         let counts: Vec<_> = attempt.execute(&plan).await?.try_collect().await?;
         Ok(counts.iter().flat_map(|counts| counts.column(0).as_primitive::<UInt64Type>().values()).sum())
     }
@@ -68,43 +68,43 @@ impl Query {
     pub async fn explain(mut self, analyze: bool) -> Result<Vec<String>, Failure> {
         let started = Instant::now();
         let subqueries = self.run_subqueries(analyze).await?;
-        let mut setbacks = Setbacks::default();
+        let mut retry_state = RetryState::default();
         let mut lines = loop {
             let outcome = async {
-                let (attempt, plan) = self.attempt(&setbacks, None, analyze).await?;
+                let (attempt, plan) = self.attempt(&retry_state, None, analyze).await?;
                 let count = async |rows, batch: RecordBatch| Ok(rows + batch.num_rows());
                 let rows = attempt.execute(&plan).await?.try_fold(0, count).await?;
                 Ok(explain::lines(&attempt, &plan, analyze.then(|| (rows, started.elapsed()))))
             };
             match outcome.await {
                 Ok(lines) => break lines,
-                Err(failure) => self.recover(&mut setbacks, failure).await?,
+                Err(failure) => self.recover(&mut retry_state, failure).await?,
             }
         };
         for subquery in subqueries {
-            let (attempt, plan) = subquery.attempt(&setbacks, None, false).await?;
+            let (attempt, plan) = subquery.attempt(&retry_state, None, false).await?;
             lines.push("Subquery, run first".to_owned());
             lines.extend(explain::lines(&attempt, &plan, None).into_iter().map(|line| format!("  {line}")));
         }
         Ok(lines)
     }
 
-    pub async fn recover(&self, setbacks: &mut Setbacks, failure: Failure) -> Result<(), Failure> {
-        if let Failure::Outdated(table) = failure {
-            self.gateway.kept.note_change(table, self.view.snapshot);
-            setbacks.wary = true;
+    pub async fn recover(&self, retry_state: &mut RetryState, failure: Failure) -> Result<(), Failure> {
+        if let Failure::StaleCache(table) = failure {
+            self.gateway.table_cache.note_change(table, self.view.snapshot);
+            retry_state.bypasses_cache = true;
             return Ok(());
         }
         if let Failure::Sql(error) = &failure
             && error.state == SqlState::OUT_OF_MEMORY
         {
-            tracing::debug!(%error, room = ?setbacks.room, "a query is short of memory");
+            tracing::debug!(%error, memory_mode = ?retry_state.memory_mode, "a query is short of memory");
             let is_join = |node: &LogicalPlan| Ok(matches!(node, LogicalPlan::Join(_)));
             let has_join =
                 with_materializations(&self.plan).any(|plan| matches!(plan.exists(is_join), Ok(true)));
-            setbacks.room = match setbacks.room {
-                Room::Ample if has_join || was_crowded_out(error) => Room::Cramped,
-                Room::Cramped if was_crowded_out(error) => Room::Alone,
+            retry_state.memory_mode = match retry_state.memory_mode {
+                MemoryMode::InMemory if has_join || was_crowded_out(error) => MemoryMode::Spilling,
+                MemoryMode::Spilling if was_crowded_out(error) => MemoryMode::Exclusive,
                 _ => return Err(failure),
             };
             return Ok(());
@@ -119,12 +119,12 @@ impl Query {
             .into_iter()
             .flat_map(|(table, filter)| layout.slices_for_filter(&table, &filter));
         let slices: Vec<SliceId> = read.collect();
-        setbacks.recover(failure, &self.gateway.node, &slices).await
+        retry_state.recover(failure, &self.gateway.node, &slices).await
     }
 
     async fn attempt(
         &self,
-        setbacks: &Setbacks,
+        retry_state: &RetryState,
         sink: Option<Sink>,
         executes: bool,
     ) -> Result<(Arc<Attempt>, Plan), Failure> {
@@ -134,15 +134,15 @@ impl Query {
             join_all(tables.iter().map(|(table, _)| sizes.of(node, table, self.view.clone()))).await;
         let tables: HashMap<_, _> =
             tables.iter().zip(measured).filter_map(|((table, _), size)| Some((table.id, size?))).collect();
-        let mut setbacks = setbacks.clone();
+        let mut retry_state = retry_state.clone();
         // Rows are written as they are produced, and cannot be held back until premises are confirmed.
-        setbacks.wary |= sink.is_some();
+        retry_state.bypasses_cache |= sink.is_some();
         let attempt = Attempt::new(
             self.gateway.clone(),
             self.view.clone(),
             self.queueing.clone(),
             self.reuse,
-            setbacks,
+            retry_state,
             executes,
         );
         let estimator = Estimator::new(tables, attempt.layout().worker_count());
@@ -153,7 +153,7 @@ impl Query {
         };
         match Box::pin(planning).await {
             Ok(plan) => Ok((attempt, plan)),
-            Err(error) => Err(attempt.blame(error.into()).await),
+            Err(error) => Err(attempt.attribute(error.into()).await),
         }
     }
 
@@ -174,10 +174,10 @@ impl Query {
     }
 
     async fn only_value(&self) -> Result<Option<ScalarValue>, Failure> {
-        let mut setbacks = Setbacks::default();
+        let mut retry_state = RetryState::default();
         loop {
             let outcome = async {
-                let (attempt, plan) = self.attempt(&setbacks, None, true).await?;
+                let (attempt, plan) = self.attempt(&retry_state, None, true).await?;
                 let (mut batches, mut value) = (attempt.execute(&plan).await?, None);
                 while let Some(batch) = batches.try_next().await? {
                     if batch.num_rows() + usize::from(value.is_some()) > 1 {
@@ -191,7 +191,7 @@ impl Query {
             };
             match outcome.await {
                 Ok(value) => return Ok(value),
-                Err(failure) => self.recover(&mut setbacks, failure).await?,
+                Err(failure) => self.recover(&mut retry_state, failure).await?,
             }
         }
     }

@@ -16,12 +16,12 @@ use tokio::sync::{mpsc, oneshot};
 use understudy_placement::SliceId;
 use understudy_transaction::{BulkGrant, Transaction, TransactionError};
 
-use super::fan::{Errand, Fan, Job};
-use super::routing::Share;
-use super::{Attempt, Setbacks};
+use super::routing::Assignment;
+use super::scatter::{Job, Scatter, TaskRequest};
+use super::{Attempt, RetryState};
 use crate::failure::Failure;
 use crate::operators::{Batches, Fragment, Operation, Plan, Sink, pack};
-use crate::transport::Line;
+use crate::transport::Caller;
 
 /// How a running query asks its transaction to undo some slices, and for a grant to write them again.
 #[derive(Clone, Debug)]
@@ -55,7 +55,7 @@ impl Restarts {
 }
 
 struct Writing {
-    line: Line,
+    caller: Caller,
     /// A [`Sink`] is its top node.
     plan: Plan,
     restarts: Restarts,
@@ -67,42 +67,47 @@ pub(super) fn gather(
     fragment: &Fragment,
     job: Job,
     restarts: Restarts,
-    mut shares: Vec<Share>,
+    mut assignments: Vec<Assignment>,
 ) -> Batches {
     // A task is one thread, so a large write has one for each slice.
-    let slices: usize = shares.iter().map(|(_, slices)| slices.len()).sum();
+    let slices: usize = assignments.iter().map(|(_, slices)| slices.len()).sum();
     if fragment.rows >= attempt.tuning().rows_per_task * slices as f64 {
-        let singly = |(worker, slices): Share| slices.into_iter().map(move |slice| (worker, vec![slice]));
-        shares = shares.into_iter().flat_map(singly).collect();
+        let singly =
+            |(worker, slices): Assignment| slices.into_iter().map(move |slice| (worker, vec![slice]));
+        assignments = assignments.into_iter().flat_map(singly).collect();
     }
-    let writing = Arc::new(Writing { line: attempt.line.clone(), plan: fragment.plan.clone(), restarts });
-    let start = |share| writing.clone().see_through(job.clone(), share, attempt.setbacks.clone());
-    let tasks: FuturesUnordered<_> = shares.into_iter().map(start).collect();
+    let writing = Arc::new(Writing { caller: attempt.caller.clone(), plan: fragment.plan.clone(), restarts });
+    let start =
+        |assignment| writing.clone().run_with_retries(job.clone(), assignment, attempt.retry_state.clone());
+    let tasks: FuturesUnordered<_> = assignments.into_iter().map(start).collect();
     tasks.err_into::<DataFusionError>().map_ok(|counts| stream::iter(counts).map(Ok)).try_flatten().boxed()
 }
 
 impl Writing {
-    fn see_through(
+    fn run_with_retries(
         self: Arc<Self>,
         job: Job,
-        share: Share,
-        mut setbacks: Setbacks,
+        assignment: Assignment,
+        mut retry_state: RetryState,
     ) -> BoxFuture<'static, Result<Vec<RecordBatch>, Failure>> {
         async move {
-            let (node, worker) = (&self.line.node, share.0);
-            let slices: Vec<_> = share.1.iter().map(|&(slice, _)| slice).collect();
-            let errand = vec![Errand { share, delegation: None }];
-            let counts = Fan::out(self.line.clone(), job.clone(), None, errand, &setbacks).try_flatten();
+            let (node, worker) = (&self.caller.node, assignment.0);
+            let slices: Vec<_> = assignment.1.iter().map(|&(slice, _)| slice).collect();
+            let request = vec![TaskRequest { assignment, aggregator_plan: None }];
+            let counts =
+                Scatter::start(self.caller.clone(), job.clone(), None, request, &retry_state).try_flatten();
             match counts.try_collect().await {
                 Ok(counts) => return Ok(counts),
-                Err(error) => setbacks.recover(error.into(), node, &slices).await?,
+                Err(error) => retry_state.recover(error.into(), node, &slices).await?,
             }
 
-            tracing::info!(%worker, slices = slices.len(), "a bulk write redoes one task's share");
+            tracing::info!(%worker, slices = slices.len(), "a bulk write redoes one task's assignment");
             let grant = self.restarts.ask(slices.clone()).await;
             let job = self.granted(job, grant.ok_or(Failure::Transaction(TransactionError::Cancelled))?)?;
-            let shares = setbacks.share_out(node, &node.council.map(), slices).into_iter();
-            let again = shares.map(|share| self.clone().see_through(job.clone(), share, setbacks.clone()));
+            let assignments = retry_state.assign(node, &node.council.map(), slices).into_iter();
+            let again = assignments.map(|assignment| {
+                self.clone().run_with_retries(job.clone(), assignment, retry_state.clone())
+            });
             Ok(try_join_all(again).await?.concat())
         }
         .boxed()

@@ -9,18 +9,18 @@ use understudy_host::HUNG_AFTER;
 use understudy_placement::{Epoch, Incarnation, Map, Roles, SliceId, WorkerId};
 use understudy_transaction::TransactionError;
 
-use super::Room;
+use super::MemoryMode;
 use crate::failure::Failure;
 use crate::node::Node;
 
 /// How long a damaged file is given to be repaired.
-const REPAIR_PATIENCE: Duration = Duration::from_secs(6);
+const REPAIR_TIMEOUT: Duration = Duration::from_secs(6);
 
 /// A slice whose copies have all been silent for this long is not tried until one of them answers.
 const DOUBTFUL_AFTER: Duration = Duration::from_millis(500);
 
 /// A query that joins an outage late still waits this long, in case the map has news.
-const LEAST_PATIENCE: Duration = Duration::from_secs(2);
+const MIN_OUTAGE_WAIT: Duration = Duration::from_secs(2);
 
 /// Failures further apart than this had progress between them.
 const STREAK_GAP: Duration = Duration::from_secs(3);
@@ -30,14 +30,14 @@ const STREAK_GAP: Duration = Duration::from_secs(3);
 const MAX_DEATHS_OF_A_WORKER: usize = 3;
 
 /// A query that is there whenever a worker dies may well be the cause.
-const MOST_STREAKS: usize = 20;
+const MAX_STREAKS: usize = 20;
 const PAUSE: Duration = Duration::from_millis(50);
 
-pub(crate) type Share = (WorkerId, Vec<(SliceId, Epoch)>);
+pub(crate) type Assignment = (WorkerId, Vec<(SliceId, Epoch)>);
 
 /// The workers that have failed one query, or one task of it.
 #[derive(Clone, Default)]
-pub(crate) struct Setbacks {
+pub(crate) struct RetryState {
     failures: BTreeMap<WorkerId, usize>,
     /// When the present run of failures began, and its latest.
     streak: Option<(Instant, Instant)>,
@@ -45,50 +45,55 @@ pub(crate) struct Setbacks {
     /// The processes of each worker that have been lost while they had its tasks.
     lost: BTreeMap<WorkerId, BTreeSet<Incarnation>>,
     /// Whether to do without kept rows.
-    pub wary: bool,
-    pub room: Room,
+    pub bypasses_cache: bool,
+    pub memory_mode: MemoryMode,
 }
 
-impl Setbacks {
+impl RetryState {
     /// Gives each slice to a current copy: the one that has failed least, then one that is not suspect, then the
     /// acting primary, whose cache is warm.
     pub fn choose_copies<'r>(
         &self,
         node: &Node,
         slices: impl Iterator<Item = (SliceId, &'r Roles)>,
-    ) -> Vec<Share> {
-        share_by(slices, |worker| self.standing(node, worker))
+    ) -> Vec<Assignment> {
+        assign_by(slices, |worker| self.routing_cost(node, worker))
     }
 
     /// Every slice, heeding failures but no passing suspicion, so that the same workers keep talking to each other.
-    pub fn share_out_all(&self, map: &Map) -> Vec<Share> {
+    pub fn assign_all(&self, map: &Map) -> Vec<Assignment> {
         let slices = map.layout.slices().iter().map(|slice| (slice.id, map.roles(slice.id)));
-        share_by(slices, |worker| self.failures.get(&worker))
+        assign_by(slices, |worker| self.failures.get(&worker))
     }
 
-    pub fn share_out(&self, node: &Node, map: &Map, slices: impl IntoIterator<Item = SliceId>) -> Vec<Share> {
+    pub fn assign(
+        &self,
+        node: &Node,
+        map: &Map,
+        slices: impl IntoIterator<Item = SliceId>,
+    ) -> Vec<Assignment> {
         self.choose_copies(node, slices.into_iter().map(|slice| (slice, map.roles(slice))))
     }
 
     /// Workers for up to `count` tasks that read no slice, from a random start so that queries share the load.
     pub fn pick(&self, node: &Node, map: &Map, count: usize) -> Vec<WorkerId> {
-        let shares = self.share_out(node, map, map.layout.slices().iter().map(|slice| slice.id));
+        let assignments = self.assign(node, map, map.layout.slices().iter().map(|slice| slice.id));
         let mut workers: Vec<_> =
-            shares.into_iter().map(|(worker, _)| (self.standing(node, worker), worker)).collect();
-        let best = workers.iter().map(|(standing, _)| *standing).min();
-        workers.retain(|(standing, _)| Some(*standing) == best);
+            assignments.into_iter().map(|(worker, _)| (self.routing_cost(node, worker), worker)).collect();
+        let best = workers.iter().map(|(routing_cost, _)| *routing_cost).min();
+        workers.retain(|(routing_cost, _)| Some(*routing_cost) == best);
         let start = node.host.random() as usize % workers.len();
         workers.iter().cycle().skip(start).take(count).map(|(_, worker)| *worker).collect()
     }
 
-    fn standing(&self, node: &Node, worker: WorkerId) -> (usize, bool) {
+    fn routing_cost(&self, node: &Node, worker: WorkerId) -> (usize, bool) {
         (
             self.failures.get(&worker).copied().unwrap_or(0),
             !node.settings.patient && node.peers.is_suspect(worker),
         )
     }
 
-    pub fn has_any(&self) -> bool {
+    pub fn has_failures(&self) -> bool {
         !self.failures.is_empty()
     }
 
@@ -118,12 +123,14 @@ impl Setbacks {
         node: &Node,
         slices: &[SliceId],
     ) -> Result<(), Failure> {
-        let Some(culprit) = failure.culprit() else { return Err(failure) };
+        let Some(failed_worker) = failure.failed_worker() else { return Err(failure) };
         tracing::debug!(%failure, "a query goes on without a worker");
-        self.avoid(culprit);
-        if matches!(failure, Failure::Lost(_)) && self.count_deaths(node, culprit) >= MAX_DEATHS_OF_A_WORKER {
+        self.avoid(failed_worker);
+        if matches!(failure, Failure::Lost(_))
+            && self.count_deaths(node, failed_worker) >= MAX_DEATHS_OF_A_WORKER
+        {
             let message =
-                format!("{culprit} has died {MAX_DEATHS_OF_A_WORKER} times while running this query");
+                format!("{failed_worker} has died {MAX_DEATHS_OF_A_WORKER} times while running this query");
             let detail = "The query may be the cause, so it is not tried again.";
             return Err(Failure::Sql(SqlState::SYSTEM_ERROR.error(message).with_detail(detail)));
         }
@@ -137,36 +144,38 @@ impl Setbacks {
         };
         self.streak = Some((began, now));
         let is_damage = matches!(failure, Failure::Refused(_, TransactionError::Damaged { .. }));
-        if now - began > if is_damage { REPAIR_PATIENCE } else { HUNG_AFTER } || self.streaks > MOST_STREAKS {
+        if now - began > if is_damage { REPAIR_TIMEOUT } else { HUNG_AFTER } || self.streaks > MAX_STREAKS {
             return Err(Failure::Sql(failure.into()));
         }
-        await_copies(node, slices, culprit, began).await?;
-        if self.failures[&culprit] > 1 {
+        await_copies(node, slices, failed_worker, began).await?;
+        if self.failures[&failed_worker] > 1 {
             sleep(PAUSE).await;
         }
         Ok(())
     }
 }
 
-/// Waits while all the copies are silent of any of the slices that `culprit` holds, and fails once they are down.
+/// Waits while all the copies are silent of any of the slices that `failed_worker` holds, and fails once they are down.
 async fn await_copies(
     node: &Node,
     slices: &[SliceId],
-    culprit: WorkerId,
+    failed_worker: WorkerId,
     since: Instant,
 ) -> Result<(), Failure> {
     let layout = node.council.map().layout.clone();
-    let places = slices.iter().map(|&slice| layout.slice(slice));
-    let held: Vec<_> = places.filter(|place| [place.primary, place.fallback].contains(&culprit)).collect();
+    let all = slices.iter().map(|&slice| layout.slice(slice));
+    let held: Vec<_> = all
+        .filter(|slice_layout| [slice_layout.primary, slice_layout.fallback].contains(&failed_worker))
+        .collect();
     loop {
         let map = node.council.map();
-        let down = held.iter().find(|place| node.host.is_slice_down(&map, place.id));
-        if let Some(place) = down.filter(|_| since.elapsed() >= LEAST_PATIENCE) {
-            let (slice, primary, fallback) = (place.id, place.primary, place.fallback);
+        let down = held.iter().find(|slice_layout| node.host.is_slice_down(&map, slice_layout.id));
+        if let Some(slice_layout) = down.filter(|_| since.elapsed() >= MIN_OUTAGE_WAIT) {
+            let (slice, primary, fallback) = (slice_layout.id, slice_layout.primary, slice_layout.fallback);
             return Err(Failure::Transaction(TransactionError::Unavailable { slice, primary, fallback }));
         }
         let outage = |slice| map.roles(slice).copies().map(|copy| node.host.absence_of(copy)).min();
-        if held.iter().all(|place| outage(place.id) < Some(DOUBTFUL_AFTER)) {
+        if held.iter().all(|slice_layout| outage(slice_layout.id) < Some(DOUBTFUL_AFTER)) {
             return Ok(());
         }
         sleep(PAUSE).await;
@@ -174,15 +183,15 @@ async fn await_copies(
 }
 
 /// Gives each slice to its copy of least `cost`, or at equal cost to the acting primary.
-fn share_by<'r, Cost: Ord>(
+fn assign_by<'r, Cost: Ord>(
     slices: impl Iterator<Item = (SliceId, &'r Roles)>,
     cost: impl Fn(WorkerId) -> Cost,
-) -> Vec<Share> {
-    let mut shares: BTreeMap<_, Vec<_>> = BTreeMap::new();
+) -> Vec<Assignment> {
+    let mut assignments: BTreeMap<_, Vec<_>> = BTreeMap::new();
     for (slice, roles) in slices {
         let copies = roles.copies().map(|copy| copy.worker);
         let best = copies.min_by_key(|&worker| cost(worker)).expect("a slice has an acting primary");
-        shares.entry(best).or_default().push((slice, roles.epoch));
+        assignments.entry(best).or_default().push((slice, roles.epoch));
     }
-    shares.into_iter().collect()
+    assignments.into_iter().collect()
 }

@@ -15,7 +15,7 @@ use futures::{StreamExt, TryStreamExt};
 
 use crate::operators::Batches;
 
-const MOST_BYTES_IN_MEMORY: usize = 16 << 20;
+const MAX_BYTES_IN_MEMORY: usize = 16 << 20;
 
 pub struct Spool {
     runtime: Arc<RuntimeEnv>,
@@ -42,7 +42,7 @@ struct Overflow {
 impl Spool {
     pub fn new(runtime: &Arc<RuntimeEnv>) -> Spool {
         let reservation = MemoryConsumer::new("Spool").with_can_spill(true).register(&runtime.memory_pool);
-        let max_bytes_in_memory = MOST_BYTES_IN_MEMORY;
+        let max_bytes_in_memory = MAX_BYTES_IN_MEMORY;
         Spool {
             runtime: runtime.clone(),
             reservation,

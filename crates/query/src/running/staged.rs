@@ -25,20 +25,20 @@ use tokio::sync::mpsc;
 use uuid::Uuid;
 
 use super::Attempt;
-use super::routing::Share;
+use super::routing::Assignment;
 use crate::failure::Failure;
-use crate::lanes::Lane;
 use crate::operators::{
-    Batches, Codec, Dealing, Exchange, Expression, Fragment, Gather, Operation, Plan, Routes, Sealed,
+    Batches, Codec, Exchange, Expression, Fragment, Gather, Operation, Plan, Routes, RowPartitioning, Sealed,
     StageHead, nodes_of,
 };
+use crate::pools::PriorityPool;
 use crate::transport::{Channels, StageTasks, Task, url_of};
 
 pub(super) fn gather(attempt: Arc<Attempt>, gather: &Gather) -> Result<Batches> {
     // The library's tasks are never demoted, so a wrong estimate must not leave them beside the short queries.
-    let (node, lane) = (attempt.node().clone(), attempt.expected_lane().max(Lane::Steady));
-    let run = Uuid::from_u64_pair(attempt.line.query.number, node.host.random());
-    let mut lowering = Lowering { attempt: &attempt, run, lane, stages: HashMap::new() };
+    let (node, pool) = (attempt.node().clone(), attempt.expected_pool().max(PriorityPool::Steady));
+    let run = Uuid::from_u64_pair(attempt.caller.query.number, node.host.random());
+    let mut lowering = Lowering { attempt: &attempt, run, pool, stages: HashMap::new() };
     let (top, tasks) = lowering.stage(&gather.fragment, Vec::new(), None)?;
     let gathered = lowering.numbered(&NetworkCoalesceExec::try_new(top, tasks, 1)?, &gather.fragment)?;
     let plan = DistributedExec::new(match gather.order.clone() {
@@ -48,7 +48,7 @@ pub(super) fn gather(attempt: Arc<Attempt>, gather: &Gather) -> Result<Batches> 
 
     let stages = Arc::new(lowering.stages);
     let (undelivered, mut failures) = mpsc::channel(1);
-    let channels = Channels::for_gateway(attempt.line.clone(), lane, stages.clone(), undelivered);
+    let channels = Channels::for_gateway(attempt.caller.clone(), pool, stages.clone(), undelivered);
     let route = move |event: RouteTasksEvent| {
         let tasks = &stages.get(&(nodes_of(event.plan).find_map(StageHead::of)?.fragment as usize))?.tasks;
         Some(Ok(RouteTasksEventResponse::new(tasks.iter().map(|(worker, _)| url_of(*worker)).collect())))
@@ -66,13 +66,13 @@ pub(super) fn gather(attempt: Arc<Attempt>, gather: &Gather) -> Result<Batches> 
         }))
     };
     // What the library spawns stays in the lane in which it is started.
-    Ok(node.lanes.stream(lane, batches.try_flatten_stream().map_err(Failure::from)).err_into().boxed())
+    Ok(node.pools.stream(pool, batches.try_flatten_stream().map_err(Failure::from)).err_into().boxed())
 }
 
 struct Lowering<'a> {
     attempt: &'a Attempt,
     run: Uuid,
-    lane: Lane,
+    pool: PriorityPool,
     stages: HashMap<usize, StageTasks>,
 }
 
@@ -84,23 +84,23 @@ impl Lowering<'_> {
         keys: Vec<Expression>,
         routes: Option<Routes>,
     ) -> Result<(Plan, usize)> {
-        let shares = self.attempt.route(fragment, true);
+        let assignments = self.attempt.route(fragment, true);
         let width = fragment.plan.schema().fields().len();
         let (plan, keys) = with_key_columns(fragment.plan.clone(), keys)?;
         let lower = |node: Plan| match Exchange::of(&node) {
-            Some(exchange) => self.boundary(exchange, &shares).map(Transformed::yes),
+            Some(exchange) => self.boundary(exchange, &assignments).map(Transformed::yes),
             None => Ok(Transformed::no(node)),
         };
         let plan = Sealed::if_deep(&plan)?.transform_up(lower).data()?;
 
         assert!(nodes_of(&plan).all(|node| node.output_partitioning().partition_count() == 1));
 
-        let count = shares.len();
-        let (view, lane) = (&self.attempt.view, self.lane);
+        let count = assignments.len();
+        let (view, pool) = (&self.attempt.view, self.pool);
         let task = |(nth, (worker, slices))| {
-            (worker, Task { fragment: fragment.id, view: view.clone(), slices, leads: nth == 0, lane })
+            (worker, Task { fragment: fragment.id, view: view.clone(), slices, leads: nth == 0, pool })
         };
-        let tasks = shares.into_iter().enumerate().map(task).collect();
+        let tasks = assignments.into_iter().enumerate().map(task).collect();
         let replaced =
             self.stages.insert(fragment.id as usize, StageTasks { tasks, encoded: OnceLock::new() });
         assert!(replaced.is_none(), "a fragment is read in one place");
@@ -109,9 +109,9 @@ impl Lowering<'_> {
     }
 
     /// Each boundary is made for one reader. The library multiplies its partitions by the number that there are.
-    fn boundary(&mut self, exchange: &Exchange, readers: &[Share]) -> Result<Plan> {
-        let Exchange { fragment, dealing } = exchange;
-        let Dealing::Shuffle(keys) = dealing else {
+    fn boundary(&mut self, exchange: &Exchange, readers: &[Assignment]) -> Result<Plan> {
+        let Exchange { fragment, partitioning } = exchange;
+        let RowPartitioning::Shuffle(keys) = partitioning else {
             let (stage, tasks) = self.stage(fragment, Vec::new(), None)?;
             let broadcast = Arc::new(BroadcastExec::new(stage, 1));
             return self.numbered(&NetworkBroadcastExec::try_new(broadcast, tasks)?, fragment);
@@ -119,14 +119,14 @@ impl Lowering<'_> {
         let (stage, tasks) = self.stage(fragment, keys.clone(), Some(self.routes(readers)?))?;
         let width = fragment.plan.schema().fields().len();
         let by_token = Partitioning::Hash(vec![Arc::new(Column::new(StageHead::TOKEN, width))], 1);
-        let dealt = Arc::new(RepartitionExec::try_new(stage, by_token)?);
-        let shuffled = self.numbered(&NetworkShuffleExec::try_new(dealt, tasks)?, fragment)?;
+        let partitioned = Arc::new(RepartitionExec::try_new(stage, by_token)?);
+        let shuffled = self.numbered(&NetworkShuffleExec::try_new(partitioned, tasks)?, fragment)?;
         Ok(Arc::new(ProjectionExec::try_new(first_columns(&shuffled, width), shuffled)?))
     }
 
     /// A slice's buckets go to the task that scans it. Those of a slice that none scans may go to any, so long as
     /// every exchange into the fragment agrees.
-    fn routes(&self, readers: &[Share]) -> Result<Routes> {
+    fn routes(&self, readers: &[Assignment]) -> Result<Routes> {
         let scanning = readers
             .iter()
             .enumerate()

@@ -2,7 +2,7 @@
 //!
 //! Handlers run on the protocol's threads, so they only start work in a lane and wait for it.
 
-mod ledger;
+mod registry;
 mod sample;
 mod stages;
 
@@ -16,14 +16,15 @@ use understudy_host::Service;
 use understudy_worker::Worker;
 
 use crate::failure::Failure;
-use crate::lanes::Lane;
 use crate::node::{Node, Settings};
-use crate::operators::{Batches, Notes, Outlines, PartCache};
+use crate::operators::{Batches, CollectedKeys, PartCache, PlanTemplates};
+use crate::pools::PriorityPool;
 use crate::running::Spooled;
 use crate::transport::{
-    Answer, Count, FragmentId, Line, Mailboxes, PAGE_BYTES, Parcel, Reply, Request, Task, Ticket, paginate,
+    Answer, CachedBroadcast, Caller, Count, FragmentId, Mailboxes, PAGE_BYTES, Reply, Request, Task, Ticket,
+    paginate,
 };
-use ledger::{Held, Ledger};
+use registry::{OpenTicket, TaskRegistry};
 use stages::Stages;
 
 /// The part of a worker's memory for queries that holds partial aggregates between them.
@@ -39,13 +40,13 @@ pub fn serve(worker: Worker, mut settings: Settings) -> Serving {
     settings.memory_bytes -= cache_bytes;
     let node = Node::new(host.clone(), worker.council().clone(), settings);
     let server = Arc::new(Server {
-        ledger: Ledger::new(node.clone(), worker.council().map().layout.worker_count() as u32),
+        registry: TaskRegistry::new(node.clone(), worker.council().map().layout.worker_count() as u32),
         node,
         mailboxes: Mailboxes::new(worker.id()),
         worker,
         cache_bytes,
         cache: OnceLock::new(),
-        outlines: OnceLock::new(),
+        templates: OnceLock::new(),
         stages: OnceLock::new(),
     });
     let serving = Serving(server.node.clone());
@@ -67,48 +68,48 @@ impl Serving {
 struct Server {
     node: Arc<Node>,
     worker: Worker,
-    ledger: Arc<Ledger>,
+    registry: Arc<TaskRegistry>,
     mailboxes: Arc<Mailboxes>,
     cache_bytes: usize,
     cache: OnceLock<Arc<PartCache>>,
-    outlines: OnceLock<Outlines>,
+    templates: OnceLock<PlanTemplates>,
     stages: OnceLock<Stages>,
 }
 
 /// A task on its worker, as its operators see it.
 #[derive(Clone)]
-pub(crate) struct Running {
-    pub line: Line,
+pub(crate) struct RunningTask {
+    pub caller: Caller,
     pub worker: Worker,
     pub task: Task,
     pub cache: Arc<PartCache>,
     pub mailboxes: Arc<Mailboxes>,
-    pub parcels: Vec<Arc<Parcel>>,
-    pub notes: Notes,
-    ledger: Arc<Ledger>,
+    pub broadcasts: Vec<Arc<CachedBroadcast>>,
+    pub collected_keys: CollectedKeys,
+    registry: Arc<TaskRegistry>,
     open: watch::Receiver<()>,
 }
 
-impl Running {
+impl RunningTask {
     /// The same task, for the part of its plan that is another fragment.
-    pub fn counting_as(&self, fragment: FragmentId) -> Running {
-        Running { task: Task { fragment, ..self.task.clone() }, ..self.clone() }
+    pub fn counting_as(&self, fragment: FragmentId) -> RunningTask {
+        RunningTask { task: Task { fragment, ..self.task.clone() }, ..self.clone() }
     }
 
     pub fn count(&self, count: Count) {
-        self.line.tally.add([((self.task.fragment, self.worker.id()), count)]);
+        self.caller.row_counts.add([((self.task.fragment, self.worker.id()), count)]);
     }
 
     /// Keeps rows on this worker until the query ends, under the number that this gives.
     pub fn keep_materialized(&self, rows: Spooled) -> u64 {
-        let number = self.line.node.host.random();
-        self.ledger.keep_materialized(Ticket { query: self.line.query, number }, Arc::new(rows));
+        let number = self.caller.node.host.random();
+        self.registry.keep_materialized(Ticket { query: self.caller.query, number }, Arc::new(rows));
         number
     }
 
     /// The rows that this worker keeps under such a number, unless it has lost them.
     pub fn materialized(&self, number: u64) -> Option<Arc<Spooled>> {
-        self.ledger.materialized(Ticket { query: self.line.query, number })
+        self.registry.materialized(Ticket { query: self.caller.query, number })
     }
 
     /// Ends when the task's ticket is closed, with the failure that anyone still reading it must get.
@@ -125,45 +126,45 @@ impl Server {
     /// Tickets are opened and closed before this returns, and so in the order in which the caller asked.
     fn handle(self: &Arc<Self>, request: Request) -> BoxFuture<'static, Answer> {
         match request {
-            Request::Run { ticket, task, plan, parcels, page_bytes } => {
-                match parcels.into_iter().map(|name| self.node.parcels.get(name)).collect() {
-                    Ok(parcels) => self.run(ticket, task, plan, parcels, page_bytes),
-                    Err(lacking) => futures::future::err(lacking).boxed(),
+            Request::Run { ticket, task, plan, broadcasts, page_bytes } => {
+                match broadcasts.into_iter().map(|name| self.node.broadcast_cache.get(name)).collect() {
+                    Ok(broadcasts) => self.run(ticket, task, plan, broadcasts, page_bytes),
+                    Err(missing) => futures::future::err(missing).boxed(),
                 }
             }
-            Request::Post { address, postmark, batches } => {
-                self.mailboxes.clone().deliver(address, postmark, batches).map_ok(|()| Reply::Done).boxed()
+            Request::Post { address, sequence, batches } => {
+                self.mailboxes.clone().deliver(address, sequence, batches).map_ok(|()| Reply::Done).boxed()
             }
-            Request::HasParcel(name) => {
-                std::future::ready(self.node.parcels.get(name).map(|_| Reply::Done)).boxed()
+            Request::HasBroadcast(name) => {
+                std::future::ready(self.node.broadcast_cache.get(name).map(|_| Reply::Done)).boxed()
             }
-            Request::KeepParcel(encoded) => {
-                self.node.parcels.keep(Parcel::new(encoded));
+            Request::CacheBroadcast(encoded) => {
+                self.node.broadcast_cache.insert(CachedBroadcast::new(encoded));
                 futures::future::ok(Reply::Done).boxed()
             }
             Request::Install { ticket, task, key, task_count, plan } => {
                 self.install(ticket, task, key, task_count, plan)
             }
-            Request::Open { ticket, key, head, partition, lane, page_bytes } => {
+            Request::Open { ticket, key, head, partition, pool, page_bytes } => {
                 let server = self.clone();
                 let batches = async move { server.stages().open(key, head, partition).await };
-                let (held, batches) = (self.ledger.hold(ticket), batches.try_flatten_stream().boxed());
-                self.start(held, key.stage as FragmentId, lane, page_bytes, batches)
+                let (held, batches) = (self.registry.hold(ticket), batches.try_flatten_stream().boxed());
+                self.start(held, key.stage as FragmentId, pool, page_bytes, batches)
             }
-            Request::ReadMaterialized { ticket, rows, columns, lane } => {
-                let rows = self.ledger.materialized(rows).ok_or(Failure::Lost(self.worker.id()));
+            Request::ReadMaterialized { ticket, rows, columns, pool } => {
+                let rows = self.registry.materialized(rows).ok_or(Failure::Lost(self.worker.id()));
                 let batches = async move { rows?.read(columns) }.try_flatten_stream().boxed();
-                self.start(self.ledger.hold(ticket), NO_FRAGMENT, lane, PAGE_BYTES, batches)
+                self.start(self.registry.hold(ticket), NO_FRAGMENT, pool, PAGE_BYTES, batches)
             }
-            Request::Next(ticket) => self.ledger.next_page(ticket, self.worker.id()).boxed(),
+            Request::Next(ticket) => self.registry.next_page(ticket, self.worker.id()).boxed(),
             Request::Close(ticket) => {
-                self.ledger.close(ticket);
+                self.registry.close(ticket);
                 futures::future::ok(Reply::Done).boxed()
             }
             Request::Sample { table, view, slices, with_columns } => {
-                let lanes = self.node.lanes.clone();
+                let pools = self.node.pools.clone();
                 let sampling = sample::take(self.worker.clone(), table, view, slices, with_columns);
-                async move { lanes.run(Lane::Quick, sampling).await.map(Reply::Sample) }.boxed()
+                async move { pools.run(PriorityPool::Quick, sampling).await.map(Reply::Sample) }.boxed()
             }
             Request::Ping => futures::future::ok(Reply::Done).boxed(),
         }
@@ -174,58 +175,59 @@ impl Server {
         ticket: Ticket,
         task: Task,
         plan: Bytes,
-        parcels: Vec<Arc<Parcel>>,
+        broadcasts: Vec<Arc<CachedBroadcast>>,
         page_bytes: usize,
     ) -> BoxFuture<'static, Answer> {
-        let (held, fragment, lane) = (self.ledger.hold(ticket), task.fragment, task.lane);
-        if lane == Lane::Quick {
+        let (held, fragment, pool) = (self.registry.hold(ticket), task.fragment, task.pool);
+        if pool == PriorityPool::Quick {
             self.node.host.note_short_request();
         }
-        let (server, claimed) = (self.clone(), held.clone());
+        let (server, ticket_state) = (self.clone(), held.clone());
         let batches = async move {
             let node = &server.node;
-            let context = node.context(node.config().with_extension(server.running(task, parcels, claimed)));
+            let context =
+                node.context(node.config().with_extension(server.running(task, broadcasts, ticket_state)));
             server
-                .outlines
-                .get_or_init(Outlines::default)
+                .templates
+                .get_or_init(PlanTemplates::default)
                 .unpack(&plan, node.functions())?
                 .execute(0, context)
         };
-        self.start(held, fragment, lane, page_bytes, batches.try_flatten_stream().boxed())
+        self.start(held, fragment, pool, page_bytes, batches.try_flatten_stream().boxed())
     }
 
     /// Starts making pages of `batches`, and answers with the first.
     fn start(
         &self,
-        held: Held,
+        held: OpenTicket,
         fragment: FragmentId,
-        lane: Lane,
+        pool: PriorityPool,
         page_bytes: usize,
         batches: Batches,
     ) -> BoxFuture<'static, Answer> {
-        let pages = paginate(batches, page_bytes, held.tally.clone(), (fragment, self.worker.id()));
-        let start = || held.ticket.query.user.run(|| self.node.lanes.stream(lane, pages));
-        self.ledger.keep_pages(held.ticket, held.budget.run(start));
-        self.ledger.next_page(held.ticket, self.worker.id()).boxed()
+        let pages = paginate(batches, page_bytes, held.row_counts.clone(), (fragment, self.worker.id()));
+        let start = || held.ticket.query.user.run(|| self.node.pools.stream(pool, pages));
+        self.registry.keep_pages(held.ticket, held.budget.run(start));
+        self.registry.next_page(held.ticket, self.worker.id()).boxed()
     }
 
     fn running(
         &self,
         task: Task,
-        parcels: Vec<Arc<Parcel>>,
-        Held { ticket, tally, open, .. }: Held,
-    ) -> Arc<Running> {
-        let line = Line { node: self.node.clone(), query: ticket.query, tally };
+        broadcasts: Vec<Arc<CachedBroadcast>>,
+        OpenTicket { ticket, row_counts, open, .. }: OpenTicket,
+    ) -> Arc<RunningTask> {
+        let caller = Caller { node: self.node.clone(), query: ticket.query, row_counts };
         let cache = self.cache.get_or_init(|| Arc::new(PartCache::new(self.cache_bytes))).clone();
-        Arc::new(Running {
-            line,
+        Arc::new(RunningTask {
+            caller,
             worker: self.worker.clone(),
             task,
             cache,
             mailboxes: self.mailboxes.clone(),
-            parcels,
-            notes: Notes::default(),
-            ledger: self.ledger.clone(),
+            broadcasts,
+            collected_keys: CollectedKeys::default(),
+            registry: self.registry.clone(),
             open,
         })
     }

@@ -14,11 +14,11 @@ use futures::{FutureExt, StreamExt};
 use http::HeaderMap;
 use understudy_placement::NodeId;
 
-use super::{Running, Server};
+use super::{RunningTask, Server};
 use crate::failure::Failure;
-use crate::lanes::Lane;
 use crate::node::Node;
 use crate::operators::{Batches, Codec};
+use crate::pools::PriorityPool;
 use crate::transport::{Answer, Channels, Head, Reply, StageTask, Task, Ticket, url_of};
 
 /// The library's cache of plans tidies itself when it is used, but no more often than this.
@@ -26,7 +26,7 @@ const TIDYING_INTERVAL: Duration = Duration::from_millis(400);
 
 tokio::task_local! {
     /// The library asks for a task's session from inside the call that installs it.
-    static INSTALLING: Arc<Running>;
+    static INSTALLING: Arc<RunningTask>;
 }
 
 pub(super) struct Stages {
@@ -77,13 +77,13 @@ impl Stages {
 
 async fn session_for_task(mut given: WorkerQueryContext) -> Result<SessionState> {
     let running = INSTALLING.get();
-    let (line, node) = (running.line.clone(), running.line.node.clone());
+    let (caller, node) = (running.caller.clone(), running.caller.node.clone());
     let mut state = node.state().clone();
     let mut config = given.builder.config().take().unwrap_or_default();
     *config.options_mut() = state.config().options().as_ref().clone();
     *state.config_mut() = config
         .with_distributed_user_codec(Codec::Whole)
-        .with_distributed_channel_resolver(Channels::for_task(line, running.task.lane))
+        .with_distributed_channel_resolver(Channels::for_task(caller, running.task.pool))
         .with_extension(node)
         .with_extension(running);
     Ok(state)
@@ -98,7 +98,7 @@ impl Server {
         task_count: usize,
         plan: Bytes,
     ) -> BoxFuture<'static, Answer> {
-        let (held, server, lanes) = (self.ledger.hold(ticket), self.clone(), self.node.lanes.clone());
+        let (held, server, pools) = (self.registry.hold(ticket), self.clone(), self.node.pools.clone());
         let budget = held.budget.clone();
         let installing = async move {
             let running = server.running(task, Vec::new(), held);
@@ -119,7 +119,7 @@ impl Server {
             Ok(Reply::Done)
         };
         budget
-            .attach(ticket.query.user.attach(async move { lanes.run(Lane::Quick, installing).await }))
+            .attach(ticket.query.user.attach(async move { pools.run(PriorityPool::Quick, installing).await }))
             .boxed()
     }
 }

@@ -22,10 +22,10 @@ use tokio::sync::mpsc;
 use understudy_placement::WorkerId;
 use url::Url;
 
-use super::{Cursor, Head, Line, PAGE_BYTES, Request, StageTask, Task};
+use super::{Caller, Cursor, Head, PAGE_BYTES, Request, StageTask, Task};
 use crate::failure::Failure;
-use crate::lanes::Lane;
 use crate::operators::Batches;
+use crate::pools::PriorityPool;
 
 /// The tasks of one stage, in the library's order.
 pub(crate) struct StageTasks {
@@ -36,8 +36,8 @@ pub(crate) struct StageTasks {
 
 #[derive(Clone)]
 pub(crate) struct Channels {
-    line: Line,
-    lane: Lane,
+    caller: Caller,
+    pool: PriorityPool,
     coordinating: Option<Coordinating>,
 }
 
@@ -50,17 +50,17 @@ struct Coordinating {
 
 impl Channels {
     /// For a task, which only reads from other tasks.
-    pub fn for_task(line: Line, lane: Lane) -> Channels {
-        Channels { line, lane, coordinating: None }
+    pub fn for_task(caller: Caller, pool: PriorityPool) -> Channels {
+        Channels { caller, pool, coordinating: None }
     }
 
     pub fn for_gateway(
-        line: Line,
-        lane: Lane,
+        caller: Caller,
+        pool: PriorityPool,
         stages: Arc<HashMap<usize, StageTasks>>,
         undelivered: mpsc::Sender<Failure>,
     ) -> Channels {
-        Channels { line, lane, coordinating: Some(Coordinating { stages, undelivered }) }
+        Channels { caller, pool, coordinating: Some(Coordinating { stages, undelivered }) }
     }
 }
 
@@ -106,11 +106,11 @@ impl WorkerChannel for Channel {
             };
             let task = stage.tasks[key.number].1.clone();
             let install = |ticket| Request::Install { ticket, task, key, task_count, plan };
-            self.channels.line.claim(self.worker, install).await
+            self.channels.caller.start_task(self.worker, install).await
         };
-        let (claim, _) =
+        let (remote_task, _) =
             installed.await.inspect_err(|failure| drop(undelivered.try_send(failure.clone())))?;
-        let ended = until_the_end.count().map(move |_| drop(claim));
+        let ended = until_the_end.count().map(move |_| drop(remote_task));
         Ok(ended.into_stream().filter_map(async |()| None).boxed())
     }
 
@@ -130,11 +130,11 @@ impl WorkerChannel for Channel {
                 (Head::Repartition { encoded: partitioning.encode(context)?.into() }, PAGE_BYTES / 4)
             }
         };
-        let (worker, key, lane) = (self.worker, request.task_key.into(), self.channels.lane);
+        let (worker, key, pool) = (self.worker, request.task_key.into(), self.channels.pool);
         let open = |partition| {
-            let (line, head) = (self.channels.line.clone(), head.clone());
-            let open = move |ticket| Request::Open { ticket, key, head, partition, lane, page_bytes };
-            let opening = async move { line.open(worker, open).await };
+            let (caller, head) = (self.channels.caller.clone(), head.clone());
+            let open = move |ticket| Request::Open { ticket, key, head, partition, pool, page_bytes };
+            let opening = async move { caller.open(worker, open).await };
             opening.map_ok(Cursor::into_batches).err_into().try_flatten_stream().boxed()
         };
         Ok((request.target_partition_start..request.target_partition_end).map(open).collect())

@@ -6,22 +6,22 @@ use futures::future::BoxFuture;
 use futures::{StreamExt, TryStreamExt};
 use understudy_placement::WorkerId;
 
-use super::{Answer, Page, QueryId, Reply, Request, Tally, Ticket, decode_batches};
+use super::{Answer, Page, QueryId, Reply, Request, RowCounts, Ticket, decode_batches};
 use crate::failure::Failure;
 use crate::node::Node;
 use crate::operators::Batches;
 
 /// One node's means of calling workers on behalf of one query.
 #[derive(Clone)]
-pub(crate) struct Line {
+pub(crate) struct Caller {
     pub node: Arc<Node>,
     pub query: QueryId,
-    pub tally: Arc<Tally>,
+    pub row_counts: Arc<RowCounts>,
 }
 
 /// Work that a worker keeps for us, and stops when this is dropped.
-pub(crate) struct Claim {
-    line: Line,
+pub(crate) struct RemoteTask {
+    caller: Caller,
     worker: WorkerId,
     ticket: Ticket,
     finished: bool,
@@ -29,20 +29,20 @@ pub(crate) struct Claim {
 
 /// A stream whose first page has arrived, and of which nothing has been used: it can still be given up for another.
 pub(crate) struct Cursor {
-    claim: Claim,
+    remote_task: RemoteTask,
     first: Page,
 }
 
-impl Line {
-    pub async fn claim(
+impl Caller {
+    pub async fn start_task(
         &self,
         worker: WorkerId,
         request: impl FnOnce(Ticket) -> Request,
-    ) -> Result<(Claim, Reply), Failure> {
+    ) -> Result<(RemoteTask, Reply), Failure> {
         let ticket = Ticket { query: self.query, number: self.node.host.random() };
-        let claim = Claim { line: self.clone(), worker, ticket, finished: false };
+        let remote_task = RemoteTask { caller: self.clone(), worker, ticket, finished: false };
         let answer = self.node.peers.call(worker, &request(ticket));
-        Ok((claim, answer.await?))
+        Ok((remote_task, answer.await?))
     }
 
     pub async fn open(
@@ -50,13 +50,13 @@ impl Line {
         worker: WorkerId,
         request: impl FnOnce(Ticket) -> Request,
     ) -> Result<Cursor, Failure> {
-        let (mut claim, reply) = self.claim(worker, request).await?;
-        let first = claim.accept(reply)?;
-        Ok(Cursor { claim, first })
+        let (mut remote_task, reply) = self.start_task(worker, request).await?;
+        let first = remote_task.accept(reply)?;
+        Ok(Cursor { remote_task, first })
     }
 }
 
-impl Claim {
+impl RemoteTask {
     fn accept(&mut self, reply: Reply) -> Result<Page, Failure> {
         let Reply::Page(page) = reply else {
             return Err(Failure::internal(format!("{} sent something other than rows", self.worker)));
@@ -66,10 +66,10 @@ impl Claim {
     }
 }
 
-impl Drop for Claim {
+impl Drop for RemoteTask {
     fn drop(&mut self) {
         if !self.finished {
-            self.line.node.peers.tell(self.worker, &Request::Close(self.ticket));
+            self.caller.node.peers.tell(self.worker, &Request::Close(self.ticket));
         }
     }
 }
@@ -78,16 +78,18 @@ impl Cursor {
     /// Each page is asked for as soon as the one before it is taken up.
     pub fn into_batches(self) -> Batches {
         let first: BoxFuture<'static, Answer> = Box::pin(std::future::ready(Ok(Reply::Page(self.first))));
-        let pages =
-            futures::stream::try_unfold((self.claim, Some(first)), |(mut claim, coming)| async move {
+        let pages = futures::stream::try_unfold(
+            (self.remote_task, Some(first)),
+            |(mut remote_task, coming)| async move {
                 let Some(coming) = coming else { return Ok(None) };
-                let page = claim.accept(coming.await?)?;
-                let Claim { line, worker, ticket, .. } = &claim;
-                let coming = (!page.last).then(|| line.node.peers.call(*worker, &Request::Next(*ticket)));
-                line.tally.add(page.counts);
+                let page = remote_task.accept(coming.await?)?;
+                let RemoteTask { caller, worker, ticket, .. } = &remote_task;
+                let coming = (!page.last).then(|| caller.node.peers.call(*worker, &Request::Next(*ticket)));
+                caller.row_counts.add(page.counts);
                 let batches = futures::stream::iter(decode_batches(&page.batches)?).map(Ok);
-                datafusion::common::Result::<_>::Ok(Some((batches, (claim, coming))))
-            });
+                datafusion::common::Result::<_>::Ok(Some((batches, (remote_task, coming))))
+            },
+        );
         pages.try_flatten().boxed()
     }
 }

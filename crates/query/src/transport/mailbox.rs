@@ -21,7 +21,7 @@ use super::{FragmentId, decode_batches};
 use crate::failure::Failure;
 use crate::operators::Batches;
 
-const ROOM_IN_LETTERS: usize = 64;
+const MAX_QUEUED_MESSAGES: usize = 64;
 const COMPLETED_REMEMBERED: usize = 256;
 const HOLD_BACK: Duration = Duration::from_secs(1);
 
@@ -34,12 +34,12 @@ pub(crate) struct Address {
     pub run: u64,
     pub fragment: FragmentId,
     pub hop: usize,
-    pub seat: u32,
+    pub position: u32,
 }
 
 /// Tells a letter from a copy of it. A sender waits for each to be delivered before it sends the next.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) struct Postmark {
+pub(crate) struct SequenceNumber {
     /// Among the mailbox's senders.
     pub sender: usize,
     /// Rises with each letter, and is never zero.
@@ -56,7 +56,7 @@ pub(crate) struct Mailboxes {
 }
 
 struct Mailbox {
-    letters: mpsc::UnboundedSender<Letter>,
+    messages: mpsc::UnboundedSender<Message>,
     room: Arc<Semaphore>,
     memory: MemoryReservation,
     unfinished_senders: watch::Sender<usize>,
@@ -64,7 +64,7 @@ struct Mailbox {
     latest: Mutex<Vec<u64>>,
 }
 
-struct Letter {
+struct Message {
     batches: Bytes,
     last: bool,
     _charges: (Option<OwnedSemaphorePermit>, MemoryReservation),
@@ -89,31 +89,31 @@ impl Mailboxes {
         senders: usize,
         memory: MemoryReservation,
     ) -> (Opened, Batches) {
-        let ((letters, received), (unfinished_senders, watched)) =
+        let ((messages, received), (unfinished_senders, watched)) =
             (mpsc::unbounded_channel(), watch::channel(senders));
-        let room = Arc::new(Semaphore::new(ROOM_IN_LETTERS));
+        let room = Arc::new(Semaphore::new(MAX_QUEUED_MESSAGES));
         let latest = Mutex::new(vec![0; senders]);
-        let mailbox = Arc::new(Mailbox { letters, room, memory, unfinished_senders, latest });
+        let mailbox = Arc::new(Mailbox { messages, room, memory, unfinished_senders, latest });
         self.open.send_modify(|open| drop(open.insert(address, mailbox)));
         let me = self.me;
-        let letters = stream::try_unfold((received, senders), move |(mut received, senders)| async move {
+        let messages = stream::try_unfold((received, senders), move |(mut received, senders)| async move {
             if senders == 0 {
                 return Result::<_>::Ok(None);
             }
-            let letter: Letter = received.recv().await.ok_or(Failure::Lost(me))?;
-            let batches = stream::iter(decode_batches(&letter.batches)?).map(Ok);
-            Ok(Some((batches, (received, senders - usize::from(letter.last)))))
+            let message: Message = received.recv().await.ok_or(Failure::Lost(me))?;
+            let batches = stream::iter(decode_batches(&message.batches)?).map(Ok);
+            Ok(Some((batches, (received, senders - usize::from(message.last)))))
         });
         (
             Opened { mailboxes: self.clone(), address, unfinished_senders: watched },
-            letters.try_flatten().boxed(),
+            messages.try_flatten().boxed(),
         )
     }
 
     pub async fn deliver(
         self: Arc<Self>,
         address: Address,
-        Postmark { sender, number, last }: Postmark,
+        SequenceNumber { sender, number, last }: SequenceNumber,
         batches: Bytes,
     ) -> Result<(), Failure> {
         let is_complete = || last && self.completed.lock().contains(&address);
@@ -127,12 +127,12 @@ impl Mailboxes {
         let memory = mailbox.memory.new_empty();
         memory.try_grow(batches.len())?;
         let mut latest = mailbox.latest.lock();
-        let latest = latest.get_mut(sender).ok_or_else(|| Failure::internal("a letter from a stranger"))?;
+        let latest = latest.get_mut(sender).ok_or_else(|| Failure::internal("a message from a stranger"))?;
         if number <= *latest {
             return Ok(());
         }
         *latest = number;
-        drop(mailbox.letters.send(Letter { batches, last, _charges: (place, memory) }));
+        drop(mailbox.messages.send(Message { batches, last, _charges: (place, memory) }));
         if last {
             if *mailbox.unfinished_senders.borrow() == 1 {
                 let mut completed = self.completed.lock();
@@ -177,16 +177,15 @@ mod tests {
     use crate::transport::encode_compressed;
 
     #[tokio::test]
-    async fn a_letter_that_is_sent_again_counts_once_even_after_its_mailbox_has_closed() -> Result<(), Failure>
-    {
+    async fn a_resent_message_counts_once_even_after_its_mailbox_has_closed() -> Result<(), Failure> {
         let mailboxes = Mailboxes::new(WorkerId(0));
-        let address = Address { run: 1, fragment: 1, hop: 0, seat: 0 };
-        let memory = MemoryConsumer::new("letters").register(&RuntimeEnv::default().memory_pool);
+        let address = Address { run: 1, fragment: 1, hop: 0, position: 0 };
+        let memory = MemoryConsumer::new("messages").register(&RuntimeEnv::default().memory_pool);
         let (opened, rows) = mailboxes.open(address, 2, memory);
         let column: ArrayRef = Arc::new(Int32Array::from(vec![1]));
         let row = encode_compressed(&RecordBatch::try_from_iter([("a", column)]).unwrap())?;
         let post = |sender, number, last| {
-            mailboxes.clone().deliver(address, Postmark { sender, number, last }, row.clone())
+            mailboxes.clone().deliver(address, SequenceNumber { sender, number, last }, row.clone())
         };
         for (sender, number, last) in
             [(0, 1, false), (0, 1, false), (0, 3, true), (0, 3, true), (0, 1, false)]

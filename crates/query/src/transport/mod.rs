@@ -3,18 +3,18 @@
 //! Rows are *pulled*, a page at a time, so a slow reader holds back its producers and nothing queues without
 //! bound. The reply to a plan is its first page: for a short query that is the whole conversation.
 
+mod broadcast_cache;
 mod channel;
 mod cursor;
 mod mailbox;
 mod pages;
-mod parcels;
 mod peers;
 mod protocol;
 
+pub(crate) use broadcast_cache::{BroadcastCache, BroadcastHash, CachedBroadcast};
 pub(crate) use channel::{Channels, StageTasks, url_of};
-pub(crate) use cursor::{Cursor, Line};
-pub(crate) use mailbox::{Address, Mailboxes, Postmark};
+pub(crate) use cursor::{Caller, Cursor};
+pub(crate) use mailbox::{Address, Mailboxes, SequenceNumber};
 pub(crate) use pages::{PAGE_BYTES, compact, decode_batches, encode_batches, encode_compressed, paginate};
-pub(crate) use parcels::{Parcel, ParcelName, Parcels};
 pub(crate) use peers::Peers;
 pub(crate) use protocol::*;

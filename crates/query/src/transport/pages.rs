@@ -16,7 +16,7 @@ use tokio::time::{Instant, timeout_at};
 use understudy_dialect::{held_bytes, reserve};
 use understudy_placement::WorkerId;
 
-use super::{Count, FragmentId, Page, Tally};
+use super::{Count, FragmentId, Page, RowCounts};
 use crate::failure::Failure;
 use crate::operators::{Batches, in_safe_batches};
 
@@ -29,11 +29,11 @@ const LINGER: Duration = Duration::from_millis(100);
 pub(crate) fn paginate(
     batches: Batches,
     page_bytes: usize,
-    tally: Arc<Tally>,
+    row_counts: Arc<RowCounts>,
     sender: (FragmentId, WorkerId),
 ) -> impl Stream<Item = Result<Page, Failure>> + Send {
     futures::stream::try_unfold(Some(in_safe_batches(batches).boxed()), move |batches| {
-        let tally = tally.clone();
+        let row_counts = row_counts.clone();
         async move {
             let Some(mut batches) = batches else { return Ok(None) };
             let (mut page, mut rows_sent, mut deadline) = (Encoder::default(), 0, None);
@@ -59,8 +59,8 @@ pub(crate) fn paginate(
                     }
                 }
             }
-            tally.add([(sender, Count { rows_sent, ..Count::default() })]);
-            let page = Page { batches: page.finish()?, last, counts: tally.take() };
+            row_counts.add([(sender, Count { rows_sent, ..Count::default() })]);
+            let page = Page { batches: page.finish()?, last, counts: row_counts.take() };
             Ok(Some((page, (!last).then_some(batches))))
         }
     })
@@ -74,8 +74,8 @@ pub(crate) fn encode_batches<'b>(batches: impl IntoIterator<Item = &'b RecordBat
 
 /// For rows that cross the network several times.
 pub(crate) fn encode_compressed(batch: &RecordBatch) -> Result<Bytes> {
-    const LEAST_ROWS_TO_COMPRESS: usize = 256;
-    let compression = (batch.num_rows() >= LEAST_ROWS_TO_COMPRESS).then_some(CompressionType::LZ4_FRAME);
+    const MIN_ROWS_TO_COMPRESS: usize = 256;
+    let compression = (batch.num_rows() >= MIN_ROWS_TO_COMPRESS).then_some(CompressionType::LZ4_FRAME);
     let options = IpcWriteOptions::default().try_with_compression(compression)?;
     let mut encoder =
         Encoder(Some(StreamWriter::try_new_with_options(Vec::new(), batch.schema_ref(), options)?));

@@ -30,13 +30,13 @@ const JUDGED_EVERY: Duration = Duration::from_millis(300);
 /// The council is usually quicker. This is for a last copy, and for a worker that only this node cannot hear.
 const LOST_AFTER: Duration = Duration::from_secs(2);
 /// Among thousands of workers one is always late, and losing it may cost the work of all.
-const PATIENCE_PER_WORKER: Duration = Duration::from_millis(4);
-const LONGEST_PATIENCE: Duration = Duration::from_secs(7);
+const TIMEOUT_PER_WORKER: Duration = Duration::from_millis(4);
+const MAX_TIMEOUT: Duration = Duration::from_secs(7);
 
 /// By now the council has taken a dead worker off the map, so nothing is routed to it anyway.
 const PROBE_LIMIT: Duration = Duration::from_secs(10);
 
-const MOST_RESENDS: usize = 4;
+const MAX_RESENDS: usize = 4;
 const RESEND_PAUSE: Duration = Duration::from_millis(50);
 
 pub(crate) struct Peers {
@@ -74,8 +74,8 @@ impl Peers {
     }
 
     /// For a request that may arrive twice, to a worker that somebody else is watching.
-    pub async fn insist(&self, worker: WorkerId, request: &Request) -> Answer {
-        for _ in 0..MOST_RESENDS {
+    pub async fn call_with_resends(&self, worker: WorkerId, request: &Request) -> Answer {
+        for _ in 0..MAX_RESENDS {
             match self.host.call(worker.into(), Service::Query, request).await {
                 Ok(answer) => return answer,
                 Err(NetworkError::Broken(_) | NetworkError::Congested(_)) => sleep(RESEND_PAUSE).await,
@@ -96,10 +96,10 @@ impl Peers {
     /// For a worker that is leaving a probe unanswered.
     async fn until_given_up(&self, worker: WorkerId) {
         let workers = self.council.map().layout.worker_count() as u32;
-        let patience = (PATIENCE_PER_WORKER * workers).clamp(LOST_AFTER, LONGEST_PATIENCE);
+        let max_wait = (TIMEOUT_PER_WORKER * workers).clamp(LOST_AFTER, MAX_TIMEOUT);
         loop {
-            sleep(JUDGED_EVERY.max(patience / 8)).await;
-            if self.host.silence_of(worker.into()) >= patience || self.is_evicted(worker).await {
+            sleep(JUDGED_EVERY.max(max_wait / 8)).await;
+            if self.host.silence_of(worker.into()) >= max_wait || self.is_evicted(worker).await {
                 return;
             }
         }

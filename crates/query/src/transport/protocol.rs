@@ -10,11 +10,11 @@ use understudy_placement::{Epoch, NodeId, SliceId, WorkerId};
 use understudy_rows::TableShape;
 use understudy_transaction::ReadView;
 
-use super::{Address, ParcelName, Postmark};
+use super::{Address, BroadcastHash, SequenceNumber};
 use crate::UserId;
 use crate::failure::Failure;
-use crate::lanes::Lane;
 use crate::planning::Sample;
+use crate::pools::PriorityPool;
 
 /// Names one attempt at a query. The number is random, so a restarted gateway never takes it for its own.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -43,7 +43,7 @@ pub(crate) struct Task {
     pub slices: Vec<(SliceId, Epoch)>,
     /// True of exactly one task of the fragment, which produces the rows that belong to no slice.
     pub leads: bool,
-    pub lane: Lane,
+    pub pool: PriorityPool,
 }
 
 /// A task, as `datafusion-distributed` names it.
@@ -70,7 +70,7 @@ pub(crate) enum Request {
         ticket: Ticket,
         task: Task,
         plan: Bytes,
-        parcels: Vec<ParcelName>,
+        broadcasts: Vec<BroadcastHash>,
         page_bytes: usize,
     },
     /// Keeps a stage's plan, for the next stage to `Open`, until the ticket is closed.
@@ -87,7 +87,7 @@ pub(crate) enum Request {
         key: StageTask,
         head: Head,
         partition: usize,
-        lane: Lane,
+        pool: PriorityPool,
         page_bytes: usize,
     },
     /// Gives the first page of some columns of the materialized rows that are kept under `rows`.
@@ -95,16 +95,16 @@ pub(crate) enum Request {
         ticket: Ticket,
         rows: Ticket,
         columns: Vec<usize>,
-        lane: Lane,
+        pool: PriorityPool,
     },
     /// Rows for a running task. They may be sent again.
     Post {
         address: Address,
-        postmark: Postmark,
+        sequence: SequenceNumber,
         batches: Bytes,
     },
-    HasParcel(ParcelName),
-    KeepParcel(Bytes),
+    HasBroadcast(BroadcastHash),
+    CacheBroadcast(Bytes),
     Next(Ticket),
     Close(Ticket),
     Sample {
@@ -130,7 +130,7 @@ pub(crate) type Answer = Result<Reply, Failure>;
 pub(crate) struct WhichEnded {
     pub queries: Vec<QueryId>,
     /// Whether queries hold more than half of the worker's memory for them.
-    pub is_crowded: bool,
+    pub is_short_of_memory: bool,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -152,9 +152,9 @@ pub(crate) type Counts = BTreeMap<(FragmentId, WorkerId), Count>;
 /// The counts of one query that a node has made or received, and not yet passed on. Each page takes them
 /// along, so they reach the gateway with no messages of their own.
 #[derive(Default)]
-pub(crate) struct Tally(Mutex<Counts>);
+pub(crate) struct RowCounts(Mutex<Counts>);
 
-impl Tally {
+impl RowCounts {
     pub fn add(&self, counts: impl IntoIterator<Item = ((FragmentId, WorkerId), Count)>) {
         let mut totals = self.0.lock();
         for (key, count) in counts {

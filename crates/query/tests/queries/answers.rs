@@ -3,7 +3,7 @@
 use understudy_query::Tuning;
 
 use crate::shop;
-use crate::system::{System, delegating, exchanging, forwarding};
+use crate::system::{System, exchanging, forwarding, through_aggregators};
 
 const QUERIES: &[&str] = &[
     "SELECT 1 + 1",
@@ -102,14 +102,14 @@ const JOINS: &[(&str, &str, &str)] = &[
 ];
 
 fn tunings() -> [Tuning; 7] {
-    let relaying_only_if_it_must = Tuning { relay_bytes: 1000.0, ..exchanging() };
+    let few_gateway_broadcasts = Tuning { gateway_broadcast_bytes: 1000.0, ..exchanging() };
     [
         Tuning::default(),
-        Tuning::sifting(),
-        delegating(),
+        Tuning::runtime_filters(),
+        through_aggregators(),
         exchanging(),
         forwarding(),
-        relaying_only_if_it_must,
+        few_gateway_broadcasts,
         Tuning { always_staged: true, ..Tuning::default() },
     ]
 }

@@ -7,7 +7,7 @@ use understudy_placement::WorkerId;
 use understudy_query::Tuning;
 
 use crate::shop;
-use crate::system::{System, delegating, exchanging, forwarding, text_of};
+use crate::system::{System, exchanging, forwarding, text_of, through_aggregators};
 
 #[derive(Clone, Copy)]
 enum Fault {
@@ -122,7 +122,7 @@ async fn queries_go_on_while_a_worker_in_each_cluster_is_lost() {
 async fn delegates_survive_workers_and_can_be_lost() {
     let mut system = System::start(9, 3).await;
     shop::stock(&mut system, 8_000).await;
-    let engine = system.engine.tuned(delegating());
+    let engine = system.engine.tuned(through_aggregators());
     let sql = "SELECT sku, count(*) FROM (SELECT sku FROM line UNION ALL SELECT 7) GROUP BY sku";
     system.check(&engine, sql).await;
     let _paused = [system.pause(WorkerId(0)), system.pause(WorkerId(4))];

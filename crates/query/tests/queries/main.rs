@@ -3,10 +3,10 @@
 
 mod answers;
 mod failures;
-mod kept;
 mod limits;
 mod measure;
 mod plans;
 mod shop;
 mod system;
+mod table_cache;
 mod tpch;

@@ -55,10 +55,10 @@ async fn short_queries_sent_straight_and_as_stages() {
 async fn many_workers_with_and_without_delegates() {
     let mut system = System::start(setting("WORKERS", 256), 4).await;
     system.create_as("numbers", 1, &[0], "SELECT value FROM generate_series(1, 100000)").await;
-    for most_direct_tasks in [usize::MAX, 1, usize::MAX, 1] {
-        let engine = system.engine.tuned(Tuning { most_direct_tasks, ..Tuning::default() });
+    for max_direct_tasks in [usize::MAX, 1, usize::MAX, 1] {
+        let engine = system.engine.tuned(Tuning { max_direct_tasks, ..Tuning::default() });
         let median = times(&system, &engine, "SELECT sum(value) FROM numbers", 51).await[25];
-        println!("median {median:.2?} with at most {most_direct_tasks} direct tasks");
+        println!("median {median:.2?} with at most {max_direct_tasks} direct tasks");
     }
 }
 

@@ -22,7 +22,10 @@ async fn few_rows_move() {
     let sql = "SELECT max(total) FROM (SELECT sum(amount) AS total FROM line JOIN receipt USING (store, receipt) GROUP BY store, receipt)";
     let plan = system.explain(exchanging, sql, true).await;
     assert_eq!(moved(&plan, "Gather"), [4], "{plan}");
-    assert!(!["Shuffle", "Broadcast", "Relay"].iter().any(|edge| plan.contains(edge)), "{plan}");
+    assert!(
+        !["Shuffle", "Broadcast", "broadcast from the gateway"].iter().any(|edge| plan.contains(edge)),
+        "{plan}"
+    );
 
     let plan = system.explain(usual, "SELECT * FROM line ORDER BY amount LIMIT 5", true).await;
     assert_eq!(moved(&plan, "Gather"), [4 * 5], "{plan}");
@@ -34,26 +37,32 @@ async fn few_rows_move() {
     let plan = system
         .explain(usual, "SELECT note FROM line JOIN store USING (store) WHERE region = 'region 1'", true)
         .await;
-    assert!(plan.contains("Relay") && plan.contains("where store in (1, 5, 9, 13, 17)"), "{plan}");
+    assert!(
+        plan.contains("broadcast from the gateway") && plan.contains("where store in (1, 5, 9, 13, 17)"),
+        "{plan}"
+    );
 }
 
 #[tokio::test]
-async fn the_keys_of_a_small_side_sift_the_large_one() {
+async fn the_keys_of_a_small_side_filter_the_large_one() {
     let mut system = System::patient(4, 4).await;
     shop::stock(&mut system, 8_000).await;
-    let engine =
-        &system.engine.tuned(Tuning { gather_rows: 0.0, ..Tuning::sifting() }).with_reuse(Reuse::Forbidden);
+    let engine = &system
+        .engine
+        .tuned(Tuning { gather_rows: 0.0, ..Tuning::runtime_filters() })
+        .with_reuse(Reuse::Forbidden);
 
     let sql = "SELECT price, total FROM product JOIN (SELECT sku, sum(amount) AS total FROM line GROUP BY sku) USING (sku) WHERE category = 'category 3'";
     system.check(engine, sql).await;
-    let unsifted = &engine.tuned(Tuning { gather_rows: 0.0, ..Tuning::default() });
-    let (plan, plain) = (system.explain(engine, sql, true).await, system.explain(unsifted, sql, true).await);
+    let unfiltered = &engine.tuned(Tuning { gather_rows: 0.0, ..Tuning::default() });
+    let (plan, plain) =
+        (system.explain(engine, sql, true).await, system.explain(unfiltered, sql, true).await);
     assert!(moved(&plan, "Shuffle")[0] * 3 < moved(&plain, "Shuffle")[0], "{plan}");
 
     let sql = "SELECT note FROM line JOIN product USING (sku) WHERE category = 'category 3'";
     system.check(engine, sql).await;
     let plan = system.explain(engine, sql, true).await;
-    assert!(plan.contains("Sift") && !plan.contains("Join"), "{plan}");
+    assert!(plan.contains("Runtime filter") && !plan.contains("Join"), "{plan}");
 }
 
 /// Shuffled by DataFusion's hash, the receipts would miss most of the lines that are stored by ours.

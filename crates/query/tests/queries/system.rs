@@ -68,13 +68,13 @@ pub fn exchanging() -> Tuning {
     Tuning::exchanging()
 }
 
-pub fn delegating() -> Tuning {
-    Tuning { most_direct_tasks: 1, most_narrow_workers: 1, least_parcel_bytes: 0, ..Tuning::default() }
+pub fn through_aggregators() -> Tuning {
+    Tuning { max_direct_tasks: 1, max_narrow_workers: 1, min_cached_broadcast_bytes: 0, ..Tuning::default() }
 }
 
 /// As in a wide system: every exchange takes several hops.
 pub fn forwarding() -> Tuning {
-    Tuning { most_narrow_workers: 1, least_parcel_bytes: 0, most_peers: 2, ..exchanging() }
+    Tuning { max_narrow_workers: 1, min_cached_broadcast_bytes: 0, max_peers: 2, ..exchanging() }
 }
 
 impl System {

@@ -4,7 +4,7 @@
 //! input's rows round a [ring], through a few hops, and gives the rows that arrive for this task. Tasks depend on each
 //! other, so none is replaced or hedged alone: when one is lost the query runs again.
 
-mod carrier;
+mod hop_sender;
 mod ring;
 
 use std::collections::{BTreeMap, HashMap};
@@ -24,11 +24,11 @@ use understudy_placement::{SliceId, WorkerId, buckets_of};
 
 use super::{Batches, Operation, Plan, nodes_of, relabel};
 use crate::failure::Failure;
-use crate::lanes::Lane;
 use crate::node::provided;
-use crate::serving::Running;
+use crate::pools::PriorityPool;
+use crate::serving::RunningTask;
 use crate::transport::{Address, Count, FragmentId};
-use carrier::Carrier;
+use hop_sender::HopSender;
 
 /// The top of such a plan. It starts every exchange at once, since other tasks wait for this one's rows whether or not
 /// it comes to read theirs, and it ends only when they have all finished with this task.
@@ -40,8 +40,8 @@ pub(crate) struct Ring {
     pub stand_ins: BTreeMap<WorkerId, WorkerId>,
     /// The slices that are not in their primary's task.
     pub moved: BTreeMap<SliceId, WorkerId>,
-    pub most_peers: u32,
-    pub lane: Lane,
+    pub max_peers: u32,
+    pub pool: PriorityPool,
     /// If the gateway merges the tasks' rows, it may not read this one's for a long time, and would miss its failure.
     pub is_merged: bool,
 }
@@ -75,81 +75,82 @@ impl Arrivals {
     }
 }
 
-type Duty = BoxFuture<'static, Result<(), Failure>>;
+type BackgroundWork = BoxFuture<'static, Result<(), Failure>>;
 
 impl Operation for Ring {
     const NAME: &str = "Ring";
 
     fn run(self: Arc<Self>, inputs: &[Plan], _: SchemaRef, context: Arc<TaskContext>) -> Result<Batches> {
-        let (running, arrivals) = (provided::<Running>(&context)?, Arc::<Arrivals>::default());
+        let (running, arrivals) = (provided::<RunningTask>(&context)?, Arc::<Arrivals>::default());
         let config = context.session_config().clone().with_extension(arrivals.clone());
-        let context = running.line.node.context(config);
-        let mut duties = Vec::new();
+        let context = running.caller.node.context(config);
+        let mut background = Vec::new();
         for node in nodes_of(&inputs[0]) {
             if let Some(exchange) = Forwarded::of(node) {
-                let arriving = self.start(exchange, node, &context, &mut duties)?;
+                let arriving = self.start(exchange, node, &context, &mut background)?;
                 arrivals.0.lock().insert(exchange.fragment, arriving);
             }
         }
-        let duties = try_join_all(duties).map_ok(drop).shared();
+        let background = try_join_all(background).map_ok(drop).shared();
         let mut rows = inputs[0].execute(0, context)?.boxed();
         if self.is_merged {
-            let done = duties.clone();
+            let done = background.clone();
             rows = rows.and_then(move |batch| done.clone().map_ok(|()| batch).err_into()).boxed();
         }
         let rows = arrivals.discarding_after(rows, &inputs[0]);
         let failure =
-            duties.into_stream().filter_map(async |ended| ended.err().map(|failure| Err(failure.into())));
+            background.into_stream().filter_map(async |ended| ended.err().map(|failure| Err(failure.into())));
         Ok(stream::select(rows, failure).boxed())
     }
 }
 
 impl Ring {
-    /// Adds this task's work for one exchange to `duties`, and gives what arrives.
+    /// Adds this task's work for one exchange to `background`, and gives what arrives.
     fn start(
         self: &Arc<Self>,
         exchange: &Forwarded,
         node: &Plan,
         context: &Arc<TaskContext>,
-        duties: &mut Vec<Duty>,
+        background: &mut Vec<BackgroundWork>,
     ) -> Result<Batches> {
-        let running = Arc::new(provided::<Running>(context)?.counting_as(exchange.fragment));
+        let running = Arc::new(provided::<RunningTask>(context)?.counting_as(exchange.fragment));
         let me = running.worker.id();
-        let mut sit = |seat, rows| self.sit(seat, rows, exchange, (&running, context), duties);
+        let mut join_ring =
+            |position, rows| self.join_ring(position, rows, exchange, (&running, context), background);
         for (&absent, _) in self.stand_ins.iter().filter(|(_, stand_in)| **stand_in == me) {
-            drop(sit(absent, stream::empty().boxed()));
+            drop(join_ring(absent, stream::empty().boxed()));
         }
-        Ok(sit(me, self.departures(exchange, node, &running, context)))
+        Ok(join_ring(me, self.departures(exchange, node, &running, context)))
     }
 
     /// Opens a seat's mailbox for each hop, and sends `rows` on their way from there.
-    fn sit(
+    fn join_ring(
         &self,
-        WorkerId(seat): WorkerId,
+        WorkerId(position): WorkerId,
         mut rows: Batches,
         exchange: &Forwarded,
-        (running, context): (&Running, &TaskContext),
-        duties: &mut Vec<Duty>,
+        (running, context): (&RunningTask, &TaskContext),
+        background: &mut Vec<BackgroundWork>,
     ) -> Batches {
-        let seats = running.line.node.council.map().layout.worker_count() as u32;
-        for (nth, hop) in ring::hops(seats, self.most_peers).into_iter().enumerate() {
-            let address = Address { run: self.run, fragment: exchange.fragment, hop: nth, seat };
+        let positions = running.caller.node.council.map().layout.worker_count() as u32;
+        for (nth, hop) in ring::hops(positions, self.max_peers).into_iter().enumerate() {
+            let address = Address { run: self.run, fragment: exchange.fragment, hop: nth, position };
             let memory = MemoryConsumer::new(Forwarded::NAME).register(context.memory_pool());
             let (opened, arriving) = running.mailboxes.open(address, hop.peers as usize, memory);
             let ahead = |peer| {
-                let owner = WorkerId((seat + peer * hop.stride) % seats);
-                (*self.stand_ins.get(&owner).unwrap_or(&owner), Address { seat: owner.0, ..address })
+                let owner = WorkerId((position + peer * hop.stride) % positions);
+                (*self.stand_ins.get(&owner).unwrap_or(&owner), Address { position: owner.0, ..address })
             };
-            let carrier = Carrier {
-                network: running.line.node.peers.clone(),
+            let hop_sender = HopSender {
+                network: running.caller.node.peers.clone(),
                 hop,
                 peers: (0..hop.peers).map(ahead).collect(),
                 broadcasts: exchange.keys.is_none(),
             };
-            let carrying = carrier.carry(std::mem::replace(&mut rows, arriving));
-            let (lanes, lane) = (running.line.node.lanes.clone(), self.lane);
-            duties.push(async move { lanes.run(lane, carrying).await }.boxed());
-            duties.push(opened.close_when_senders_finish().map(Ok).boxed());
+            let carrying = hop_sender.carry(std::mem::replace(&mut rows, arriving));
+            let (pools, pool) = (running.caller.node.pools.clone(), self.pool);
+            background.push(async move { pools.run(pool, carrying).await }.boxed());
+            background.push(opened.close_when_senders_finish().map(Ok).boxed());
         }
         rows
     }
@@ -159,21 +160,21 @@ impl Ring {
         self: &Arc<Self>,
         exchange: &Forwarded,
         node: &Plan,
-        running: &Arc<Running>,
+        running: &Arc<RunningTask>,
         context: &TaskContext,
     ) -> Batches {
         let (ring, running, keys) = (self.clone(), running.clone(), exchange.keys.clone());
         let context =
-            running.line.node.context(context.session_config().clone().with_extension(running.clone()));
-        let layout = running.line.node.council.map().layout.clone();
-        let (me, seats) = (running.worker.id(), layout.worker_count() as u32);
+            running.caller.node.context(context.session_config().clone().with_extension(running.clone()));
+        let layout = running.caller.node.council.map().layout.clone();
+        let (me, positions) = (running.worker.id(), layout.worker_count() as u32);
         let (input, width) = (node.children()[0].clone(), node.schema().fields().len());
         let to_go = Arc::new(Field::new("to_go", DataType::UInt32, false));
         let schema =
             Arc::new(Schema::new(node.schema().fields().iter().cloned().chain([to_go]).collect::<Vec<_>>()));
         let label = move |batch: RecordBatch| {
             let to_go = match &keys {
-                None => UInt32Array::from_value(seats, batch.num_rows()),
+                None => UInt32Array::from_value(positions, batch.num_rows()),
                 Some(keys) => {
                     let keys: Vec<_> = keys.iter().map(|&key| batch.column(key).clone()).collect();
                     let slices = buckets_of(&keys)
@@ -181,7 +182,9 @@ impl Ring {
                         .into_iter()
                         .map(|it| layout.slice_for(it));
                     let owner = |slice| *ring.moved.get(&slice).unwrap_or(&layout.slice(slice).primary);
-                    UInt32Array::from_iter_values(slices.map(|slice| (owner(slice).0 + seats - me.0) % seats))
+                    UInt32Array::from_iter_values(
+                        slices.map(|slice| (owner(slice).0 + positions - me.0) % positions),
+                    )
                 }
             };
             running.count(Count { rows_sent: batch.num_rows() as u64, ..Count::default() });

@@ -11,10 +11,10 @@ pub(super) struct Hop {
     pub peers: u32,
 }
 
-/// The fewest hops that give no task more than `most_peers` in any.
-pub(super) fn hops(tasks: u32, most_peers: u32) -> Vec<Hop> {
+/// The fewest hops that give no task more than `max_peers` in any.
+pub(super) fn hops(tasks: u32, max_peers: u32) -> Vec<Hop> {
     let covers = |base: u32, count: u32| base.saturating_pow(count) >= tasks;
-    let count = (1..).find(|&count| covers(most_peers.max(2), count)).expect("powers grow");
+    let count = (1..).find(|&count| covers(max_peers.max(2), count)).expect("powers grow");
     let base = (1..).find(|&base| covers(base, count)).expect("powers grow");
     let strides = (0..count).rev().map(|digit| base.pow(digit));
     strides.map(|stride| Hop { stride, peers: base.min(tasks.div_ceil(stride)) }).collect()
@@ -38,10 +38,9 @@ mod tests {
 
     #[test]
     fn a_shuffled_row_arrives_and_a_broadcast_one_reaches_each_task_once() {
-        for (tasks, most_peers) in (1..70).map(|tasks| (tasks, 3)).chain([(400, 20), (3192, 20), (3200, 20)])
-        {
-            let hops = hops(tasks, most_peers);
-            assert!(hops.iter().all(|hop| hop.peers <= most_peers));
+        for (tasks, max_peers) in (1..70).map(|tasks| (tasks, 3)).chain([(400, 20), (3192, 20), (3200, 20)]) {
+            let hops = hops(tasks, max_peers);
+            assert!(hops.iter().all(|hop| hop.peers <= max_peers));
             for distance in 0..tasks {
                 let arrived = hops.iter().fold((0, distance), |(at, to_go), hop| {
                     let (peer, to_go) = hop.step(to_go);

@@ -11,13 +11,13 @@ use datafusion::physical_plan::windows::{BoundedWindowAggExec, WindowAggExec};
 
 use super::Distributor;
 use super::placement::{Place, Placed, is_hashable};
-use crate::operators::{Codec, Dealing, Expression, Operation, PerPart, Plan, nodes_of};
+use crate::operators::{Codec, Expression, Operation, PerPart, Plan, RowPartitioning, nodes_of};
 use crate::planning::early_aggregate::{is_simple_partial, reduce};
-use crate::planning::lineage::{is_steady, scanned_row_by_row};
+use crate::planning::lineage::{is_deterministic, scanned_row_by_row};
 use crate::planning::merge_again;
 
 /// With more groups than this, a segment's partial aggregate is not much smaller than the segment.
-pub(super) const MOST_CACHED_GROUPS: f64 = 10_000.0;
+pub(super) const MAX_CACHED_GROUPS: f64 = 10_000.0;
 
 /// A wide system's exchange costs dozens of messages for each worker, so this many times more rows are gathered instead.
 const WIDE_GATHER: f64 = 8.0;
@@ -57,7 +57,7 @@ impl Distributor<'_> {
             // Delegates merge their groups' states, so the gateway gets each group once from each of them.
             let merges = merge_again(&states.plan, states.plan.clone())
                 .is_ok_and(|merged| merged.is::<AggregateExec>());
-            let merges = merges && self.estimator.workers > self.attempt.tuning().most_direct_tasks;
+            let merges = merges && self.estimator.workers > self.attempt.tuning().max_direct_tasks;
             let merged = self.estimator.of(node).rows * (self.estimator.workers as f64).sqrt();
             if (if merges { rows.min(merged) } else { rows })
                 <= self.attempt.tuning().gather_rows * WIDE_GATHER
@@ -74,8 +74,8 @@ impl Distributor<'_> {
         let mut placed = input.under(node)?;
         let is_cacheable = self.attempt.may_reuse()
             && scanned_row_by_row(placed.plan.children()[0]).is_some()
-            && nodes_of(&placed.plan).all(is_steady);
-        if is_simple_partial(partial) && is_cacheable && groups() <= MOST_CACHED_GROUPS {
+            && nodes_of(&placed.plan).all(is_deterministic);
+        if is_simple_partial(partial) && is_cacheable && groups() <= MAX_CACHED_GROUPS {
             let fingerprint = Codec::fingerprint(&placed.plan)?;
             placed.plan = PerPart { fingerprint }.plan(node.schema(), vec![reduce(partial, placed.plan)?]);
         }
@@ -99,7 +99,7 @@ impl Distributor<'_> {
         if keys.is_empty() || rows <= self.attempt.tuning().gather_rows {
             return self.gather(placed, None);
         }
-        self.exchange(placed, Dealing::Shuffle(keys), rows)
+        self.exchange(placed, RowPartitioning::Shuffle(keys), rows)
     }
 }
 

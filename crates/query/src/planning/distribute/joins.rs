@@ -9,23 +9,23 @@ use datafusion::common::{JoinType, NullEquality, Result};
 use datafusion::physical_plan::aggregates::AggregateExec;
 use datafusion::physical_plan::joins::HashJoinExec;
 
+use super::gateway_broadcasts::Fetched;
 use super::placement::{Key, KeyPart, Place, Placed, is_hashable};
-use super::relays::Fetched;
-use super::sifting::Surveyed;
+use super::runtime_filters::Prefetched;
 use super::{Distributor, rebuild};
 use crate::Tuning;
-use crate::operators::{Dealing, Operation, Plan, Spilling};
+use crate::operators::{Operation, Plan, RowPartitioning, Spilling};
 use crate::planning::estimate::Estimate;
 use crate::planning::lineage::Join;
 use crate::planning::merge_again;
 
 /// A parcel is hashed but not sent, and what it is weighed against would be sent over several hops.
-const PARCEL_COST: f64 = 0.02;
+const CACHED_BROADCAST_COST: f64 = 0.02;
 
 #[derive(Clone)]
 enum Strategy {
     /// Copies this side to every task of the other, through the gateway.
-    Relay(usize),
+    GatewayBroadcast(usize),
     /// Copies this side to every task of the other, from worker to worker.
     Broadcast(usize),
     /// Shuffles these sides by these of the join's keys.
@@ -35,10 +35,10 @@ enum Strategy {
 impl Distributor<'_> {
     pub(super) async fn join(&self, node: &Plan, join: Join<'_>) -> Result<Placed> {
         let left = self.place(join.sides[0]).await?;
-        let (settled, placed) = match self.survey(node, &join, &left).await? {
+        let (settled, placed) = match self.prefetch_keys(node, &join, &left).await? {
             None => return self.meet(node, join, left, None).await,
-            Some(Surveyed::Answered(plan)) => (plan.clone(), self.place(&plan).await?),
-            Some(Surveyed::Sifted(plan, fetched)) => {
+            Some(Prefetched::JoinEliminated(plan)) => (plan.clone(), self.place(&plan).await?),
+            Some(Prefetched::Filtered(plan, fetched)) => {
                 let join = Join::of(&plan).expect("only its sides have changed");
                 (plan.clone(), self.meet(&plan, join, left, fetched).await?)
             }
@@ -62,12 +62,12 @@ impl Distributor<'_> {
             return self.join_on_workers(node, &join, sides);
         }
         if let Some(labels) = self.labels_at_gateway(&join, &sides, &estimates)
-            && let Some((kept, _)) = self.fetch(&sides, labels, &fetched).await?
+            && let Some((cached, _)) = self.fetch(&sides, labels, &fetched).await?
         {
             // Each worker sends its own copy of most groups, and only one need be labelled.
             let groups = self.gather(sides[1 - labels].clone(), None).plan;
             let mut inputs = vec![merge_again(join.sides[1 - labels], groups)?];
-            inputs.insert(labels, kept.plan);
+            inputs.insert(labels, cached.plan);
             return Ok(Placed::at_gateway(rebuild(node, inputs)?));
         }
         for strategy in self.strategies(&join, &sides, &estimates, fetched.is_some()) {
@@ -94,11 +94,11 @@ impl Distributor<'_> {
             let copies = bytes(labels) * self.estimator.workers as f64;
             join.kind == JoinType::Inner
                 && join.sides[groups].is::<AggregateExec>()
-                && bytes(labels) <= self.relay_bytes(&sides[labels])
-                && bytes(groups) <= self.relay_bytes(&sides[groups]).min(2.0 * copies)
+                && bytes(labels) <= self.gateway_broadcast_bytes(&sides[labels])
+                && bytes(groups) <= self.gateway_broadcast_bytes(&sides[groups]).min(2.0 * copies)
                 && estimates[groups].combinations(join.keys(groups)) * self.estimator.workers as f64
                     <= self.attempt.tuning().gather_rows
-                && self.keepable(&sides[labels]).is_some()
+                && self.cacheable_scan(&sides[labels]).is_some()
         })
     }
 
@@ -120,17 +120,26 @@ impl Distributor<'_> {
         for side in (0..2).filter(|&side| !join.preserves(side) && on_workers[1 - side]) {
             // Each task that gets a copy must also hash it or probe with it.
             let copies = 2.0 * bytes[side] * self.attempt.tasks_for(sides[1 - side].rows, true) as f64;
-            if bytes[side] <= self.relay_bytes(&sides[side]) {
-                let copies = if self.goes_as_parcel(&sides[side]) { copies * PARCEL_COST } else { copies };
-                let needs_round =
-                    on_workers[side] && !(side == 0 && has_left) && self.keepable(&sides[side]).is_none();
-                costed.push((copies + if needs_round { round_bytes } else { 0.0 }, Strategy::Relay(side)));
+            if bytes[side] <= self.gateway_broadcast_bytes(&sides[side]) {
+                let copies = if self.is_cached_by_workers(&sides[side]) {
+                    copies * CACHED_BROADCAST_COST
+                } else {
+                    copies
+                };
+                let needs_round = on_workers[side]
+                    && !(side == 0 && has_left)
+                    && self.cacheable_scan(&sides[side]).is_none();
+                costed.push((
+                    copies + if needs_round { round_bytes } else { 0.0 },
+                    Strategy::GatewayBroadcast(side),
+                ));
             }
             if on_workers[side] {
                 costed.push((copies + exchange_bytes, Strategy::Broadcast(side)));
             }
         }
-        let movable = |side: usize| on_workers[side] || bytes[side] <= self.relay_bytes(&sides[side]);
+        let movable =
+            |side: usize| on_workers[side] || bytes[side] <= self.gateway_broadcast_bytes(&sides[side]);
         let mut shuffle = |sides: Vec<usize>, keys: Vec<usize>| {
             if !join.null_aware && !keys.is_empty() && sides.iter().all(|&side| movable(side)) {
                 let cost: f64 = sides.iter().map(|&side| bytes[side] + exchange_bytes).sum();
@@ -164,32 +173,35 @@ impl Distributor<'_> {
         fetched: &Option<Fetched>,
     ) -> Result<Option<[Placed; 2]>> {
         match strategy {
-            Strategy::Relay(side) => {
-                let Some((relayed, rows)) = self.fetch(&sides, side, fetched).await? else {
+            Strategy::GatewayBroadcast(side) => {
+                let Some((broadcast_input, rows)) = self.fetch(&sides, side, fetched).await? else {
                     return Ok(None);
                 };
                 let hash_join = node.downcast_ref::<HashJoinExec>();
                 let nulls_differ =
                     hash_join.is_some_and(|join| join.null_equality() == NullEquality::NullEqualsNothing);
-                let is_narrowed = side == 0 && fetched.is_some();
-                if nulls_differ && !is_narrowed && join.drops_unmatched(1 - side) && self.attempt.executes() {
+                let is_restricted = side == 0 && fetched.is_some();
+                if nulls_differ && !is_restricted && join.drops_unmatched(1 - side) && self.attempt.executes()
+                {
                     sides[1 - side].plan =
-                        self.narrow_to_matches(&sides[1 - side].plan, join, side, &rows)?;
+                        self.add_key_conditions(&sides[1 - side].plan, join, side, &rows)?;
                 }
                 if self.attempt.executes() {
-                    self.estimator.observe(join.sides[side], relayed.rows);
+                    self.estimator.observe(join.sides[side], broadcast_input.rows);
                 }
-                sides[side] = relayed;
+                sides[side] = broadcast_input;
             }
             Strategy::Broadcast(side) => {
-                sides[side] = self.exchange(sides[side].clone(), Dealing::Broadcast, estimates[side].rows);
+                sides[side] =
+                    self.exchange(sides[side].clone(), RowPartitioning::Broadcast, estimates[side].rows);
             }
             Strategy::Shuffle { sides: moving, keys } => {
                 for side in moving {
                     let Some(spread) = self.spread(&sides[side]).await? else { return Ok(None) };
                     let all: Vec<_> = join.keys(side).collect();
-                    let dealing = Dealing::Shuffle(keys.iter().map(|&nth| all[nth].clone()).collect());
-                    sides[side] = self.exchange(spread, dealing, estimates[side].rows);
+                    let partitioning =
+                        RowPartitioning::Shuffle(keys.iter().map(|&nth| all[nth].clone()).collect());
+                    sides[side] = self.exchange(spread, partitioning, estimates[side].rows);
                 }
             }
         }
@@ -202,12 +214,16 @@ impl Distributor<'_> {
         side: usize,
         left: &Option<Fetched>,
     ) -> Result<Option<Fetched>> {
-        if side == 0 && left.is_some() { Ok(left.clone()) } else { self.relay(&sides[side], false).await }
+        if side == 0 && left.is_some() {
+            Ok(left.clone())
+        } else {
+            self.broadcast_from_gateway(&sides[side], false).await
+        }
     }
 
     fn join_on_workers(&self, node: &Plan, join: &Join, mut sides: [Placed; 2]) -> Result<Placed> {
         if !self.writes {
-            self.sift_within_tasks(node, join, &mut sides)?;
+            self.add_local_filters(node, join, &mut sides)?;
         }
         let mut placed = joined(node, join, sides)?;
         if self.attempt.spills_joins() {

@@ -8,11 +8,11 @@
 //! holds for stored rows and for shuffled ones, since both use the storage hash.
 
 mod aggregates;
+mod gateway_broadcasts;
 mod joins;
-mod narrowing;
 mod placement;
-mod relays;
-mod sifting;
+mod runtime_filters;
+mod scan_conditions;
 
 use std::sync::Arc;
 
@@ -35,8 +35,8 @@ use futures::future::BoxFuture;
 use super::Estimator;
 use super::lineage::{Join, column_of};
 use crate::operators::{
-    Barrier, Concat, Dealing, Exchange, Expression, Fragment, Gather, Materialize, MaterializedScan,
-    Operation, Plan, Scan, Sift, Sink, with_inputs,
+    Barrier, Concat, Exchange, Expression, Fragment, Gather, Materialize, MaterializedScan, Operation, Plan,
+    RowPartitioning, RuntimeFilter, Scan, Sink, with_inputs,
 };
 use crate::running::Attempt;
 use placement::{Key, Place, Placed, is_hashable};
@@ -52,8 +52,9 @@ pub(crate) async fn distribute(
     attempt: &Arc<Attempt>,
 ) -> Result<Plan> {
     let writes = sink.is_some();
-    let mut distributor = Distributor { estimator, attempt, ordered: !writes, writes, stays_home: false };
-    distributor.stays_home = distributor.reads_only_small_tables(plan);
+    let mut distributor =
+        Distributor { estimator, attempt, ordered: !writes, writes, scans_table_cache: false };
+    distributor.scans_table_cache = distributor.reads_only_small_tables(plan);
     let mut placed = distributor.place(plan).await?;
     if let Some(mut sink) = sink {
         if !placed.writes_in_place(&sink.grant.table, &sink.outputs) {
@@ -72,8 +73,9 @@ pub(super) async fn distribute_in_place(
     estimator: &Estimator,
     attempt: &Arc<Attempt>,
 ) -> Result<(Plan, bool)> {
-    let mut distributor = Distributor { estimator, attempt, ordered: true, writes: false, stays_home: false };
-    distributor.stays_home = distributor.reads_only_small_tables(plan);
+    let mut distributor =
+        Distributor { estimator, attempt, ordered: true, writes: false, scans_table_cache: false };
+    distributor.scans_table_cache = distributor.reads_only_small_tables(plan);
     let mut placed = distributor.place(plan).await?;
     let is_on_workers = placed.is_on_workers();
     if is_on_workers {
@@ -91,7 +93,7 @@ struct Distributor<'d> {
     /// A sink divides its own joins into pieces, for which it must find them as they are.
     writes: bool,
     /// Whether the gateway scans its own kept copies of the tables.
-    stays_home: bool,
+    scans_table_cache: bool,
 }
 
 impl Distributor<'_> {
@@ -101,7 +103,7 @@ impl Distributor<'_> {
                 return self.place(node.children()[0]).await;
             }
             if let Some(scan) = Scan::of(node) {
-                return Ok(self.scan_at_home(node, scan).await?.unwrap_or_else(|| self.scan(node, scan)));
+                return Ok(self.scan_table_cache(node, scan).await?.unwrap_or_else(|| self.scan(node, scan)));
             }
             if MaterializedScan::of(node).is_some_and(|scan| scan.slices().next().is_some()) {
                 let rows = self.estimator.of(node).rows;
@@ -123,7 +125,7 @@ impl Distributor<'_> {
                 } else if node.is::<ProjectionExec>()
                     || node.is::<FilterExec>()
                     || node.is::<UnnestExec>()
-                    || Sift::of(node).is_some()
+                    || RuntimeFilter::of(node).is_some()
                 {
                     return self.place(node.children()[0]).await?.under(node);
                 }
@@ -154,7 +156,7 @@ impl Distributor<'_> {
         let pays =
             self.attempt.is_wide() && placed.is_on_workers() && rows > self.attempt.tuning().rows_per_task;
         match keys.filter(|keys| pays && !keys.is_empty()) {
-            Some(keys) => self.exchange(placed, Dealing::Shuffle(keys), rows),
+            Some(keys) => self.exchange(placed, RowPartitioning::Shuffle(keys), rows),
             None => placed,
         }
     }
@@ -249,15 +251,15 @@ impl Distributor<'_> {
     }
 
     /// Deals `rows` rows from workers to workers.
-    fn exchange(&self, placed: Placed, dealing: Dealing, rows: f64) -> Placed {
+    fn exchange(&self, placed: Placed, partitioning: RowPartitioning, rows: f64) -> Placed {
         assert!(placed.is_on_workers());
         self.attempt.expect_work(rows);
-        let key = match &dealing {
-            Dealing::Broadcast => None,
-            Dealing::Shuffle(keys) => Some(Key::shuffled(keys, &placed.plan)),
+        let key = match &partitioning {
+            RowPartitioning::Broadcast => None,
+            RowPartitioning::Shuffle(keys) => Some(Key::shuffled(keys, &placed.plan)),
         };
         let schema = placed.plan.schema();
-        let plan = Exchange { fragment: self.close(placed), dealing }.plan(schema, Vec::new());
+        let plan = Exchange { fragment: self.close(placed), partitioning }.plan(schema, Vec::new());
         Placed { plan, place: Place::Workers(key), rows }
     }
 }

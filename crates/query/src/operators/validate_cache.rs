@@ -15,33 +15,33 @@ use super::scan::open_views;
 use super::{Batches, Operation, Plan};
 use crate::failure::Failure;
 use crate::node::provided;
-use crate::serving::Running;
+use crate::serving::RunningTask;
 
 /// That the rows of a table which pass a filter are as they were at an earlier snapshot.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Premise {
+pub(crate) struct CacheDependency {
     pub table: Arc<TableShape>,
     pub filter: Filter,
     pub since: Timestamp,
 }
 
-/// Fails with [`Failure::Outdated`] unless the premises hold in the task's slices. Only then does it give the rows of
+/// Fails with [`Failure::StaleCache`] unless the premises hold in the task's slices. Only then does it give the rows of
 /// its input, if it has one, so any page from the task is proof.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Confirm {
-    pub premises: Vec<Premise>,
+pub(crate) struct ValidateCache {
+    pub dependencies: Vec<CacheDependency>,
 }
 
-impl Operation for Confirm {
-    const NAME: &str = "Confirm";
+impl Operation for ValidateCache {
+    const NAME: &str = "ValidateCache";
 
     fn run(self: Arc<Self>, inputs: &[Plan], _: SchemaRef, context: Arc<TaskContext>) -> Result<Batches> {
-        let (running, input) = (provided::<Running>(&context)?, inputs.first().cloned());
+        let (running, input) = (provided::<RunningTask>(&context)?, inputs.first().cloned());
         let batches = async move {
-            for Premise { table, filter, since } in &self.premises {
+            for CacheDependency { table, filter, since } in &self.dependencies {
                 let views = open_views(&running, table, filter).await?;
                 if views.iter().any(|(_, view)| view.latest_commit() > *since) {
-                    return Err(Failure::Outdated(table.id).into());
+                    return Err(Failure::StaleCache(table.id).into());
                 }
             }
             Result::<Batches>::Ok(match input {
@@ -53,8 +53,8 @@ impl Operation for Confirm {
     }
 }
 
-impl fmt::Display for Confirm {
+impl fmt::Display for ValidateCache {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(formatter, "Confirm that {} tables are unchanged", self.premises.len())
+        write!(formatter, "Validate that {} cached tables are unchanged", self.dependencies.len())
     }
 }

@@ -19,7 +19,7 @@ use tokio::sync::Semaphore;
 use crate::UserId;
 
 thread_local! {
-    static THIS_LANE: OnceCell<Arc<RunQueue>> = const { OnceCell::new() };
+    static THIS_POOL: OnceCell<Arc<RunQueue>> = const { OnceCell::new() };
 }
 
 /// The users who have tasks in one lane.
@@ -32,7 +32,7 @@ pub(super) struct RunQueue {
 
 /// One task's presence in a lane.
 struct Member {
-    lane: Arc<RunQueue>,
+    pool: Arc<RunQueue>,
     user: UserId,
     /// Taken only when it is dropped.
     places: Option<Arc<Semaphore>>,
@@ -45,21 +45,21 @@ impl RunQueue {
 
     /// Makes the tasks that run on the calling thread take turns in this queue.
     pub fn adopt_thread(self: &Arc<Self>) {
-        THIS_LANE.with(|lane| _ = lane.set(self.clone()));
+        THIS_POOL.with(|pool| _ = pool.set(self.clone()));
     }
 
     fn join(self: &Arc<Self>, user: UserId) -> Member {
         let mut places = self.places.lock();
         let own = places.entry(user).or_insert_with(|| Arc::new(Semaphore::new(self.threads))).clone();
         self.is_contended.store(places.len() > 1, Ordering::Relaxed);
-        Member { lane: self.clone(), user, places: Some(own) }
+        Member { pool: self.clone(), user, places: Some(own) }
     }
 }
 
 impl Member {
     /// What the task must wait for before its next turn, if other users have tasks in the lane.
     fn wait_for_turn(&self) -> Option<BoxFuture<'static, ()>> {
-        let places = self.places.as_ref().filter(|_| self.lane.is_contended.load(Ordering::Relaxed))?.clone();
+        let places = self.places.as_ref().filter(|_| self.pool.is_contended.load(Ordering::Relaxed))?.clone();
         let waiting = async move {
             // It is not held during the turn itself, so a turn that never yields stalls nobody.
             let _place = places.acquire().await;
@@ -71,11 +71,11 @@ impl Member {
 
 impl Drop for Member {
     fn drop(&mut self) {
-        let mut places = self.lane.places.lock();
+        let mut places = self.pool.places.lock();
         if self.places.take().is_some_and(|own| Arc::strong_count(&own) == 2) {
             places.remove(&self.user);
         }
-        self.lane.is_contended.store(places.len() > 1, Ordering::Relaxed);
+        self.pool.is_contended.store(places.len() > 1, Ordering::Relaxed);
     }
 }
 
@@ -87,9 +87,9 @@ pub(super) async fn in_turns_of<F: Future>(user: UserId, work: F) -> F::Output {
     let mut waiting = None;
     poll_fn(|context| {
         if waiting.is_none() {
-            THIS_LANE.with(|lane| {
-                if member.as_ref().map(|it| Arc::as_ptr(&it.lane)) != lane.get().map(Arc::as_ptr) {
-                    member = lane.get().map(|lane| lane.join(user));
+            THIS_POOL.with(|pool| {
+                if member.as_ref().map(|it| Arc::as_ptr(&it.pool)) != pool.get().map(Arc::as_ptr) {
+                    member = pool.get().map(|pool| pool.join(user));
                 }
             });
             waiting = member.as_ref().and_then(Member::wait_for_turn);
@@ -112,8 +112,8 @@ mod tests {
     /// On one thread the order of turns is fixed, so they can be counted.
     #[tokio::test]
     async fn a_user_with_many_tasks_gets_no_more_turns_than_a_user_with_one() {
-        let lane = RunQueue::new(1);
-        lane.adopt_thread();
+        let pool = RunQueue::new(1);
+        pool.adopt_thread();
         let hog_turns = Arc::new(AtomicUsize::new(0));
         let spin = |turns: Arc<AtomicUsize>| async move {
             loop {
@@ -139,6 +139,6 @@ mod tests {
             hog.abort();
             _ = hog.await;
         }
-        assert!(lane.places.lock().is_empty());
+        assert!(pool.places.lock().is_empty());
     }
 }

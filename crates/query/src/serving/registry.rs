@@ -20,7 +20,7 @@ use understudy_placement::{NodeId, WorkerId};
 use crate::failure::Failure;
 use crate::node::Node;
 use crate::running::Spooled;
-use crate::transport::{Answer, Page, QueryId, Reply, Tally, Ticket, WhichEnded};
+use crate::transport::{Answer, Page, QueryId, Reply, RowCounts, Ticket, WhichEnded};
 
 const INQUIRY_INTERVAL: Duration = Duration::from_millis(250);
 
@@ -34,7 +34,7 @@ const SILENCE_PER_WORKER: Duration = Duration::from_millis(5);
 
 type Pages = BoxStream<'static, Result<Page, Failure>>;
 
-pub(super) struct Ledger {
+pub(super) struct TaskRegistry {
     node: Arc<Node>,
     workers: u32,
     /// A gateway is listed for exactly as long as a task is watching it.
@@ -42,7 +42,7 @@ pub(super) struct Ledger {
 }
 
 struct Query {
-    tally: Arc<Tally>,
+    row_counts: Arc<RowCounts>,
     tickets: HashMap<u64, Entry>,
     /// For all of the query's tasks on this worker. It is dropped after the tickets, so that a caller who is still
     /// waiting hears that its task was lost, and not that it was cancelled.
@@ -53,8 +53,8 @@ struct Query {
 
 impl Default for Query {
     fn default() -> Query {
-        let (tally, tickets) = Default::default();
-        Query { tally, tickets, budget: Budget::until_dropped(), outlived_an_interval: false }
+        let (row_counts, tickets) = Default::default();
+        Query { row_counts, tickets, budget: Budget::until_dropped(), outlived_an_interval: false }
     }
 }
 
@@ -68,19 +68,19 @@ struct Entry {
 
 /// A ticket that has just been opened.
 #[derive(Clone)]
-pub(super) struct Held {
+pub(super) struct OpenTicket {
     pub ticket: Ticket,
-    pub tally: Arc<Tally>,
+    pub row_counts: Arc<RowCounts>,
     pub open: watch::Receiver<()>,
     pub budget: Budget,
 }
 
-impl Ledger {
-    pub fn new(node: Arc<Node>, workers: u32) -> Arc<Ledger> {
-        Arc::new(Ledger { node, workers, gateways: Mutex::default() })
+impl TaskRegistry {
+    pub fn new(node: Arc<Node>, workers: u32) -> Arc<TaskRegistry> {
+        Arc::new(TaskRegistry { node, workers, gateways: Mutex::default() })
     }
 
-    pub fn hold(self: &Arc<Self>, ticket: Ticket) -> Held {
+    pub fn hold(self: &Arc<Self>, ticket: Ticket) -> OpenTicket {
         let mut gateways = self.gateways.lock();
         let queries = gateways.entry(ticket.query.gateway).or_insert_with(|| {
             self.node.host.spawn(self.clone().watch(ticket.query.gateway));
@@ -89,7 +89,7 @@ impl Ledger {
         let query = queries.entry(ticket.query).or_default();
         let (sender, open) = watch::channel(());
         query.tickets.insert(ticket.number, Entry { open: sender, pages: None, materialized: None });
-        Held { ticket, tally: query.tally.clone(), open, budget: query.budget.budget() }
+        OpenTicket { ticket, row_counts: query.row_counts.clone(), open, budget: query.budget.budget() }
     }
 
     pub fn keep_pages(&self, ticket: Ticket, pages: Pages) {
@@ -108,7 +108,7 @@ impl Ledger {
 
     pub fn next_page(self: &Arc<Self>, ticket: Ticket, me: WorkerId) -> impl Future<Output = Answer> + use<> {
         let taken = self.with_entry(ticket, |entry| Some((entry.pages.take()?, entry.open.subscribe())));
-        let ledger = self.clone();
+        let registry = self.clone();
         async move {
             let (mut pages, mut open) = taken.flatten().ok_or(Failure::Lost(me))?;
             let page = tokio::select! {
@@ -117,8 +117,8 @@ impl Ledger {
             };
             let page = page.filter(|_| open.has_changed().is_ok());
             match &page {
-                Some(Ok(Page { last: false, .. })) => ledger.keep_pages(ticket, pages),
-                _ => ledger.close(ticket),
+                Some(Ok(Page { last: false, .. })) => registry.keep_pages(ticket, pages),
+                _ => registry.close(ticket),
             }
             page.unwrap_or(Err(Failure::Lost(me))).map(Reply::Page)
         }
@@ -144,8 +144,8 @@ impl Ledger {
     async fn watch(self: Arc<Self>, gateway: NodeId) {
         loop {
             sleep(INQUIRY_INTERVAL.max(INTERVAL_PER_WORKER * self.workers)).await;
-            let Some(doubtful) = self.doubtful(gateway) else { return };
-            if doubtful.queries.is_empty() {
+            let Some(candidates) = self.candidates(gateway) else { return };
+            if candidates.queries.is_empty() {
                 continue;
             }
             let silence = SILENCE_LIMIT.max(SILENCE_PER_WORKER * self.workers);
@@ -156,10 +156,10 @@ impl Ledger {
             };
             let ended = tokio::select! {
                 biased;
-                ended = self.inquire(gateway, &doubtful) => ended,
+                ended = self.inquire(gateway, &candidates) => ended,
                 () = gone => None,
             };
-            let ended = ended.unwrap_or(doubtful.queries);
+            let ended = ended.unwrap_or(candidates.queries);
             if let Some(queries) = self.gateways.lock().get_mut(&gateway) {
                 ended.iter().for_each(|query| drop(queries.remove(query)));
             }
@@ -167,9 +167,9 @@ impl Ledger {
     }
 
     /// A broken connection proves nothing.
-    async fn inquire(&self, gateway: NodeId, doubtful: &WhichEnded) -> Option<Vec<QueryId>> {
+    async fn inquire(&self, gateway: NodeId, candidates: &WhichEnded) -> Option<Vec<QueryId>> {
         loop {
-            match self.node.host.call(gateway, Service::Query, doubtful).await {
+            match self.node.host.call(gateway, Service::Query, candidates).await {
                 Err(NetworkError::Broken(_)) => sleep(INQUIRY_INTERVAL).await,
                 ended => return ended.ok(),
             }
@@ -177,7 +177,7 @@ impl Ledger {
     }
 
     /// The queries to ask about, or `None` if the gateway has none left here and need not be watched.
-    fn doubtful(&self, gateway: NodeId) -> Option<WhichEnded> {
+    fn candidates(&self, gateway: NodeId) -> Option<WhichEnded> {
         let mut gateways = self.gateways.lock();
         let queries = gateways.get_mut(&gateway)?;
         if queries.is_empty() {
@@ -189,7 +189,7 @@ impl Ledger {
         });
         Some(WhichEnded {
             queries: old.collect(),
-            is_crowded: self.node.memory_in_use() > self.node.settings.memory_bytes / 2,
+            is_short_of_memory: self.node.memory_in_use() > self.node.settings.memory_bytes / 2,
         })
     }
 }

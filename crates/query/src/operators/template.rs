@@ -20,40 +20,44 @@ use super::codec::{Shipped, garbled};
 use super::{Batches, Codec, Operation, Plan, nodes_of, with_like_inputs};
 
 /// Counted in encoded bytes, of which decoded plans are about ten times the size.
-const KEPT_BYTES: u64 = 1 << 20;
-const TYPICAL_OUTLINE_BYTES: u64 = 2 << 10;
+const CACHE_BYTES: u64 = 1 << 20;
+const TYPICAL_TEMPLATE_BYTES: u64 = 2 << 10;
 
 /// The outline, and its blanks' operations from the top down.
 pub(crate) fn pack(plan: &Plan) -> Result<Bytes> {
     let operations: Vec<_> = nodes_of(plan).filter_map(Shipped::of).collect();
-    Ok(codec::encode(&(Codec::Outline.write(plan)?, operations)))
+    Ok(codec::encode(&(Codec::Template.write(plan)?, operations)))
 }
 
-pub(crate) struct Outlines(Cache<Bytes, Plan, ByLength>);
+pub(crate) struct PlanTemplates(Cache<Bytes, Plan, ByLength>);
 
-impl Default for Outlines {
-    fn default() -> Outlines {
-        Outlines(Cache::with_weighter((KEPT_BYTES / TYPICAL_OUTLINE_BYTES) as usize, KEPT_BYTES, ByLength))
+impl Default for PlanTemplates {
+    fn default() -> PlanTemplates {
+        PlanTemplates(Cache::with_weighter(
+            (CACHE_BYTES / TYPICAL_TEMPLATE_BYTES) as usize,
+            CACHE_BYTES,
+            ByLength,
+        ))
     }
 }
 
-impl Outlines {
+impl PlanTemplates {
     /// A plan that shares no state with any other.
     pub fn unpack(&self, packed: &[u8], functions: &TaskContext) -> Result<Plan> {
         let (encoded, operations): (Bytes, Vec<Shipped>) = codec::decode(packed).map_err(garbled)?;
-        let outline = self.0.get_or_insert_with(&encoded, || Codec::Outline.read(&encoded, functions))?;
-        super::for_this_worker(fill(&outline, &mut operations.into_iter())?)
+        let template = self.0.get_or_insert_with(&encoded, || Codec::Template.read(&encoded, functions))?;
+        super::for_this_worker(fill(&template, &mut operations.into_iter())?)
     }
 }
 
-fn fill(outline: &Plan, operations: &mut impl Iterator<Item = Shipped>) -> Result<Plan> {
+fn fill(template: &Plan, operations: &mut impl Iterator<Item = Shipped>) -> Result<Plan> {
     let missing = || internal_datafusion_err!("a plan has more blanks than operations");
-    let operation = Blank::of(outline).map(|_| operations.next().ok_or_else(missing)).transpose()?;
+    let operation = Placeholder::of(template).map(|_| operations.next().ok_or_else(missing)).transpose()?;
     let inputs =
-        outline.children().into_iter().map(|input| fill(input, operations)).collect::<Result<_>>()?;
+        template.children().into_iter().map(|input| fill(input, operations)).collect::<Result<_>>()?;
     match operation {
-        Some(operation) => Ok(operation.in_place_of(outline, inputs)),
-        None => with_like_inputs(outline, inputs),
+        Some(operation) => Ok(operation.in_place_of(template, inputs)),
+        None => with_like_inputs(template, inputs),
     }
 }
 
@@ -67,17 +71,17 @@ impl Weighter<Bytes, Plan> for ByLength {
 }
 
 #[derive(Debug)]
-pub(super) struct Blank;
+pub(super) struct Placeholder;
 
-impl Operation for Blank {
-    const NAME: &str = "Blank";
+impl Operation for Placeholder {
+    const NAME: &str = "Placeholder";
 
     fn run(self: Arc<Self>, _: &[Plan], _: SchemaRef, _: Arc<TaskContext>) -> Result<Batches> {
-        internal_err!("a blank is filled before its plan runs")
+        internal_err!("a placeholder is filled before its plan runs")
     }
 }
 
-impl fmt::Display for Blank {
+impl fmt::Display for Placeholder {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         formatter.write_str(Self::NAME)
     }

@@ -7,27 +7,27 @@ use std::sync::{Arc, OnceLock};
 
 use tokio::runtime::{Builder, Runtime};
 
-use super::{Lane, STACK_BYTES};
+use super::{PriorityPool, STACK_BYTES};
 
-pub struct Solo(Vec<Seat>);
+pub struct SingleThreadRuntimes(Vec<Thread>);
 
 #[derive(Default)]
-struct Seat {
+struct Thread {
     /// Each of its tasks holds a clone.
     load: Arc<()>,
     runtime: OnceLock<Runtime>,
 }
 
-impl Solo {
-    pub fn new(threads: usize) -> Solo {
-        Solo(std::iter::repeat_with(Seat::default).take(threads).collect())
+impl SingleThreadRuntimes {
+    pub fn new(threads: usize) -> SingleThreadRuntimes {
+        SingleThreadRuntimes(std::iter::repeat_with(Thread::default).take(threads).collect())
     }
 
     pub fn spawn(&self, work: impl Future<Output = ()> + Send + 'static) {
-        let seat =
-            self.0.iter().min_by_key(|seat| Arc::strong_count(&seat.load)).expect("a lane has a thread");
-        let load = seat.load.clone();
-        seat.runtime.get_or_init(start_runtime).spawn(async move {
+        let thread =
+            self.0.iter().min_by_key(|thread| Arc::strong_count(&thread.load)).expect("a pool has a thread");
+        let load = thread.load.clone();
+        thread.runtime.get_or_init(start_runtime).spawn(async move {
             work.await;
             drop(load);
         });
@@ -38,9 +38,9 @@ impl Solo {
 fn start_runtime() -> Runtime {
     Builder::new_multi_thread()
         .worker_threads(1)
-        .thread_name("quick-lane")
+        .thread_name("quick-pool")
         .thread_stack_size(STACK_BYTES)
-        .on_thread_start(|| Lane::Quick.adopt())
+        .on_thread_start(|| PriorityPool::Quick.adopt())
         // Work arrives from other threads, and must not wait while earlier work takes turn after turn.
         .global_queue_interval(1)
         .event_interval(4)
@@ -49,7 +49,7 @@ fn start_runtime() -> Runtime {
         .expect("the process can start threads")
 }
 
-impl Drop for Seat {
+impl Drop for Thread {
     fn drop(&mut self) {
         self.runtime.take().into_iter().for_each(Runtime::shutdown_background);
     }

@@ -5,7 +5,7 @@ use understudy_placement::WorkerId;
 use understudy_query::{Engine, Tuning};
 
 use crate::shop;
-use crate::system::{System, delegating, text_of};
+use crate::system::{System, text_of, through_aggregators};
 
 /// Lines of stores 21 and 22 have no store, until a test adds one.
 const LABELLED: &str = "SELECT count(*), count(DISTINCT region) FROM line JOIN store USING (store)";
@@ -20,7 +20,7 @@ async fn shop() -> System {
 async fn warm(system: &System, engine: &Engine, sql: &str) {
     system.ask(engine, sql).await.unwrap();
     let plan = system.explain(engine, sql, true).await;
-    assert!(plan.contains("Relay") && plan.contains("from 0 workers"), "{plan}");
+    assert!(plan.contains("broadcast from the gateway") && plan.contains("from 0 workers"), "{plan}");
 }
 
 async fn add_store(system: &System, store: i32) {
@@ -29,7 +29,7 @@ async fn add_store(system: &System, store: i32) {
 }
 
 #[tokio::test]
-async fn a_commit_is_seen_at_once_however_the_premise_is_checked() {
+async fn a_commit_is_seen_at_once_however_the_cache_is_validated() {
     let system = shop().await;
     let sums = "SELECT region, count(*) FROM line JOIN store USING (store) GROUP BY region";
     let summing = system.engine.tuned(Tuning::default());
@@ -37,7 +37,7 @@ async fn a_commit_is_seen_at_once_however_the_premise_is_checked() {
     let rows = "SELECT receipt, number, region FROM line JOIN store USING (store)";
     let staged = Tuning { always_staged: true, ..Tuning::default() };
     let mut askers = Vec::new();
-    for tuning in [Tuning::default(), delegating(), staged] {
+    for tuning in [Tuning::default(), through_aggregators(), staged] {
         // Each has an engine to itself, so that none learns of the change from another.
         let (counting, listing) = (system.engine.tuned(tuning.clone()), system.engine.tuned(tuning));
         warm(&system, &counting, LABELLED).await;
@@ -65,7 +65,7 @@ async fn a_query_of_one_slice_hears_from_the_others() {
 }
 
 #[tokio::test]
-async fn an_old_snapshot_does_not_see_newer_kept_rows() {
+async fn an_old_snapshot_does_not_see_newer_cached_rows() {
     let system = shop().await;
     let (plan, old_view, _holder) = system.prepare(LABELLED).await;
     add_store(&system, 21).await;
@@ -77,7 +77,7 @@ async fn an_old_snapshot_does_not_see_newer_kept_rows() {
 }
 
 #[tokio::test]
-async fn the_other_copy_confirms_for_a_dead_worker() {
+async fn the_other_copy_validates_for_a_dead_worker() {
     // Only a patient system is sure to have kept the rows, and only the other hedges.
     for patient in [true, false] {
         let mut system = if patient { System::patient(4, 4).await } else { System::start(4, 4).await };
@@ -99,7 +99,7 @@ async fn the_other_copy_confirms_for_a_dead_worker() {
 #[tokio::test]
 async fn a_wide_system_answers_for_a_small_table_without_its_workers_and_sees_each_commit() {
     let system = shop().await;
-    let engine = system.engine.tuned(delegating());
+    let engine = system.engine.tuned(through_aggregators());
     let some = "SELECT count(*), max(store) FROM store WHERE store > 3 AND region <> ''";
     warm(&system, &engine, "SELECT region FROM store").await;
     let before = system.expected(some).await;

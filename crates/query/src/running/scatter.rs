@@ -21,39 +21,39 @@ use tokio::time::{Instant, sleep};
 use understudy_placement::{MAX_CLUSTER_SIZE, Roles, SliceId, WorkerId};
 use understudy_transaction::ReadView;
 
-use super::Setbacks;
-use super::routing::Share;
+use super::RetryState;
+use super::routing::Assignment;
 use super::spool::Spool;
 use crate::failure::Failure;
-use crate::lanes::Lane;
 use crate::operators::Batches;
-use crate::transport::{FragmentId, Line, Parcel, Request, Task};
+use crate::pools::PriorityPool;
+use crate::transport::{CachedBroadcast, Caller, FragmentId, Request, Task};
 
 /// How long a task is left alone before its worker is asked whether it is there, and then has to say so.
-const FIRST_PATIENCE: Duration = Duration::from_millis(8);
-const PATIENCE_PER_TASK: Duration = Duration::from_micros(100);
-const LAST_PATIENCE: Duration = Duration::from_millis(250);
+const MIN_HEDGE_DELAY: Duration = Duration::from_millis(8);
+const HEDGE_DELAY_PER_TASK: Duration = Duration::from_micros(100);
+const MAX_HEDGE_DELAY: Duration = Duration::from_millis(250);
 
 /// A task is a straggler when it has taken this many times as long as most of the others did.
 const STRAGGLING: u32 = 8;
 
 /// Each task sent earns a part of a hedge, so that when everything is late hedging adds little to the load.
 const TASKS_PER_HEDGE: usize = 20;
-const MOST_HEDGES_SAVED: usize = 100;
+const MAX_HEDGES_SAVED: usize = 100;
 
-pub(crate) struct Hedges {
+pub(crate) struct HedgeBudget {
     earned: AtomicUsize,
 }
 
-impl Default for Hedges {
-    fn default() -> Hedges {
-        Hedges { earned: AtomicUsize::new(MOST_HEDGES_SAVED * TASKS_PER_HEDGE) }
+impl Default for HedgeBudget {
+    fn default() -> HedgeBudget {
+        HedgeBudget { earned: AtomicUsize::new(MAX_HEDGES_SAVED * TASKS_PER_HEDGE) }
     }
 }
 
-impl Hedges {
+impl HedgeBudget {
     fn earn(&self, tasks: usize) {
-        let add = |earned: usize| (earned + tasks).min(MOST_HEDGES_SAVED * TASKS_PER_HEDGE);
+        let add = |earned: usize| (earned + tasks).min(MAX_HEDGES_SAVED * TASKS_PER_HEDGE);
         self.earned.update(Ordering::Relaxed, Ordering::Relaxed, add);
     }
 
@@ -73,7 +73,7 @@ pub(crate) struct Job {
     /// The slice whose task leads.
     pub leader: SliceId,
     pub page_bytes: usize,
-    pub lane: Lane,
+    pub pool: PriorityPool,
     /// How many there are in all. The more, the longer the slowest usually takes.
     pub tasks: usize,
     /// False if the tasks write, or exchange rows.
@@ -82,25 +82,25 @@ pub(crate) struct Job {
     #[serde(skip)]
     pub holds_rows: bool,
     /// Whether each task confirms premises before its first page.
-    pub confirms: bool,
+    pub validates_cache: bool,
     /// Those that the plan names. A delegate has been sent its own.
     #[serde(skip)]
-    pub parcels: Vec<Arc<Parcel>>,
+    pub broadcasts: Vec<Arc<CachedBroadcast>>,
 }
 
 /// A first request: to a worker, for some slices.
-pub(super) struct Errand {
-    pub share: Share,
+pub(super) struct TaskRequest {
+    pub assignment: Assignment,
     /// A plan that has other workers read the slices. Without one the worker reads them itself.
-    pub delegation: Option<Bytes>,
+    pub aggregator_plan: Option<Bytes>,
 }
 
-pub(super) struct Fan {
-    line: Line,
+pub(super) struct Scatter {
+    caller: Caller,
     job: Job,
     /// A delegate is told the copies of its slices. A gateway follows the map.
     given: Option<BTreeMap<SliceId, Roles>>,
-    errands: usize,
+    requests: usize,
     answered: AtomicUsize,
     started: Instant,
     /// How long three quarters of the errands took to answer, once they have.
@@ -109,82 +109,91 @@ pub(super) struct Fan {
 
 type Opening<'f> = BoxFuture<'f, Result<Vec<Batches>, Failure>>;
 
-impl Fan {
+impl Scatter {
     /// Streams that between them cover each of the errands' slices once, each as its first page arrives.
-    pub fn out(
-        line: Line,
+    pub fn start(
+        caller: Caller,
         job: Job,
         given: Option<BTreeMap<SliceId, Roles>>,
-        errands: Vec<Errand>,
-        setbacks: &Setbacks,
+        requests: Vec<TaskRequest>,
+        retry_state: &RetryState,
     ) -> BoxStream<'static, Result<Batches>> {
-        line.node.hedges.earn(errands.len());
+        caller.node.hedge_budget.earn(requests.len());
         let (answered, started, usual) = (AtomicUsize::new(0), Instant::now(), OnceLock::new());
-        let fan = Arc::new(Fan { line, job, given, errands: errands.len(), answered, started, usual });
-        let secure = |errand| fan.clone().secure(errand, setbacks.clone());
-        let answers: FuturesUnordered<_> = errands.into_iter().map(secure).collect();
+        let scatter =
+            Arc::new(Scatter { caller, job, given, requests: requests.len(), answered, started, usual });
+        let run_with_failover = |request| scatter.clone().run_with_failover(request, retry_state.clone());
+        let answers: FuturesUnordered<_> = requests.into_iter().map(run_with_failover).collect();
         let streams = |streams: Vec<Batches>| futures::stream::iter(streams).map(Ok);
         answers
-            .inspect(move |_| fan.note_answer())
+            .inspect(move |_| scatter.note_answer())
             .map_ok(streams)
             .err_into::<datafusion::common::DataFusionError>()
             .try_flatten()
             .boxed()
     }
 
-    fn secure(self: Arc<Self>, errand: Errand, mut setbacks: Setbacks) -> Opening<'static> {
+    fn run_with_failover(
+        self: Arc<Self>,
+        request: TaskRequest,
+        mut retry_state: RetryState,
+    ) -> Opening<'static> {
         async move {
-            let (node, worker) = (&self.line.node, errand.share.0);
-            let slices: Vec<_> = errand.share.1.iter().map(|&(slice, _)| slice).collect();
-            let mut original = self.open(vec![errand]);
+            let (node, worker) = (&self.caller.node, request.assignment.0);
+            let slices: Vec<_> = request.assignment.1.iter().map(|&(slice, _)| slice).collect();
+            let mut original = self.open(vec![request]);
             if !self.job.repeatable {
                 return original.await;
             }
             let outcome = tokio::select! {
                 biased;
                 outcome = &mut original => outcome,
-                elsewhere = self.hedge_when_due(worker, &slices, &setbacks), if !node.settings.patient => {
+                elsewhere = self.hedge_when_due(worker, &slices, &retry_state), if !node.settings.patient => {
                     select_ok([original, self.open(elsewhere)]).await.map(|(streams, _)| streams)
                 }
             };
             let Err(failure) = outcome else { return outcome };
-            if self.given.is_some() && setbacks.has_any() {
+            if self.given.is_some() && retry_state.has_failures() {
                 // Only the gateway can learn of new copies, and so only it should wait for them.
                 return Err(failure);
             }
-            setbacks.recover(failure, node, &slices).await?;
-            let errands = self.errands_for(&slices, &setbacks).into_iter();
-            let streams = try_join_all(errands.map(|errand| self.clone().secure(errand, setbacks.clone())));
+            retry_state.recover(failure, node, &slices).await?;
+            let requests = self.requests_for(&slices, &retry_state).into_iter();
+            let streams = try_join_all(
+                requests.map(|request| self.clone().run_with_failover(request, retry_state.clone())),
+            );
             Ok(streams.await?.into_iter().flatten().collect())
         }
         .boxed()
     }
 
-    fn errands_for(&self, slices: &[SliceId], setbacks: &Setbacks) -> Vec<Errand> {
-        let map = self.line.node.council.map();
+    fn requests_for(&self, slices: &[SliceId], retry_state: &RetryState) -> Vec<TaskRequest> {
+        let map = self.caller.node.council.map();
         let roles = |&slice| (slice, self.given.as_ref().map_or(map.roles(slice), |given| &given[&slice]));
-        let shares = setbacks.choose_copies(&self.line.node, slices.iter().map(roles));
-        shares.into_iter().map(|share| Errand { share, delegation: None }).collect()
+        let assignments = retry_state.choose_copies(&self.caller.node, slices.iter().map(roles));
+        assignments.into_iter().map(|assignment| TaskRequest { assignment, aggregator_plan: None }).collect()
     }
 
-    fn open(&self, errands: Vec<Errand>) -> Opening<'_> {
-        let Job { fragment, ref view, leader, page_bytes, lane, .. } = self.job;
-        let open = |Errand { share: (worker, slices), delegation }| {
+    fn open(&self, requests: Vec<TaskRequest>) -> Opening<'_> {
+        let Job { fragment, ref view, leader, page_bytes, pool, .. } = self.job;
+        let open = |TaskRequest { assignment: (worker, slices), aggregator_plan }| {
             let (slices, plan) =
-                delegation.map_or_else(|| (slices, self.job.plan.clone()), |plan| (Vec::new(), plan));
+                aggregator_plan.map_or_else(|| (slices, self.job.plan.clone()), |plan| (Vec::new(), plan));
             let leads = slices.iter().any(|&(slice, _)| slice == leader);
-            let task = Task { fragment, view: view.clone(), slices, leads, lane };
+            let task = Task { fragment, view: view.clone(), slices, leads, pool };
             async move {
-                let (node, parcels) = (&self.line.node, &self.job.parcels);
+                let (node, broadcasts) = (&self.caller.node, &self.job.broadcasts);
                 let run = |ticket| {
-                    let parcels = parcels.iter().map(|parcel| parcel.name).collect();
-                    Request::Run { ticket, task: task.clone(), plan: plan.clone(), parcels, page_bytes }
+                    let broadcasts = broadcasts.iter().map(|broadcast| broadcast.name).collect();
+                    Request::Run { ticket, task: task.clone(), plan: plan.clone(), broadcasts, page_bytes }
                 };
                 // Each worker's message is a copy of the plan.
                 understudy_dialect::reserve(2 * plan.len()).map_err(Failure::Sql)?;
                 let batches = loop {
-                    match self.line.open(worker, &run).await {
-                        Err(Failure::Lacking) => node.parcels.hand_over(&node.peers, worker, parcels).await?,
+                    match self.caller.open(worker, &run).await {
+                        Err(Failure::BroadcastMissing) => {
+                            node.broadcast_cache.send_missing(&node.peers, worker, broadcasts).await?
+                        }
                         outcome => break outcome?.into_batches(),
                     }
                 };
@@ -194,37 +203,45 @@ impl Fan {
                 }
             }
         };
-        try_join_all(errands.into_iter().map(open)).boxed()
+        try_join_all(requests.into_iter().map(open)).boxed()
     }
 
     /// Ends when `worker` is late and the slices have other copies, with errands to those. A worker that answers
     /// probes is late only if it straggles: otherwise the task is just long, and would be as long anywhere.
-    async fn hedge_when_due(&self, worker: WorkerId, slices: &[SliceId], setbacks: &Setbacks) -> Vec<Errand> {
-        let node = &self.line.node;
-        let mut patience = (FIRST_PATIENCE + PATIENCE_PER_TASK * self.job.tasks as u32).min(LAST_PATIENCE);
+    async fn hedge_when_due(
+        &self,
+        worker: WorkerId,
+        slices: &[SliceId],
+        retry_state: &RetryState,
+    ) -> Vec<TaskRequest> {
+        let node = &self.caller.node;
+        let mut max_wait =
+            (MIN_HEDGE_DELAY + HEDGE_DELAY_PER_TASK * self.job.tasks as u32).min(MAX_HEDGE_DELAY);
         loop {
-            sleep(patience).await;
-            if self.is_straggling() || !node.peers.answers_within(worker, patience).await {
-                let mut avoiding = setbacks.clone();
+            sleep(max_wait).await;
+            if self.is_straggling() || !node.peers.answers_within(worker, max_wait).await {
+                let mut avoiding = retry_state.clone();
                 avoiding.avoid(worker);
-                let elsewhere = self.errands_for(slices, &avoiding);
-                if elsewhere.iter().all(|errand| errand.share.0 != worker)
-                    && node.hedges.spend(elsewhere.len())
+                let elsewhere = self.requests_for(slices, &avoiding);
+                if elsewhere.iter().all(|request| request.assignment.0 != worker)
+                    && node.hedge_budget.spend(elsewhere.len())
                 {
                     return elsewhere;
                 }
             }
-            patience = (patience * 2).min(LAST_PATIENCE.max(patience));
+            max_wait = (max_wait * 2).min(MAX_HEDGE_DELAY.max(max_wait));
         }
     }
 
     fn note_answer(&self) {
-        if (self.answered.fetch_add(1, Ordering::Relaxed) + 1) * 4 >= self.errands * 3 {
+        if (self.answered.fetch_add(1, Ordering::Relaxed) + 1) * 4 >= self.requests * 3 {
             self.usual.get_or_init(|| self.started.elapsed());
         }
     }
 
     fn is_straggling(&self) -> bool {
-        self.usual.get().is_some_and(|&usual| self.started.elapsed() > usual.max(FIRST_PATIENCE) * STRAGGLING)
+        self.usual
+            .get()
+            .is_some_and(|&usual| self.started.elapsed() > usual.max(MIN_HEDGE_DELAY) * STRAGGLING)
     }
 }

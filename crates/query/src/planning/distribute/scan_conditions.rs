@@ -14,22 +14,22 @@ use datafusion::physical_plan::projection::ProjectionExec;
 use understudy_rows::{ColumnType, Condition, Test, Value, value_at};
 
 use super::Distributor;
-use crate::operators::{Barrier, Exchange, NoteKeys, Operation, Plan, Scan, Sift, with_inputs};
-use crate::planning::conditions::narrow;
+use crate::operators::{Barrier, CollectKeys, Exchange, Operation, Plan, RuntimeFilter, Scan, with_inputs};
+use crate::planning::conditions::add_condition;
 use crate::planning::lineage::{Join, origin};
 
 /// Longer lists cost storage more to test than they save the join, unless it can search for the values.
-const MOST_LISTED: usize = 32;
-const MOST_SEARCHED: usize = 1024;
-const MOST_SORTED: usize = 4 * MOST_SEARCHED;
+const MAX_LISTED: usize = 32;
+const MAX_SEARCHED: usize = 1024;
+const MAX_SORTED: usize = 4 * MAX_SEARCHED;
 
 /// Testing every row, and copying those that pass, costs more than a wider range would save the join.
-const MOST_PASSING_A_RANGE: f64 = 0.5;
-const MOST_PASSING_A_LIST: f64 = 0.99;
+const MAX_PASSING_A_RANGE: f64 = 0.5;
+const MAX_PASSING_A_LIST: f64 = 0.99;
 
 impl Distributor<'_> {
     /// `plan` without some of the rows that match none of `rows`, which are the join's side `known`.
-    pub(super) fn narrow_to_matches(
+    pub(super) fn add_key_conditions(
         &self,
         plan: &Plan,
         join: &Join,
@@ -61,8 +61,8 @@ impl Distributor<'_> {
             || plan.is::<CooperativeExec>()
             || Barrier::of(plan).is_some()
             || plan.is::<AggregateExec>()
-            || Sift::of(plan).is_some()
-            || NoteKeys::of(plan).is_some()
+            || RuntimeFilter::of(plan).is_some()
+            || CollectKeys::of(plan).is_some()
             || Join::of(plan).is_some_and(|join| join.kind == JoinType::Inner);
         let Some((input, column)) = origin(plan, column).filter(|_| passes) else { return Ok(plan.clone()) };
         let mut inputs: Vec<_> = plan.children().into_iter().cloned().collect();
@@ -74,13 +74,13 @@ impl Distributor<'_> {
         let condition = condition_for(scan, column, keys)?;
         let is_list = matches!(condition.test, Test::OneOf(_));
         let mut scan = scan.clone();
-        narrow(&mut scan.filter, condition);
+        add_condition(&mut scan.filter, condition);
         // A fragment that visits no slice would have no task to run the rest of it.
         let visits_any = !self.attempt.layout().slices_for_filter(&scan.table, &scan.filter).is_empty();
-        let narrowed = scan.plan(plan.schema(), Vec::new());
-        let passing = self.estimator.of(&narrowed).rows / self.estimator.of(plan).rows;
-        let most = if is_list { MOST_PASSING_A_LIST } else { MOST_PASSING_A_RANGE };
-        (visits_any && (passing <= most || (is_list && !self.is_large(plan)))).then_some(narrowed)
+        let restricted = scan.plan(plan.schema(), Vec::new());
+        let passing = self.estimator.of(&restricted).rows / self.estimator.of(plan).rows;
+        let most = if is_list { MAX_PASSING_A_LIST } else { MAX_PASSING_A_RANGE };
+        (visits_any && (passing <= most || (is_list && !self.is_large(plan)))).then_some(restricted)
     }
 }
 
@@ -91,7 +91,7 @@ fn condition_for(scan: &Scan, column: usize, keys: &ArrayRef) -> Option<Conditio
     if !same_type || stored.column_type == ColumnType::Interval {
         return None;
     }
-    if keys.len() > MOST_SORTED && !keys.data_type().is_floating() {
+    if keys.len() > MAX_SORTED && !keys.data_type().is_floating() {
         let end = |extreme: &mut dyn Accumulator| {
             extreme.update_batch(std::slice::from_ref(keys)).ok()?;
             let value = value_at(&extreme.evaluate().ok()?.to_array().ok()?, 0).ok()?;
@@ -112,7 +112,7 @@ fn condition_for(scan: &Scan, column: usize, keys: &ArrayRef) -> Option<Conditio
         }
         _ => false,
     };
-    let most = if searchable && !is_dense { MOST_SEARCHED } else { MOST_LISTED };
+    let most = if searchable && !is_dense { MAX_SEARCHED } else { MAX_LISTED };
     let test = match &values[..] {
         [least, .., greatest] if values.len() > most => {
             Test::Between(Bound::Included(least.clone()), Bound::Included(greatest.clone()))

@@ -14,28 +14,28 @@ use datafusion::physical_plan::joins::HashJoinExec;
 use datafusion::physical_plan::projection::ProjectionExec;
 
 use super::Distributor;
-use super::aggregates::MOST_CACHED_GROUPS;
+use super::aggregates::MAX_CACHED_GROUPS;
+use super::gateway_broadcasts::Fetched;
 use super::placement::Placed;
-use super::relays::Fetched;
 use crate::operators::{
-    Barrier, Concat, Exchange, KeySet, Keys, NoteKeys, Operation, Plan, Relayed, Scan, Sieve, Sift, nodes_of,
-    with_inputs,
+    Barrier, CollectKeys, Concat, Exchange, GatewayBroadcast, KeyFilter, KeySet, Keys, Operation, Plan,
+    RuntimeFilter, Scan, nodes_of, with_inputs,
 };
 use crate::planning::join_order;
-use crate::planning::lineage::{Join, column_of, is_steady, origin};
+use crate::planning::lineage::{Join, column_of, is_deterministic, origin};
 
-const MOST_SPARE_KEYS: f64 = 1.5;
+const MAX_SPARE_KEYS: f64 = 1.5;
 
 /// What became of a join once the keys of its left side were known.
-pub(super) enum Surveyed {
+pub(super) enum Prefetched {
     /// It only asked which rows match, so this takes its place.
-    Answered(Plan),
+    JoinEliminated(Plan),
     /// The join over a sifted right side, and the left side's rows if all of them were fetched.
-    Sifted(Plan, Option<Fetched>),
+    Filtered(Plan, Option<Fetched>),
 }
 
 /// A pair of a join's key columns.
-struct Wanted {
+struct CandidateKey {
     ours: usize,
     theirs: usize,
     /// About what share of the right side's rows have a key of the left.
@@ -45,7 +45,7 @@ struct Wanted {
 }
 
 /// The columns of the left and the right side by which rows of the right can be dropped early.
-fn sifting_keys(node: &Plan, join: &Join) -> Vec<(usize, usize)> {
+fn filter_keys(node: &Plan, join: &Join) -> Vec<(usize, usize)> {
     if !nulls_differ(node) || !join.drops_unmatched(1) {
         return Vec::new();
     }
@@ -69,13 +69,13 @@ fn equated(join: &Join, side: usize) -> impl Iterator<Item = (usize, usize)> + u
 
 impl Distributor<'_> {
     /// Finds the keys of `left`, the join's left side as placed, if that promises to save more than it costs.
-    pub(super) async fn survey(
+    pub(super) async fn prefetch_keys(
         &self,
         node: &Plan,
         join: &Join<'_>,
         left: &Placed,
-    ) -> Result<Option<Surveyed>> {
-        let wanted = self.wanted_keys(node, join, left);
+    ) -> Result<Option<Prefetched>> {
+        let wanted = self.candidate_keys(node, join, left);
         let Some(best) = wanted
             .first()
             .filter(|best| best.share <= self.attempt.tuning().passing && self.attempt.executes())
@@ -87,8 +87,8 @@ impl Distributor<'_> {
             is_repeatable(plan) && self.rows_scanned(plan) <= best.scanned * self.attempt.tuning().read_twice
         };
         if is_cheap(small) && self.estimator.of(small).bytes(&small.schema()) <= self.inline_bytes() {
-            let Some(fetched) = self.relay(left, false).await? else { return Ok(None) };
-            return self.sift_by_rows(node, join, &wanted, fetched).map(Some);
+            let Some(fetched) = self.broadcast_from_gateway(left, false).await? else { return Ok(None) };
+            return self.filter_by_rows(node, join, &wanted, fetched).map(Some);
         }
         let (source, column) = self.source_of_keys(small, best.ours);
         let only_key = |plan: &Plan| -> Result<Plan> {
@@ -106,17 +106,17 @@ impl Distributor<'_> {
             return Ok(None);
         }
         placed.plan = only_key(&placed.plan)?;
-        let Some(fetched) = self.relay(&placed, false).await? else { return Ok(None) };
-        let sieve = self.sieve(&fetched, 0, large, best.theirs);
-        if sieve.share > self.attempt.tuning().passing {
+        let Some(fetched) = self.broadcast_from_gateway(&placed, false).await? else { return Ok(None) };
+        let key_filter = self.key_filter(&fetched, 0, large, best.theirs);
+        if key_filter.share > self.attempt.tuning().passing {
             return Ok(None);
         }
-        let right = join_order::rewrite(&self.push(large, sieve)?, self.estimator)?;
-        Ok(Some(Surveyed::Sifted(with_inputs(node, vec![small.clone(), right])?, None)))
+        let right = join_order::rewrite(&self.push(large, key_filter)?, self.estimator)?;
+        Ok(Some(Prefetched::Filtered(with_inputs(node, vec![small.clone(), right])?, None)))
     }
 
     /// The keys that would sift a scan before the join's tasks could, the most selective first.
-    fn wanted_keys(&self, node: &Plan, join: &Join, left: &Placed) -> Vec<Wanted> {
+    fn candidate_keys(&self, node: &Plan, join: &Join, left: &Placed) -> Vec<CandidateKey> {
         let is_one_table = nodes_of(join.sides[1]).filter_map(Scan::of).count() == 1;
         let wanted = |(ours, theirs): (usize, usize)| {
             let meets_left = |(scan, column): &(Plan, usize)| {
@@ -127,50 +127,57 @@ impl Distributor<'_> {
             let scanned = scans.map(|(scan, _)| self.estimator.of(&scan).rows).reduce(f64::max)?;
             let share = self.count_of(join.sides[0], ours)
                 / self.estimator.of(join.sides[1]).domains[theirs].distinct;
-            Some(Wanted { ours, theirs, share, scanned })
+            Some(CandidateKey { ours, theirs, share, scanned })
         };
-        let mut wanted: Vec<_> = sifting_keys(node, join).into_iter().filter_map(wanted).collect();
+        let mut wanted: Vec<_> = filter_keys(node, join).into_iter().filter_map(wanted).collect();
         wanted.sort_by(|one, other| one.share.total_cmp(&other.share));
         wanted
     }
 
     /// For a left side of which the gateway now has every row.
-    fn sift_by_rows(
+    fn filter_by_rows(
         &self,
         node: &Plan,
         join: &Join,
-        wanted: &[Wanted],
+        wanted: &[CandidateKey],
         fetched: Fetched,
-    ) -> Result<Surveyed> {
-        let (relayed, rows) = &fetched;
-        self.estimator.observe(join.sides[0], relayed.rows);
-        let mut right = self.narrow_to_matches(join.sides[1], join, 0, rows)?;
+    ) -> Result<Prefetched> {
+        let (broadcast_input, rows) = &fetched;
+        self.estimator.observe(join.sides[0], broadcast_input.rows);
+        let mut right = self.add_key_conditions(join.sides[1], join, 0, rows)?;
         for key in wanted {
-            let mut sieve = self.sieve(&fetched, key.ours, &right, key.theirs);
-            let count = if let Keys::Given(set) = &sieve.keys { set.exact_count() } else { None };
-            if count.is_some_and(|count| only_asks(node, join, count == rows.num_rows())) {
-                let right = join_order::rewrite(&self.push(&right, sieve)?, self.estimator)?;
-                return columns_of_right(node, right).map(Surveyed::Answered);
-            } else if sieve.share <= self.attempt.tuning().passing {
-                sieve.source = None;
-                right = self.push(&right, sieve)?;
+            let mut key_filter = self.key_filter(&fetched, key.ours, &right, key.theirs);
+            let count = if let Keys::Given(set) = &key_filter.keys { set.exact_count() } else { None };
+            if count.is_some_and(|count| only_tests_existence(node, join, count == rows.num_rows())) {
+                let right = join_order::rewrite(&self.push(&right, key_filter)?, self.estimator)?;
+                return columns_of_right(node, right).map(Prefetched::JoinEliminated);
+            } else if key_filter.share <= self.attempt.tuning().passing {
+                key_filter.source = None;
+                right = self.push(&right, key_filter)?;
             }
         }
         let sides = vec![join.sides[0].clone(), join_order::rewrite(&right, self.estimator)?];
-        Ok(Surveyed::Sifted(with_inputs(node, sides)?, Some(fetched)))
+        Ok(Prefetched::Filtered(with_inputs(node, sides)?, Some(fetched)))
     }
 
-    fn sieve(&self, (relayed, rows): &Fetched, ours: usize, sifted: &Plan, column: usize) -> Sieve {
+    fn key_filter(
+        &self,
+        (broadcast_input, rows): &Fetched,
+        ours: usize,
+        filtered: &Plan,
+        column: usize,
+    ) -> KeyFilter {
         let set = KeySet::of(std::slice::from_ref(rows.column(ours)));
         let count = set.exact_count().unwrap_or(rows.num_rows()) as f64;
-        let share = (count / self.estimator.of(sifted).domains[column].distinct).min(1.0);
-        let source = Relayed::of(&relayed.plan).and_then(|relayed| relayed.source.clone());
-        Sieve { column, keys: Keys::Given(set), share, source }
+        let share = (count / self.estimator.of(filtered).domains[column].distinct).min(1.0);
+        let source = GatewayBroadcast::of(&broadcast_input.plan)
+            .and_then(|broadcast_input| broadcast_input.source.clone());
+        KeyFilter { column, keys: Keys::Given(set), share, source }
     }
 
     /// The part of `plan` with the least to read that has all of a column's values, and not many more.
     fn source_of_keys(&self, plan: &Plan, column: usize) -> (Plan, usize) {
-        let most = self.count_of(plan, column) * MOST_SPARE_KEYS;
+        let most = self.count_of(plan, column) * MAX_SPARE_KEYS;
         let (mut best, mut unvisited) = ((plan.clone(), column), vec![(plan.clone(), column)]);
         while let Some((node, column)) = unvisited.pop() {
             let fits = KeySet::can_hold(node.schema().field(column).data_type());
@@ -202,18 +209,20 @@ impl Distributor<'_> {
     }
 
     /// Has each task of a join sift its own scans by the keys that it has just hashed.
-    pub(super) fn sift_within_tasks(&self, node: &Plan, join: &Join, sides: &mut [Placed; 2]) -> Result<()> {
-        let mut notes = Vec::new();
-        for (ours, theirs) in sifting_keys(node, join) {
+    pub(super) fn add_local_filters(&self, node: &Plan, join: &Join, sides: &mut [Placed; 2]) -> Result<()> {
+        let mut collected_keys = Vec::new();
+        for (ours, theirs) in filter_keys(node, join) {
             if !self.large_scans(&sides[1].plan, theirs).is_empty() {
                 let id = self.attempt.next_fragment();
-                let sieve = Sieve { column: theirs, keys: Keys::Noted(id), share: 1.0, source: None };
-                sides[1].plan = self.push(&sides[1].plan, sieve)?;
-                notes.push((id, ours));
+                let key_filter =
+                    KeyFilter { column: theirs, keys: Keys::Collected(id), share: 1.0, source: None };
+                sides[1].plan = self.push(&sides[1].plan, key_filter)?;
+                collected_keys.push((id, ours));
             }
         }
-        if !notes.is_empty() {
-            sides[0].plan = NoteKeys(notes).in_place_of(&sides[0].plan, vec![sides[0].plan.clone()]);
+        if !collected_keys.is_empty() {
+            sides[0].plan =
+                CollectKeys(collected_keys).in_place_of(&sides[0].plan, vec![sides[0].plan.clone()]);
         }
         Ok(())
     }
@@ -238,14 +247,14 @@ impl Distributor<'_> {
         let is_cached = |aggregate: &AggregateExec| {
             let groups = aggregate.group_expr().input_exprs();
             self.attempt.may_reuse()
-                && self.estimator.of(aggregate.input()).combinations(&groups) <= MOST_CACHED_GROUPS
+                && self.estimator.of(aggregate.input()).combinations(&groups) <= MAX_CACHED_GROUPS
         };
         let passes = plan.is::<ProjectionExec>()
             || plan.is::<FilterExec>()
             || plan.is::<CooperativeExec>()
             || Barrier::of(plan).is_some()
-            || Sift::of(plan).is_some()
-            || NoteKeys::of(plan).is_some()
+            || RuntimeFilter::of(plan).is_some()
+            || CollectKeys::of(plan).is_some()
             || plan.downcast_ref::<AggregateExec>().is_some_and(|aggregate| !is_cached(aggregate));
         Vec::from_iter(passes.then_some((input, below)))
     }
@@ -255,8 +264,9 @@ impl Distributor<'_> {
         if Scan::of(plan).is_some() {
             return Vec::from_iter(self.is_large(plan).then(|| (plan.clone(), column)));
         }
-        let is_given = |sieve: &Sieve| sieve.column == column && matches!(sieve.keys, Keys::Given(_));
-        if Sift::of(plan).is_some_and(|sift| sift.0.iter().any(is_given)) {
+        let is_given =
+            |key_filter: &KeyFilter| key_filter.column == column && matches!(key_filter.keys, Keys::Given(_));
+        if RuntimeFilter::of(plan).is_some_and(|runtime_filter| runtime_filter.0.iter().any(is_given)) {
             return Vec::new();
         }
         let inputs = plan.children();
@@ -274,23 +284,24 @@ impl Distributor<'_> {
     }
 
     /// `plan` without the rows that fail the sieve, dropped as far down as they can be.
-    fn push(&self, plan: &Plan, mut sieve: Sieve) -> Result<Plan> {
+    fn push(&self, plan: &Plan, mut key_filter: KeyFilter) -> Result<Plan> {
         let mut inputs: Vec<_> = plan.children().into_iter().cloned().collect();
-        let mut branches = self.branches(plan, sieve.column);
+        let mut branches = self.branches(plan, key_filter.column);
         branches
             .retain(|&(input, column)| KeySet::can_hold(inputs[input].schema().field(column).data_type()));
         let is_complete = Concat::of(plan).is_none() || branches.len() == inputs.len();
-        if let Some(Sift(sieves)) = Sift::of(plan) {
-            return Ok(Sift([&sieves[..], &[sieve]].concat()).in_place_of(plan, inputs));
+        if let Some(RuntimeFilter(key_filters)) = RuntimeFilter::of(plan) {
+            return Ok(RuntimeFilter([&key_filters[..], &[key_filter]].concat()).in_place_of(plan, inputs));
         } else if branches.is_empty() || !is_complete {
-            return Ok(Sift(vec![sieve]).in_place_of(plan, vec![plan.clone()]));
+            return Ok(RuntimeFilter(vec![key_filter]).in_place_of(plan, vec![plan.clone()]));
         }
-        let own_side = origin(plan, sieve.column).map(|(input, _)| input);
+        let own_side = origin(plan, key_filter.column).map(|(input, _)| input);
         for (input, column) in branches {
             if own_side.is_none_or(|own| own == input) || !self.large_scans(&inputs[input], column).is_empty()
             {
-                let source = sieve.source.take();
-                inputs[input] = self.push(&inputs[input], Sieve { column, source, ..sieve.clone() })?;
+                let source = key_filter.source.take();
+                inputs[input] =
+                    self.push(&inputs[input], KeyFilter { column, source, ..key_filter.clone() })?;
             }
         }
         with_inputs(plan, inputs)
@@ -301,17 +312,17 @@ impl Distributor<'_> {
 fn is_repeatable(plan: &Plan) -> bool {
     nodes_of(plan).all(|node| {
         let is_plain = Scan::of(node).is_some()
-            || Sift::of(node).is_some()
+            || RuntimeFilter::of(node).is_some()
             || Join::of(node).is_some()
             || Barrier::of(node).is_some()
             || node.is::<ProjectionExec>()
             || node.is::<FilterExec>();
-        is_plain && is_steady(node) && node.fetch().is_none()
+        is_plain && is_deterministic(node) && node.fetch().is_none()
     })
 }
 
 /// Whether the join gives each right row that has a match once, and nothing of the left.
-fn only_asks(node: &Plan, join: &Join, keys_are_unique: bool) -> bool {
+fn only_tests_existence(node: &Plan, join: &Join, keys_are_unique: bool) -> bool {
     let is_of_right = |column| origin(node, column).is_some_and(|(side, _)| side == 1);
     (join.kind == JoinType::RightSemi || (join.kind == JoinType::Inner && keys_are_unique))
         && join.on.len() == 1

@@ -27,18 +27,18 @@ const GRACE: Duration = Duration::from_secs(5);
 /// A probe waits behind a parcel on its connection, so each must get enough of the network to pass quickly.
 const SENT_AT_ONCE: usize = 2;
 
-pub(crate) type ParcelName = u128;
+pub(crate) type BroadcastHash = u128;
 
 #[derive(Debug)]
-pub(crate) struct Parcel {
-    pub name: ParcelName,
+pub(crate) struct CachedBroadcast {
+    pub name: BroadcastHash,
     encoded: Bytes,
     decoded: OnceLock<Vec<RecordBatch>>,
 }
 
-impl Parcel {
-    pub fn new(encoded: Bytes) -> Arc<Parcel> {
-        Arc::new(Parcel { name: xxh3_128(&encoded), encoded, decoded: OnceLock::new() })
+impl CachedBroadcast {
+    pub fn new(encoded: Bytes) -> Arc<CachedBroadcast> {
+        Arc::new(CachedBroadcast { name: xxh3_128(&encoded), encoded, decoded: OnceLock::new() })
     }
 
     pub fn encoded(&self) -> &Bytes {
@@ -58,51 +58,51 @@ impl Parcel {
 }
 
 /// The parcels that one node has received, and its turns to send others.
-pub(crate) struct Parcels {
+pub(crate) struct BroadcastCache {
     budget_bytes: usize,
-    kept: Mutex<HashMap<ParcelName, (Arc<Parcel>, Instant)>>,
+    cached: Mutex<HashMap<BroadcastHash, (Arc<CachedBroadcast>, Instant)>>,
     turns: Semaphore,
 }
 
-impl Parcels {
-    pub fn new(budget_bytes: usize) -> Parcels {
-        Parcels { budget_bytes, kept: Mutex::default(), turns: Semaphore::new(SENT_AT_ONCE) }
+impl BroadcastCache {
+    pub fn new(budget_bytes: usize) -> BroadcastCache {
+        BroadcastCache { budget_bytes, cached: Mutex::default(), turns: Semaphore::new(SENT_AT_ONCE) }
     }
 
-    pub fn get(&self, name: ParcelName) -> Result<Arc<Parcel>, Failure> {
-        let mut kept = self.kept.lock();
-        let (parcel, used) = kept.get_mut(&name).ok_or(Failure::Lacking)?;
+    pub fn get(&self, name: BroadcastHash) -> Result<Arc<CachedBroadcast>, Failure> {
+        let mut cached = self.cached.lock();
+        let (broadcast, used) = cached.get_mut(&name).ok_or(Failure::BroadcastMissing)?;
         *used = Instant::now();
-        Ok(parcel.clone())
+        Ok(broadcast.clone())
     }
 
-    pub fn keep(&self, parcel: Arc<Parcel>) {
-        let mut kept = self.kept.lock();
-        kept.insert(parcel.name, (parcel, Instant::now()));
+    pub fn insert(&self, broadcast: Arc<CachedBroadcast>) {
+        let mut cached = self.cached.lock();
+        cached.insert(broadcast.name, (broadcast, Instant::now()));
         let mut by_use: Vec<_> =
-            kept.iter().map(|(name, (parcel, used))| (*used, *name, parcel.encoded.len())).collect();
+            cached.iter().map(|(name, (broadcast, used))| (*used, *name, broadcast.encoded.len())).collect();
         by_use.sort_unstable();
         let mut bytes: usize = by_use.iter().map(|(_, _, bytes)| bytes).sum();
         for (used, name, size) in by_use {
             if bytes > self.budget_bytes && used.elapsed() > GRACE {
-                kept.remove(&name);
+                cached.remove(&name);
                 bytes -= size;
             }
         }
     }
 
-    pub async fn hand_over(
+    pub async fn send_missing(
         &self,
         peers: &Arc<Peers>,
         worker: WorkerId,
-        parcels: &[Arc<Parcel>],
+        broadcasts: &[Arc<CachedBroadcast>],
     ) -> Result<(), Failure> {
-        for parcel in parcels {
+        for broadcast in broadcasts {
             let _turn = self.turns.acquire().await;
             // Another query may have sent it while this one waited.
-            match peers.call(worker, &Request::HasParcel(parcel.name)).await {
-                Err(Failure::Lacking) => {
-                    peers.call(worker, &Request::KeepParcel(parcel.encoded.clone())).await?
+            match peers.call(worker, &Request::HasBroadcast(broadcast.name)).await {
+                Err(Failure::BroadcastMissing) => {
+                    peers.call(worker, &Request::CacheBroadcast(broadcast.encoded.clone())).await?
                 }
                 answer => answer?,
             };

@@ -10,15 +10,15 @@ use crate::transport::Counts;
 
 const PLANS_REMEMBERED: usize = 4096;
 
-pub(crate) struct Recall(Cache<u128, u64>);
+pub(crate) struct CardinalityFeedback(Cache<u128, u64>);
 
-impl Default for Recall {
-    fn default() -> Recall {
-        Recall(Cache::new(PLANS_REMEMBERED))
+impl Default for CardinalityFeedback {
+    fn default() -> CardinalityFeedback {
+        CardinalityFeedback(Cache::new(PLANS_REMEMBERED))
     }
 }
 
-impl Recall {
+impl CardinalityFeedback {
     /// About how many rows the fragment's tasks will take in this time.
     pub fn rows_of(&self, fragment: &Fragment) -> f64 {
         let last_time = fingerprint_of(fragment).and_then(|fingerprint| self.0.get(&fingerprint));

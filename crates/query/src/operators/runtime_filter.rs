@@ -19,35 +19,35 @@ use serde::{Deserialize, Serialize};
 
 use super::{Batches, KeySet, Operation, Plan, relabel};
 use crate::node::provided;
-use crate::serving::Running;
+use crate::serving::RunningTask;
 use crate::transport::FragmentId;
 
 /// What is left of small batches is joined, since the operators above pay for each.
-const LEAST_BATCH_ROWS: usize = 4096;
+const MIN_BATCH_ROWS: usize = 4096;
 
 /// Noted keys that let most of this many rows pass are not worth testing any more.
 const TRIAL_ROWS: usize = 32 << 10;
-const MOST_PASSING: f64 = 0.6;
+const MAX_PASSING: f64 = 0.6;
 
 /// A task gives up noting keys long before they would matter to its worker's memory.
-const BYTES_FOR_A_NOTED_ROW: usize = 1 << 10;
+const BYTES_PER_COLLECTED_ROW: usize = 1 << 10;
 
 /// Drawn from the same numbers as fragments are.
-pub(crate) type NoteId = FragmentId;
+pub(crate) type KeySetId = FragmentId;
 
 /// The keys that one task has noted.
 #[derive(Clone, Default)]
-pub(crate) struct Notes(Arc<Mutex<HashMap<NoteId, KeySet>>>);
+pub(crate) struct CollectedKeys(Arc<Mutex<HashMap<KeySetId, KeySet>>>);
 
 /// Passes its rows on, and when they end notes the values that some columns had.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct NoteKeys(pub Vec<(NoteId, usize)>);
+pub(crate) struct CollectKeys(pub Vec<(KeySetId, usize)>);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Sift(pub Vec<Sieve>);
+pub(crate) struct RuntimeFilter(pub Vec<KeyFilter>);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub(crate) struct Sieve {
+pub(crate) struct KeyFilter {
     pub column: usize,
     pub keys: Keys,
     /// About what share of the rows will pass.
@@ -61,11 +61,11 @@ pub(crate) struct Sieve {
 pub(crate) enum Keys {
     /// Always tested, so an exact set can stand in for its join.
     Given(KeySet),
-    Noted(NoteId),
+    Collected(KeySetId),
 }
 
-impl Operation for NoteKeys {
-    const NAME: &str = "NoteKeys";
+impl Operation for CollectKeys {
+    const NAME: &str = "CollectKeys";
 
     fn run(
         self: Arc<Self>,
@@ -73,10 +73,10 @@ impl Operation for NoteKeys {
         schema: SchemaRef,
         context: Arc<TaskContext>,
     ) -> Result<Batches> {
-        let (running, mut batches) = (provided::<Running>(&context)?, inputs[0].execute(0, context)?);
-        let mut room = running.line.node.settings.memory_bytes / BYTES_FOR_A_NOTED_ROW;
+        let (running, mut batches) = (provided::<RunningTask>(&context)?, inputs[0].execute(0, context)?);
+        let mut room = running.caller.node.settings.memory_bytes / BYTES_PER_COLLECTED_ROW;
         let mut seen = Some(vec![Vec::new(); self.0.len()]);
-        let noting = futures::stream::poll_fn(move |context| {
+        let collecting = futures::stream::poll_fn(move |context| {
             let next = ready!(batches.poll_next_unpin(context));
             match &next {
                 Some(Ok(batch)) if batch.num_rows() > room => seen = None,
@@ -87,19 +87,19 @@ impl Operation for NoteKeys {
                     }
                 }
                 Some(Err(_)) => seen = None,
-                None => running.notes.0.lock().extend(
+                None => running.collected_keys.0.lock().extend(
                     (seen.take().into_iter().flatten().zip(&self.0))
                         .map(|(arrays, &(id, _))| (id, KeySet::of(&arrays))),
                 ),
             }
             Poll::Ready(next.map(|batch| relabel(batch?, &schema)))
         });
-        Ok(noting.boxed())
+        Ok(collecting.boxed())
     }
 }
 
-impl Operation for Sift {
-    const NAME: &str = "Sift";
+impl Operation for RuntimeFilter {
+    const NAME: &str = "RuntimeFilter";
 
     fn run(
         self: Arc<Self>,
@@ -108,13 +108,13 @@ impl Operation for Sift {
         context: Arc<TaskContext>,
     ) -> Result<Batches> {
         let (running, mut batches) =
-            (provided::<Running>(&context).ok(), inputs[0].execute(0, context)?.fuse());
+            (provided::<RunningTask>(&context).ok(), inputs[0].execute(0, context)?.fuse());
         let (mut tests, mut small, mut small_rows) = (None, Vec::new(), 0);
-        let sifting = futures::stream::poll_fn(move |context| {
-            while small_rows < LEAST_BATCH_ROWS
+        let filtering = futures::stream::poll_fn(move |context| {
+            while small_rows < MIN_BATCH_ROWS
                 && let Some(batch) = ready!(batches.poll_next_unpin(context)).transpose()?
             {
-                let left = sift(batch, tests.get_or_insert_with(|| self.tests(running.as_deref())))?;
+                let left = apply_tests(batch, tests.get_or_insert_with(|| self.tests(running.as_deref())))?;
                 small_rows += left.num_rows();
                 small.extend((left.num_rows() > 0).then_some(left));
             }
@@ -123,7 +123,7 @@ impl Operation for Sift {
             let joined = if small.len() <= 1 { small.pop() } else { Some(concat_batches(&schema, &small)?) };
             Poll::Ready(joined.map(|batch| relabel(batch, &schema)))
         });
-        Ok(sifting.boxed())
+        Ok(filtering.boxed())
     }
 }
 
@@ -142,21 +142,21 @@ impl Test {
     }
 }
 
-impl Sift {
+impl RuntimeFilter {
     /// Keys that have not been noted are done without.
-    fn tests(&self, running: Option<&Running>) -> Vec<Test> {
-        let test = |sieve: &Sieve| {
-            let (keys, is_optional) = match &sieve.keys {
+    fn tests(&self, running: Option<&RunningTask>) -> Vec<Test> {
+        let test = |key_filter: &KeyFilter| {
+            let (keys, is_optional) = match &key_filter.keys {
                 Keys::Given(keys) => (keys.clone(), false),
-                Keys::Noted(id) => (running?.notes.0.lock().get(id)?.clone(), true),
+                Keys::Collected(id) => (running?.collected_keys.0.lock().get(id)?.clone(), true),
             };
-            Some(Test { column: sieve.column, keys, is_optional, tested: 0, passed: 0 })
+            Some(Test { column: key_filter.column, keys, is_optional, tested: 0, passed: 0 })
         };
         self.0.iter().filter_map(test).collect()
     }
 }
 
-fn sift(batch: RecordBatch, tests: &mut Vec<Test>) -> Result<RecordBatch> {
+fn apply_tests(batch: RecordBatch, tests: &mut Vec<Test>) -> Result<RecordBatch> {
     let mut rows: Option<Vec<u32>> = None;
     for test in tests.iter_mut() {
         test.tested += rows.as_ref().map_or(batch.num_rows(), Vec::len);
@@ -164,7 +164,7 @@ fn sift(batch: RecordBatch, tests: &mut Vec<Test>) -> Result<RecordBatch> {
         test.passed += passing.len();
         rows = Some(passing);
     }
-    tests.retain(|test| !test.is_optional || test.tested < TRIAL_ROWS || test.share() <= MOST_PASSING);
+    tests.retain(|test| !test.is_optional || test.tested < TRIAL_ROWS || test.share() <= MAX_PASSING);
     tests.sort_by(|one, other| one.share().total_cmp(&other.share()));
     match rows.filter(|rows| rows.len() < batch.num_rows()) {
         Some(rows) => Ok(take_record_batch(&batch, &UInt32Array::from(rows))?),
@@ -172,19 +172,20 @@ fn sift(batch: RecordBatch, tests: &mut Vec<Test>) -> Result<RecordBatch> {
     }
 }
 
-impl fmt::Display for NoteKeys {
+impl fmt::Display for CollectKeys {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let notes: Vec<_> = self.0.iter().map(|(id, column)| format!("@{column} as keys {id}")).collect();
-        write!(formatter, "Note {}", notes.join(", "))
+        let collected_keys: Vec<_> =
+            self.0.iter().map(|(id, column)| format!("@{column} as keys {id}")).collect();
+        write!(formatter, "Collect {}", collected_keys.join(", "))
     }
 }
 
-impl fmt::Display for Sift {
+impl fmt::Display for RuntimeFilter {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let describe = |Sieve { column, keys, .. }: &Sieve| match keys {
+        let describe = |KeyFilter { column, keys, .. }: &KeyFilter| match keys {
             Keys::Given(_) => format!("@{column} by keys from the gateway"),
-            Keys::Noted(id) => format!("@{column} by keys {id}"),
+            Keys::Collected(id) => format!("@{column} by keys {id}"),
         };
-        write!(formatter, "Sift {}", self.0.iter().map(describe).collect::<Vec<_>>().join(", "))
+        write!(formatter, "Runtime filter on {}", self.0.iter().map(describe).collect::<Vec<_>>().join(", "))
     }
 }

@@ -15,9 +15,9 @@ use super::{Batches, Operation, Plan, Scan, relabel};
 
 /// Its input has every row and column of the table.
 #[derive(Debug)]
-pub(crate) struct Picked(pub Scan);
+pub(crate) struct CachedScan(pub Scan);
 
-impl Picked {
+impl CachedScan {
     fn from(&self, mut rows: RecordBatch) -> Result<RecordBatch> {
         let Scan { table, projection, filter, .. } = &self.0;
         for condition in &filter.conditions {
@@ -30,8 +30,8 @@ impl Picked {
     }
 }
 
-impl Operation for Picked {
-    const NAME: &str = "Picked";
+impl Operation for CachedScan {
+    const NAME: &str = "CachedScan";
 
     fn run(
         self: Arc<Self>,
@@ -43,7 +43,7 @@ impl Operation for Picked {
     }
 }
 
-impl fmt::Display for Picked {
+impl fmt::Display for CachedScan {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(formatter, "{}, at the gateway", self.0)
     }

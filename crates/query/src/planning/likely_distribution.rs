@@ -6,7 +6,7 @@ use super::lineage::{Join, origin};
 use crate::operators::{Operation, Plan, Scan};
 
 /// Empty if that is not known.
-pub(super) fn residence(plan: &Plan) -> Vec<usize> {
+pub(super) fn likely_distribution(plan: &Plan) -> Vec<usize> {
     if let Some(scan) = Scan::of(plan) {
         let column = |position| scan.projection.iter().position(|scanned| scanned == position);
         return scan.table.distribution.iter().map(column).collect::<Option<_>>().unwrap_or_default();
@@ -15,8 +15,11 @@ pub(super) fn residence(plan: &Plan) -> Vec<usize> {
     let Some(input) = plan.children().get(side).copied() else { return Vec::new() };
     let column =
         |below| (0..plan.schema().fields().len()).find(|&column| origin(plan, column) == Some((side, below)));
-    let kept =
-        residence(input).into_iter().map(column).collect::<Option<Vec<_>>>().filter(|kept| !kept.is_empty());
+    let kept = likely_distribution(input)
+        .into_iter()
+        .map(column)
+        .collect::<Option<Vec<_>>>()
+        .filter(|kept| !kept.is_empty());
     let shuffled = || Some((0..plan.downcast_ref::<AggregateExec>()?.group_expr().expr().len()).collect());
     kept.or_else(shuffled).unwrap_or_default()
 }

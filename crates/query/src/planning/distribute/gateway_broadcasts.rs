@@ -1,6 +1,6 @@
 //! Small inputs that the gateway computes while planning, and sends out inside the next fragment's plan.
 //!
-//! One that only filters and projects a table is [kept](crate::running::Kept) for later queries. In a wide system, a
+//! One that only filters and projects a table is [kept](crate::running::TableCache) for later queries. In a wide system, a
 //! query that reads nothing but small tables is answered from kept copies of them, and wakes no worker.
 
 use std::sync::Arc;
@@ -15,20 +15,22 @@ use understudy_rows::Filter;
 
 use super::Distributor;
 use super::placement::{Place, Placed};
-use crate::operators::{Codec, Load, Operation, Picked, Plan, Premise, Relayed, Scan, nodes_of};
+use crate::operators::{
+    CacheDependency, CachedScan, Codec, GatewayBroadcast, Operation, Payload, Plan, Scan, nodes_of,
+};
 use crate::planning::estimate::Estimate;
-use crate::planning::lineage::{is_steady, scanned_row_by_row};
-use crate::running::Relay;
-use crate::transport::{Parcel, compact, encode_batches};
+use crate::planning::lineage::{is_deterministic, scanned_row_by_row};
+use crate::running::BroadcastRows;
+use crate::transport::{CachedBroadcast, compact, encode_batches};
 
 /// The most that a relay is expected to carry to all tasks together.
-const RELAY_TOTAL_BYTES: f64 = (256 << 20) as f64;
+const MAX_TOTAL_INLINE_BYTES: f64 = (256 << 20) as f64;
 
 /// A wide system's workers keep rows that the gateway keeps, so those may be this many times as large as others.
-const PARCEL_ALLOWANCE: f64 = 4.0;
+const CACHED_ALLOWANCE: f64 = 4.0;
 
 /// A relay that turns out this many times as large as any is expected to be is abandoned.
-const RELAY_OVERRUN: f64 = 4.0;
+const MAX_OVERRUN: f64 = 4.0;
 
 /// The gateway alone gets through this many rows in less time than it takes to ask every worker of a wide system.
 const SMALL_TABLE_ROWS: f64 = 50e3;
@@ -42,19 +44,21 @@ impl Distributor<'_> {
         if placed.is_on_workers() {
             return Ok(Some(placed.clone()));
         }
-        Ok(self.relay(placed, true).await?.map(|(relayed, _)| relayed))
+        Ok(self.broadcast_from_gateway(placed, true).await?.map(|(broadcast_input, _)| broadcast_input))
     }
 
     /// False also if its scans name their slices, since they then wake few workers anyway.
     pub(super) fn reads_only_small_tables(&self, plan: &Plan) -> bool {
-        let Some(kept) = self.attempt.kept().filter(|_| self.attempt.is_wide()) else { return false };
+        let Some(table_cache) = self.attempt.table_cache().filter(|_| self.attempt.is_wide()) else {
+            return false;
+        };
         let (layout, scans) = (self.attempt.layout(), || nodes_of(plan).filter_map(Scan::of));
         let is_small = |scan: &Scan| {
             let rows = self.estimator.table_rows(scan.table.id);
             let whole = Estimate { rows, domains: Vec::new() }.bytes(&scan.table.schema());
             rows <= SMALL_TABLE_ROWS
-                && whole < self.attempt.tuning().relay_bytes
-                && kept.is_calm(scan.table.id)
+                && whole < self.attempt.tuning().gateway_broadcast_bytes
+                && table_cache.is_unchanged(scan.table.id)
         };
         let is_everywhere =
             |scan: &Scan| layout.slices_for_filter(&scan.table, &scan.filter).len() == layout.slices().len();
@@ -62,98 +66,116 @@ impl Distributor<'_> {
     }
 
     /// The whole table is kept, so that it serves whatever is asked of it next.
-    pub(super) async fn scan_at_home(&self, node: &Plan, scan: &Scan) -> Result<Option<Placed>> {
-        if !self.stays_home {
+    pub(super) async fn scan_table_cache(&self, node: &Plan, scan: &Scan) -> Result<Option<Placed>> {
+        if !self.scans_table_cache {
             return Ok(None);
         }
         let projection = (0..scan.table.columns.len()).collect();
         let whole = Scan { projection, filter: Filter::default(), ..scan.clone() };
         let placed = self.scan(&whole.clone().plan(scan.table.schema(), Vec::new()), &whole);
-        let picked = |(relayed, _): Fetched| Picked(scan.clone()).plan(node.schema(), vec![relayed.plan]);
-        Ok(self.relay(&placed, false).await?.map(picked).map(Placed::at_gateway))
+        let cached_scan = |(broadcast_input, _): Fetched| {
+            CachedScan(scan.clone()).plan(node.schema(), vec![broadcast_input.plan])
+        };
+        Ok(self.broadcast_from_gateway(&placed, false).await?.map(cached_scan).map(Placed::at_gateway))
     }
 
     /// Whether workers would keep these rows, so that relaying them again sends nothing.
-    pub(super) fn goes_as_parcel(&self, placed: &Placed) -> bool {
+    pub(super) fn is_cached_by_workers(&self, placed: &Placed) -> bool {
         self.attempt.is_wide()
             && scanned_row_by_row(&placed.plan).is_some()
-            && nodes_of(&placed.plan).all(is_steady)
+            && nodes_of(&placed.plan).all(is_deterministic)
     }
 
     /// The most of these rows that may be relayed.
-    pub(super) fn relay_bytes(&self, placed: &Placed) -> f64 {
-        if self.goes_as_parcel(placed) {
-            return self.attempt.tuning().relay_bytes * PARCEL_ALLOWANCE;
+    pub(super) fn gateway_broadcast_bytes(&self, placed: &Placed) -> f64 {
+        if self.is_cached_by_workers(placed) {
+            return self.attempt.tuning().gateway_broadcast_bytes * CACHED_ALLOWANCE;
         }
         self.inline_bytes()
     }
 
     /// The most that may go to every task inside its plan.
     pub(super) fn inline_bytes(&self) -> f64 {
-        self.attempt.tuning().relay_bytes.min(RELAY_TOTAL_BYTES / self.estimator.workers as f64)
+        self.attempt
+            .tuning()
+            .gateway_broadcast_bytes
+            .min(MAX_TOTAL_INLINE_BYTES / self.estimator.workers as f64)
     }
 
     /// The scan on which alone these rows depend, if they are worth keeping.
-    pub(super) fn keepable<'p>(&self, placed: &'p Placed) -> Option<&'p Scan> {
-        let scan = scanned_row_by_row(&placed.plan).filter(|_| nodes_of(&placed.plan).all(is_steady))?;
-        self.attempt.kept().is_some_and(|kept| kept.is_calm(scan.table.id)).then_some(scan)
+    pub(super) fn cacheable_scan<'p>(&self, placed: &'p Placed) -> Option<&'p Scan> {
+        let scan =
+            scanned_row_by_row(&placed.plan).filter(|_| nodes_of(&placed.plan).all(is_deterministic))?;
+        self.attempt
+            .table_cache()
+            .is_some_and(|table_cache| table_cache.is_unchanged(scan.table.id))
+            .then_some(scan)
     }
 
     /// Finds the rows now. Gives up if they are too many, or if they differ with each step of a recursive query.
-    pub(super) async fn relay(&self, placed: &Placed, once: bool) -> Result<Option<Fetched>> {
+    pub(super) async fn broadcast_from_gateway(
+        &self,
+        placed: &Placed,
+        once: bool,
+    ) -> Result<Option<Fetched>> {
         let source = self.gather(placed.clone(), None).plan;
         if nodes_of(&source).any(|node| node.is::<WorkTableExec>()) {
             return Ok(None);
         }
-        let relay = match self.keepable(placed).filter(|_| self.attempt.executes()) {
-            Some(scan) => self.kept_or_computed(scan, placed, &source).await?,
+        let fetched = match self.cacheable_scan(placed).filter(|_| self.attempt.executes()) {
+            Some(scan) => self.cached_or_computed(scan, placed, &source).await?,
             None => self.compute(placed, &source).await?,
         };
-        let Some(relay) = relay else { return Ok(None) };
-        let (schema, rows) = (source.schema(), relay.rows.num_rows() as f64);
-        let is_worth_keeping = relay.parcel.encoded().len() > self.attempt.tuning().least_parcel_bytes;
-        let load = match self.goes_as_parcel(placed) && is_worth_keeping {
-            true => Load::Parcel(relay.parcel.name, Some(relay.parcel.clone())),
-            false => Load::Inline(relay.parcel.encoded().clone()),
+        let Some(fetched) = fetched else { return Ok(None) };
+        let (schema, rows) = (source.schema(), fetched.rows.num_rows() as f64);
+        let is_worth_caching =
+            fetched.broadcast.encoded().len() > self.attempt.tuning().min_cached_broadcast_bytes;
+        let payload = match self.is_cached_by_workers(placed) && is_worth_caching {
+            true => Payload::Cached(fetched.broadcast.name, Some(fetched.broadcast.clone())),
+            false => Payload::Inline(fetched.broadcast.encoded().clone()),
         };
-        let relayed = Relayed { load, once, source: Some(source) };
-        let plan = relayed.plan(schema, Vec::new());
-        Ok(Some((Placed { plan, place: Place::Workers(None), rows }, relay.rows.clone())))
+        let broadcast_input = GatewayBroadcast { payload, once, source: Some(source) };
+        let plan = broadcast_input.plan(schema, Vec::new());
+        Ok(Some((Placed { plan, place: Place::Workers(None), rows }, fetched.rows.clone())))
     }
 
-    async fn kept_or_computed(
+    async fn cached_or_computed(
         &self,
         scan: &Scan,
         placed: &Placed,
         source: &Plan,
-    ) -> Result<Option<Arc<Relay>>> {
+    ) -> Result<Option<Arc<BroadcastRows>>> {
         let fingerprint = Codec::fingerprint(&placed.plan)?;
-        if let Some(relay) = self.attempt.assume_kept(fingerprint) {
-            return Ok(Some(relay));
+        if let Some(fetched) = self.attempt.use_cached(fingerprint) {
+            return Ok(Some(fetched));
         }
-        let relay = self.compute(placed, source).await?;
-        if let Some((kept, relay)) = self.attempt.kept().zip(relay.clone()) {
+        let fetched = self.compute(placed, source).await?;
+        if let Some((table_cache, fetched)) = self.attempt.table_cache().zip(fetched.clone()) {
             let (table, filter) = (scan.table.clone(), scan.filter.clone());
-            kept.keep(fingerprint, relay, Premise { table, filter, since: self.attempt.snapshot() });
+            table_cache.insert(
+                fingerprint,
+                fetched,
+                CacheDependency { table, filter, since: self.attempt.snapshot() },
+            );
         }
-        Ok(relay)
+        Ok(fetched)
     }
 
-    async fn compute(&self, placed: &Placed, source: &Plan) -> Result<Option<Arc<Relay>>> {
+    async fn compute(&self, placed: &Placed, source: &Plan) -> Result<Option<Arc<BroadcastRows>>> {
         let (mut batches, mut bytes) = (Vec::new(), 0);
         // A join keeps what it has seen, and this plan may have to run again.
         let mut computing = self.attempt.execute(&reset_plan_states(source.clone())?).await?;
         while let Some(batch) = computing.try_next().await? {
             let sizes = batch.columns().iter().map(|column| column.to_data().get_slice_memory_size());
             bytes += batch.num_rows() + sizes.sum::<Result<usize, _>>()?;
-            if bytes as f64 > self.relay_bytes(placed) * RELAY_OVERRUN {
+            if bytes as f64 > self.gateway_broadcast_bytes(placed) * MAX_OVERRUN {
                 return Ok(None);
             }
             batches.push(batch);
         }
         let rows = concat_batches(&source.schema(), &batches)?;
-        let rows = compact(&if self.goes_as_parcel(placed) { in_order(rows) } else { rows })?;
-        Ok(Some(Arc::new(Relay { parcel: Parcel::new(encode_batches([&rows])?), rows })))
+        let rows = compact(&if self.is_cached_by_workers(placed) { in_order(rows) } else { rows })?;
+        Ok(Some(Arc::new(BroadcastRows { broadcast: CachedBroadcast::new(encode_batches([&rows])?), rows })))
     }
 }
 

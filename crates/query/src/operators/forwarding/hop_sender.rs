@@ -15,10 +15,10 @@ use understudy_placement::WorkerId;
 use super::ring::Hop;
 use crate::failure::Failure;
 use crate::operators::Batches;
-use crate::transport::{Address, Peers, Postmark, Request, encode_compressed};
+use crate::transport::{Address, Peers, Request, SequenceNumber, encode_compressed};
 
 /// About how much is sent to each peer at once.
-const LETTER_BYTES: usize = 128 << 10;
+const MESSAGE_BYTES: usize = 128 << 10;
 
 /// Every task of the system sends at the same time. With a letter to each peer under way, they fill the network's
 /// queues for so long that heartbeats seem lost.
@@ -27,57 +27,57 @@ const BYTES_IN_FLIGHT: usize = 64 << 10;
 /// What a value counts as, if its width varies.
 const VARYING_BYTES: usize = 64;
 
-pub(super) struct Carrier {
+pub(super) struct HopSender {
     pub network: Arc<Peers>,
     pub hop: Hop,
     pub peers: Vec<(WorkerId, Address)>,
     pub broadcasts: bool,
 }
 
-impl Carrier {
+impl HopSender {
     pub async fn carry(self, mut rows: Batches) -> Result<(), Failure> {
-        let lot_bytes = LETTER_BYTES * if self.broadcasts { 1 } else { self.peers.len() };
-        let (mut lot, mut bytes, mut number) = (Vec::new(), 0, 1);
+        let flush_bytes = MESSAGE_BYTES * if self.broadcasts { 1 } else { self.peers.len() };
+        let (mut pending, mut bytes, mut number) = (Vec::new(), 0, 1);
         while let Some(batch) = rows.try_next().await? {
             let widths = batch
                 .columns()
                 .iter()
                 .map(|column| column.data_type().primitive_width().unwrap_or(VARYING_BYTES));
             bytes += batch.num_rows() * widths.sum::<usize>();
-            lot.push(batch);
-            if bytes >= lot_bytes {
-                self.send(std::mem::take(&mut lot), number, false).await?;
+            pending.push(batch);
+            if bytes >= flush_bytes {
+                self.send(std::mem::take(&mut pending), number, false).await?;
                 (bytes, number) = (0, number + 1);
             }
         }
         drop(rows);
-        self.send(lot, number, true).await
+        self.send(pending, number, true).await
     }
 
-    async fn send(&self, lot: Vec<RecordBatch>, number: u64, last: bool) -> Result<(), Failure> {
-        let letters = self.sort(lot)?.into_iter().enumerate();
-        let letters: Vec<_> = letters.filter(|(_, batches)| last || !batches.is_empty()).collect();
+    async fn send(&self, pending: Vec<RecordBatch>, number: u64, last: bool) -> Result<(), Failure> {
+        let messages = self.sort(pending)?.into_iter().enumerate();
+        let messages: Vec<_> = messages.filter(|(_, batches)| last || !batches.is_empty()).collect();
         // The sender is as far behind its nth peer as that is ahead, so each of a mailbox's senders has another n.
         let post = |(sender, batches): (usize, Bytes)| async move {
-            let ((peer, address), postmark) = (self.peers[sender], Postmark { sender, number, last });
-            self.network.insist(peer, &Request::Post { address, postmark, batches }).await
+            let ((peer, address), sequence) = (self.peers[sender], SequenceNumber { sender, number, last });
+            self.network.call_with_resends(peer, &Request::Post { address, sequence, batches }).await
         };
-        let bytes: usize = letters.iter().map(|(_, batches)| batches.len()).sum();
-        let at_once = (letters.len() * BYTES_IN_FLIGHT / bytes.max(1)).max(1);
-        let mut posted = stream::iter(letters).map(post).buffer_unordered(at_once).boxed();
+        let bytes: usize = messages.iter().map(|(_, batches)| batches.len()).sum();
+        let at_once = (messages.len() * BYTES_IN_FLIGHT / bytes.max(1)).max(1);
+        let mut posted = stream::iter(messages).map(post).buffer_unordered(at_once).boxed();
         while posted.try_next().await?.is_some() {}
         Ok(())
     }
 
     /// Each peer's rows, encoded.
-    fn sort(&self, lot: Vec<RecordBatch>) -> Result<Vec<Bytes>> {
-        let Some(first) = lot.first() else { return Ok(vec![Bytes::new(); self.peers.len()]) };
-        let rows = concat_batches(first.schema_ref(), &lot)?;
+    fn sort(&self, pending: Vec<RecordBatch>) -> Result<Vec<Bytes>> {
+        let Some(first) = pending.first() else { return Ok(vec![Bytes::new(); self.peers.len()]) };
+        let rows = concat_batches(first.schema_ref(), &pending)?;
         let width = rows.num_columns() - 1;
-        let mut shares = vec![(Vec::new(), Vec::new()); self.peers.len()];
+        let mut by_peer = vec![(Vec::new(), Vec::new()); self.peers.len()];
         let mut give = |peer: u32, row: u32, rest: u32| {
-            shares[peer as usize].0.push(row);
-            shares[peer as usize].1.push(rest);
+            by_peer[peer as usize].0.push(row);
+            by_peer[peer as usize].1.push(rest);
         };
         for (row, &to_go) in (0..).zip(rows.column(width).as_primitive::<UInt32Type>().values()) {
             if self.broadcasts {
@@ -97,6 +97,6 @@ impl Carrier {
             columns[width] = Arc::new(UInt32Array::from(rest));
             encode_compressed(&RecordBatch::try_new(schema, columns)?)
         };
-        shares.into_iter().map(encode).collect()
+        by_peer.into_iter().map(encode).collect()
     }
 }

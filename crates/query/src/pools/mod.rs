@@ -13,7 +13,7 @@
 //!
 //! A lane starts its threads when it is first used, so an idle worker has none.
 
-mod solo;
+mod single_threads;
 mod spawned;
 mod turns;
 
@@ -33,7 +33,7 @@ use tokio::sync::mpsc;
 use understudy_host::real::Priority;
 
 use crate::failure::Failure;
-use solo::Solo;
+use single_threads::SingleThreadRuntimes;
 use spawned::under_current_budget;
 use turns::RunQueue;
 
@@ -50,36 +50,36 @@ const STEADY_ALLOWANCE: Duration = Duration::from_millis(300);
 const STACK_BYTES: usize = 16 << 20;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub(crate) enum Lane {
+pub(crate) enum PriorityPool {
     Quick,
     Steady,
     Heavy,
     Bulk,
 }
 
-impl Lane {
+impl PriorityPool {
     /// Makes the calling thread one of this lane's.
     fn adopt(self) {
         CURRENT.set(Some(self));
-        if self != Lane::Quick {
+        if self != PriorityPool::Quick {
             understudy_budget::threads::mark_as_background();
         }
         match self {
-            Lane::Quick => Priority::Quick.adopt(),
-            Lane::Steady | Lane::Bulk => Priority::Steady.adopt(),
-            Lane::Heavy => Priority::Spare.adopt(),
+            PriorityPool::Quick => Priority::Quick.adopt(),
+            PriorityPool::Steady | PriorityPool::Bulk => Priority::Steady.adopt(),
+            PriorityPool::Heavy => Priority::Spare.adopt(),
         }
     }
 }
 
 thread_local! {
-    static CURRENT: Cell<Option<Lane>> = const { Cell::new(None) };
+    static CURRENT: Cell<Option<PriorityPool>> = const { Cell::new(None) };
 }
 
-pub(crate) struct Lanes {
+pub(crate) struct PriorityPools {
     threads: usize,
     quick_allowance: Duration,
-    quick: Solo,
+    quick: SingleThreadRuntimes,
     /// The other lanes. Their threads share work, since the library spawns tasks of its own there.
     runtimes: [OnceLock<Runtime>; 3],
 }
@@ -94,28 +94,37 @@ impl Drop for Work {
     }
 }
 
-impl Lanes {
-    pub fn new(threads: usize, quick_allowance: Duration) -> Arc<Lanes> {
+impl PriorityPools {
+    pub fn new(threads: usize, quick_allowance: Duration) -> Arc<PriorityPools> {
         let threads = threads.max(1);
         spawned::inherit_budgets();
-        Arc::new(Lanes { threads, quick_allowance, quick: Solo::new(threads), runtimes: Default::default() })
+        Arc::new(PriorityPools {
+            threads,
+            quick_allowance,
+            quick: SingleThreadRuntimes::new(threads),
+            runtimes: Default::default(),
+        })
     }
 
     /// Starts `work` under the caller's budget, and for the caller's user.
-    pub fn spawn(self: &Arc<Self>, lane: Lane, work: impl Future<Output = ()> + Send + 'static) -> Work {
+    pub fn spawn(
+        self: &Arc<Self>,
+        pool: PriorityPool,
+        work: impl Future<Output = ()> + Send + 'static,
+    ) -> Work {
         let (handle, registration) = AbortHandle::new_pair();
-        self.enter(lane, under_current_budget(Abortable::new(work, registration).map(drop)));
+        self.enter(pool, under_current_budget(Abortable::new(work, registration).map(drop)));
         Work(handle)
     }
 
     /// Computes `items` in a lane, one ahead of the reader. A panic becomes the last item.
     pub fn stream<T: Send + 'static>(
         self: &Arc<Self>,
-        lane: Lane,
+        pool: PriorityPool,
         items: impl Stream<Item = Result<T, Failure>> + Send + 'static,
     ) -> BoxStream<'static, Result<T, Failure>> {
         let (sender, receiver) = mpsc::channel(1);
-        let work = self.spawn(lane, async move {
+        let work = self.spawn(pool, async move {
             let mut items = AssertUnwindSafe(items).catch_unwind().boxed();
             while let Ok(room) = sender.reserve().await {
                 let item = items.next().await.map(|item| item.unwrap_or_else(|panic| Err(panicked(&*panic))));
@@ -139,27 +148,31 @@ impl Lanes {
 
     pub async fn run<T: Send + 'static>(
         self: &Arc<Self>,
-        lane: Lane,
+        pool: PriorityPool,
         work: impl Future<Output = Result<T, Failure>> + Send + 'static,
     ) -> Result<T, Failure> {
-        self.stream(lane, work.into_stream()).next().await.expect("a future gives one item")
+        self.stream(pool, work.into_stream()).next().await.expect("a future gives one item")
     }
 
     /// For work that takes locks which commits need too: a thread of low priority might be left holding one.
-    pub async fn run_promptly<T: Send + 'static>(
+    pub async fn run_at_high_priority<T: Send + 'static>(
         self: &Arc<Self>,
         work: impl Future<Output = Result<T, Failure>> + Send + 'static,
     ) -> Result<T, Failure> {
-        if CURRENT.get() == Some(Lane::Quick) { work.await } else { self.run(Lane::Quick, work).await }
+        if CURRENT.get() == Some(PriorityPool::Quick) {
+            work.await
+        } else {
+            self.run(PriorityPool::Quick, work).await
+        }
     }
 
-    fn enter(self: &Arc<Self>, lane: Lane, mut work: BoxFuture<'static, ()>) {
-        let (allowance, lower) = match lane {
-            Lane::Quick => (self.quick_allowance, Lane::Steady),
-            Lane::Steady => (STEADY_ALLOWANCE, Lane::Heavy),
-            Lane::Heavy | Lane::Bulk => return drop(self.runtime(lane).spawn(work)),
+    fn enter(self: &Arc<Self>, pool: PriorityPool, mut work: BoxFuture<'static, ()>) {
+        let (allowance, lower) = match pool {
+            PriorityPool::Quick => (self.quick_allowance, PriorityPool::Steady),
+            PriorityPool::Steady => (STEADY_ALLOWANCE, PriorityPool::Heavy),
+            PriorityPool::Heavy | PriorityPool::Bulk => return drop(self.runtime(pool).spawn(work)),
         };
-        let lanes = Arc::downgrade(self);
+        let pools = Arc::downgrade(self);
         let metered = async move {
             let mut used = Duration::ZERO;
             let unfinished = poll_fn(|context| {
@@ -171,23 +184,27 @@ impl Lanes {
                 if used > allowance { Poll::Ready(true) } else { Poll::Pending }
             });
             if unfinished.await
-                && let Some(lanes) = lanes.upgrade()
+                && let Some(pools) = pools.upgrade()
             {
-                lanes.enter(lower, work);
+                pools.enter(lower, work);
             }
         };
-        if lane == Lane::Quick { self.quick.spawn(metered) } else { drop(self.runtime(lane).spawn(metered)) }
+        if pool == PriorityPool::Quick {
+            self.quick.spawn(metered)
+        } else {
+            drop(self.runtime(pool).spawn(metered))
+        }
     }
 
-    fn runtime(&self, lane: Lane) -> &Runtime {
-        self.runtimes[lane as usize - Lane::Steady as usize].get_or_init(|| {
+    fn runtime(&self, pool: PriorityPool) -> &Runtime {
+        self.runtimes[pool as usize - PriorityPool::Steady as usize].get_or_init(|| {
             let run_queue = RunQueue::new(self.threads);
             Builder::new_multi_thread()
                 .worker_threads(self.threads)
-                .thread_name(format!("{lane:?}-lane").to_lowercase())
+                .thread_name(format!("{pool:?}-pool").to_lowercase())
                 .thread_stack_size(STACK_BYTES)
                 .on_thread_start(move || {
-                    lane.adopt();
+                    pool.adopt();
                     run_queue.adopt_thread();
                 })
                 // Work arrives from other threads, and must not wait while long work takes turn after turn.
@@ -200,7 +217,7 @@ impl Lanes {
     }
 }
 
-impl Drop for Lanes {
+impl Drop for PriorityPools {
     fn drop(&mut self) {
         self.runtimes.iter_mut().filter_map(OnceLock::take).for_each(Runtime::shutdown_background);
     }
@@ -208,7 +225,7 @@ impl Drop for Lanes {
 
 /// Makes a stream that is always ready give up its thread now and then. Only then can the work that reads it
 /// be stopped, or moved to another lane.
-pub(crate) fn taking_turns<S: Stream + Send + Unpin>(mut stream: S) -> impl Stream<Item = S::Item> + Send {
+pub(crate) fn yielding<S: Stream + Send + Unpin>(mut stream: S) -> impl Stream<Item = S::Item> + Send {
     let mut turn_began = None;
     futures::stream::poll_fn(move |context| {
         if turn_began.get_or_insert_with(Instant::now).elapsed() > TURN {
@@ -240,24 +257,25 @@ mod tests {
     use super::*;
 
     #[tokio::test]
-    async fn work_that_goes_on_and_on_sinks_to_the_heavy_lane() {
-        let lanes = Lanes::new(1, QUICK_FOR_A_TASK);
-        let visited = lanes.run(Lane::Quick, async {
+    async fn long_work_is_demoted_to_the_heavy_pool() {
+        let pools = PriorityPools::new(1, QUICK_FOR_A_TASK);
+        let visited = pools.run(PriorityPool::Quick, async {
             let mut visited = Vec::new();
-            let mut lanes = taking_turns(futures::stream::repeat_with(|| CURRENT.get())).boxed();
-            while visited.last() != Some(&Lane::Heavy) {
-                visited.extend(lanes.next().await.flatten());
+            let mut pools = yielding(futures::stream::repeat_with(|| CURRENT.get())).boxed();
+            while visited.last() != Some(&PriorityPool::Heavy) {
+                visited.extend(pools.next().await.flatten());
                 visited.dedup();
             }
             Ok(visited)
         });
-        assert_eq!(visited.await.unwrap(), [Lane::Quick, Lane::Steady, Lane::Heavy]);
+        assert_eq!(visited.await.unwrap(), [PriorityPool::Quick, PriorityPool::Steady, PriorityPool::Heavy]);
     }
 
     #[tokio::test]
     async fn a_panic_is_an_error() {
-        let outcome: Result<(), _> =
-            Lanes::new(1, QUICK_FOR_A_TASK).run(Lane::Quick, async { panic!("on purpose") }).await;
+        let outcome: Result<(), _> = PriorityPools::new(1, QUICK_FOR_A_TASK)
+            .run(PriorityPool::Quick, async { panic!("on purpose") })
+            .await;
         assert!(outcome.unwrap_err().to_string().contains("on purpose"));
     }
 }
