@@ -1,8 +1,9 @@
-//! Rows in bulk, from whichever node produces them straight to their slices.
+//! Bulk writes, which go from whichever node produces the rows straight to their slices.
 //!
-//! A writer holds rows back until it has enough for large batches, and sends one lot while it gathers the
-//! next. It names the slices to the coordinator *before* sending to them, so that a rollback finds every row
-//! even if the writer dies, and so that a writer which outlives its statement is stopped.
+//! A writer buffers rows until it has enough for large batches, and sends one buffer while it fills
+//! the next. It registers the slices with the coordinator *before* it sends to them. A rollback
+//! therefore finds every row even if the writer dies, and a writer that outlives its statement is
+//! stopped.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -34,13 +35,16 @@ use crate::{Participant, Result, TransactionError};
 const MAX_BATCHES_IN_FLIGHT: usize = 32;
 /// Workers all write at once, so each receives as much as it sends, on the threads that must also answer heartbeats.
 const MAX_BATCHES_IN_FLIGHT_FROM_A_WORKER: usize = 6;
-/// However much memory is allowed, so that no message comes near the network's limit.
+/// A cap that applies however much memory is allowed, so that no message comes near the network's
+/// size limit.
 const MAX_PENDING_BYTES: usize = 256 << 20;
 const GATEWAY_RETRY_GAP: Duration = Duration::from_millis(100);
 
-/// One statement's leave to write one table, to be sent to the nodes that produce its rows.
+/// One statement's permission to write one table in bulk. It is sent to the nodes that produce the
+/// rows.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct BulkGrant {
+    /// The table to write, with the columns that it had when the grant was made.
     pub table: Arc<TableShape>,
     /// Set this to make a second `Replace` or `Delete` of one key an error (21000), as `MERGE` needs.
     pub once_only: bool,
@@ -81,11 +85,12 @@ struct ActionRows {
     row_indices: BTreeMap<SliceId, Vec<(u32, u32)>>,
 }
 
+/// Delivers a writer's batches to their slices, in the background.
 struct BatchSender {
     router: Router,
     grant: BulkGrant,
     writer: u64,
-    /// The worker that the writer runs on, if it has been told.
+    /// The participant in this process, if the writer runs on a worker.
     here: Option<Participant>,
     /// The slices whose roles it has asked for since the grant was made.
     located: Mutex<BTreeSet<SliceId>>,
@@ -97,7 +102,7 @@ impl BulkWriter {
         BulkWriter::of(Router::new(host, council), None, grant, memory_bytes)
     }
 
-    /// A writer on a worker. Rows for that worker's own slices are handed over, and not copied through the network.
+    /// Makes a writer on a worker. Rows for that worker's own slices do not go through the network.
     pub fn beside(participant: &Participant, grant: BulkGrant, memory_bytes: usize) -> BulkWriter {
         let Router { host, council, .. } = participant.router();
         BulkWriter::of(
@@ -143,7 +148,7 @@ impl BulkWriter {
         let ends =
             [buckets.iter().min(), buckets.iter().max()].map(|end| end.map(|end| layout.slice_for(*end)));
         match ends {
-            // As when rows are written where they were read.
+            // All the rows go to one slice, as happens when they are written where they were read.
             [Some(first), Some(last)] if first == last => {
                 gathered
                     .row_indices

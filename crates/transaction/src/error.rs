@@ -6,50 +6,105 @@ use understudy_council::CouncilError;
 use understudy_placement::{GatewayId, SliceId, Timestamp, WorkerId};
 use understudy_rows::{Key, TableId, ValueError};
 
+/// A result whose error is a [`TransactionError`] unless another is named.
 pub type Result<T, E = TransactionError> = std::result::Result<T, E>;
 
+/// Why a statement or a commit failed. After any of these but `OutcomeUnknown`, the transaction has
+/// not committed.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error, Serialize, Deserialize)]
 pub enum TransactionError {
+    /// Validation failed: a row that the transaction read has changed since.
     #[error("could not serialize access: a concurrent transaction changed rows that this one had read")]
-    Conflict { table: TableId },
+    Conflict {
+        /// The table of the changed row.
+        table: TableId,
+    },
     /// The transaction was taken for an orphan, or both copies of a slice restarted and forgot its locks.
     #[error("the transaction was rolled back, because {0} lost touch with it")]
     Lost(SliceId),
+    /// The transaction built on a row that was released early, and that row's writer aborted.
     #[error("could not serialize access: the last writer of a row failed in its commit")]
     LenderAborted,
+    /// The transaction was chosen as the victim of a deadlock.
     #[error("deadlock detected")]
     Deadlock,
+    /// A wait for another transaction outlasted the session's `lock_timeout`.
     #[error("canceling statement due to lock timeout")]
     LockTimeout,
+    /// A bulk insert gave a key that exists already, or gave one key twice.
     #[error("duplicate key")]
-    DuplicateKey { table: TableId, key: Key },
+    DuplicateKey {
+        /// The table that was being loaded.
+        table: TableId,
+        /// One of the keys that clashed.
+        key: Key,
+    },
     /// A bulk statement gave two new values for one row.
     #[error("one statement cannot change the same row twice")]
-    ChangedTwice { table: TableId },
+    ChangedTwice {
+        /// The statement's target.
+        table: TableId,
+    },
+    /// Neither worker of a slice can serve it.
     #[error("the rows of {slice} have no current copy up: they are on {primary} and {fallback}")]
-    Unavailable { slice: SliceId, primary: WorkerId, fallback: WorkerId },
-    /// Only from a worker's own copy of a slice: ask the other copy, or ask again under a newer map.
+    Unavailable {
+        /// The slice that the request needed.
+        slice: SliceId,
+        /// The slice's primary worker in the layout.
+        primary: WorkerId,
+        /// The worker that holds its fallback copy.
+        fallback: WorkerId,
+    },
+    /// This copy cannot serve the request, for example because it is no longer the primary. The
+    /// caller should ask the other copy, or ask again under a newer map.
     #[error("{worker} cannot serve {slice} just now")]
-    TryOtherCopy { slice: SliceId, worker: WorkerId },
+    TryOtherCopy {
+        /// The slice that the request needed.
+        slice: SliceId,
+        /// The worker that refused.
+        worker: WorkerId,
+    },
+    /// A bulk writer lost contact with its coordinator.
     #[error("{0}, which runs the transaction, does not answer")]
     GatewayUnreachable(GatewayId),
+    /// The commit was proposed and no decision came back. It may or may not take effect.
     #[error("the outcome of the commit could not be learned: {0}")]
     OutcomeUnknown(Box<TransactionError>),
+    /// The transaction was aborted to bring this worker back within its undo budget.
     #[error("the undo journal of {0} is full, and this transaction uses most of it: raise undo_budget")]
     UndoBudget(WorkerId),
-    #[error("snapshot {snapshot} is too old: {worker} has dropped its before-images to stay in undo_budget")]
-    SnapshotTooOld { snapshot: Timestamp, worker: WorkerId },
+    /// The versions that a read needs have been discarded.
+    #[error(
+        "snapshot {snapshot} is too old: {worker} has dropped its before-images to stay in \
+         undo_budget"
+    )]
+    SnapshotTooOld {
+        /// The timestamp at which the read was made.
+        snapshot: Timestamp,
+        /// The worker that discarded them.
+        worker: WorkerId,
+    },
+    /// The owner of a temporary table may store no more on this worker.
     #[error(
         "this user's temporary tables have filled temporary_quota on {0}: drop some, or raise it. \
          A dropped table counts until the transactions that were open then have ended"
     )]
     TemporaryQuota(WorkerId),
+    /// The write would use up the space that this worker keeps in reserve.
     #[error("the disk of {0} is too full for this write: free some space, or lower disk_reserve")]
     DiskFull(WorkerId),
+    /// A stored file is corrupt or unwritable. A corrupt one is repaired from the other copy.
     #[error("{worker} cannot use its stored rows: {reason}")]
-    Damaged { worker: WorkerId, reason: String },
+    Damaged {
+        /// The worker that holds the file.
+        worker: WorkerId,
+        /// What storage reported.
+        reason: String,
+    },
+    /// The request belongs to a statement that has already ended.
     #[error("the statement was cancelled")]
     Cancelled,
+    /// The council refused the commit, or could not be reached.
     #[error(transparent)]
     Council(#[from] CouncilError),
     /// The caller broke a rule of this crate's interface.
@@ -58,6 +113,7 @@ pub enum TransactionError {
 }
 
 impl TransactionError {
+    /// The code by which a PostgreSQL client decides whether to retry.
     pub fn sqlstate(&self) -> &'static str {
         match self {
             Self::Conflict { .. } | Self::Lost(_) | Self::LenderAborted => "40001",

@@ -1,21 +1,39 @@
-//! Serializable transactions over any number of slices.
+//! Serializable distributed transactions, by two-phase commit over MVCC snapshots and locks.
 //!
-//! A [`Coordinator`] on each gateway runs [`Transaction`]s. A [`Participant`] on each worker serves their
-//! requests from its slices, whose replicated state is the rows, a lock table, and a ledger of transactions.
+//! A [`Coordinator`] on each gateway runs [`Transaction`]s. A [`Participant`] on each worker serves
+//! their requests from its slices. The replicated state of a slice is its rows, a lock table and a
+//! transaction table. The council issues timestamps and records each commit decision.
 //!
-//! The serial order is the order of commit timestamps, and three rules keep it so:
+//! Reads use multi-version concurrency control (MVCC): they see a snapshot and take no locks. A
+//! transaction that also writes has those reads checked by optimistic validation. Writes use strict
+//! two-phase locking.
 //!
-//! 1. A transaction asks for its timestamp only after its writes are prepared on every current copy. So a
-//!    reader may skip whatever is not prepared, and need only learn the outcome of what is.
-//! 2. What a transaction read is unchanged at that timestamp, either because it held a lock that it proves
-//!    it still has when it prepares, or because it checks the undo journal afterwards.
-//! 3. The outcome is decided in one place, the council, by compare-and-swap. Anyone may propose an
-//!    abort there, so nothing waits for ever on a gateway.
+//! The serial order is the order of commit timestamps. Three invariants keep it so:
 //!
-//! A backdated commit bends the first rule: its timestamp is its snapshot, and it goes ahead only if
-//! no later reader has looked at its tables yet. See `coordinator/backdating.rs`.
+//! 1. A transaction gets its timestamp only after its writes are prepared on every current copy. A
+//!    reader may therefore skip whatever is not prepared, and need only learn the outcome of what
+//!    is.
+//! 2. What a transaction read is unchanged at that timestamp. Either it held a lock, which it
+//!    proves that it still has when it prepares, or it validated the read against the undo journal.
+//! 3. The outcome is decided in one place, the council, and the first decision stands. Anybody may
+//!    propose an abort there, so nothing waits for ever on a gateway.
 //!
-//! No clock is needed for any of them. `docs/design/transactions.md` has the whole story.
+//! A backdated commit is the exception to the first. Its timestamp is its snapshot, and it goes
+//! ahead only if no later reader has looked at its tables yet. No invariant depends on a clock.
+//!
+//! Each protocol is explained at the top of one file:
+//!
+//! - two-phase commit, in `coordinator/commit.rs`;
+//! - snapshots and optimistic validation, in `coordinator/reading.rs`;
+//! - two-phase locking, in `coordinator/locking.rs`;
+//! - deadlock detection, in `coordinator/deadlock.rs`;
+//! - early lock release, in `coordinator/borrowing.rs`;
+//! - backdating, in `coordinator/backdating.rs`;
+//! - the resolution of orphans, in `participant/orphans.rs`.
+//!
+//! `docs/design/transactions.md` gives an overview.
+
+#![warn(missing_docs)]
 
 mod bulk;
 mod coordinator;

@@ -1,11 +1,16 @@
-//! What a gateway tells its own readers in advance, so that their workers need not come back to ask.
+//! The outcomes that a gateway attaches to its reads.
+//!
+//! A read that meets a prepared row must learn whether the row's writer committed before the
+//! snapshot. The reader's gateway already knows that of its own transactions, and saying so in
+//! advance saves the worker a round trip.
 
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 use understudy_placement::{GatewayId, Incarnation, Timestamp, TransactionId};
 
-/// How one gateway's committing transactions stand to one snapshot. It may leave any of them out.
+/// Which of one gateway's committing transactions are visible at one snapshot. The list may be
+/// incomplete, and a worker asks about any that are missing.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Outcomes(Option<Arc<Listed>>);
 
@@ -16,6 +21,7 @@ struct Listed {
     transactions: Vec<(u64, Option<u64>)>,
 }
 
+/// Whether a reader at a given snapshot sees a transaction's rows.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Visible {
     /// It committed at this timestamp, which is not after the snapshot.

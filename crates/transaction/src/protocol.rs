@@ -1,7 +1,8 @@
-//! What coordinators ask of slices, and what anyone may ask of a coordinator.
+//! The messages that coordinators send to slices, and that anybody may send to a coordinator.
 //!
-//! Every request may be sent again, to the same copy or to its successor, with the same effect. No request
-//! blocks for long: one that must wait for another transaction says for whom, and is asked again.
+//! Every request is idempotent: it may be sent again, to the same copy or to its successor, with
+//! the same effect. No request blocks for long. One that must wait for another transaction is
+//! answered with the names of its blockers, and the caller then sends it again.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -23,20 +24,26 @@ use crate::Outcomes;
 /// from the gateway's map *after* getting the view.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct ReadView {
+    /// The read sees the commits at or before this timestamp.
     pub snapshot: Timestamp,
     /// If the transaction has written: it sees its own changes from before this statement.
     pub own: Option<(TransactionId, Statement)>,
+    /// What the reader's gateway knows of the commits that are in progress.
     pub outcomes: Outcomes,
 }
 
+/// The strength of a range lock. Key locks are always exclusive.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum LockMode {
+    /// Keeps out writers, and is compatible with other shared locks.
     Shared,
+    /// Conflicts with every other lock on the same rows.
     Exclusive,
 }
 
-/// A lock call's place in line: a logical clock that each gateway keeps, and that timestamps keep roughly in
-/// step. Only progress depends on it.
+/// The value of a logical clock, by which lock calls are queued. Each gateway keeps such a clock,
+/// and timestamps keep the clocks roughly in step. Only progress depends on that, and safety does
+/// not.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct LockOrder(pub u64);
 
@@ -52,6 +59,7 @@ pub struct Envelope<R> {
     pub requests: Vec<(SliceId, Epoch, R)>,
 }
 
+/// Identifies a request, so that a slice can recognize a duplicate or a gap.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Caller {
     pub transaction: TransactionId,
@@ -59,7 +67,7 @@ pub struct Caller {
     pub number: RequestNumber,
     /// The last request that this slice acknowledged. If it has not got that, it has lost locks.
     pub after: RequestNumber,
-    /// The turn of the transaction's first lock. It passes the barriers that went up later.
+    /// The lock order at which the transaction began. Barriers with a later order do not stop it.
     pub start_order: LockOrder,
     /// How long to wait for other transactions before saying so.
     pub max_wait: Duration,
@@ -67,7 +75,8 @@ pub struct Caller {
 
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Request {
-    /// Answered with [`Answer::Locked`], or told to give way.
+    /// Answered with [`Answer::Locked`], or with the reason why the call must release its keys and
+    /// start again.
     LockKeys(KeyLock),
     /// Waits until `LockKeys` would no longer be obstructed, and takes nothing.
     AwaitKeys(KeyLock),
@@ -173,7 +182,8 @@ pub struct Range {
     pub lock_order: LockOrder,
     pub filter: Filter,
     pub mode: LockMode,
-    /// A range that is not firm is a barrier: it stops only the transactions born after its turn.
+    /// True for a lock that stops every other transaction. Otherwise the range is a *barrier*,
+    /// which stops only the transactions that began after its `lock_order`.
     pub blocks_all: bool,
 }
 
@@ -259,7 +269,7 @@ pub enum Answer {
     },
     /// Ask again.
     Waiting(Vec<Blocker>),
-    /// A call with this later turn got here first.
+    /// A call with this later lock order is in the queue already.
     OutOfOrder(LockOrder),
     /// The keys lie under a range lock or a bulk write, which may last long.
     Obstructed,
@@ -296,7 +306,7 @@ pub enum GatewayRequest {
     Blocked { transaction: TransactionId, writer: u64, blockers: Vec<Blocker> },
 }
 
-/// How far a transaction has got, by its gateway's account.
+/// Whether a transaction is visible at the asker's snapshot, as far as its gateway knows.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Visibility {
     /// It commits after the asker's snapshot, if at all.
@@ -313,14 +323,15 @@ pub enum Visibility {
 /// A transaction that is waiting for others.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Waiter {
-    /// It has locked ranges or written in bulk, so that its work is dear.
+    /// It has locked wide ranges or written in bulk, so it would be costly to abort.
     pub heavy: bool,
     pub start_order: LockOrder,
     pub blockers: Vec<Blocker>,
-    /// How long ago it last said so.
+    /// How long ago the wait was last reported.
     pub age: Duration,
 }
 
+/// What the deadlock detector tells a waiting request to do.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Advice {
     Wait,

@@ -1,11 +1,12 @@
-//! Gets a request to a copy of its slice that can answer it, whatever has failed.
+//! Request routing, with retries and hedging.
 //!
-//! Requests first go to the acting primaries, in one message for each worker. One that is not answered
-//! promptly is then pursued alone, along every route that the newest map offers: to a new primary, to the
-//! standby if it is a read, or through a peer if only this node is cut off. Earlier attempts are left running
-//! and the first answer wins, which is safe because every request is idempotent.
+//! A request first goes to its slice's acting primary, in one message for each worker. If it is not
+//! answered promptly, it is retried along every route that the newest map offers: to a new primary,
+//! to the standby if it is a read, or through a peer if only this node is cut off. Earlier attempts
+//! are left running and the first answer wins. That is safe because every request is idempotent.
 //!
-//! Slowness is never a reason to give up. A request fails when its slice's copies are down, or the council that it needs.
+//! Slowness is never a reason to give up. A request fails only if both copies of its slice are
+//! down, or if it needs the council and the council is down.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -38,7 +39,8 @@ const LONG_PAUSE: Duration = Duration::from_millis(125);
 /// Both pauses grow by this for each request sent at the same time, or thousands would swamp their sender.
 const PAUSE_PER_REQUEST: Duration = Duration::from_micros(75);
 
-/// A request that joins an outage late still waits this long, in case the map has news.
+/// A request that arrives late in an outage still waits this long, in case a newer map is on its
+/// way.
 const MIN_OUTAGE_WAIT: Duration = Duration::from_secs(2);
 
 const REFRESH_GAP: Duration = Duration::from_millis(200);
@@ -63,7 +65,7 @@ impl Route {
     }
 }
 
-/// What has befallen one request.
+/// The failures that one request has met so far.
 #[derive(Default)]
 struct RetryState {
     damage: Option<TransactionError>,

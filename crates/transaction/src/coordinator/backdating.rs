@@ -1,22 +1,28 @@
-//! Committing at the snapshot, so that reading a table never has to hold up its writers.
+//! Backdating: committing at the snapshot, so that reading a table never has to delay its writers.
 //!
 //! A transaction that fills one table from another, which keeps changing, can never validate its
 //! reads at a later timestamp. It could lock its source, but only a user who may write a table is
 //! allowed to delay its writers. Instead the transaction is *backdated*: it takes its place in the
-//! serial order at its snapshot, and its rows are stamped with that timestamp. This is correct if
-//! nobody who is ordered later has already read or written its targets without seeing its changes.
+//! serial order at its snapshot, and its rows get that timestamp. This is the write rule of
+//! timestamp ordering, applied to whole tables. The tables and catalog entries that it writes are
+//! its *targets*.
 //!
-//! - Every transaction declares what it is about to read, and at what snapshot, to its gateway.
+//! - Every transaction declares to its gateway what it is about to read, and at what snapshot.
 //! - A transaction that may be backdated reserves its targets at the council. From then on a reader
-//!   of a target revokes the reservation before it reads. Writers are seen by the council anyway.
-//! - If it has read nothing yet, it moves its snapshot past the reservation. Otherwise it asks the
-//!   gateways whether anybody has read the targets since its snapshot.
+//!   of a target revokes the reservation before it reads. The council sees writers anyway.
+//! - If the transaction has read nothing yet, it moves its snapshot past the reservation. Otherwise
+//!   it asks the gateways whether anybody has read the targets since its snapshot.
 //! - The council commits it only if the reservation still stands.
 //!
-//! A reader whose snapshot is later, and who comes to a target only after that commit, finds the new
-//! rows there, as it should. If the commit replaced a catalog entry, the reader takes the new one.
+//! The invariants are these:
 //!
-//! No worker holds any of this, so it does not matter which copy or cache served a read.
+//! 1. Nobody who is ordered later has read or written a target without seeing the changes. A later
+//!    reader who arrives after the commit finds the new rows, and the new catalog entries.
+//! 2. A backdated transaction has read nothing newer than its snapshot, and did not take that
+//!    snapshot from another transaction's commit.
+//!
+//! No worker holds any of this, so it does not matter which copy or cache served a read. Reads are
+//! not tracked by row, so a read of any row of a target prevents the backdating.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -44,10 +50,11 @@ const MAX_TARGETS: usize = 1_024;
 /// Says whether a transaction's user may delay the writers of a table, given the table's catalog key.
 pub type LockPolicy = Arc<dyn Fn(&Catalog, &str) -> bool + Send + Sync>;
 
-/// What a transaction has used, for the sake of others that may be backdated, and its own claim to be.
+/// What a transaction has used, which others need to know if they are backdated, and the state of
+/// its own backdating.
 #[derive(Default)]
 pub(super) struct Backdating {
-    /// Without one, it may lock anything.
+    /// Without a policy the transaction may lock anything.
     policy: Option<LockPolicy>,
     may_lock: BTreeMap<TableId, bool>,
     pub wrote_in_bulk: bool,
@@ -235,7 +242,8 @@ impl Transaction {
         Ok(())
     }
 
-    /// Reserves the rest of its targets, and says whether all now depends on the council's ruling.
+    /// Reserves the rest of its targets, and says whether only the council's decision is still
+    /// needed.
     pub(super) async fn ready_to_backdate(&mut self) -> Result<bool> {
         assert!(!self.reads.is_empty(), "without reads its snapshot could move during the commit");
         self.reserve_targets().await?;
@@ -286,7 +294,7 @@ impl Coordinator {
         Some(answers.into_iter().fold(since, Timestamp::max))
     }
 
-    /// `None` if the question is for another run of this gateway, or the council is down.
+    /// `None` if the question is for another incarnation of this gateway, or the council is down.
     pub(super) async fn last_read_here(
         &self,
         incarnation: Incarnation,

@@ -1,15 +1,24 @@
-//! Changing a hot row before its last writer has finished committing.
+//! Early lock release: changing a hot row before its last writer has finished committing.
 //!
-//! A transaction that is prepared, and has no reads left to check, *lends* its new rows to the next in
-//! line. The borrower computes its own change from them and prepares behind the lender, so the two wait for their
-//! disks together. The council commits it only after the lender, often in the same entry. It fails if the lender does:
-//! a prepare may yet meet a range lock on another slice, and lose a deadlock or run out of time there.
+//! A transaction that is prepared, and has no reads left to validate, *lends* its uncommitted rows
+//! to the next transaction in their queues. That *borrower* computes its own change from them and
+//! prepares behind the *lender*, so that the two wait for their disks at the same time. The
+//! borrower then has a commit dependency on the lender. The lender can still abort, because its
+//! prepare on another slice may meet a range lock and lose a deadlock or time out.
 //!
-//! This is known as early lock release. Its invariant is that no result which a client sees depends
-//! on whether a lender commits. A statement may borrow only if it shows nothing but a row count,
-//! and only if it would succeed on every version that the row may turn out to have. Anything else
-//! waits until the loan is *settled*: the lenders have ended, and the committed row equals the
-//! borrowed one.
+//! The invariants are these:
+//!
+//! 1. The council commits a borrower only after its lenders, though often in the same log entry. If
+//!    a lender aborts, so does the borrower.
+//! 2. No result that a client sees depends on whether a lender commits. A statement may borrow only
+//!    if it shows nothing but a row count, and only if it would succeed on every version that the
+//!    row may turn out to have.
+//! 3. A write that is based on a borrowed row is sent only with the prepare. Any other use of the
+//!    row waits until the loan is *confirmed*: the lenders have ended, and the committed row equals
+//!    the borrowed one.
+//!
+//! Rows are not lent between gateways, since the death of one would then fail the clients of
+//! another.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;

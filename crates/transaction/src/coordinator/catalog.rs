@@ -19,7 +19,8 @@ use understudy_council::{
 use understudy_placement::Timestamp;
 use understudy_rows::TableId;
 
-/// Cheap to clone. A clone does not see changes made after it was taken.
+/// The catalog at a transaction's snapshot, with the transaction's own changes. It is cheap to
+/// clone, and a clone does not see changes made after it was taken.
 #[derive(Clone, Debug, Default)]
 pub struct Catalog {
     pub(super) committed: CatalogView,
@@ -105,12 +106,12 @@ impl Catalog {
         check_catalog_changes(self.author, self.own.iter())
     }
 
-    /// The entry, with no note made.
+    /// Looks an entry up without recording the read, so a change to it causes no conflict.
     pub fn peek(&self, key: &str) -> Option<&CatalogEntry> {
         self.own.get(key).map_or_else(|| self.committed.get(key), Option::as_ref)
     }
 
-    /// The entries whose keys start with `prefix`, in order, with no note made.
+    /// The entries whose keys start with `prefix`, in order. The read is not recorded.
     pub fn scan<'c>(&'c self, prefix: &'c str) -> impl Iterator<Item = (&'c str, &'c CatalogEntry)> {
         let committed = self.committed.scan(prefix).filter(|(key, _)| !self.own.contains_key(*key));
         let own = self.own.range::<str, _>((Bound::Included(prefix), Bound::Unbounded));

@@ -1,19 +1,30 @@
-//! Committing a transaction: two-phase commit, with the council as the record of decisions.
+//! Two-phase commit, with the council as the replicated record of decisions.
 //!
-//! A transaction is first prepared on every slice that it touched. What follows depends on whether
-//! it has plain reads, made without a lock, that must still hold at its commit timestamp.
+//! In the first phase the transaction is *prepared* on every slice that it touched: its rows become
+//! durable there, and the slice confirms that it still has its locks. The council then decides the
+//! commit, and the client is answered. The second phase, in `completion`, tells the slices.
 //!
-//! - If it has none, any timestamp will do, and the council stamps and decides it in one step.
+//! How the timestamp is chosen depends on whether the transaction has *plain reads*, which are
+//! reads made without a lock. These must still hold at its commit timestamp.
+//!
+//! - If it has none, any timestamp will do, and the council assigns one and decides in one step.
 //! - If it has some and changes only rows, it takes a timestamp, validates the reads there, and
 //!   then has the council decide. Later snapshots that meet its rows wait for that decision.
 //! - If it has some and changes the catalog, it must not take its timestamp early, because every
 //!   snapshot reads the catalog. It sends its read set with the prepare instead. The slices then
 //!   abort it if anybody is about to change those rows (forward validation), so the council can
-//!   again stamp and decide it in one step.
-//! - If its reads have been overwritten it may still commit at its snapshot: see `backdating`.
+//!   again assign the timestamp and decide in one step.
+//! - If its reads have been overwritten, it may still commit at its snapshot: see `backdating`.
 //!
-//! Until the council has been asked the coordinator may abort on its own word, since nobody else
-//! ever proposes a commit.
+//! The invariants are these:
+//!
+//! 1. No commit is proposed until every write has been prepared.
+//! 2. Only the coordinator proposes a commit, so until it has done so it may abort without asking.
+//! 3. A transaction ends once, and it ends as committed only after the council has been asked.
+//!
+//! Unlike textbook two-phase commit, this does not block when the coordinator dies, because any
+//! participant can ask the council to abort. There is no one-phase shortcut for a transaction on a
+//! single slice.
 
 use std::collections::BTreeMap;
 
@@ -49,8 +60,9 @@ fn committed_at(
 }
 
 impl Transaction {
-    /// Once polled, runs to its end even if dropped. An error other than 40003 means rolled back. Gives the
-    /// transaction's place in the serial order, if it wrote.
+    /// Commits, and gives the transaction's timestamp if it wrote anything. Once this has been
+    /// polled it runs to its end, even if the future is dropped. Any error but
+    /// [`TransactionError::OutcomeUnknown`] means that the transaction was rolled back.
     pub async fn commit(mut self) -> Result<Option<Timestamp>> {
         self.close_grants();
         if self.id.is_none() && self.buffer.first_statement().is_none() && self.catalog.own.is_empty() {
@@ -98,7 +110,8 @@ impl Transaction {
         self.catalog.check_own_size()?;
         // If nobody can have read what it wrote, its place in the order is at its snapshot.
         let must_validate = self.wrote_shared && !self.reads.is_empty();
-        // Rows that it sent earlier may be many or unclaimed.
+        // It does not release its rows early if it sent some before the commit, since those may be
+        // many or may have no key locks.
         let lends = !must_validate && !changes_catalog && !self.has_sent_rows();
         let mut edits = self.buffered_edits()?;
         for &slice in self.slices.keys() {
@@ -160,12 +173,15 @@ impl Transaction {
                 catalog_keys: if relies_on_catalog { self.catalog.used() } else { Vec::new() },
                 catalog_changes,
                 author: self.catalog.author,
-                // An earlier proposal that is still about cannot commit without them either.
+                // An earlier copy of this proposal, still in the network, cannot commit without
+                // them either.
                 lenders: lenders.uncommitted()?,
                 written: self.written.iter().copied().collect(),
             };
             let proposal = self.proposal(id, when);
-            // Readers must know before the council does, and borrowers only once it is ahead of them in line.
+            // The registry stays locked over both steps. Readers must see the new phase before the
+            // council sees the proposal, and borrowers only once the proposal is queued ahead of
+            // theirs.
             let decision = {
                 let mut registry = self.coordinator.registry();
                 let decision = self.coordinator.council().commit(proposal);
@@ -183,6 +199,7 @@ impl Transaction {
     }
 
     async fn check_and_decide(&mut self, id: TransactionId, may_backdate: bool) -> Result<Timestamp> {
+        assert!(self.catalog.own.is_empty(), "a change to the catalog never takes its timestamp early");
         self.coordinator.registry().set_phase(id, Phase::AwaitingTimestamp);
         let timestamp =
             self.coordinator.timestamp_for_changes(self.written.iter().copied().collect()).await?;
@@ -192,7 +209,8 @@ impl Transaction {
         if !self.coordinator.host().planted(Bug::SkipReadCheck) {
             match self.check_reads(timestamp).await {
                 Err(TransactionError::Conflict { .. }) if may_backdate => {
-                    // Whoever reads its targets from now on dooms it, and so need not wait for it.
+                    // Any reader of its targets now revokes its reservation and so aborts it.
+                    // Readers therefore need not wait for it.
                     self.coordinator.registry().set_phase(id, Phase::Preparing);
                     return match self.ready_to_backdate().await? {
                         true => self.backdate(id).await,
@@ -206,6 +224,11 @@ impl Transaction {
     }
 
     async fn backdate(&mut self, id: TransactionId) -> Result<Timestamp> {
+        assert!(self.loans.is_empty(), "a backdated transaction has read nothing newer than its snapshot");
+        assert!(
+            !self.backdating.snapshot_is_shared,
+            "a backdated commit does not reuse its snapshot from another commit"
+        );
         probe!("transaction: a commit is backdated");
         self.coordinator.registry().set_phase(id, Phase::Timestamped(self.snapshot));
         let when = When::AtSnapshot {
@@ -225,6 +248,10 @@ impl Transaction {
     }
 
     fn proposal(&mut self, transaction: TransactionId, when: When) -> Proposal {
+        assert!(
+            self.buffer.first_statement().is_none(),
+            "every write is prepared before a commit is proposed"
+        );
         let (participants, used) = (self.slices.keys().copied().collect(), self.resources_used());
         Proposal { transaction, participants, used, when }
     }

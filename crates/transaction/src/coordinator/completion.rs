@@ -1,7 +1,8 @@
-//! What remains to be done once a transaction's client can be answered.
+//! The second phase of two-phase commit: telling the participants the outcome.
 //!
-//! A slice that is not told learns the outcome from the council, once the gateway no longer knows the transaction.
-//! The council keeps a commit until the gateway, or its next run, has heard from every participant.
+//! The client does not wait for this. A slice that is never told learns the outcome from the
+//! council, once the gateway no longer knows the transaction. So the council must keep a commit
+//! until every participant has acknowledged it, either to this gateway process or to its successor.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -52,7 +53,8 @@ impl Completion {
         }
     }
 
-    /// For a commit whose outcome the council has not told in time. Readers then put the question there themselves.
+    /// Handles a commit that the council has not answered in time. The gateway forgets the
+    /// transaction, so that readers ask the council themselves.
     pub async fn recover_unknown_outcome(self, on_removed: impl FnOnce()) {
         probe!("transaction: the outcome of a commit is unknown");
         self.coordinator.registry().remove(self.id);

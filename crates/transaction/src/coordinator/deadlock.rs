@@ -1,9 +1,18 @@
-//! Finding deadlocks, and choosing who gives way.
+//! Distributed deadlock detection, by searching the waits-for graph.
 //!
-//! A request that has waited a while learns whom it waits for. Its gateway then follows the waits from
-//! transaction to transaction, asking other gateways about theirs. Each waiter judges only itself, by a rule
-//! under which every cycle has one member that gives way. The waits are not gathered at one instant, so nobody
-//! is rolled back until every wait in its cycle has been reported again since the cycle was first found.
+//! A request that has waited for a while is told who blocks it. Its gateway then follows the edges
+//! from transaction to transaction, asking other gateways about theirs. Each waiter decides only
+//! about itself, so no message is needed to abort a victim.
+//!
+//! The invariants are these:
+//!
+//! 1. All gateways rank transactions alike, so each cycle has one member that gives way.
+//! 2. A cycle through a barrier is broken by letting that waiter pass, and aborts nobody.
+//! 3. Nobody is aborted until every wait in its cycle has been reported again since the cycle was
+//!    first found. The edges are not gathered at one instant, so the first search may find a
+//!    phantom deadlock.
+//!
+//! The search leaves out gateways that do not answer. Their transactions are resolved as orphans.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -83,7 +92,8 @@ impl Coordinator {
         graph
     }
 
-    /// A gateway that does not answer is no part of a deadlock: its transactions are about to be settled.
+    /// A gateway that does not answer is left out, because its transactions are about to be
+    /// resolved as orphans.
     async fn waiters_at(&self, gateway: GatewayId, ids: &[TransactionId]) -> Vec<Option<Waiter>> {
         if self.host().node == gateway.into() {
             return self.registry().waiters(ids);
@@ -104,6 +114,7 @@ fn choose_advice(graph: &Graph, waiter: TransactionId, blockers: &[Blocker]) -> 
     if leads_to(graph, barriers, waiter, |_| true) {
         Advice::PassBarriers
     } else if leads_to(graph, blockers.iter(), waiter, is_costlier) {
+        assert!(blockers.iter().any(|it| !it.barrier), "a wait at barriers alone aborts nobody");
         Advice::GiveUp
     } else {
         Advice::Wait

@@ -1,13 +1,27 @@
-//! Taking locks on many slices at once without deadlock.
+//! Strict two-phase locking, on many slices at once.
 //!
-//! A call for keys joins the queues of all its slices in one round, bearing a turn. A slice queues it only
-//! behind earlier turns, so calls cannot wait for each other in a circle. A call that arrives out of turn gives
-//! everything back and takes a new one. One that meets a range lock gives everything back and waits with empty
-//! hands, so that it neither deadlocks with the range nor holds up those who share no rows with it.
+//! A transaction locks *keys*, or *ranges*: predicate locks on all the rows that pass a filter. It
+//! holds them until it ends, except as `borrowing` describes.
 //!
-//! A call for a range never holds part of it while waiting for the rest. It asks every slice for a firm lock;
-//! if any has holders in the way, it settles for barriers everywhere. These stop newcomers and let the older
-//! transactions finish, so the way is soon clear, and it asks again.
+//! A call for keys joins the queues on all its slices in one round trip, and carries a
+//! [`LockOrder`](crate::protocol::LockOrder). A slice queues it only behind calls of an earlier
+//! order, so calls cannot wait for each other in a cycle. A call that arrives out of order releases
+//! what it took and starts again with a new order. A call that meets a range lock also releases
+//! what it took, and waits holding nothing. It thus neither deadlocks with the range nor holds up
+//! transactions that share no rows with the range.
+//!
+//! A call for a range asks every slice for the lock. If any has conflicting holders, the call turns
+//! its locks into *barriers* on all the slices. A barrier stops younger transactions and lets older
+//! ones finish, so the way is soon clear and the call asks again.
+//!
+//! The invariants are these:
+//!
+//! 1. Every key's queue is sorted by lock order.
+//! 2. A call never holds part of a range while it waits for the rest.
+//! 3. A transaction that has lost a lock, for example with both copies of a slice, cannot prepare.
+//!
+//! This prevents deadlock only between single calls. Transactions that make several calls can still
+//! deadlock, which `deadlock` detects. There are no shared key locks, and no lock escalation.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -102,6 +116,7 @@ impl Transaction {
             keys_by_slice.copy_rows(slice, rows, &mut locked.rows);
             newest = newest.max(changed_by);
         }
+        assert!(self.open_call.is_none(), "a lock call is complete before its rows are used");
         if let Some(newest) = newest.filter(|_| !self.private.contains(&table.id)) {
             // These rows must not be seen beside older rows, or an older catalog.
             if self.reads.is_empty() {
@@ -168,12 +183,13 @@ impl Transaction {
         }
     }
 
-    /// Fails if a slice has dropped the transaction's locks, since what was read under them may then be older
-    /// than the commits `upto`, which it is about to see. Its own commit would fail in any case: this only spares
-    /// the client a mixed view on the way there.
+    /// Fails if a slice has dropped the transaction's locks. What it read under them might then be
+    /// older than the commits `upto`, which it is about to see. Its own commit would fail in any
+    /// case, so this only spares the client an inconsistent view before then.
     ///
-    /// It nearly always sends nothing. A lock is lost only to an eviction or a change of roles, and either moves the
-    /// map's version before anybody else can have the row, and so before the timestamp of any change to it.
+    /// This nearly always sends nothing. A lock is lost only when a slice aborts its holder or
+    /// changes roles. Either event advances the map's version before anybody else can have the row,
+    /// and so before the timestamp of any change to it.
     pub(super) async fn confirm_locks(&mut self, upto: Timestamp) -> Result<()> {
         if self.coordinator.newest_timestamp() < upto {
             self.coordinator.timestamp().await?;
@@ -272,6 +288,8 @@ impl Transaction {
         self.private.contains(&table) || self.ranges.iter().any(covers)
     }
 
+    /// Whether the transaction has sent any request to lock or write, so that others may be waiting
+    /// for it.
     pub fn may_hold_locks(&self) -> bool {
         self.id.is_some()
     }

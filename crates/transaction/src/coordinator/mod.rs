@@ -1,7 +1,8 @@
-//! The gateway's side of transactions.
+//! The coordinator: the gateway's side of transactions.
 //!
-//! A coordinator keeps nothing on disk. It runs no task and sends no message for a transaction that is idle,
-//! and a transaction that only reads is known to nobody else, but for the hold on its snapshot.
+//! A coordinator keeps nothing on disk, because the council records every decision. It runs no task
+//! and sends no message for an idle transaction. A read-only transaction is known to no other node,
+//! except that its snapshot holds back the horizon (the oldest timestamp that can still be read).
 
 mod backdating;
 mod borrowing;
@@ -42,10 +43,12 @@ use crate::protocol::{GatewayRequest, LockOrder, Visibility};
 use crate::router::Router;
 use registry::Registry;
 
-/// How far a call that was overtaken moves its gateway's turns, for each time that it has been.
+/// How far a call that arrived out of order advances its gateway's logical clock, for each time
+/// that this has happened.
 const LOCK_ORDER_STEP: u64 = 256;
 
-/// How long another gateway's reader is kept waiting for news of a commit, before it is told to ask again.
+/// How long another gateway's reader is kept waiting for the outcome of a commit, before it is told
+/// to ask again.
 const COMMIT_UPDATE_TIMEOUT: Duration = Duration::from_millis(100);
 
 /// Runs one gateway's transactions. Clones share everything.
@@ -82,27 +85,30 @@ impl Coordinator {
         coordinator
     }
 
-    /// Sends nothing: the snapshot is taken by the first statement.
+    /// Begins a transaction. This sends nothing, because the first statement takes the snapshot.
     pub fn begin(&self) -> Transaction {
         Transaction::new(self.clone())
     }
 
-    /// The same, with a number by which [`open_transactions`](Self::open_transactions) tells whose it is.
+    /// Begins a transaction that [`open_transactions`](Self::open_transactions) will attribute to
+    /// `session`.
     pub fn begin_for(&self, session: i32) -> Transaction {
         let mut transaction = self.begin();
         transaction.session = Some(session);
         transaction
     }
 
-    /// Those that have locked or written, and have not ended.
+    /// The transactions that have locked or written, and have not ended.
     pub fn open_transactions(&self) -> Vec<OpenTransaction> {
         self.registry().open_transactions()
     }
 
+    /// The gateway's network, disk and task spawner.
     pub fn host(&self) -> &Host {
         &self.0.router.host
     }
 
+    /// The gateway's client of the council, which also caches the map and the catalog.
     pub fn council(&self) -> &Client {
         &self.0.router.council
     }
@@ -173,7 +179,8 @@ impl Coordinator {
         LockOrder(self.0.last_lock_order.fetch_add(1, Ordering::Relaxed) + 1)
     }
 
-    /// Moves this gateway's turns past another's, and the further the more often the call has lost.
+    /// Advances this gateway's logical clock past another's. The step grows each time that the call
+    /// loses, so that it cannot starve.
     fn advance_lock_order_past(&self, lock_order: LockOrder, times: u64) {
         self.0.last_lock_order.fetch_max(lock_order.0 + times * LOCK_ORDER_STEP, Ordering::Relaxed);
     }

@@ -1,4 +1,4 @@
-//! How far a transaction has got, and what that means to a reader.
+//! How far a transaction has got in two-phase commit, and what that means to a reader.
 
 use understudy_council::{Client, ProposalVisibility};
 use understudy_placement::{Outcome, Timestamp, TransactionId};
@@ -10,10 +10,11 @@ pub enum Phase {
     Open,
     /// Its slices may have it prepared.
     Preparing,
-    /// The council will stamp it and decide it in one step.
+    /// The council will assign its timestamp and decide it in one step.
     Proposed,
     /// It is asking for a timestamp at which to check its reads.
     AwaitingTimestamp,
+    /// It will commit at this timestamp, unless validation or the council refuses it.
     Timestamped(Timestamp),
     Ended(Outcome),
 }

@@ -1,8 +1,23 @@
-//! Reads at the snapshot, and the record of them that is checked at commit.
+//! MVCC snapshot reads, and their optimistic validation.
 //!
-//! A read is recorded as a filter, so the check also catches rows that did not exist when it was made. The same
-//! check lets the snapshot move forward, when the transaction has locked rows that are newer than it.
-//! Rows and the catalog always move together, in [`Transaction::move_snapshot`].
+//! A read takes no lock and sees the commits up to the transaction's snapshot. A transaction that
+//! only reads is serialized at that snapshot, and is never validated. One that writes is serialized
+//! at its commit timestamp, so at commit the slices check that nothing which it read has changed in
+//! between (backward validation).
+//!
+//! Each read is recorded as a filter, and not as a list of rows, so validation also catches
+//! phantoms: rows that did not exist when the read was made.
+//!
+//! The same check lets the snapshot move forward when the transaction locks a row that is newer
+//! than it. The invariants are these:
+//!
+//! 1. The snapshot only moves forward.
+//! 2. It moves only if everything read so far is the same at the new timestamp, so the client never
+//!    sees a mixture of two states.
+//! 3. The rows and the catalog move together, in [`Transaction::move_snapshot`].
+//!
+//! Validation is conservative. It fails on any change to a row that passes a filter, even if the
+//! columns that were read are unchanged, and it does not search for another serial order.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -64,7 +79,7 @@ impl Reads {
     }
 }
 
-/// Keys dealt out to their slices.
+/// A list of keys, partitioned by the slices that hold them.
 pub struct KeysBySlice<'k> {
     keys: &'k [Key],
     positions: BTreeMap<SliceId, Vec<usize>>,
@@ -180,7 +195,8 @@ impl Transaction {
         if self.snapshot_is_behind {
             self.refresh_snapshot().await?;
         } else if self.map_is_behind {
-            // A copy that was deposed before the transaction's writes counted would not show them.
+            // The timestamp brings a fresh map. A copy that was deposed before the transaction's
+            // writes were replicated would not show them.
             self.coordinator.timestamp().await?;
         }
         self.map_is_behind = false;

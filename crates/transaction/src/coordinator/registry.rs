@@ -1,8 +1,9 @@
-//! What a gateway tells others about its writing transactions.
+//! A gateway's registry of its writing transactions, from which it answers other nodes.
 //!
-//! A transaction is entered before its first request leaves, and removed when the gateway has done all that it
-//! will for it. Its stage moves on before the council hears of it, which is what lets a
-//! reader trust [`Visibility::Later`].
+//! A transaction is entered before its first request leaves, and is removed when the gateway has
+//! done all that it will for it. Its phase changes before the council hears of the change. That is
+//! why a reader can trust [`Visibility::Later`]: the transaction has not yet asked for a timestamp
+//! below the snapshot.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -22,7 +23,7 @@ use crate::protocol::{Blocker, LockOrder, Visibility, Waiter};
 /// A wait that has not been reported again for this long is over, or its bulk writer is dead.
 const WAIT_EXPIRY: Duration = Duration::from_secs(5);
 
-/// A reader asks about any that are left out.
+/// How many outcomes are sent with a read. The worker asks about any that are left out.
 const MAX_LISTED: usize = 4096;
 
 pub struct Registry {
@@ -32,6 +33,7 @@ pub struct Registry {
     open: BTreeMap<u64, ActiveTransaction>,
 }
 
+/// What other nodes may need to know about one transaction.
 pub struct ActiveTransaction {
     pub session: Option<i32>,
     phase: Phase,
@@ -57,19 +59,25 @@ pub struct BulkStatement {
     pub snapshot: Timestamp,
     /// Every slice that may have got rows, with the last statement that sent any.
     pub enlisted: BTreeMap<SliceId, Statement>,
-    /// How many its writers have begun to send. Only for showing: a message that is sent again counts again.
+    /// How many rows its writers have begun to send. This is only for display, since a message that
+    /// is sent again counts again.
     pub rows: u64,
 }
 
 /// What an operator is shown of a transaction.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct OpenTransaction {
+    /// Names the transaction in logs and in other transactions' `blockers`.
     pub id: TransactionId,
+    /// The session that was given to [`begin_for`](crate::Coordinator::begin_for), if any.
     pub session: Option<i32>,
+    /// It has locked wide ranges or written in bulk, so deadlock detection spares it if it can.
     pub is_heavy: bool,
+    /// It is prepared, and is getting its timestamp or its decision.
     pub is_committing: bool,
     /// Sent so far, while a bulk statement runs.
     pub bulk_rows: Option<u64>,
+    /// The transactions that it is waiting for.
     pub blockers: BTreeSet<TransactionId>,
 }
 
@@ -143,7 +151,8 @@ impl Registry {
             .map_or(Some(Visibility::Unknown), |it| it.phase.visibility(council, transaction, snapshot))
     }
 
-    /// For a snapshot that this gateway obtained. A transaction that prepares after this has it for its floor.
+    /// The outcomes to send with a read at a snapshot that this gateway obtained. A transaction
+    /// that prepares later need not be listed, because its floor is at least that snapshot.
     pub fn outcomes(&self, council: &Client, snapshot: Timestamp) -> Outcomes {
         let visible = |(&sequence, active): (&u64, &ActiveTransaction)| {
             let transaction =
@@ -166,6 +175,11 @@ impl Registry {
 
     pub fn set_phase(&mut self, transaction: TransactionId, phase: Phase) {
         self.update(transaction, |active| {
+            assert!(!matches!(active.phase, Phase::Ended(_)), "a transaction ends once");
+            if let Phase::Ended(Outcome::Committed(_)) = phase {
+                let was_proposed = matches!(active.phase, Phase::Proposed | Phase::Timestamped(_));
+                assert!(was_proposed, "a transaction commits only by the council's decision");
+            }
             active.phase = phase;
             active.waits.clear();
             active.followers.iter().for_each(|followers| _ = followers.send_replace(phase));

@@ -36,28 +36,32 @@ pub struct Transaction {
     pub(super) session: Option<i32>,
 
     pub(super) snapshot: Timestamp,
-    /// On the first snapshot, which a cursor may still be reading after the snapshot has moved.
+    /// Keeps the first snapshot readable, since a cursor may still be using it after the snapshot
+    /// has moved.
     hold: Option<Hold>,
     /// It has locked a range whose rows may be newer than the snapshot, which must then move before
     /// the next read.
     pub(super) snapshot_is_behind: bool,
-    /// Its writes may have counted under a newer map than the gateway has.
+    /// Its writes may have been replicated under a newer map than the gateway has.
     pub(super) map_is_behind: bool,
     /// What it read without a lock.
     pub(super) reads: Reads,
     pub(super) ranges: Vec<(Arc<TableShape>, Filter, LockMode)>,
+    /// Its reads take shared locks where they may, because it has written in bulk and would be
+    /// costly to abort.
     pub(super) reads_lock: bool,
     pub(super) backdating: Backdating,
     pub(super) lock_timeout: Option<Duration>,
 
-    /// What the next write is stamped with. It may move several times within one statement of SQL.
+    /// The statement number that the next write carries. It may advance several times within one
+    /// SQL statement.
     pub(super) statement: Statement,
     /// Queries see the writes from before this.
     pub(super) statement_began: Statement,
     pub(super) buffer: Buffer,
     pub(super) loans: Loans,
     pub(super) slices: BTreeMap<SliceId, SliceProgress>,
-    /// Under which map it last knew that it had lost no lock.
+    /// The version of the map under which it last knew that it had lost no lock.
     pub(super) locks_confirmed: MapVersion,
     last_request: RequestNumber,
     /// A lock call that has not completed, and the slices that it went to.
@@ -162,6 +166,7 @@ impl Transaction {
         self.id
     }
 
+    /// The catalog at the snapshot, with this transaction's changes. Reads of it are validated too.
     pub fn catalog(&self) -> &Catalog {
         &self.catalog
     }
@@ -171,7 +176,8 @@ impl Transaction {
         self.change_catalog_for(Audience::Everybody, key, entry);
     }
 
-    /// The same, for a change that fewer transactions can notice, and so fewer conflict with.
+    /// Like [`change_catalog`](Self::change_catalog), for a change that fewer transactions can
+    /// notice, and that therefore causes fewer conflicts.
     pub fn change_catalog_for(&mut self, audience: Audience, key: String, entry: Option<CatalogEntry>) {
         self.wrote_shared |= audience != Audience::OwnSession && self.catalog.committed.get(&key).is_some();
         if audience == Audience::Everybody && self.catalog.peek(&key) != entry.as_ref() {

@@ -1,8 +1,9 @@
-//! Writing rows, and taking writes back.
+//! Writing rows, and undoing writes.
 //!
-//! Every row is stamped with a statement number, and a savepoint is just such a number. The number moves on
-//! after each flush, so what is buffered is always of later statements than what the slices have acknowledged.
-//! A flush that was cut short can therefore be undone by number and made again, like any other statement.
+//! Every written row carries a statement number, and a savepoint is just such a number. The number
+//! advances after each flush of the buffer, so buffered rows always belong to later statements than
+//! those which the slices have acknowledged. A flush that was cut short can therefore be undone by
+//! number and made again, like any other statement.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -111,6 +112,7 @@ impl Transaction {
         Ok(self.open_grant(grant.table.clone(), grant.once_only))
     }
 
+    /// Marks the present point, for [`rollback_to`](Self::rollback_to). This sends nothing.
     pub fn savepoint(&mut self) -> Savepoint {
         self.close_grants();
         Savepoint { statement: self.advance_statement(), catalog: self.catalog.own.clone() }
@@ -180,6 +182,11 @@ impl Transaction {
         prepare: Option<Prepared>,
         mut read_sets: BTreeMap<SliceId, Vec<TableReads>>,
     ) -> Result<Vec<(SliceId, Answer)>> {
+        assert!(
+            prepare.is_some() || self.loans.is_empty(),
+            "writes on borrowed rows leave only with the prepare"
+        );
+        assert!(prepare.is_some() || read_sets.is_empty(), "a read set leaves only with the prepare");
         self.doubtful_from = self.buffer.first_statement();
         let mut loans = self.loans.by_slice(&self.coordinator.council().map().layout);
         let snapshot = self.snapshot;

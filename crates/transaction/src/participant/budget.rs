@@ -19,12 +19,14 @@ const NOTICEABLE_SHARE: u64 = 64;
 /// The undo journals of all of a worker's copies.
 #[derive(Clone, Debug, Default)]
 pub struct UndoUsage {
+    /// All of it, including the before-images that are kept only for old snapshots.
     pub total_bytes: u64,
+    /// The part that each open transaction would need for its rollback.
     pub by_transaction: BTreeMap<TransactionId, u64>,
 }
 
 impl UndoUsage {
-    /// The transaction that must go, if any.
+    /// The transaction to abort, if it is open transactions that have filled the budget.
     pub fn victim(&self, budget: u64) -> Option<TransactionId> {
         let (&largest, &bytes) = self.by_transaction.iter().max_by_key(|(_, bytes)| **bytes)?;
         let open_bytes: u64 = self.by_transaction.values().sum();
@@ -34,6 +36,7 @@ impl UndoUsage {
 }
 
 impl Participant {
+    /// Adds up the undo journals. It locks each copy in turn, so the caller must hold none.
     pub fn undo_usage(&self) -> UndoUsage {
         let mut usage = UndoUsage::default();
         for copy in self.0.fallback.copies() {

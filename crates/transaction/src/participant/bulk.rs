@@ -1,8 +1,9 @@
 //! Serving bulk writes.
 //!
-//! A batch is sorted, written to segments and shipped before the slice's lock is taken, so small transactions
-//! carry on meanwhile. It takes no claims: its undecided rows are their own locks. It is logged once none of its
-//! keys is claimed by another transaction, and none of its rows would enter another's range.
+//! A batch is sorted, written to segments and shipped to the other copy before the slice's mutex is
+//! taken, so small transactions carry on meanwhile. It takes no key locks, because an uncommitted
+//! row acts as its own lock. The batch is logged once no other transaction has locked any of its
+//! keys, and none of its rows would enter another's range.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -40,7 +41,8 @@ struct Footprint {
     /// By position in the table. A delete has only the key's.
     columns: BTreeMap<usize, ArrayRef>,
     rows: usize,
-    /// Whether any row passes each range met so far. Found off the lock, while `None`.
+    /// Whether any row passes each range met so far. `None` until it has been tested, which is done
+    /// outside the mutex.
     enters: BTreeMap<(TransactionId, RequestNumber), (Filter, Option<bool>)>,
 }
 

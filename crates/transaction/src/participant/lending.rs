@@ -1,8 +1,9 @@
-//! A slice's side of [borrowing](crate::Transaction::borrow).
+//! A slice's side of early lock release, which [`borrow`](crate::Transaction::borrow) asks for.
 //!
-//! A loan is not logged. The borrower's prepare brings back the rows that it was lent, and is logged only if they
-//! are still the newest. From then on the ledger knows its lenders: it is doomed if one of them aborts, and is not
-//! resolved as committed before they are. So a key's undecided versions always form one chain.
+//! A loan is not logged. The borrower's prepare brings back the rows that it was lent, and is
+//! logged only if they are still the newest. From then on the transaction table records its commit
+//! dependencies: it must abort if a lender aborts, and it is not resolved as committed before they
+//! are. So the uncommitted versions of a key always form one chain.
 
 use std::collections::BTreeMap;
 
@@ -49,6 +50,10 @@ impl SliceState {
                 ahead.lenders.push(other);
             }
         }
+        assert!(
+            ahead.lenders.iter().all(|lender| lender.gateway == transaction.gateway),
+            "rows are lent only within one gateway"
+        );
         ahead.lenders.sort();
         ahead.lenders.dedup();
         ahead
@@ -112,7 +117,7 @@ impl SliceRequest<'_> {
                 let mut state = self.primary()?;
                 state.transactions.require_live(self.slice, caller.transaction)?;
                 if state.transactions.prepared(caller.transaction).is_none() {
-                    // The prepare has counted, so a copy without it has been deposed.
+                    // The prepare was acknowledged, so a copy that lacks it has been deposed.
                     return Err(self.try_other_copy());
                 }
                 behind_lenders(&mut state, caller.transaction)

@@ -19,7 +19,7 @@ use super::state::{END_OF_TIME, Step};
 use crate::protocol::{Answer, Blocker, Caller, KeyLock, Range, RangeRequest, RequestNumber};
 use crate::{Result, TransactionError};
 
-/// What stands between a range and its owner, as of one moment.
+/// The transactions that may keep a range from being granted, as of one moment.
 struct RangeConflicts {
     holders: Vec<Blocker>,
     /// Each is in the way if some row passes its filter.
@@ -52,7 +52,8 @@ impl SliceRequest<'_> {
         }
     }
 
-    /// Gives the ticket that covers the claims, or the answer that tells the call to give way.
+    /// Gives the ticket of the log entry that queued the call, or the answer that tells the call to
+    /// start again.
     fn join_queues(&self, request: &KeyLock, lookup: &mut Lookup) -> Result<Attempt<Result<Ticket, Answer>>> {
         let KeyLock { caller: Caller { transaction, number, .. }, lock_order, ref table, ref keys, .. } =
             *request;
@@ -74,7 +75,7 @@ impl SliceRequest<'_> {
         }))
     }
 
-    /// The transactions whose ranges, or whose rows without claims, lie over the keys that are not yet held.
+    /// The transactions whose ranges or bulk rows cover the keys that the caller does not hold yet.
     fn obstructions(
         &self,
         state: &SliceState,
@@ -130,7 +131,8 @@ impl SliceRequest<'_> {
         let Attempt::Ready(found) = self.look_up(&state, lookup, transaction, since)? else {
             return Ok(StepResult::Cold);
         };
-        // One that was ahead in the queue had written the row in bulk, and has given back only its claim.
+        // A transaction that was ahead in the queue may have written the row in bulk, and released
+        // only its key lock.
         let mut writers: Vec<_> = found.iter().filter_map(|current| current.pending).collect();
         let (borrowed, mut earlier_versions) = (!lenders.is_empty(), Vec::new());
         if borrowed {
@@ -181,8 +183,9 @@ impl SliceRequest<'_> {
         }
     }
 
-    /// Logs the range first and looks for those inside it afterwards. Nobody can enter a firm range, so if
-    /// nobody is found there, it is the caller's. A request for a firm range does not wait.
+    /// Logs the range first, and looks for transactions inside it afterwards. Nobody can enter a
+    /// range that blocks all, so if nobody is found there, the lock is granted. A request for such
+    /// a range does not wait, but a request for a barrier does.
     pub async fn lock_range(&self, request: &RangeRequest) -> Result<Answer> {
         let RangeRequest { caller, table, range } = request;
         let until = Instant::now() + request.caller.max_wait;
@@ -227,7 +230,8 @@ impl SliceRequest<'_> {
         }
     }
 
-    /// The other transactions that have a rival range, hold a key in this one, or have changed a row of it.
+    /// The other transactions that have a conflicting range, hold a key in this one, or have
+    /// changed a row of it.
     async fn found_inside(&self, request: &RangeRequest) -> Result<Vec<Blocker>> {
         let RangeRequest { caller, table, range } = request;
         let keys: Vec<Key> = {

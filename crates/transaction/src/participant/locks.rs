@@ -1,9 +1,11 @@
 //! One slice's lock table.
 //!
-//! Waiters are logged along with holders, so a queue keeps its order through a failover, and handing a hot row
-//! to the next in line takes no entry of its own: whoever stands first in a key's queue holds the key.
+//! Waiters are logged along with holders, so a queue keeps its order through a failover. Whoever
+//! stands first in a key's queue holds the key, so passing a hot row to the next transaction needs
+//! no log entry of its own.
 //!
-//! Invariant: each queue is in the order of its claims' turns.
+//! Each queue is sorted by [`LockOrder`], because a call is refused if [`Locks::later_in_queue`]
+//! finds a later one.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -17,7 +19,7 @@ use crate::protocol::{Blocker, LockMode, LockOrder, Range, RequestNumber, is_nar
 pub struct Locks {
     queues: BTreeMap<TableId, BTreeMap<Key, VecDeque<QueuedLock>>>,
     ranges: BTreeMap<TableId, BTreeMap<(TransactionId, RequestNumber), Range>>,
-    /// Each transaction's claims, by call.
+    /// The keys for which each transaction is queued, by call.
     calls: BTreeMap<TransactionId, BTreeMap<RequestNumber, (TableId, Vec<Key>)>>,
 }
 
@@ -65,7 +67,8 @@ impl Locks {
         from_the_back.skip_while(move |other| *other != transaction).skip(1)
     }
 
-    /// The latest turn that a call for these keys would have to queue behind, if it is later than the call's.
+    /// The latest lock order that a call for these keys would have to queue behind, if it is later
+    /// than the call's own.
     pub fn later_in_queue(
         &self,
         transaction: TransactionId,
@@ -112,7 +115,7 @@ impl Locks {
         held.filter(move |(_, holder)| *holder != transaction)
     }
 
-    /// Sets a range, or makes it firm, or a barrier again.
+    /// Adds a range, or changes it between a barrier and a lock that blocks all.
     pub fn set_range(&mut self, transaction: TransactionId, table: TableId, range: Range) {
         self.ranges.entry(table).or_default().insert((transaction, range.call), range);
     }
@@ -131,7 +134,8 @@ impl Locks {
         })
     }
 
-    /// The other transactions' ranges that one born at `start_order` must keep out of.
+    /// The other transactions' ranges that a transaction which began at `start_order` must keep out
+    /// of.
     pub fn blocking_ranges(
         &self,
         transaction: TransactionId,
@@ -145,7 +149,7 @@ impl Locks {
         ranges.map(|(owner, range)| (Blocker { transaction: owner, barrier: !range.blocks_all }, range))
     }
 
-    /// The obstacles whose modes and filters clash with `wanted`.
+    /// The blocking ranges whose modes and filters conflict with `wanted`.
     fn clashing(
         &self,
         transaction: TransactionId,
@@ -158,7 +162,7 @@ impl Locks {
         })
     }
 
-    /// The owners of the obstacles that cannot be held together with `wanted`, whatever rows there are.
+    /// The owners of the blocking ranges that conflict with `wanted`, whatever rows there are.
     pub fn conflicts(
         &self,
         caller: (TransactionId, LockOrder),
@@ -170,7 +174,8 @@ impl Locks {
         certain.map(|(blocker, _)| blocker).collect()
     }
 
-    /// The owners of those that can unless a row lies in both, each with the filter that such a row would pass.
+    /// The owners of the ranges that conflict with `wanted` only if a row lies in both. Each comes
+    /// with the filter that such a row would pass.
     pub fn possible_conflicts(
         &self,
         caller: (TransactionId, LockOrder),
@@ -194,9 +199,9 @@ impl Locks {
         });
         let Some(mut calls) = self.calls.remove(&transaction) else { return };
         for (_, (table, keys)) in calls.extract_if(.., |number, _| released(number)) {
-            let queues = self.queues.get_mut(&table).expect("a claim is in its table's queues");
+            let queues = self.queues.get_mut(&table).expect("a lock is in its table's queues");
             for key in &keys {
-                let queue = queues.get_mut(key).expect("a claim is in its key's queue");
+                let queue = queues.get_mut(key).expect("a lock is in its key's queue");
                 queue.retain(|lock| lock.transaction != transaction);
                 if queue.is_empty() {
                     queues.remove(key);
@@ -212,8 +217,9 @@ impl Locks {
     }
 }
 
-/// Whether a key lies in a range. A key with no row does only if any row with that key would. Otherwise it is
-/// the row, when it is written, that has to keep out: so today's sales never wait for a lock on yesterday's.
+/// Whether a key lies in a range. A key that has no row does so only if every possible row with
+/// that key would. Otherwise the row is tested when it is written. Thus an insert of today's sales
+/// never waits for a lock on yesterday's.
 pub fn covers(filter: &Filter, table: &TableShape, key: &Key, row: Option<&Row>) -> bool {
     match row {
         Some(row) => filter.passes(table, row),
@@ -221,8 +227,9 @@ pub fn covers(filter: &Filter, table: &TableShape, key: &Key, row: Option<&Row>)
     }
 }
 
-/// A range that names a few rows, such as a receipt's, meets a wide one as keys do. Every write must keep out of
-/// others' ranges, so if no row lies in both now, none will: today's receipt need not wait for a lock on last week.
+/// Whether two ranges conflict only if an existing row lies in both. That is so for a narrow range,
+/// such as one receipt, and a wide one that tests other columns than the key. Every write must keep
+/// out of others' ranges, so if no row lies in both now, none ever will.
 fn meet_only_in_rows(table: &TableShape, one: &Filter, other: &Filter) -> bool {
     match (is_narrow(one, table), is_narrow(other, table)) {
         (true, false) => !tests_only_key(other, table),

@@ -1,8 +1,8 @@
-//! A worker's side of transactions.
+//! The participant: a worker's side of transactions.
 //!
-//! A request is planned and logged in one step under its slice's lock. Whatever may take time happens outside
-//! the lock, and the step is then tried again from the start: reading segments, waiting for another
-//! transaction, waiting for the other copy.
+//! A request is planned and logged in one step, under its slice's mutex. Anything slow happens
+//! outside the mutex: reading segments, waiting for another transaction, and waiting for the other
+//! copy. The step is then tried again from the start, because the state may have changed meanwhile.
 
 mod budget;
 mod bulk;
@@ -73,7 +73,8 @@ enum BackgroundJob {
 }
 
 impl Participant {
-    /// Serves `Service::Transaction` and `Service::Bulk`, and settles orphans, for as long as the node lives.
+    /// Serves `Service::Transaction` and `Service::Bulk`, and resolves orphans, for as long as the
+    /// node lives.
     pub fn start(
         host: Host,
         council: Client,
@@ -94,7 +95,8 @@ impl Participant {
         for service in [Service::Transaction, Service::Bulk] {
             let serving = participant.clone();
             host.serve(service, move |_, envelope| {
-                // The first step is taken here, in the order of arrival, so that lock calls keep their turns.
+                // The first step is taken here, in the order of arrival, so that lock calls are not
+                // reordered.
                 let mut answering = Box::pin(maybe_done(serving.clone().open(service, envelope)));
                 (&mut answering).now_or_never();
                 async move {
@@ -141,7 +143,7 @@ impl Participant {
         }
     }
 
-    /// For a writer in this process.
+    /// Applies a batch from a writer in this process, if this worker is the slice's acting primary.
     pub(crate) async fn write_if_acting(&self, slice: SliceId, request: BulkRequest) -> Result<Answer> {
         let roles = *self.0.router.council.map().roles(slice);
         if roles.acting != self.0.member {
@@ -165,7 +167,7 @@ impl Participant {
         });
     }
 
-    /// Starts a chore in the background, unless it is under way already.
+    /// Starts a job in the background, unless the same job is running already.
     fn spawn_unless_running<Work>(&self, job: BackgroundJob, work: impl FnOnce(Participant) -> Work)
     where
         Work: Future<Output = ()> + Send + 'static,

@@ -1,8 +1,21 @@
-//! Settling the transactions that their gateways have left behind.
+//! Orphan resolution: the termination protocol of two-phase commit.
 //!
-//! Age is never held against a transaction. Its gateway is asked first, and it is settled only if the gateway
-//! no longer knows it, is dead, or is silent while others wait. Settling a live transaction by mistake costs it
-//! a retry and nothing else, because the outcome is always the council's.
+//! An *orphan* is a transaction whose coordinator has gone, leaving locks or prepared rows on a
+//! slice. Each worker sweeps its slices for transactions that have lasted from one sweep to the
+//! next, and asks their gateways about them. It resolves one only if the gateway no longer knows
+//! it, is dead, or is silent while others wait.
+//!
+//! The invariants are these:
+//!
+//! 1. A slice aborts a transaction by itself only if it has not prepared it. That keeps the
+//!    transaction from committing anywhere.
+//! 2. The outcome of a prepared transaction always comes from the council. The slice proposes an
+//!    abort, and logs whichever decision stands.
+//! 3. A slice takes "no commit on record" for an abort only after confirming that it is still the
+//!    primary.
+//!
+//! Mistaking a live transaction for an orphan therefore costs it a retry and nothing else. There is
+//! no limit on the age of a transaction whose gateway answers.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -21,7 +34,7 @@ const SWEEP_EVERY: Duration = Duration::from_millis(200);
 const WATCH_AFTER: Duration = Duration::from_millis(100);
 const ASK_OTHERS_AFTER: Duration = Duration::from_millis(200);
 
-/// A transaction that holds nobody up is asked after only on every so many sweeps.
+/// A transaction that blocks nobody is checked only once in this many sweeps.
 const SWEEPS_BETWEEN_CHECKS: u64 = 25;
 
 /// Every worker may be asking one gateway about one transaction, and must not keep it from finishing.
@@ -91,14 +104,11 @@ impl Participant {
             }
             self.spawn_unless_running(BackgroundJob::Resolve(slice, transaction), |participant| async move {
                 let resolving = async {
-                    participant
-                        .slice_request(slice, Epoch::default())
-                        .await?
-                        .resolve_orphan(transaction)
-                        .await
+                    let request = participant.slice_request(slice, Epoch::default()).await?;
+                    request.resolve_orphan(transaction).await
                 };
                 if let Err(error) = resolving.await {
-                    tracing::debug!(%slice, %transaction, %error, "an orphan must wait for the next sweep");
+                    tracing::debug!(%slice, %transaction, %error, "orphan not resolved yet");
                 }
             });
         }
@@ -129,9 +139,10 @@ impl Participant {
                 let is_hung = timeout_at(hung_at, silence).await.is_err();
                 let max_wait = GATEWAY_SILENCE - WATCH_AFTER - ASK_OTHERS_AFTER;
                 let council = &self.0.router.council;
+                let indirect = council.ask_through_others(gateway, codec::encode(&question), max_wait);
                 tokio::select! {
                     biased;
-                    answer = council.ask_through_others(gateway, codec::encode(&question), max_wait) => break answer,
+                    answer = indirect => break answer,
                     () = self.host().until_heard(gateway.into()), if !is_hung => {}
                 }
             };

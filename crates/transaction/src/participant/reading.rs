@@ -1,9 +1,11 @@
-//! Serving reads at a snapshot, from either current copy.
+//! Serving MVCC snapshot reads, from either current copy.
 //!
-//! A transaction that commits by the snapshot was prepared on this copy before the snapshot was issued. So a
-//! read need only know the outcomes of those that are prepared when it first looks, and that touch its rows.
-//! The reader's own gateway has sent those along. Any other is asked, and answers at once, except for a transaction
-//! that is checking its reads at an earlier timestamp. Only one whose gateway is gone is forced to an outcome.
+//! A transaction that commits at or before the snapshot was prepared on this copy before the
+//! snapshot was issued. So a read need only learn the outcomes of the transactions that are
+//! prepared when it first looks, and that touch its rows. The reader's own gateway has sent its
+//! outcomes along. Any other gateway is asked, and answers at once unless the transaction is
+//! validating its reads at an earlier timestamp. A transaction is forced to an outcome only if its
+//! gateway is gone.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -28,9 +30,9 @@ const MAX_PAUSE: Duration = Duration::from_millis(100);
 #[derive(Clone, Copy)]
 struct Reader<'v> {
     view: &'v ReadView,
-    /// Never waited for.
+    /// The reader's own transaction, whose outcome is never waited for.
     transaction: Option<TransactionId>,
-    /// It may itself be committing at the snapshot.
+    /// The read is a validation, so the reader may itself be committing at this snapshot.
     is_check: bool,
 }
 
@@ -127,7 +129,9 @@ impl SliceRequest<'_> {
         let learned: BTreeMap<_, _> = undecided.into_iter().zip(learned).collect();
         let visible =
             |writer| Some(learned.get(&writer).copied().flatten().map_or(Visible::Never, Visible::At));
-        Ok(self.view_knowing(reader, table, visible)?.0)
+        let (view, in_doubt) = self.view_knowing(reader, table, visible)?;
+        assert!(!in_doubt, "a read knows the outcome of every writer that it may see");
+        Ok(view)
     }
 
     /// The table as it is now, with the commits that the reader's gateway or `learned` knows of. It watches the other

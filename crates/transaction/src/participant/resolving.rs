@@ -27,11 +27,17 @@ impl SliceRequest<'_> {
             if state.transactions.open.get(&transaction).is_none_or(|record| record.prepared.is_some()) {
                 return Ok(());
             }
+            assert!(
+                state.transactions.prepared(transaction).is_none(),
+                "only the council may abort a prepared transaction"
+            );
             state.append(Step::MustAbort(reason).of(transaction))
         };
-        // Its locks must not pass on until the doom counts, or a failover could bring it back to life.
+        // Its locks must not pass on until that log entry is committed, or a failover could revive
+        // the transaction.
         self.counted(ticket).await?;
-        // Nor until its gateway is bound to notice, on meeting the work of whoever gets them: see `confirm_locks`.
+        // They must also wait for a new version of the map. Its gateway then notices the loss
+        // before it sees the work of the next holder: see `confirm_locks`.
         self.participant.0.router.council.advance_map_version().await?;
         self.resolve_if_acting(transaction, Outcome::Aborted);
         Ok(())
@@ -58,7 +64,8 @@ impl SliceRequest<'_> {
         self.replicated(self.copy.committed_eventually(ticket)).await
     }
 
-    /// If this copy is no longer acting, its successor finds the transaction and settles it.
+    /// Logs the outcome if this copy is still the acting primary. Otherwise its successor finds the
+    /// transaction and resolves it.
     pub fn resolve_if_acting(&self, transaction: TransactionId, outcome: Outcome) {
         _ = self
             .primary()
@@ -84,7 +91,8 @@ impl SliceRequest<'_> {
             probe!("transaction: rows are undone");
         }
         if outcome != Outcome::Aborted && !state.transactions.lenders_of(transaction).is_empty() {
-            // A failover lost the news that they committed, which must be logged first. It is being sent again.
+            // A failover lost the entry that resolved the lenders, which must be logged first. It
+            // is being sent again.
             probe!("transaction: a borrower's outcome comes before its lender's");
             return Err(self.try_other_copy());
         }

@@ -1,4 +1,4 @@
-//! One request's dealings with one copy of a slice, and the ways in which it may have to wait.
+//! The context in which one copy of a slice serves one request, and the ways in which it may wait.
 
 use std::pin::pin;
 use std::sync::Arc;
@@ -21,6 +21,8 @@ const REPLICATION_TIMEOUT: Duration = Duration::from_secs(2);
 /// So few keys are read faster than they could be handed to another thread.
 pub const FEW_KEYS: usize = 32;
 
+/// One request, bound to this worker's copy of its slice. The other modules of the participant add
+/// a method for each kind of request.
 pub struct SliceRequest<'p> {
     pub participant: &'p Participant,
     pub copy: &'p Arc<SliceCopy<SliceState>>,
@@ -56,7 +58,8 @@ impl Blocked {
         Blocked { blockers, change: state.watch(next) }
     }
 
-    /// Waits until the step is worth trying again, or gives the answer for a request whose patience is over.
+    /// Waits until the step is worth trying again. Once `until` has passed, it gives the answer
+    /// that names the blockers.
     pub async fn wait(mut self, until: Instant) -> Option<Answer> {
         if Instant::now() >= until {
             return Some(Answer::Waiting(self.blockers));
@@ -98,7 +101,8 @@ impl<'p> SliceRequest<'p> {
         self.with_timeout(wait).await?.map_err(|_| self.try_other_copy())
     }
 
-    /// A request that is sent again waits for the newest entry, so if slow disks ended the wait it might never finish.
+    /// Limits a wait for the other copy, but not a wait for slow disks. A request that is sent
+    /// again waits for the newest log entry, so under such a limit it might never finish.
     async fn with_timeout<T>(&self, wait: impl Future<Output = T>) -> Result<T> {
         let (mut wait, began) = (pin!(wait), Instant::now());
         loop {

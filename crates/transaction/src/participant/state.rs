@@ -1,8 +1,10 @@
-//! The replicated state of a slice: its rows, its locks and its ledger, and the entries that change them.
+//! The replicated state machine of a slice: its rows, its locks and its transaction table, and the
+//! log entries that change them.
 //!
-//! The acting primary has made every choice by the time an entry is logged, so applying one cannot fail.
-//! Only a [`Step::Resolve`] changes what readers see, and one is logged only for an outcome that is final. So a
-//! copy that applies one and then loses it in a failover has told nobody anything false.
+//! The acting primary has made every choice by the time that an entry is logged, so applying one
+//! cannot fail. Only a [`Step::Resolve`] changes what readers see, and one is logged only for an
+//! outcome that is final. So a copy that applies one and then loses it in a failover has told
+//! nobody anything false.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -22,6 +24,7 @@ use super::transaction_table::TransactionTable;
 use crate::TransactionError;
 use crate::protocol::{BatchId, LockOrder, Prepared, Range, ReadSet, RequestNumber};
 
+/// Everything that the two copies of a slice keep identical, by applying the same log.
 pub struct SliceState {
     pub(super) rows: SliceRows,
     pub(super) locks: Locks,
@@ -97,10 +100,12 @@ impl Entry {
 }
 
 impl SliceState {
+    /// The slice's storage, to read. It can be changed only by logging an [`Entry`].
     pub fn rows(&self) -> &SliceRows {
         &self.rows
     }
 
+    /// The transactions that have locked or written here, and have not been resolved.
     pub fn open_transactions(&self) -> impl Iterator<Item = TransactionId> {
         self.transactions.open.keys().copied()
     }

@@ -1,7 +1,9 @@
-//! What one slice knows of transactions: those that are open here, and which are over.
+//! A slice's transaction table: the transactions that are open here, and those that are over.
 //!
-//! A transaction that is over can never be opened again, so a request that was delayed in the network locks
-//! and writes nothing. That costs a record of each one until its gateway's [`Watermark`] covers it.
+//! A transaction that is over can never be opened again, so a request that was delayed in the
+//! network locks and writes nothing. That costs a record of each finished transaction until its
+//! gateway's [`Watermark`] covers it. A watermark is the gateway's compact statement of which of
+//! its transactions are over.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -19,7 +21,7 @@ pub struct TransactionTable {
     pub open: BTreeMap<TransactionId, TransactionRecord>,
     /// Transactions that this slice will not prepare, with what to tell them.
     pub must_abort: BTreeMap<TransactionId, TransactionError>,
-    /// Who has rows in which tables without a claim on their keys.
+    /// The transactions that have uncommitted rows without key locks, by table.
     pub bulk_writers: BTreeSet<(TableId, TransactionId)>,
     /// What prepared transactions rely on, for [forward validation](super::validation).
     pub read_sets: BTreeMap<TransactionId, ReadSet>,

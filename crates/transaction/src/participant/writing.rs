@@ -179,7 +179,8 @@ impl SliceRequest<'_> {
     }
 }
 
-/// Whether the edit's key is claimed, and not merely under a range. Adds whoever is in its way to `blockers`.
+/// Whether the edit's key has a key lock, and is not merely under a range. Adds whoever is in its
+/// way to `blockers`.
 fn has_key_lock(
     state: &SliceState,
     caller: &Caller,
@@ -205,7 +206,7 @@ fn has_key_lock(
     match queue_position {
         QueuePosition::Holding => {}
         QueuePosition::Waiting { .. } if loan.is_some_and(|loan| loan.rows.contains_key(key)) => {}
-        // A failover lost the news that those ahead of it have finished, and they are being told again.
+        // A failover lost the entries that resolved those ahead of it. They are being sent again.
         QueuePosition::Waiting { holder } => blockers.push(Blocker::holder(holder)),
         QueuePosition::Absent { holder } => blockers.extend(holder.map(Blocker::holder)),
     }
