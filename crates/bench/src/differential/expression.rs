@@ -207,6 +207,8 @@ impl Generator {
                 "min({t})",
                 "max({t})",
                 "string_agg(DISTINCT ({t})::text, ',')",
+                "string_agg(({t})::text, ',' ORDER BY {all})",
+                "(array_agg({i} ORDER BY {all}))::text",
                 "mode() WITHIN GROUP (ORDER BY ({t})::text)",
             ],
             Kind::Boolean => &["bool_and({b})", "bool_or({b})"],
@@ -215,11 +217,12 @@ impl Generator {
         let allowed: Vec<&str> = choices
             .iter()
             .copied()
-            .filter(|text| !as_window || !text.contains("DISTINCT") && !text.contains("WITHIN"))
+            .filter(|text| !as_window || !text.contains("DISTINCT") && !text.contains("ORDER BY"))
             .collect();
         let template =
             format!("{}{}", self.pick(&allowed), self.pick(&["", "", "", "", " FILTER (WHERE {b})"]));
-        self.fill(&template, kind, columns, 1)
+        let all: Vec<&str> = columns.iter().map(|column| column.text.as_str()).collect();
+        self.fill(&template.replace("{all}", &all.join(", ")), kind, columns, 1)
     }
 
     /// A window function. `total` orders the rows so that no two differ and tie.
@@ -247,16 +250,14 @@ impl Generator {
                 (self.fill(template, kind, columns, 1), format!("ORDER BY {total}"))
             }
             2 => {
-                let frame = self.pick(&[
-                    "1 PRECEDING",
-                    "BETWEEN 2 PRECEDING AND 1 PRECEDING",
-                    "BETWEEN CURRENT ROW AND UNBOUNDED FOLLOWING",
-                ]);
-                (self.aggregate(kind, columns, true), format!("ORDER BY {total} ROWS {frame}"))
+                let frame = self.frame("ROWS", &["0", "1", "2"]);
+                (self.aggregate(kind, columns, true), format!("ORDER BY {total} {frame}"))
             }
             _ => {
-                let frame =
-                    self.pick(&["", "", "RANGE BETWEEN 1 PRECEDING AND 2 FOLLOWING", "GROUPS 1 PRECEDING"]);
+                let frame = match self.pick(&["", "RANGE", "GROUPS"]) {
+                    "" => String::new(),
+                    unit => self.frame(unit, &["0", "1", "2"]),
+                };
                 let order =
                     if self.random.chance(0.3) { String::new() } else { format!("ORDER BY {key} {frame}") };
                 (self.aggregate(kind, columns, true), order)

@@ -1,11 +1,18 @@
 //! `understudy bench differential`: random SQL, sent to Understudy and to PostgreSQL, and the answers compared.
 //!
-//! The work comes in rounds. A round makes its own small tables, with nulls, skew and sometimes no rows, and
-//! then sends queries and changes. It depends on nothing but the seed and its number, so a difference can be
-//! replayed alone with `--round`. Every statement has one right answer: wherever order could matter it is total,
-//! and floats are multiples of a quarter, so that their sums are exact in any order.
+//! The work comes in rounds. A round makes its own tables, with nulls, skew and sometimes no rows,
+//! and then sends queries and changes. It depends on nothing but the seed and its number, so a
+//! difference can be replayed alone with `--round`.
+//!
+//! Every statement has one right answer. In most, any order that could matter is total, and floats
+//! are multiples of a quarter, so that their sums are exact. The others are built on inputs with
+//! several right answers, and ask whether an invariant holds (`invariants.rs`).
 
+mod definitions;
 mod expression;
+mod frames;
+mod invariants;
+mod spellings;
 mod statement;
 mod tables;
 mod verdict;
@@ -16,7 +23,7 @@ use std::time::{Duration, SystemTime};
 use futures::{StreamExt, TryStreamExt};
 use tokio_postgres::{Client, NoTls};
 
-use self::statement::{Generator, Statement};
+use self::statement::{Effect, Generator, Statement};
 use self::verdict::{Answer, Verdict};
 use crate::error::{BenchError, Failure};
 use crate::profile::Profile;
@@ -46,6 +53,9 @@ pub struct Options {
     /// A running Understudy [default: a temporary system]
     #[arg(long)]
     url: Option<String>,
+    /// Workers in the temporary system. Past 32, rows are exchanged in another way.
+    #[arg(long, value_name = "N", default_value_t = Profile::SMALL.workers, conflicts_with = "url")]
+    workers: u32,
     /// A running PostgreSQL whose collation is C [default: a temporary one]
     #[arg(long, value_name = "URL")]
     postgres_url: Option<String>,
@@ -68,13 +78,13 @@ pub async fn run(options: Options) -> Result<(), BenchError> {
     let (our_url, _system) = match &options.url {
         Some(url) => (url.clone(), None),
         None => {
-            let system = System::temporary(&defaults, Profile::SMALL.workers)?;
+            let system = System::temporary(&defaults, options.workers)?;
             (system.status().await?.sql.remove(0), Some(system))
         }
     };
     let (their_url, _postgres) = match &options.postgres_url {
         Some(url) => (url.clone(), None),
-        None => Postgres::start(&defaults, Profile::SMALL.size, options.sessions)
+        None => Postgres::start(&defaults, Profile::SMALL.size, 2 * options.sessions)
             .map(|postgres| (postgres.url(), Some(postgres)))?,
     };
     let rounds =
@@ -135,40 +145,64 @@ impl Pair {
 
     /// A change is kept only if both servers made it alike, so that their tables never drift apart.
     async fn compare(&self, statement: &Statement) -> Result<Verdict, BenchError> {
-        let Some(table) = &statement.changes else {
-            return Ok(Verdict::of(self.ask(&statement.text, statement.ordered).await?));
-        };
+        if let Effect::None = statement.effect {
+            let [mut ours, theirs] = self.ask(&statement.text, statement.ordered).await?;
+            if statement.rounds_floats {
+                ours.allow_for_rounding(&theirs);
+            }
+            return Ok(Verdict::of([ours, theirs]));
+        }
         self.set_up(["BEGIN"; 2]).await?;
         let answers = self.ask(&statement.text, false).await?;
         let succeeded = answers.iter().all(Answer::is_success);
         let mut verdict = Verdict::of(answers);
-        if succeeded && verdict == Verdict::Same {
-            verdict = Verdict::of(self.ask(&format!("SELECT * FROM {table}"), false).await?);
+        let mut keeps = succeeded;
+        match &statement.effect {
+            Effect::Changes(table) if succeeded && verdict == Verdict::Same => {
+                verdict = Verdict::of(self.ask(&format!("SELECT * FROM {table}"), false).await?);
+            }
+            Effect::ChoosesRows { check } if succeeded => {
+                verdict = Verdict::of(self.ask(check, false).await?);
+                keeps = false;
+            }
+            _ => {}
         }
-        self.set_up([if succeeded && verdict == Verdict::Same { "COMMIT" } else { "ROLLBACK" }; 2]).await?;
+        self.set_up([if keeps && verdict == Verdict::Same { "COMMIT" } else { "ROLLBACK" }; 2]).await?;
         Ok(verdict)
     }
 }
 
 async fn run_round(urls: [&str; 2], seed: u64, round: u64, options: &Options) -> Result<Tally, BenchError> {
-    let pair = Pair::connect(urls).await?;
+    let pairs = [Pair::connect(urls).await?, Pair::connect(urls).await?];
+    let pair = &pairs[0];
     let mut generator =
-        Generator::new(Random::new(seed, Purpose::Differential, round), &format!("fuzz_{seed}_{round}"));
-    let drop_tables = format!("DROP TABLE IF EXISTS {}", generator.table_names().join(", "));
+        Generator::new(Random::new(seed, Purpose::Differential, round), format!("fuzz_{seed}_{round}"));
+    let drop_tables = generator.drop_tables();
     let echo = |text: &str| options.round.inspect(|_| println!("{text};"));
+    let shape = PLAN_SHAPES[round as usize % PLAN_SHAPES.len()];
+    // A gateway that has cached a small table answers by itself, and the workers go untested.
+    let forbids_caching = if round.is_multiple_of(2) { "on" } else { "off" };
+    let settings = format!("SET force_plan_shape = {shape}; SET forbid_result_reuse = {forbids_caching}");
+    for pair in &pairs {
+        pair.set_up(["SET TimeZone = 'UTC'"; 2]).await?;
+    }
     for [ours, theirs] in [[drop_tables.clone(), drop_tables.clone()]].into_iter().chain(generator.set_up()) {
         echo(&ours);
         pair.set_up([&ours, &theirs]).await?;
     }
-    let shape = format!("SET force_plan_shape = {}", PLAN_SHAPES[round as usize % PLAN_SHAPES.len()]);
-    echo(&shape);
-    pair.set_up([&shape, ""]).await?;
+    echo(&settings);
+    for pair in &pairs {
+        pair.set_up([&settings, ""]).await?;
+    }
     let mut tally = Tally::default();
-    for _ in 0..STATEMENTS_IN_ROUND {
-        let statement = generator.statement();
-        echo(&statement.text);
+    let mut statements = Vec::new();
+    while statements.len() < STATEMENTS_IN_ROUND as usize {
+        statements.extend(generator.statements());
+    }
+    for statement in statements {
+        echo(&format!("/* {:?} session */ {}", statement.session, statement.text));
         // After a statement that got no answer the two sessions are out of step, so the round ends there.
-        let outcome = pair.compare(&statement).await;
+        let outcome = pairs[statement.session as usize].compare(&statement).await;
         let is_broken = outcome.is_err();
         let verdict = outcome.unwrap_or_else(|error| Verdict::Different(error.to_string()));
         *tally.counts.entry(verdict.name()).or_default() += 1;

@@ -1,14 +1,48 @@
 //! Random queries and changes.
 
-use super::tables::{COLUMNS, KINDS, Kind, Table};
+use super::tables::{COLUMNS, KINDS, Key, Kind, Table};
 use crate::random::Random;
 
 pub struct Statement {
     pub text: String,
+    pub session: Session,
     /// Whether its rows have only one right order.
     pub ordered: bool,
-    /// The table that it changes.
-    pub changes: Option<String>,
+    /// Whether its floats are rounded as they are computed, so that their last digits may differ.
+    pub rounds_floats: bool,
+    pub effect: Effect,
+}
+
+/// Each server is asked through two sessions, so that one can use what the other has defined.
+#[derive(Clone, Copy, Debug)]
+pub enum Session {
+    First,
+    Second,
+}
+
+/// What a statement leaves behind, which decides how it is checked and whether it is committed.
+pub enum Effect {
+    None,
+    /// It changes the catalog or a setting, or adds rows that a later statement will compare.
+    Defines,
+    /// It changes the rows of this table, which must then be the same on both servers.
+    Changes(String),
+    /// It may change different rows on each server, so it is judged by `check` and rolled back.
+    ChoosesRows {
+        check: String,
+    },
+}
+
+impl Statement {
+    pub fn query(text: String) -> Statement {
+        Statement {
+            text,
+            session: Session::First,
+            ordered: false,
+            rounds_floats: false,
+            effect: Effect::None,
+        }
+    }
 }
 
 /// Something that an expression may name.
@@ -20,7 +54,11 @@ pub struct Column {
 
 pub struct Generator {
     pub random: Random,
+    /// Begins the name of every table of the round.
+    pub prefix: String,
     pub tables: Vec<Table>,
+    /// The names and result kinds of the statement's `WITH` queries so far.
+    with_queries: Vec<(String, Vec<Kind>)>,
     /// Bounds a statement's size, and so the number of rows that it can multiply out to.
     pub subqueries_left: u32,
     aliases: u32,
@@ -30,11 +68,19 @@ fn columns_of(alias: &str) -> Vec<Column> {
     COLUMNS.iter().map(|(name, _, kind)| Column { text: format!("{alias}.{name}"), kind: *kind }).collect()
 }
 
+/// The columns of a query from [`Generator::query`].
+pub fn results_of(alias: &str, kinds: &[Kind]) -> Vec<Column> {
+    let column = |(position, &kind)| Column { text: format!("{alias}.c{position}"), kind };
+    kinds.iter().enumerate().map(column).collect()
+}
+
 impl Generator {
-    pub fn new(random: Random, prefix: &str) -> Generator {
-        let tables = ["a", "b", "c", "keyless"]
-            .map(|name| Table { name: format!("{prefix}_{name}"), has_key: name != "keyless" });
-        Generator { random, tables: tables.into(), subqueries_left: 0, aliases: 0 }
+    pub fn new(random: Random, prefix: String) -> Generator {
+        let tables =
+            [("a", Key::Primary), ("b", Key::Primary), ("unique", Key::Unique), ("keyless", Key::None)]
+                .map(|(name, key)| Table { name: format!("{prefix}_{name}"), key });
+        let (tables, with_queries) = (tables.into(), Vec::new());
+        Generator { random, prefix, tables, with_queries, subqueries_left: 0, aliases: 0 }
     }
 
     pub fn pick<T: Copy>(&mut self, choices: &[T]) -> T {
@@ -50,22 +96,44 @@ impl Generator {
         &self.tables[index]
     }
 
-    fn kinds(&mut self, most: u64) -> Vec<Kind> {
+    pub fn kinds(&mut self, most: u64) -> Vec<Kind> {
         (0..=self.random.below(most)).map(|_| self.pick(&KINDS)).collect()
     }
 
-    pub fn statement(&mut self) -> Statement {
+    /// One statement, or a few that belong together.
+    pub fn statements(&mut self) -> Vec<Statement> {
         (self.subqueries_left, self.aliases) = (self.pick(&[0, 1, 2, 3]), 0);
-        if self.random.chance(0.15) {
-            return self.change();
+        vec![match self.random.below(100) {
+            0..2 => return self.definition_and_use(),
+            2..15 => self.change(),
+            15..27 => self.invariant(),
+            27..35 => self.framed_window(),
+            35..43 => self.spelling(),
+            _ => {
+                let (kinds, ordered) = (self.kinds(4), self.random.chance(0.3));
+                let text = self.top_query(&kinds);
+                let text = if ordered { self.in_order(&text, kinds.len()) } else { text };
+                Statement { ordered, ..Statement::query(text) }
+            }
+        }]
+    }
+
+    /// A query that may begin with `WITH`.
+    pub fn top_query(&mut self, kinds: &[Kind]) -> String {
+        let mut definitions = Vec::new();
+        for number in 0..self.pick(&[0, 0, 0, 0, 0, 0, 1, 2]) {
+            let kinds = [vec![Kind::Integer], self.kinds(3)].concat();
+            // Joins here would multiply with those of the queries that use this one.
+            self.aliases += 3;
+            let how = self.pick(&["", "", "MATERIALIZED ", "NOT MATERIALIZED "]);
+            definitions.push(format!("w{number} AS {how}({})", self.query(&kinds, &[])));
+            self.with_queries.push((format!("w{number}"), kinds));
         }
-        let (kinds, ordered) = (self.kinds(4), self.random.chance(0.3));
-        let text = self.query(&kinds, &[]);
-        Statement {
-            text: if ordered { self.in_order(&text, kinds.len()) } else { text },
-            ordered,
-            changes: None,
-        }
+        // A `WITH` query is a scope of its own, so its aliases are free again.
+        self.aliases = 0;
+        let query = self.query(kinds, &[]);
+        self.with_queries.clear();
+        if definitions.is_empty() { query } else { format!("WITH {} {query}", definitions.join(", ")) }
     }
 
     fn in_order(&mut self, query: &str, width: usize) -> String {
@@ -190,6 +258,10 @@ impl Generator {
     fn source(&mut self, lateral: &[Column]) -> (String, Vec<Column>) {
         self.aliases += 1;
         let alias = format!("t{}", self.aliases);
+        if !self.with_queries.is_empty() && self.random.chance(0.7) {
+            let (name, kinds) = self.random.pick(&self.with_queries);
+            return (format!("{name} {alias}"), results_of(&alias, kinds));
+        }
         if self.subqueries_left == 0 || self.random.chance(0.75) {
             return (format!("{} {alias}", self.table().name), columns_of(&alias));
         }
@@ -199,16 +271,13 @@ impl Generator {
         if self.random.chance(0.3) {
             query = self.in_order(&query, kinds.len());
         }
-        let columns = kinds
-            .iter()
-            .enumerate()
-            .map(|(position, &kind)| Column { text: format!("{alias}.c{position}"), kind });
-        (format!("{}({query}) {alias}", if lateral.is_empty() { "" } else { "LATERAL " }), columns.collect())
+        let columns = results_of(&alias, &kinds);
+        (format!("{}({query}) {alias}", if lateral.is_empty() { "" } else { "LATERAL " }), columns)
     }
 
     fn change(&mut self) -> Statement {
-        let Table { name, has_key } = self.table();
-        let (name, has_key, own) = (name.clone(), *has_key, columns_of("t"));
+        let Table { name, key } = self.table();
+        let (name, has_key, own) = (name.clone(), *key != Key::None, columns_of("t"));
         let (column, _, kind) = self.pick(&COLUMNS[2..]);
         let condition = match self.random.below(3) {
             0 => format!("t.store = {} AND t.id = {}", self.skewed(6), self.skewed(12)),
@@ -262,6 +331,6 @@ impl Generator {
             ),
         };
         let returning = self.pick(&["", " RETURNING t.*", " RETURNING t.id, t.price * 2"]);
-        Statement { text: text + returning, ordered: false, changes: Some(name) }
+        Statement { effect: Effect::Changes(name), ..Statement::query(text + returning) }
     }
 }

@@ -27,7 +27,7 @@ pub const KINDS: [Kind; 10] = [
     Kind::Boolean,
 ];
 
-/// Every table has these. The first two are the primary key of those that have one.
+/// Every table has these. The first two are the key of those that have one.
 pub const COLUMNS: [(&str, &str, Kind); 13] = [
     ("store", "int", Kind::Integer),
     ("id", "bigint", Kind::Integer),
@@ -46,24 +46,70 @@ pub const COLUMNS: [(&str, &str, Kind); 13] = [
 
 pub struct Table {
     pub name: String,
-    pub has_key: bool,
+    pub key: Key,
 }
 
+/// What makes a table's first two columns unique.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Key {
+    Primary,
+    Unique,
+    None,
+}
+
+/// The tables that templates name in braces: many rows with ties and awkward floats, three rows, an
+/// empty table, and a name that is free for a definition.
+const NAMED_IN_TEMPLATES: [&str; 4] = ["m", "o", "spare", "new"];
+
+const FIXED_TABLES: &str = "
+    CREATE TABLE {o} AS SELECT id, ''::text blank FROM generate_series(1, 3) id;
+    CREATE TABLE {spare} (id int);
+    CREATE TABLE {m} (
+        id int PRIMARY KEY, grp int, tie int, label text, amount numeric(8,2), day date, at timestamptz,
+        span interval, share real, finite float8, wild float8);
+    INSERT INTO {m} SELECT i, r % 11, r % 3, chr(97 + r % 26), r % 97 / 4.0, date '2024-01-20' + r % 50,
+        timestamptz '2023-12-31 00:00+00' + r % 48 * interval '1 hour',
+        (ARRAY['1 year', '1 month', '29 days', '36 hours', '-1 hour', NULL])[r % 6 + 1]::interval,
+        (ARRAY[0.1, 0.2, 0.5, 0.7])[r % 4 + 1],
+        (ARRAY[1999.99, 0.1, 3.49, 3.49, 3.49, 0.7, 123456.789])[r % 7 + 1],
+        (ARRAY['NaN', 'Infinity', '-Infinity', '1e18', NULL, '0.1', '0.1', '3.49', '3.49', '1', '2', '2', '7'])
+            [r % 13 + 1]::float8
+    FROM (SELECT i, (i::bigint * i % 1009 * {stride} % 1013)::int r FROM generate_series(1, {rows}) i) numbers";
+
+/// More rows than a gateway will cache of one table, even in a system of many workers.
+const TOO_MANY_TO_CACHE: u32 = 60_000;
+
 impl Generator {
-    pub fn table_names(&self) -> Vec<String> {
-        self.tables.iter().map(|table| table.name.clone()).collect()
+    pub fn drop_tables(&self) -> String {
+        let names: Vec<&str> = self.tables.iter().map(|table| table.name.as_str()).collect();
+        self.with_table_names(&format!(
+            "DROP TABLE IF EXISTS {}, {{m}}, {{o}}, {{spare}} CASCADE",
+            names.join(", ")
+        ))
+    }
+
+    pub fn with_table_names(&self, template: &str) -> String {
+        NAMED_IN_TEMPLATES.iter().fold(template.to_owned(), |text, name| {
+            text.replace(&format!("{{{name}}}"), &format!("{}_{name}", self.prefix))
+        })
     }
 
     /// The statements that make the tables: for Understudy, and for PostgreSQL.
     pub fn set_up(&mut self) -> Vec<[String; 2]> {
-        let mut statements = Vec::new();
+        let rows = if self.random.chance(0.03) { TOO_MANY_TO_CACHE } else { self.pick(&[40, 300, 2000]) };
+        let fixed = (self.with_table_names(FIXED_TABLES))
+            .replace("{rows}", &rows.to_string())
+            .replace("{stride}", &self.random.within(1..=1000).to_string());
+        let mut statements = vec![[fixed.clone(), fixed]];
         for index in 0..self.tables.len() {
-            let (name, has_key) = (self.tables[index].name.clone(), self.tables[index].has_key);
+            let name = self.tables[index].name.clone();
+            let key = match self.tables[index].key {
+                Key::Primary => ", PRIMARY KEY (store, id)",
+                Key::Unique => ", UNIQUE (store, id)",
+                Key::None => "",
+            };
             let columns = COLUMNS.map(|(name, type_name, _)| format!("{name} {type_name}")).join(", ");
-            let create = format!(
-                "CREATE TABLE {name} ({columns}{})",
-                if has_key { ", PRIMARY KEY (store, id)" } else { "" }
-            );
+            let create = format!("CREATE TABLE {name} ({columns}{key})");
             let distribution = self.pick(&[
                 "",
                 " DISTRIBUTED BY (store)",

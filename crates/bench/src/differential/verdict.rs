@@ -1,12 +1,15 @@
 //! Comparing two servers' answers to one statement: names and types of columns, rows, counts and SQLSTATEs.
 //!
-//! A difference is excused only for the reasons listed here, each of which `docs/sql.md` states.
+//! A difference is excused only for the reasons listed here, each of which PostgreSQL itself leaves open.
 
 use tokio_postgres::{Client, SimpleQueryMessage};
 
 use crate::error::Failure;
 
 type Row = Vec<Option<String>>;
+
+/// The relative error allowed in a float that was summed in another order.
+const ROUNDING_TOLERANCE: f64 = 1e-9;
 
 #[derive(Debug, PartialEq)]
 pub enum Answer {
@@ -56,6 +59,24 @@ impl Answer {
             rows.sort_by_cached_key(|row| (plain_row(row, &columns), row.clone()));
         }
         Ok(Answer::Rows { columns, rows, count })
+    }
+
+    /// Takes over those of the other answer's floats that differ from this one's only by rounding.
+    pub fn allow_for_rounding(&mut self, other: &Answer) {
+        let (Answer::Rows { columns, rows, .. }, Answer::Rows { rows: their_rows, .. }) = (self, other)
+        else {
+            return;
+        };
+        let number = |value: &Option<String>| value.as_deref()?.parse::<f64>().ok();
+        for (row, their_row) in rows.iter_mut().zip(their_rows) {
+            for ((ours, theirs), (_, type_name)) in row.iter_mut().zip(their_row).zip(columns.iter()) {
+                if let (Some(a), Some(b), "float8") = (number(ours), number(theirs), type_name.as_str())
+                    && (a - b).abs() < ROUNDING_TOLERANCE * a.abs().min(b.abs()).max(1.0)
+                {
+                    ours.clone_from(theirs);
+                }
+            }
+        }
     }
 
     pub fn is_success(&self) -> bool {
