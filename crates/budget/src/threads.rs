@@ -17,7 +17,7 @@ use std::time::Duration;
 
 use tokio::runtime::{Handle, RuntimeFlavor};
 
-use crate::uncounted;
+use crate::allocator::charging;
 
 /// The processor time that a turn may take on a thread that also carries commits or short queries.
 const MAX_FOREGROUND_TURN: Duration = Duration::from_millis(2);
@@ -116,7 +116,7 @@ pub fn detach() {
             std::thread::sleep(HANDOVER_POLL_INTERVAL);
         }
     };
-    uncounted(|| tokio::task::block_in_place(wait_for_successor));
+    charging(None, || tokio::task::block_in_place(wait_for_successor));
 }
 
 /// Only Tokio's unstable interface can tell. Without it, every checkpoint of a long turn tries again.

@@ -5,13 +5,10 @@
 
 mod access;
 mod connection;
-mod extended;
 mod inbox;
 mod listener;
 mod outbox;
-mod results;
 mod scram;
-mod simple;
 mod startup;
 mod throttle;
 

@@ -4,7 +4,8 @@
 //! rivals is, takes its timestamp first, checks them there, and then asks the council to decide.
 
 use crate::log::Record::{Aborted, Blank, Committed, Prepared};
-use crate::state::{Decision, Gate, Phase, Role, Side, SliceCopy, State, Writer};
+use crate::log::Writer;
+use crate::state::{Decision, Gate, Phase, Role, Side, SliceCopy, State};
 use crate::{Design, Rule, Second, Taken, require};
 
 /// The copy, if it believes that it may write the log.

@@ -27,9 +27,10 @@ mod state;
 
 use stateright::{Model, Property};
 
+use log::Writer;
 pub use promises::Promise;
 pub use rules::Rule;
-use state::{Side, State, Writer};
+use state::{Side, State};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Second {

@@ -2,7 +2,20 @@
 
 use std::ops::Deref;
 
-use crate::state::Writer;
+/// One of the two transactions.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Writer {
+    First,
+    Second,
+}
+
+impl Writer {
+    pub const BOTH: [Writer; 2] = [Writer::First, Writer::Second];
+
+    pub fn other(self) -> Writer {
+        Writer::BOTH[1 - self as usize]
+    }
+}
 
 /// A list that needs no allocation. Places past its end hold the default, so equal lists hash alike.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]

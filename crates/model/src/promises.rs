@@ -3,7 +3,8 @@
 use stateright::Property;
 
 use crate::log::Record;
-use crate::state::{Decision, Role, Side, State, Writer};
+use crate::log::Writer;
+use crate::state::{Decision, Role, Side, State};
 use crate::{Bounds, Design, Step};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -1,7 +1,8 @@
 //! The log's way from the acting primary to counting: shipped, synced on both copies, and witnessed.
 
+use crate::log::Writer;
 use crate::log::{Log, Record};
-use crate::state::{Gate, Role, Side, SliceCopy, State, Writer};
+use crate::state::{Gate, Role, Side, SliceCopy, State};
 use crate::{Design, Rule, Taken, require};
 
 impl Design {

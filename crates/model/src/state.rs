@@ -2,7 +2,7 @@
 
 use std::ops::{Index, IndexMut};
 
-use crate::log::{Entry, Few, Log, Position, Record};
+use crate::log::{Entry, Few, Log, Position, Record, Writer};
 
 /// One of the slice's two workers.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -17,21 +17,6 @@ impl Side {
 
     pub fn peer(self) -> Side {
         Side::BOTH[1 - self as usize]
-    }
-}
-
-/// One of the two transactions.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub enum Writer {
-    First,
-    Second,
-}
-
-impl Writer {
-    pub const BOTH: [Writer; 2] = [Writer::First, Writer::Second];
-
-    pub fn other(self) -> Writer {
-        Writer::BOTH[1 - self as usize]
     }
 }
 

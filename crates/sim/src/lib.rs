@@ -6,6 +6,7 @@
 
 mod check;
 mod clients;
+mod convergence;
 mod dice;
 mod faults;
 mod history;
@@ -16,6 +17,7 @@ mod specimens;
 mod sweep;
 mod system;
 mod tables;
+mod tempo;
 
 use std::collections::BTreeMap;
 use std::hash::{DefaultHasher, Hash, Hasher};
@@ -60,17 +62,18 @@ pub fn simulate(seed: u64, bug: Option<Bug>) -> Report {
             bug.inspect(|&bug| world.plant(bug));
             let plan = Plan::of_seed(seed, &Dice::new(&world));
             tracing::info!(?plan);
-            let system = System::start(world, plan);
+            let system = System::start(world, plan, clients::start);
             let lived = live(&system).await;
             simulated = start.elapsed();
             let history = system.history.finish();
             format!("{history:?}").hash(&mut trace);
             // A wrong answer matters more than the stall or the disorder that may have come with it.
             let kept_rows = check::unchanged(&history, &system.unchanged.lock());
-            check::answers(&history, lived.is_ok())
-                .and(kept_rows)
-                .and(lived)
-                .and(check::service(&history, &system))
+            check::answers(&history, lived.is_ok()).and(kept_rows).and(lived).and(check::service(
+                &history,
+                &system.plan,
+                &system.stalls.lock(),
+            ))
         })
     }));
     let observed = observer::end();
@@ -85,6 +88,6 @@ async fn live(system: &Arc<System>) -> Result<(), Violation> {
     clients::load(system).await?;
     faults::inject(system).await?;
     clients::stop(system).await?;
-    check::convergence(system).await?;
+    convergence::convergence(system).await?;
     clients::audit(system).await
 }

@@ -7,7 +7,6 @@ use understudy_host::MachineId;
 use understudy_host::simulated::Scheduling;
 use understudy_placement::{Layout, NodeId};
 
-use crate::clients::Workload;
 use crate::dice::Dice;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -22,6 +21,43 @@ pub enum Regime {
     LossyMachine,
     /// A healthy worker is evicted, and the survivor is destroyed. Again, nothing may be refused.
     WrongEviction,
+}
+
+/// A family of transactions that is good at exposing one kind of anomaly.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Workload {
+    /// Reads some lists and appends to others: dependency cycles.
+    Lists,
+    /// Moves money, and adds it up: torn reads and lost updates.
+    Bank,
+    /// Adds to or takes from a band according to how many it holds: write skew and phantoms.
+    Shifts,
+    /// Loads, restates and purges bands in bulk, beside single corrections: all or nothing.
+    Batches,
+    /// Reads the same rows again much later: before-images across flushes, failovers and catch-up.
+    LongSnapshots,
+    /// Creates, replaces, fills, reads and drops tables.
+    Catalog,
+    /// Every kind of statement in any order, on one small table: the ways of locking and writing against each other.
+    Medley,
+    /// Mixes DDL, locking reads and writes in one transaction: rows and the catalog as one snapshot.
+    Migrations,
+    /// Fills tables from the accounts without locking them, and commits at the snapshot: read-only anomalies.
+    Fills,
+}
+
+impl Workload {
+    pub const ALL: [Workload; 9] = [
+        Self::Lists,
+        Self::Bank,
+        Self::Shifts,
+        Self::Batches,
+        Self::LongSnapshots,
+        Self::Catalog,
+        Self::Medley,
+        Self::Migrations,
+        Self::Fills,
+    ];
 }
 
 /// The seeds from this one up have a lossy machine. Their systems are larger and their faults last

@@ -30,7 +30,7 @@ pub fn specimens(seeds: impl IntoIterator<Item = u64>) -> Specimens {
                 messages.lock().entry(sort).or_insert_with(|| message.to_vec());
             });
             let plan = Plan::of_seed(seed, &Dice::new(&world));
-            let system = System::start(world, plan);
+            let system = System::start(world, plan, crate::clients::start);
             let looking = async {
                 loop {
                     tokio::time::sleep(BETWEEN_LOOKS_AT_THE_DISKS).await;

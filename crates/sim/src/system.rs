@@ -18,14 +18,17 @@ use understudy_transaction::Coordinator;
 use understudy_worker::Worker;
 
 use crate::check::{Stalls, Unchanged, Violation};
-use crate::clients::{self, Tempo};
 use crate::dice::Dice;
 use crate::history::History;
 use crate::plan::Plan;
 use crate::query;
+use crate::tempo::Tempo;
 
 /// How long a system that is left alone may take to mend itself.
 pub const PATIENCE: Duration = Duration::from_secs(90);
+
+/// Called in the process of each gateway that has just started.
+type StartClients = fn(&Arc<System>, &Coordinator);
 
 pub struct System {
     pub world: World,
@@ -38,6 +41,7 @@ pub struct System {
     pub unchanged: Mutex<Vec<Unchanged>>,
     /// An operator's line to the council.
     pub operator: Client,
+    start_clients: StartClients,
     workers: Mutex<BTreeMap<WorkerId, Worker>>,
     gateways: Mutex<BTreeMap<GatewayId, Coordinator>>,
     roles_seen: Mutex<BTreeMap<(SliceId, Epoch), Roles>>,
@@ -45,7 +49,7 @@ pub struct System {
 }
 
 impl System {
-    pub fn start(world: World, plan: Plan) -> Arc<System> {
+    pub fn start(world: World, plan: Plan, start_clients: StartClients) -> Arc<System> {
         world.set_scheduling(plan.scheduling.clone());
         let system = Arc::new(System {
             dice: Dice::new(&world),
@@ -59,6 +63,7 @@ impl System {
             gateways: Mutex::default(),
             roles_seen: Mutex::default(),
             last_unique: AtomicI64::new(1_000),
+            start_clients,
             world,
             plan,
         });
@@ -127,7 +132,7 @@ impl System {
         };
         let coordinator = Coordinator::start(host, council.clone(), incarnation);
         self.gateways.lock().insert(id, coordinator.clone());
-        clients::start(&self, &coordinator);
+        (self.start_clients)(&self, &coordinator);
         self.follow_roles(&council).await;
     }
 

@@ -92,11 +92,7 @@ pub async fn ask_patiently(host: &Host, node: NodeId, request: Request) -> Optio
     }
 }
 
-pub async fn work_on_file(
-    host: &Host,
-    worker: WorkerId,
-    task: FileTask,
-) -> Result<Option<Summary>, BackupError> {
+async fn work_on_file(host: &Host, worker: WorkerId, task: FileTask) -> Result<Option<Summary>, BackupError> {
     match ask_patiently(host, worker.into(), Request::File(Box::new(task))).await {
         Some(Reply::File(outcome)) => outcome,
         _ => Err(BackupError::Unavailable(format!("{worker} does not answer"))),
@@ -142,7 +138,7 @@ pub fn serve_starting(host: &Host, upkeep: Arc<Upkeep>) {
 }
 
 pub fn serve_gateway(host: &Host, upkeep: Arc<Upkeep>, database: Database) {
-    let jobs = Arc::new(Jobs::default());
+    let jobs = Arc::new(Jobs::new(|host, worker, task| Box::pin(work_on_file(host, worker, task))));
     serve(host, upkeep, move |request| {
         let (database, jobs) = (database.clone(), jobs.clone());
         async move {

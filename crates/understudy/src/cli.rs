@@ -2,15 +2,16 @@
 
 use std::path::PathBuf;
 
-use clap::{Args, Parser, Subcommand};
+use clap::{Parser, Subcommand};
 use nix::sys::resource::{Resource::RLIMIT_NOFILE, getrlimit, setrlimit};
 use understudy_placement::NodeId;
 
 use crate::backup::Job;
-use crate::commands::{backup, check, demo, down, plan, replace, restart, salvage, start, status, up, vouch};
+use crate::commands::{
+    Directory, backup, check, demo, down, plan, replace, restart, salvage, start, status, up, vouch,
+};
 use crate::credentials::Credentials;
 use crate::error::{Context, Result};
-use crate::system::System;
 use crate::{logging, node, supervisor};
 
 /// A shared-nothing SQL warehouse that is serializable, never blocks readers, and outlives its workers.
@@ -19,19 +20,6 @@ use crate::{logging, node, supervisor};
 pub struct Cli {
     #[command(subcommand)]
     command: Command,
-}
-
-#[derive(Args, Default)]
-pub struct Directory {
-    /// The system's directory on this machine
-    #[arg(long, default_value = "understudy-data")]
-    pub dir: PathBuf,
-}
-
-impl Directory {
-    fn open(&self) -> Result<System> {
-        System::open(&self.dir)
-    }
 }
 
 #[derive(Subcommand)]

@@ -19,6 +19,7 @@ mod survey;
 mod system;
 mod topology;
 mod upkeep;
+mod waiting;
 
 use std::process::ExitCode;
 

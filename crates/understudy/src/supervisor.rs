@@ -10,15 +10,16 @@ use std::time::{Duration, Instant};
 use tokio::signal::unix::{SignalKind, signal};
 use understudy_placement::NodeId;
 
-use crate::commands::down;
-use crate::error::{Context, Result};
+use crate::error::{Context, Error, Result};
 use crate::system::{SUPERVISOR, System};
+use crate::waiting::within;
 
 const FIRST_DELAY: Duration = Duration::from_millis(250);
 const LONGEST_DELAY: Duration = Duration::from_secs(10);
 const ROUND: Duration = Duration::from_millis(200);
 /// Deaths and requests come as signals, so this is only a backstop.
 const IDLE_ROUND: Duration = Duration::from_secs(5);
+const NODES_LIMIT: Duration = Duration::from_secs(60);
 
 struct Ward {
     node: NodeId,
@@ -75,7 +76,21 @@ pub async fn run(system: &System, restart: bool) -> Result<()> {
     for child in wards.iter_mut().filter_map(|ward| ward.child.as_mut()) {
         drop(child.wait());
     }
-    down::stop_nodes(system).await
+    stop_nodes(system).await
+}
+
+/// Kills this machine's nodes, and waits until they are gone.
+pub async fn stop_nodes(system: &System) -> Result<()> {
+    let all_gone = || {
+        let running = system.running_nodes();
+        running.iter().for_each(|&pid| _ = nix::sys::signal::kill(pid, nix::sys::signal::SIGKILL));
+        running.is_empty()
+    };
+    if within(NODES_LIMIT, all_gone).await {
+        Ok(())
+    } else {
+        Err(Error::TimedOut("the nodes to stop".into()))
+    }
 }
 
 impl Ward {

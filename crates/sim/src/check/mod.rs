@@ -1,6 +1,5 @@
 //! The checkers, and the ways in which a run can fail them.
 
-mod convergence;
 mod cycles;
 mod serial;
 mod service;
@@ -8,7 +7,6 @@ mod service;
 mod tests;
 mod unchanged;
 
-pub use convergence::{convergence, copies_agree};
 pub use service::{Stalls, service};
 pub use unchanged::{Unchanged, unchanged};
 

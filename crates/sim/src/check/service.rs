@@ -13,7 +13,6 @@ use super::Violation;
 use crate::history::{Ending, Kind, Record, Wait};
 use crate::observer;
 use crate::plan::{Plan, Regime};
-use crate::system::System;
 
 /// What a small request may take when nothing is wrong.
 const HEALTHY_LIMIT: Duration = Duration::from_secs(1);
@@ -29,9 +28,9 @@ pub struct Stalls {
     pub lossy_nodes: BTreeSet<NodeId>,
 }
 
-pub fn service(history: &[Record], system: &System) -> Result<(), Violation> {
-    let fallen = fallen_borrowers(history, &system.plan);
-    let Stalls { waits, allowances, delayed_snapshots, lossy_nodes } = &*system.stalls.lock();
+pub fn service(history: &[Record], plan: &Plan, stalls: &Stalls) -> Result<(), Violation> {
+    let fallen = fallen_borrowers(history, plan);
+    let Stalls { waits, allowances, delayed_snapshots, lossy_nodes } = stalls;
     // A gateway that cannot be heard for seconds loses the transactions that hold others up. They
     // are rolled back, and may be run again.
     let was_rolled_back_for_silence = |record: &Record, error: &TransactionError| {
@@ -39,7 +38,7 @@ pub fn service(history: &[Record], system: &System) -> Result<(), Violation> {
     };
     for record in history {
         if let Ending::Failed(error) = &record.ending
-            && !is_fair(error, record.kind, &system.plan)
+            && !is_fair(error, record.kind, plan)
             && !fallen.contains(&record.number)
             && !was_rolled_back_for_silence(record, error)
         {
@@ -49,7 +48,7 @@ pub fn service(history: &[Record], system: &System) -> Result<(), Violation> {
     if let Some(number) = delayed_snapshots.first() {
         return Err(Violation::Stalled(format!("the snapshot of transaction {number} waited for another")));
     }
-    for Wait { from, to } in waits.iter().filter(|_| system.plan.regime == Regime::Tolerated) {
+    for Wait { from, to } in waits.iter().filter(|_| plan.regime == Regime::Tolerated) {
         let during = allowances.iter().filter(|(start, end, _)| start <= to && from <= end);
         let (wait, limit) = (*to - *from, during.map(|(.., limit)| *limit).max().unwrap_or(HEALTHY_LIMIT));
         if wait >= limit {

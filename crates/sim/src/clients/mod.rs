@@ -10,7 +10,6 @@ mod session;
 mod workloads;
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout};
@@ -24,26 +23,8 @@ use crate::history::{Kind, Wait};
 use crate::query::Copies;
 use crate::system::{PATIENCE, System, eventually, run_on};
 use crate::tables::{ACCOUNT_COUNT, ACCOUNTS, CANARIES, FIXED, Item, OPENING_BALANCE, Selection, shape};
+use crate::tempo::Pace;
 use session::Session;
-pub use workloads::Workload;
-
-#[derive(Clone, Copy, Default, PartialEq)]
-enum Pace {
-    #[default]
-    NotYet,
-    BusyUntil(Instant),
-    Stopped,
-}
-
-/// Every running client holds a receiver.
-#[derive(Default)]
-pub struct Tempo(watch::Sender<Pace>);
-
-impl Tempo {
-    pub fn stir(&self, duration: Duration) {
-        self.0.send_replace(Pace::BusyUntil(Instant::now() + duration));
-    }
-}
 
 /// Waits until the client's next transaction is due. False if there is to be none.
 async fn next_turn(system: &System, pace: &mut watch::Receiver<Pace>, idle_ms: u64) -> bool {

@@ -9,33 +9,12 @@ use super::medley::medley;
 use super::migrations::{cross_commits, migrate, replace_hot_table};
 use super::session::Session;
 use crate::history::Kind;
+use crate::plan::Workload;
 use crate::tables::{ACCOUNT_COUNT, ACCOUNTS, CANARIES, Item, LIST_COUNT, LISTS, SALES, SHIFTS, Selection};
 
 pub const BANDS: i64 = 3;
 const SHIFT_COUNT: i64 = 16;
 pub const TABLE_NAMES: i64 = 2;
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Workload {
-    /// Reads some lists and appends to others: dependency cycles.
-    Lists,
-    /// Moves money, and adds it up: torn reads and lost updates.
-    Bank,
-    /// Adds to or takes from a band according to how many it holds: write skew and phantoms.
-    Shifts,
-    /// Loads, restates and purges bands in bulk, beside single corrections: all or nothing.
-    Batches,
-    /// Reads the same rows again much later: before-images across flushes, failovers and catch-up.
-    LongSnapshots,
-    /// Creates, replaces, fills, reads and drops tables.
-    Catalog,
-    /// Every kind of statement in any order, on one small table: the ways of locking and writing against each other.
-    Medley,
-    /// Mixes DDL, locking reads and writes in one transaction: rows and the catalog as one snapshot.
-    Migrations,
-    /// Fills tables from the accounts without locking them, and commits at the snapshot: read-only anomalies.
-    Fills,
-}
 
 /// One kind of transaction.
 #[derive(Clone, Copy, Debug)]
@@ -64,18 +43,6 @@ pub enum Program {
 }
 
 impl Workload {
-    pub const ALL: [Workload; 9] = [
-        Self::Lists,
-        Self::Bank,
-        Self::Shifts,
-        Self::Batches,
-        Self::LongSnapshots,
-        Self::Catalog,
-        Self::Medley,
-        Self::Migrations,
-        Self::Fills,
-    ];
-
     pub fn programs(self) -> &'static [Program] {
         use Program::*;
         match self {

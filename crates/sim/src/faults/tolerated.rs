@@ -7,7 +7,8 @@ use tokio::time::Instant;
 use understudy_placement::NodeId;
 
 use super::{Faults, note};
-use crate::check::{Violation, copies_agree};
+use crate::check::Violation;
+use crate::convergence::copies_agree;
 
 const AFTER_A_KILL: Duration = Duration::from_secs(1);
 const AFTER_SILENCE: Duration = Duration::from_secs(3);

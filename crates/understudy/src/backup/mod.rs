@@ -17,9 +17,12 @@ mod saving;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
+use futures::future::BoxFuture;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use understudy_host::Host;
 use understudy_host::real::Priority;
+use understudy_placement::WorkerId;
 use understudy_sql::Database;
 
 pub use files::{FileTask, FileWork};
@@ -92,15 +95,22 @@ pub struct Progress {
     pub bytes: u64,
 }
 
+/// Has a worker read or write one file.
+pub type SendFileTask = fn(&Host, WorkerId, FileTask) -> BoxFuture<'_, Result<Option<Summary>>>;
+
 /// Runs one job at a time on a gateway.
-#[derive(Default)]
 pub struct Jobs {
+    send_task: SendFileTask,
     turn: tokio::sync::Mutex<()>,
     progress: Mutex<Progress>,
     last_asked: Mutex<Option<Instant>>,
 }
 
 impl Jobs {
+    pub fn new(send_task: SendFileTask) -> Jobs {
+        Jobs { send_task, turn: Default::default(), progress: Mutex::default(), last_asked: Mutex::default() }
+    }
+
     pub async fn run(&self, database: &Database, job: Job) -> Result<Progress> {
         let _turn = self.turn.try_lock().map_err(|_| BackupError::Busy)?;
         (*self.progress.lock(), *self.last_asked.lock()) = (Progress::default(), Some(Instant::now()));
@@ -111,8 +121,8 @@ impl Jobs {
         };
         let work = async {
             match &job {
-                Job::Backup(to) => saving::run(database, to, &self.progress).await,
-                Job::Restore(from) => restoring::run(database, from, &self.progress).await,
+                Job::Backup(to) => saving::run(database, to, self.send_task, &self.progress).await,
+                Job::Restore(from) => restoring::run(database, from, self.send_task, &self.progress).await,
             }
         };
         let outcome = tokio::select! {

@@ -13,10 +13,14 @@ use understudy_sql::{Database, Tables};
 
 use super::files::{Columns, Direction};
 use super::manifest::{Manifest, damaged};
-use super::{BackupError, FileTask, Progress, Result, aside, database_error};
-use crate::admin;
+use super::{BackupError, FileTask, Progress, Result, SendFileTask, aside, database_error};
 
-pub async fn run(database: &Database, from: &Path, progress: &Mutex<Progress>) -> Result<()> {
+pub async fn run(
+    database: &Database,
+    from: &Path,
+    send_task: SendFileTask,
+    progress: &Mutex<Progress>,
+) -> Result<()> {
     let root = from.to_owned();
     let manifest = aside(move || Manifest::read(&root)).await?;
     let begun = database.begin_restore(manifest.image(from)?).await;
@@ -38,7 +42,7 @@ pub async fn run(database: &Database, from: &Path, progress: &Mutex<Progress>) -
                     let direction = Direction::Read { expected: summary.clone(), grant: grant.clone() };
                     let task = FileTask { path: from.join(file), columns: Columns::of(table), direction };
                     async move {
-                        let read = admin::work_on_file(database.host(), worker, task).await;
+                        let read = send_task(database.host(), worker, task).await;
                         read.map(|file| progress.lock().count(file.as_ref())).map_err(|error| (worker, error))
                     }
                 });

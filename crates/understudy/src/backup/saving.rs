@@ -16,15 +16,19 @@ use understudy_transaction::ReadView;
 
 use super::files::{Columns, Direction};
 use super::manifest::{Manifest, SavedTable, Summary};
-use super::{At, BackupError, FileTask, Progress, Result, aside, database_error};
-use crate::admin;
+use super::{At, BackupError, FileTask, Progress, Result, SendFileTask, aside, database_error};
 
 /// A slice is given up when each copy has been tried twice, and for as long as a statement waits for a failover.
 const ATTEMPTS: usize = 4;
 const PATIENCE: Duration = Duration::from_secs(10);
 const PAUSE: Duration = Duration::from_millis(500);
 
-pub async fn run(database: &Database, to: &Path, progress: &Mutex<Progress>) -> Result<()> {
+pub async fn run(
+    database: &Database,
+    to: &Path,
+    send_task: SendFileTask,
+    progress: &Mutex<Progress>,
+) -> Result<()> {
     // The transaction holds the snapshot until the backup ends.
     let (image, Tables { transaction: _transaction, tables }, view) =
         database.begin_backup().await.map_err(database_error)?;
@@ -37,7 +41,7 @@ pub async fn run(database: &Database, to: &Path, progress: &Mutex<Progress>) -> 
     for (position, table) in tables.iter().enumerate() {
         let directory = Path::new("tables").join(directory_name(&table.schema, &table.name, position));
         let save = async |slice: SliceId| {
-            let saved = save_slice(database, table, slice, &view, &unfinished.0).await?;
+            let saved = save_slice(database, send_task, table, slice, &view, &unfinished.0).await?;
             progress.lock().count(saved.as_ref().map(|(_, summary)| summary));
             let name = directory.join(format!("slice-{}.parquet", slice.0));
             Ok::<_, BackupError>(saved.map(|(written, summary)| (written, name, summary)))
@@ -59,6 +63,7 @@ pub async fn run(database: &Database, to: &Path, progress: &Mutex<Progress>) -> 
 
 async fn save_slice(
     database: &Database,
+    send_task: SendFileTask,
     table: &NamedTable,
     slice: SliceId,
     view: &ReadView,
@@ -75,7 +80,7 @@ async fn save_slice(
             Direction::Write { slice, epoch: roles.epoch, view: view.clone(), even_if_empty: slice.0 == 0 };
         let task = FileTask { path: path.clone(), columns: Columns::of(table), direction };
         attempt += 1;
-        match admin::work_on_file(host, worker, task).await {
+        match send_task(host, worker, task).await {
             Err(BackupError::Unavailable(_)) if attempt < ATTEMPTS || began.elapsed() < PATIENCE => {
                 tokio::time::sleep(PAUSE).await
             }

@@ -5,8 +5,8 @@ use std::time::Duration;
 
 use understudy_bench::demo::{Demo, QUERIES_TO_TRY};
 
+use super::Directory;
 use super::{down, up};
-use crate::cli::Directory;
 use crate::error::Result;
 use crate::system::System;
 

@@ -7,12 +7,12 @@ use std::time::Duration;
 
 use nix::sys::signal::{Signal, kill};
 
-use super::within;
-use crate::error::{Error, Result};
+use crate::error::Result;
+use crate::supervisor::stop_nodes;
 use crate::system::{SUPERVISOR, System};
+use crate::waiting::within;
 
 const SUPERVISOR_LIMIT: Duration = Duration::from_secs(30);
-const NODES_LIMIT: Duration = Duration::from_secs(60);
 
 pub async fn run(system: &System) -> Result<()> {
     // The supervisor goes first, or it would launch the nodes again. Asked politely, it reaps them too.
@@ -23,17 +23,4 @@ pub async fn run(system: &System) -> Result<()> {
         }
     }
     stop_nodes(system).await
-}
-
-pub async fn stop_nodes(system: &System) -> Result<()> {
-    let all_gone = || {
-        let running = system.running_nodes();
-        running.iter().for_each(|&pid| _ = kill(pid, Signal::SIGKILL));
-        running.is_empty()
-    };
-    if within(NODES_LIMIT, all_gone).await {
-        Ok(())
-    } else {
-        Err(Error::TimedOut("the nodes to stop".into()))
-    }
 }

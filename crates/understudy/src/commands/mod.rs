@@ -13,16 +13,22 @@ pub mod status;
 pub mod up;
 pub mod vouch;
 
-use std::time::{Duration, Instant};
+use std::path::PathBuf;
 
-/// Whether `condition` came true within `limit`.
-async fn within(limit: Duration, mut condition: impl FnMut() -> bool) -> bool {
-    let start = Instant::now();
-    while !condition() {
-        if start.elapsed() > limit {
-            return false;
-        }
-        tokio::time::sleep(Duration::from_millis(10)).await;
+use clap::Args;
+
+use crate::error::Result;
+use crate::system::System;
+
+#[derive(Args, Default)]
+pub struct Directory {
+    /// The system's directory on this machine
+    #[arg(long, default_value = "understudy-data")]
+    pub dir: PathBuf,
+}
+
+impl Directory {
+    pub fn open(&self) -> Result<System> {
+        System::open(&self.dir)
     }
-    true
 }

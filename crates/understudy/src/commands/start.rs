@@ -5,10 +5,10 @@ use std::time::Duration;
 use nix::sys::signal::{Signal, kill};
 use understudy_placement::NodeId;
 
-use super::within;
 use crate::error::{Context, Error, Result};
 use crate::supervisor::start_request;
 use crate::system::{SUPERVISOR, System};
+use crate::waiting::within;
 
 /// A node that was killed a moment ago may take this long to finish dying.
 const DYING_LIMIT: Duration = Duration::from_secs(3);

@@ -7,12 +7,12 @@ use std::time::Duration;
 
 use understudy_bench::demo::{Demo, QUERIES_TO_TRY};
 
-use super::within;
-use crate::cli::Directory;
+use super::Directory;
 use crate::error::{Context, Error, Result};
 use crate::survey::{Surveyor, not_serving, sql_url};
 use crate::system::{SUPERVISOR, System};
 use crate::topology::{DEFAULT_CONSOLE_PORT, DEFAULT_SQL_PORT, Machine, Topology};
+use crate::waiting::within;
 use crate::{predecessor, supervisor};
 
 const LOOPBACK: &str = "127.0.0.1";

@@ -10,8 +10,8 @@ use pgwire::messages::response::EmptyQueryResponse;
 use understudy_dialect::{ColumnEncoder, Format, ResultColumn, held_bytes, reserve};
 use understudy_sql::{CopyOut, Response, Rows};
 
+use super::{Connection, Expecting};
 use crate::Result;
-use crate::connection::{Connection, Expecting};
 
 /// The rows of a batch of this size are each checked against the statement's budget.
 const LARGE_BYTES: usize = 4 << 20;

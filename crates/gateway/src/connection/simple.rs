@@ -5,9 +5,9 @@ use std::collections::VecDeque;
 use understudy_dialect::Format;
 use understudy_sql::Response;
 
+use super::results::row_description;
+use super::{Connection, Expecting};
 use crate::Result;
-use crate::connection::{Connection, Expecting};
-use crate::results::row_description;
 
 impl Connection<'_> {
     pub async fn simple_query(&mut self, text: &str) -> Result {

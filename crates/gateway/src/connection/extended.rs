@@ -11,11 +11,11 @@ use pgwire::messages::extendedquery::{
 use understudy_dialect::{Format, ResultColumn, SqlError, SqlState, SqlType};
 use understudy_sql::{Prepared, Response, TransactionStatus};
 
+use super::Connection;
+use super::results::{Unsent, row_description};
 use crate::Result;
-use crate::connection::Connection;
 use crate::inbox::violation;
 use crate::outbox::Outbox;
-use crate::results::{Unsent, row_description};
 
 const MAX_PORTALS: usize = 1_000;
 const UNKNOWN_OID: u32 = 705;

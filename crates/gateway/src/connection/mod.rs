@@ -1,5 +1,9 @@
 //! One client's conversation: which messages are expected now, and what an error does.
 
+mod extended;
+mod results;
+mod simple;
+
 use std::collections::{HashMap, VecDeque};
 use std::os::fd::RawFd;
 use std::panic::AssertUnwindSafe;
@@ -13,7 +17,7 @@ use tokio::time::timeout;
 use understudy_dialect::{SqlError, SqlState};
 use understudy_sql::{Parsed, Session, TransactionStatus};
 
-use crate::extended::Portal;
+use self::extended::Portal;
 use crate::inbox::{Inbox, Oversized, has_hung_up, violation};
 use crate::outbox::Outbox;
 use crate::startup::{self, Newcomer};

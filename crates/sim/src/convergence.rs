@@ -1,6 +1,6 @@
 //! Once the faults and the clients have stopped, the system must put itself wholly in order.
 
-use super::Violation;
+use crate::check::Violation;
 use crate::system::{System, eventually, run_on};
 
 /// Every copy is current and at home, nothing is locked or left to undo or to catch up on, and the copies agree.
