@@ -14,7 +14,7 @@ use understudy_storage::Store;
 use understudy_transaction::SliceState;
 
 const SEED_BYTES: usize = 16 << 10;
-const MOST_SEEDS: usize = 500;
+const MAX_SEEDS: usize = 500;
 
 static SPECIMENS: LazyLock<Specimens> = LazyLock::new(|| specimens(0..8));
 
@@ -27,7 +27,7 @@ fn files(is_wanted: impl Fn(&str) -> bool) -> Vec<Vec<u8>> {
 fn some_of(all: impl IntoIterator<Item = Vec<u8>>) -> Vec<Vec<u8>> {
     let small: BTreeSet<_> = all.into_iter().filter(|seed| (1..=SEED_BYTES).contains(&seed.len())).collect();
     assert!(!small.is_empty(), "the simulator left nothing of this kind");
-    let step = small.len().div_ceil(MOST_SEEDS);
+    let step = small.len().div_ceil(MAX_SEEDS);
     small.into_iter().step_by(step).collect()
 }
 
@@ -43,7 +43,7 @@ pub fn message(bytes: &[u8]) {
 /// since they pass for any variant, length or integer.
 pub fn messages() -> Vec<Vec<u8>> {
     let mut random = ChaCha8Rng::seed_from_u64(0);
-    let invented = (0..MOST_SEEDS).map(|number| {
+    let invented = (0..MAX_SEEDS).map(|number| {
         let greatest = random.random_range(1..=3);
         let rest = (0..200).map(|_| random.random_range(0..=greatest));
         [number as u8 % 16].into_iter().chain(rest).collect()

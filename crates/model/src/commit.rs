@@ -11,7 +11,7 @@ use crate::{Design, Rule, Second, Taken, require};
 /// The copy, if it believes that it may write the log.
 fn acting(state: &mut State, side: Side) -> Option<&mut SliceCopy> {
     Some(&mut state[side])
-        .filter(|copy| copy.role == Role::Acting && copy.tenure.gate != Gate::AskedToHandBack)
+        .filter(|copy| copy.role == Role::Acting && copy.primary_state.gate != Gate::AskedToHandBack)
 }
 
 impl Design {
@@ -20,7 +20,7 @@ impl Design {
     }
 
     fn is_prepared(&self, state: &State, writer: Writer) -> bool {
-        let counts = state.counted.holds(Prepared(writer)) || !self.keeps(Rule::PrepareBeforeTimestamp);
+        let counts = state.commit_index.holds(Prepared(writer)) || !self.keeps(Rule::PrepareBeforeTimestamp);
         self.writes(writer) && state[writer].phase == Phase::Preparing && counts
     }
 
@@ -126,13 +126,13 @@ impl Design {
         Some(())
     }
 
-    /// Whether a blank entry that the copy appended now would come to count.
+    /// Whether a no-op entry that the copy appended now would come to be committed.
     fn still_acts(&self, mut state: State, side: Side) -> bool {
         state[side].append(Blank);
         while self.ship(&mut state, side).is_some() {}
         self.collect_acknowledgement(&mut state, side);
         self.count(&mut state, side);
-        state.counted == state[side].log
+        state.commit_index == state[side].log
     }
 
     /// A rival adds nothing to the races of forgetting a commit, so they are searched without one.
@@ -141,7 +141,7 @@ impl Design {
         require(self.bounds.second == Second::Reader && state[writer].decision == Decision::Committed)?;
         let is_logged = |copy: &SliceCopy| copy.log.holds(Committed(writer));
         require(match self.keeps(Rule::ForgetLast) {
-            true => state.counted.holds(Committed(writer)),
+            true => state.commit_index.holds(Committed(writer)),
             false => state.copies.iter().any(is_logged),
         })?;
         state[writer].decision = Decision::Forgotten;

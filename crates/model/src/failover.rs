@@ -1,7 +1,7 @@
 //! Changes of roles: a copy asks, the council compares and swaps, and each copy hears of it when it does.
 
 use crate::log::Record;
-use crate::state::{Gate, Request, Role, Roles, Side, State, Tenure};
+use crate::state::{Gate, PrimaryState, Request, Role, Roles, Side, State};
 use crate::{Design, Rule, Taken, require};
 
 impl Design {
@@ -11,29 +11,32 @@ impl Design {
         let copy = state[side];
         let sealed = copy.roles.epoch < state.witness.sealed_below;
         require(
-            copy.is_current() && (copy.roles.standby.is_some() || copy.tenure.gate != Gate::Open || sealed),
+            copy.is_current()
+                && (copy.roles.standby.is_some() || copy.primary_state.gate != Gate::Open || sealed),
         )?;
         self.ask(state, side, Roles { acting: copy.member, standby: None, ..copy.roles })
     }
 
     pub(crate) fn ask_to_hand_back(&self, state: &mut State, side: Side) -> Taken {
         let copy = state[side];
-        require(side == Side::Fallback && copy.role == Role::Acting && copy.tenure.gate == Gate::Open)?;
-        require(copy.tenure.secured == copy.length() && state.counted == copy.log)?;
-        state[side].tenure.gate = Gate::AskedToHandBack;
+        require(
+            side == Side::Fallback && copy.role == Role::Acting && copy.primary_state.gate == Gate::Open,
+        )?;
+        require(copy.primary_state.replicated == copy.length() && state.commit_index == copy.log)?;
+        state[side].primary_state.gate = Gate::AskedToHandBack;
         let (acting, standby) = (copy.roles.standby?, Some(copy.member));
-        self.ask(state, side, Roles { acting, standby, floor: copy.secured(), ..copy.roles })
+        self.ask(state, side, Roles { acting, standby, floor: copy.replicated(), ..copy.roles })
     }
 
     /// A witness may be replaced although it lives, so the old one is lost only once this is swapped.
     pub(crate) fn ask_for_new_witness(&self, state: &mut State, side: Side) -> Taken {
         let copy = state[side];
-        require(copy.role == Role::Acting && copy.tenure.gate == Gate::Open)?;
+        require(copy.role == Role::Acting && copy.primary_state.gate == Gate::Open)?;
         require(copy.roles.witness < self.bounds.witness_losses)?;
         if self.keeps(Rule::PauseForNewWitness) {
-            state[side].tenure.gate = Gate::Asked;
+            state[side].primary_state.gate = Gate::Asked;
         }
-        let floor = if self.keeps(Rule::FloorsAreDurable) { copy.secured() } else { copy.log.end() };
+        let floor = if self.keeps(Rule::FloorsAreDurable) { copy.replicated() } else { copy.log.end() };
         self.ask(state, side, Roles { witness: copy.roles.witness + 1, floor, ..copy.roles })
     }
 
@@ -77,15 +80,21 @@ impl Design {
         copy.roles = roles;
         if roles.acting != copy.member {
             copy.role = if roles.standby == Some(copy.member) { Role::Standby } else { Role::Stale };
-            copy.tenure = Tenure::default();
+            copy.primary_state = PrimaryState::default();
         } else if copy.role == Role::Acting {
-            let acknowledged = roles.standby.map_or(0, |_| copy.tenure.acknowledged);
-            copy.tenure = Tenure { gate: Gate::Open, follower: roles.standby, acknowledged, ..copy.tenure };
+            let acknowledged = roles.standby.map_or(0, |_| copy.primary_state.acknowledged);
+            copy.primary_state = PrimaryState {
+                gate: Gate::Open,
+                follower: roles.standby,
+                acknowledged,
+                ..copy.primary_state
+            };
         } else {
             copy.role = Role::Acting;
             copy.append(Record::Blank);
-            let (secured, opening) = (copy.synced, copy.length());
-            copy.tenure = Tenure { follower: roles.standby, secured, opening, ..Tenure::default() };
+            let (replicated, opening) = (copy.synced, copy.length());
+            copy.primary_state =
+                PrimaryState { follower: roles.standby, replicated, opening, ..PrimaryState::default() };
         }
         Some(())
     }

@@ -10,7 +10,7 @@
 //! may be made again at any time, of any copy. That covers messages that are delayed, repeated or lost, and
 //! nodes that pause or are cut off, without a queue to multiply the states. Requests to the council do wait in
 //! a queue, because they outlive both their sender's intent and its process. Nothing here knows who is alive:
-//! any copy may accuse its peer whenever it likes.
+//! any copy may report its peer as failed whenever it likes.
 //!
 //! Left out: locks and loans, the horizon, files and compaction, and the council's own replication. The simulator has them.
 //! Locks, a second slice and the catalog have a model of their own, in [`isolation`].

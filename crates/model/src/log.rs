@@ -55,7 +55,7 @@ impl<T, const CAPACITY: usize> Deref for Few<T, CAPACITY> {
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub enum Record {
-    /// Opens a tenure.
+    /// Opens a primary's term.
     #[default]
     Blank,
     Prepared(Writer),

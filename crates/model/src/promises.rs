@@ -24,7 +24,7 @@ impl Promise {
             Promise::Durable => "an acknowledged commit is durable on every current copy",
             Promise::Serializable => "transactions are atomic, and reads see exactly the commits below them",
             Promise::Available => "either copy can carry on without the other",
-            Promise::CaughtUp => "a copy serves only once it holds all that has counted",
+            Promise::CaughtUp => "a copy serves only once it holds all that has commit_index",
         }
     }
 }
@@ -64,7 +64,7 @@ fn is_serializable(state: &State) -> bool {
 
 fn is_caught_up(state: &State) -> bool {
     let serving = |side: &Side| state[*side].is_current() && state[*side].roles.epoch == state.roles.epoch;
-    Side::BOTH.into_iter().filter(serving).all(|side| state[side].log.starts_with(&state.counted))
+    Side::BOTH.into_iter().filter(serving).all(|side| state[side].log.starts_with(&state.commit_index))
 }
 
 /// Whichever worker dies now, if the other holds a current copy then that one can settle the first transaction.
@@ -93,7 +93,7 @@ fn carries_on_alone(design: &Design, mut state: State, side: Side) -> bool {
         let copy = state[side];
         if copy.role == Role::Acting
             && copy.roles == state.roles
-            && state.counted == copy.log
+            && state.commit_index == copy.log
             && copy.log.has_resolved(Writer::First)
             && state.roles.standby.is_none()
         {

@@ -69,7 +69,7 @@ impl Design {
             state.witness.sealed_below = state.witness.sealed_below.max(copy.roles.epoch + 1);
         }
         let witness = state.witness;
-        let lacks_only_the_tail = copy.log.end() >= witness.secured && witness.log.continues(&copy.log);
+        let lacks_only_the_tail = copy.log.end() >= witness.replicated && witness.log.continues(&copy.log);
         if lacks_only_the_tail && self.keeps(Rule::CompleteFromTheWitness) {
             state[side].log = witness.log;
             state[side].sync();
@@ -80,7 +80,7 @@ impl Design {
         Some(())
     }
 
-    /// Both were current, and both restarted. At most one disk is bad, so the longer log holds all that counted.
+    /// Both were current, and both restarted. At most one disk is bad, so the longer log holds all that committed.
     pub(crate) fn reclaim_by_peer(&self, state: &mut State, side: Side) -> Taken {
         let (copy, peer) = (state[side], state[side.peer()]);
         require(copy.role == Role::Stale && peer.role == Role::Stale && copy.roles == peer.roles)?;
@@ -113,7 +113,7 @@ impl Design {
         if self.keeps(Rule::FenceTheSurvivor) {
             state.witness.sealed_below = witness.sealed_below.max(copy.roles.epoch + 1);
         }
-        let is_kept = copy.log.end() >= witness.secured || self.keeps(Rule::ThirdWorkerKeepsTheRecord);
+        let is_kept = copy.log.end() >= witness.replicated || self.keeps(Rule::ThirdWorkerKeepsTheRecord);
         let leads_on = witness.log.continues(&copy.log) || self.keeps(Rule::TruncateBeforeTakeover);
         if copy.log.end() < witness.log.end() && is_kept && leads_on {
             state[side].log = witness.log;
@@ -135,9 +135,11 @@ impl Design {
         require(
             returner.role == Role::Stale && survivor.role == Role::Acting && survivor.roles.standby.is_none(),
         )?;
-        let tenure = survivor.tenure;
+        let primary_state = survivor.primary_state;
         require(
-            tenure.gate == Gate::Open && tenure.secured >= tenure.opening && returner.roles == survivor.roles,
+            primary_state.gate == Gate::Open
+                && primary_state.replicated >= primary_state.opening
+                && returner.roles == survivor.roles,
         )?;
         if !survivor.log.continues(&returner.log) && self.keeps(Rule::DropDivergedTails) {
             returner.diverged = if may_be_restored { returner.log } else { Log::default() };
@@ -145,7 +147,7 @@ impl Design {
             returner.sync();
         }
         returner.role = Role::Joining;
-        (survivor.tenure.follower, survivor.tenure.acknowledged) = (Some(returner.member), 0);
+        (survivor.primary_state.follower, survivor.primary_state.acknowledged) = (Some(returner.member), 0);
         Some(())
     }
 
@@ -160,17 +162,22 @@ impl Design {
 
     pub(crate) fn ask_to_promote(&self, state: &mut State, side: Side) -> Taken {
         let copy = state[side];
-        require(copy.role == Role::Acting && copy.roles.standby.is_none() && copy.tenure.gate == Gate::Open)?;
         require(
-            copy.tenure.acknowledged >= copy.tenure.secured || !self.keeps(Rule::CatchUpBeforePromotion),
+            copy.role == Role::Acting
+                && copy.roles.standby.is_none()
+                && copy.primary_state.gate == Gate::Open,
+        )?;
+        require(
+            copy.primary_state.acknowledged >= copy.primary_state.replicated
+                || !self.keeps(Rule::CatchUpBeforePromotion),
         )?;
         if self.keeps(Rule::WaitOnceAsked) {
-            state[side].tenure.gate = Gate::Asked;
+            state[side].primary_state.gate = Gate::Asked;
         }
         self.ask(
             state,
             side,
-            Roles { standby: Some(copy.tenure.follower?), floor: copy.secured(), ..copy.roles },
+            Roles { standby: Some(copy.primary_state.follower?), floor: copy.replicated(), ..copy.roles },
         )
     }
 }

@@ -10,7 +10,7 @@ impl Design {
         let in_epoch = matches!(follower.role, Role::Standby | Role::Joining)
             && follower.roles.epoch == acting.roles.epoch;
         let in_step = acting.log.continues(&follower.log) || !self.keeps(Rule::DropDivergedTails);
-        acting.tenure.follower == Some(follower.member)
+        acting.primary_state.follower == Some(follower.member)
             && ((in_epoch && in_step) || !self.keeps(Rule::RejectOldEpochs))
     }
 
@@ -27,7 +27,7 @@ impl Design {
         if self.keeps(Rule::StandbySyncsFirst) {
             follower.sync();
         }
-        acting.tenure.acknowledged = follower.length().min(acting.length());
+        acting.primary_state.acknowledged = follower.length().min(acting.length());
         Some(())
     }
 
@@ -37,24 +37,24 @@ impl Design {
         tell_witness(state, side, log)
     }
 
-    /// The primary syncs, and what is then durable on every current copy counts if the witness takes it.
+    /// The primary syncs, and what is then durable on every current copy is committed if the witness takes it.
     pub(crate) fn count(&self, state: &mut State, side: Side) -> Taken {
         let accusing =
             state.requests.iter().any(|request| request.from == side && request.roles.standby.is_none());
         let copy = &mut state[side];
-        require(copy.role == Role::Acting && copy.tenure.gate == Gate::Open)?;
+        require(copy.role == Role::Acting && copy.primary_state.gate == Gate::Open)?;
         let alone = copy.roles.standby.is_none() || (accusing && !self.keeps(Rule::RemovalComesFirst));
-        let secured = if alone { copy.length() } else { copy.tenure.acknowledged };
-        require(secured >= copy.tenure.opening.max(copy.tenure.secured))?;
+        let replicated = if alone { copy.length() } else { copy.primary_state.acknowledged };
+        require(replicated >= copy.primary_state.opening.max(copy.primary_state.replicated))?;
         copy.sync();
-        copy.tenure.secured = secured;
-        let log = copy.log.first(secured);
+        copy.primary_state.replicated = replicated;
+        let log = copy.log.first(replicated);
         if tell_witness(state, side, log).is_some() {
             for writer in Writer::BOTH {
                 state[writer].seen_committed |= log.holds(Record::Committed(writer));
                 state[writer].seen_aborted |= log.holds(Record::Aborted(writer));
             }
-            state.counted = if log.len() > state.counted.len() { log } else { state.counted };
+            state.commit_index = if log.len() > state.commit_index.len() { log } else { state.commit_index };
         }
         Some(())
     }
@@ -62,13 +62,13 @@ impl Design {
 
 fn tell_witness(state: &mut State, side: Side, log: Log) -> Taken {
     let (copy, witness) = (state[side], &mut state.witness);
-    require(copy.role == Role::Acting && copy.tenure.secured >= copy.tenure.opening)?;
+    require(copy.role == Role::Acting && copy.primary_state.replicated >= copy.primary_state.opening)?;
     require(
         witness.number == copy.roles.witness && copy.roles.epoch >= witness.sealed_below.max(witness.epoch),
     )?;
     if copy.roles.epoch > witness.epoch || log.len() > witness.log.len() {
         witness.log = log;
     }
-    (witness.epoch, witness.secured) = (copy.roles.epoch, copy.secured());
+    (witness.epoch, witness.replicated) = (copy.roles.epoch, copy.replicated());
     Some(())
 }

@@ -2,13 +2,13 @@
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Rule {
-    /// An entry counts only once the standby has synced it.
+    /// An entry is committed only once the standby has synced it.
     StandbySyncsFirst,
     /// A copy acknowledges nothing to the primary of another epoch.
     RejectOldEpochs,
     /// A copy writes alone only after the council has recorded its peer's removal.
     RemovalComesFirst,
-    /// A transaction is stamped only after the prepare counts on both copies.
+    /// A transaction is stamped only after the prepare is durable on both copies.
     PrepareBeforeTimestamp,
     /// Reads are checked at the commit timestamp.
     CheckReads,
@@ -22,7 +22,7 @@ pub enum Rule {
     FirstOutcomeStands,
     /// The council records an abort before it tells anybody of it.
     LogEveryAbort,
-    /// A commit is kept on record until its entry counts on every participant.
+    /// A commit is kept on record until its entry is committed on every participant.
     ForgetLast,
     /// A copy takes "no commit on record" for an abort only once it has proved that it still acts.
     ConfirmBeforeAborting,
@@ -42,20 +42,20 @@ pub enum Rule {
     DistrustRestartedWitness,
     /// It gives up a tail that the survivor overwrote, so that the record leads on from its log.
     TruncateBeforeTakeover,
-    /// A copy that starts to serve alone raises the floor only to what may have counted, which its
+    /// A copy that starts to serve alone raises the floor only to what may have committed, which its
     /// peer can reach.
     FloorIsWhatCounted,
     /// A floor is durable on every copy that the new roles name.
     FloorsAreDurable,
-    /// Nothing counts between asking for a new witness and the change of epoch.
+    /// No entry is committed between asking for a new witness and the change of epoch.
     PauseForNewWitness,
     /// A returner whose log is no prefix of the survivor's gives it up.
     DropDivergedTails,
     /// Catch-up carries prepared transactions, and not only committed rows.
     CatchUpCarriesPrepares,
-    /// A returner is promoted only when it holds all that may have counted.
+    /// A returner is promoted only when it holds all that may have committed.
     CatchUpBeforePromotion,
-    /// Having asked for a promotion, the survivor lets nothing count until the epoch changes.
+    /// Having asked for a promotion, the survivor commits no entry until the epoch changes.
     WaitOnceAsked,
     /// The council compares epochs before it swaps roles.
     CompareEpochs,

@@ -67,7 +67,7 @@ pub enum Role {
 pub enum Gate {
     #[default]
     Open,
-    /// Nothing more counts.
+    /// No more entries are committed.
     Asked,
     /// Nothing more is appended either.
     AskedToHandBack,
@@ -75,14 +75,14 @@ pub enum Gate {
 
 /// What a copy knows for as long as it is the acting primary. The numbers are lengths of its log.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
-pub struct Tenure {
+pub struct PrimaryState {
     pub gate: Gate,
     /// The standby or joiner that it ships to, and how much that has synced.
     pub follower: Option<Member>,
     pub acknowledged: u8,
     /// Durable on every current copy.
-    pub secured: u8,
-    /// Up to and including the blank entry that opened the tenure.
+    pub replicated: u8,
+    /// Up to and including the no-op entry that opened the primary's term.
     pub opening: u8,
 }
 
@@ -94,7 +94,7 @@ pub struct SliceCopy {
     pub roles: Roles,
     pub log: Log,
     pub synced: u8,
-    pub tenure: Tenure,
+    pub primary_state: PrimaryState,
     /// A log that this copy gave up, and that an old disk might bring back.
     pub diverged: Log,
 }
@@ -112,8 +112,8 @@ impl SliceCopy {
         self.synced = self.length();
     }
 
-    pub fn secured(&self) -> Position {
-        self.log.first(self.tenure.secured).end()
+    pub fn replicated(&self) -> Position {
+        self.log.first(self.primary_state.replicated).end()
     }
 
     pub fn append(&mut self, record: Record) {
@@ -125,8 +125,8 @@ impl SliceCopy {
 pub struct Witness {
     pub number: u8,
     pub epoch: u8,
-    /// It can give a copy the entries of `log` that come after `secured`, and no others.
-    pub secured: Position,
+    /// It can give a copy the entries of `log` that come after `replicated`, and no others.
+    pub replicated: Position,
     pub log: Log,
     /// It hears nothing more from the epochs below this.
     pub sealed_below: u8,
@@ -178,8 +178,8 @@ pub struct State {
     pub transactions: [Transaction; 2],
     /// Only the order of the timestamps matters.
     pub lower_timestamp: Option<Writer>,
-    /// The longest log that has counted. Replies that say so may arrive at any later time.
-    pub counted: Log,
+    /// The longest log that has committed. Replies that say so may arrive at any later time.
+    pub commit_index: Log,
     pub crashes: u8,
     pub bad_disk: Option<Side>,
 }
@@ -188,9 +188,9 @@ impl State {
     pub fn initial() -> State {
         let [acting, standby] = Side::BOTH.map(|side| Member { side, incarnation: 0 });
         let roles = Roles { acting, standby: Some(standby), ..Roles::default() };
-        let tenure = Tenure { follower: Some(standby), ..Tenure::default() };
+        let primary_state = PrimaryState { follower: Some(standby), ..PrimaryState::default() };
         let copies = [
-            SliceCopy { member: acting, role: Role::Acting, roles, tenure, ..SliceCopy::default() },
+            SliceCopy { member: acting, role: Role::Acting, roles, primary_state, ..SliceCopy::default() },
             SliceCopy { member: standby, role: Role::Standby, roles, ..SliceCopy::default() },
         ];
         State { copies, roles, ..State::default() }

@@ -25,7 +25,7 @@ use crate::query;
 use crate::tempo::Tempo;
 
 /// How long a system that is left alone may take to mend itself.
-pub const PATIENCE: Duration = Duration::from_secs(90);
+pub const TIMEOUT: Duration = Duration::from_secs(90);
 
 /// Called in the process of each gateway that has just started.
 type StartClients = fn(&Arc<System>, &Coordinator);
@@ -198,7 +198,7 @@ impl System {
         }
     }
 
-    /// Waits until the system is whole, and has stayed so for long enough that no accusation is under way.
+    /// Waits until the system is whole, and has stayed so for long enough that no suspicion is under way.
     pub async fn until_whole(&self) -> Result<(), Violation> {
         eventually(async || {
             let before = self.whole_map().await?;
@@ -212,7 +212,7 @@ impl System {
 
 /// Tries until the attempt succeeds, or else reports its last complaint.
 pub async fn eventually<T>(attempt: impl AsyncFn() -> Result<T, String>) -> Result<T, Violation> {
-    let deadline = Instant::now() + PATIENCE;
+    let deadline = Instant::now() + TIMEOUT;
     loop {
         match attempt().await {
             Ok(result) => return Ok(result),
@@ -229,7 +229,7 @@ pub async fn run_on<T: Send + 'static>(
 ) -> Result<T, String> {
     let (sender, receiver) = oneshot::channel();
     host.spawn(async move { drop(sender.send(work.await)) });
-    match tokio::time::timeout(PATIENCE, receiver).await {
+    match tokio::time::timeout(TIMEOUT, receiver).await {
         Ok(result) => result.map_err(|_| format!("{} has halted", host.node)),
         Err(_) => Err(format!("a request on {} hangs", host.node)),
     }

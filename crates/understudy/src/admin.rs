@@ -17,8 +17,8 @@ use understudy_transaction::TableSize;
 use understudy_worker::{SalvageOffer, Worker};
 
 use crate::backup::{BackupError, FileTask, FileWork, Job, Jobs, Progress, Summary};
+use crate::lifecycle::{Departure, Lifecycle};
 use crate::topology::Machine;
-use crate::upkeep::{Departure, Upkeep};
 
 pub const SILENCE_LIMIT: Duration = Duration::from_secs(5);
 
@@ -79,7 +79,7 @@ pub async fn ask(host: &Host, node: NodeId, request: Request, limit: Duration) -
 }
 
 /// For work that may take hours: the node is waited for as long as it shows signs of life.
-pub async fn ask_patiently(host: &Host, node: NodeId, request: Request) -> Option<Reply> {
+pub async fn ask_while_alive(host: &Host, node: NodeId, request: Request) -> Option<Reply> {
     let fell_silent = async {
         loop {
             tokio::time::sleep(Duration::from_secs(1)).await;
@@ -93,7 +93,7 @@ pub async fn ask_patiently(host: &Host, node: NodeId, request: Request) -> Optio
 }
 
 async fn work_on_file(host: &Host, worker: WorkerId, task: FileTask) -> Result<Option<Summary>, BackupError> {
-    match ask_patiently(host, worker.into(), Request::File(Box::new(task))).await {
+    match ask_while_alive(host, worker.into(), Request::File(Box::new(task))).await {
         Some(Reply::File(outcome)) => outcome,
         _ => Err(BackupError::Unavailable(format!("{worker} does not answer"))),
     }
@@ -102,23 +102,23 @@ async fn work_on_file(host: &Host, worker: WorkerId, task: FileTask) -> Result<O
 /// Answers what any node can, and leaves the rest to `role`, which may also refuse a departure.
 fn serve<Replying: Future<Output = Reply> + Send + 'static>(
     host: &Host,
-    upkeep: Arc<Upkeep>,
+    lifecycle: Arc<Lifecycle>,
     role: impl Fn(Request) -> Replying + Send + Sync + 'static,
 ) {
     let role = Arc::new(role);
     host.serve(Service::Admin, move |_, request| {
-        let (upkeep, role) = (upkeep.clone(), role.clone());
+        let (lifecycle, role) = (lifecycle.clone(), role.clone());
         async move {
             match request {
-                Request::IsDeparting => Reply::IsDeparting(upkeep.is_departing()),
+                Request::IsDeparting => Reply::IsDeparting(lifecycle.is_departing()),
                 Request::Adopt(machines) => {
-                    let adopting = tokio::task::spawn_blocking(move || upkeep.adopt(machines));
+                    let adopting = tokio::task::spawn_blocking(move || lifecycle.adopt(machines));
                     Reply::Done(adopting.await.map_err(words).and_then(|adopted| adopted.map_err(words)))
                 }
                 Request::Depart(departure) => match role(request).await {
                     refusal @ Reply::Done(Err(_)) => refusal,
                     _ => {
-                        upkeep.depart_soon(departure);
+                        lifecycle.depart_soon(departure);
                         Reply::Done(Ok(()))
                     }
                 },
@@ -133,13 +133,13 @@ fn words(error: impl ToString) -> String {
 }
 
 /// A council member goes on answering this way, and is asked for its status through the council's own service.
-pub fn serve_starting(host: &Host, upkeep: Arc<Upkeep>) {
-    serve(host, upkeep, |_| async { Reply::Starting });
+pub fn serve_starting(host: &Host, lifecycle: Arc<Lifecycle>) {
+    serve(host, lifecycle, |_| async { Reply::Starting });
 }
 
-pub fn serve_gateway(host: &Host, upkeep: Arc<Upkeep>, database: Database) {
+pub fn serve_gateway(host: &Host, lifecycle: Arc<Lifecycle>, database: Database) {
     let jobs = Arc::new(Jobs::new(|host, worker, task| Box::pin(work_on_file(host, worker, task))));
-    serve(host, upkeep, move |request| {
+    serve(host, lifecycle, move |request| {
         let (database, jobs) = (database.clone(), jobs.clone());
         async move {
             match request {
@@ -156,9 +156,9 @@ pub fn serve_gateway(host: &Host, upkeep: Arc<Upkeep>, database: Database) {
     });
 }
 
-pub fn serve_worker(host: &Host, upkeep: Arc<Upkeep>, worker: Worker) {
+pub fn serve_worker(host: &Host, lifecycle: Arc<Lifecycle>, worker: Worker) {
     let files = Arc::new(FileWork::new(worker.clone()));
-    serve(host, upkeep, move |request| {
+    serve(host, lifecycle, move |request| {
         let (worker, files) = (worker.clone(), files.clone());
         async move {
             match request {

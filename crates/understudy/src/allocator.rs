@@ -16,12 +16,12 @@ use nix::unistd::{SysconfVar, sysconf};
 use understudy_placement::NodeId;
 
 /// If this is in the environment, the C library's allocator is used.
-const FRUGAL: &CStr = c"UNDERSTUDY_FRUGAL";
+const SYSTEM_ALLOCATOR: &CStr = c"UNDERSTUDY_FRUGAL";
 
-pub fn make_frugal(command: &mut Command, node: NodeId) {
+pub fn use_system_allocator(command: &mut Command, node: NodeId) {
     // A gateway has many more busy threads, which would queue for two heaps.
     let heaps = if matches!(node, NodeId::Gateway(_)) { "16" } else { "2" };
-    command.env(OsStr::from_bytes(FRUGAL.to_bytes()), "1").env("MALLOC_ARENA_MAX", heaps);
+    command.env(OsStr::from_bytes(SYSTEM_ALLOCATOR.to_bytes()), "1").env("MALLOC_ARENA_MAX", heaps);
     // Left to itself the library raises both, until large buffers lie among small ones and are never given back.
     command.env("MALLOC_MMAP_THRESHOLD_", "262144").env("MALLOC_TRIM_THRESHOLD_", "1048576");
 }
@@ -53,7 +53,7 @@ pub struct Chosen;
 fn is_frugal() -> bool {
     static IS_FRUGAL: OnceLock<bool> = OnceLock::new();
     // SAFETY: the name ends in a nul, and nothing here changes the environment. Rust's own way to ask would allocate.
-    *IS_FRUGAL.get_or_init(|| !unsafe { nix::libc::getenv(FRUGAL.as_ptr()) }.is_null())
+    *IS_FRUGAL.get_or_init(|| !unsafe { nix::libc::getenv(SYSTEM_ALLOCATOR.as_ptr()) }.is_null())
 }
 
 // SAFETY: each call is passed on unchanged, and always to the same allocator.

@@ -16,12 +16,12 @@ use understudy_worker::Worker;
 use crate::allocator::trim_above;
 use crate::console::Console;
 use crate::error::{Context, Error, Result};
-use crate::lookout::Lookout;
+use crate::lifecycle::Lifecycle;
+use crate::monitor::Monitor;
 use crate::predecessor::{self, outwait};
-use crate::runtimes::{Runtimes, cores};
+use crate::runtimes::{NodeRuntimes, cores};
 use crate::system::System;
-use crate::topology::Seat;
-use crate::upkeep::Upkeep;
+use crate::topology::NodeLocation;
 use crate::{admin, console};
 
 /// The allocator keeps pages for each thread, so a worker with little memory cannot have many.
@@ -35,7 +35,7 @@ const MAX_PENDING_CONSOLE_LOGINS: usize = 256;
 const THROTTLED_SHARE: f64 = 0.25;
 
 pub fn run(system: &System, node: NodeId) -> Result<()> {
-    let seat = system.local_seat(node)?;
+    let location = system.local_seat(node)?;
     let _claim = system.claim(&node.to_string())?;
 
     if system.has_own_session(node) {
@@ -44,24 +44,30 @@ pub fn run(system: &System, node: NodeId) -> Result<()> {
     }
     // These threads carry replication and commits. Queries and compaction have their own.
     Priority::Protocol.adopt();
-    let runtimes = Runtimes::start(system, node).doing("start threads")?;
+    let runtimes = NodeRuntimes::start(system, node).doing("start threads")?;
     runtimes.protocol.block_on(async {
-        let upkeep = Upkeep::new(system, node)?;
-        let (directory, address) = (system.directory_of(&seat), seat.address());
+        let lifecycle = Lifecycle::new(system, node)?;
+        let (directory, address) = (system.directory_of(&location), location.address());
         let open = async || {
-            Ok(real::open_divided(node, &directory, &address, upkeep.addresses.clone(), runtimes.streams())
-                .await?)
+            Ok(real::open_divided(
+                node,
+                &directory,
+                &address,
+                lifecycle.addresses.clone(),
+                runtimes.streams(),
+            )
+            .await?)
         };
         let host = outwait(open).await?;
         tracing::info!(%node, address, version = env!("CARGO_PKG_VERSION"), "starting");
-        admin::serve_starting(&host, upkeep.clone());
+        admin::serve_starting(&host, lifecycle.clone());
         match node {
             NodeId::Council(_) => understudy_council::serve(&host, system.council_config()?),
             NodeId::Gateway(_) => {
-                admin::serve_gateway(&host, upkeep, start_gateway(system, &seat, &host).await?)
+                admin::serve_gateway(&host, lifecycle, start_gateway(system, &location, &host).await?)
             }
             NodeId::Worker(_) => {
-                admin::serve_worker(&host, upkeep, start_worker(system, &seat, &host).await?)
+                admin::serve_worker(&host, lifecycle, start_worker(system, &location, &host).await?)
             }
             NodeId::Operator => return Err(Error::UnknownNode(node)),
         }
@@ -69,7 +75,7 @@ pub fn run(system: &System, node: NodeId) -> Result<()> {
     })
 }
 
-async fn start_worker(system: &System, seat: &Seat<'_>, host: &Host) -> Result<Worker> {
+async fn start_worker(system: &System, location: &NodeLocation<'_>, host: &Host) -> Result<Worker> {
     let chosen = &system.topology.settings;
     let memory_bytes = chosen.worker_memory_bytes(system.machine.workers);
     let mut settings = understudy_worker::Settings::new(system.council_config()?);
@@ -87,19 +93,20 @@ async fn start_worker(system: &System, seat: &Seat<'_>, host: &Host) -> Result<W
     host.limit_bulk_steps(affordable_threads);
     let queries = understudy_query::Settings {
         memory_bytes: (memory_bytes * 2 / 5) as usize,
-        spill_directory: system.directory_of(seat).join("spill"),
+        spill_directory: system.directory_of(location).join("spill"),
         disk_reserve: chosen.disk_reserve_bytes(),
         threads: (2 * cores()).div_ceil(system.machine.workers as usize).min(cores()).min(affordable_threads),
         patient: false,
     };
-    limit_statements(seat.node, "worker_memory", memory_bytes, system.machine.workers);
+    limit_statements(location.node, "worker_memory", memory_bytes, system.machine.workers);
     let worker = Worker::start(host.clone(), settings).await?;
     understudy_query::serve(worker.clone(), queries);
     Ok(worker)
 }
 
-async fn start_gateway(system: &System, seat: &Seat<'_>, host: &Host) -> Result<Database> {
-    let (sql_address, console_address) = seat.client_addresses().ok_or(Error::UnknownNode(seat.node))?;
+async fn start_gateway(system: &System, location: &NodeLocation<'_>, host: &Host) -> Result<Database> {
+    let (sql_address, console_address) =
+        location.client_addresses().ok_or(Error::UnknownNode(location.node))?;
     let access = match system.credentials()? {
         Some(credentials) => Some(Access::new(
             credentials.for_clients()?,
@@ -109,10 +116,10 @@ async fn start_gateway(system: &System, seat: &Seat<'_>, host: &Host) -> Result<
         None => None,
     };
     // The console comes first, because it is most wanted when the council is not answering.
-    let lookout = Lookout::new(system, host)?;
+    let monitor = Monitor::new(system, host)?;
     let (chosen, throttle) = (&system.topology.settings, Arc::<Throttle>::default());
     let console = Arc::new(Console {
-        lookout: lookout.clone(),
+        monitor: monitor.clone(),
         access: access.clone(),
         throttle: throttle.clone(),
         database: OnceLock::new(),
@@ -127,12 +134,12 @@ async fn start_gateway(system: &System, seat: &Seat<'_>, host: &Host) -> Result<
 
     let workers: u64 = system.topology.machines.iter().map(|machine| u64::from(machine.workers)).sum();
     let memory_bytes = system.topology.settings.gateway_memory_bytes(system.machine.gateways);
-    limit_statements(seat.node, "gateway_memory", memory_bytes, system.machine.gateways);
+    limit_statements(location.node, "gateway_memory", memory_bytes, system.machine.gateways);
     let settings = understudy_sql::Settings {
         all_workers_bytes: workers
             * system.topology.settings.worker_memory_bytes(system.machine.workers.max(1)),
         memory_bytes: memory_bytes as usize,
-        spill_directory: system.directory_of(seat).join("spill"),
+        spill_directory: system.directory_of(location).join("spill"),
         disk_reserve: system.topology.settings.disk_reserve_bytes(),
         max_connections,
         default_variables: chosen.default_variables(),
@@ -145,7 +152,7 @@ async fn start_gateway(system: &System, seat: &Seat<'_>, host: &Host) -> Result<
         }
         tokio::time::sleep(std::time::Duration::from_millis(200)).await;
     };
-    database.see_through(lookout);
+    database.see_through(monitor);
     console.database.get_or_init(|| database.clone());
     tokio::spawn(understudy_gateway::serve(
         listen_for_clients(&sql_address).await?,

@@ -15,7 +15,7 @@ const DISK_THREADS_ON_A_MACHINE: usize = 4096;
 const WORKERS_PER_CORE: usize = 4;
 const TASKS_BETWEEN_POLLS: u32 = 7;
 
-pub struct Runtimes {
+pub struct NodeRuntimes {
     pub protocol: Runtime,
     /// A worker's two threads divide the services between them. If they shared, each would keep waking the other.
     streams: Option<Runtime>,
@@ -25,8 +25,8 @@ pub fn cores() -> usize {
     std::thread::available_parallelism().map_or(1, usize::from)
 }
 
-impl Runtimes {
-    pub fn start(system: &System, node: NodeId) -> io::Result<Runtimes> {
+impl NodeRuntimes {
+    pub fn start(system: &System, node: NodeId) -> io::Result<NodeRuntimes> {
         let (mut protocol, mut streams) = (Builder::new_current_thread(), None);
         match node {
             NodeId::Gateway(_) => {
@@ -56,7 +56,7 @@ impl Runtimes {
             }
             NodeId::Council(_) | NodeId::Operator => {}
         }
-        Ok(Runtimes { protocol: protocol.thread_name("protocol").enable_all().build()?, streams })
+        Ok(NodeRuntimes { protocol: protocol.thread_name("protocol").enable_all().build()?, streams })
     }
 
     pub fn streams(&self) -> Handle {

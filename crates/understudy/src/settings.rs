@@ -8,8 +8,8 @@ use serde::{Deserialize, Serialize};
 use understudy_placement::NodeId;
 use understudy_sql::parse_milliseconds;
 
-const LEAST_BUDGET: ByteSize = ByteSize::mib(1);
-const LEAST_WORKER_MEMORY: ByteSize = ByteSize::mib(8);
+const MIN_BUDGET: ByteSize = ByteSize::mib(1);
+const MIN_WORKER_MEMORY: ByteSize = ByteSize::mib(8);
 const DEFAULT_UNDO_BUDGET: ByteSize = ByteSize::gib(16);
 const DEFAULT_TEMPORARY_QUOTA: ByteSize = ByteSize::gib(2);
 const DEFAULT_MISSED_CHANGE_BUDGET: ByteSize = ByteSize::gib(1);
@@ -103,12 +103,12 @@ impl Settings {
 
     pub fn validate(&self) -> Result<(), SettingError> {
         for (name, size, least) in [
-            ("undo_budget", self.undo_budget, LEAST_BUDGET),
-            ("missed_change_budget", self.missed_change_budget, LEAST_BUDGET),
-            ("temporary_quota", self.temporary_quota, LEAST_BUDGET),
-            ("disk_reserve", self.disk_reserve, LEAST_BUDGET),
-            ("worker_memory", self.worker_memory, LEAST_WORKER_MEMORY),
-            ("gateway_memory", self.gateway_memory, LEAST_WORKER_MEMORY),
+            ("undo_budget", self.undo_budget, MIN_BUDGET),
+            ("missed_change_budget", self.missed_change_budget, MIN_BUDGET),
+            ("temporary_quota", self.temporary_quota, MIN_BUDGET),
+            ("disk_reserve", self.disk_reserve, MIN_BUDGET),
+            ("worker_memory", self.worker_memory, MIN_WORKER_MEMORY),
+            ("gateway_memory", self.gateway_memory, MIN_WORKER_MEMORY),
         ] {
             if size.is_some_and(|size| size.0 < least) {
                 return Err(SettingError::TooSmall { name, least });

@@ -21,7 +21,7 @@ const ROUND: Duration = Duration::from_millis(200);
 const IDLE_ROUND: Duration = Duration::from_secs(5);
 const NODES_LIMIT: Duration = Duration::from_secs(60);
 
-struct Ward {
+struct Supervised {
     node: NodeId,
     child: Option<Child>,
     launched: Instant,
@@ -54,14 +54,16 @@ pub async fn run(system: &System, restart: bool) -> Result<()> {
     let (mut asked, mut child_died) = (listen(SignalKind::user_defined1())?, listen(SignalKind::child())?);
     let _claim = system.claim(SUPERVISOR)?;
     let now = Instant::now();
-    let ward = |node| Ward { node, child: None, launched: now, delay: FIRST_DELAY, due: Some(now) };
-    let mut wards: Vec<Ward> = system.local_seats().iter().map(|seat| ward(seat.node)).collect();
+    let supervised =
+        |node| Supervised { node, child: None, launched: now, delay: FIRST_DELAY, due: Some(now) };
+    let mut children: Vec<Supervised> =
+        system.local_seats().iter().map(|location| supervised(location.node)).collect();
     loop {
-        wards.iter_mut().for_each(|ward| ward.tend(system, restart));
-        if !restart && wards.iter().all(|ward| ward.child.is_none()) {
+        children.iter_mut().for_each(|supervised| supervised.tend(system, restart));
+        if !restart && children.iter().all(|supervised| supervised.child.is_none()) {
             return Ok(());
         }
-        let is_any_due = wards.iter().any(|ward| ward.due.is_some());
+        let is_any_due = children.iter().any(|supervised| supervised.due.is_some());
         tokio::select! {
             _ = interrupt.recv() => break,
             _ = terminate.recv() => break,
@@ -70,10 +72,10 @@ pub async fn run(system: &System, restart: bool) -> Result<()> {
             () = tokio::time::sleep(if is_any_due { ROUND } else { IDLE_ROUND }) => {}
         }
     }
-    for child in wards.iter_mut().filter_map(|ward| ward.child.as_mut()) {
+    for child in children.iter_mut().filter_map(|supervised| supervised.child.as_mut()) {
         drop(child.kill());
     }
-    for child in wards.iter_mut().filter_map(|ward| ward.child.as_mut()) {
+    for child in children.iter_mut().filter_map(|supervised| supervised.child.as_mut()) {
         drop(child.wait());
     }
     stop_nodes(system).await
@@ -93,7 +95,7 @@ pub async fn stop_nodes(system: &System) -> Result<()> {
     }
 }
 
-impl Ward {
+impl Supervised {
     fn tend(&mut self, system: &System, restart: bool) {
         if let Some(child) = &mut self.child {
             let Ok(Some(exit)) = child.try_wait() else { return };

@@ -27,7 +27,7 @@ use understudy_placement::NodeId;
 use crate::allocator;
 use crate::credentials::Credentials;
 use crate::error::{Context, Error, Result};
-use crate::topology::{Machine, Seat, Topology};
+use crate::topology::{Machine, NodeLocation, Topology};
 
 pub const SUPERVISOR: &str = "supervisor";
 
@@ -39,7 +39,7 @@ pub struct System {
 }
 
 /// Proof that this process holds a name. It lasts until dropped.
-pub struct Claim(#[expect(dead_code, reason = "held for its lock")] File);
+pub struct NameLock(#[expect(dead_code, reason = "held for its lock")] File);
 
 impl System {
     pub fn exists_in(directory: &Path) -> bool {
@@ -93,21 +93,21 @@ impl System {
             .doing(format!("write to {}", self.directory.display()))
     }
 
-    pub fn is_local(&self, seat: &Seat) -> bool {
-        seat.machine.host == self.machine.host
+    pub fn is_local(&self, location: &NodeLocation) -> bool {
+        location.machine.host == self.machine.host
     }
 
-    pub fn local_seats(&self) -> Vec<Seat<'_>> {
-        self.topology.seats().into_iter().filter(|seat| self.is_local(seat)).collect()
+    pub fn local_seats(&self) -> Vec<NodeLocation<'_>> {
+        self.topology.locations().into_iter().filter(|location| self.is_local(location)).collect()
     }
 
-    pub fn local_seat(&self, node: NodeId) -> Result<Seat<'_>> {
-        self.local_seats().into_iter().find(|seat| seat.node == node).ok_or(Error::UnknownNode(node))
+    pub fn local_seat(&self, node: NodeId) -> Result<NodeLocation<'_>> {
+        self.local_seats().into_iter().find(|location| location.node == node).ok_or(Error::UnknownNode(node))
     }
 
-    pub fn directory_of(&self, seat: &Seat) -> PathBuf {
-        let parent = if self.is_local(seat) { &self.directory } else { &seat.machine.directory };
-        parent.join(seat.node.to_string())
+    pub fn directory_of(&self, location: &NodeLocation) -> PathBuf {
+        let parent = if self.is_local(location) { &self.directory } else { &location.machine.directory };
+        parent.join(location.node.to_string())
     }
 
     /// Only a system on loopback may go without.
@@ -146,11 +146,11 @@ impl System {
     }
 
     /// Makes this process the one called `name`.
-    pub fn claim(&self, name: &str) -> Result<Claim> {
+    pub fn claim(&self, name: &str) -> Result<NameLock> {
         let path = self.run_file(name);
         let file = append_to(&path).doing(format!("open {}", path.display()))?;
         fcntl(&file, FcntlArg::F_SETLK(&whole_file())).map_err(|_| Error::AlreadyRunning(name.to_owned()))?;
-        Ok(Claim(file))
+        Ok(NameLock(file))
     }
 
     /// The process called `name`, if one is alive. A process must not ask about itself, because closing
@@ -163,7 +163,7 @@ impl System {
     }
 
     pub fn running_nodes(&self) -> Vec<Pid> {
-        self.local_seats().iter().filter_map(|seat| self.pid_of(seat.node)).collect()
+        self.local_seats().iter().filter_map(|location| self.pid_of(location.node)).collect()
     }
 
     /// This program again, for this system, with its output going to the log called `name`.
@@ -183,7 +183,7 @@ impl System {
             command.process_group(0);
         }
         if self.topology.settings.has_little_memory(node) {
-            allocator::make_frugal(&mut command, node);
+            allocator::use_system_allocator(&mut command, node);
         } else {
             // Memory that one large query gives back is soon wanted by the next, and the kernel would clear it again.
             command.env("MIMALLOC_PURGE_DELAY", "10000");
@@ -194,8 +194,8 @@ impl System {
     /// Linux shares processors equally among sessions, and then within each. As one process among thousands, a member
     /// of the council would miss its heartbeats just when they all need it.
     pub fn has_own_session(&self, node: NodeId) -> bool {
-        const CROWD: u32 = 100;
-        matches!(node, NodeId::Council(_)) && self.machine.workers > CROWD
+        const MANY_WORKERS: u32 = 100;
+        matches!(node, NodeId::Council(_)) && self.machine.workers > MANY_WORKERS
     }
 
     pub fn log_of(&self, name: &str) -> PathBuf {

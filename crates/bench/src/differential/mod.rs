@@ -34,7 +34,7 @@ const STATEMENTS_IN_ROUND: u64 = 200;
 /// Tables this small would never be sifted or exchanged, so some rounds ask for that.
 const PLAN_SHAPES: [&str; 5] = ["none", "sifting", "none", "sifting", "exchanging"];
 const STATEMENTS_BETWEEN_REPORTS: u64 = 10_000;
-const PATIENCE: Duration = Duration::from_secs(120);
+const TIMEOUT: Duration = Duration::from_secs(120);
 
 #[derive(Debug, clap::Args)]
 pub struct Options {
@@ -139,7 +139,7 @@ impl Pair {
             Answer::of(&self.0[0], text, ordered),
             Answer::of(&self.0[1], text, ordered),
         );
-        let answers = tokio::time::timeout(PATIENCE, both).await.unwrap_or(Err(Failure::Timeout(PATIENCE)));
+        let answers = tokio::time::timeout(TIMEOUT, both).await.unwrap_or(Err(Failure::Timeout(TIMEOUT)));
         Ok(answers.map_err(BenchError::sql(format!("run `{text}`")))?.into())
     }
 

@@ -14,8 +14,8 @@ use tokio::time::{sleep, timeout};
 use understudy_placement::NodeId;
 
 use super::AddressBook;
-use super::detour::{self, Opened};
 use super::frame::{self, Frame, FrameReader, Greeting, MAX_BODY_BYTES, NO_CALL, Status};
+use super::proxy::{self, Opened};
 use crate::{NetworkError, Service};
 
 const MAX_QUEUED_CALLS: usize = 32_768;
@@ -64,7 +64,7 @@ impl Connection {
         runtime.spawn(async move {
             let ended = async {
                 let peers = book.peers();
-                let Opened { stream, is_detour } = detour::open(&peers, &greeting).await?;
+                let Opened { stream, is_proxied } = proxy::open(&peers, &greeting).await?;
                 let (source, sink) = tokio::io::split(stream);
                 // Calls to the council wait long by design, and are sent again if they wait longer.
                 let is_tested = greeting.service != Service::Council;
@@ -75,7 +75,7 @@ impl Connection {
                     }
                 };
                 let detour_ends = async {
-                    detour::direct_way_reopens(&peers, to).await;
+                    proxy::direct_way_reopens(&peers, to).await;
                     // One broken call may cost a long query all its work.
                     while greeting.service == Service::Query && !calls.lock().waiting.is_empty() {
                         sleep(TEST_AFTER).await;
@@ -85,9 +85,9 @@ impl Connection {
                     ended = frame::write_all(sink, &mut queued) => ended,
                     ended = read_replies(FrameReader::new(source), to, &calls) => ended,
                     () = testing, if is_tested => Ok(()),
-                    () = detour_ends, if is_detour => Ok(()),
+                    () = detour_ends, if is_proxied => Ok(()),
                     () = book.moved(to, &peers) => Ok(()),
-                    () = cut_off.notified(), if !is_detour => Ok(()),
+                    () = cut_off.notified(), if !is_proxied => Ok(()),
                 };
                 if ended.as_ref().is_err_and(|error| error.kind() == io::ErrorKind::TimedOut) {
                     cut_off.notify_waiters();

@@ -29,7 +29,7 @@ const GATHER_BYTES: usize = 64 << 10;
 const IDLE_BUFFER_BYTES: usize = 4 << 10;
 
 /// How long sent bytes may go unacknowledged. Without a limit TCP backs off during a partition, and then
-/// stays silent long after it has healed. It is also how long a partial partition lasts before a detour.
+/// stays silent long after it has healed. It is also how long a partial partition lasts before a proxied connection.
 const UNACKNOWLEDGED_LIMIT: Duration = Duration::from_secs(2);
 
 pub trait Stream: AsyncRead + AsyncWrite + Send + Unpin {}
@@ -62,7 +62,7 @@ pub struct Frame {
 }
 
 impl Greeting {
-    /// In place of a call's number, it says whether the receiver is asked to be a relay.
+    /// In place of a call's number, it says whether the receiver is asked to be a proxy.
     pub fn frame(&self, to_relay: bool) -> Frame {
         Frame { call: to_relay.into(), status: Status::Ok, body: codec::seal(self) }
     }

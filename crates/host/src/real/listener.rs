@@ -13,10 +13,10 @@ use tokio::sync::mpsc;
 use tokio::time::{sleep, timeout};
 use tokio_rustls::TlsAcceptor;
 
-use super::detour;
 use super::frame::{self, Frame, FrameReader, Greeting, MAX_BODY_BYTES, NO_CALL, Status, Stream};
 use super::movable::Movable;
 use super::network::TcpNetwork;
+use super::proxy;
 use super::threads::halt;
 use crate::Service;
 
@@ -75,7 +75,7 @@ async fn answer(socket: TcpStream, network: Arc<TcpNetwork>) -> io::Result<()> {
     let runtime = network.runtimes.of(greeting.service).clone();
     if to_relay {
         let caller = requests.into_source().unsplit(sink);
-        return runtime.spawn(async move { detour::relay(caller, &peers, &greeting).await }).await?;
+        return runtime.spawn(async move { proxy::forward(caller, &peers, &greeting).await }).await?;
     }
     let serving = async move {
         let (replies, mut queued) = mpsc::channel(MAX_UNANSWERED);

@@ -1,14 +1,14 @@
 //! The host on a real machine: files, TCP and threads.
 
+mod bulk_cpus;
 mod connection;
-mod corner;
-mod detour;
 mod directory;
 mod frame;
 mod listener;
 mod movable;
 mod network;
 mod priority;
+mod proxy;
 mod threads;
 
 use std::io;

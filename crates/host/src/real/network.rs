@@ -15,7 +15,7 @@ use understudy_placement::NodeId;
 
 use super::connection::Connection;
 use super::frame::Greeting;
-use super::threads::Runtimes;
+use super::threads::RuntimeHandles;
 use crate::{Handler, MachineId, Network, NetworkError, Service};
 
 const OPENED_BETWEEN_CLOSINGS: usize = 16;
@@ -90,7 +90,7 @@ pub struct TcpNetwork {
     pub node: NodeId,
     pub book: AddressBook,
     /// Connections live on these, whichever thread first called.
-    pub runtimes: Runtimes,
+    pub runtimes: RuntimeHandles,
     connections: Mutex<Connections>,
     most_connections: usize,
     cut_off: Mutex<HashMap<NodeId, Arc<Notify>>>,
@@ -98,7 +98,7 @@ pub struct TcpNetwork {
 }
 
 impl TcpNetwork {
-    pub fn new(node: NodeId, book: AddressBook, runtimes: Runtimes) -> Arc<TcpNetwork> {
+    pub fn new(node: NodeId, book: AddressBook, runtimes: RuntimeHandles) -> Arc<TcpNetwork> {
         let (connections, cut_off, handlers) = Default::default();
         Arc::new(TcpNetwork {
             node,

@@ -24,7 +24,7 @@ impl Priority {
     /// Applies to the calling thread, and to any that it starts. A thread can never raise its priority again.
     #[allow(unsafe_code)]
     pub fn adopt(self) {
-        super::corner::leave();
+        super::bulk_cpus::leave();
         let default_slice = Duration::ZERO;
         let (policy, niceness, slice) = match self {
             Priority::Protocol => (libc::SCHED_OTHER, 0, Duration::from_micros(100)),

@@ -12,7 +12,7 @@ use tokio::runtime::{Builder, Handle, Runtime};
 use tokio::task::AbortHandle;
 use understudy_placement::NodeId;
 
-use super::corner::Corner;
+use super::bulk_cpus::BulkCpuSet;
 use super::{OpenError, Priority};
 use crate::{Service, Tasks};
 
@@ -23,20 +23,20 @@ pub struct Threads {
     protocol: Handle,
     /// Only its pool of blocking threads is used, which starts them on demand and lets them go when idle.
     compute: Option<Runtime>,
-    /// Likewise. Its threads are apart because they may be kept to the corner.
+    /// Likewise. Its threads are apart because they may be kept to the bulk CPU set.
     bulk: Option<Runtime>,
-    corner: Arc<Corner>,
+    bulk_cpus: Arc<BulkCpuSet>,
     heartbeats: Option<Runtime>,
 }
 
 /// Where connections are served. The same runtime may stand for several.
-pub struct Runtimes {
+pub struct RuntimeHandles {
     protocol: Handle,
     heartbeats: Handle,
     streams: Handle,
 }
 
-impl Runtimes {
+impl RuntimeHandles {
     pub fn of(&self, service: Service) -> &Handle {
         match service {
             Service::Ping => &self.heartbeats,
@@ -65,11 +65,11 @@ impl Threads {
                 .map(Some)
                 .map_err(OpenError::Threads)
         };
-        let (compute, bulk, corner) = (pool("compute")?, pool("bulk")?, Arc::new(Corner::new()));
+        let (compute, bulk, bulk_cpus) = (pool("compute")?, pool("bulk")?, Arc::new(BulkCpuSet::new()));
         let apart =
             || Builder::new_multi_thread().worker_threads(1).thread_name("heartbeats").enable_all().build();
         let heartbeats = (node != NodeId::Operator).then(apart).transpose().map_err(OpenError::Threads)?;
-        Ok(Threads { protocol: Handle::current(), compute, bulk, corner, heartbeats })
+        Ok(Threads { protocol: Handle::current(), compute, bulk, bulk_cpus, heartbeats })
     }
 
     fn run_in(&self, pool: &Option<Runtime>, work: impl FnOnce() + Send + 'static) {
@@ -80,8 +80,8 @@ impl Threads {
         });
     }
 
-    pub fn runtimes(&self, streams: Handle) -> Runtimes {
-        Runtimes { protocol: self.protocol.clone(), heartbeats: self.heartbeats().clone(), streams }
+    pub fn runtimes(&self, streams: Handle) -> RuntimeHandles {
+        RuntimeHandles { protocol: self.protocol.clone(), heartbeats: self.heartbeats().clone(), streams }
     }
 
     pub fn heartbeats(&self) -> &Handle {
@@ -103,16 +103,16 @@ impl Tasks for Threads {
     }
 
     fn compute_in_bulk(&self, work: Box<dyn FnOnce() + Send>) {
-        let corner = self.corner.clone();
-        self.run_in(&self.bulk, move || corner.run(work));
+        let bulk_cpus = self.bulk_cpus.clone();
+        self.run_in(&self.bulk, move || bulk_cpus.run(work));
     }
 
     fn note_short_request(&self) {
-        self.corner.note_short_request();
+        self.bulk_cpus.note_short_request();
     }
 
     fn make_way(&self) {
-        self.corner.make_way();
+        self.bulk_cpus.make_way();
     }
 
     fn halt(&self) {

@@ -21,7 +21,7 @@ use understudy_transaction::{Coordinator, Result};
 use crate::check::{Unchanged, Violation};
 use crate::history::{Kind, Wait};
 use crate::query::Copies;
-use crate::system::{PATIENCE, System, eventually, run_on};
+use crate::system::{System, TIMEOUT, eventually, run_on};
 use crate::tables::{ACCOUNT_COUNT, ACCOUNTS, CANARIES, FIXED, Item, OPENING_BALANCE, Selection, shape};
 use crate::tempo::Pace;
 use session::Session;
@@ -115,7 +115,7 @@ pub async fn load(system: &Arc<System>) -> Result<(), Violation> {
 /// Lets every client finish its transaction.
 pub async fn stop(system: &System) -> Result<(), Violation> {
     system.tempo.0.send_replace(Pace::Stopped);
-    let stopped = timeout(PATIENCE, system.tempo.0.closed()).await;
+    let stopped = timeout(TIMEOUT, system.tempo.0.closed()).await;
     stopped.map_err(|_| Violation::NoConvergence("a client's request hangs".to_owned()))
 }
 

@@ -110,7 +110,7 @@ impl Faults {
         try_join_all(self.system.layout.slices().iter().map(judge)).await.map(drop)
     }
 
-    /// A worker that cannot hear its peers accuses them all. It must not be left holding the only copies.
+    /// A worker that cannot hear its peers reports them all as failed. It must not be left holding the only copies.
     async fn flaky_accuser(&self) -> Result<(), Violation> {
         let cluster = self.some_cluster();
         note("a flaky worker accuses its peers", Some(cluster[0]));

@@ -20,7 +20,7 @@ use super::{At, BackupError, FileTask, Progress, Result, SendFileTask, aside, da
 
 /// A slice is given up when each copy has been tried twice, and for as long as a statement waits for a failover.
 const ATTEMPTS: usize = 4;
-const PATIENCE: Duration = Duration::from_secs(10);
+const TIMEOUT: Duration = Duration::from_secs(10);
 const PAUSE: Duration = Duration::from_millis(500);
 
 pub async fn run(
@@ -81,7 +81,7 @@ async fn save_slice(
         let task = FileTask { path: path.clone(), columns: Columns::of(table), direction };
         attempt += 1;
         match send_task(host, worker, task).await {
-            Err(BackupError::Unavailable(_)) if attempt < ATTEMPTS || began.elapsed() < PATIENCE => {
+            Err(BackupError::Unavailable(_)) if attempt < ATTEMPTS || began.elapsed() < TIMEOUT => {
                 tokio::time::sleep(PAUSE).await
             }
             saved => return Ok(saved?.map(|summary| (path, summary))),

@@ -58,12 +58,12 @@ fn amount(progress: Progress) -> String {
 
 /// One on this machine if possible, since the path was typed here.
 async fn a_gateway(system: &System, host: &Host) -> Result<NodeId> {
-    let mut seats = system.topology.seats();
-    seats.retain(|seat| matches!(seat.node, NodeId::Gateway(_)));
-    seats.sort_by_key(|seat| !system.is_local(seat));
-    for seat in seats {
-        if let Some(Reply::Gateway) = admin::ask(host, seat.node, Request::Status, SILENCE_LIMIT).await {
-            return Ok(seat.node);
+    let mut locations = system.topology.locations();
+    locations.retain(|location| matches!(location.node, NodeId::Gateway(_)));
+    locations.sort_by_key(|location| !system.is_local(location));
+    for location in locations {
+        if let Some(Reply::Gateway) = admin::ask(host, location.node, Request::Status, SILENCE_LIMIT).await {
+            return Ok(location.node);
         }
     }
     Err(Error::NoGateway)

@@ -42,7 +42,7 @@ pub async fn run(system: &System) -> Result<()> {
 }
 
 async fn compare(host: &Host, worker: WorkerId) -> Vec<(SliceId, std::result::Result<Comparison, String>)> {
-    match admin::ask_patiently(host, worker.into(), Request::CompareCopies).await {
+    match admin::ask_while_alive(host, worker.into(), Request::CompareCopies).await {
         Some(Reply::Compared(findings)) => findings,
         _ => Vec::new(),
     }

@@ -8,7 +8,7 @@ use comfy_table::{Table, presets};
 
 use crate::error::{Context, Error, Result};
 use crate::topology::risk::{Chances, Failures, Risk};
-use crate::topology::{Machine, Spread, Topology};
+use crate::topology::{Machine, PeerPlacement, Topology};
 
 #[derive(clap::Args)]
 pub struct Options {
@@ -37,7 +37,7 @@ pub fn run(options: &Options) -> Result<()> {
     let workers: Vec<u32> = plain.machines.iter().map(|machine| machine.workers).collect();
     let mut choices = Vec::new();
     for cluster_size in [2, 3, 4, 6, 8, 16] {
-        for spread in [Spread::Shared, Spread::Scattered] {
+        for spread in [PeerPlacement::Shared, PeerPlacement::Scattered] {
             let topology = Topology { cluster_size, spread, ..plain.clone() };
             choices.push((
                 Risk::new(&topology.layout()?, &workers, options.data.as_u64(), options.failures),

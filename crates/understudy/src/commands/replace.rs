@@ -15,18 +15,18 @@ pub async fn run(old: &System, topology: &Path) -> Result<()> {
     let new = old.with_machines(Topology::read(topology)?.machines)?;
     let (host, machines) = (new.operator()?, &new.topology.machines);
     let is_new = |machine: &Machine| !old.topology.machines.contains(machine);
-    let mut seats = new.topology.seats();
-    seats.retain(|seat| !is_new(seat.machine));
+    let mut locations = new.topology.locations();
+    locations.retain(|location| !is_new(location.machine));
     let tell = |node| admin::ask(&host, node, Request::Adopt(machines.clone()), SILENCE_LIMIT);
-    let replies = join_all(seats.iter().map(|seat| tell(seat.node))).await;
+    let replies = join_all(locations.iter().map(|location| tell(location.node))).await;
     new.save()?;
 
     let mut failures = 0;
-    for (seat, reply) in seats.iter().zip(replies) {
+    for (location, reply) in locations.iter().zip(replies) {
         match reply {
             Some(Reply::Done(Ok(()))) => continue,
-            Some(Reply::Done(Err(reason))) => println!("{}: {reason}", seat.node),
-            _ => println!("{} on {} does not answer", seat.node, seat.machine.host),
+            Some(Reply::Done(Err(reason))) => println!("{}: {reason}", location.node),
+            _ => println!("{} on {} does not answer", location.node, location.machine.host),
         }
         failures += 1;
     }

@@ -8,9 +8,9 @@ use understudy_placement::NodeId;
 
 use crate::admin::{self, Reply, Request, SILENCE_LIMIT};
 use crate::error::{Error, Result};
-use crate::survey::{Surveyor, not_serving};
+use crate::lifecycle::Departure;
+use crate::polling::{StatusPoller, not_serving};
 use crate::system::System;
-use crate::upkeep::Departure;
 
 const DEPARTURE_LIMIT: Duration = Duration::from_secs(60);
 
@@ -24,9 +24,10 @@ pub async fn drain(system: &System, worker: NodeId) -> Result<()> {
 }
 
 pub async fn run(system: &System, gateways_too: bool) -> Result<()> {
-    let (host, seats, layout) = (system.operator()?, system.topology.seats(), system.topology.layout()?);
-    let surveyor = Surveyor::new(system, host.clone())?;
-    let nodes = surveyor.nodes(&seats).await;
+    let (host, locations, layout) =
+        (system.operator()?, system.topology.locations(), system.topology.layout()?);
+    let poller = StatusPoller::new(system, host.clone())?;
+    let nodes = poller.nodes(&locations).await;
     if let Some(names) = not_serving(&nodes) {
         return Err(Error::NotWhole(names));
     }
@@ -38,10 +39,10 @@ pub async fn run(system: &System, gateways_too: bool) -> Result<()> {
         rounds[turn].push(worker.into());
     }
     // The leader goes after the other members, so that there is only one election.
-    let mut others: Vec<_> = seats.iter().zip(&nodes).filter(|(_, node)| node.worker.is_none()).collect();
-    others.retain(|(seat, _)| gateways_too || !matches!(seat.node, NodeId::Gateway(_)));
+    let mut others: Vec<_> = locations.iter().zip(&nodes).filter(|(_, node)| node.worker.is_none()).collect();
+    others.retain(|(location, _)| gateways_too || !matches!(location.node, NodeId::Gateway(_)));
     others.sort_by_key(|(_, node)| (node.leader.is_none(), node.leader));
-    rounds.extend(others.iter().map(|(seat, _)| vec![seat.node]));
+    rounds.extend(others.iter().map(|(location, _)| vec![location.node]));
 
     for round in rounds {
         match &round[..] {
@@ -49,7 +50,7 @@ pub async fn run(system: &System, gateways_too: bool) -> Result<()> {
             _ => println!("Restarting {} workers, one in a cluster", round.len()),
         }
         try_join_all(round.iter().map(|&node| send_off(&host, node, Departure::Restart))).await?;
-        surveyor.wait_until_serving(&seats).await?;
+        poller.wait_until_serving(&locations).await?;
     }
     println!("Every node is serving.");
     Ok(())
@@ -57,7 +58,7 @@ pub async fn run(system: &System, gateways_too: bool) -> Result<()> {
 
 /// Returns once the node's process has gone and, for a restart, another answers in its place.
 async fn send_off(host: &Host, node: NodeId, departure: Departure) -> Result<()> {
-    match admin::ask_patiently(host, node, Request::Depart(departure)).await {
+    match admin::ask_while_alive(host, node, Request::Depart(departure)).await {
         Some(Reply::Done(done)) => done.map_err(|reason| Error::Stays { node, reason })?,
         _ => return Err(Error::Silent(node)),
     }

@@ -53,7 +53,7 @@ pub async fn run(system: &System, confirmed: bool) -> Result<()> {
     let mut left = stranded.len();
     for (worker, assessment) in plan {
         let slice = assessment.slice;
-        match admin::ask_patiently(&host, worker.into(), Request::Salvage(assessment)).await {
+        match admin::ask_while_alive(&host, worker.into(), Request::Salvage(assessment)).await {
             Some(Reply::Done(Ok(()))) => {
                 println!("{slice} is served by {worker}.");
                 left -= 1;
@@ -82,7 +82,7 @@ async fn stranded_slices(host: &Host, map: &Map) -> Vec<Slice> {
 
 async fn offers(host: &Host, slice: &Slice) -> BTreeMap<WorkerId, SalvageOffer> {
     let ask =
-        async |worker: WorkerId| match admin::ask_patiently(host, worker.into(), Request::Assess(slice.id))
+        async |worker: WorkerId| match admin::ask_while_alive(host, worker.into(), Request::Assess(slice.id))
             .await
         {
             Some(Reply::Assessed(Ok(offer))) => Some((worker, offer)),

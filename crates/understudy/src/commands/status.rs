@@ -4,21 +4,21 @@ use bytesize::ByteSize;
 use comfy_table::{Table, presets};
 
 use crate::error::Result;
-use crate::survey::{CatchUp, Node, State, Surveyor};
+use crate::polling::{CatchUp, Node, State, StatusPoller};
 use crate::system::System;
 
 pub async fn run(system: &System, json: bool) -> Result<()> {
-    let survey = Surveyor::new(system, system.operator()?)?.everything().await;
+    let statuses = StatusPoller::new(system, system.operator()?)?.everything().await;
     if json {
-        println!("{:#}", serde_json::json!(survey));
+        println!("{:#}", serde_json::json!(statuses));
         return Ok(());
     }
     let mut table = Table::new();
     table.load_style(presets::NOTHING);
     table.set_header(["node", "state", "pid", "cluster", "rows", "stored", "undo journal", "missed changes"]);
-    table.add_rows(survey.nodes.iter().map(row));
-    println!("{}\n\nSQL:      {}\nConsole:  {}", table.trim_fmt(), survey.sql.join(" "), survey.console);
-    survey.nodes.iter().filter_map(warn_of_one_disk).for_each(|warning| println!("{warning}"));
+    table.add_rows(statuses.nodes.iter().map(row));
+    println!("{}\n\nSQL:      {}\nConsole:  {}", table.trim_fmt(), statuses.sql.join(" "), statuses.console);
+    statuses.nodes.iter().filter_map(warn_of_one_disk).for_each(|warning| println!("{warning}"));
     Ok(())
 }
 

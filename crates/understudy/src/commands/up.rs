@@ -9,7 +9,7 @@ use understudy_bench::demo::{Demo, QUERIES_TO_TRY};
 
 use super::Directory;
 use crate::error::{Context, Error, Result};
-use crate::survey::{Surveyor, not_serving, sql_url};
+use crate::polling::{StatusPoller, not_serving, sql_url};
 use crate::system::{SUPERVISOR, System};
 use crate::topology::{DEFAULT_CONSOLE_PORT, DEFAULT_SQL_PORT, Machine, Topology};
 use crate::waiting::within;
@@ -96,7 +96,9 @@ pub async fn run(options: Options) -> Result<()> {
 }
 
 pub fn print_addresses(system: &System) {
-    if let Some((sql, console)) = system.topology.seats().iter().find_map(|seat| seat.client_addresses()) {
+    if let Some((sql, console)) =
+        system.topology.locations().iter().find_map(|location| location.client_addresses())
+    {
         println!("Connect with:  psql {}", sql_url(&sql));
         println!("Console:       {}", system.console_url(&console));
     }
@@ -135,15 +137,15 @@ pub async fn prepare(options: &Options) -> Result<System> {
     if let Some(existing) = &existing {
         require_same_layout(existing, &system.topology)?;
     }
-    for seat in system.local_seats() {
+    for location in system.local_seats() {
         // In a system that exists, a port that is taken is the failure of one node, which reports it.
         if existing.is_none() {
-            let (sql, console) = seat.client_addresses().unzip();
-            for address in [sql, console, Some(seat.address())].into_iter().flatten() {
+            let (sql, console) = location.client_addresses().unzip();
+            for address in [sql, console, Some(location.address())].into_iter().flatten() {
                 predecessor::listen(&address).await?;
             }
         }
-        _ = std::fs::remove_file(supervisor::failure_mark(&system, seat.node));
+        _ = std::fs::remove_file(supervisor::failure_mark(&system, location.node));
     }
     system.save()?;
     Ok(system)
@@ -218,7 +220,7 @@ fn free_ports(preferred: u32, count: u32, is_free: impl Fn(u16) -> bool) -> Resu
 /// Rows stay where the first layout put them.
 fn require_same_layout(existing: &System, new: &Topology) -> Result<()> {
     let old = &existing.topology;
-    let seats =
+    let locations =
         |topology: &Topology| topology.machines.iter().map(|machine| machine.workers).collect::<Vec<_>>();
     for (what, has, asked) in [
         ("the name", old.name.clone(), new.name.clone()),
@@ -226,7 +228,7 @@ fn require_same_layout(existing: &System, new: &Topology) -> Result<()> {
         ("a cluster size of", old.cluster_size.to_string(), new.cluster_size.to_string()),
         ("a council of", old.council_size().to_string(), new.council_size().to_string()),
         ("the spread", old.spread.to_string(), new.spread.to_string()),
-        ("these workers on its machines:", format!("{:?}", seats(old)), format!("{:?}", seats(new))),
+        ("these workers on its machines:", format!("{:?}", locations(old)), format!("{:?}", locations(new))),
     ] {
         if has != asked {
             return Err(Error::Mismatch { directory: existing.directory.clone(), what, has, asked });
@@ -239,7 +241,7 @@ fn require_same_layout(existing: &System, new: &Topology) -> Result<()> {
 /// reported when it is first seen, and makes the result an error unless the node is
 /// serving by the end.
 async fn wait_until_serving(system: &System, mut is_supervised: impl FnMut() -> bool) -> Result<()> {
-    let (seats, mut failed) = (system.local_seats(), BTreeSet::new());
+    let (locations, mut failed) = (system.local_seats(), BTreeSet::new());
     let is_awaited = |node| {
         if !is_supervised() {
             return Err(system.stillborn(SUPERVISOR));
@@ -249,8 +251,8 @@ async fn wait_until_serving(system: &System, mut is_supervised: impl FnMut() -> 
         }
         Ok(!failed.contains(&node))
     };
-    let surveyor = Surveyor::new(system, system.operator()?)?;
-    match not_serving(&surveyor.wait_for_some(&seats, is_awaited).await?) {
+    let poller = StatusPoller::new(system, system.operator()?)?;
+    match not_serving(&poller.wait_for_some(&locations, is_awaited).await?) {
         None => Ok(()),
         Some(nodes) => Err(Error::StartedWithout { nodes, directory: system.directory.clone() }),
     }

@@ -7,10 +7,10 @@ use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
 use understudy_sql::{Report, SessionReport};
 
-use crate::lookout::{Cover, Sighting};
-use crate::survey::{State, WorkerFacts};
+use crate::monitor::{Redundancy, SystemStatus};
+use crate::polling::{State, WorkerFacts};
 
-pub fn render(sighting: &Sighting, reports: Vec<Report>) -> String {
+pub fn render(status: &SystemStatus, reports: Vec<Report>) -> String {
     let mut registry = Registry::with_prefix("understudy");
     let mut gauge =
         |name: &str, help: &str, label: &'static str, values: &mut dyn Iterator<Item = (String, u64)>| {
@@ -22,17 +22,20 @@ pub fn render(sighting: &Sighting, reports: Vec<Report>) -> String {
         };
 
     let mut serving =
-        sighting.nodes.iter().map(|node| (node.name.clone(), (node.state == State::Serving).into()));
+        status.nodes.iter().map(|node| (node.name.clone(), (node.state == State::Serving).into()));
     gauge("serving", "Whether the node is serving", "node", &mut serving);
-    let covers = sighting.covers();
+    let covers = status.covers();
     let count = |wanted| covers.iter().filter(|cover| **cover == wanted).count() as u64;
-    let named =
-        [("two_copies", Cover::TwoCopies), ("one_copy", Cover::OneCopy), ("refusing", Cover::Refusing)];
+    let named = [
+        ("two_copies", Redundancy::TwoCopies),
+        ("one_copy", Redundancy::OneCopy),
+        ("refusing", Redundancy::Refusing),
+    ];
     let mut clusters = named.into_iter().map(|(name, cover)| (name.to_owned(), count(cover)));
     gauge("clusters", "Clusters, by the state of their worst slice", "cover", &mut clusters);
 
     let mut of_workers = |name, help, value: fn(&WorkerFacts) -> u64| {
-        let alive = sighting.workers().filter(|(node, _)| node.state != State::Down);
+        let alive = status.workers().filter(|(node, _)| node.state != State::Down);
         gauge(name, help, "node", &mut alive.map(|(node, facts)| (node.name.clone(), value(facts))));
     };
     of_workers("undo_bytes", "The undo journal and its before-images", |it| it.undo_bytes);

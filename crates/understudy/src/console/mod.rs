@@ -21,15 +21,15 @@ use understudy_dialect::{SqlError, SqlState};
 use understudy_gateway::{Access, LoginLimits, Throttle};
 use understudy_sql::{Actor, Database, SessionReport, Signal};
 
-use crate::lookout::{Lookout, Sighting};
+use crate::monitor::{Monitor, SystemStatus};
 
 /// The longest-running are the ones that are listed.
-const MOST_QUERIES: usize = 100;
+const MAX_QUERIES: usize = 100;
 /// However many are watching, a gateway asks no more workers than this in a second.
-const SURVEYED_PER_SECOND: u64 = 800;
+const POLLED_PER_SECOND: u64 = 800;
 
 pub struct Console {
-    pub lookout: Arc<Lookout>,
+    pub monitor: Arc<Monitor>,
     pub access: Option<Access>,
     pub throttle: Arc<Throttle>,
     /// Set once the council has answered.
@@ -58,35 +58,35 @@ pub async fn serve(listener: TcpListener, limits: LoginLimits, console: Arc<Cons
 }
 
 impl Console {
-    async fn sighting(&self) -> Arc<Sighting> {
-        self.lookout.sighting(self.refresh()).await
+    async fn system_status(&self) -> Arc<SystemStatus> {
+        self.monitor.system_status(self.refresh()).await
     }
 
     fn refresh(&self) -> Duration {
-        let workers: u64 = self.lookout.system.topology.machines.iter().map(|it| u64::from(it.workers)).sum();
-        Duration::from_millis(workers * 1000 / SURVEYED_PER_SECOND)
+        let workers: u64 = self.monitor.system.topology.machines.iter().map(|it| u64::from(it.workers)).sum();
+        Duration::from_millis(workers * 1000 / POLLED_PER_SECOND)
     }
 }
 
 async fn metrics(State(console): Shared, Extension(user): Extension<Actor>) -> String {
-    let (sighting, reports) = tokio::join!(console.sighting(), console.lookout.reports(&user));
-    metrics::render(&sighting, reports)
+    let (status, reports) = tokio::join!(console.system_status(), console.monitor.reports(&user));
+    metrics::render(&status, reports)
 }
 
 async fn map(State(console): Shared) -> Json<Value> {
-    let (sighting, topology) = (console.sighting().await, &console.lookout.system.topology);
+    let (status, topology) = (console.system_status().await, &console.monitor.system.topology);
     Json(json!({
         "name": topology.name,
         "refresh_seconds": console.refresh().as_secs_f64(),
         "undo_budget": topology.settings.undo_budget_bytes(),
         "missed_change_budget": topology.settings.missed_change_budget_bytes(),
-        "clusters": sighting.covers(),
-        "nodes": sighting.nodes,
+        "clusters": status.covers(),
+        "nodes": status.nodes,
     }))
 }
 
 async fn activity(State(console): Shared, Extension(user): Extension<Actor>) -> Json<Value> {
-    let reports = console.lookout.reports(&user).await;
+    let reports = console.monitor.reports(&user).await;
     let sessions = reports.iter().flat_map(|report| &report.sessions);
     let mut active: Vec<_> = sessions.clone().filter(|session| session.is_active()).collect();
     active.sort_by_key(|session| session.statement_began);
@@ -109,7 +109,7 @@ async fn activity(State(console): Shared, Extension(user): Extension<Actor>) -> 
     Json(json!({
         "sessions": sessions.count(),
         "active": active.len(),
-        "queries": Value::from_iter(active.iter().take(MOST_QUERIES).map(query)),
+        "queries": Value::from_iter(active.iter().take(MAX_QUERIES).map(query)),
         "waits": Value::from_iter(waits),
     }))
 }
@@ -119,7 +119,7 @@ async fn plan(
     Extension(user): Extension<Actor>,
     Path(process_id): Path<i32>,
 ) -> Answer {
-    console.lookout.plan_of(process_id, user).await.map(|lines| Json(json!(lines))).map_err(refusal)
+    console.monitor.plan_of(process_id, user).await.map(|lines| Json(json!(lines))).map_err(refusal)
 }
 
 async fn cancel(
@@ -127,7 +127,7 @@ async fn cancel(
     Extension(from): Extension<Actor>,
     Path(process_id): Path<i32>,
 ) -> Answer {
-    let found = console.lookout.signal(Signal { process_id, terminates: false, from }).await;
+    let found = console.monitor.signal(Signal { process_id, terminates: false, from }).await;
     found.map(|found| Json(json!(found))).map_err(refusal)
 }
 

@@ -14,7 +14,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 /// Which machines a machine's clusters share.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
-pub enum Spread {
+pub enum PeerPlacement {
     /// The same few. A dead machine's load falls heavily on them, but few second failures refuse any rows.
     #[default]
     Shared,
@@ -22,9 +22,9 @@ pub enum Spread {
     Scattered,
 }
 
-impl fmt::Display for Spread {
+impl fmt::Display for PeerPlacement {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter.write_str(if *self == Spread::Shared { "shared" } else { "scattered" })
+        formatter.write_str(if *self == PeerPlacement::Shared { "shared" } else { "scattered" })
     }
 }
 
@@ -32,14 +32,14 @@ impl fmt::Display for Spread {
 pub fn across_machines(
     workers: &[u32],
     size: usize,
-    spread: Spread,
+    spread: PeerPlacement,
 ) -> Result<Vec<Vec<WorkerId>>, LayoutError> {
     let mut clusters = even_clusters(workers.iter().sum::<u32>() as usize, size)?;
     // A machine is known by the number just past its last worker.
     let candidate = |end: u32, left: u32| {
         let tie = match spread {
-            Spread::Shared => 0,
-            Spread::Scattered => xxh3_64_with_seed(&end.to_le_bytes(), left.into()),
+            PeerPlacement::Shared => 0,
+            PeerPlacement::Scattered => xxh3_64_with_seed(&end.to_le_bytes(), left.into()),
         };
         (left > 0).then_some((left, tie, Reverse(end)))
     };
@@ -73,7 +73,7 @@ mod tests {
     use super::*;
 
     /// For each cluster, the machines of its workers.
-    fn machines_of(workers: &[u32], size: usize, spread: Spread) -> Vec<BTreeSet<usize>> {
+    fn machines_of(workers: &[u32], size: usize, spread: PeerPlacement) -> Vec<BTreeSet<usize>> {
         let machine_by_worker: Vec<usize> =
             workers.iter().enumerate().flat_map(|(machine, &count)| vec![machine; count as usize]).collect();
         let layout = Layout::try_from(across_machines(workers, size, spread).unwrap()).unwrap();
@@ -84,7 +84,7 @@ mod tests {
 
     #[test]
     fn no_cluster_has_two_workers_on_one_machine_when_that_can_be_avoided() {
-        for spread in [Spread::Shared, Spread::Scattered] {
+        for spread in [PeerPlacement::Shared, PeerPlacement::Scattered] {
             for workers in [&[8; 400][..], &[8; 5], &[1, 1, 4, 4, 0, 4, 1, 1], &[2; 4]] {
                 assert!(
                     machines_of(workers, 4, spread).iter().all(|machines| machines.len() == 4),
@@ -96,7 +96,7 @@ mod tests {
 
     #[test]
     fn one_machine_has_consecutive_clusters() {
-        assert_eq!(across_machines(&[8], 4, Spread::Shared), even_clusters(8, 4));
+        assert_eq!(across_machines(&[8], 4, PeerPlacement::Shared), even_clusters(8, 4));
     }
 
     #[test]
@@ -105,7 +105,7 @@ mod tests {
             let clusters = machines_of(&[8; 400], 4, spread).into_iter();
             clusters.filter(|machines| machines.contains(&0)).flatten().collect::<BTreeSet<_>>().len() - 1
         };
-        assert_eq!(peers(Spread::Shared), 3);
-        assert!(peers(Spread::Scattered) > 20);
+        assert_eq!(peers(PeerPlacement::Shared), 3);
+        assert!(peers(PeerPlacement::Scattered) > 20);
     }
 }

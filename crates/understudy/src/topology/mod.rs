@@ -13,7 +13,7 @@ use std::path::{Path, PathBuf};
 use serde::{Deserialize, Serialize};
 use understudy_placement::{CouncilId, GatewayId, Layout, LayoutError, NodeId, WorkerId};
 
-pub use clusters::Spread;
+pub use clusters::PeerPlacement;
 
 use crate::settings::{SettingError, Settings};
 
@@ -52,7 +52,7 @@ pub struct Topology {
     #[serde(default = "defaults::cluster_size")]
     pub cluster_size: usize,
     #[serde(default)]
-    pub spread: Spread,
+    pub spread: PeerPlacement,
     /// On every machine, a copy of the directory that `understudy credentials` made.
     pub credentials: Option<PathBuf>,
     #[serde(default)]
@@ -102,14 +102,14 @@ mod defaults {
 
 /// One node, and where it runs.
 #[derive(Clone, Copy, Debug)]
-pub struct Seat<'t> {
+pub struct NodeLocation<'t> {
     pub node: NodeId,
     pub machine: &'t Machine,
     /// Its place among all of its machine's nodes.
     place: u16,
 }
 
-impl Seat<'_> {
+impl NodeLocation<'_> {
     pub fn address(&self) -> String {
         self.machine.node_address(self.machine.node_port + self.place)
     }
@@ -221,22 +221,22 @@ impl Topology {
     }
 
     /// Every node: council members, then gateways, then workers, each in order.
-    pub fn seats(&self) -> Vec<Seat<'_>> {
+    pub fn locations(&self) -> Vec<NodeLocation<'_>> {
         let (mut councils, mut gateways, mut workers) = (0.., 0.., 0..);
-        let mut seats = Vec::new();
+        let mut locations = Vec::new();
         for machine in &self.machines {
             let nodes =
                 (councils.by_ref().take(machine.councils as usize).map(|n| NodeId::from(CouncilId(n))))
                     .chain(gateways.by_ref().take(machine.gateways as usize).map(|n| GatewayId(n).into()))
                     .chain(workers.by_ref().take(machine.workers as usize).map(|n| WorkerId(n).into()));
-            seats.extend(nodes.zip(0..).map(|(node, place)| Seat { node, machine, place }));
+            locations.extend(nodes.zip(0..).map(|(node, place)| NodeLocation { node, machine, place }));
         }
-        seats.sort_by_key(|seat| seat.node);
-        seats
+        locations.sort_by_key(|location| location.node);
+        locations
     }
 
     pub fn addresses(&self) -> HashMap<NodeId, String> {
-        self.seats().iter().map(|seat| (seat.node, seat.address())).collect()
+        self.locations().iter().map(|location| (location.node, location.address())).collect()
     }
 
     pub fn layout(&self) -> Result<Layout, TopologyError> {

@@ -147,7 +147,7 @@ mod tests {
     use rand::SeedableRng;
 
     use super::*;
-    use crate::topology::{Spread, clusters};
+    use crate::topology::{PeerPlacement, clusters};
 
     #[test]
     fn the_arithmetic_agrees_with_simulation() {
@@ -159,7 +159,9 @@ mod tests {
             sending_rate: 100.0,
             receiving_rate: 300.0,
         };
-        for (size, spread) in [(4, Spread::Shared), (4, Spread::Scattered), (16, Spread::Shared)] {
+        for (size, spread) in
+            [(4, PeerPlacement::Shared), (4, PeerPlacement::Scattered), (16, PeerPlacement::Shared)]
+        {
             let layout = clusters::across_machines(&[8; 48], size, spread).unwrap().try_into().unwrap();
             let risk = Risk::new(&layout, &[8; 48], 72e12 as u64, failures);
             let (reckoned, lived) =

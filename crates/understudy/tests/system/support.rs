@@ -15,7 +15,7 @@ use tempfile::TempDir;
 use tokio_postgres::{Client, NoTls, SimpleQueryMessage};
 
 /// Long enough for the slowest machine. Only a hang should ever reach it.
-const PATIENCE: Duration = Duration::from_secs(180);
+const TIMEOUT: Duration = Duration::from_secs(180);
 
 pub fn repository() -> PathBuf {
     Path::new(env!("CARGO_MANIFEST_DIR")).join("../..")
@@ -66,7 +66,7 @@ fn give_back(port: u16) {
 pub fn eventually(what: &str, mut condition: impl FnMut() -> bool) {
     let start = Instant::now();
     while !condition() {
-        assert!(start.elapsed() < PATIENCE, "gave up waiting until {what}");
+        assert!(start.elapsed() < TIMEOUT, "gave up waiting until {what}");
         std::thread::sleep(Duration::from_millis(100));
     }
 }
@@ -95,7 +95,7 @@ pub async fn until(client: &Client, sql: &str, expected: &[&str]) {
     while let answer = rows(client, sql).await
         && answer != expected
     {
-        assert!(start.elapsed() < PATIENCE, "{sql} still gives {answer:?}");
+        assert!(start.elapsed() < TIMEOUT, "{sql} still gives {answer:?}");
         tokio::time::sleep(Duration::from_millis(50)).await;
     }
 }

@@ -25,7 +25,7 @@ pub enum Departure {
     Restart,
 }
 
-pub struct Upkeep {
+pub struct Lifecycle {
     system: System,
     node: NodeId,
     pub addresses: AddressBook,
@@ -33,10 +33,16 @@ pub struct Upkeep {
     farewell: Notify,
 }
 
-impl Upkeep {
-    pub fn new(system: &System, node: NodeId) -> Result<Arc<Upkeep>> {
+impl Lifecycle {
+    pub fn new(system: &System, node: NodeId) -> Result<Arc<Lifecycle>> {
         let (addresses, departing) = (system.peers()?.into(), AtomicBool::new(false));
-        Ok(Arc::new(Upkeep { system: system.clone(), node, addresses, departing, farewell: Notify::new() }))
+        Ok(Arc::new(Lifecycle {
+            system: system.clone(),
+            node,
+            addresses,
+            departing,
+            farewell: Notify::new(),
+        }))
     }
 
     /// The operator asks only after hearing the node agree, so this is the sign that lets it go.

@@ -12,29 +12,29 @@ use understudy_rows::TableId;
 use understudy_sql::Viewer;
 use understudy_transaction::TableSize;
 
-use super::{Lookout, Sighting};
+use super::{Monitor, SystemStatus};
 use crate::admin::{self, Reply, Request};
-use crate::survey::{ANSWER_LIMIT, CatchUp, Node, State, WorkerFacts};
+use crate::polling::{ANSWER_LIMIT, CatchUp, Node, State, WorkerFacts};
 
-pub fn all(lookout: &Arc<Lookout>, viewer: &Viewer) -> Vec<Arc<dyn SystemTable>> {
-    let tables = [workers, slices, journals, cleanup, catch_up].map(|table| table(lookout));
-    tables.into_iter().chain([skew(lookout, viewer)]).collect()
+pub fn all(monitor: &Arc<Monitor>, viewer: &Viewer) -> Vec<Arc<dyn SystemTable>> {
+    let tables = [workers, slices, journals, cleanup, catch_up].map(|table| table(monitor));
+    tables.into_iter().chain([skew(monitor, viewer)]).collect()
 }
 
-fn sighted<T: Send + 'static>(
-    lookout: &Arc<Lookout>,
+fn from_status<T: Send + 'static>(
+    monitor: &Arc<Monitor>,
     name: &'static str,
-    rows: fn(&Sighting) -> Vec<T>,
+    rows: fn(&SystemStatus) -> Vec<T>,
 ) -> Table<T> {
-    let lookout = lookout.clone();
+    let monitor = monitor.clone();
     Table::awaited(name, move |_| {
-        let lookout = lookout.clone();
-        async move { Ok(rows(&*lookout.sighting(Duration::ZERO).await)) }
+        let monitor = monitor.clone();
+        async move { Ok(rows(&*monitor.system_status(Duration::ZERO).await)) }
     })
 }
 
-fn of_workers(lookout: &Arc<Lookout>, name: &'static str) -> Table<Node> {
-    sighted(lookout, name, |sighting| sighting.workers().map(|(node, _)| node.clone()).collect()).column(
+fn of_workers(monitor: &Arc<Monitor>, name: &'static str) -> Table<Node> {
+    from_status(monitor, name, |status| status.workers().map(|(node, _)| node.clone()).collect()).column(
         "worker",
         Text,
         |node| node.name.clone(),
@@ -45,8 +45,8 @@ fn told(node: &Node) -> Option<&WorkerFacts> {
     node.worker.as_ref().filter(|_| node.state != State::Down)
 }
 
-fn workers(lookout: &Arc<Lookout>) -> Arc<dyn SystemTable> {
-    of_workers(lookout, "understudy.workers")
+fn workers(monitor: &Arc<Monitor>) -> Arc<dyn SystemTable> {
+    of_workers(monitor, "understudy.workers")
         .column("cluster", Int4, |node| Some(node.worker.as_ref()?.cluster))
         .column("host", Text, |node| node.host.clone())
         .column("state", Text, |node| match node.state {
@@ -61,12 +61,12 @@ fn workers(lookout: &Arc<Lookout>) -> Arc<dyn SystemTable> {
         .finish()
 }
 
-fn slices(lookout: &Arc<Lookout>) -> Arc<dyn SystemTable> {
-    sighted(lookout, "understudy.slices", |sighting| {
-        let (map, layout) = (&sighting.map, &sighting.map.layout);
+fn slices(monitor: &Arc<Monitor>) -> Arc<dyn SystemTable> {
+    from_status(monitor, "understudy.slices", |status| {
+        let (map, layout) = (&status.map, &status.map.layout);
         let slices = layout.slices().iter();
         slices
-            .map(|it| (*it, layout.cluster_of(it.primary), *map.roles(it.id), sighting.live_copies(it.id)))
+            .map(|it| (*it, layout.cluster_of(it.primary), *map.roles(it.id), status.live_copies(it.id)))
             .collect()
     })
     .column("slice", Int4, |(slice, ..)| slice.id.0)
@@ -79,9 +79,9 @@ fn slices(lookout: &Arc<Lookout>) -> Arc<dyn SystemTable> {
     .finish()
 }
 
-fn journals(lookout: &Arc<Lookout>) -> Arc<dyn SystemTable> {
-    let settings = &lookout.system.topology.settings;
-    of_workers(lookout, "understudy.journals")
+fn journals(monitor: &Arc<Monitor>) -> Arc<dyn SystemTable> {
+    let settings = &monitor.system.topology.settings;
+    of_workers(monitor, "understudy.journals")
         .column("undo_bytes", Int8, |node| Some(told(node)?.undo_bytes))
         .fixed("undo_budget", Int8, settings.undo_budget_bytes())
         .column("missed_change_bytes", Int8, |node| Some(told(node)?.missed_change_bytes))
@@ -95,17 +95,17 @@ fn journals(lookout: &Arc<Lookout>) -> Arc<dyn SystemTable> {
 }
 
 /// All that is left of undo once a rollback has returned.
-fn cleanup(lookout: &Arc<Lookout>) -> Arc<dyn SystemTable> {
-    of_workers(lookout, "understudy.cleanup")
+fn cleanup(monitor: &Arc<Monitor>) -> Arc<dyn SystemTable> {
+    of_workers(monitor, "understudy.cleanup")
         .column("files_left", Int8, |node| Some(told(node)?.unswept_files))
         .column("bytes_left", Int8, |node| Some(told(node)?.unswept_bytes))
         .column("dead_rows", Int8, |node| Some(told(node)?.dead_rows))
         .finish()
 }
 
-fn catch_up(lookout: &Arc<Lookout>) -> Arc<dyn SystemTable> {
-    sighted::<(String, Option<CatchUp>)>(lookout, "understudy.catch_up", |sighting| {
-        let behind = sighting.workers().filter(|(node, _)| node.state == State::CatchingUp);
+fn catch_up(monitor: &Arc<Monitor>) -> Arc<dyn SystemTable> {
+    from_status::<(String, Option<CatchUp>)>(monitor, "understudy.catch_up", |status| {
+        let behind = status.workers().filter(|(node, _)| node.state == State::CatchingUp);
         behind.map(|(node, facts)| (node.name.clone(), facts.catch_up.clone())).collect()
     })
     .column("worker", Text, |(name, _)| name.clone())
@@ -116,34 +116,34 @@ fn catch_up(lookout: &Arc<Lookout>) -> Arc<dyn SystemTable> {
 }
 
 /// One table's size on each worker that answered.
-struct Spread {
+struct TableSkew {
     schema: String,
     name: String,
     sizes: Vec<(WorkerId, TableSize)>,
 }
 
-impl Spread {
+impl TableSkew {
     fn rows(&self) -> impl Iterator<Item = u64> {
         self.sizes.iter().map(|(_, size)| size.rows)
     }
 }
 
-fn skew(lookout: &Arc<Lookout>, viewer: &Viewer) -> Arc<dyn SystemTable> {
-    let (lookout, viewer) = (lookout.clone(), viewer.clone());
+fn skew(monitor: &Arc<Monitor>, viewer: &Viewer) -> Arc<dyn SystemTable> {
+    let (monitor, viewer) = (monitor.clone(), viewer.clone());
     Table::awaited("understudy.table_skew", move |_| {
-        let (lookout, tables) = (lookout.clone(), viewer.tables());
+        let (monitor, tables) = (monitor.clone(), viewer.tables());
         async move {
-            let workers = table_sizes(&lookout).await;
+            let workers = table_sizes(&monitor).await;
             let spread = |(schema, name, id)| {
                 let sizes = workers
                     .iter()
                     .map(|(worker, sizes)| (*worker, sizes.get(&id).copied().unwrap_or_default()));
-                Spread { schema, name, sizes: sizes.collect() }
+                TableSkew { schema, name, sizes: sizes.collect() }
             };
             Ok(tables?.into_iter().map(spread).collect())
         }
     })
-    .column("schema_name", Name, |table: &Spread| table.schema.clone())
+    .column("schema_name", Name, |table: &TableSkew| table.schema.clone())
     .column("table_name", Name, |table| table.name.clone())
     .column("workers_counted", Int4, |table| table.sizes.len())
     .column("row_count", Int8, |table| table.rows().sum::<u64>())
@@ -160,9 +160,9 @@ fn skew(lookout: &Arc<Lookout>, viewer: &Viewer) -> Arc<dyn SystemTable> {
     .finish()
 }
 
-async fn table_sizes(lookout: &Lookout) -> Vec<(WorkerId, BTreeMap<TableId, TableSize>)> {
+async fn table_sizes(monitor: &Monitor) -> Vec<(WorkerId, BTreeMap<TableId, TableSize>)> {
     let ask = async |worker: WorkerId| match admin::ask(
-        &lookout.host,
+        &monitor.host,
         worker.into(),
         Request::TableSizes,
         ANSWER_LIMIT,
@@ -172,5 +172,5 @@ async fn table_sizes(lookout: &Lookout) -> Vec<(WorkerId, BTreeMap<TableId, Tabl
         Some(Reply::TableSizes(sizes)) => Some((worker, sizes)),
         _ => None,
     };
-    join_all(lookout.surveyor.map().layout.workers().map(ask)).await.into_iter().flatten().collect()
+    join_all(monitor.poller.map().layout.workers().map(ask)).await.into_iter().flatten().collect()
 }

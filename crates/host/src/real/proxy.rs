@@ -1,6 +1,6 @@
 //! Opening a connection to a node: directly, or through a third machine when two cannot reach each other.
 //!
-//! A relay only passes bytes along, so to everything above it a detour is a connection like any other. That is how
+//! A proxy only passes bytes along, so to everything above it a proxied connection is a connection like any other. That is how
 //! a partial partition is survived without each protocol having to know of it, even when the only current copy of
 //! a slice lies behind it.
 
@@ -23,13 +23,13 @@ use crate::Service;
 
 const CONNECT_LIMIT: Duration = Duration::from_secs(3);
 const HANDSHAKE_LIMIT: Duration = Duration::from_secs(10);
-const DETOUR_AFTER: Duration = Duration::from_millis(250);
-const RELAYS_TRIED: usize = 3;
+const PROXY_AFTER: Duration = Duration::from_millis(250);
+const PROXIES_TRIED: usize = 3;
 const DIRECT_RETRY: Duration = Duration::from_secs(5);
 
 pub struct Opened {
     pub stream: Box<dyn Stream>,
-    pub is_detour: bool,
+    pub is_proxied: bool,
 }
 
 /// The greeting has been sent. A refusal is believed only from the node's own machine.
@@ -43,26 +43,26 @@ pub async fn open(peers: &Peers, greeting: &Greeting) -> io::Result<Opened> {
             opened => opened,
         }
     };
-    let detour = async {
-        sleep(DETOUR_AFTER).await;
-        let relays = (0..).zip(relays(peers, greeting)).map(|(nth, relay)| {
-            sleep(DETOUR_AFTER * nth).then(move |()| through(relay, peers, greeting)).boxed()
+    let proxied = async {
+        sleep(PROXY_AFTER).await;
+        let proxies = (0..).zip(proxies(peers, greeting)).map(|(nth, proxy)| {
+            sleep(PROXY_AFTER * nth).then(move |()| through(proxy, peers, greeting)).boxed()
         });
-        let relays: Vec<_> = relays.chain([std::future::pending().boxed()]).collect();
-        select_ok(relays).await
+        let proxies: Vec<_> = proxies.chain([std::future::pending().boxed()]).collect();
+        select_ok(proxies).await
     };
     let socket = tokio::select! {
         biased;
         socket = direct => socket?,
-        Ok((stream, _)) = detour => return Ok(Opened { stream, is_detour: true }),
+        Ok((stream, _)) = proxied => return Ok(Opened { stream, is_proxied: true }),
         () = sleep(CONNECT_LIMIT) => return Err(io::ErrorKind::TimedOut.into()),
     };
     let limit = if greeting.service == Service::Ping { CONNECT_LIMIT } else { HANDSHAKE_LIMIT };
     let stream = timeout(limit, shake_hands(socket, peers, greeting.to, greeting)).await??;
-    Ok(Opened { stream, is_detour: false })
+    Ok(Opened { stream, is_proxied: false })
 }
 
-/// Ends when a detour to `node` is no longer needed.
+/// Ends when a proxied connection to `node` is no longer needed.
 pub async fn direct_way_reopens(peers: &Peers, node: NodeId) {
     loop {
         sleep(DIRECT_RETRY).await;
@@ -72,30 +72,30 @@ pub async fn direct_way_reopens(peers: &Peers, node: NodeId) {
     }
 }
 
-/// On a relay, for a caller whose greeting is for another node.
-pub async fn relay(mut caller: impl Stream, peers: &Peers, greeting: &Greeting) -> io::Result<()> {
+/// On a proxy, for a caller whose greeting is for another node.
+pub async fn forward(mut caller: impl Stream, peers: &Peers, greeting: &Greeting) -> io::Result<()> {
     let mut callee = timeout(CONNECT_LIMIT, greet(peers, greeting.to, greeting)).await??;
     caller.write_u8(0).await?;
     caller.flush().await?;
     tokio::io::copy_bidirectional(&mut caller, &mut callee).await.map(drop)
 }
 
-/// Nothing more is sent until the relay says that it is through.
-async fn through(relay: NodeId, peers: &Peers, greeting: &Greeting) -> io::Result<Box<dyn Stream>> {
-    let mut stream = greet(peers, relay, greeting).await?;
+/// Nothing more is sent until the proxy says that it is through.
+async fn through(proxy: NodeId, peers: &Peers, greeting: &Greeting) -> io::Result<Box<dyn Stream>> {
+    let mut stream = greet(peers, proxy, greeting).await?;
     if stream.read_u8().await? != 0 {
-        return Err(io::Error::other(format!("{relay} refuses this process")));
+        return Err(io::Error::other(format!("{proxy} refuses this process")));
     }
-    tracing::info!(to = %greeting.to, service = ?greeting.service, "connected through {relay}");
+    tracing::info!(to = %greeting.to, service = ?greeting.service, "connected through {proxy}");
     Ok(stream)
 }
 
 /// Nodes on neither end's machine. On a single machine there are none.
-fn relays(peers: &Peers, greeting: &Greeting) -> Vec<NodeId> {
+fn proxies(peers: &Peers, greeting: &Greeting) -> Vec<NodeId> {
     let machine = |node: &NodeId| peers.machine_of(*node);
     let ends = [machine(&greeting.from), machine(&greeting.to)];
     let elsewhere = peers.addresses.keys().filter(|node| !ends.contains(&machine(node)));
-    elsewhere.copied().choose_multiple(&mut rand::rng(), RELAYS_TRIED)
+    elsewhere.copied().choose_multiple(&mut rand::rng(), PROXIES_TRIED)
 }
 
 fn is_unreachable(error: &io::Error) -> bool {

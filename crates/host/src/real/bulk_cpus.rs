@@ -1,7 +1,7 @@
-//! Keeps bulk writes to a corner of the machine while short requests are being served.
+//! Keeps bulk writes to a subset of the cores while short requests are being served.
 //!
 //! A low priority is not enough. A batch still fills every core, so a short request never finds an idle one, and it
-//! shares caches and memory with the batch wherever it runs. Every worker of a machine chooses the same corner, so
+//! shares caches and memory with the batch wherever it runs. Every worker of a machine chooses the same cores, so
 //! the kernel does the pacing, and the work of a worker that dies is spread over the same cores.
 
 use std::cell::Cell;
@@ -12,7 +12,7 @@ use nix::sched::{CpuSet, sched_getaffinity, sched_setaffinity};
 use nix::unistd::Pid;
 use parking_lot::Mutex;
 
-/// The corner is one in this many of the cores.
+/// The set has one in this many of the cores.
 const SHARE: usize = 2;
 /// This long after the last short request, bulk writes have the whole machine again.
 const QUIET_AFTER: Duration = Duration::from_millis(200);
@@ -21,22 +21,22 @@ thread_local! {
     static IS_CORNERED: Cell<bool> = const { Cell::new(false) };
 }
 
-pub struct Corner {
+pub struct BulkCpuSet {
     began: Instant,
     wanted_until_micros: AtomicU64,
     turn: Mutex<()>,
 }
 
-impl Corner {
-    pub fn new() -> Corner {
-        Corner { began: Instant::now(), wanted_until_micros: AtomicU64::new(0), turn: Mutex::new(()) }
+impl BulkCpuSet {
+    pub fn new() -> BulkCpuSet {
+        BulkCpuSet { began: Instant::now(), wanted_until_micros: AtomicU64::new(0), turn: Mutex::new(()) }
     }
 
     pub fn note_short_request(&self) {
         self.wanted_until_micros.store((self.began.elapsed() + QUIET_AFTER).as_micros() as u64, Relaxed);
     }
 
-    /// In the corner, steps take turns. Side by side they would all end together, and their files would reach the
+    /// In the bulk CPU set, steps take turns. Side by side they would all end together, and their files would reach the
     /// network and the disk at once.
     pub fn run(&self, step: impl FnOnce()) {
         self.make_way();
@@ -44,7 +44,7 @@ impl Corner {
         step();
     }
 
-    /// Moves the calling thread into the corner, or out of it.
+    /// Moves the calling thread into the bulk CPU set, or out of it.
     pub fn make_way(&self) {
         let is_wanted = (self.began.elapsed().as_micros() as u64) < self.wanted_until_micros.load(Relaxed);
         if IS_CORNERED.replace(is_wanted) != is_wanted {
@@ -53,7 +53,7 @@ impl Corner {
     }
 }
 
-/// For a new thread, which would otherwise stay in the corner if the thread that started it was there.
+/// For a new thread, which would otherwise stay in the bulk CPU set if the thread that started it was there.
 pub fn leave() {
     keep_to_last_cores(1);
 }
@@ -78,16 +78,16 @@ mod tests {
             let allowed = sched_getaffinity(Pid::from_raw(0)).unwrap();
             (0..CpuSet::count()).filter(|&core| allowed.is_set(core) == Ok(true)).count()
         };
-        let (corner, all) = (Corner::new(), cores());
+        let (bulk_cpus, all) = (BulkCpuSet::new(), cores());
         let on_another_thread = move || {
-            corner.make_way();
+            bulk_cpus.make_way();
             assert_eq!(cores(), all);
-            corner.wanted_until_micros.store(u64::MAX, Relaxed);
-            corner.make_way();
+            bulk_cpus.wanted_until_micros.store(u64::MAX, Relaxed);
+            bulk_cpus.make_way();
             assert_eq!(cores(), all.div_ceil(SHARE));
-            corner.note_short_request();
+            bulk_cpus.note_short_request();
             std::thread::sleep(QUIET_AFTER);
-            corner.make_way();
+            bulk_cpus.make_way();
             assert_eq!(cores(), all);
         };
         std::thread::spawn(on_another_thread).join().unwrap();

@@ -8,14 +8,14 @@ use understudy_introspection::{SystemTable, Table};
 use understudy_placement::TransactionId;
 use understudy_sql::{SessionReport, Viewer};
 
-use super::Lookout;
+use super::Monitor;
 
-pub fn all(lookout: &Arc<Lookout>, viewer: &Viewer) -> Vec<Arc<dyn SystemTable>> {
-    let source = Source(lookout, viewer);
+pub fn all(monitor: &Arc<Monitor>, viewer: &Viewer) -> Vec<Arc<dyn SystemTable>> {
+    let source = Source(monitor, viewer);
     vec![source.activity(), source.queries(), source.transactions(), source.lock_waits()]
 }
 
-struct Source<'s>(&'s Arc<Lookout>, &'s Viewer);
+struct Source<'s>(&'s Arc<Monitor>, &'s Viewer);
 
 struct LockWait {
     waiter: SessionReport,
@@ -30,11 +30,11 @@ impl Source<'_> {
         name: &'static str,
         rows: fn(Vec<SessionReport>) -> Vec<T>,
     ) -> Table<T> {
-        let (lookout, viewer) = (self.0.clone(), self.1.clone());
+        let (monitor, viewer) = (self.0.clone(), self.1.clone());
         Table::awaited(name, move |_| {
-            let (lookout, actor) = (lookout.clone(), viewer.actor());
+            let (monitor, actor) = (monitor.clone(), viewer.actor());
             async move {
-                Ok(rows(lookout.reports(&actor?).await.into_iter().flat_map(|it| it.sessions).collect()))
+                Ok(rows(monitor.reports(&actor?).await.into_iter().flat_map(|it| it.sessions).collect()))
             }
         })
     }

@@ -20,18 +20,18 @@ use understudy_sql::{Actor, Report, RoleId, Signal, Viewer, gateway_of};
 
 use crate::admin::{self, Reply, Request, SILENCE_LIMIT};
 use crate::error::Result;
-use crate::survey::{ANSWER_LIMIT, Node, State, Surveyor, WorkerFacts};
+use crate::polling::{ANSWER_LIMIT, Node, State, StatusPoller, WorkerFacts};
 use crate::system::System;
 
-pub struct Lookout {
+pub struct Monitor {
     pub system: System,
     host: Host,
     gateways: Vec<NodeId>,
-    surveyor: Surveyor,
-    last: tokio::sync::Mutex<Option<Arc<Sighting>>>,
+    poller: StatusPoller,
+    last: tokio::sync::Mutex<Option<Arc<SystemStatus>>>,
 }
 
-pub struct Sighting {
+pub struct SystemStatus {
     /// Workers are in the order of their numbers.
     pub nodes: Vec<Node>,
     pub map: Arc<Map>,
@@ -42,37 +42,37 @@ pub struct Sighting {
 /// How many more failures some rows can stand.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 #[serde(rename_all = "snake_case")]
-pub enum Cover {
+pub enum Redundancy {
     Refusing,
     OneCopy,
     TwoCopies,
 }
 
-impl Lookout {
-    pub fn new(system: &System, host: &Host) -> Result<Arc<Lookout>> {
-        let nodes = system.topology.seats().into_iter().map(|seat| seat.node);
-        Ok(Arc::new(Lookout {
+impl Monitor {
+    pub fn new(system: &System, host: &Host) -> Result<Arc<Monitor>> {
+        let nodes = system.topology.locations().into_iter().map(|location| location.node);
+        Ok(Arc::new(Monitor {
             gateways: nodes.filter(|node| matches!(node, NodeId::Gateway(_))).collect(),
-            surveyor: Surveyor::new(system, host.clone())?,
+            poller: StatusPoller::new(system, host.clone())?,
             system: system.clone(),
             host: host.clone(),
             last: Default::default(),
         }))
     }
 
-    /// Those who ask together share one survey, and one that is no older than `tolerance` is used again.
-    pub async fn sighting(&self, tolerance: Duration) -> Arc<Sighting> {
+    /// Those who ask together share one poll, and one that is no older than `tolerance` is used again.
+    pub async fn system_status(&self, tolerance: Duration) -> Arc<SystemStatus> {
         let asked = Instant::now();
         let mut last = self.last.lock().await;
-        if let Some(sighting) = last.as_ref().filter(|sighting| sighting.began + tolerance >= asked) {
-            return sighting.clone();
+        if let Some(status) = last.as_ref().filter(|status| status.began + tolerance >= asked) {
+            return status.clone();
         }
         let began = Instant::now();
         // A machine may have been replaced since this process started.
         let latest = System::open(&self.system.directory);
-        let nodes = self.surveyor.nodes(&latest.as_ref().unwrap_or(&self.system).topology.seats()).await;
+        let nodes = self.poller.nodes(&latest.as_ref().unwrap_or(&self.system).topology.locations()).await;
         let workers = (0..nodes.len()).filter(|&index| nodes[index].worker.is_some()).collect();
-        last.insert(Arc::new(Sighting { nodes, map: self.surveyor.map(), workers, began })).clone()
+        last.insert(Arc::new(SystemStatus { nodes, map: self.poller.map(), workers, began })).clone()
     }
 
     /// Those of the gateways that answer.
@@ -115,13 +115,13 @@ impl Lookout {
     }
 }
 
-impl understudy_sql::Lookout for Lookout {
+impl understudy_sql::Lookout for Monitor {
     fn tables(self: Arc<Self>, viewer: Viewer) -> Vec<Arc<dyn SystemTable>> {
         [session_tables::all(&self, &viewer), worker_tables::all(&self, &viewer)].concat()
     }
 
     fn signal(self: Arc<Self>, signal: Signal) -> BoxFuture<'static, std::result::Result<bool, SqlError>> {
-        async move { Lookout::signal(&self, signal).await }.boxed()
+        async move { Monitor::signal(&self, signal).await }.boxed()
     }
 
     fn count_sessions_elsewhere(self: Arc<Self>, role: RoleId) -> BoxFuture<'static, usize> {
@@ -137,7 +137,7 @@ impl understudy_sql::Lookout for Lookout {
     }
 }
 
-impl Sighting {
+impl SystemStatus {
     pub fn worker(&self, id: WorkerId) -> &Node {
         &self.nodes[self.workers[id.0 as usize]]
     }
@@ -155,13 +155,14 @@ impl Sighting {
     }
 
     /// That of each cluster's worst slice.
-    pub fn covers(&self) -> Vec<Cover> {
+    pub fn covers(&self) -> Vec<Redundancy> {
         let layout = &self.map.layout;
-        let mut covers = vec![Cover::TwoCopies; layout.clusters().len()];
+        let mut covers = vec![Redundancy::TwoCopies; layout.clusters().len()];
         for slice in layout.slices() {
             let cover = &mut covers[layout.cluster_of(slice.primary).0 as usize];
-            *cover =
-                [Cover::Refusing, Cover::OneCopy, Cover::TwoCopies][self.live_copies(slice.id)].min(*cover);
+            *cover = [Redundancy::Refusing, Redundancy::OneCopy, Redundancy::TwoCopies]
+                [self.live_copies(slice.id)]
+            .min(*cover);
         }
         covers
     }

@@ -15,7 +15,7 @@ use understudy_placement::{Map, NodeId, WorkerId};
 use crate::admin::{self, Reply, Request};
 use crate::error::{Error, Result};
 use crate::system::System;
-use crate::topology::Seat;
+use crate::topology::NodeLocation;
 
 /// A node that is silent for this long is shown as down.
 pub const ANSWER_LIMIT: Duration = Duration::from_millis(1_500);
@@ -27,7 +27,7 @@ const ASKED_AT_ONCE: usize = 128;
 const STALL_LIMIT: Duration = Duration::from_secs(180);
 
 #[derive(Debug, Serialize)]
-pub struct Survey {
+pub struct NodeStatuses {
     pub sql: Vec<String>,
     pub console: String,
     pub nodes: Vec<Node>,
@@ -102,47 +102,54 @@ pub fn not_serving(nodes: &[Node]) -> Option<String> {
     (!names.is_empty()).then(|| names.join(", "))
 }
 
-pub struct Surveyor {
+pub struct StatusPoller {
     system: System,
     host: Host,
     council: Client,
 }
 
-impl Surveyor {
-    pub fn new(system: &System, host: Host) -> Result<Surveyor> {
-        Ok(Surveyor { council: Client::new(&host, system.council_config()?), system: system.clone(), host })
+impl StatusPoller {
+    pub fn new(system: &System, host: Host) -> Result<StatusPoller> {
+        Ok(StatusPoller {
+            council: Client::new(&host, system.council_config()?),
+            system: system.clone(),
+            host,
+        })
     }
 
-    /// As of the last survey.
+    /// As of the last poll.
     pub fn map(&self) -> Arc<Map> {
         self.council.map()
     }
 
-    pub async fn everything(&self) -> Survey {
-        let seats = self.system.topology.seats();
-        let nodes = self.nodes(&seats).await;
-        let gateways =
-            seats.iter().zip(&nodes).filter_map(|(seat, node)| Some((seat.client_addresses()?, node.state)));
+    pub async fn everything(&self) -> NodeStatuses {
+        let locations = self.system.topology.locations();
+        let nodes = self.nodes(&locations).await;
+        let gateways = locations
+            .iter()
+            .zip(&nodes)
+            .filter_map(|(location, node)| Some((location.client_addresses()?, node.state)));
         let gateways: Vec<_> = gateways.collect();
         let console =
             gateways.iter().min_by_key(|(_, state)| *state == State::Down).map(|((_, console), _)| console);
         let console = console.map(|address| self.system.console_url(address)).unwrap_or_default();
-        Survey { sql: gateways.iter().map(|((sql, _), _)| sql_url(sql)).collect(), console, nodes }
+        NodeStatuses { sql: gateways.iter().map(|((sql, _), _)| sql_url(sql)).collect(), console, nodes }
     }
 
-    pub async fn nodes(&self, seats: &[Seat<'_>]) -> Vec<Node> {
+    pub async fn nodes(&self, locations: &[NodeLocation<'_>]) -> Vec<Node> {
         let ask = async |nth: usize, node| match node {
             NodeId::Council(_) => (nth, None),
             _ => (nth, admin::ask(&self.host, node, Request::Status, ANSWER_LIMIT).await),
         };
-        let asking: Vec<_> = seats.iter().enumerate().map(|(nth, seat)| ask(nth, seat.node)).collect();
+        let asking: Vec<_> =
+            locations.iter().enumerate().map(|(nth, location)| ask(nth, location.node)).collect();
         let replies = stream::iter(asking).buffer_unordered(ASKED_AT_ONCE).collect::<BTreeMap<_, _>>();
         let (replies, members) = tokio::join!(replies, self.council.status());
         // A worker that was paused or cut off may believe that it is current long after the council has
         // removed it, so the council is asked last and has the last word.
         let map = timeout(ANSWER_LIMIT, self.council.refresh_map()).await.ok().and_then(|map| map.ok());
-        let node = |(seat, reply): (&Seat, Option<Reply>)| {
-            let (role, state, leader, worker) = match seat.node {
+        let node = |(location, reply): (&NodeLocation, Option<Reply>)| {
+            let (role, state, leader, worker) = match location.node {
                 NodeId::Council(id) => {
                     let member =
                         members.get(id.0 as usize).and_then(Option::as_ref).map(|status| status.state);
@@ -164,29 +171,32 @@ impl Surveyor {
                     ("gateway", reply.map_or(State::Down, alive), None, None)
                 }
             };
-            let (name, host, dir) =
-                (seat.node.to_string(), seat.machine.host.clone(), self.system.directory_of(seat));
-            Node { name, role, host, pid: self.pid_of(seat), dir, state, leader, worker }
+            let (name, host, dir) = (
+                location.node.to_string(),
+                location.machine.host.clone(),
+                self.system.directory_of(location),
+            );
+            Node { name, role, host, pid: self.pid_of(location), dir, state, leader, worker }
         };
-        seats.iter().zip(replies.into_values()).map(node).collect()
+        locations.iter().zip(replies.into_values()).map(node).collect()
     }
 
     /// Gives up if nothing has changed for a long time.
-    pub async fn wait_until_serving(&self, seats: &[Seat<'_>]) -> Result<()> {
-        self.wait_for_some(seats, |_| Ok(true)).await.map(drop)
+    pub async fn wait_until_serving(&self, locations: &[NodeLocation<'_>]) -> Result<()> {
+        self.wait_for_some(locations, |_| Ok(true)).await.map(drop)
     }
 
-    /// The same for those of `seats` that `is_awaited` still names, and gives the state of all.
+    /// The same for those of `locations` that `is_awaited` still names, and gives the state of all.
     pub async fn wait_for_some(
         &self,
-        seats: &[Seat<'_>],
+        locations: &[NodeLocation<'_>],
         mut is_awaited: impl FnMut(NodeId) -> Result<bool>,
     ) -> Result<Vec<Node>> {
         let (mut last, mut changed) = (Vec::new(), Instant::now());
         loop {
-            let (nodes, mut waiting) = (self.nodes(seats).await, Vec::new());
-            for (seat, node) in seats.iter().zip(&nodes) {
-                if node.state != State::Serving && is_awaited(seat.node)? {
+            let (nodes, mut waiting) = (self.nodes(locations).await, Vec::new());
+            for (location, node) in locations.iter().zip(&nodes) {
+                if node.state != State::Serving && is_awaited(location.node)? {
                     waiting.push(node.clone());
                 }
             }
@@ -197,15 +207,15 @@ impl Surveyor {
                 let logs = self.system.directory.join("logs");
                 return Err(Error::TimedOut(format!("{names}; see {}", logs.display())));
             }
-            tokio::time::sleep(Duration::from_millis(50 + seats.len() as u64)).await;
+            tokio::time::sleep(Duration::from_millis(50 + locations.len() as u64)).await;
         }
     }
 
-    fn pid_of(&self, seat: &Seat) -> Option<i32> {
-        if seat.node == self.host.node {
+    fn pid_of(&self, location: &NodeLocation) -> Option<i32> {
+        if location.node == self.host.node {
             return Some(std::process::id() as i32);
         }
-        self.system.pid_of(seat.node).filter(|_| self.system.is_local(seat)).map(|pid| pid.as_raw())
+        self.system.pid_of(location.node).filter(|_| self.system.is_local(location)).map(|pid| pid.as_raw())
     }
 
     fn worker(&self, id: WorkerId, reply: Option<Reply>, map: Option<&Map>) -> (State, WorkerFacts) {
