@@ -3,36 +3,37 @@
 **Problem.** A returning copy must converge however fast the slice is written, from a current, old, diverged or empty
 disk, while flushes and compactions keep replacing the files that it needs.
 
-**Options.** The starting design pinned a manifest on the survivor and spooled the live log on the returner until the
-files had arrived, and truncated a diverged log to the common position. The pin holds dead files for as long as the copy
-takes, the spool grows with it, and truncation means undoing entries that a machine has already applied.
+**Options.** In the starting design, the surviving copy pinned a list of its files, and the
+returning copy spooled the live log until those files had arrived. A diverged log was truncated to
+the last common position. That has three costs. The pin keeps obsolete files for as long as the
+copying takes, the spool grows for as long, and truncation means undoing entries that the slice's
+state machine has already applied.
 
-**Decision.** Applying an entry opens no file. So the returner first brings its machine up to date, which takes only the
-missed-change record or a snapshot of what is in memory, and then follows the live log like a standby. Meanwhile it fetches
-whatever its present state names and its disk lacks. New files are shipped to it as they are made, so that set only
-shrinks, and a file that a compaction drops is never copied at all.
+**Decision.** Applying a log entry opens no file. So the returning copy first brings its state
+machine up to date, which takes only the missed-change record or a snapshot of the survivor's
+in-memory state. It then follows the live log as a standby does. Meanwhile it fetches whatever files
+its present state names and its disk lacks. New files are shipped to it as they are made, so the set
+of missing files only shrinks, and a file that a compaction drops is never copied at all.
 
 It follows that:
 
 - the missed-change record pins no files, and is nothing more than log that is not trimmed;
-- nothing is pinned or spooled for a returner, apart from the live log during the first step, which holds writers back at
+- nothing is pinned or spooled for a returning copy, apart from the live log during the first step, which holds writers back at
   32 MiB;
-- a diverged copy is treated as an old one: a snapshot, and only the files that it lacks. So a checkpoint need not wait
-  for its entries to count;
-- the primary does not check whether the returner's log is a prefix of its own. It sends entries, and they follow on or
-  they do not.
+- a diverged copy is treated as an old one: it gets a state snapshot, and only the files that it lacks. So a checkpoint did not need to wait for its log entries to be committed ([it does now](third-copy.md));
+- the primary does not check whether the returning copy's log is a prefix of its own. It sends entries, and the returning copy sees whether they continue its log.
 
 **Cost.** A primary that is killed under load has often logged entries that its standby never got, and then takes a
 snapshot where truncation would have let it replay. The snapshot is the slice's recent rows and bookkeeping, not its
 segments.
 
-**Measured**, with a machine that only lists its files, on loopback and one disk (development profile, a busy machine):
+**Measured**, with a stand-in state machine that only lists its files, on loopback and one disk (development profile, a busy machine):
 an empty worker fetched 1.2 GB in 240 files and was serving after 0.76 s and 0.83 s in two runs, while 48 writers appended as
 fast as they could. The longest that one of them waited meanwhile was 56 ms. The files were in the senders' page cache.
 
 ## At `box`
 
-Commit `0423641`, on 32 cores that ran nothing else, with the analysts and the feed going: one run each, of
+These runs are of commit `0423641`, on 32 cores that ran nothing else, with the analysts and the feed going. There was one run of each of
 [these commands](../docs/benchmarks.md#catch-up-and-stalls) with shorter durations. Times run from `understudy start` until `status` calls every node
 serving. In every run no answer was wrong, no client saw an error, and `understudy check` found the copies equal.
 

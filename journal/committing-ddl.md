@@ -15,18 +15,17 @@ user of the same table was writing, and a wait below its limit on stalls was not
 
 ## The design
 
-Commits without plain reads were already stamped by the log entry that decides them, above every
-snapshot issued so far. Catalog changes now ride in that entry, which validates and installs them
+Commits without plain reads (reads without locks) already got their timestamp from [the council's log entry that decides them](deciding-commits.md), above every snapshot issued so far. Catalog changes now travel in that entry, which validates and installs them
 (`3d6c39f`). This removed the prepared state, a log entry for each DDL commit, two timeouts in the
 leader, and every `await` on the catalog.
 
-The difficulty is DDL that has made plain reads. They must hold at a timestamp which is not known
+The difficulty is DDL that has made plain reads. Those reads must still be valid at the commit timestamp, which is not known
 until the entry is applied. Only the last of these options was built. The others were rejected on paper.
 
 | option | why not, or why |
 | --- | --- |
 | Keep the prepare, but wait only for the entries that a reader uses | Readers of that table still wait, for 2 s if the gateway is silent. |
-| Turn the reads into shared locks at commit | The DDL must wait for open writers, behind barriers that stop the feed. Any user with a scratch table could do that. |
+| Turn the reads into shared locks at commit | The DDL must wait for open writers, and its waiting range locks would block the feed. Any user with a scratch table could do that. |
 | Have the council check that the tables read are unchanged | It knows only whole tables, so reading yesterday's sales would always fail beside the feed. It also cannot see commits that took a timestamp from the leader's memory. |
 | **Forward validation**: log the read set with the prepare, and let later writers abort the DDL | Nobody waits for the DDL. A writer pays one trip to the council, and only on a real conflict. |
 
@@ -50,8 +49,8 @@ clients and checkers were then built against the old protocol (`c883f58`), for 4
 commits must fall within a few milliseconds, in a run whose faults do not excuse a stall. The
 [model](model.md#a-second-model-of-isolation) needs no such help, and finds it in 15 steps.
 
-Removing the prepare also left the simulator with no run in which the council defers a commit. That
-showed how seldom it reached lending at all: 105 borrowers prepared behind a lender in 400 seeds. A
+Removing the prepare also left the simulator with no run in which the council defers a commit until one that it depends on is decided. That
+showed how seldom it reached [early lock release](early-lock-release.md) at all: in 400 seeds, only 105 transactions prepared on top of another's uncommitted row. A
 workload that replaces a table under three updaters of one row raised that to 465, with 142 deferrals.
 
 With the new protocol, 4,000 seeds passed. Two further sweeps of 4,000, on `f950a89` and `898743c`,

@@ -2,7 +2,7 @@
 
 Raft assumes that a member's disk holds all that the member has promised. Ours may be restored from a backup,
 replaced, or damaged, and an old disk looks exactly like a current one. A member on one can join a lagging member in a
-majority that never heard of a removal, and two copies of a slice then both write alone.
+majority that never heard of a worker's eviction, and two copies of a slice then both write alone.
 
 ## Options
 
@@ -17,8 +17,7 @@ We chose the third. The log is small, so copying it whole is cheap. Members answ
 themselves recovering, so a restart, a power cut and the first start are one path, which runs in every test. Damage
 needs no handling of its own either: reading stops at the first bad checksum, and what is left is an old disk.
 
-The price is that with three members both of the others must answer. `Client::start_with_fewer` is the operator's
-word that a bare majority may go on.
+The price is that with three members both of the others must answer. `Client::start_with_fewer` lets an operator declare that a bare majority may go on.
 
 ## A gap with five members
 
@@ -48,7 +47,7 @@ The longest wait for a timestamp and a write, in simulated time, over 40 seeds e
 
 ## Evidence
 
-`tests/council/faults.rs` strikes councils of three and five 50 times a seed: kills, pauses, power cuts of one or all,
+`tests/council/faults.rs` injects 50 faults in each seed, into councils of three and five: kills, pauses, power cuts of one or all,
 full, partial and one-way partitions, and old, empty and damaged disks. OpenRaft takes its tasks and randomness from
 the simulated host, so a seed replays. The tests run 40 seeds. Another 600, with 2.2 million timestamps and 833,000
 changes of roles, found nothing. With recovery taken out, seed 8 fails: a timestamp goes back.

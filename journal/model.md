@@ -1,20 +1,19 @@
 # One model of commit, failover and rejoin together
 
-Each of the three protocols is easy to believe alone. The races are where they meet: a prepare that one copy has, a
-promotion that lands late, a restarted copy that asks the witness a moment too soon. `crates/model` puts them in one
+Each of the three protocols is easy to believe alone. The races are where they meet: a prepare that one copy has, a promotion that arrives late, a restarted copy that asks the witness a moment too soon. `crates/model` puts them in one
 `stateright` model, and checks the four promises in every reachable state.
 
 ## What is in it
 
 One slice with two copies and a witness, the council's epochs and its record of outcomes, and two transactions: a writer,
-and either a reader or a rival in a write skew. The reader's writer is stamped and decided in one step; rivals take timestamps, check their reads, and are then decided. A copy may accuse its peer at any time, and crash with
+and either a reader or a rival in a write skew. Beside a reader, the writer gets its timestamp and its decision in one step. Rivals take timestamps, validate their reads, and are then decided. A copy may report its peer as failed at any time, and crash with
 any part of its unsynced log. One disk may be old, empty, or an earlier diverged log.
 
 A call is one step at its receiver, and the reply is used in a later step or never. That gives delay, loss and
 repetition without a queue of messages. Only requests to the council are queued, since they outlive their senders.
 
 Availability is checked as an invariant. From every state, for each current copy, the checker runs that copy, the
-witness and the council with the peer dead, and demands that an open transaction gets settled.
+witness and the council with the peer dead, and demands that an open transaction gets resolved.
 
 ## Results
 
@@ -41,18 +40,18 @@ prints them. For example, unless asking the witness also ends the epoch there:
 
 1. The standby acknowledges an entry, and restarts on an empty disk.
 2. It asks the witness, which has not heard of the entry yet, so the empty disk seems current.
-3. The primary tells the witness, and the entry counts.
+3. The primary tells the witness, and the entry is committed.
 4. The council makes the empty copy the only one.
 
 ## What it taught
 
-- A floor has two duties. It must cover all that counts until the new roles take effect, or an old disk is believed. It
+- The *floor*, the log position that a copy must reach to become current, has two duties. It must cover every entry that is committed before the new roles take effect, or an old disk is believed. It
   must also be durable on every copy named, or a good disk is refused.
 - The council first discarded the position that it had witnessed at each change of epoch, trusting the new floor. That is
-  right only if nothing counts while the change is on its way. It now keeps the position.
-- The blank entry that opens a tenure is in the model, but no race within 3 changes of roles and 2 crashes needs it.
+  right only if no entry is committed while the change is on its way. It now keeps the position.
+- The no-op entry with which a new primary begins is in the model, but no race within 3 changes of roles and 2 crashes needs it.
 - When one of a transaction's slices decided it, the same bounds had about twice the states, since a decision had to survive failovers too.
-  With the council deciding, the race that is left is in forgetting: a deposed copy still has the transaction prepared, finds
+  With the council deciding, the remaining race comes when the council forgets a finished commit: a deposed copy still has the transaction prepared, finds
   no commit on record, and must not take that for an abort.
 
 ## A second model, of isolation
@@ -74,9 +73,9 @@ Every state keeps four guarantees: one snapshot, serializability, no reader wait
 deadlock that the detector cannot see. Each of eight rules is shown to be needed. Two of them are the
 old design. Without `MoveTheCatalogToo` a transaction sees half of another after 10 steps. Without
 `InstallTheCatalogAtTheDecision` a reader waits after 5 steps, and two commits are stuck after 15.
-It has no range locks and no lending, and a failover in the middle of its steps is left to the simulator.
+It has no range locks and no early lock release, and a failover in the middle of its steps is left to the simulator.
 
 ## What the first model leaves out
 
-Locks and loans, the catalog, the horizon, files and compaction, the missed-change record's budget, the council as a witness, and
+It leaves out locks, early lock release, the catalog, the horizon, files and compaction, the missed-change record's budget, the council as a witness, and
 Raft itself. Of timestamps it keeps only their order. It is a model of the design, written by hand: that the code does the same is for the simulator to show.

@@ -1,10 +1,12 @@
 # Rows and the catalog as one snapshot
 
-**Problem.** A lock returns the newest row, which may be newer than the snapshot. The snapshot then
-has to move. If the transaction had made no plain reads, the move was put off until its next plain
-read, and only the catalog entries that it had used *so far* were checked. So after waiting for
-`UPDATE a; TRUNCATE b`, a transaction got the new row of `a`, and its next locking read went to the
-old `b`. Queries of `pg_class` were not recorded at all, so they could disagree with rows either way round.
+**Problem.** Locking a row returns its newest version, which may be newer than the transaction's
+snapshot. The snapshot then has to move forward. If the transaction had made no plain reads (reads
+without locks), the move was put off until its next one, and only the catalog entries that it had
+used *so far* were checked. Suppose that it waited for another transaction's `UPDATE a; TRUNCATE b`.
+It then got the new row of `a`, but its next locking read went to the old `b`. Queries of `pg_class`
+were not recorded at all, so they could be either older or newer than the rows that the transaction
+saw.
 
 **Why the tests missed it.** No simulated transaction locked a row and then looked up a table, and
 the model had neither locks nor a catalog.
@@ -15,13 +17,13 @@ There is now one function that moves a snapshot, and it moves the rows and the c
 before the locked rows are returned (`3d6c39f`). It moves only as far as the newest locked row. The
 gateway usually has a catalog that new already, so the feed's hot rows cost no extra message.
 
-Looking for relatives found four more ways to see two states.
+Looking for related bugs found four more ways to see two states.
 
-| relative | rule |
+| case | rule |
 | --- | --- |
 | A statement keeps a clone of the catalog across a move, and reads it afterwards | Each read is recorded with the timestamp of the view that served it. |
-| An entry is changed blindly, another transaction changes it, and the snapshot moves past that | Changing an entry counts as reading it. |
-| The catalog was listed, and then a lock meets a row that came with DDL | A listing stops the snapshot from moving past any DDL. |
+| An entry is changed without being read, another transaction changes it, and the snapshot moves past that | Changing an entry counts as reading it. |
+| The catalog was listed (as by a query of `pg_class`), and then a lock meets a row that was committed together with DDL | A listing stops the snapshot from moving past any DDL. |
 | That rule fails a migration tool whenever anybody else runs DDL, since `DROP` and `ALTER` lock a range | The snapshot stays where it is, if the locked rows are unchanged. |
 
 Cached plans and privileges needed nothing more: both are checked against the transaction's view of

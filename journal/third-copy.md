@@ -20,11 +20,13 @@ Only the last was built. The others were rejected on paper.
 3. **A service of its own for the record.** It would need its own appointment, fencing and message for
    each commit, all of which the witness has.
 4. **The witness keeps the entries that it already receives, and fetches their files.** The evicted
-   copy deals with its own tail, by rebuilding its machine from its checkpoint. The price is that a
+   copy deals with its own tail, by rebuilding its state machine from its checkpoint. The price is that a
    checkpoint must wait until its entries cannot be overwritten.
 
-What decided it is that 4 leaves the test for a claim as it was: reach the floor, and all that the
-witness knows of. The record is only a means of getting there.
+What decided it is that option 4 does not change the rule by which a last copy becomes current. Its
+log must reach the *floor*, a position that the council records with the slice's roles, and must
+include every entry that the witness knows of. The missed-change record is only a means of getting
+there.
 
 ## Cost
 
@@ -39,7 +41,7 @@ machine had a load of 70 to 90 on 32 cores, and runs of one binary differed by u
 | a commit | 192 | 26,645 | 6,021 | 26,362 | 5,628 |
 
 A degraded commit shows no cost, as expected, since it has the same messages and syncs. A degraded
-**lock** does: it was granted on the survivor's word, and now takes a round trip and a sync. Without
+**lock** does: the survivor used to grant it alone, and now it takes a round trip and a sync. Without
 that, an open transaction fails when the evicted copy takes over. Having the third worker answer for
 locks from memory, as a standby does, would save the sync. That was not built.
 
@@ -57,12 +59,12 @@ took 0.17 s. A survivor was then destroyed and the evicted worker started, and a
   The model had no old disk for the witness. It has now, and finds this in 9 steps. The price of the fix
   is that a restarted third worker is not believed while the survivor stays away.
 - **Locks that were waiting at the eviction** were all granted at that moment, without the third
-  worker (seed 372). I had thought the window tiny, but they pile up for the whole second of silence.
-- **The floor rose over entries that had never counted**, when a restarted copy began to serve alone.
+  worker (seed 372). We had thought the window tiny, but they pile up for the whole second of silence.
+- **The floor rose over entries that had never been committed**, when a restarted copy began to serve alone.
   The evicted copy could then never reach it. This came up in writing the model's new promise.
-- **Logging each entry twice**, as a note and for the record, made the log outgrow a small budget
+- **Logging each entry twice**, once for the witness and once for the missed-change record, made the log outgrow a small budget
   within two seconds. One log record now serves both.
-- **The third worker's word was not enough** to depose a survivor. It saved the council's ping, 750 ms
+- **The third worker's consent was not enough** to fence a survivor. Relying on it saved the council's ping, 750 ms
   when the survivor is silent. But a lossy worker with a witness on its own machine took its slices
   back from healthy peers, in 10 of 400 seeds with a lossy machine. The council now checks as well.
 
