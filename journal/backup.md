@@ -1,11 +1,10 @@
 # How a backup is made
 
-**The problem.** One snapshot of everything, taken under load, readable by other tools, and restorable into a system of
-another size. Nothing that a SQL client can say may touch the server's files.
+**The problem.** A backup must be one snapshot of everything, taken under load. Other tools must be able to read it, and it must be restorable into a system of another size. Nothing that a SQL client can say may touch the server's files.
 
 **Options.**
 
-1. Copy the segments. They are Parquet already, but their columns go by id, they carry old versions and stamps, and recent
+1. Copy the segments. They are Parquet already, but their columns go by id, they carry old versions and commit timestamps, and recent
    rows are in none of them. Restoring at another size must move every row anyway.
 2. A query with a file sink. It would bring retries for free, but would put the power to write files into plans, one bug
    away from SQL.

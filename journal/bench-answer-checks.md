@@ -21,11 +21,11 @@ rows, and when each `COMMIT` was sent and acknowledged. Every live answer is mad
 subtract history and all that was acknowledged before the query. The remainder must be explained by
 the overlapping commits.
 
-Stated like that it is subset sum over a thousand items. Two facts make it small:
+Stated like that, it is the subset-sum problem over a thousand items. Two facts make it small:
 
 - A snapshot is an instant. Commits acknowledged before it are in and commits sent after it are out, so
-  only those in flight at that instant are free, however long the query ran. We sweep the instants.
-- A feed transaction belongs to one store, so it changes one row of any answer. Rows are searched apart,
+  only those in flight at that instant can be either in or out, however long the query ran. We sweep the instants.
+- A feed transaction belongs to one store, so it changes one row of any answer. Rows are searched separately,
   and need only agree on the instant.
 
 If the search for one row passes 200,000 steps, as it can when a stall leaves dozens of commits in flight,
@@ -37,7 +37,7 @@ the outcome, and the final comparison of the tables is exact.
 **Cost**, on one core, for a generated minute at `box` (18,000 answers, 150,620 commits, each in flight for
 5 ms on average): 12.3 s to sum history before the run, 4.5 s to check the answers after it, and 0.9 s to
 work out the final tables. Of the answers, 4,068 raced a commit and none needed the bounds. The first two
-steps use every core that they are given. The ledger is kept in memory, at 24 bytes a sale line: by
+steps use every core that they are given. The bench's list of commits is kept in memory, at 24 bytes a sale line: by
 arithmetic, a little over 2 GB for an hour at `box`.
 
 **Evidence.** `check/tests.rs` plants a stale answer, one masked by later commits, rolled-back and

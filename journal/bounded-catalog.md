@@ -26,7 +26,7 @@ Each leaves about 100 bytes until the horizon passes it.
 
 Asking the workers for sizes from the gateway would cost a message to each of 3,200 workers, would
 lag behind a fast load, and would miss the user's uncommitted tables in other sessions. Instead the
-high bits of a temporary table's id name its owner. A worker's tablets are sorted by id, so one
+high bits of a temporary table's id name its owner. A worker's tablets (one table's rows in one slice) are sorted by id, so one
 user's are a range, and the worker totals that range before it accepts rows. There is no new state
 to replicate or to lose in a failover.
 
@@ -41,7 +41,7 @@ a `serial` key and one row.
 | `DROP`, the end of a session and each lease of a sequence decoded every relation. | Dependents are found through the name and use entries. |
 | The council searched every entry for each dropped table. | One pass for all of them. |
 | A snapshot older than the newest DDL replayed every commit since the horizon. | It undoes from the newest commit. |
-| Each slice cloned and surveyed every tablet ten times a second: 18% of a core, when idle, on the worker that held all 10,000. | Only tablets that have changed are surveyed: 3%. |
+| Each slice cloned and examined every tablet for compaction ten times a second: 18% of a core, when idle, on the worker that held all 10,000. | Only tablets that have changed are examined: 3%. |
 
 The last three were not suspected beforehand. They showed only in the processor time of the council
 and of an idle worker.

@@ -35,4 +35,4 @@ does its share of the writing. Only pairs slowed by more than the noise, so 4 st
 work from 35 or 38% to 19 or 21%, but scans gained only 4%. That is not worth a risk several times as high.
 
 The first scattered runs stalled for seconds, with every worker up. The planner sampled slices only until it met one whose primary was not
-among the first sixteen workers, which in a scattered layout was at once, and so sent today's sales to the stores instead of the reverse.
+among the first sixteen workers, which in a scattered layout was at once, and so broadcast today's sales to be joined with the stores, instead of the reverse.

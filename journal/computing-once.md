@@ -19,10 +19,10 @@ so none over ties, limits or floats, although a query over those can have one ri
 | a subquery that gives a row, for each field; `SET (a, b) = (SELECT ..)` | wrong | shared |
 | the conditions of `MERGE` and `ON CONFLICT`, for each assigned column | wrong | bound once |
 | a `WITH` query that several changes read | wrong | staged |
-| the survey that narrows a bulk change's lock | its own whitelist | the common one |
+| the query of join keys that narrows a bulk change's lock | its own whitelist | the common one |
 | a query that starts again after rows were sent; a cursor that was dropped | its own whitelist | the common one |
-| the survey for a runtime filter | only scans, filters, projections and joins | unchanged |
-| relays | an abandoned relay's rows are never used | unchanged |
+| the prefetch of keys for a runtime filter | only scans, filters, projections and joins | unchanged |
+| gateway broadcasts | an abandoned broadcast's rows are never used | unchanged |
 | hedged and replaced tasks | only before any of their rows is used | unchanged |
 | `WITH TIES`, set operations, grouping sets | one pass over one input | unchanged |
 
@@ -38,7 +38,7 @@ Only the last was built.
    would need a writing transaction, log entries and syncs, and would fail on a full disk. It is
    used only between the parts of a statement with changes in `WITH`. There one part may already
    have acted on the rows, so they cannot be computed again.
-3. *An exchange with several readers.* It would have to be built twice, for stages and for the ring,
+3. *An exchange with several readers.* It would have to be built twice, for stages and for the [multi-hop shuffle](wide-systems.md),
    and a reader that waits for another makes it a spool anyway.
 4. *Spools on the workers that computed the rows, only where a whitelist cannot prove the subplan
    repeatable.* Chosen. Tying each spool to a slice makes its reader an ordinary scan, so routing,

@@ -11,7 +11,7 @@ clash may lie on any two workers.
 3. *Write, and then look for a violation with an ordinary query.* Chosen. Transactions are serializable, so the check at commit already fails one of
    two that would break a constraint only together. Nothing below the gateway knows of constraints.
 
-It costs a query to every worker for each statement, narrowed to the values written if the statement is keyed. That suits dimensions, and not the feed.
+It costs a query to every worker for each statement, narrowed to the values written if the statement names its rows by key. That suits dimension tables, and not the feed.
 
 **Checked** by nine pairs of rival statements in each order, on two gateways (`tests/system/constraints.rs`). Twelve clients also sent twenty kinds of
 random change over eight values, for a minute, while another looked for violations 4,700 times and found none. That run was nearly all waiting:
@@ -41,7 +41,7 @@ deferred key, and a `MERGE` that both deletes and changes keys. The cost of stag
 ## `ON CONFLICT` among the proposed rows
 
 The lowered `INSERT` arm listed the hidden row id as a value, so `ON CONFLICT` failed on any table
-without a primary key. No test had one with `UNIQUE`. Trying its relatives against PostgreSQL found:
+without a primary key. No test had one with `UNIQUE`. Trying related cases against PostgreSQL found:
 
 - With two unique indexes, duplicates were removed under one and then under the other. Of `(1, 'a'),
   (2, 'a'), (2, 'b')` that kept only the first, where PostgreSQL also inserts the third. The exact

@@ -4,7 +4,7 @@
 30 rows, so its plans gathered nearly everything at the gateway, and what large tables go through was never compared.
 
 **Options.** Large tables would make every statement slow, and PostgreSQL's nested loops endless. Instead a session can
-`SET force_plan_shape` to `sifting` or `exchanging`, which lowers the planner's thresholds to nothing. Three rounds in five do.
+`SET force_plan_shape` to `sifting` (runtime filters) or `exchanging`, which lowers the planner's thresholds to zero. Three rounds in five do so.
 Without it, 100,000 statements showed four differences. With it, the next 150,000 showed 98, of which 96 were in rounds that exchanged.
 
 **What was wrong.** Each has a case in `tests/sql` or in the tests of `crates/query`.
@@ -12,7 +12,7 @@ Without it, 100,000 statements showed four differences. With it, the next 150,00
 | effect | cause | whose |
 | --- | --- | --- |
 | a window's `FILTER` was ignored on workers | it is left out of an encoded plan | DataFusion |
-| rows were missing from a `UNION ALL` | a relay that proved too large was run again, and its joins remembered the first run | ours |
+| rows were missing from a `UNION ALL` | a gateway broadcast that proved too large was run again, and its joins remembered the first run | ours |
 | `WHERE c = id` passed every row, if `c` was a subquery's constant null | the scan had accepted the condition, and did not know it once it was simplified | ours |
 | groups were merged | a column that was once unique was taken to determine the others of a later `GROUP BY` | DataFusion |
 | `ORDER BY` a running `min` left nulls first | it was taken to be sorted already | DataFusion |

@@ -1,18 +1,18 @@
 # The trading day before the council decided commits
 
-These runs of `bench day --profile box` are of `e1a3978`, unless they say otherwise. [Later ones](../docs/benchmarks.md#the-trading-day-at-box) replace them, except
-for PostgreSQL with the whole history, and the promotion. Waits are p50 / p99 in milliseconds.
+These runs of `bench day --profile box` are of `e1a3978`, unless they say otherwise. The baseline is commit `c50fd27`. [Later ones](../docs/benchmarks.md#the-trading-day-at-box) replace them, except
+for PostgreSQL with the whole history, and the run with a sales promotion. Waits are p50 / p99 in milliseconds.
 
 ## Alternately with the baseline
 
 | run | dashboard | report | ad hoc | basket | upload | changes/s | never sent |
 | --- | --- | --- | --- | --- | --- | --- | --- |
 | `e1a3978` | 14 / 66 | 200 / 3,175 | 1,821 / 13,500 | 94 / 48,547 | 100 / 400 | 47,003 | 4,619 |
-| baseline | 15 / 78 | 61 / 1,284 | 614 / 7,320 | 144 / 60,110 | 134 / 2,806 | 45,405 | 9,559 |
+| `c50fd27` | 15 / 78 | 61 / 1,284 | 614 / 7,320 | 144 / 60,110 | 134 / 2,806 | 45,405 | 9,559 |
 | `e1a3978` | 11 / 61 | 92 / 2,253 | 1,095 / 9,960 | 66 / 35,963 | 76 / 335 | 47,877 | 1,752 |
-| baseline | 9.4 / 56 | 38 / 490 | 276 / 3,104 | 50 / 42,884 | 61 / 473 | 47,637 | 4,290 |
+| `c50fd27` | 9.4 / 56 | 38 / 490 | 276 / 3,104 | 50 / 42,884 | 61 / 473 | 47,637 | 4,290 |
 | `e1a3978` | 7.9 / 40 | 45 / 1,322 | 413 / 4,090 | 35 / 15,805 | 45 / 197 | 49,213 | 0 |
-| baseline | 10 / 59 | 43 / 531 | 321 / 4,358 | 59 / 47,573 | 72 / 490 | 47,207 | 5,181 |
+| `c50fd27` | 10 / 59 | 43 / 531 | 321 / 4,358 | 59 / 47,573 | 72 / 490 | 47,207 | 5,181 |
 
 The dashboards are no faster than the baseline's, within the noise. The feed was a little better in each pair. **Reports are slower**, by
 2.5 to 4.6 times at p99, and ad hoc queries in two pairs of three. Both commits kept 25 to 26 cores busy, the bench included.
@@ -34,7 +34,7 @@ One run each, with no failed request but in the last. They lasted 30 s, except t
 | `--skew 1.5`, a promotion | 6.3 / 28 | 29 / 433 | 246 / 2,019 | 587 / 25,256 | 32 / 123 | 303 | 42,905 | 7,660 |
 | `--set worker_memory=64MiB` | 235 / 7,077 | 5,438 / 60,001 | 15,106 / 60,002 | 25,205 / 39,711 | 10,021 / 38,396 | 254 | 14,315 | 41,702 |
 
-With 64 MiB, 279 requests failed with `53200`, 743 with `58030` ([both since mended](#little-memory)), and 25 ran out their 60 s of patience.
+With 64 MiB, 279 requests failed with `53200`, 743 with `58030` ([both since fixed](little-memory.md)), and 25 ran out their timeout of 60 s.
 The page cache was not limited. The stampede used at most 36 GB of the machine's memory.
 
 ## Through a failure

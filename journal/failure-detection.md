@@ -1,4 +1,4 @@
-# Heartbeats that linger, and patience counted in waits
+# Failure detection: long-polled heartbeats, and whom to evict
 
 **Problem.** A killed worker should be failed over in about a tenth of a second, yet idle workers must cost almost
 nothing, and a saturated system must evict nobody.
@@ -6,12 +6,15 @@ nothing, and a saturated system must evict nobody.
 **Options.** Frequent heartbeats buy speed with idle load. Failing over on any broken connection is fast and free, but an
 idle slice has no call to break, and a broken connection proves nothing.
 
-**Decision.** The callee holds each heartbeat for a third of a second, and the caller sends the next at once. A call is
-therefore always outstanding, and fails the moment the process dies. The caller calls again, and only a refusal makes it
-suspect. Silence is three waits in a row rather than a second on the clock, so a worker that was itself paused does
-not wake up and accuse everybody. The council corroborates either.
+**Decision.** Heartbeats are long polls: the callee holds each for a third of a second, and the
+caller sends the next at once. A call is therefore always outstanding, and fails the moment the
+process dies. The caller then calls again, and suspects its peer only if the connection is refused.
+A silent peer is suspected after three timeouts in a row, and not after a second on the clock, so
+that a worker that was itself paused does not wake up and report everybody. The council confirms
+either kind of suspicion before it evicts anybody. ([Its rules for that](#a-lossy-machine) have
+since been replaced.)
 
-A stalled disk is different: the worker answers, and says itself how long its syncs take. It is left behind after four
+A stalled disk is different: the worker answers, and says itself how long its syncs take. It is evicted after four
 seconds, but only by a peer whose own syncs have taken under one, or after two seconds by a peer that is eight times as fast.
 
 **What failed.** A worker at first remembered only its single slowest recent sync. When that one aged out, the worker
@@ -20,8 +23,8 @@ looked healthy for a moment and evicted a peer that was no slower than itself; t
 
 **Measured**, on four idle worker processes (development profile, a busy 32-core machine), from the signal to the last
 failover in the survivors' logs: 5 to 6 ms after each of three kills, and 1.56 to 1.68 s after each of three pauses, of
-which 0.75 s is the council's probe. Heartbeats then lingered a quarter of a second, and an idle worker was scheduled 85
-times a second for 5.4 ms of CPU. With a third of a second, and a first wait that outlasts it, that is 58 times and 4.0 ms.
+which 0.75 s is the council's probe. Heartbeats were then held for a quarter of a second, and an idle worker was scheduled 85
+times a second for 5.4 ms of CPU. With a third of a second, and a first timeout that is longer than that, that is 58 times and 4.0 ms.
 
 ## A saturated system did evict
 
@@ -36,13 +39,13 @@ through its ready tasks, 30 to 50 ms of work, took 3 to 6 s, and heartbeats wait
 | | slices failed over in about a minute of those busy loops |
 | --- | --- |
 | heartbeats on the protocol thread | 17 |
-| on a thread of their own, with a peer left behind if its tasks are far later than one's own | at least 7 |
+| on a thread of their own, with a peer evicted if its tasks run far later than one's own | at least 7 |
 | the same, but only if its tasks have done nothing at all for 4 s | 2 |
 
-A longer silence was not tried, since it would add to every real failure. The second row failed because starvation is uneven: a worker
-with little to do is run promptly, and so thought itself fit to judge. Lateness cannot tell busy from hung, but progress can.
+A longer timeout was not tried, since it would add to every real failure. The second row failed because starvation is uneven: a worker
+with little to do is run promptly, and so thought itself fit to judge. Delay cannot tell a busy worker from a hung one, but progress can.
 
-**Cost.** One more thread in each worker. A worker whose protocol thread hangs in a running process is now left behind more slowly:
+**Cost.** One more thread in each worker. A worker whose protocol thread hangs in a running process is now evicted more slowly:
 with that thread stopped by a debugger, the longest write took 5.1 s. The two failovers that remain were for silence, with the whole system on
 about a seventh of its three cores. Their cause was not found.
 
@@ -58,19 +61,17 @@ for a gateway that was only slow. All succeeded when retried. And two runs at `b
 120 to 220 on 32 cores, had 40 and 48 needless failovers. The second run's were all for silence, so even the heartbeats' thread can go
 without the processor, or wait on something, for 1.75 s. That run did not recover: queries piled up, and after 200 s in which almost none finished it was stopped.
 
-**Cause.** Heartbeats protected a busy worker from the council, but three other timers still took lateness for death. A request gave up
+**Cause.** Heartbeats protected a busy worker from the council, but three other timers still mistook a slow node for a dead one. A request gave up
 after 8 s. A query gave up a worker whose protocol thread was a second late. And a worker dropped *all* the tasks of a gateway that
 was 3 s late, which started them all again. The busier the system, the more work it made for itself.
 
-**Decision.** Whoever is kept waiting asks [one shared watch](../crates/host/src/liveness.rs), which pings from heartbeats' thread to
-heartbeats' thread, and gives up only on its word or the council's. Since that word is surer, it can come sooner: two workers down are
-now refused after 4 s, not 8. Longer timers were not tried, because the refusal is promised within 10 s.
+**Decision.** Any caller that is kept waiting asks [one shared liveness monitor](../crates/host/src/liveness.rs), which pings from one node's heartbeat thread to the other's. The caller gives up only when that monitor or the council says that the node is down. Since that evidence is more reliable, it can be acted on sooner: with two workers down, requests are now refused after 4 s, not 8. Longer timers were not tried, because the refusal is promised within 10 s.
 
 One minute of `stampede`, with a feed of 200,000 changes a second and six busy loops on each core, on a shared machine:
 
 | | cores, workers, analysts | `58000` | `40001` | times that a query gave up a worker |
 | --- | --- | --- | --- | --- |
-| requests and roll calls use the watch; a query also gives up after 0.5 s without a heartbeat | 3, 8, 500 | 0 | 6 | 590 |
+| requests and orphan checks use the monitor; a query also gives up after 0.5 s without a heartbeat | 3, 8, 500 | 0 | 6 | 590 |
 | | 6, 16, 1,500 | 0 | 0 | 22,434 |
 | queries wait for the council or for 2 s; workers keep a late gateway's tasks | 3, 8, 500 | 0 | 11 | 0 |
 | | 6, 16, 1,500 | 0 | 4 | 2 |
@@ -81,12 +82,11 @@ heartbeat is enough proof was wrong, or at least not the whole cause. The last t
 **The long run, a third time**, with the same command on three cores that builds wanted too: no failover in 30 minutes, no `58000`, and
 one `40001` in 10.2 million requests.
 
-**What is still wrong.** Those `40001`s were all for `CREATE TABLE AS`. Every new snapshot waits for a prepared change to the catalog, so
-the council aborts one after 4 s even if its gateway lives. The collapse at `box` was not reproduced at that size, so that these timers caused it is an inference.
+**What was still wrong.** Those `40001`s were all for `CREATE TABLE AS`. Every new snapshot waited for a prepared change to the catalog, so the council aborted one after 4 s even if its gateway was alive. ([Catalog changes are no longer prepared.](committing-ddl.md)) The collapse at `box` was not reproduced at that size, so that these timers caused it is an inference.
 
 ## A lossy machine
 
-**Problem.** A machine that lost 40% of its packets sometimes won the accusations, evicted healthy
+**Problem.** A machine that lost 40% of its packets was sometimes believed when it and its peers reported each other as unreachable. It evicted healthy
 peers and was left with the only current copies. When it then died, rows were refused or gone. No
 test had met this, because the simulator's losses were whole messages, spread evenly over all links,
 and it knew nothing of machines.
@@ -98,17 +98,17 @@ old code the first six such seeds had four failures. Reading their logs and the 
 - The leader judged each side by one ping, and a lossy machine answers most pings at once.
 - A ping whose connection broke counted as proof of death, and a lossy leader's break often.
 - A follower whose log made no progress for 4 s was evicted with no check at all.
-- An evicted worker caught up within half a second, so the lottery was run again and again.
+- An evicted worker caught up within half a second, so the same unreliable decision was made again and again.
 - A gateway on the lossy machine found healthy workers silent for 4 s, and refused their rows.
 
 **Options.** Only the last was built, so the others have no figures.
 
-1. Count quarrels by machine, and remember them for longer. That is needed, but the first quarrel is
+1. Count disputes (pairs of workers that suspect each other) by machine, and remember them for longer. That is needed, but the first dispute is
    one machine against one, and it is the one that does the harm.
 2. Read the kernel's count of retransmissions. That tells loss from a busy processor for certain, but
    it sees no other kind of bad link, and the simulator could only pretend to have it.
 3. Have workers report late heartbeats. It would find the machine a second or two sooner, at the
-   price of a second way into the council. Accusations come often enough to start a measurement.
+   price of a second way into the council. Suspicions are reported often enough to start a measurement.
 4. Have the leader measure a run of round trips to each side, and to its fellow members as a
    control. Then quarantine the machine, with a probation that doubles.
 
@@ -125,7 +125,7 @@ cannot recover ends early, so the old code has fewer rounds.
 | and with that takeover put to the council | 825 | 0 | 0 | 0 | 0 | 33% |
 | the same, on the next 500 seeds | 999 | 0 | 0 | 0 | 0 | 32% |
 
-"Lost a slice" counts the runs that never became whole again. The losses last 2 to 20 s, so the last
+"Lost a slice" counts the runs that never fully recovered. The losses last 2 to 20 s, so the last
 column is mostly the three or four seconds that quarantine takes.
 [On real machines](fault-tests.md#a-lossy-machine-that-then-dies) it took about as long.
 
@@ -136,7 +136,7 @@ column is mostly the three or four seconds that quarantine takes.
 - A gateway first doubted its own network for 5 s after a late answer. With half of all packets lost
   it can go longer than that without one, and so it refused rows. The doubt now lasts 30 s, unless a
   steady link ends it, which on a sound network takes milliseconds.
-- A lossy accuser won after 4 s whatever the leader had seen, once in the second after it had been
+- A lossy worker's report was believed after 4 s whatever the leader had seen, once in the second after it had been
   quarantined. It now needs 9 s, and the quarantine is looked up after the measurement.
 - A healthy leader handed over, on a finding that was ten seconds old. It now looks again.
 - The third row. A lossy primary appointed a witness on its own machine, was rightly evicted, and
@@ -150,9 +150,9 @@ column is mostly the three or four seconds that quarantine takes.
 
 **What is still wrong.** The limits on stalls do not hold during the seconds before quarantine. The
 clients of the lossy machine's gateway stay slow, and hold their locks for as long. Loss is found
-only on links to the leader: loss between two other machines is left to the count of quarrels and to
+only on links to the leader: loss between two other machines is left to the count of disputes and to
 the rule against flapping. A new leader forgets how long each probation was. A lossy primary can
-still replace a healthy witness on its own word.
+still replace a healthy witness without anybody checking.
 
 ## A full disk
 
@@ -160,7 +160,7 @@ still replace a healthy witness on its own word.
 had room.
 
 **Decision.** A worker says in its heartbeats how much room it has, and a peer with twice the
-reserve leaves a full one behind, as it would one that is being drained. A write that a disk refuses
+reserve has a full one evicted, as it would one that is being drained. A write that a disk refuses
 waits for that failover and is sent again. This is done in one place, on the error, so it covers a
 disk that fills in the middle of a write as well as one that was known to be full.
 

@@ -3,7 +3,7 @@
 `understudy bench faults` records what SQL clients send and get back, and judges that record against
 [the promises](../docs/promises.md). There were three audits, each made independently. In the first's 3.0 million transactions
 no acknowledged commit was lost and no answer was wrong, and [two bugs of availability](#what-was-found) were fixed.
-[The second](#the-second-audit) followed the lending of hot rows. Its 2.8 million transactions had no loss or wrong answer either, but cases written by
+[The second](#the-second-audit) followed [early lock release](early-lock-release.md), in which a *borrower* uses a *lender's* uncommitted row. Its 2.8 million transactions had no loss or wrong answer either, but cases written by
 hand gave two wrong answers, since fixed. So is the one breach of the third promise that it left open.
 [The third](#the-third-audit) followed the move of commits to the council, and found no loss or wrong answer in 3.8 million.
 
@@ -109,7 +109,7 @@ therefore see a later change to the source, and not yet the table. PostgreSQL al
 It began on `e1a3978`. `2b6136b` has the fixes for what it found, and `0682c48` adds one check of the catalog (12). Only the
 runs marked so were made on that last version. The round of disks and clocks, and the control without `fsync`, were not repeated.
 
-The machines, systems and rounds were as above. The bench does not aim at [lending](early-lock-release.md), so four more clients a gateway ran beside
+The machines, systems and rounds were as above. The bench does not aim at [early lock release](early-lock-release.md), so four more clients a gateway ran beside
 it, updating a few rows by key, with savepoints, lock timeouts and a `CHECK` that often failed. Their totals had to match the
 acknowledged commits, and every value that they were shown, in a row or in an error's text, had to come from a committed transaction.
 
@@ -139,7 +139,7 @@ On one machine, again badly overloaded:
 | 25 | `2b6136b` | the same, 8 workers, 2 million rows | 111,290 | **failed** once (10) |
 | 21, 22 | `0682c48` | clusters of 4; of 3; all kinds | 275,030 | kept |
 
-The fix for 9 makes queries more patient, and the bench times only one-row refusals. So a scan, a join, an `INSERT … SELECT` and an
+The fix for 9 makes queries wait longer, and the bench times only one-row refusals. So a scan, a join, an `INSERT … SELECT` and an
 `UPDATE` of every row were timed by hand with two workers killed, and with two paused. All were refused within 8.7 s.
 
 Faults seldom catch a lender failing, so 21 cases were written that hold one in its prepare, let a borrower try to learn or keep its value,
@@ -147,7 +147,7 @@ and abort it. Two succeeded on `e1a3978`, and none on either later version.
 
 | | what | state |
 | --- | --- | --- |
-| 7 | **An aborted write became durable.** A lender changed a float from `0` to `-0` and aborted. The loan still compared equal, so the borrower committed the `-0`. | Fixed in `2b6136b`: `an_aborted_value_that_equals_the_committed_one_is_not_kept`. |
+| 7 | **An aborted write became durable.** A lender changed a float from `0` to `-0` and aborted. The borrowed row still compared equal, so the borrower committed the `-0`. | Fixed in `2b6136b`: `an_aborted_value_that_equals_the_committed_one_is_not_kept`. |
 | 8 | **An uncommitted value was shown**, by `set_config` in a borrowing `UPDATE`. | Fixed in `2b6136b`: `a_function_with_effects_sees_no_borrowed_row`. |
 | 9 | Long statements got `58000` with one worker down in each cluster. Failures of different workers, one after another, counted as one outage. | Fixed in `2b6136b`. Both seeds pass, though a seed does not fix the timing. |
 | 10 | A streamed `SELECT` of 2 million rows had not ended after the checker's 2 minutes, while a worker in each cluster was killed about every 1.5 s. The next took 39 s; with no worker failing it takes 6 s. The likely cause is that each failure starts it again from its first row. | [Fixed](rows-exactly-once.md) in `5de2e2f`, for plans whose workers exchange no rows. The same command passes. |
@@ -190,7 +190,7 @@ were refused within 4.4 s. One write there took 2.9 s while another gateway was 
 
 It ran on `fe84dc5`, with the same rounds on machines of 8 cores. Beside the bench and the clients of hot rows, new clients drew from
 sequences, raced on `UNIQUE` and foreign keys, and read small tables that another gateway was changing. They also had a third
-system to themselves, of 36 workers, which is wide enough for gateways to take the council's word that a table is unchanged.
+system to themselves, of 36 workers, which is wide enough for gateways to validate their cached tables with the council.
 
 | round | transactions | on hot rows | of the new clients | verdict |
 | --- | --- | --- | --- | --- |
@@ -225,7 +225,7 @@ Reading the new commit protocol found no wrong answer.
 | The simulator excuses a borrower only if its own lender failed (`decf993`) | Stricter. |
 | New faults, workloads and checks in the simulator | Stricter. But they change what a seed does, so the seeds that once failed need no longer meet their bugs. |
 | The model (`657d037`) | The same bounds, and 23 rules for 21. **Narrower** in that the second participant is gone, which leaves commits across slices to the simulator. |
-| A test of kept rows and a dead worker ran without hedging (`e405dce`); a comparison could skip a slice; no orphan had to be aborted | Each was **weaker**, and is as strict again since `f5b84f8`. |
+| A test of the table cache and a dead worker ran without hedging (`e405dce`); a comparison could skip a slice; no orphan had to be aborted | Each was **weaker**, and is as strict again since `f5b84f8`. |
 
 ## A lossy machine that then dies
 
@@ -296,7 +296,7 @@ direction only; the simulator loses them in both.
 
 **A full disk.** On the same system and under the same clients, the disk of one machine, which held a
 council member, was filled to its last bytes for 23 s. None of 28,496 transactions got an error other
-than a conflict, and the longest one-row write took 0.40 s. Its two workers were left behind and its
+than a conflict, and the longest one-row write took 0.40 s. Its two workers were evicted and its
 council member halted. Within 20 s of the space being freed all served again, and the copies agreed.
 
 ### Changes to fault tests

@@ -1,6 +1,6 @@
 # Memory that the pool did not know of
 
-**The problem.** Sorts, groupings and hash joins ask the pool before they grow. To find what does not, 35 greedy statements were run on 8 million
+**The problem.** Sorts, groupings and hash joins ask the memory pool before they grow. To find what does not, 35 greedy statements were run on 8 million
 rows (1.7 GB), with 256 MiB for each worker and for the gateway, while their private memory was watched. A process that passed 5 GB was killed.
 
 | statement | before | cause | now |

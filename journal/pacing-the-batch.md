@@ -1,9 +1,9 @@
 # The batch keeps to half of the cores
 
-**The problem.** While the night's batch ran, the dashboards' p99 was 2 to 6 times the quiet one. The batch already ran on threads of low
+**The problem.** While the night's batch ran, the dashboards' p99 was 2 to 6 times what it was otherwise. The batch already ran on threads of low
 priority. But it filled every core, so a short request never found an idle one, and shared caches and memory with it wherever it ran.
 
-| way | the batch | dashboards' p99, during and quiet | baskets that leave stock alone |
+| way | the batch took | dashboards' p99, with and without the batch | the same for baskets that leave stock alone |
 | --- | --- | --- | --- |
 | low priority alone | 0.7 to 1.3 s | 26 and 15 ms | 132 and 23 ms |
 | a quarter of the cores, two runs | 3.2 to 5.2 s | 35 and 13; 15 and 13 | 20 and 26; 22 and 17 |
@@ -13,8 +13,7 @@ These are `bench night` at `box` on a shared machine, with five batches a run. [
 
 Sleeping between steps was not built. A worker cannot see what its neighbours on the machine are doing, so their bursts would coincide. Instead
 every worker [confines its bulk threads](../crates/host/src/real/corner.rs) to the same cores, and the kernel does the pacing. It does so only
-while short requests are arriving, so a load on an idle system has the whole machine. In the corner a worker's steps also take turns, or their
-files would all reach the disk at once.
+while short requests are arriving, so a load on an idle system has the whole machine. While confined, a worker's bulk steps also run one at a time, since otherwise their files would all reach the disk at once.
 
 **The price** here was that the batch took about twice as long, and baskets that need its rows waited that much longer. On the quiet machine it took no
 longer than it had before, though other things had changed too. A quarter of the cores bought nothing more.

@@ -1,7 +1,8 @@
-# Short queries first, without labels
+# Priority pools: short queries run first, without being labelled
 
-**The problem.** Most queries are short and most of the work is in the few long ones. A dashboard must not wait behind them, commits must not
-wait behind either, and nobody will say which is which.
+**The problem.** Most queries are short, and most of the work is in the few long ones. A dashboard
+must not wait behind a long query, a commit must not wait behind either, and no client will say
+which queries are which.
 
 **Options.**
 
@@ -10,17 +11,30 @@ wait behind either, and nobody will say which is which.
 2. *A scheduler of our own inside each worker.* It cannot see the other workers on the machine, with whom it shares the cores.
 3. *Demote by processor time used, to threads of lower priority.* The kernel then arbitrates between all the workers of a machine.
 
-We took the third. It works because a task is one future with no tasks spawned under it, so it can be moved to another runtime between two polls. Time is
-the thread's processor time: by the clock, a busy machine would demote everything. Scans give up their thread every half millisecond.
+We took the third, which is a multilevel feedback queue. Each node has three pools of threads, in
+falling priority: *quick*, *steady* and *heavy*. A task starts in the quick pool and moves down as
+it uses processor time. That is possible because a task is one future that spawns no others, so it
+can be moved to another runtime between two polls. We count the thread's processor time and not
+elapsed time, since otherwise a busy machine would demote everything. Scans yield their thread every
+half millisecond.
 
-Estimates are still used in two places. The library spawns tasks for its stages, which stay in the lane where they start, so a plan with exchanges is
-placed by its expected work. And admission, which bounds memory and not processor time, has to decide before the query runs.
+Estimates are still used in two places. `datafusion-distributed` spawns tasks for its stages, and
+these stay in the pool where they start, so a plan with exchanges is assigned a pool by its expected
+work. And admission control, which bounds memory and not processor time, has to decide before the
+query runs.
 
-A thread of low priority can be starved while it holds a lock. Opening a view takes the slice's lock, which commits need, so that step always runs in the quick lane.
+A thread of low priority can be starved while it holds a lock, which is priority inversion. Opening
+a snapshot of a slice takes the slice's lock, which commits need, so that step always runs in the
+quick pool.
 
-**Later, under the trading day.** Trusting no estimate had a cost. A report is 48 tasks, and each spent its first 5 ms in the quick lane, so twenty
-times a second reports took every core at the priority of commits. A profile of that lane was mostly their joins. Now a fragment that is expected to
-read over 100,000 rows a worker starts in the steady lane, and a repeated aggregate is expected to read what it read last time, which for a cached
-one is little. The quick lane fell from 3.8 cores to 2.5 in adjacent runs. How the lanes' threads are scheduled is in [threads](threads.md).
+**Later, under `bench day`,** trusting no estimate proved to have a cost. A report is 48 tasks, and
+each spent its first 5 ms in the quick pool. So twenty times a second, reports took every core at
+the same priority as commits. A profile of that pool showed mostly their joins. Now a plan fragment
+that is expected to read over 100,000 rows on each worker starts in the steady pool. A repeated
+aggregate is expected to read what it read last time, which is little if its partial results are
+cached. The quick pool fell from 3.8 cores to 2.5 in adjacent runs. [Another entry](threads.md) says
+how the pools' threads are scheduled.
 
-The allowances (5 ms on a worker, then 300 ms) and the places (24 and 3) have not been tuned further.
+The allowances of processor time (5 ms on a worker, then 300 ms) and the numbers of admission slots
+(24 and 3) had not been tuned further when this was written. [The design
+note](../docs/design/queries.md) has the present values.

@@ -5,8 +5,7 @@ the check that each of 25,000 new keys a second is new. Nothing kept in memory m
 
 **Columns are Parquet, but we never read its footer.** Parquet gives us encodings that we need not write, and files that
 other tools can open. Its footer describes every column of every row group, and would have to be parsed and cached for
-each segment. So a directory of our own, placed before the footer, gives each column chunk's place, checksum and least and
-greatest values, and a chunk is decoded from its own bytes. All that knows Parquet is `segment/parquet.rs`. We have not
+each segment. So a directory of our own, placed before the footer, gives each column chunk's place, checksum and zone map (its least and greatest values), and a chunk is decoded from its own bytes. All that knows Parquet is `segment/parquet.rs`. We have not
 measured another format.
 
 **The key index is sorted, not hashed.** A hash index must read the key columns to confirm a match, cannot be searched by
@@ -38,6 +37,5 @@ Testing 64 values into bytes and then packing them lets the compiler use vector 
 instead, one product's quarter took 291 µs.
 
 **Building and ordering.** Sorting and writing runs at 2.7 million sale lines a second. The load above arrived in no order,
-as 32 overlapping batches; seven jobs in 1.9 s left nine segments, and wrote 1.9 times the bytes of the load. Jobs work
-in memory on about four segments, instead of merging any number as streams. That keeps flush, compaction and bulk load on
+as 32 overlapping batches; seven compaction jobs in 1.9 s left nine segments, and wrote 1.9 times the bytes of the load. Compaction jobs work in memory on about four segments, instead of merging any number as streams. That keeps flush, compaction and bulk load on
 one code path, but a table of n overlapping segments needs several passes, growing with log n, to come into order.

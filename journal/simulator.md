@@ -8,7 +8,7 @@ A search for dependency cycles needs data that spells out its own history, as li
 statements and savepoints do not. Instead of an invariant for each workload, the commits are replayed on a plain map in
 the order of their timestamps, and every read must be explained. The timestamps are only a hint: any order that explains
 the reads and agrees with real time is a proof. That made it free to add a workload of random statements. The search for
-cycles stays, because it takes no word from the system at all.
+cycles stays, because it relies on nothing that the system reports about itself.
 
 ## Cheap seeds
 
@@ -27,35 +27,39 @@ The seeds of 14 and 18 passed with only their fix added. 16 to 19 have no test b
 | 1 | 2804 | **Both copies of a segment damaged by one flipped bit.** | The bit flipped between writing and shipping, and the standby took the file unchecked. | A file is checked before it gets its name. |
 | 2 | by reading | **A dropped table read as empty**, by a snapshot that had outlived its gateway's lease. | A slice with no before-images dropped the table without moving its horizon. | The horizon moves first, so the read gets `72000`. |
 | 3 | 27288 | **The council stopped for good**, with all its members up. | A fence deposed a leader with a vote forged in the fencer's name. When the fencer led and was shown that vote, Raft neither stepped down nor committed, and its heartbeats blocked every election. | Such a vote names nobody. |
-| 4 | 319, 467 | After a power cut that one worker did not survive, a slice never served again. | The witness's tail named files that were on the disk, but not yet in the recovered state. | They are taken as whole. The fallback's own storms found this at the same time. |
+| 4 | 319, 467 | After a power cut that one worker did not survive, a slice never served again. | The witness's tail named files that were on the disk, but not yet in the recovered state. | They are taken as complete. The `fallback` crate's own fault tests found this at the same time. |
 | 5 | 3053 | The same, once in 12,000 seeds. | The standby had been promoted after the file was shipped, and really lacked it. | The witness gets such an entry only after the standby has taken it. |
 | 6 | 1437, 2375 | A transaction saw half of another before failing. | It had been taken for an orphan and lost its locks on one slice, and then locked newer rows on another. | On meeting newer rows it confirms its locks: see below. |
 | 7 | 159 | `40001` for a healthy transaction when one worker could not reach its gateway. | The worker took the gateway for dead. | It asks through its peers too. |
 | 8 | 903, 1465 | Writes stood still for as long as one worker could not reach the council. | It needed the council as its witness, or to replace one. | It asks through a peer. |
-| 9 | 600, 507 | The faulty worker won the only copy of a slice. | The leader believed an accuser that could speak but not hear; and an earlier defeat outweighed the number of quarrels. | The accuser must answer a ping; a defeat only breaks ties. |
+| 9 | 600, 507 | The faulty worker won the only copy of a slice. | The leader believed the suspicions of a worker that could send but not receive; and an earlier eviction outweighed the number of disputes. | The reporter must answer a ping; an earlier eviction only breaks ties. |
 | 10 | 931 | With two down, `58000` took 12.5 s. | A catalog change held up every snapshot for 4.5 s while it checked its reads on the dead slice, and then the request waited its own 8 s. | Requests share what is known of an outage, and a catalog change first sees that its slices answer. |
 | 11 | 204, 1961 | `check` reported a damaged file for ever. | Only a query's read started a repair. | A comparison reads and repairs every file. |
 | 12 | 42737 | As 10, through another gateway. | That gateway had seen nothing of the outage. | The wait for the snapshot counts too. |
 | 13 | 34853 | Recovery replayed a batch that had been trimmed long before, and reported damage. | In a reused log file, a write tore just after the marker, which the checksum did not cover. | It does. |
-| 14 | 66265 | A worker that was cut off from its peers won a slice without a hearing, and then died. | Its accusation from an outage that had just ended counted as kept up. | An accusation names its outage. |
+| 14 | 66265 | A worker that was cut off from its peers won a slice without the council's usual wait, and then died. | Its suspicion from an outage that had just ended was taken to have lasted since then. | A suspicion names its outage. |
 | 15 | 201042, 205122, 205491 | `40001` for a healthy transaction while one worker could hear nobody. | The worker took its own deafness for the gateway's silence. | A peer, or most of the council, must say that they cannot hear the gateway either. |
-| 16 | 207077 | Recovery reported damage after failed syncs and a power cut. | It had deleted old log files on the word of a batch that was only in the page cache. | It syncs that batch first. |
+| 16 | 207077 | Recovery reported damage after failed syncs and a power cut. | It had deleted old log files on the strength of a batch that was only in the page cache. | It syncs that batch first. |
 | 17 | 318604 | Replacing a paused leader took 3.03 s. | A member had been fenced at start-up. Its term was asked for only when it next spoke, as the new leader, so the fence deposed it. | The term is asked for as soon as it answers. |
-| 18 | 419771 | After two power cuts and a lost disk, a slice waited for the lost worker. | [Levelling](witness.md#after-a-power-cut) asked the peer for a file that a compaction had dropped, and gave up. | It uses the one on its own disk. |
+| 18 | 419771 | After two power cuts and a lost disk, a slice waited for the lost worker. | [Equalizing the logs](witness.md#after-a-power-cut) asked the peer for a file that a compaction had dropped, and gave up. | It uses the one on its own disk. |
 | 19 | 54520 | **A dropped table read as empty** under a lock, by a gateway that had been paused for 35 s. The transaction then failed. | Locks give the newest rows whatever the snapshot, so the fix of 2 did not cover them. | A lock on newer rows checks the catalog. |
 | 20 | 86001 | With two down, `58000` took 10.1 s. | As in 10 and 12, a wait for a catalog change came before the request's own 8 s. | A request is refused after [4 s without heartbeats](failure-detection.md#slow-is-not-down). |
-| 21 | 1000184, 1002498 | `40001` blamed a silent gateway for what was a conflict. | The council's ruling was lost with its leader, and the repeated proposal found only an abort. | The reason is worked out again. |
+| 21 | 1000184, 1002498 | `40001` blamed a silent gateway for what was a conflict. | The council's decision was lost with its leader, and the repeated proposal found only an abort. | The reason is worked out again. |
 
 The very first seed also hung, on a lock that a worker took twice, which had been fixed by the time it was traced.
 
 ## Lost locks, without a clock
 
-The first fix of 6 confirmed a transaction's locks unless under 500 ms had passed with no news from the council. That left a
-hole: both copies can restart, and a rival commit, within that time and before the news arrives. Always confirming would close
-it, but adds a round to nearly every basket while it holds a hot row. Instead an eviction now moves the map's version before the
-locks pass on, as a change of roles always did, and a timestamp always brings the map. A gateway that has seen a timestamp as
-late as the rows that it is about to show, and the same version, knows that no lock went to their writers. A busy gateway nearly
-always has, so the common case sends nothing.
+A transaction can lose its locks without knowing it, if a slice takes it for an orphan and aborts
+it. The first fix of bug 6 confirmed a transaction's locks with its slices, unless less than 500 ms
+had passed with no update from the council. That left a hole: within that time, both copies can
+restart and a rival can commit before the update arrives. Always confirming would close the hole,
+but would add a round trip to nearly every basket while it holds a hot row. Instead, such an abort
+now raises the version of the council's map before the locks pass on, as a change of roles always
+did, and every timestamp comes with that version. Suppose that a gateway has seen a timestamp as
+late as the rows that it is about to show, and that the version is unchanged. It then knows that
+none of its locks went to the writers of those rows. That is nearly always true of a busy gateway,
+so the common case sends nothing.
 
 ## Where the simulator was changed instead
 
@@ -74,19 +78,18 @@ always has, so the common case sends nothing.
 
 ## Does it notice?
 
-The planted early acknowledgement was first caught in 2 seeds of 300. It waited for the standby's receipt, and a receipt nearly
-always comes after the sync. Waiting for nobody, it is caught in 9 of 100. Wrong answers or cycles from the others: serving before catch-up,
+The planted early acknowledgement was first caught in 2 seeds of 300. It still waited until the standby had received the entry, and that reply nearly always comes after the sync. When it waits for nobody, it is caught in 9 of 100. The other planted bugs gave wrong answers or cycles this often: serving before catch-up,
 22 of 300 (most seeds trip an assertion first); skipping the read check, 159 of 200; skipping an undo, 184 of 200; accepting an old epoch,
 5 of 300.
 
 Seventeen more rules were then switched off, one at a time, for up to 400 seeds each. Ten were caught. A scenario was added for a
 deposed leader that issues timestamps, which made eleven. These six were not, so 400 seeds say nothing about them:
 
-- confirming that a copy still acts before it settles an orphan as aborted;
+- confirming that a copy is still the primary before it resolves an orphan as aborted;
 - refreshing the map before a transaction reads its own writes;
 - noticing that a slice has lost a transaction's earlier requests;
-- closing an epoch when a witness testifies;
-- voiding a receipt when the epoch changed during its sync;
+- fencing an epoch when a witness reports how far the log reaches;
+- discarding an acknowledgement when the epoch changed during its sync;
 - refusing late requests of a finished transaction.
 
 ## Totals
@@ -104,8 +107,8 @@ deposed leader that issues timestamps, which made eleven. These six were not, so
 | after 12 and 13 | 12,000 | 1 |
 | the same with slight changes, from seed 200,000 | 12,000 | 4 |
 | after 14 to 16, from 300,000 | 40,000 | 1 |
-| after 17, with second crashes in a blackout, from 400,000 | 24,000 | 1 |
-| after 18, with rows lent between commits (`d1b40b9`), from 0 | 30,000 | 1 |
+| after 17, with second crashes after a power cut of every node, from 400,000 | 24,000 | 1 |
+| after 18, with early lock release (`d1b40b9`), from 0 | 30,000 | 1 |
 | with seed 4490 excused (`2b6136b`) | 43,500 | 1 |
 | after 19 (`0682c48`), seeds 0 to 99,999 | 100,000 | 1 |
 | after 20, with commits decided by the council, from 1,000,000 | 10,000 | 3 |

@@ -14,11 +14,11 @@ TPC-H comes from the `tpchgen` crate instead, so that `understudy bench tpch` ne
 healthy and with a worker down in each on tables without keys, and healthy with keys and `char(n)` columns.
 The last differed in query 84, whose text calls `concat` on padded names. PostgreSQL keeps the padding too.
 
-**Measuring without a result cache.** Partial aggregates and small relayed tables are kept between queries,
+**Measuring without a result cache.** Partial aggregates and small broadcast tables are cached between queries,
 which would make a repeated query look far cheaper than it is. `forbid_result_reuse` turns both off, and the
 bench sets it. Decoded columns stay cached, as DuckDB's blocks do.
 
-Before [sifting](runtime-filters.md), and for orientation only: at scale factor 1, with 8 workers of a development build on a 32-core machine that
+These figures are from before [runtime filters](runtime-filters.md), and are only a rough guide. At scale factor 1, with 8 workers of a development build on a 32-core machine that
 was overloaded by other work, the geometric mean was 62 ms against DuckDB's 40 ms. Two queries took 9 times as
 long. Q1 (279 ms) took 78 to 162 ms a minute later, nearly all in summing decimals and finding groups. Q17
 (236 ms) averages the lines of all 200,000 parts and shuffles 3 million partial results, to use 204 of them.

@@ -19,5 +19,5 @@ means. A transaction has to note those same entries for its check at commit, so 
 
 That made it affordable to keep temporary tables in the catalog too, where they are transactional with no further code.
 
-**A default that bit.** The default search path starts with `"$user"`, the default user is `understudy`, and so is the schema
+**A default that went wrong.** The default search path starts with `"$user"`, the default user is `understudy`, and so is the schema
 of `understudy.locate`. The first `CREATE TABLE` ever run was refused. `"$user"` now never names a built-in schema.

@@ -25,4 +25,4 @@ values through a recursive query. Every piece added is a real feature with a tes
 
 **Measured,** once, with a development build on a busy machine and 1,000 tables of 20 columns: `psql -c '\dt'` took 74 ms
 where `psql -c 'select 1'` took 53 ms, and `\d+` of one table, which is a series of queries, took 320 ms. SQLAlchemy
-reflected one table in 0.55 s and all of them in 1.6 s. So the inventory is not cached between statements.
+reflected one table in 0.55 s and all of them in 1.6 s. So the contents of the system tables are not cached between statements.

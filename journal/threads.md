@@ -1,24 +1,26 @@
 # Where the trading day's processor time goes, and how threads are scheduled
 
-**Problem.** At `box` the baseline kept 25 of 32 cores busy. A dashboard needs about 3 ms of processor time along its longest path,
+**Problem.** At `box` the baseline (`c50fd27`) kept 25 of 32 cores busy. A dashboard needs about 3 ms of processor time along its longest path,
 and had a p99 of 70 to 100 ms. A basket took 20 ms or more without waiting for any lock.
 
-**How we knew.** The kernel counts each thread's time running and time queued (`/proc/*/task/*/schedstat`). In one run:
+**How we knew.** The kernel counts each thread's time running and time queued (`/proc/*/task/*/schedstat`). *Protocol* threads run locks, replication and commits, and queries run in the quick, steady and heavy [priority pools](priority-pools.md). In one run:
 
 | threads | running, in cores | queued | wake-ups a second |
 | --- | --- | --- | --- |
 | workers' protocol | 10.2 | 13.2 | 162,000 |
 | gateway's protocol | 2.1 | 2.8 | 15,000 |
-| quick lanes | 2.6 | 5.6 | 29,000 |
-| steady and heavy lanes | 4.4 | 16.7 | 28,000 |
+| quick pools | 2.6 | 5.6 | 29,000 |
+| steady and heavy pools | 4.4 | 16.7 | 28,000 |
 
-The feed is half of everything. A basket touches ten slices and causes about 116 messages: 36 to lock, 48 to prepare on
-two copies and a witness, 6 to decide, 18 to resolve and forget, and 8 for timestamps. The profile is flat. Two fifths of it
-is system calls, and half the feed's rate still took 85% of its processor time, because messages then share fewer wake-ups. So
-the cost is in waking threads, which is dear in a virtual machine, and a request's time is mostly its dozen waits for a core.
+The feed takes half of all processor time. A basket touches ten slices and causes about 116
+messages: 36 to lock, 48 to prepare on two copies and a witness, 6 to decide, 18 to deliver the
+outcome and release its record, and 8 for timestamps. No function stands out in the profile, and two
+fifths of it is system calls. At half the rate the feed still took 85% of the processor time,
+because fewer messages then share each wake-up. So the cost is in waking threads, which is expensive
+in a virtual machine. Most of a request's time goes on its dozen waits for a core.
 
 **Method.** The machine was shared with other work, and its speed changed twofold from minute to minute: one binary gave a dashboard p99 of 21 ms and then of 49. So
-whatever could be switched in a running system was switched every 0.6 s within one run, under a probe. Builds were compared by running
+whatever could be switched in a running system was switched every 0.6 s within one run, while a probe timed sample requests. Builds were compared by running
 them side by side. Candidates were then run alternately on a machine that ran nothing else, though its host was busy too.
 
 ## Tried
@@ -27,10 +29,10 @@ them side by side. Candidates were then run alternately on a machine that ran no
 | --- | --- | --- |
 | shorter time slices for protocol and quick threads, so that they preempt | dashboard p99 25 and 43 ms before, 27 and 25 after | yes, on weak evidence |
 | a read asks the gateway about a prepared transaction at once, not after 1 ms | not measured alone | yes |
-| an outcome goes to the standby with the next entry | 9 calls fewer for each basket, of 66 | yes |
+| a transaction's outcome goes to the standby together with the next log entry | 9 calls fewer for each basket, of 66 | yes |
 | small sets of positions are edited in place | applying an entry: 11% of the protocol's time, then 8% | yes |
-| [reports skip the quick lane](priority-pools.md) | quick lane 3.8 cores, then 2.5 | yes |
-| each quick thread has a runtime to itself; [sums in arrays](dense-aggregates.md) | workers' quick lanes 2.3 cores, then 1.6 | yes |
+| [reports skip the quick pool](priority-pools.md) | quick pool 3.8 cores, then 2.5 | yes |
+| each quick thread has a runtime to itself; [sums in arrays](dense-aggregates.md) | workers' quick pools 2.3 cores, then 1.6 | yes |
 | long queries yield to the kernel each half millisecond | probe's p98 26 ms, then 22; but see the end | no |
 | jemalloc | 6.39 cores against 6.26, two fifths less memory, slower waits in both runs | no |
 | code aligned for huge pages | this kernel did not map it so | no |
@@ -40,9 +42,14 @@ them side by side. Candidates were then run alternately on a machine that ran no
 
 ## Pinning looked best, and was not
 
-Commit `83d8db7` has three more, behind `UNDERSTUDY_TRIAL`; `e1a3978` removed them. *Divided* gives a worker two runtimes of one thread,
-for its work as primary and as follower, so that neither wakes the other to steal. *Pinned* keeps them on two cores of their own.
-*Idle* puts reports in the kernel's idle class. Switched within one run, with divided threads:
+Commit `83d8db7` has three more experiments, behind `UNDERSTUDY_TRIAL`, and `e1a3978` removed them.
+
+- *Divided* gives a worker two runtimes of one thread each, for its work as a primary and as a
+  standby, so that neither thread wakes the other to steal work.
+- *Pinned* keeps those threads on two cores of their own.
+- *Idle* puts reports in the kernel's idle scheduling class.
+
+We switched the last two within one run, with divided threads:
 
 | | dashboard probe, p50 / p98 ms | commit probe |
 | --- | --- | --- |
@@ -51,11 +58,11 @@ for its work as primary and as follower, so that neither wakes the other to stea
 | pinned | 9.7 / 20.2 | 17.7 / 45 |
 | both | 9.2 / 18.7 | 16.5 / 33 |
 
-Then whole runs of 30 s, alternately, twice each (p99 in ms):
+We then made whole runs of 30 s, alternately, twice each (p99 in ms):
 
 | | dashboard | report | changes/s |
 | --- | --- | --- | --- |
-| **two threads that share** | 370, 56 | 4,883, 1,186 | 31,124, 47,371 |
+| **two threads that share all work** | 370, 56 | 4,883, 1,186 | 31,124, 47,371 |
 | the same, pinned | 55, 112 | 1,097, 2,018 | 47,954, 48,217 |
 | divided | 84, 72 | 2,545, 1,823 | 46,869, 47,261 |
 | divided, pinned | 339, 264 | 5,274, 7,392 | 33,118, 37,964 |
@@ -67,34 +74,34 @@ beat the plain arrangement by more than the noise, so the simplest stays.
 
 ## What it all came to
 
-Less than the parts promised. [Alternately with the baseline](earlier-benchmarks.md#alternately-with-the-baseline), `e1a3978` had a dashboard p99 of
-40 to 66 ms against 56 to 78, which is within the noise. It made a little more of the feed, and still not all. Its reports were 2.5 to 4.6 times
-slower at p99, and the machine was just as busy. Reports had lost their first 5 ms in the quick lane, and also gave up their core every half millisecond.
+The changes together gave less than their separate results had promised. [Alternately with the baseline](earlier-benchmarks.md#alternately-with-the-baseline), `e1a3978` had a dashboard p99 of
+40 to 66 ms against 56 to 78, which is within the noise. It applied a little more of the feed, but still not all of it. Its reports were 2.5 to 4.6 times
+slower at p99, and the machine was just as busy. Reports had lost their first 5 ms in the quick pool, and also gave up their core every half millisecond.
 The yielding has since been removed, because runs without it had a report p99 of 1.1 to 2.0 s, against 1.3 to 3.2 s. That was not measured alone.
 
 ## A second attempt, after the real cause was found
 
 The dashboards had been [waiting for commits](deciding-commits.md), not for processors. With that gone, the feed's cost still limits baskets. Commit `ab332c0` has six
 ideas behind environment variables, and `216b910` has tidier forms of four. Each row below ran once in each of three rounds, on a machine that ran nothing
-else. The feed is all baskets, which no row could hold, so a basket's p50 measures the backlog as well.
+else. The feed is all baskets, and no variant kept up with it, so a basket's p50 measures the backlog as well.
 
 | | cores busy | dashboard p50, ms | its p99 | basket p50 | thousand changes/s |
 | --- | --- | --- | --- | --- | --- |
-| two threads that share | 25.6, 25.3, 25.4 | 14.8, 11.8, 11.2 | 52, 39, 41 | 762, 76, 78 | 39, 42, 42 |
+| two threads that share all work | 25.6, 25.3, 25.4 | 14.8, 11.8, 11.2 | 52, 39, 41 | 762, 76, 78 | 39, 42, 42 |
 | and logs written with `O_DIRECT` | 25.1, 25.0, 25.6 | 14.3, 9.9, 11.6 | 47, 39, 44 | 160, 53, 99 | 40, 44, 41 |
 | and Unix sockets | 24.6, 24.7, 25.0 | 10.9, 9.8, 10.8 | 41, 38, 41 | 70, 55, 70 | 43, 44, 43 |
-| and answers to outcomes wait for company (A) | 24.7, 25.1, 24.9 | 10.6, 9.8, 10.1 | 42, 41, 40 | 61, 57, 64 | 43, 44, 43 |
-| A, and the outcomes themselves wait | 25.7, 24.5, 25.1 | 14.1, 8.8, 9.9 | 49, 35, 36 | 150, 46, 54 | 39, 45, 44 |
+| and acknowledgements of outcomes are batched (A) | 24.7, 25.1, 24.9 | 10.6, 9.8, 10.1 | 42, 41, 40 | 61, 57, 64 | 43, 44, 43 |
+| A, and the outcomes themselves are batched | 25.7, 24.5, 25.1 | 14.1, 8.8, 9.9 | 49, 35, 36 | 150, 46, 54 | 39, 45, 44 |
 | A, and four gateway threads | 25.4, 25.3, 25.4 | 14.0, 11.2, 12.1 | 51, 43, 43 | 211, 68, 99 | 39, 44, 42 |
 | A, and one thread for commits, one for queries (B) | 23.6, 23.7, 23.0 | 8.6, 8.1, 7.9 | 37, 33, 36 | 82, 72, 83 | 42, 43, 42 |
-| B, polling on a beat of 400 µs, and less often while busy | 22.6, 22.2, 23.0 | 7.8, 7.5, 8.4 | 37, 35, 41 | 43, 47, 57 | 45, 44, 44 |
+| B, polling every 400 µs, and less often while busy | 22.6, 22.2, 23.0 | 7.8, 7.5, 8.4 | 37, 35, 41 | 43, 47, 57 | 45, 44, 44 |
 
-The last looked best, so the next three rounds took it apart, under the mixed feed. That machine's host was short of cores, taking up to 1.3 away on average.
+The last looked best, so the next three rounds removed its parts one at a time, under the mixed feed. That machine's host was short of cores, taking up to 1.3 away on average.
 
 | | dashboard p99, ms | report p99 | basket p50 |
 | --- | --- | --- | --- |
 | all of it | 64, 43, 50 | 1,221, 307, 959 | 88, 41, 50 |
-| without the beat | 41, 42, 46 | 293, 212, 248 | 43, 34, 35 |
+| without the timed polling | 41, 42, 46 | 293, 212, 248 | 43, 34, 35 |
 | without Unix sockets | 36, 34, 37 | 326, 273, 330 | 42, 32, 33 |
 | without `O_DIRECT` | 39, 42, 30 | 969, 413, 259 | 49, 39, 27 |
 | long queries kept to half the cores | 43, 59, 33 | 265, 403, 221 | 50, 64, 32 |
@@ -103,13 +110,12 @@ The last looked best, so the next three rounds took it apart, under the mixed fe
 | reports in the idle class | 35, 34, 28 | 3,882, 4,607, 1,718 | 35, 45, 24 |
 
 The first row always ran first, which may count against it. Still, taking any of the three away cost nothing that we could see, and each is code to
-maintain. **Only the division of threads stayed** (`f4fda95` removed the rest): it alone lowered the dashboards' wait and the processor time in every round. It
-differs from the division that failed above in its line: between commits and queries, not between a worker's two roles in one commit.
+maintain. **Only the division of threads stayed** (`f4fda95` removed the rest): it alone lowered the dashboards' wait and the processor time in every round. It separates commits from queries, whereas the division that failed above separated a worker's two roles in one commit.
 
 Neither trial included an overload, and that was a mistake. In [a later stampede](../docs/benchmarks.md#other-loads) the feed made 25,000 changes a second, where it had made 46,000.
 The division is the first suspect, and should be run against two shared threads under that load.
 
-Two guesses were wrong. Answers to outcomes gained nothing by waiting, since the same sync already releases them with the next prepare's. And a
+Two guesses were wrong. Batching the acknowledgements of outcomes gained nothing, since one sync already releases them together with that of the next prepare. And a
 Unix socket saves the network stack but wakes the sender whenever its bytes are read.
 
 ## What is left

@@ -1,0 +1,130 @@
+# The journal of design decisions
+
+Each entry says what the problem was, which options were tried, what was measured and what failed.
+An entry describes the code as it was when the entry was written. [The design notes](../docs/design)
+describe it as it is now, and the tables below say whether each decision still stands.
+
+Many figures come from a shared, busy machine, and each entry says which. "Reasoned" means that only
+the chosen option was built, so that no measurement decided it.
+
+The entries use the words of [the benchmark](../docs/benchmarks.md#the-work), which plays a grocery
+chain:
+
+- The **feed** is the stores' stream of 50,000 row changes a second. A **basket** is one of its
+  transactions, of about 20 changes, and an **upload** is one of about 400. A **till** is one of a
+  store's four connections.
+- A **dashboard** is a short prepared query, and a **report** is a longer one with joins.
+- The **batch** is the nightly transaction that changes every stock row.
+- `bench day` runs the feed beside the queries, `stampede` does so with no pause between queries, and
+  `night` runs the batch. The profile **`box`** is 16 workers and 100 million rows on 32 cores.
+- The **baseline** is commit `c50fd27`.
+
+## Transactions and the commit path
+
+| question | choice | deciding figure | does it stand? |
+| --- | --- | --- | --- |
+| [Where is a commit decided?](deciding-commits.md) | In the council's log, in the entry that gives it its timestamp | Dashboard p99 with a worker paused: 638 ms before, 24 after | Yes |
+| [How are timestamps issued?](timestamps.md) | By the council's leader, confirmed by a majority for each batch | 123,872 a second from 400 gateways, where 1,600 are needed | Yes |
+| [How are rows on many slices locked?](locks.md) | All at once, with every queue in one order | Reasoned: no round trip while a hot row is held | Yes, with early lock release added |
+| [How can a hot row commit faster?](early-lock-release.md) | Early lock release: the next writer uses the row once it is prepared | Basket p99: 12 s before, 0.6 to 5.1 s after | Yes, with stricter rules; it is meant to be replaced |
+| [What does a reader do at a prepared row, and who resolves orphans?](resolving-transactions.md) | Ask the transaction's gateway; no leases | A read of 48 slices under the feed: 7.1 ms at p99 | In part: the council now decides commits, so readers seldom ask |
+| [How do rows and the catalog stay consistent?](one-snapshot.md) | One function moves both to a newer snapshot | 68 of about 750 transactions saw two states; then none of about 700 | Yes |
+| [How does DDL commit?](committing-ddl.md) | In the council's deciding entry, with forward validation of its reads | The old way made a snapshot wait in 216 of 400 seeds | Yes; it replaced prepared catalog changes |
+| [How can `INSERT .. SELECT` read a table that the feed is changing?](backdating.md) | Commit it at its snapshot, and reserve its target | An insert into the source: 2,560 ms before, 3.7 after | Yes |
+| [What does the batch lock, and redo after a failure?](batch-beside-the-feed.md) | Only the rows that its source can match; only the lost task | Reasoned | Yes |
+
+## Replication and failures
+
+| question | choice | deciding figure | does it stand? |
+| --- | --- | --- | --- |
+| [How does a lone copy know that its disk is current?](witness.md) | A witness gets each log entry at the same time as the standby | A commit takes 475 µs, against 820 if the witness is told afterwards | Yes, extended by the next row |
+| [What if the only current copy is lost?](third-copy.md) | The witness also stores the missed-change record | No cost to a degraded commit: 1,425 µs before, 1,269 after | Yes |
+| [How does a returning copy catch up?](catch-up.md) | It applies the log first, and fetches files afterwards | Serving 2.6 s after being down for 60 s under the feed | Yes, but a checkpoint now waits for its entries to be committed |
+| [How is a dead worker noticed?](failure-detection.md) | Long-polled heartbeats, on a thread of their own | Failover 5 to 6 ms after a kill | In part: the council's single ping was replaced by the next row |
+| [Who is evicted when a machine loses packets?](failure-detection.md#a-lossy-machine) | The leader measures the links, and quarantines the machine | Rounds that evicted a healthy copy: 362 of 749, then 0 of 825 | Yes |
+| [What happens when one disk is full?](failure-detection.md#a-full-disk) | Its slices fail over | No error but conflicts in 28,496 transactions | Yes |
+| [Can a council member trust its own disk?](council-recovery.md) | No: it recovers from a majority of the others before it votes | Without that, seed 8 makes a timestamp go back | Yes |
+| [How large is a cluster?](cluster-size.md) | Four workers, with the same machines as peers | 33% extra load, and a 16% yearly chance of refused rows against 74% if scattered | Yes |
+
+## Storage
+
+| question | choice | deciding figure | does it stand? |
+| --- | --- | --- | --- |
+| [What does the undo journal hold?](before-images-by-reference.md) | The addresses of old versions, never copies | Rollback of 416,000 rows: 0.05 ms, against 77 by value | Yes |
+| [What is in a segment?](segment-format-and-key-index.md) | Parquet columns in blocks of 8,192 rows, our own directory, and a sorted key index | A cold point read: 0.36 ms, against 2.2 with blocks of 65,536 | Yes |
+| [How does a slice cope with 19,000 segments?](many-segments.md) | Segment groups with zone maps | An insert: 21 ms before, 4.8 after | Yes |
+| [What does `CREATE INDEX` build?](secondary-indexes.md) | An index for each segment, built at first use and cached | A lookup: 79 processor ms without, 3.6 with | Yes |
+| [Where did the batch's time go?](batch-speed.md) | Six changes, such as joining one sorted range at a time | 15 processor seconds before, 6.0 after | Yes |
+
+## Queries
+
+| question | choice | deciding figure | does it stand? |
+| --- | --- | --- | --- |
+| [Who splits a plan among workers?](distributing-plans.md) | We do, and fragments without exchanges bypass the library | A count on 16 workers: 1.17 ms, against 2.03 as stages | Yes; past 32 workers the next row replaces stages |
+| [How do 3,200 workers shuffle?](wide-systems.md) | In three hops round a ring, with cached broadcasts | 144,000 streams instead of 10,240,000 | Yes, but one eviction restarts it; it is meant to be replaced |
+| [How do joins avoid moving rows that they will drop?](runtime-filters.md) | Runtime filters, with other rewrites | TPC-H's geometric mean: 1.37 processor seconds before, 0.89 after | Yes |
+| [How are sums by day or store made cheap?](dense-aggregates.md) | Arrays instead of a hash table | The slower pools: 7.4 cores before, 5.5 after, roughly | Yes |
+| [What if a subplan is needed twice?](computing-once.md) | Materialize it, unless it is provably repeatable | No cost to TPC-H: 7.38 s before, 7.33 after | Yes |
+| [What if a worker dies after rows were sent?](rows-exactly-once.md) | Run again, and skip the rows already sent by their hashes | Reasoned | Yes |
+
+## Sharing processors and memory
+
+| question | choice | deciding figure | does it stand? |
+| --- | --- | --- | --- |
+| [How do short queries go first?](priority-pools.md) | Tasks move to threads of lower priority as they use processor time | Reasoned; starting reports lower took the quick pool from 3.8 cores to 2.5 | Yes, with other allowances |
+| [How are threads scheduled?](threads.md) | One thread for commits and one for queries, and no pinning | Dashboard p50: about 10 ms before, 8 after | Yes, but it is suspected of slowing the feed under overload |
+| [How is the batch kept from slowing dashboards?](pacing-the-batch.md) | It is confined to half of the cores | Dashboard p99 beside it: 26 ms before, 11 after | Yes |
+| [How do users share a node?](fair-shares.md) | The busiest user is not counted against the others | A join beside another user's 30: 10,149 ms before, 47 to 81 after | Yes |
+| [Can a worker live in 64 MiB?](little-memory.md) | With admission for scans, and the C library's allocator | A batch's peak: 78 MiB before, 49 after | Yes; it holds for the batch, and not for `bench day` |
+| [What memory escaped the pool?](memory-of-queries.md) | Count or bound each case that was found | A worker at 20 GB before, 550 MB after | In part: the next row counts all memory |
+| [How is any statement stopped, and its memory counted?](statement-budgets.md) | Checkpoints, and an allocator that tags each block with its owner | An allocation: about 5 ns uncounted, 12 to 14 counted | Yes |
+
+## SQL
+
+| question | choice | deciding figure | does it stand? |
+| --- | --- | --- | --- |
+| [How are writes planned?](two-write-paths.md) | A fast path for statements by key, and our own writer for the rest | An `UPDATE`: 3.84 ms, against 9.98 by the general path | Yes |
+| [Who parses statements, and when is a cached plan valid?](statement-grammar-and-plans.md) | Our own grammar; while the catalog entries that it read are unchanged | Reasoned | Yes, but stored SQL is now rewritten, as in the next row |
+| [How are views, checks and defaults stored?](stored-sql.md) | As text that depends on no setting, and is never pasted into a statement | Reasoned; the old way let any user read any table | Yes |
+| [How is `numeric` held?](numeric.md) | In 128 bits if its scale is known, and otherwise as a big integer | 97 of 99 TPC-DS results have PostgreSQL's exact text | Yes |
+| [How are `UNIQUE` and foreign keys enforced?](constraints.md) | By a query after the write, with no global index | Reasoned; 4,700 searches under load found no violation | Yes; actions now use transition tables |
+| [How are tools' catalog queries answered?](system-catalogs.md) | By real tables and the real planner | `\dt` on 1,000 tables: 74 ms, against 53 for `select 1` | Yes, but `CREATE INDEX` now builds an index |
+| [How are regular expressions matched?](regular-expressions.md) | By PostgreSQL's rules, on the automata of `regex-automata` | 1,500 random patterns agreed with PostgreSQL | Yes |
+| [How are dates and zones read?](dates-as-text.md) | Field by field, as in PostgreSQL, with zones from `tz-rs` | 9 of 898 statements differ, against 117 with `jiff` | Yes |
+| [How are floats summed over a moving frame?](folding-aggregates.md) | By folding, and never by subtracting | 3 of 2,802 queries differed, and 1 still does | Yes |
+| [How is unsupported SQL told from a mistake?](valid-but-unsupported.md) | By PostgreSQL's grammar, and lists of its names | 134 of 374 valid statements got a misleading error; then none | Yes |
+
+## Security and operations
+
+| question | choice | deciding figure | does it stand? |
+| --- | --- | --- | --- |
+| [Where are privileges checked?](privileges.md) | When a name is resolved, with the grants among the plan's dependencies | No cost above the noise: 1.40 ms checked, 1.43 unchecked | Yes |
+| [How does a view hide rows?](views-that-hide-rows.md) | By a barrier in the plan that no optimizer rule knows | 56 of 98 probing queries had met a hidden row | Yes |
+| [What can a stranger do before login?](before-login.md) | Pending connections displace each other, and guesses are slowed | Reasoned: 16 guesses a second | Yes |
+| [What bounds the catalog?](bounded-catalog.md) | A quota for each user, checked by the council at commit | One default of 200 MB had taken the council to 3.9 GB | Yes |
+| [How is a backup made?](backup.md) | Workers write one file for each table and slice, at one snapshot | Reasoned; 20 million rows took 0.4 s | Yes |
+| [How are workers drained, restarted and replaced?](planned-maintenance.md) | A worker stops only when no slice needs it | A rolling restart took 4 s, and failed no request | Yes |
+
+## Our own code, or a library
+
+These four entries were written after the fact.
+
+| question | choice | deciding figure | does it stand? |
+| --- | --- | --- | --- |
+| [DataFusion's SQL planner?](own-binder.md) | Our own binder | Reasoned: Arrow's types cannot express PostgreSQL's | Yes |
+| [tonic or tarpc?](own-rpc.md) | Our own RPC layer | In a trial with 1,024 workers: 37 ms over bare TCP, 155 with the library over gRPC | Yes, though tarpc would probably do as well |
+| [turmoil or madsim?](own-simulated-host.md) | Our own simulated host | None on record; it is 989 lines | Yes, though turmoil would probably do for the network |
+| [chrono or jiff?](own-calendar.md) | Our own calendar, with a library's zones | PostgreSQL's dates reach the year 5,874,897, and chrono's 262,142 | Yes |
+
+## Testing, and records of runs
+
+| question | choice | deciding figure | does it stand? |
+| --- | --- | --- | --- |
+| [Is the protocol right?](model.md) | Exhaustive models of commit with failover, and of isolation | Removing any one of 28 rules breaks a promise | Yes; the wider bounds predate takeovers |
+| [Does the code keep the promises?](simulator.md) | Deterministic simulation, with one checker that replays every commit | 21 bugs found | Yes; most of its totals predate the present commit protocol |
+| [Does it keep them on real machines?](fault-tests.md) | Independent audits of what clients saw under faults | No loss or wrong answer in 3.0, 2.8 and 3.8 million transactions; cases written by hand found two | Yes; each audit covers only the commit that it names |
+| [How does the benchmark check live answers?](bench-answer-checks.md) | It finds a snapshot that explains each one | 18,000 answers checked in 4.5 s | Yes |
+| [Are the answers PostgreSQL's?](differential-fuzzer.md) | Random statements on both, with distributed plans forced | 4 differences in 100,000 unforced, and 98 in 150,000 forced | Yes |
+| [What is the reference for TPC-DS and TPC-H?](standard-queries.md) | DuckDB | All 99 and all 22 agreed | Yes |
+| [Can any input crash a node?](fuzzing.md) | libFuzzer on our own crates, around a whole system | Eight findings, by this and other means | Yes |
+| [What did `bench day` measure before the council decided commits?](earlier-benchmarks.md) | A record, and not a decision | Dashboard p99 of 40 to 66 ms | Replaced by [the benchmarks](../docs/benchmarks.md) |
