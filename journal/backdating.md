@@ -16,9 +16,7 @@ options was built, and the others were ruled out by reasoning.
 | each gateway, asked at commit | It is free for readers, but the death of any of 400 gateways during a long fill would fail it. |
 | a reservation in the council's log, and each gateway only for the time before it | **Chosen.** A reader pays one look-up in memory, unless it wants a reserved table. |
 
-A fill that has read nothing yet moves its snapshot past its reservation, and then depends on no
-gateway but its own. One that reserves later asks the gateways at once, in the background, and only
-those that the leader has given a timestamp since its snapshot.
+A fill reserves the table that it writes. If it has read nothing yet, it moves its snapshot past that reservation, and then depends on no gateway but its own. If it reserves later, it at once asks the gateways, in the background, whether anybody has used the table. It asks only those to which the leader has given a timestamp since its snapshot.
 
 **The late reader.** Consider a reader whose snapshot lies between the fill's snapshot and its
 commit, and who first looks at the target after that commit. It has seen sales that the fill

@@ -14,8 +14,7 @@
 its own, and the gateway moves it into place. So a paused worker that wakes up late cannot overwrite or duplicate a file.
 A restore is an ordinary transaction of bulk writes, which makes it all or nothing without any new mechanism.
 
-The catalog is saved as its raw entries and not as DDL. Views are bound by oid and by old column names, which DDL cannot
-say, and roles and comments came along without a line of code. The price is that the format's number must change
+The catalog is saved as its raw entries and not as DDL. Views are bound by oid and by old column names, which DDL cannot express. Roles and comments were then backed up with no further code. The price is that the format's number must change
 whenever an entry's does.
 
 **Measured**, in one run of a development build on a 32-core machine that was busy with other work; 20 million rows of
@@ -28,5 +27,4 @@ four numeric columns, 114.5 MiB as files:
 | restore into 5 workers, one of them killed during it | 4.0 |
 | restore into 5 healthy workers | 1.7 |
 
-**What is given up.** The path must be shared by all machines. There are no incremental backups. A worker lost in a
-restore costs its whole table again, since a bulk write can only be undone by statement. Progress moves a file at a time.
+**What is given up.** The path must be shared by all machines. There are no incremental backups. If a worker is lost during a restore, the whole table is loaded again, since a bulk write can only be undone by statement. Progress moves a file at a time.

@@ -12,14 +12,12 @@ same rows on two workers took 55 s, and each worker held 180 MiB. The machine wa
 | 5% | before-images were listed one by one, under the slice's lock | the sets are made off the lock, and only intersected under it |
 | 6% | a worker sent its own rows to itself through a socket, on the threads that carry commits | they are handed over |
 
-That left 6.0 s, of which the threads that carry commits have 0.2 s instead of 1.7 s. A quarter of the rest is writing segments, and a
-fifth each the join and the search.
+That left 6.0 s, of which the threads that carry commits spend 0.2 s instead of 1.7 s. A quarter of
+the rest goes on writing segments, a fifth on the join, and a fifth on looking up keys.
 
 **Ranges instead of spilling.** A join that did not fit was partitioned into files by hash. That is general, but it scatters the rows, so every
-batch of them overlapped every segment, which made both searching and compaction slow. Where both tables are first ordered by a joined column, a range of
-that column is only one more condition on the two scans. The writing operator cuts ranges of about 32,000 rows from its segments' bounds, so nothing
-spills and rows come out in order: 9 s instead of 55. A merge join would need no hash table, but a scan is not in order while a table has
-recent rows or overlapping segments, and ranges do not care. Spilling remains for other joins.
+batch of them overlapped every segment, which made both searching and compaction slow. Where the sort order of both tables begins with a join column, the join can be run for one range of that column at a time, by adding a condition to the two scans. The writing operator cuts ranges of about 32,000 rows from its segments' bounds, so nothing spills and rows come out in order. That took 9 s instead of 55. A merge join would need no hash table, but a scan is not in order while a table has
+recent rows or overlapping segments, whereas joining by ranges works either way. Spilling remains for other joins.
 
 **Memory.** The process, its threads and the allocator's partly used pages came to about 40 MiB that no budget counted. Three settings of
 the allocator changed that by less than 6%. That amount is now taken out of the half of the memory that goes to the cache.

@@ -5,8 +5,7 @@ stay silent for a minute. The console stopped accepting at 256 handshakes. So an
 the ports could shut the administrator out. Guesses at passwords were not slowed, and the salt shown
 for an unknown user differed between gateways, which told who existed.
 
-**Connections.** A shorter deadline only raises the rate that an attacker needs. A cap that refuses
-newcomers is the attack itself, and a cap for each address fails behind a proxy. So a newcomer is
+**Connections.** A shorter timeout only raises the rate of connections that an attacker needs. A cap that refuses new connections is exactly what the attacker wants, and a cap for each address fails behind a proxy. So a newcomer is
 always accepted, and the oldest pending connection of the address that has the most is closed to make room. Sockets
 that have sent nothing are a separate pool from logins in progress. `max_connections` counts only
 sessions, and 16 more are kept for superusers, who are known only once they have authenticated.
@@ -22,4 +21,4 @@ stranger test guesses offline.
 
 **Checked** by tests that open 50 more sockets than each pool holds, silent and stalled, at both
 ports, and then log in. A flood at the network's full rate was not tried. One that shares the
-administrator's address, and opens 2,048 talking connections within the time of one login, still wins.
+administrator's address, and begins 2,048 logins within the time of one login, still wins.

@@ -24,7 +24,7 @@ the overlapping commits.
 Stated like that, it is the subset-sum problem over a thousand items. Two facts make it small:
 
 - A snapshot is an instant. Commits acknowledged before it are in and commits sent after it are out, so
-  only those in flight at that instant can be either in or out, however long the query ran. We sweep the instants.
+  only those in flight at that instant can be either in or out, however long the query ran. We try each instant in turn.
 - A feed transaction belongs to one store, so it changes one row of any answer. Rows are searched separately,
   and need only agree on the instant.
 
@@ -40,9 +40,7 @@ work out the final tables. Of the answers, 4,068 raced a commit and none needed 
 steps use every core that they are given. The bench's list of commits is kept in memory, at 24 bytes a sale line: by
 arithmetic, a little over 2 GB for an hour at `box`.
 
-**Evidence.** `check/tests.rs` plants a stale answer, one masked by later commits, rolled-back and
-uncommitted rows, part of a transaction, one applied twice, rows from two instants, part of the batch, and
-one cent. `tests.rs` runs against PostgreSQL through a proxy: with two commits in five cut off the run
+**Evidence.** `check/tests.rs` plants these errors for the checker to find: a stale answer, a stale answer masked by later commits, rolled-back and uncommitted rows, part of a transaction, a transaction applied twice, rows from two instants, part of the batch, and a difference of one cent. `tests.rs` runs against PostgreSQL through a proxy: with two commits in five cut off the run
 passes, and with commits turned into rollbacks, or `BEGIN` removed, it fails.
 
 **Not checked.** Each answer is judged alone, so two overlapping queries could see two overlapping commits

@@ -20,7 +20,7 @@ price is that somebody else's long transaction uses up a busy user's quota, at a
 each scratch table made and dropped, so after some 20,000 of them.
 
 Leases of sequences and `setval` are not charged, because the feed must not fail for want of quota.
-Each leaves about 100 bytes until the horizon passes it.
+Each leaves about 100 bytes until the oldest snapshot has passed it.
 
 ## The quota on temporary rows
 

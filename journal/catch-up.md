@@ -18,7 +18,7 @@ of missing files only shrinks, and a file that a compaction drops is never copie
 It follows that:
 
 - the missed-change record pins no files, and is nothing more than log that is not trimmed;
-- nothing is pinned or spooled for a returning copy, apart from the live log during the first step, which holds writers back at
+- nothing is pinned or spooled for a returning copy, apart from the live log during the first step, which makes writers wait once it reaches
   32 MiB;
 - a diverged copy is treated as an old one: it gets a state snapshot, and only the files that it lacks. So a checkpoint did not need to wait for its log entries to be committed ([it does now](third-copy.md));
 - the primary does not check whether the returning copy's log is a prefix of its own. It sends entries, and the returning copy sees whether they continue its log.
@@ -53,7 +53,7 @@ After 60 s down with the feed flat out, `status` showed the backlog falling all 
 | --- | --- | --- | --- | --- | --- |
 | MB left | 102 | 60 | 33 | 9 | 0.3 |
 
-**A surprise:** replaying the missed-change record runs at 15 to 25 MB/s, so after a minute it is slower than copying the whole worker. With
+**A surprise** was that replaying the missed-change record runs at 15 to 25 MB/s, so after a minute it is slower than copying the whole worker. With
 more data on a worker it would not be, but a snapshot, which copies only the files that have changed, might still win. That was not tried.
 
 Earlier runs, on a machine that other programs had at a load of 120 to 220, took 1.4 to 7 s, and 3.7 s from an empty disk (55 MB/s).

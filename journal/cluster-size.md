@@ -21,17 +21,16 @@ chance of losing its disks, replaced in 4 hours and rebuilt at up to 300 MB/s a 
 | 16 | shared | 15 | 7% | 21 min | 58% (58%) | 1.3% (1.3%) |
 | 16 | scattered | 115 | 4% | 21 min | 99.8% (99.8%) | 8.7% (8.7%) |
 
-**Choice.** Clusters of 4 on shared machines: the safest whose extra load stays under 35%.
+**Choice.** The default is clusters of 4, with all of a machine's clusters sharing the same peer machines. That is the safest layout whose extra load stays under 35%.
 
 **What we guessed wrong.** Scattering was expected to cut the extra load at size 4 to 4%. On average it does,
 but scattering at random lets some pairs of machines share two or three clusters, and the worst pair sets the
 pace of every all-worker query. Shared clusters of 8 give nearly the same relief at less than a third of the
-risk. Risk follows the number of peer machines and nothing else, so the only good use of a peer machine is to
-load it evenly.
+risk. The risk depends only on the number of peer machines, so for any such number the best layout is the one that loads them evenly.
 
 **Measured** on 16 machines ([the table](../docs/scale.md#cluster-size)). Under scans a dead worker's peers spent 98%, 35%, 12% and
 −3% more at sizes 2, 4, 8 and 16, which is the theory within the noise. Under the day's mix it was less, since a fallback already
-does its share of the writing. Only pairs slowed by more than the noise, so 4 stays. With a whole machine down, scattering cut the worst machine's extra
+does its share of the writing. Only clusters of two slowed by more than the noise, so 4 stays. With a whole machine down, scattering cut the worst machine's extra
 work from 35 or 38% to 19 or 21%, but scans gained only 4%. That is not worth a risk several times as high.
 
 The first scattered runs stalled for seconds, with every worker up. The planner sampled slices only until it met one whose primary was not

@@ -35,8 +35,7 @@ its log. That is why transactions that change only rows still validate at a time
 
 ## Evidence
 
-The simulator got up to five gateways, a workload that mixes DDL with locking reads and writes, and
-an exact check: a snapshot must be ready no later than a bare timestamp asked for after it. These
+The simulator got up to five gateways, a workload that mixes DDL with locking reads and writes, and an exact check that no snapshot waits: a snapshot must be ready no later than a plain timestamp that was requested after it. These
 clients and checkers were then built against the old protocol (`c883f58`), for 400 seeds each time.
 
 | clients and checks | seeds that failed |

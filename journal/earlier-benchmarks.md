@@ -1,6 +1,6 @@
-# The trading day before the council decided commits
+# Benchmarks from before the council decided commits
 
-These runs of `bench day --profile box` are of `e1a3978`, unless they say otherwise. The baseline is commit `c50fd27`. [Later ones](../docs/benchmarks.md#the-trading-day-at-box) replace them, except
+These runs of `bench day --profile box` are of `e1a3978`, unless they say otherwise. The baseline is commit `c50fd27`. [Later runs](../docs/benchmarks.md#the-trading-day-at-box) replace them, except
 for PostgreSQL with the whole history, and the run with a sales promotion. Waits are p50 / p99 in milliseconds.
 
 ## Alternately with the baseline
@@ -20,7 +20,7 @@ One [likely cause](threads.md#what-it-all-came-to) has since been removed, and t
 
 ## Other loads
 
-One run each, with no failed request but in the last. They lasted 30 s, except the first, and short runs look better than long ones.
+Each load was run once, and only the last had failed requests. The runs lasted 30 s, except the first, and short runs look better than long ones.
 
 | option | dashboard | report | ad hoc | basket | upload | queries/s | changes/s | never sent |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -39,7 +39,7 @@ The page cache was not limited. The stampede used at most 36 GB of the machine's
 
 ## Through a failure
 
-One run each, of 30 s, with a worker away for 10. No client saw an error. The feed made about 49,000 changes a second.
+Each fault was run once, for 30 s, with a worker away for 10. No client saw an error. The feed made about 49,000 changes a second.
 
 | dashboard p50 / p99 | healthy | failure | degraded | catching up | recovered | worst 10 s p99 | worst | caught up in |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -65,7 +65,7 @@ many of the 1,500 connections ran at once; a pooler might spare PostgreSQL the w
 
 ## `pgbench`
 
-Scale 64, 64 clients, 15 s, `-M prepared --max-tries 100`, one run each. Both were serializable, and PostgreSQL had its standby.
+Each figure is from one run of 15 s at scale 64, with 64 clients and `-M prepared --max-tries 100`. Both were serializable, and PostgreSQL had its standby.
 
 | transactions a second | Understudy, 16 workers | PostgreSQL |
 | --- | --- | --- |

@@ -43,7 +43,7 @@ through its ready tasks, 30 to 50 ms of work, took 3 to 6 s, and heartbeats wait
 | the same, but only if its tasks have done nothing at all for 4 s | 2 |
 
 A longer timeout was not tried, since it would add to every real failure. The second row failed because starvation is uneven: a worker
-with little to do is run promptly, and so thought itself fit to judge. Delay cannot tell a busy worker from a hung one, but progress can.
+with little to do is run promptly, and so it took itself for healthy and its busy peer for hung. Delay cannot tell a busy worker from a hung one, but progress can.
 
 **Cost.** One more thread in each worker. A worker whose protocol thread hangs in a running process is now evicted more slowly:
 with that thread stopped by a debugger, the longest write took 5.1 s. The two failovers that remain were for silence, with the whole system on
@@ -95,8 +95,8 @@ and it knew nothing of machines.
 stall of 200 ms that doubles with each further loss, a break after 2 s, and a new handshake. On the
 old code the first six such seeds had four failures. Reading their logs and the code gave the causes:
 
-- The leader judged each side by one ping, and a lossy machine answers most pings at once.
-- A ping whose connection broke counted as proof of death, and a lossy leader's break often.
+- The council's leader judged each side by one ping, and a lossy machine answers most pings at once.
+- A ping whose connection broke counted as proof of death, and a lossy leader's connections break often.
 - A follower whose log made no progress for 4 s was evicted with no check at all.
 - An evicted worker caught up within half a second, so the same unreliable decision was made again and again.
 - A gateway on the lossy machine found healthy workers silent for 4 s, and refused their rows.
@@ -138,8 +138,8 @@ column is mostly the three or four seconds that quarantine takes.
   steady link ends it, which on a sound network takes milliseconds.
 - A lossy worker's report was believed after 4 s whatever the leader had seen, once in the second after it had been
   quarantined. It now needs 9 s, and the quarantine is looked up after the measurement.
-- A healthy leader handed over, on a finding that was ten seconds old. It now looks again.
-- The third row. A lossy primary appointed a witness on its own machine, was rightly evicted, and
+- A healthy leader gave up its leadership because of a measurement that was ten seconds old. It now measures again first.
+- In the table's third row, a lossy primary appointed a witness on its own machine, was rightly evicted, and
   took the slice back with that witness's consent. The simulator had not told its workers their
   machines, which made that choice likely, but a takeover should never have bypassed the council.
 - Two failures were the simulator's own. Its stand-in for a query gave up after a fixed time, where
@@ -172,7 +172,7 @@ that returns can take every kind of write.
 **What failed.** The simulator twice got `53100` from a disk that was full for less than the time
 that the refusal took to arrive (seeds 427 and 12,579). A write is now also sent again if the disk
 was full within the last 2 s. And with every disk full, a worker whose log happened to have a spare
-file evicted a peer whose log had none, for being slow. A worker that is full itself now blames nobody.
+file evicted a peer whose log had none, for being slow. A worker whose own disk is full now reports nobody.
 
 **Limit.** A disk that something else has filled to between one and two reserves refuses bulk writes
 and is not failed over, since nothing tells it from one that the statement itself is filling.

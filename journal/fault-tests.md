@@ -2,8 +2,7 @@
 
 `understudy bench faults` records what SQL clients send and get back, and judges that record against
 [the promises](../docs/promises.md). There were three audits, each made independently. In the first's 3.0 million transactions
-no acknowledged commit was lost and no answer was wrong, and [two bugs of availability](#what-was-found) were fixed.
-[The second](#the-second-audit) followed [early lock release](early-lock-release.md), in which a *borrower* uses a *lender's* uncommitted row. Its 2.8 million transactions had no loss or wrong answer either, but cases written by
+no acknowledged commit was lost and no answer was wrong, and [two bugs of availability](#what-was-found) were fixed. [The second audit](#the-second-audit) followed [early lock release](early-lock-release.md), in which a *borrower* uses a *lender's* uncommitted row. Its 2.8 million transactions had no loss or wrong answer either, but cases written by
 hand gave two wrong answers, since fixed. So is the one breach of the third promise that it left open.
 [The third](#the-third-audit) followed the move of commits to the council, and found no loss or wrong answer in 3.8 million.
 

@@ -11,8 +11,7 @@ which queries are which.
 2. *A scheduler of our own inside each worker.* It cannot see the other workers on the machine, with whom it shares the cores.
 3. *Demote by processor time used, to threads of lower priority.* The kernel then arbitrates between all the workers of a machine.
 
-We took the third, which is a multilevel feedback queue. Each node has three pools of threads, in
-falling priority: *quick*, *steady* and *heavy*. A task starts in the quick pool and moves down as
+We took the third, which is a multilevel feedback queue. Queries run in three pools of threads, in order of falling priority: *quick*, *steady* and *heavy*. A task starts in the quick pool and moves down as
 it uses processor time. That is possible because a task is one future that spawns no others, so it
 can be moved to another runtime between two polls. We count the thread's processor time and not
 elapsed time, since otherwise a busy machine would demote everything. Scans yield their thread every

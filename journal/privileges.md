@@ -10,7 +10,7 @@ cached plans), a revoked privilege must stop them all on every gateway, and the 
 2. Check when a name is resolved, and let the entries that the check read join the plan's dependencies. Plans are already
    kept for each user, and already compared with the transaction's catalog before each run.
 
-**Decision.** The second. A `REVOKE` changes an entry, the plan no longer holds, and planning it again is refused. A writer
+**Decision.** The second. A `REVOKE` changes an entry, the plan is no longer valid, and planning it again is refused. A writer
 that is still open relied on that entry, so it gets `40001` at commit. An open reader keeps what it had until it ends.
 
 **Measured.** A prepared `SELECT` by key, one connection each, side by side for 4 s, three times, on a development build

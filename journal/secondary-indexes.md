@@ -7,7 +7,7 @@ every value was tested.
 
 1. *Leave it, if scanning is quick enough.* Measured below: it seems quick to a user, but takes up to 79 ms of processor time for each lookup, and that grows with the table.
 2. *An index in each segment's file.* Every flush and compaction would pay for it, the feed's included, and `CREATE INDEX` would have to rewrite the table. Not built.
-3. *A Bloom filter for each block.* A sixth of the size, but a value that is in most blocks gains nothing. Not built.
+3. *A Bloom filter for each block.* It is a sixth of the size, but a value that is in most blocks gains nothing. Not built.
 4. *Hashes and positions, derived from a segment's column at first use, and kept in the cache.* Chosen. A segment never changes, so its index cannot go stale. The log,
    the fallback and catch-up know nothing of it, and every candidate is tested again, so a collision costs only time.
 

@@ -10,7 +10,7 @@ measured another format.
 
 **The key index is sorted, not hashed.** A hash index must read the key columns to confirm a match, cannot be searched by
 prefix, and does not compress. Ours stores each key as its difference from the one before, with the distribution columns
-first, so it finds a receipt as well as a line. In front of it are the segment's range of keys, in memory, and a Bloom
+first, so a search by prefix finds all the lines of a receipt as easily as one line. In front of it are the segment's range of keys, in memory, and a Bloom
 filter of 16 bits a key. An eight-column sale line takes 13.4 bytes on disk, index and filter included.
 
 **Measured** with `examples/measure.rs`: one thread, 2,724,000 sale lines and 416,000 stock rows, on a shared 32-core

@@ -6,21 +6,20 @@ How it works is in [the design note](../docs/design/simulator.md). This is the r
 
 A search for dependency cycles needs data that spells out its own history, as lists do. Predicates, deletes, bulk
 statements and savepoints do not. Instead of an invariant for each workload, the commits are replayed on a plain map in
-the order of their timestamps, and every read must be explained. The timestamps are only a hint: any order that explains
-the reads and agrees with real time is a proof. That made it free to add a workload of random statements. The search for
+the order of their timestamps, and every read must be explained. The timestamps are only a hint, since any order that explains the reads and agrees with real time proves strict serializability. A workload of random statements could therefore be added with no new checker. The search for
 cycles stays, because it relies on nothing that the system reports about itself.
 
 ## Cheap seeds
 
-Waiting costs almost nothing and work costs real time, so clients run flat out only around each fault. A seed is then
+In simulation, waiting costs almost nothing but work costs real time, so clients run flat out only around each fault. A seed is then
 about 22 simulated seconds and 0.2 s of one core (80 seeds in 14.9 s, release build, on a busy machine). The profile is
 flat: no function has 5%.
 
 ## Bugs
 
 Seeds name runs of the code as it was then. Most of these are also set up by hand, in
-`crates/worker/tests/transactions/regressions.rs` or beside the fix; the tests of 1, 2 and 6 to 11 were seen to fail without theirs.
-The seeds of 14 and 18 passed with only their fix added. 16 to 19 have no test by hand.
+`crates/worker/tests/transactions/regressions.rs` or beside the fix; the tests of bugs 1, 2 and 6 to 11 were seen to fail without their fixes.
+The seeds of 14 and 18 passed with only their fix added. Bugs 16 to 19 have no hand-written test.
 
 | | seeds | symptom | cause | fix |
 | --- | --- | --- | --- | --- |
@@ -38,7 +37,7 @@ The seeds of 14 and 18 passed with only their fix added. 16 to 19 have no test b
 | 12 | 42737 | As 10, through another gateway. | That gateway had seen nothing of the outage. | The wait for the snapshot counts too. |
 | 13 | 34853 | Recovery replayed a batch that had been trimmed long before, and reported damage. | In a reused log file, a write tore just after the marker, which the checksum did not cover. | It does. |
 | 14 | 66265 | A worker that was cut off from its peers won a slice without the council's usual wait, and then died. | Its suspicion from an outage that had just ended was taken to have lasted since then. | A suspicion names its outage. |
-| 15 | 201042, 205122, 205491 | `40001` for a healthy transaction while one worker could hear nobody. | The worker took its own deafness for the gateway's silence. | A peer, or most of the council, must say that they cannot hear the gateway either. |
+| 15 | 201042, 205122, 205491 | `40001` for a healthy transaction while one worker could hear nobody. | The worker mistook its own failure to receive for the gateway's silence. | A peer, or most of the council, must say that they cannot hear the gateway either. |
 | 16 | 207077 | Recovery reported damage after failed syncs and a power cut. | It had deleted old log files on the strength of a batch that was only in the page cache. | It syncs that batch first. |
 | 17 | 318604 | Replacing a paused leader took 3.03 s. | A member had been fenced at start-up. Its term was asked for only when it next spoke, as the new leader, so the fence deposed it. | The term is asked for as soon as it answers. |
 | 18 | 419771 | After two power cuts and a lost disk, a slice waited for the lost worker. | [Equalizing the logs](witness.md#after-a-power-cut) asked the peer for a file that a compaction had dropped, and gave up. | It uses the one on its own disk. |
@@ -94,7 +93,7 @@ deposed leader that issues timestamps, which made eleven. These six were not, so
 
 ## Totals
 
-| code | seeds | failed |
+| code, by the numbers of the bugs fixed | seeds | failed |
 | --- | --- | --- |
 | the first version | 3,000 | 20 |
 | after 4, 6 and 10 | 2,500 | 5 |
@@ -116,6 +115,6 @@ deposed leader that issues timestamps, which made eleven. These six were not, so
 | `f4fda95`, from 2,000,000 | 12,000 | 0 |
 
 The first six rows start at seed 0, and the next three at 20,000, 40,000 and 60,000. The 100,000 took 12 minutes on 32 cores, for 616 simulated hours.
-They had no wrong answer and no lost write; their one failure was 20. The three failures after them all looked like 21. **The present commit protocol has had
+They had no wrong answer and no lost write; their one failure was bug 20. The three failures after them all looked like bug 21. **The present commit protocol has had
 only the last three rows.** One more sweep on it was stopped uncounted, with no failure, when it had grown to 20 GB: the simulator keeps some
 memory from every run, so sweep in batches of a few thousand. The experiment of switching rules off has been repeated only in [the model](model.md).

@@ -6,8 +6,7 @@ a new version would be ignored without a word. So it reads only queries and expr
 have a small grammar of their own whose types hold just what is honoured. What that grammar does not read is an error.
 
 Two things were learned on the way. `sqlparser` takes the `ON` of `SELECT 1 ON CONFLICT` for an alias, so a query that such
-a clause follows is read from its own text. And defaults, checks and views are stored as they were written, not as printed
-from a tree, so that they never depend on printing being faithful.
+a clause follows is read from its own text. And defaults, checks and views are stored as they were written, not as printed from a tree, so that they never depend on printing being faithful. ([Some literals are now replaced](stored-sql.md) before the text is stored.)
 
 There are two deliberate exceptions, both because `pgbench -i` sends them: `fillfactor` is accepted with a notice that it has no
 effect, and `COPY .. FREEZE` is accepted since no row here ever needs freezing.

@@ -20,7 +20,7 @@ values through a recursive query. Every piece added is a real feature with a tes
 - Oids of indexes and constraints are hashed, not stored, so that the stored catalog knows nothing of PostgreSQL's.
 - A comment is a catalog entry of its own. Inside the table's entry, writing one would fail the feed's transactions with `40001`.
 - A non-unique `CREATE INDEX` is accepted with a notice. Refusing it would make `DataFrame.to_sql` fail with its default
-  arguments, and such an index changes no answer.
+  arguments, and such an index changes no answer. ([It now builds one.](secondary-indexes.md))
 - Sizes are reported as unknown. An estimate from row counts would look like a measurement.
 
 **Measured,** once, with a development build on a busy machine and 1,000 tables of 20 columns: `psql -c '\dt'` took 74 ms

@@ -1,4 +1,4 @@
-# Where the trading day's processor time goes, and how threads are scheduled
+# Where the processor time goes under mixed load, and how threads are scheduled
 
 **Problem.** At `box` the baseline (`c50fd27`) kept 25 of 32 cores busy. A dashboard needs about 3 ms of processor time along its longest path,
 and had a p99 of 70 to 100 ms. A basket took 20 ms or more without waiting for any lock.
@@ -68,7 +68,7 @@ We then made whole runs of 30 s, alternately, twice each (p99 in ms):
 | divided, pinned | 339, 264 | 5,274, 7,392 | 33,118, 37,964 |
 | divided, pinned, idle | 133, 80 | 28,708, 20,227 | 42,844, 45,728 |
 
-The host was taking cores away during these, most of all in the first run. Our reading is that a pinned thread cannot leave a core that
+The virtual machine's host was taking cores away during these, most of all in the first run. Our reading is that a pinned thread cannot leave a core that
 has been taken, and a divided one has nobody to take over its work. The probe had also hidden what the idle class does to reports. Nothing
 beat the plain arrangement by more than the noise, so the simplest stays.
 
@@ -81,7 +81,7 @@ The yielding has since been removed, because runs without it had a report p99 of
 
 ## A second attempt, after the real cause was found
 
-The dashboards had been [waiting for commits](deciding-commits.md), not for processors. With that gone, the feed's cost still limits baskets. Commit `ab332c0` has six
+The dashboards had been [waiting for commits](deciding-commits.md), not for processors. With that fixed, the feed's processor time still limits baskets. Commit `ab332c0` has six
 ideas behind environment variables, and `216b910` has tidier forms of four. Each row below ran once in each of three rounds, on a machine that ran nothing
 else. The feed is all baskets, and no variant kept up with it, so a basket's p50 measures the backlog as well.
 

@@ -20,7 +20,7 @@ rows](../crates/query/src/operators/forwarding). A plan with exchanges is theref
 any other, through the [intermediate aggregators](distributing-plans.md). Rows that a statement
 writes to other slices than it read also travel by the ring.
 
-**Broadcasts are [cached](../crates/query/src/transport/parcels.rs).** A broadcast table is named by
+**Broadcasts are [cached](../crates/query/src/transport/broadcast_cache.rs).** A broadcast table is named by
 its hash and kept by the workers. It is sent down through the aggregators only when a worker lacks
 it. The aggregators also carry the check that a cached table is unchanged, which saves a round trip.
 
@@ -57,7 +57,7 @@ table has changed. A query on 1,000 rows among 3,200 workers went from 125 ms to
 
 ## A storm that fed itself
 
-A cold system of 3,200 workers, given 100 dashboards and 25,000 changes a second, did next to nothing for over a minute. It showed four things.
+A cold system of 3,200 workers, given 100 dashboards and 25,000 changes a second, completed almost nothing for over a minute. We found four causes.
 
 - The council's members spent their time encoding the map, and held up to 3.7 GB. A worker that waited for another asked for all 9,600 slices, to learn about six.
 - Each member's queue of incoming connections had overflowed over 100,000 times in this run and those before it, and a caller that is turned away tries again through proxies.
@@ -65,4 +65,4 @@ A cold system of 3,200 workers, given 100 dashboards and 25,000 changes a second
 - 1,748 queries were running at once, most with a task, a timer and probes for every worker.
 
 All four were changed together, so we cannot say which mattered. The same load, on fewer rows, then ran at about nine tenths of its rate, with waits of
-10 s that did not shrink. So it no longer collapses, and eight workers to a core are still too many.
+10 s that did not shrink. So it no longer collapses, but eight workers to a core are still too many.
