@@ -12,7 +12,7 @@ priority. But it filled every core, so a short request never found an idle one, 
 These are `bench night` at `box` on a shared machine, with five batches a run. [Quiet runs](../docs/benchmarks.md#the-night-at-box) followed.
 
 Sleeping between steps was not built. A worker cannot see what the other workers on its machine are doing, so their bursts of work would coincide. Instead
-every worker [confines its bulk threads](../crates/host/src/real/corner.rs) to the same cores, and the kernel does the pacing. It does so only
+every worker [confines its bulk threads](../crates/host/src/real/bulk_cpus.rs) to the same cores, and the kernel does the pacing. It does so only
 while short requests are arriving, so a load on an idle system has the whole machine. While confined, a worker's bulk steps also run one at a time, since otherwise their files would all reach the disk at once.
 
 **The price** here was that the batch took about twice as long, and baskets that need its rows waited that much longer. On the quiet machine it took no
