@@ -1,4 +1,4 @@
-//! Times how long an entry takes to count, on real sockets and a real disk: one cluster of four, each node on
+//! Times how long an entry takes to commit, on real sockets and a real disk: one cluster of four, each node on
 //! a runtime of its own.
 //!
 //! `cargo run --release -p understudy-fallback --example commit_latency -- DIRECTORY [degraded]`
@@ -133,7 +133,7 @@ fn main() -> Result<(), MachineError> {
         waits.sort();
         let percentile = |hundredths: usize| waits[waits.len() * hundredths / 100].as_micros();
         let (awaited, rate) =
-            (if durably { "counted" } else { "received" }, waits.len() as u64 / PHASE.as_secs());
+            (if durably { "committed" } else { "received" }, waits.len() as u64 / PHASE.as_secs());
         if phase > 0 {
             println!("{awaited:9} {writers:7} {rate:10} {:7} {:7}", percentile(50), percentile(99));
         }

@@ -1,4 +1,4 @@
-//! What a failed sync means.
+//! Halts the worker when a sync fails, since a failed sync cannot safely be retried.
 
 use std::io;
 

@@ -1,8 +1,9 @@
 //! One entry of a slice's log.
 //!
-//! One primary writes each epoch, and each entry names the position before it. So two logs that hold the same
-//! position are equal up to there, and a copy that only ever takes an entry which follows its last can be
-//! given entries from anywhere (a peer, a witness, a damaged log) without ever holding a mixture.
+//! The logs have Raft's log matching property. One primary writes each epoch, and each entry names
+//! the position before it, so two logs that hold the same position are equal up to there. A copy
+//! takes only an entry that follows its last one. It can therefore be given entries from anywhere
+//! (a peer, a witness, a damaged log) without ever holding a mixture of two histories.
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -20,7 +21,7 @@ pub struct Entry {
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Body {
-    /// Changes nothing. That it counts proves that its writer was the acting primary.
+    /// Changes nothing. Its commit proves that its writer was still the acting primary.
     Noop,
     /// Each copy keeps its state at this entry, for the two to be compared.
     Compare,

@@ -1,4 +1,4 @@
-//! The ways in which a copy declines.
+//! The errors that this crate returns.
 
 use std::io;
 
@@ -7,43 +7,74 @@ use understudy_placement::{SliceId, WorkerId};
 
 use crate::machine::FilePath;
 
-/// The caller should ask again under a newer map. An entry that was being awaited may still take effect.
+/// The copy is not the acting primary, so the caller should ask again under newer roles. An entry
+/// that was being awaited may still take effect.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("this worker is not the acting primary of {0}")]
 pub struct NotPrimary(pub SliceId);
 
+/// The copy is stale, or has not heard of the caller's epoch. The caller should try the other copy.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("this worker's copy of {0} is not known to be current")]
 pub struct NotCurrent(pub SliceId);
 
+/// This worker's disk has too little room for new writes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 #[error("the disk of {0} is full")]
 pub struct DiskFull(pub WorkerId);
 
+/// Why a file could not be made durable, shipped or repaired.
 #[derive(Debug, thiserror::Error)]
 pub enum FileError {
+    /// One of the two disks has no room for the file.
     #[error(transparent)]
     DiskFull(#[from] DiskFull),
+    /// This worker's disk failed for another reason than lack of room.
     #[error("cannot read or write {path}: {source}")]
-    Disk { path: FilePath, source: io::Error },
+    Disk {
+        /// The file that could not be used.
+        path: FilePath,
+        /// What the operating system reported.
+        source: io::Error,
+    },
+    /// The file could not be moved between this worker and another.
     #[error("cannot get {path} from {peer}: {reason}")]
-    Peer { path: FilePath, peer: WorkerId, reason: String },
+    Peer {
+        /// The file that was being moved.
+        path: FilePath,
+        /// The worker at the other end.
+        peer: WorkerId,
+        /// What went wrong, in words for the log.
+        reason: String,
+    },
 }
 
+/// Why a worker cannot start. Damaged data is not a reason, since the other copy makes it good.
 #[derive(Debug, thiserror::Error)]
 pub enum StartError {
+    /// The directory could not be read or written at all.
     #[error("cannot recover the log: {0}")]
     Disk(#[from] io::Error),
+    /// The directory belongs to another worker, another system or another version of the format.
     #[error("this directory cannot be used: {0}")]
     Foreign(String),
 }
 
+/// Why a worker could not give up its copies.
 #[derive(Debug, thiserror::Error)]
 pub enum DrainError {
+    /// Stopping the worker would take a slice out of service.
     #[error("it has the only current copy of {slice}, which it shares with {peer}")]
-    LastCopy { slice: SliceId, peer: WorkerId },
+    LastCopy {
+        /// The first such slice.
+        slice: SliceId,
+        /// The worker that must catch up first.
+        peer: WorkerId,
+    },
+    /// The worker still had current copies when the time ran out.
     #[error("its peers have not taken over, as happens when the council has no majority")]
     NotRelieved,
+    /// Another drain of this worker has started and not failed.
     #[error("it is being drained already")]
     Underway,
 }
@@ -51,20 +82,32 @@ pub enum DrainError {
 /// Why a copy was not assessed or salvaged. Nothing has been lost.
 #[derive(Debug, thiserror::Error)]
 pub enum SalvageError {
+    /// The layout puts neither copy of the slice on this worker.
     #[error("the worker holds no copy of the slice")]
     NoCopy,
+    /// The epoch or the copy is no longer as it was, so the operator must assess it again.
     #[error("the slice has changed since it was assessed, and may have recovered by itself")]
     Changed,
+    /// The council, which knows part of the evidence, could not be asked.
     #[error(transparent)]
     Council(#[from] CouncilError),
 }
 
+/// Why two copies could not be compared. It does not mean that they differ.
 #[derive(Debug, thiserror::Error)]
 pub enum CompareError {
+    /// Only the acting primary can start a comparison.
     #[error(transparent)]
     NotPrimary(#[from] NotPrimary),
+    /// There is no standby to compare with.
     #[error("{0} has only one current copy")]
     OneCopy(SliceId),
+    /// One copy could not be digested, or had damaged files.
     #[error("the copy on {worker} could not be read: {reason}")]
-    Unreadable { worker: WorkerId, reason: String },
+    Unreadable {
+        /// The worker whose copy gave no digest.
+        worker: WorkerId,
+        /// What went wrong, in words for the operator.
+        reason: String,
+    },
 }

@@ -13,6 +13,7 @@ use crate::messages::{
 use crate::recovery::checkpoint::Checkpoint;
 use crate::witness::third_copy::Span;
 
+/// Decodes the bytes as every kind of message that a worker accepts.
 pub fn messages(bytes: &[u8]) {
     exercise::<Heartbeat>(bytes);
     exercise::<HeartbeatReply>(bytes);

@@ -34,7 +34,8 @@ pub(crate) async fn sweep_files<M: Machine>(local: LocalCopies<M>) {
     }
 }
 
-/// If recovery found damage, everything is written afresh once the copies are current again.
+/// Writes checkpoints and trims the log, for the life of the process. If recovery found damage,
+/// everything is written afresh once the copies are current again.
 pub(crate) async fn trim_log<M: Machine>(local: LocalCopies<M>, mut damaged: bool) {
     loop {
         // While it is written to, a whole period passes between rounds, however long the last one took.
@@ -50,7 +51,8 @@ pub(crate) async fn trim_log<M: Machine>(local: LocalCopies<M>, mut damaged: boo
             let complete = write_checkpoints(&local, replayed, rewrite).await;
             damaged &= !(rewrite && complete);
         }
-        // The newest is spared, for a peer that has just failed and whose record is yet to begin.
+        // The newest file is spared, in case a peer has just failed and its missed-change record
+        // has yet to begin.
         let spared = usize::from(!rewrite).min(sealed.len());
         let checkpointed = checkpointed_files(&local, &sealed[..sealed.len() - spared]).await;
         let unneeded = before_missed_changes(&local, &sealed[..checkpointed]);
@@ -75,7 +77,7 @@ async fn checkpointed_files<M: Machine>(local: &LocalCopies<M>, files: &[LogFile
     files.iter().position(is_replayed).unwrap_or(files.len())
 }
 
-/// Checkpoints the slices that need `files`, or all. False if any could not be written.
+/// Checkpoints the slices that need `files`, or all. Returns false if any could not be written.
 async fn write_checkpoints<M: Machine>(local: &LocalCopies<M>, files: &[LogFile], all: bool) -> bool {
     // A copy that cannot learn whether its last entries will stay holds the log for as long as
     // a record could.
@@ -117,8 +119,9 @@ fn before_third_copies<M: Machine>(local: &LocalCopies<M>, files: &[LogFile]) ->
     unneeded
 }
 
-/// How many of the oldest files hold no entry of the slice past `after`. `None` if the rest exceed
-/// the budget: they hold other slices' entries too, and all of that is disk spent on the record.
+/// How many of the oldest files hold no entry of the slice past `after`. Returns `None` if the rest
+/// exceed the budget: they hold other slices' entries too, and all of that is disk spent on the
+/// record.
 fn first_needed(files: &[LogFile], slice: SliceId, after: Position, budget: u64) -> Option<usize> {
     let first =
         files.iter().position(|it| it.contents.has_entry_after(slice, after.index)).unwrap_or(files.len());

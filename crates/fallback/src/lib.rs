@@ -1,17 +1,48 @@
-//! Keeps the two copies of each slice equal, and keeps the slice in service when one of them fails.
+//! Primary-backup replication: keeps the two copies of each slice equal, and keeps the slice in
+//! service when one of them fails.
 //!
-//! A slice is a [`Machine`] driven by one ordered log. The acting primary appends to the log through its
-//! [`SliceCopy`], and an entry *counts* once it is durable on every current copy and on a witness. An entry
-//! that has counted is never lost, and no copy answers anything unless the council names it as current.
+//! A slice is a deterministic [`Machine`] driven by one ordered log. This crate knows nothing of
+//! rows or transactions. The council, which is a Raft group, gives out each slice's *roles*: an
+//! acting primary, usually a standby, and a witness. Every change of roles starts a new *epoch*.
+//! The acting primary appends to the log through its [`SliceCopy`], and each entry goes through
+//! three stages:
 //!
-//! | to follow | read |
+//! | the entry is | once |
 //! | --- | --- |
-//! | an entry, until it counts | `access`, `copy`, `tenure`, `sending`, `receiving`, `witness`, `log` |
-//! | a failover | `health`, `failover`, `steward`, `missed_changes`; `drain` for a planned one |
-//! | the loss of the last current copy | `third_copy`, `third_worker`, then `takeover` and `truncation`; `salvage` |
-//! | a worker's return | `recovery`, then `catch_up` and `backlog`, or `claim` if no current copy is left |
-//! | a file | `transfer`, `files` |
-//! | the disk being freed | `housekeeping`, `checkpoint` |
+//! | *received* | the standby holds it in memory |
+//! | *replicated* | it is durable on every current copy |
+//! | *committed* | it is replicated, and durable on the witness too |
+//!
+//! "Committed" always describes a log entry here, and never a transaction. A copy is *current* if
+//! the roles name its process as the acting primary or the standby, and otherwise it is *stale*. A
+//! process is known by its worker and its *incarnation*, a number that rises with each start, so a
+//! copy is always stale after a restart. The roles also carry a *floor*, which is a log position
+//! that a copy must have reached before it can be made current.
+//!
+//! The crate promises that a committed entry is never lost, and that a stale copy answers nothing.
+//! Neither promise depends on a clock or on failures being detected correctly.
+//!
+//! # Layers
+//!
+//! Each module uses only those in the rows below it, or later in its own row.
+//!
+//! | modules | what they do |
+//! | --- | --- |
+//! | `service` | starts everything, and answers other workers' requests |
+//! | `catch_up`, `last_copy` | make a stale copy current, with or without a current one to copy from |
+//! | `failover` | asks the council to change a slice's roles |
+//! | `replication` | sends and receives log entries |
+//! | `housekeeping`, `recovery` | write checkpoints, trim the log, and read both after a restart |
+//! | `third_worker`, `files` | store another worker's missed-change record; move and delete files |
+//! | `copy` | one copy of one slice: its lock, and the state under that lock |
+//! | `node` | what a worker's copies share, including its failure detector |
+//! | `messages`, `log`, `witness` | the wire format, the write-ahead log, and a witness's state |
+//! | `missed_changes`, `entry` and the rest | plain types |
+//!
+//! To follow one entry until it is committed, read `copy::access`, `copy::primary_state`,
+//! `replication` and `witness`, in that order.
+
+#![warn(missing_docs)]
 
 mod catch_up;
 mod copy;

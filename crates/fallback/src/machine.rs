@@ -27,11 +27,14 @@ pub enum Role {
     Acting,
 }
 
+/// Any error of a machine's. This crate only reports it.
 pub type MachineError = Box<dyn std::error::Error + Send + Sync>;
 
+/// The state of one slice. Both copies apply the same entries in the same order.
 pub trait Machine: Sized + Send + 'static {
     /// What all the machines of one worker share, such as a cache.
     type Context: Send + Sync + 'static;
+    /// One change to the state. It is logged and sent in its serialized form.
     type Entry: Serialize + DeserializeOwned + Send + 'static;
     /// The replicated state at one moment.
     type Snapshot: Send + 'static;
@@ -39,7 +42,8 @@ pub trait Machine: Sized + Send + 'static {
     /// The state before the first entry.
     fn new(context: &Self::Context, slice: SliceId) -> Self;
 
-    /// Runs under the slice's lock, and opens no file: a copy that is catching up fetches them afterwards.
+    /// Applies one entry, which may not be committed yet. It runs under the slice's lock, and must
+    /// open no file, because a copy that is catching up fetches files afterwards.
     fn apply(&mut self, entry: Self::Entry);
 
     /// The files that `entry` adds to the state.
@@ -48,12 +52,14 @@ pub trait Machine: Sized + Send + 'static {
     /// The files that the state names, any that a reader may yet open, and any being written without a pin.
     fn files_in_use(&self) -> Vec<FilePath>;
 
-    /// Runs under the slice's lock, so it must be cheap.
+    /// Captures the replicated state. It runs under the slice's lock, so it must be cheap.
     fn snapshot(&self) -> Self::Snapshot;
 
+    /// The files that a copy must have in order to serve from `snapshot`.
     fn files_of_snapshot(snapshot: &Self::Snapshot) -> Vec<FilePath>;
 
-    /// Runs off the lock, and may be slow.
+    /// Serializes a snapshot, for a checkpoint or for the other copy. It runs without the lock, and
+    /// may be slow.
     fn encode(snapshot: Self::Snapshot) -> Bytes;
 
     /// The inverse of [`encode`](Self::encode). Like [`apply`](Self::apply), it opens no file.
@@ -67,6 +73,7 @@ pub trait Machine: Sized + Send + 'static {
         true
     }
 
-    /// Runs under the slice's lock, before anything is served in the new role. A machine starts as stale.
+    /// Tells the machine of its new role. It runs under the slice's lock, before anything is served
+    /// in that role. A machine starts as stale.
     fn role_changed(&mut self, _role: Role) {}
 }

@@ -1,4 +1,4 @@
-//! What workers say to each other about their slices.
+//! The messages that workers send each other about their slices.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -11,7 +11,7 @@ use crate::entry::Entry;
 use crate::machine::FilePath;
 use crate::witness::{Note, RecordRequest, WitnessedLog};
 
-/// On the `Ping` service. The answer is a [`HeartbeatReply`].
+/// A request to the `Transfer` service. Each is about one slice.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Heartbeat {
     pub from: Member,
@@ -26,14 +26,13 @@ pub struct HeartbeatReply {
     pub sync_latency: Duration,
     /// For how long its other tasks have done nothing.
     pub stuck_for: Duration,
-    /// They have lately had to wait long for the processor.
+    /// Its tasks have lately had to wait a long time for the processor.
     pub busy: bool,
     pub disk_space: DiskSpace,
     pub leaving: bool,
 }
 
-/// On the `Replication` service: what one worker has for another. The answer is a [`Ack`] for each item,
-/// given once all that must be durable are.
+/// A request to the `Ping` service. The answer is a [`HeartbeatReply`].
 pub type ReplicationRequest = Vec<Item>;
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -46,7 +45,7 @@ pub enum Item {
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Append {
     pub slice: SliceId,
-    /// Whole, so that news of a new epoch travels with its first entry.
+    /// The roles are sent in full, so that news of a new epoch travels with its first entry.
     pub roles: Roles,
     /// Present while the other copy is catching up.
     pub session: Option<Session>,
@@ -54,12 +53,14 @@ pub struct Append {
     /// How far this message and the earlier ones reach.
     pub upto: Position,
     pub replicated: Position,
-    /// Whether the receipt stands for durability, or only for memory.
+    /// Whether the ack stands for durability, or only for memory.
     pub sync: bool,
 }
 
+/// The answer to one item of a [`ReplicationRequest`].
 pub type Ack = Result<(), Refusal>;
 
+/// Why an item was not acknowledged, and so what its sender should do.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub enum Refusal {
     /// Something earlier is missing: send it all again.
@@ -75,56 +76,62 @@ pub enum Refusal {
     RecordAbandoned,
 }
 
-/// Names one attempt to catch up.
+/// Identifies one attempt to catch up.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Session(pub u64);
 
-/// On the `Transfer` service, each about one slice.
+/// A request to the `Replication` service, with everything that one worker has for another. The
+/// answer has an [`Ack`] for each item, and is sent once every item that asks for a sync is
+/// durable.
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Request {
-    /// To the peer of a restarted copy. Gives [`PeerLogReport`].
+    /// To the peer of a restarted copy. The answer is [`PeerLogReport`].
     AskPeer { from: Member, roles: Roles },
-    /// To a restarted peer that is behind: it takes the sender's log up to there. Gives [`PeerLogReport`].
+    /// To a restarted peer that is behind: it takes the sender's log up to there. The answer is
+    /// [`PeerLogReport`].
     Equalize { from: Member, roles: Roles, upto: Position },
-    /// To the witness. Gives [`WitnessLogReport`].
+    /// To the witness. The answer is [`WitnessLogReport`].
     AskWitness { epoch: Epoch, appointed: Incarnation },
-    /// To the witness, from the evicted copy. Gives [`WitnessLogReport`], but only if the witness
-    /// has lost the survivor too.
+    /// To the witness, from the evicted copy. The answer is [`WitnessLogReport`], but only if the
+    /// witness has lost the survivor too.
     Fence(Roles),
-    /// To a third worker. Gives the `Span` of the missed-change record that it stores, if any, once
-    /// that is durable.
+    /// To a third worker. The answer is the `Span` of the missed-change record that it stores, if
+    /// any, once that is durable.
     ThirdCopy,
-    /// To a third worker. Gives those of the files that it stores.
+    /// To a third worker. The answer is those of the files that it stores.
     Stored(Vec<FilePath>),
     /// Asks the third worker to fetch these files. The answer says only that it has tried.
     Store { survivor: Member, epoch: Epoch, files: Vec<FilePath> },
-    /// From the third worker. Gives [`Retained`], if the copy is the acting primary in this epoch.
+    /// From the third worker. The answer is [`Retained`], if the copy is the acting primary in this
+    /// epoch.
     Retained { epoch: Epoch, files: Vec<FilePath> },
-    /// Gives an optional [`Admission`]. Without a `last` position, the backlog is a snapshot.
+    /// The answer is an optional [`Admission`]. Without a `last` position, the backlog is a
+    /// snapshot.
     Join { from: Member, last: Option<Position> },
-    /// Gives the next stretch of the missed-change record, as entries.
+    /// The answer is the next stretch of the missed-change record, as entries.
     Replay { after: Position, upto: u64 },
-    /// Gives whether the session still stands.
+    /// The answer is whether the session is still open.
     Report { session: Session, ready: bool },
-    /// Gives the sizes of those of the files that are there.
+    /// The answer is the sizes of those of the files that are there.
     Sizes(Vec<FilePath>),
-    /// Gives the file's checksum, if it is whole here.
+    /// The answer is the file's checksum, if it is complete here.
     Checksum(FilePath),
-    /// Gives a [`Chunk`], or why there is none.
+    /// The answer is a [`Chunk`], or why there is none.
     Read { file: FilePath, offset: u64 },
-    /// Asks the other copy to fetch these files. Gives a result with [`PullFailure`].
+    /// Asks the other copy to fetch these files. The answer is a result with [`PullFailure`].
     Pull(Vec<FilePath>),
     /// Whether the disk can take a large write of this many bytes.
     HasRoom(u64),
-    /// Gives a `DiskReport`.
+    /// The answer is a `DiskReport`.
     DiskSpace,
-    /// Gives the digest of the state kept at this position, or why there is none.
+    /// The answer is the digest of the state kept at this position, or why there is none.
     Digest(Position),
 }
 
+/// A peer's answer to a copy that is attempting last-copy recovery.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub enum PeerLogReport {
-    /// It is current, or has heard of a later epoch: there is nothing to claim.
+    /// The peer is current, or has heard of a later epoch, so there is nothing to recover.
     Roles(Roles),
     /// It has restarted too.
     Restarted(CopyReport),
@@ -140,6 +147,7 @@ pub struct CopyReport {
     pub vouched: bool,
 }
 
+/// A witness's answer to a copy that is attempting last-copy recovery.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct WitnessLogReport {
     pub log: WitnessedLog,

@@ -87,7 +87,8 @@ impl MissedChanges {
     fn replace(&mut self, empty: MissedChanges, budget: &Budget) {
         let released = std::mem::replace(self, empty).bytes();
         if released > 0 {
-            budget.used.fetch_sub(released, Relaxed);
+            let used = budget.used.fetch_sub(released, Relaxed);
+            assert!(used >= released, "a record releases more of the budget than it was charged");
         }
     }
 }

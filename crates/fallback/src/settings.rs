@@ -1,7 +1,8 @@
-//! Sizes and patience. None of them bears on safety.
+//! Sizes and timeouts. None of them bears on safety.
 
 use std::time::Duration;
 
+/// One worker's limits for replication. Workers need not agree on them.
 #[derive(Clone, Debug)]
 pub struct Settings {
     /// Disk that one worker may spend on what its absent peers have missed.
@@ -12,8 +13,9 @@ pub struct Settings {
     pub disk_reserve: u64,
     /// A peer that answers nothing for this long is reported to the council.
     pub heartbeat_timeout: Duration,
-    /// How fast files are read in the background to look for damage, and the rest before each pass over them all.
+    /// How fast files are read in the background to look for damage.
     pub scrub_bytes_per_second: u64,
+    /// The pause before each pass of the scrub over all the files.
     pub scrub_rest: Duration,
     /// The machine of each worker, by any numbering. A witness from outside the cluster is sought on a
     /// third machine. Empty if all share one.
@@ -38,12 +40,13 @@ impl Default for Settings {
 pub const STALL_TICKS: u32 = 8;
 
 impl Settings {
-    /// Patience is counted in ticks, not read from a clock, so that a worker which was itself paused or
-    /// starved does not wake up and blame its peers.
+    /// Timeouts are counted in ticks of this length and not read from a clock, so that a worker
+    /// which was itself paused or starved does not wake up and blame its peers.
     pub(crate) fn tick(&self) -> Duration {
         self.heartbeat_timeout / 2
     }
 
+    /// How long a disk or a worker's tasks may make no progress before the worker is evicted.
     pub(crate) fn stall_timeout(&self) -> Duration {
         self.tick() * STALL_TICKS
     }

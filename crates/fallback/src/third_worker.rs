@@ -2,7 +2,7 @@
 //! complete.
 //!
 //! The slice's witness does this work, and the entries arrive with its notes. It refuses a note
-//! until the record holds all of the note's entries and their files, so whatever counts is in the
+//! until the record holds all of the note's entries and their files, so every committed entry is in the
 //! record. Usually the entries continue the record, and their files were shipped ahead. Otherwise,
 //! as when the worker is newly appointed, it *backfills*: it fetches what it lacks from the
 //! survivor, while the survivor sends the note again.
@@ -30,7 +30,7 @@ use crate::witness::{Note, RecordRequest};
 
 const MAX_CONCURRENT_DOWNLOADS: usize = 3;
 
-/// The tenure that a record is being filled from.
+/// The primary, and the epoch, from which a record is being filled.
 #[derive(Clone, Copy)]
 struct Source {
     slice: SliceId,
@@ -58,8 +58,8 @@ impl Drop for Reservation<'_> {
     }
 }
 
-/// Logs the note and adds its entries to the slice's record, if the record then holds all that
-/// the note reaches. Gives the number of the log record, which the caller syncs.
+/// Logs the note and adds its entries to the slice's record, if the record then holds all that the
+/// note reaches. Returns the number of the log record, which the caller syncs.
 pub(crate) fn store_missed_changes<M: Machine>(
     local: &LocalCopies<M>,
     note: &Note,
@@ -136,8 +136,8 @@ pub(crate) async fn clean_third_copies<M: Machine>(local: LocalCopies<M>) {
     }
 }
 
-/// Whether the record holds the entry at `upto`, which the sender's tenure wrote. Nobody else wrote
-/// in its epochs.
+/// True if the record holds the entry at `upto`. Comparing positions is enough, because only the
+/// sender wrote entries in that epoch.
 fn reaches(copies: &ThirdCopies, slice: SliceId, upto: Position) -> bool {
     copies.span(slice).is_some_and(|span| span.last().epoch >= upto.epoch && span.last().index >= upto.index)
 }

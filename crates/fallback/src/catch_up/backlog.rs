@@ -1,4 +1,5 @@
-//! The acting primary's side of catch-up: admitting a returning copy, and handing out what it missed.
+//! The acting primary's side of catch-up: it admits a returning copy, and hands out what that copy
+//! missed.
 
 use understudy_host::Disk;
 use understudy_placement::{Epoch, Member, Position, SliceId};
@@ -13,7 +14,8 @@ use crate::messages::{Admission, Backlog, Retained, Session};
 use crate::missed_changes::MissedChanges;
 use crate::node::Node;
 
-/// Refuses while a promotion may be on its way, because a copy that is admitted may discard its state.
+/// Opens a catch-up session. It refuses while a promotion may be on its way, because an admitted
+/// copy may discard its state, and the promotion would then name an empty copy.
 pub(crate) async fn admit<M: Machine>(
     copy: &SliceCopy<M>,
     joiner: Member,
@@ -50,7 +52,7 @@ pub(crate) async fn admit<M: Machine>(
     Some(Admission { session, roles, joined_at, backlog })
 }
 
-/// False if the session no longer stands.
+/// Records the returning copy's progress. Returns false if its session has been closed.
 pub(crate) fn take_report<M: Machine>(copy: &SliceCopy<M>, session: Session, ready: bool) -> bool {
     let state = &mut *copy.state.lock();
     let follower = state.primary.as_mut().and_then(|primary| primary.follower.as_mut());
@@ -68,7 +70,8 @@ pub(crate) fn take_report<M: Machine>(copy: &SliceCopy<M>, session: Session, rea
     true
 }
 
-/// `None` unless this copy is the acting primary in `epoch`.
+/// Tells a third worker which of the files this copy still has. Returns `None` unless this copy is
+/// the acting primary in `epoch`.
 pub(crate) async fn retained_files<M: Machine>(
     copy: &SliceCopy<M>,
     epoch: Epoch,
@@ -80,9 +83,9 @@ pub(crate) async fn retained_files<M: Machine>(
         .then_some(Retained { files, as_of: state.last })
 }
 
-/// The entries that follow `after` in one file of the log, from this worker's copy of the slice
-/// or from the record that it stores as a third worker. None, if that does not lead on from
-/// there.
+/// Reads the entries that follow `after` from one file of the log. They belong to this worker's
+/// copy of the slice, or to the record that it stores as a third worker. The result is empty if the
+/// log does not continue from `after`.
 pub(crate) async fn missed_changes(node: &Node, slice: SliceId, after: Position, upto: u64) -> Vec<Entry> {
     let disk = node.host.disk.clone();
     let files = node.log.files.with_entries_after(slice, after.index);

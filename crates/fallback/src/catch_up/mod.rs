@@ -1,13 +1,23 @@
-//! How a stale copy catches up from the acting primary.
+//! Catch-up: resynchronizes a stale copy from the acting primary, while the slice is being written.
 //!
-//! 1. It joins. From then on the primary keeps the live log for it and ships it every new file, so the
-//!    backlog is fixed, however fast the slice is written.
-//! 2. It brings its machine to the point where it joined: by replaying the missed-change record if its own log
-//!    leads into that, and otherwise from a snapshot. The positions in the entries tell which.
-//! 3. It follows the live log, and meanwhile fetches the files that its state names and its disk lacks.
-//! 4. It reports that it is ready, and waits for the primary to have it promoted.
+//! 1. The copy joins. From then on the primary keeps the *live log*, which is every later entry,
+//!    and ships the copy every new file. So the *backlog* before that point has a fixed size,
+//!    however fast the slice is written.
+//! 2. The copy brings its machine to the point at which it joined. It replays the missed-change
+//!    record if its own log leads into that, and otherwise it takes a snapshot.
+//! 3. It follows the live log, and meanwhile fetches the files that its state names and its disk
+//!    lacks.
+//! 4. It reports that it is ready, and the primary asks the council to promote it to standby.
 //!
-//! Any failure starts it over, and whatever it has logged or fetched by then is kept.
+//! # Invariants
+//!
+//! - The copy stays stale, and so answers nothing, until the council has promoted it.
+//! - The primary asks for that only once the copy has every file and has synced every entry that is
+//!   replicated. It commits nothing more until it hears the answer.
+//! - The primary hands out only entries and snapshots that are durable on its own disk.
+//!
+//! Any failure starts the process over, and whatever was logged or fetched by then is kept. If
+//! there is no acting primary to copy from, [`stay_current`] turns to `last_copy` instead.
 
 pub mod backlog;
 
@@ -129,7 +139,8 @@ async fn catch_up<M: Machine>(
     tokio::select! {
         biased;
         () = async { _ = role.wait_for(|role| *role != Role::Stale).await } => {
-            tracing::info!(slice = %copy.slice.id, took = ?copy.progress.lock().elapsed(), "caught up");
+            let took = copy.progress.lock().elapsed();
+            tracing::info!(slice = %copy.slice.id, ?took, "caught up");
             Ok(())
         }
         Err(error) = keep_reporting(copy, session) => Err(error),
@@ -171,7 +182,8 @@ async fn restore<M: Machine>(
     Ok(())
 }
 
-/// The first report starts the live log. The later ones only ask whether the session still stands.
+/// Reports to the primary for as long as it keeps the session. The first report starts the live
+/// log, and the later ones only check that the session is still open.
 async fn keep_reporting<M: Machine>(copy: &SliceCopy<M>, session: Session) -> Result<(), CatchUpError> {
     loop {
         send_report(copy, session, false).await?;
@@ -210,7 +222,8 @@ async fn become_ready<M: Machine>(copy: &SliceCopy<M>, session: Session) -> Resu
     send_report(copy, session, true).await
 }
 
-/// Under one lock, so that no entry can add a file in between.
+/// Returns the files that are still missing, or marks the copy as ready if there are none. Both
+/// happen under one lock, so that no entry can add a file in between.
 fn lacking_or_ready<M: Machine>(copy: &SliceCopy<M>) -> Option<Vec<FilePath>> {
     let state = &mut *copy.state.lock();
     let lacking = copy.files.lock().lacking(M::files_of_snapshot(&state.machine.snapshot()));

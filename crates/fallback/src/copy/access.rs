@@ -1,4 +1,5 @@
-//! How requests use a copy: lock it in the role that they need, append, and wait.
+//! How a request uses a copy: it locks the copy in the role that it needs, appends an entry, and
+//! waits for the entry with the lock released.
 
 use std::ops::{Deref, DerefMut};
 
@@ -14,10 +15,11 @@ use crate::entry::Body;
 use crate::error::{DiskFull, NotCurrent, NotPrimary};
 use crate::machine::{Machine, Role};
 
-/// Names an appended entry, and with it all earlier ones, to wait for.
+/// Identifies an appended entry, so that a caller can wait for it and for all earlier entries.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Ticket {
-    /// The epoch in which the tenure began. In a later tenure, the index may name another entry.
+    /// The epoch in which this copy became the acting primary. If it is deposed and later becomes
+    /// the primary again, the same index may belong to another entry.
     primary_since: Epoch,
     index: u64,
 }
@@ -35,8 +37,9 @@ impl<M: Machine> SliceCopy<M> {
         self.role.subscribe()
     }
 
-    /// Waits, briefly, until this copy has heard of `epoch` and any handback under way is over. A request
-    /// may know of a failover before the worker does. Returns at once in the usual case.
+    /// Waits for at most one tick until this copy has heard of `epoch` and any handback under way
+    /// is over. A request may know of a failover before the worker does. In the usual case this
+    /// returns at once.
     pub async fn wait_for_epoch(&self, epoch: Epoch) {
         let reached = |published: &PublishedState| published.epoch >= epoch && !published.handing_back;
         if !reached(&self.published.borrow()) {
@@ -63,29 +66,32 @@ impl<M: Machine> SliceCopy<M> {
         }
     }
 
-    /// Locks the copy whatever its role: for statistics and housekeeping, never for an answer.
+    /// Locks the copy whatever its role. This is for statistics and housekeeping, and must never be
+    /// used to answer a query.
     pub fn inspect(&self) -> Locked<'_, M> {
         Locked(self.state.lock())
     }
 
-    /// Waits until the standby holds the entry in memory, so that it outlives the loss of either
-    /// copy. Without a standby it waits until the entry counts, if the evicted copy could take
-    /// over.
+    /// Waits until the standby holds the entry in memory, so that the entry outlives the loss of
+    /// either copy. If there is no standby and the evicted copy could take over, it waits until the
+    /// entry is committed.
     pub async fn received(&self, ticket: Ticket) -> Result<(), NotPrimary> {
         self.wait(ticket, Awaited::Received).await
     }
 
-    /// Waits until the entry counts: it is durable on every current copy, and witnessed. Hurries a lazy entry.
+    /// Waits until the log entry is committed: durable on every current copy and on the witness. An
+    /// entry that was appended lazily is synced at once.
     pub async fn committed(&self, ticket: Ticket) -> Result<(), NotPrimary> {
         self.wait(ticket, Awaited::Committed).await
     }
 
-    /// Like [`committed`](Self::committed), but lets a lazy entry wait for a sync that happens anyway.
+    /// Like [`append_lazily`](Self::append_lazily), and the entry also waits for another's message
+    /// to the standby.
     pub async fn committed_eventually(&self, ticket: Ticket) -> Result<(), NotPrimary> {
         self.wait(ticket, Awaited::CommittedEventually).await
     }
 
-    /// Lasts through any change of roles in which this copy stays the acting primary.
+    /// The wait survives any change of roles in which this copy stays the acting primary.
     async fn wait(&self, ticket: Ticket, awaited: Awaited) -> Result<(), NotPrimary> {
         let deposed = NotPrimary(self.slice.id);
         let waiting = {
@@ -109,14 +115,15 @@ impl<M: Machine> SliceCopy<M> {
         waiting.await.map_err(|_| deposed)
     }
 
-    /// Proves that this copy was the acting primary at some moment after the call, and that all that it had
-    /// applied before the call counts.
+    /// Proves that this copy was the acting primary at some moment after the call, and that every
+    /// entry it had applied before the call is committed. It does so by committing a no-op.
     pub async fn confirm_primary(&self) -> Result<(), NotPrimary> {
         let ticket = self.primary(Epoch::default())?.append_own(Body::Noop);
         self.committed(ticket).await
     }
 
-    /// Whether entries wait only for disks: everyone whom they need answers, and nothing hangs on the council.
+    /// True if entries are waiting for nothing but disks: every worker that they need answers its
+    /// heartbeats, and no request to the council is holding them up.
     pub fn waits_only_for_disks(&self) -> bool {
         let (roles, is_open) = {
             let state = self.state.lock();
@@ -125,14 +132,16 @@ impl<M: Machine> SliceCopy<M> {
         let is_well = |member| self.node.health.borrow().fault(member).is_none();
         let witness_is_well = match roles.witness {
             Witness::Worker(member) => is_well(member),
-            // The council is not watched, so only a slow disk here speaks for it.
+            // The council gets no heartbeats from here. It is given the benefit of the doubt only
+            // if this worker is slow itself, which would explain the wait.
             Witness::Council => !self.node.is_responsive(),
         };
         is_open && witness_is_well && roles.standby.is_none_or(is_well)
     }
 
-    /// To be awaited before taking on new writes, though not before finishing old ones. It waits while too
-    /// much of the log has yet to reach the other copy, and fails while a current copy's disk is nearly full.
+    /// Applies back pressure. Await it before taking on a new write, but not before finishing an
+    /// old one. It waits while too much of the log has yet to reach the other copy, and fails while
+    /// a current copy's disk is nearly full.
     pub async fn wait_for_room(&self) -> Result<(), DiskFull> {
         let published = *self.published.borrow();
         if self.node.is_disk_full() {
@@ -152,10 +161,12 @@ impl<M: Machine> SliceCopy<M> {
 pub struct Locked<'c, M: Machine>(MutexGuard<'c, State<M>>);
 
 impl<M: Machine> Locked<'_, M> {
+    /// The copy's role, which cannot change while the lock is held.
     pub fn role(&self) -> Role {
         self.0.role
     }
 
+    /// The latest epoch that this copy has heard of.
     pub fn epoch(&self) -> Epoch {
         self.0.roles.epoch
     }
@@ -180,14 +191,15 @@ impl<M: Machine> DerefMut for Locked<'_, M> {
     }
 }
 
-/// The locked acting primary: plan against the machine, then append.
+/// The acting primary, locked. The caller decides what to do by reading the machine, and appends
+/// the entry before it lets go of the lock.
 pub struct Primary<'c, M: Machine> {
     copy: &'c SliceCopy<M>,
     state: MutexGuard<'c, State<M>>,
 }
 
 impl<M: Machine> Primary<'_, M> {
-    /// Logs the entry, applies it here, and sends it on its way to counting.
+    /// Logs the entry, applies it to this copy, and starts to replicate it.
     pub fn append(&mut self, entry: M::Entry) -> Ticket {
         let body = self.body_of(&entry);
         let ticket = self.append_own(body);
@@ -212,6 +224,7 @@ impl<M: Machine> Primary<'_, M> {
         self.ticket()
     }
 
+    /// Appends an entry that this crate acts on and the machine never sees.
     pub(crate) fn append_own(&mut self, body: Body) -> Ticket {
         self.copy.append(&mut self.state, body);
         self.copy.request_sync(&mut self.state);
@@ -219,6 +232,7 @@ impl<M: Machine> Primary<'_, M> {
         self.ticket()
     }
 
+    /// Encodes the entry, and records that the files it names must now be kept.
     fn body_of(&mut self, entry: &M::Entry) -> Body {
         let named = M::files_of_entry(entry);
         if !named.is_empty() {
@@ -230,12 +244,14 @@ impl<M: Machine> Primary<'_, M> {
         Body::Machine(codec::encode(entry))
     }
 
-    /// Covers everything applied so far: what a repeated request waits for.
+    /// A ticket for everything applied so far. A repeated request waits for this, because its first
+    /// attempt may have been applied but not yet committed.
     pub fn ticket(&self) -> Ticket {
         let primary = self.state.primary.as_ref().expect("the acting primary has its state");
         Ticket { primary_since: primary.noop.epoch, index: self.state.last.index }
     }
 
+    /// The latest epoch that this copy has heard of.
     pub fn epoch(&self) -> Epoch {
         self.state.roles.epoch
     }

@@ -1,4 +1,7 @@
-//! The workers that may witness a slice.
+//! Chooses a slice's witness among the workers that hold no copy of it.
+//!
+//! Another worker of the cluster is preferred, then one outside the cluster, and last the council.
+//! Within those, a worker on a third machine is preferred, since a machine fails as a whole.
 
 use understudy_placement::{Layout, Slice, Witness, WorkerId};
 
@@ -24,8 +27,8 @@ impl Candidates {
             members.iter().copied().filter(|member| !holders.contains(member)).collect();
         let machine = |worker: &WorkerId| machines.get(worker.0 as usize);
         let apart = |worker: &WorkerId| holders.iter().all(|holder| machine(holder) != machine(worker));
-        // One on a third machine, and then the next member after the fallback, which spreads the
-        // work evenly.
+        // Prefer a worker on a third machine. Among those, take the next member after the fallback,
+        // which spreads the work evenly.
         in_cluster.sort_by_key(|candidate| (!apart(candidate), candidate.0.wrapping_sub(slice.fallback.0)));
 
         if in_cluster.is_empty() {
@@ -43,7 +46,7 @@ impl Candidates {
             outside_cluster = outside.take(MAX_OUTSIDE_CANDIDATES).collect();
         }
         let mut on_own_machine: Vec<_> = in_cluster.iter().chain(&outside_cluster).copied().collect();
-        // Where they all are, none is worse than another.
+        // If every candidate shares this machine, none is worse than another.
         let has_choice = on_own_machine.iter().any(|worker| machine(worker) != machine(&me));
         on_own_machine.retain(|worker| has_choice && machine(worker) == machine(&me));
         Candidates { in_cluster, outside_cluster, on_own_machine }
@@ -61,7 +64,8 @@ impl Candidates {
         self.in_cluster.is_empty() && self.outside_cluster.is_empty()
     }
 
-    /// The witness of a copy that is `alone` is also its third worker.
+    /// The best healthy candidate, or else the council. The witness of a copy that is `alone` is
+    /// also its third worker, so it should be on another machine.
     pub fn best(&self, health: &Health, except: Option<WorkerId>, alone: bool) -> Witness {
         let fit = self.all().filter(|worker| Some(*worker) != except).filter_map(|worker| health.fit(worker));
         fit.map(Witness::Worker)
@@ -78,8 +82,8 @@ impl Candidates {
         kept.filter(|kept| self.distance(*kept, true) <= self.distance(best, true)).unwrap_or(best)
     }
 
-    /// A third worker is not replaced merely for being outside the cluster: its successor would
-    /// need the whole record.
+    /// Ranks a witness, and lower is better. A third worker is not replaced merely for being
+    /// outside the cluster, because its successor would have to fetch the whole record.
     pub fn distance(&self, witness: Witness, alone: bool) -> u8 {
         match witness {
             Witness::Worker(member) if alone => u8::from(self.shares_own_machine(member.worker)),

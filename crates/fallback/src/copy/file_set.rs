@@ -1,8 +1,8 @@
-//! Which of a slice's files are on this disk, and when they may go.
+//! Tracks which of a slice's files are complete on this disk, and which must not be deleted.
 //!
-//! A file is deleted in two steps. One sweep finds that nothing names it. A later sweep deletes it, if the log
-//! as it stood at the first is by then durable here and received by the other copy, so that neither a restart
-//! nor a lagging peer can want it back. A copy that might have an old disk deletes nothing.
+//! A file is kept while the machine names it, while a local task has *pinned* it, and while it is
+//! *leased*, which means that it was shipped ahead of an entry that has yet to arrive.
+//! `files::sweep` deletes the others.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -18,16 +18,18 @@ use crate::machine::{FilePath, Machine};
 /// How long a shipped file waits for the entry that names it. After that it would be fetched again.
 const LEASE: Duration = Duration::from_secs(120);
 
+/// The files of one copy.
 #[derive(Default)]
 pub struct FileSet {
-    /// Known to be complete. Anything else in the directory may be half written.
+    /// The files that are known to be complete. Anything else in the directory may be half written.
     pub complete: BTreeSet<FilePath>,
     pins: BTreeMap<FilePath, usize>,
     pub leases: BTreeMap<FilePath, Instant>,
-    /// Unnamed when the last sweep looked.
+    /// The files that nothing named when the last sweep looked.
     pub marked: BTreeSet<FilePath>,
+    /// The end of the log at the last sweep, and the time of that sweep.
     pub swept: Option<(Position, Instant)>,
-    /// Being deleted or fetched, off the lock.
+    /// The files that some task is deleting or fetching without holding the lock.
     pub busy: BTreeSet<FilePath>,
 }
 
@@ -41,7 +43,7 @@ impl FileSet {
         files
     }
 
-    /// An entry is about to name these. Gives those that are not here.
+    /// Records that an entry is about to name these files, and returns those that are not here.
     pub fn name(&mut self, files: Vec<FilePath>) -> Vec<FilePath> {
         let lacking = self.lacking(files.clone());
         for file in &files {
@@ -57,7 +59,7 @@ impl FileSet {
         self.leases.insert(file.to_owned(), Instant::now() + LEASE);
     }
 
-    /// The state has been replaced, so what was unnamed in the old one says nothing.
+    /// Forgets the last sweep. After the machine is replaced, it may name any of the marked files.
     pub fn clear_marks(&mut self) {
         (self.marked, self.swept) = (BTreeSet::new(), None);
     }
@@ -94,6 +96,7 @@ impl<M: Machine> SliceCopy<M> {
         Pinned { registry: self.files.clone(), files }
     }
 
+    /// How many complete files this copy has on disk.
     pub fn file_count(&self) -> usize {
         self.files.lock().complete.len()
     }

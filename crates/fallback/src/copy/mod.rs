@@ -1,8 +1,21 @@
-//! One worker's copy of one slice: its machine and its log, under one lock.
+//! One worker's copy of one slice: its state machine and its log, under one lock.
 //!
-//! An entry is logged and applied in one step, on the acting primary when it is appended and on the other copy
-//! when it arrives. So a machine may hold entries that do not count yet, and some that never will. A copy that
-//! is left holding those is replaced from a snapshot, or rebuilt without them.
+//! This layer holds the state and the few steps that keep it consistent: adopting new roles,
+//! logging an entry, and waking whoever waits. The protocols are functions in higher layers that
+//! take a [`SliceCopy`].
+//!
+//! # Invariants
+//!
+//! - The log has no gaps. Each entry follows the one before it.
+//! - The copy has a [`PrimaryState`] exactly while it is the acting primary, and only then does it
+//!   write entries of its own.
+//! - The copy's epoch only rises, and its machine is replaced only while it is stale.
+//!
+//! An entry is logged and applied in one step: on the acting primary when it is appended, and on
+//! the other copy when it arrives. This differs from Raft, which applies only committed entries. A
+//! machine may therefore hold entries that are not yet committed, and some that never will be.
+//! There is no undo at this level, so a copy that is left with such entries is replaced from a
+//! snapshot, or rebuilt without them.
 
 pub mod access;
 pub mod candidates;
@@ -33,16 +46,19 @@ use crate::messages::Session;
 use crate::missed_changes::MissedChanges;
 use crate::node::Node;
 
-/// This worker's copy of one slice.
+/// This worker's copy of one slice. Requests reach its machine through [`current`](Self::current)
+/// or [`primary`](Self::primary), which check its role under the lock.
 pub struct SliceCopy<M: Machine> {
     pub(crate) node: Arc<Node>,
     pub(crate) context: Arc<M::Context>,
     pub(crate) slice: Slice,
+    /// The worker that holds the slice's other copy.
     pub(crate) peer: WorkerId,
     pub(crate) candidates: Candidates,
     pub(crate) state: Mutex<State<M>>,
     pub(crate) files: Arc<Mutex<FileSet>>,
-    /// The checkpoint on disk covers the records below this. Held while another is written.
+    /// The checkpoint on disk covers the log records below this one. The lock is held while a new
+    /// checkpoint is written.
     pub(crate) checkpointed: tokio::sync::Mutex<Lsn>,
     /// Held for each attempt to make the copy current, so that an operator's does not overlap the
     /// worker's own.
@@ -52,11 +68,14 @@ pub struct SliceCopy<M: Machine> {
     pub(crate) progress: Mutex<ProgressMeter>,
 }
 
+/// Everything that the copy's lock protects.
 pub struct State<M: Machine> {
     pub machine: M,
     pub roles: Roles,
     pub role: Role,
+    /// The last entry that has been logged and applied.
     pub last: Position,
+    /// The last entry that is durable on this worker's disk.
     pub durable: Position,
     /// No later primary will overwrite the entries up to this index.
     pub permanent: u64,
@@ -65,12 +84,13 @@ pub struct State<M: Machine> {
     pub missed: MissedChanges,
     /// Present exactly while the role is `Acting`.
     pub primary: Option<PrimaryState>,
+    /// Present while a stale copy is receiving the live log in order to catch up.
     pub following: Option<Following>,
     pub saved_snapshots: VecDeque<SavedSnapshot<M>>,
     last_published: PublishedState,
 }
 
-/// A stale copy's place on the live log.
+/// A stale copy's subscription to the live log.
 #[derive(Clone, Copy, Debug)]
 pub struct Following {
     pub session: Session,
@@ -78,7 +98,7 @@ pub struct Following {
     pub ready: bool,
 }
 
-/// What requests wait on, readable without the lock.
+/// The part of a copy's state that requests wait on. It can be read without the lock.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct PublishedState {
     pub epoch: Epoch,
@@ -91,18 +111,19 @@ pub struct PublishedState {
 }
 
 impl<M: Machine> State<M> {
-    /// The record that must be durable for every entry to be.
+    /// The number of the log record that must be synced for all of the copy's entries to be
+    /// durable.
     pub fn last_record(&self) -> u64 {
         self.unsynced.back().map_or(0, |(record, _)| *record)
     }
 
-    /// The acting primary has said that the log up to `position`, which ends on the same branch, is
-    /// secured.
+    /// Records that the log is replicated up to `position`, so that no later primary will overwrite
+    /// it. The caller must know that this copy's log has not diverged before there.
     pub fn note_permanent(&mut self, position: Position) {
         self.permanent = self.permanent.max(position.index.min(self.last.index));
     }
 
-    /// Takes up a state that a checkpoint has made durable.
+    /// Replaces the machine with one that a checkpoint has made durable, and returns the old one.
     pub fn install(&mut self, machine: M, position: Position) -> M {
         assert_eq!(self.role, Role::Stale, "only a stale copy is replaced");
         (self.last, self.durable, self.permanent) = (position, position, position.index);
@@ -149,6 +170,7 @@ impl<M: Machine> SliceCopy<M> {
         }
     }
 
+    /// The slice of which this is a copy.
     pub fn slice(&self) -> SliceId {
         self.slice.id
     }
@@ -201,7 +223,8 @@ impl<M: Machine> SliceCopy<M> {
         if role != was {
             if role == Role::Stale {
                 probe!("a live copy is evicted");
-                tracing::warn!(slice = %self.slice.id, epoch = %roles.epoch, "evicted by {}", self.peer);
+                let (slice, epoch) = (self.slice.id, roles.epoch);
+                tracing::warn!(%slice, %epoch, "evicted by {}", self.peer);
             }
             state.following = None;
             state.machine.role_changed(role);
@@ -234,8 +257,10 @@ impl<M: Machine> SliceCopy<M> {
         state.unsynced.push_back((record, state.last));
     }
 
-    /// Writes the next entry, as the acting primary. The caller applies it, and then settles.
+    /// Writes the next entry, as the acting primary. The caller must apply it and then call
+    /// [`propagate`](Self::propagate).
     pub(crate) fn append(&self, state: &mut State<M>, body: Body) {
+        assert_eq!(state.roles.acting, self.node.me, "only the acting primary appends");
         let entry = Entry::after(state.last, state.roles.epoch, body);
         if state.roles.standby.is_none() {
             state.missed.add(entry.bytes(), &self.node.missed_change_budget);
@@ -244,7 +269,8 @@ impl<M: Machine> SliceCopy<M> {
         self.log(state, entry);
     }
 
-    /// Has every entry so far synced without delay, here and elsewhere. The caller then settles.
+    /// Asks for every entry so far to be synced without delay, here and on the other workers. The
+    /// caller must then call [`propagate`](Self::propagate).
     pub(crate) fn request_sync(&self, state: &mut State<M>) {
         self.node.log.request_sync(state.last_record());
         if let Some(primary) = &mut state.primary {
@@ -252,7 +278,7 @@ impl<M: Machine> SliceCopy<M> {
         }
     }
 
-    /// The physical log is durable up to this record.
+    /// Called when the worker's write-ahead log has become durable up to this record.
     pub(crate) fn log_synced(&self, record: u64) {
         let state = &mut *self.state.lock();
         while let Some((_, position)) = state.unsynced.pop_front_if(|(number, _)| *number <= record) {
@@ -261,8 +287,10 @@ impl<M: Machine> SliceCopy<M> {
         self.propagate(state);
     }
 
-    /// Draws the consequences of any change to the state: wakes whoever can now go on.
+    /// Must follow every change to the state. It advances the primary's watermarks, queues any
+    /// messages that are due, and wakes whoever can now go on.
     pub(crate) fn propagate(&self, state: &mut State<M>) {
+        assert_eq!(state.primary.is_some(), state.role == Role::Acting);
         let node = &self.node;
         let mut published = PublishedState { epoch: state.roles.epoch, ..PublishedState::default() };
         let redundancy = self.redundancy(state);
@@ -292,7 +320,8 @@ impl<M: Machine> SliceCopy<M> {
             published.on_one_disk = match redundancy {
                 Redundancy::Standby => false,
                 Redundancy::None => true,
-                // A new third worker has the earlier commits once an entry has counted under it.
+                // A new third worker has the earlier commits once an entry has been committed under
+                // it.
                 _ => state.last_published.on_one_disk && primary.floor().epoch < state.roles.epoch,
             };
             published.awaits_third_worker = redundancy == Redundancy::Awaited;
@@ -307,7 +336,7 @@ impl<M: Machine> SliceCopy<M> {
     }
 }
 
-/// A snapshot set aside, with its files.
+/// A snapshot that is kept for a comparison of the two copies, with its files pinned.
 pub struct SavedSnapshot<M: Machine> {
     pub position: Position,
     pub snapshot: M::Snapshot,
@@ -315,6 +344,7 @@ pub struct SavedSnapshot<M: Machine> {
     pub pinned: Pinned,
 }
 
+/// What crash recovery found of one copy on the disk.
 pub struct RecoveredCopy<M> {
     pub slice: Slice,
     pub machine: M,

@@ -1,13 +1,19 @@
-//! What a copy knows for as long as it is the acting primary: which entries have got how far.
+//! The acting primary's bookkeeping for primary-backup replication: how far each entry has got, and
+//! what to send next. No I/O happens here.
 //!
-//! An entry is *received* once the standby holds it in memory, *secured* once it is durable on every current
-//! copy, and *counted* once it is also witnessed. A tenure opens with a blank entry, and nothing is secured or
-//! counted before that is. Hence every position that a witness or a floor ever names is above whatever a
-//! deposed primary went on writing, and "is this disk new enough" is a comparison of two positions.
+//! Three watermarks move along the log: *received*, *replicated* and *committed*. The crate's
+//! introduction defines them. The state lasts for as long as the copy stays the acting primary,
+//! which may be for several epochs.
 //!
-//! A request to the council may take effect at any later time, even after an error. So from the moment it
-//! asks for roles under which the present marks would be wrong, the primary stops moving them, until it hears
-//! of a new epoch.
+//! # Invariants
+//!
+//! - A new primary first appends a no-op. As in Raft, nothing is replicated or committed before
+//!   that entry is. So every position that a witness or a floor names is above whatever a deposed
+//!   primary went on writing, and whether a disk is new enough is a comparison of two positions.
+//! - A request to the council may take effect at any later time, even after it has failed. So once
+//!   the primary has asked for roles under which its watermarks would be wrong, it holds them still
+//!   until it hears of a new epoch. [`Phase`] records this.
+//! - Nothing is appended during a handback, so that the two logs are equal when the roles swap.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -23,19 +29,24 @@ const MESSAGE_BYTES: u64 = 1 << 20;
 /// New writes wait while the entries that some copy still needs come to more than this.
 const MAX_TAIL_BYTES: u64 = 32 << 20;
 
+/// Whether a change of roles is holding up the primary.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Phase {
     Normal,
-    /// The marks stand still until the joiner has passed them.
+    /// The watermarks are held still until the returning copy has passed them.
     Promoting,
-    /// Nothing is appended, and what has been is left to count.
+    /// The slice is going back to its home primary. Nothing more is appended, and the entries in
+    /// flight are left to commit.
     HandingBack,
-    /// The marks stand still until the epoch changes.
+    /// The council has been asked for new roles. The watermarks are held still until the epoch
+    /// changes.
     AwaitingEpoch,
-    /// As `AwaitingEpoch`, and nothing is appended.
+    /// The council has been asked for the handback. The watermarks are held still, and nothing is
+    /// appended.
     AwaitingHandback,
 }
 
+/// How far a returning copy has got in catching up.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Stage {
     /// The live log is kept for it while it takes the backlog.
@@ -54,14 +65,14 @@ pub enum Redundancy {
     ThirdCopy {
         base: Position,
     },
-    /// No worker is the witness, which may be this worker's own fault. Nothing counts until one is,
-    /// or until the council confirms that the others are down.
+    /// No worker is the witness, which may be this worker's own fault. Nothing is committed until
+    /// one is, or until the council confirms that the others are down.
     Awaited,
-    /// Nothing does: see `docs/promises.md`.
+    /// The entry is on this disk only. `docs/promises.md` lists the cases in which that happens.
     None,
 }
 
-/// The other copy.
+/// The other copy, to which the log is sent: the standby, or a stale copy that is catching up.
 #[derive(Debug)]
 pub struct Follower {
     pub member: Member,
@@ -70,7 +81,7 @@ pub struct Follower {
     pub stream: Stream,
 }
 
-/// An index that only rises, and those who wait for it to. Dropping it fails them.
+/// A log index that only rises, and the tasks that wait for it. Dropping it fails their waits.
 #[derive(Debug, Default)]
 pub struct Watermark {
     pub index: u64,
@@ -78,7 +89,7 @@ pub struct Watermark {
 }
 
 impl Watermark {
-    /// `None` if the mark is there already.
+    /// Returns `None` if the watermark has already reached `index`.
     pub fn wait_for(&mut self, index: u64) -> Option<oneshot::Receiver<()>> {
         (index > self.index).then(|| {
             let (sender, receiver) = oneshot::channel();
@@ -97,9 +108,10 @@ impl Watermark {
     }
 }
 
+/// What a copy knows only while it is the acting primary.
 #[derive(Debug)]
 pub struct PrimaryState {
-    /// The position of the blank entry, which also names the tenure.
+    /// The position of the no-op that this copy appended on becoming the primary.
     pub noop: Position,
     pub phase: Phase,
     pub follower: Option<Follower>,
@@ -107,39 +119,41 @@ pub struct PrimaryState {
     pub received: Watermark,
     pub replicated: Position,
     pub committed: Watermark,
-    /// Everything that has ever counted is at or below this position.
+    /// Everything that has ever been committed is at or below this position.
     committed_position: Position,
     pub redundancy: Redundancy,
     /// The slice can have a third worker, so an evicted copy may depose this one. Without a
-    /// standby, an entry is then received only once it counts, or a lock could be granted that the
-    /// successor knows nothing of.
+    /// standby, an entry is then received only once it is committed, or a lock could be granted
+    /// that the successor knows nothing of.
     pub may_be_taken_over: bool,
     /// The council has confirmed, in this epoch, that no third worker is to be had.
     pub may_write_to_one_disk: bool,
     /// The third worker could not store the record. It is not tried again until the slice has had
     /// two copies.
     pub third_copy_abandoned: bool,
-    /// The secured index that the follower was last sent.
+    /// The replicated index that the follower was last sent.
     announced: u64,
     announcement_due: bool,
     /// The entries up to here are to be synced without delay.
     pub sync_upto: u64,
-    /// And those up to here are to be sent without delay. Later ones wait for company.
+    /// The entries up to here are to be sent without delay. Later ones wait to share a message.
     pub send_upto: u64,
     /// The last entry that names new files.
     pub files_named_at: u64,
     last: Position,
-    /// The entries that are not yet secured, or that the follower has not yet received.
+    /// The entries that are not yet replicated, or that the follower has not yet received.
     tail: VecDeque<Entry>,
     tail_bytes: u64,
     attempts: u64,
 }
 
 impl PrimaryState {
-    /// A standby named in `roles` has the same log as this copy, durably. The opening entry must come next.
-    /// Whatever counted in earlier tenures is at or below `committed`.
+    /// Starts the state of a new primary, which must append its no-op next. Any standby that
+    /// `roles` name has the same log as this copy, durably. Whatever earlier primaries committed is
+    /// at or below `committed`.
     pub fn begin(roles: &Roles, last: Position, durable: Position, committed: Position) -> PrimaryState {
-        // Attempts are numbered from the epoch, so that no receipt for an earlier tenure is taken for this one.
+        // Attempts are numbered from the epoch, so that an ack from an earlier time as the primary
+        // is never mistaken for a new one.
         let attempts = roles.epoch.0 << 32;
         let standby =
             |member| Follower { member, joining: None, stream: Stream::after(last.index, attempts) };
@@ -168,7 +182,7 @@ impl PrimaryState {
         }
     }
 
-    /// Carries the tenure into a new epoch.
+    /// Continues as the primary in a new epoch.
     pub fn continue_under(&mut self, roles: &Roles) {
         (self.phase, self.may_write_to_one_disk) = (Phase::Normal, false);
         self.third_copy_abandoned &= roles.standby.is_none();
@@ -191,20 +205,26 @@ impl PrimaryState {
         self.follower.as_ref().filter(|follower| follower.joining.is_none())
     }
 
-    /// Keeps the live log after `joined_at`, which is not below the secured position, for a returning copy.
+    /// Keeps the live log after `joined_at`, which is not below the replicated position, for a
+    /// returning copy.
     pub fn admit(&mut self, member: Member, session: Session, joined_at: u64) {
+        assert!(self.standby().is_none(), "a copy is admitted while there is a standby");
+        assert!(joined_at >= self.replicated.index, "the live log has been released");
         let mut stream = Stream::after(joined_at, self.new_attempt());
-        // It promises nothing about its disk until it is asked to.
+        // The returning copy has promised nothing about its disk until it is asked to sync.
         (stream.durable, stream.sync_requested) = (0, 0);
         self.follower = Some(Follower { member, joining: Some((session, Stage::Backlog)), stream });
     }
 
     pub fn push(&mut self, entry: Entry) {
+        assert!(self.takes_entries(), "an entry is appended during a handback");
+        assert!(entry.position >= self.noop, "an entry comes before the primary's no-op");
         self.last = entry.position;
         self.tail_bytes += entry.bytes();
         self.tail.push_back(entry);
     }
 
+    /// True once the no-op is replicated. Until then this primary commits nothing.
     pub fn is_established(&self) -> bool {
         self.replicated >= self.noop
     }
@@ -223,20 +243,21 @@ impl PrimaryState {
 
     /// No copy will ask again for an entry up to here, or for a file because such an entry names it.
     pub fn released(&self) -> u64 {
-        // That an entry has counted shows that the third worker, if there is one, has it too.
+        // That an entry has been committed shows that the third worker, if there is one, has it
+        // too.
         self.replicated
             .index
             .min(self.committed.index)
             .min(self.follower.as_ref().map_or(u64::MAX, |follower| follower.stream.received))
     }
 
-    /// The floor for a new witness. With one copy it must not rise above what has counted, because
-    /// the evicted copy can get no further than that from the old witness's record.
+    /// The floor for a new witness. With one copy it must not rise above what has been committed,
+    /// because the evicted copy can get no further than that from the old witness's record.
     pub fn floor(&self) -> Position {
         if self.standby().is_some() { self.replicated } else { self.committed_position }
     }
 
-    /// Moves the marks, given how far this copy's own log is durable.
+    /// Advances the watermarks, given how far this copy's own log is durable.
     pub fn advance(&mut self, durable: u64) {
         if !matches!(self.phase, Phase::Normal | Phase::HandingBack) {
             return;
@@ -250,6 +271,7 @@ impl PrimaryState {
         let committed = self.replicated.index.min(self.witness.durable);
         if self.is_established() && committed > self.committed.index {
             self.committed_position = self.position_at(committed);
+            assert!(self.committed_position >= self.noop, "an entry commits before the no-op");
             self.committed.raise(committed);
         }
         let alone = if self.may_be_taken_over { self.committed.index } else { self.last.index };
@@ -260,7 +282,8 @@ impl PrimaryState {
         }
     }
 
-    /// The planted bug: counts what only this copy is known to have synced.
+    /// A bug that the simulator plants to test its checkers: it commits what only this copy is
+    /// known to have synced.
     pub fn commit_too_soon(&mut self, durable: u64) {
         self.committed.raise(durable);
     }
@@ -324,7 +347,7 @@ impl PrimaryState {
         Some((*member, append, stream.record_sent(upto.index, sync)))
     }
 
-    /// The council, as a witness, is told only positions, and so only once they are secured.
+    /// The council, as a witness, is told only positions, and so only once they are replicated.
     pub fn next_note(
         &mut self,
         slice: SliceId,
@@ -369,9 +392,10 @@ impl PrimaryState {
         }
     }
 
+    /// Counts one tick against any stream that is awaited and has made no progress.
     pub fn tick(&mut self) {
-        // The follower checkpoints only what it knows to be secured, and on an idle slice no later
-        // entry tells it.
+        // The follower checkpoints only what it knows to be replicated, and on an idle slice no
+        // later entry tells it.
         self.announcement_due = self.follower.is_some() && self.announced < self.replicated.index;
         let (congested, established) = (self.is_congested(), self.is_established());
         if let Some(Follower { joining, stream, .. }) = &mut self.follower {

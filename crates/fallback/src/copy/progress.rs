@@ -1,4 +1,4 @@
-//! Measures catch-up.
+//! Measures how far a copy has got in catching up, for the worker's status.
 
 use std::time::Duration;
 

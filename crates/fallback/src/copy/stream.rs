@@ -1,7 +1,8 @@
-//! How far the log has got towards one listener: the other copy, or the witness.
+//! The primary's progress in sending its log to one receiver, which is the other copy or the
+//! witness.
 //!
-//! Messages are pipelined. When one fails, everything after the last receipt is sent again, and the receipts
-//! of the earlier attempt are ignored.
+//! Messages are pipelined. When one fails, everything after the last ack is sent again as a new
+//! *attempt*, and acks of the earlier attempt are ignored.
 
 use crate::settings::STALL_TICKS;
 
@@ -9,21 +10,21 @@ const MAX_IN_FLIGHT: u32 = 64;
 
 #[derive(Debug)]
 pub struct Stream {
-    /// Tells this attempt's receipts from those of any other attempt or stream of the copy.
+    /// Tells this attempt's acks from those of any other attempt or stream of the copy.
     attempt: u64,
     in_flight: u32,
     pub sent: u64,
     pub sync_requested: u64,
     pub received: u64,
     pub durable: u64,
-    /// The listener will take no more in this epoch.
+    /// The receiver will take no more in this epoch.
     pub refused: bool,
-    /// While the listener is backfilling, its last count of what it has fetched.
+    /// While the receiver is backfilling, its last count of what it has fetched.
     backfilled: Option<u64>,
     ticks_without_progress: u32,
 }
 
-/// A message on its way.
+/// Identifies a message that is in flight, so that its ack can be matched to it.
 #[derive(Clone, Copy, Debug)]
 pub struct SentMessage {
     attempt: u64,
@@ -32,7 +33,7 @@ pub struct SentMessage {
 }
 
 impl Stream {
-    /// To a listener that has everything up to `index`.
+    /// A stream to a receiver that already has everything up to `index`.
     pub fn after(index: u64, attempt: u64) -> Stream {
         Stream {
             attempt,
@@ -82,7 +83,7 @@ impl Stream {
         (self.sent, self.sync_requested) = (self.received, self.durable);
     }
 
-    /// A listener that keeps fetching is not stalled, however long that takes.
+    /// A receiver that keeps fetching is not stalled, however long that takes.
     pub fn note_backfill(&mut self, fetched_bytes: u64) {
         if self.backfilled.replace(fetched_bytes).is_some_and(|before| before != fetched_bytes) {
             self.ticks_without_progress = 0;

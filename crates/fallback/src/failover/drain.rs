@@ -1,8 +1,9 @@
-//! A planned failover: a worker gives up all its copies before it is stopped.
+//! Planned failover: a worker gives up all its copies before it is stopped.
 //!
-//! It only says in its heartbeats that it is leaving, and its peers do what they would if its disk had stalled. So
-//! there is no second protocol, and the council's compare-and-swap leaves every slice a current copy even if both
-//! of its workers are drained at once. The one that is left with it then stays.
+//! The worker only says in its heartbeat replies that it is leaving, and its peers do what they
+//! would if its disk had stalled. So there is no second protocol. If both workers of a slice are
+//! drained at once, the council's compare-and-swap leaves one of them with the slice, and that
+//! one's drain fails.
 
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -12,7 +13,7 @@ use crate::copy::local::LocalCopies;
 use crate::error::DrainError;
 use crate::machine::{Machine, Role};
 
-/// How many silences the peers are given.
+/// How many heartbeat timeouts the peers are given to take over.
 const DRAIN_TIMEOUTS: u32 = 20;
 
 pub(crate) async fn drain<M: Machine>(local: &LocalCopies<M>) -> Result<(), DrainError> {
@@ -36,7 +37,7 @@ async fn wait_until_relieved<M: Machine>(local: &LocalCopies<M>) -> Result<(), D
     Ok(())
 }
 
-/// Fails if one of them is the last of its slice.
+/// True if any copy here is current. Fails if one is the last current copy of its slice.
 fn holds_current_copies<M: Machine>(local: &LocalCopies<M>) -> Result<bool, DrainError> {
     let mut holds_any = false;
     for copy in local.copies() {

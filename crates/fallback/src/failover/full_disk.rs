@@ -1,4 +1,5 @@
-//! Waits for a failover from a full disk.
+//! Holds a write that a full disk has refused until the slice has failed over from that disk.
+//! `node::disk_space` says when it will.
 
 use std::time::Duration;
 
@@ -13,7 +14,7 @@ use crate::messages::{DiskSpace, Request};
 const FAILOVER_POLL_PERIOD: Duration = Duration::from_millis(50);
 
 /// For a write that a disk has refused. If the slice is failing over from that disk, this waits
-/// until it has, or until the disk has room again, and gives `Ok`: the write can be sent again.
+/// until it has, or until the disk has room again, and returns `Ok`: the write can be sent again.
 pub async fn fail_over_from<M: Machine>(
     copy: &SliceCopy<M>,
     DiskFull(full): DiskFull,

@@ -1,7 +1,5 @@
-//! Decides how a slice's roles should change, from what one current copy can see. No I/O happens here.
-//!
-//! A copy only proposes. The council applies one proposal for each epoch, and a copy acts in a new role only
-//! after it has heard of the epoch that gives it.
+//! Decides how a slice's roles should change, from what one current copy can see. No I/O happens
+//! here.
 
 use std::fmt;
 
@@ -12,12 +10,14 @@ use crate::copy::primary_state::{Phase, PrimaryState, Stage};
 use crate::copy::stream::Stream;
 use crate::node::health::{Fault, Health};
 
+/// Roles to ask the council for. They carry the epoch that they are to replace.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Proposal {
     pub roles: Roles,
     pub reason: Reason,
 }
 
+/// Why a copy proposes new roles. It is logged with each change.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Reason {
     TakeOver(WorkerId, Fault),
@@ -55,7 +55,7 @@ impl fmt::Display for Reason {
     }
 }
 
-/// What a copy goes by.
+/// Everything that a copy's proposals are based on.
 pub struct LocalView<'a> {
     pub me: Member,
     pub slice: &'a Slice,
@@ -67,14 +67,16 @@ pub struct LocalView<'a> {
 }
 
 impl LocalView<'_> {
-    /// The witness stays, so that the floor can: what counted in this epoch is the witness's to remember.
+    /// Proposes to take over from a faulty primary. The witness is kept, because it remembers what
+    /// was committed in this epoch, and so the floor need not rise.
     pub fn as_standby(&self) -> Option<Proposal> {
         let fault = self.health.fault(self.roles.acting)?;
         let roles = Roles { acting: self.me, standby: None, ..self.roles };
         Some(Proposal { roles, reason: Reason::TakeOver(self.roles.acting.worker, fault) })
     }
 
-    /// Also sets the tenure's gate as the proposal requires.
+    /// Proposes the most urgent change, if any, and puts the primary in the phase that the proposal
+    /// requires.
     pub fn as_acting(&self, primary: &mut PrimaryState) -> Option<Proposal> {
         let asked = matches!(primary.phase, Phase::AwaitingEpoch | Phase::AwaitingHandback);
         let follower = primary.follower.as_ref();
@@ -88,7 +90,8 @@ impl LocalView<'_> {
         let standby = self.roles.standby.filter(|_| eviction.is_none());
 
         if let Some((witness, reason)) = self.new_witness(primary, standby.is_none()) {
-            // The new witness knows nothing, so the floor must cover all that the old one let count.
+            // The new witness knows nothing, so the floor must cover all that was committed under
+            // the old one.
             primary.phase = if asked { primary.phase } else { Phase::AwaitingEpoch };
             let roles =
                 Roles { standby, witness, floor: primary.floor().max(self.roles.floor), ..self.roles };
@@ -125,7 +128,8 @@ impl LocalView<'_> {
     fn promotion(&self, primary: &mut PrimaryState) -> Option<Proposal> {
         let joiner = primary.follower.as_ref()?;
         let Some((_, Stage::Ready(ready_at))) = joiner.joining else { return None };
-        // Only a joiner that has shown that it keeps up is worth standing still for.
+        // A promotion holds up commits, so it starts only once the returning copy has shown that it
+        // keeps up.
         if joiner.stream.durable < ready_at {
             return None;
         }

@@ -1,6 +1,7 @@
-//! Takes the proposals of a worker's copies to the council, and the council's news to the copies.
+//! Sends the proposals of a worker's copies to the council, and gives the council's decisions to
+//! the copies.
 //!
-//! When a peer fails, all the slices shared with it are in one request.
+//! When a peer fails, the proposals for all the slices that are shared with it go in one request.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -12,7 +13,7 @@ use futures::stream::FuturesUnordered;
 use tokio::time::sleep;
 use understudy_council::{Change, Suspicion};
 use understudy_host::probe;
-use understudy_placement::{Incarnation, SliceId, WorkerId};
+use understudy_placement::{Incarnation, Roles, SliceId, WorkerId};
 
 use crate::copy::SliceCopy;
 use crate::copy::local::LocalCopies;
@@ -72,7 +73,7 @@ pub(crate) async fn review_roles<M: Machine>(local: LocalCopies<M>) {
     }
 }
 
-/// Gives the slices that may be asked about again.
+/// Sends one request to the council. Returns its slices, which may then be asked about again.
 async fn submit_proposals<M: Machine>(
     local: &LocalCopies<M>,
     suspicion: Option<Suspicion>,
@@ -173,6 +174,11 @@ fn propose<M: Machine>(copy: &SliceCopy<M>, health: &Health) -> Option<Proposal>
     watch_outside_candidates_if_needed(copy, health);
     let before = (primary.phase, primary.follower.is_some());
     let proposal = view.as_acting(primary);
+    if let Some(Proposal { roles, .. }) = proposal {
+        let without_standby = Roles { standby: None, ..view.roles };
+        let is_waiting = matches!(primary.phase, Phase::AwaitingEpoch | Phase::AwaitingHandback);
+        assert!(is_waiting || roles == without_standby, "only an eviction lets commits go on");
+    }
     if before != (primary.phase, primary.follower.is_some()) {
         if primary.phase != Phase::Normal {
             copy.request_sync(state);
@@ -182,7 +188,8 @@ fn propose<M: Machine>(copy: &SliceCopy<M>, health: &Health) -> Option<Proposal>
     proposal
 }
 
-/// Heartbeats leave the cluster only once it has been short of a witness.
+/// Starts heartbeats to the candidates outside the cluster, but only once the cluster is short of a
+/// good witness.
 pub(crate) fn watch_outside_candidates_if_needed<M: Machine>(copy: &SliceCopy<M>, health: &Health) {
     let has_fault = |candidate: &WorkerId| health.0.get(candidate).is_some_and(|it| it.fault.is_some());
     if copy.candidates.in_cluster.iter().all(|it| has_fault(it) || copy.candidates.shares_own_machine(*it)) {

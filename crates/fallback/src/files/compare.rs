@@ -1,7 +1,8 @@
-//! Compares the two copies of a slice while it is being written.
+//! A consistency check: compares the two copies of a slice while it is being written.
 //!
-//! The primary logs an entry at which each copy sets a snapshot aside, and each then digests its own. Each
-//! reads all its files on the way, so a comparison also finds and repairs damage that no query has met.
+//! The primary logs an entry at which each copy saves a snapshot, and each then computes a digest
+//! of its own. Both read all their files to do so, which also finds and repairs damage that no
+//! query has met.
 
 use std::time::Duration;
 
@@ -20,21 +21,27 @@ use crate::messages::Request;
 const MAX_SAVED_SNAPSHOTS: usize = 4;
 const SAVED_SNAPSHOT_LIFETIME: Duration = Duration::from_secs(30);
 
+/// The digests of a slice's two copies at one position of its log.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Comparison {
+    /// The slice that was compared.
     pub slice: SliceId,
+    /// The entry at which both copies were digested.
     pub position: Position,
+    /// The acting primary's [`Machine::digest`].
     pub acting_digest: u64,
+    /// The standby's [`Machine::digest`].
     pub standby_digest: u64,
 }
 
 impl Comparison {
+    /// True if the copies are equal. Anything else means a defect or undetected damage.
     pub fn agrees(&self) -> bool {
         self.acting_digest == self.standby_digest
     }
 }
 
-/// On the acting primary: digests both copies at one position of the log.
+/// Digests both copies at one position of the log. It must be called on the acting primary.
 pub async fn compare<M: Machine>(copy: &SliceCopy<M>) -> Result<Comparison, CompareError> {
     let slice = copy.slice.id;
     copy.wait_for_epoch(Epoch::default()).await;

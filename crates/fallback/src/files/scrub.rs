@@ -1,4 +1,5 @@
-//! Reads every file now and then, so that damage is found while the other copy can still make it good.
+//! Scrubbing: reads every file now and then, so that damage is found while the other copy can still
+//! repair it.
 
 use std::time::Duration;
 
@@ -24,7 +25,7 @@ pub(crate) async fn scrub_files<M: Machine>(local: LocalCopies<M>) {
     }
 }
 
-/// Gives the bytes read. A file that cannot be repaired now is met again in the next pass.
+/// Returns the bytes read. A file that cannot be repaired now is met again in the next pass.
 async fn scrub<M: Machine>(copy: &SliceCopy<M>, file: FilePath) -> u64 {
     let _pinned = copy.pin(vec![file.clone()]);
     if *copy.role.borrow() == Role::Stale || !copy.is_complete(&file) {

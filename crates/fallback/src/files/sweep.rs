@@ -1,4 +1,9 @@
-//! Deletes files that nothing names.
+//! Garbage collection of a slice's files, by mark and sweep.
+//!
+//! A file is deleted in two steps. One sweep finds that nothing names it, and marks it. A later
+//! sweep deletes it, if the log as it stood at the first is by then durable here and received by
+//! the other copy. After that, neither a restart nor a lagging peer can need the file. A stale copy
+//! might have an old disk, so it deletes nothing until it is following the live log.
 
 use std::collections::HashSet;
 use std::time::Duration;
@@ -12,7 +17,7 @@ use crate::machine::{FilePath, Machine, Role, directory_of};
 
 /// A slice whose log stands still is swept this often, for the files that readers have let go.
 const IDLE_SWEEP: Duration = Duration::from_secs(20);
-/// A sweep lists every file, so between two there is a second's rest for each this many.
+/// A sweep lists every file, so sweeps are a second apart for each this many files.
 const FILES_PER_SECOND_OF_REST: usize = 2000;
 
 /// The sizes of the files that nothing wants any more, and that sweeps have yet to delete.
@@ -32,8 +37,9 @@ pub(crate) async fn sweep<M: Machine>(copy: &SliceCopy<M>) {
     }
     let (disk, directory) = (copy.node.host.disk.clone(), directory_of(copy.slice.id));
     let snapshot = copy.state.lock().machine.snapshot();
-    // Listed first: a file that is created after this is not considered at all. Nor is one that the state names,
-    // so that usually there is nothing to look for under the lock.
+    // The directory is listed first, so a file that is created later is not considered at all.
+    // Files that the snapshot names are left out too, so that there is usually nothing to check
+    // under the lock.
     let list = move || {
         let listed = disk.list(&directory).ok()?.iter().map(|name| format!("{directory}/{name}")).collect();
         Some(without(listed, || M::files_of_snapshot(&snapshot)))
@@ -72,7 +78,7 @@ fn is_due_for_sweep<M: Machine>(copy: &SliceCopy<M>) -> bool {
     (state.role != Role::Stale || state.following.is_some()) && files.swept.is_none_or(is_due)
 }
 
-/// Gives the files that were doomed and are still unwanted, and dooms those that are newly so.
+/// Returns the marked files that are still unwanted, and marks those that are newly unwanted.
 fn mark_and_collect<M: Machine>(copy: &SliceCopy<M>, listed: Vec<FilePath>) -> Vec<FilePath> {
     let state = copy.state.lock();
     let unused = without(listed, || state.machine.files_in_use());
@@ -84,7 +90,8 @@ fn mark_and_collect<M: Machine>(copy: &SliceCopy<M>, listed: Vec<FilePath>) -> V
     (files.marked, files.swept) = (marked.into_iter().collect(), Some((state.last, now)));
     for file in &deletable {
         files.complete.remove(file);
-        files.busy.insert(file.clone());
+        let was_free = files.busy.insert(file.clone());
+        assert!(was_free, "{file} is deleted while another task is using it");
     }
     deletable
 }

@@ -1,10 +1,10 @@
-//! Moves a slice's files from one copy to the other: ahead of the entry that names them, in catch-up, and to
-//! repair damage.
+//! Moves a slice's files from one copy to the other: ahead of the entry that names them, during
+//! catch-up, and to repair damage.
 //!
-//! The copy that wants a file always fetches it. Shipping only asks it to do so early. What keeps a standby
-//! whole is that it takes no entry before it has that entry's files, so a change of roles between shipping and
-//! appending costs a delay and nothing more. A file gets its name only once it is complete, synced
-//! and checked, so that damage to one copy does not spread to the other.
+//! The copy that wants a file always fetches it. *Shipping* a file only asks the other copy to do
+//! that early. A standby takes no entry before it has the entry's files, so a change of roles
+//! between shipping and appending costs a delay and nothing more. A file is checked as it arrives,
+//! so that damage to one copy does not spread to the other.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -44,8 +44,8 @@ impl Drop for FileLock<'_> {
     }
 }
 
-/// To be awaited before writing a large file to ship. Both disks are measured now, since a batch can fill one
-/// between two heartbeats.
+/// Checks that both copies have room for a large file, and should be awaited before writing one.
+/// Both disks are measured now, since a bulk write can fill one between two heartbeats.
 pub async fn room_for<M: Machine>(copy: &SliceCopy<M>, bytes: u64) -> Result<(), DiskFull> {
     if !copy.node.has_room_for(bytes) {
         return Err(DiskFull(copy.node.me.worker));
@@ -111,7 +111,8 @@ fn follower_of<M: Machine>(copy: &SliceCopy<M>) -> Option<(Member, bool)> {
     state.primary.as_ref()?.follower.as_ref().map(|it| (it.member, it.joining.is_none()))
 }
 
-/// A copy that is catching up is waited for too, which is what keeps its backlog from growing.
+/// Has the follower fetch the files. A copy that is catching up is waited for too, which keeps its
+/// backlog from growing.
 async fn offer<M: Machine>(copy: &SliceCopy<M>, files: &[FilePath]) -> Result<(), FileError> {
     let mut failures = 0;
     while let Some((follower, is_standby)) = follower_of(copy) {
@@ -120,9 +121,10 @@ async fn offer<M: Machine>(copy: &SliceCopy<M>, files: &[FilePath]) -> Result<()
                 sleep(RETRY_DELAY).await;
             }
         };
+        let request = Request::Pull(files.to_vec());
         let pulled = tokio::select! {
             biased;
-            pulled = copy.node.ask(copy.peer, copy.slice.id, Request::Pull(files.to_vec())) => pulled,
+            pulled = copy.node.ask(copy.peer, copy.slice.id, request) => pulled,
             () = gone => continue,
         };
         match pulled {
@@ -188,7 +190,8 @@ async fn lock_file<'f, M: Machine>(copy: &'f SliceCopy<M>, file: &'f str) -> Fil
     FileLock(&copy.files, file)
 }
 
-/// Makes the file whole on this disk, unless it is. In `catching_up`, it counts as progress.
+/// Fetches the file from the peer, unless it is complete here already. With `catching_up`, its
+/// bytes are reported as progress.
 pub(crate) async fn obtain<M: Machine>(
     copy: &SliceCopy<M>,
     file: &str,
@@ -201,7 +204,7 @@ pub(crate) async fn obtain<M: Machine>(
     download_checked(copy, copy.peer, file, catching_up).await
 }
 
-/// Makes the file whole on this disk, unless it is, from the record that a third worker stores.
+/// Fetches the file from a third worker's record, unless it is complete here already.
 pub(crate) async fn obtain_from<M: Machine>(
     copy: &SliceCopy<M>,
     third: WorkerId,
@@ -211,7 +214,8 @@ pub(crate) async fn obtain_from<M: Machine>(
     if copy.is_complete(file) { Ok(()) } else { download_checked(copy, third, file, false).await }
 }
 
-/// Takes a file that was already on the disk, but that the recovered state did not name, if it is right.
+/// Keeps a file that is on the disk although the recovered state did not name it, if its checksum
+/// matches the peer's.
 async fn adopt<M: Machine>(copy: &SliceCopy<M>, file: &str, catching_up: bool) -> Result<bool, FileError> {
     let Ok(Ok(bytes)) = copy.node.host.disk.open(file).map(|found| found.size()) else {
         return Ok(false);
@@ -252,7 +256,8 @@ async fn download_checked<M: Machine>(
         if !catching_up {
             return Err(source_error(source, file, "its copy is damaged"));
         }
-        // One bad file must not leave all the others with one copy for good.
+        // The only current copy of this file is damaged. Catch-up goes on regardless, or else all
+        // the other files would have one copy for good.
         tracing::warn!("{file} is damaged on {}, which has the only current copy", copy.peer);
         if is_intact(copy, file).await {
             sync_files(copy, &[file.to_owned()]).await?;
@@ -290,7 +295,7 @@ pub(crate) async fn file_sizes<M: Machine>(copy: &SliceCopy<M>, files: Vec<FileP
     sizes_by_name(copy, files).await.into_values().collect()
 }
 
-/// Those of the files that are whole here.
+/// Returns the sizes of those of the files that are complete here.
 pub(crate) async fn sizes_by_name<M: Machine>(
     copy: &SliceCopy<M>,
     mut files: Vec<FilePath>,

@@ -1,8 +1,9 @@
-//! Making two restarted copies equal before either claims the slice.
+//! Makes the logs of two restarted copies equal before either asks for the slice.
 //!
-//! A crash usually leaves one log a few entries ahead of the other. If that copy claimed the slice alone, the
-//! other would be out of the roles until it had caught up, and to lose the first just then would strand rows that
-//! the second holds. So the copy that is ahead first has the other take what it lacks, and both are named at once.
+//! A crash usually leaves one log a few entries ahead of the other. If that copy recovered alone,
+//! the other would be stale until it had caught up, and losing the first just then would strand
+//! rows that the second holds. So the copy that is ahead has the other fetch what it lacks, and the
+//! council then makes both current at once.
 
 use std::sync::Arc;
 
@@ -18,7 +19,7 @@ use crate::machine::{Machine, Role};
 use crate::messages::{CopyReport, PeerLogReport, Request};
 use crate::replication::receiving;
 
-/// Gives what the peer holds afterwards, unless it was too far behind to say in time.
+/// Returns what the peer holds afterwards, or `None` if it was too far behind to finish in time.
 pub(crate) async fn ask_peer_to_equalize<M: Machine>(
     copy: &SliceCopy<M>,
     roles: Roles,
@@ -46,7 +47,7 @@ pub(crate) async fn equalize_with<M: Machine>(
     evidence::report_log(copy, from, roles)
 }
 
-/// `None` if there is nothing more that it can take.
+/// Fetches and applies the next entries. Returns `None` if there is nothing more to take.
 async fn take_next_entries<M: Machine>(
     copy: &SliceCopy<M>,
     from: Member,
@@ -67,7 +68,8 @@ async fn take_next_entries<M: Machine>(
     }
     transfer::pull(copy, files).await.ok()?;
     let state = &mut *copy.state.lock();
-    // A later run of the peer may have been told where this log ends, and be counting on it.
+    // A later incarnation of the peer may have been told where this log ends, and be relying on
+    // that.
     let is_wanted = state.roles.epoch == roles.epoch
         && state.role == Role::Stale
         && copy.node.health.borrow().fault(from).is_none();

@@ -1,4 +1,5 @@
-//! What the recoveries of a last copy have in common.
+//! The steps that every kind of last-copy recovery shares: giving and collecting log reports,
+//! completing the log from the witness, and asking the council for the slice.
 
 use tokio::time::{sleep, timeout};
 use understudy_council::Change;
@@ -13,9 +14,9 @@ use crate::messages::{CopyReport, PeerLogReport, Request, WitnessLogReport};
 use crate::replication::receiving;
 use crate::witness::WitnessedLog;
 
-/// The floor for a copy that is about to serve alone. Its last entries may be on no other disk,
-/// and a floor that covered them would keep the other copy from taking over, although they
-/// never counted.
+/// The floor for a copy that is about to serve alone. Its last entries may be on no other disk, and
+/// a floor that covered them would keep the other copy from taking over, although they were never
+/// committed.
 pub(crate) async fn lowest_floor<M: Machine>(
     copy: &SliceCopy<M>,
     committed: Position,
@@ -26,6 +27,7 @@ pub(crate) async fn lowest_floor<M: Machine>(
     witnessed.map_or(last, |witnessed| committed.max(witnessed).min(last))
 }
 
+/// Asks the council for the proposed roles, and adopts whichever roles it answers with.
 pub(crate) async fn submit<M: Machine>(
     copy: &SliceCopy<M>,
     proposed: Roles,
@@ -45,6 +47,7 @@ pub(crate) async fn submit<M: Machine>(
     Ok(())
 }
 
+/// Gets the witness's log report. A worker fences the epoch when it gives one.
 pub(crate) async fn ask_witness<M: Machine>(copy: &SliceCopy<M>, roles: &Roles) -> Option<WitnessLogReport> {
     let (node, slice) = (&copy.node, copy.slice.id);
     let mut log = WitnessedLog::default();
@@ -63,9 +66,11 @@ pub(crate) async fn ask_witness<M: Machine>(copy: &SliceCopy<M>, roles: &Roles) 
     Some(WitnessLogReport { log, vouched: true, has_restarted: false })
 }
 
-/// Takes the entries that reached the witness but not this disk. Nobody can tell whether they counted.
+/// Takes the entries that reached the witness but not this disk. Nobody can tell whether they were
+/// committed, so they must be kept.
 pub(crate) async fn complete_from<M: Machine>(copy: &SliceCopy<M>, log: &WitnessedLog, epoch: Epoch) {
-    // They were synced before any entry named them, though this disk's log does not name them yet.
+    // Their files were synced here before any entry named them, although this disk's log does not
+    // name them yet.
     let mut files: Vec<_> = log.tail.iter().flat_map(Entry::files::<M>).collect();
     files.retain(|file| copy.node.host.disk.open(file).is_ok());
     copy.files.lock().complete.extend(files);
@@ -80,7 +85,8 @@ pub(crate) async fn complete_from<M: Machine>(copy: &SliceCopy<M>, log: &Witness
     synced.await;
 }
 
-/// `None` if the epoch of `roles` is over, if this copy is current in it, or if its log is on the move.
+/// Describes this copy for a log report. Returns `None` if the epoch of `roles` is over, if the
+/// copy is current in it, or if some of its log is not yet durable.
 pub(crate) fn copy_report<M: Machine>(copy: &SliceCopy<M>, roles: &Roles) -> Option<CopyReport> {
     let named = roles.copies().find(|member| member.worker == copy.node.me.worker);
     let (snapshot, last) = {
@@ -96,6 +102,7 @@ pub(crate) fn copy_report<M: Machine>(copy: &SliceCopy<M>, roles: &Roles) -> Opt
     Some(CopyReport { member: copy.node.me, last, has_all_files, vouched })
 }
 
+/// Answers a peer that has restarted and wants to know how far this copy's log reaches.
 pub(crate) fn report_log<M: Machine>(copy: &SliceCopy<M>, from: Member, roles: Roles) -> PeerLogReport {
     copy.node.heard_of(from);
     copy.adopt_roles(roles);

@@ -1,4 +1,4 @@
-//! Follows the record on a third worker.
+//! Replays the missed-change record from a third worker into a copy that cannot reach the survivor.
 
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::time::timeout;
@@ -74,8 +74,8 @@ async fn follow_third_copy<M: Machine>(copy: &SliceCopy<M>, third: WorkerId, epo
     }
 }
 
-/// Ends any catch-up from the survivor, and gives the end of the log. `None` if the epoch is
-/// over.
+/// Ends any catch-up from the survivor, and returns the end of the log. Returns `None` if the epoch
+/// is over.
 fn stop_following<M: Machine>(copy: &SliceCopy<M>, epoch: Epoch) -> Option<Position> {
     let state = &mut *copy.state.lock();
     (state.roles.epoch == epoch && state.role == Role::Stale).then(|| {

@@ -1,13 +1,8 @@
-//! How a restarted copy becomes current when no current copy is left to catch up from.
+//! Last-copy recovery for a copy that was current when its worker stopped.
 //!
-//! The roles still name an earlier incarnation of this worker, but its disk may be any disk at all: a log with
-//! a torn end looks just like one that has lost entries which counted. So a copy never goes by its own word.
-//! It claims the slice only if it reaches the council's floor and everything that its peer and its witness
-//! know of, and only if at least one of those two vouches for its own disk. Either of them has, or has seen,
-//! every entry that counted. Once both named copies have restarted, or the witness has testified, nothing
-//! more can count in the epoch, and the council's compare-and-swap lets only one claim win.
-//!
-//! A copy that was evicted claims on the same evidence: see `takeover`.
+//! The roles still name an earlier incarnation of this worker. The copy collects log reports from
+//! its peer and its witness, and [`decide`] says what follows from them. If the peer has restarted
+//! too, the copy with the longer log acts for both, so that the slice comes back with two copies.
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -23,17 +18,22 @@ use crate::last_copy::{equalize, evidence, replay};
 use crate::machine::Machine;
 use crate::messages::{CopyReport, PeerLogReport, Request, WitnessLogReport};
 
-/// After a cold start the others are given this many silences to come up. A peer that is seen to be
-/// starting gets more, and so does everybody in a new system, where thousands may be and there is no hurry.
+/// After a cold start, the other workers are given this many heartbeat timeouts to come up. The
+/// longer wait is for a peer that is seen to be starting, and for a new system, in which thousands
+/// of workers may be starting and no client is waiting yet.
 const STARTUP_TIMEOUTS: u32 = 2;
 const LONG_STARTUP_TIMEOUTS: u32 = 10;
 
+/// What a restarted copy concludes from the log reports.
 #[derive(Debug, PartialEq, Eq)]
 enum Conclusion {
     /// Nobody else can say whether the disk is current.
     Unconfirmed,
+    /// This copy lacks entries that may have been committed.
     OldDisk,
+    /// The peer is better placed, and will ask the council.
     PeerRecovers,
+    /// This copy may become the only current one.
     Alone,
     /// The logs are equal, so both copies can be current at once.
     Together(Member),
@@ -46,7 +46,8 @@ fn decide(
     peer: Option<CopyReport>,
     witness: Option<&WitnessLogReport>,
 ) -> Conclusion {
-    // Of two equal copies, the one that cannot vouch claims, because the other can then vouch to it.
+    // Of two equal copies, the one that cannot vouch for its disk asks the council, because the
+    // other can then vouch to it.
     let rank = |it: CopyReport| (it.last, it.has_all_files, !it.vouched, it.member.worker == slice.primary);
     if own.last < floor || witness.is_some_and(|witness| own.last < witness.log.last()) {
         return Conclusion::OldDisk;
@@ -63,7 +64,8 @@ fn decide(
     }
 }
 
-/// One attempt. Gives why it made no claim, if an operator might want to know.
+/// Makes one attempt. An error says why the copy did not ask for the slice, in the cases that an
+/// operator might want to know of.
 pub(crate) async fn recover_last_copy<M: Machine>(
     copy: &Arc<SliceCopy<M>>,
     roles: Roles,
@@ -126,6 +128,8 @@ pub(crate) async fn recover_last_copy<M: Machine>(
         Conclusion::Together(peer) if peer.worker == copy.slice.primary => (peer, Some(node.me)),
         Conclusion::Together(peer) => (node.me, Some(peer)),
     };
+    let reported = witness.as_ref().map(|witness| witness.log.last()).unwrap_or_default();
+    assert!(own.last >= roles.floor.max(reported), "a copy with an old disk asks for the slice");
     // If the slice has had one copy for a while, the present witness stores its missed-change
     // record.
     let appointed =

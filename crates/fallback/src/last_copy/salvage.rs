@@ -1,9 +1,8 @@
-//! The last resort for a slice whose latest commits are gone: an operator names an older copy
-//! current.
+//! Salvage: the last resort for a slice whose latest commits are gone. An operator makes an older
+//! copy current, and accepts the loss.
 //!
-//! It takes two steps, so that nothing is lost unannounced. An assessment says how far a copy
-//! reaches and how far the slice is known to have got. Salvage then acts only if that assessment
-//! still holds.
+//! It takes two steps, so that nothing is lost unannounced. [`assess`] says how far a copy reaches
+//! and how far the slice is known to have got. [`salvage`] then acts only if that still holds.
 
 use serde::{Deserialize, Serialize};
 use understudy_host::probe;
@@ -18,7 +17,9 @@ use crate::machine::{Machine, Role};
 /// What a copy that is not current has to offer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Assessment {
+    /// The slice that was assessed.
     pub slice: SliceId,
+    /// The epoch in which it was assessed. Salvage is refused once that has ended.
     pub epoch: Epoch,
     /// The end of the copy's log.
     pub last: Position,
@@ -39,7 +40,8 @@ impl Assessment {
     }
 }
 
-/// Only for a slice with no current copy running, because asking the witness ends the epoch.
+/// Finds out what salvaging this copy would lose. Call it only for a slice with no current copy
+/// running, because asking the witness fences the epoch.
 pub async fn assess<M: Machine>(copy: &SliceCopy<M>) -> Result<Assessment, SalvageError> {
     let _recovering = copy.recovering.lock().await;
     Ok(assess_in_place(copy).await?.1)

@@ -1,16 +1,17 @@
-//! How an evicted copy takes its slice back when the survivor is lost.
+//! Last-copy recovery for an evicted copy, which takes its slice back when the *survivor*, the only
+//! current copy, is lost.
 //!
-//! 1. For as long as it cannot rely on the survivor, it follows the missed-change record on a third
-//!    worker instead. If it was the primary, it first truncates the tail that its successor
+//! 1. For as long as it cannot rely on the survivor, the copy follows the missed-change record on a
+//!    third worker instead. If it was the primary, it first truncates the tail that its successor
 //!    overwrote.
-//! 2. It asks the witness to end the survivor's epoch. The witness agrees only if it has lost the
-//!    survivor too, so two healthy workers that merely cannot hear each other do not take the slice
-//!    from one another in turn.
-//! 3. Nothing more can count now. If the copy reaches the floor and all that the witness knows of,
-//!    it has everything that did, and asks the council to name it.
+//! 2. It asks the witness to fence the survivor's epoch. The witness agrees only if it has lost the
+//!    survivor too. Otherwise two healthy workers that merely cannot hear each other would keep
+//!    taking the slice from one another.
+//! 3. Nothing more can be committed now. If the copy reaches the floor and the end of the witness's
+//!    log, it has every committed entry, and it asks the council for the slice.
 //!
 //! The survivor may only have been paused or cut off. It is then a deposed primary like any other,
-//! and the record goes on for its sake.
+//! and the record is continued so that it can catch up.
 
 use tokio::time::timeout;
 use understudy_host::probe;
@@ -27,8 +28,8 @@ use crate::node::health::Fault;
 pub(crate) async fn take_over<M: Machine>(copy: &SliceCopy<M>, roles: Roles) -> Option<()> {
     let node = &copy.node;
     let fault = node.health.borrow().fault(roles.acting).filter(|fault| fault.stops_commits())?;
-    // Without a third worker a lone survivor grants locks on its own word, so it must be known
-    // to have stopped.
+    // Without a third worker, the survivor grants locks without telling anybody, so it must be
+    // known to have stopped.
     if node.is_leaving() || (copy.candidates.is_empty() && fault != Fault::Restarted) {
         return None;
     }
@@ -56,6 +57,7 @@ pub(crate) async fn take_over<M: Machine>(copy: &SliceCopy<M>, roles: Roles) -> 
 
     probe!("an evicted copy takes over");
     let floor = evidence::lowest_floor(copy, committed, own.last).await;
+    assert!((committed..=own.last).contains(&floor), "the floor must cover every commit");
     evidence::serve_alone(copy, roles, floor, on_survivor, suspect).await;
     Some(())
 }

@@ -20,7 +20,8 @@ pub const DIRECTORY: &str = "log";
 pub const HEADER_BYTES: usize = 8 + 4 + 4 + 8 + 8;
 const CHECKED_FROM: usize = 8 + 4;
 
-/// Orders all the records that a worker ever writes. Each incarnation numbers its own from 1.
+/// A log sequence number, which orders all the records that a worker ever writes. Each incarnation
+/// numbers its own from 1.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Lsn {
     pub incarnation: Incarnation,

@@ -1,7 +1,15 @@
-//! The physical log: one for each worker, shared by all its slices and by its work as a witness.
+//! The write-ahead log, with group commit. Each worker has one, which all its slices and its work
+//! as a witness share. It is also called the physical log, to tell it from a slice's log of
+//! entries.
 //!
-//! Appending only fills a buffer. One task writes and syncs the buffer whenever somebody is in a hurry, so
-//! whatever arrives during one sync shares the next. At most one batch is ever unsynced.
+//! Appending only fills a buffer. One task writes and syncs the buffer whenever a sync is
+//! requested, so whatever arrives during one sync shares the next.
+//!
+//! # Invariants
+//!
+//! - Records become durable in the order of their numbers.
+//! - At most one batch is ever unsynced, so a crash can tear only the last batch. Recovery takes
+//!   any other gap for damage.
 
 mod files;
 mod format;
@@ -24,8 +32,8 @@ pub use format::{Batch, DIRECTORY, FileName, HEADER_BYTES, Lsn, Record, Summary,
 const SLOW_SYNC: Duration = Duration::from_millis(100);
 /// How long a slow sync is held against the disk.
 const SLOW_SYNC_MEMORY: Duration = Duration::from_secs(10);
-/// And for how long peers hear of it. This is shorter, so that when all disks recover together, the first worker
-/// to forget its own slowness does not blame the others for theirs.
+/// How long peers are told of a slow sync. This is shorter, so that when all disks recover
+/// together, the first worker to forget its own slow syncs does not blame the others for theirs.
 const SLOW_SYNC_REPORT_TIME: Duration = Duration::from_secs(3);
 const FULL_DISK_RETRY: Duration = Duration::from_millis(100);
 
@@ -54,7 +62,8 @@ impl Buffer {
 
 #[derive(Default)]
 struct SyncTimes {
-    /// Of the sync under way. It is counted in waits, so that a pause of the process is not blamed on the disk.
+    /// How long the sync under way has taken. It is counted in waits, so that a pause of the
+    /// process is not blamed on the disk.
     waited: Duration,
     /// How long each of the recent slow syncs took, and when it ended.
     slow: Vec<(Duration, Instant)>,
@@ -79,7 +88,7 @@ impl Log {
         }
     }
 
-    /// Gives the record's number.
+    /// Adds the record to the buffer, and returns its number.
     pub fn append(&self, record: &Record) -> u64 {
         let buffer = &mut *self.buffer.lock();
         let lsn = buffer.next;
@@ -101,7 +110,8 @@ impl Log {
         }
     }
 
-    /// Hurries at once, whether or not the result is awaited.
+    /// Resolves once the record is durable. The sync is requested at once, whether or not the
+    /// result is awaited.
     pub fn sync(&self, record: u64) -> impl Future<Output = ()> + Send + use<> {
         self.request_sync(record);
         let mut durable = self.durable.subscribe();
@@ -132,6 +142,7 @@ impl Log {
         loop {
             self.sync_requested.notified().await;
             let Some(batch) = self.take_batch() else { continue };
+            assert_eq!(batch.first.number, *self.durable.borrow() + 1, "an earlier batch is unsynced");
             let (name, file, offset) = self.files.allocate(batch.bytes.len() as u64, &batch.contents);
             self.timed(self.write(&*file, offset, format::frame(batch.bytes, name, batch.first))).await;
             let last = batch.next.number - 1;

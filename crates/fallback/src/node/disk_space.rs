@@ -40,7 +40,8 @@ impl Node {
         let mut last = self.disk_space.lock();
         last.full_at = is_full.then(Instant::now).or(last.full_at);
         if std::mem::replace(&mut last.space, space) != space && is_full {
-            tracing::warn!(worker = %self.me.worker, "the disk is nearly full: it takes no new writes");
+            let worker = self.me.worker;
+            tracing::warn!(%worker, "the disk is nearly full: it takes no new writes");
         }
         space
     }
@@ -58,7 +59,8 @@ impl Node {
         self.disk_space.lock().space == DiskSpace::Full
     }
 
-    /// What to tell peers in a heartbeat. Only bad news is worth measuring again.
+    /// What to tell peers in a heartbeat reply. The disk is measured again only if it was full,
+    /// since that is the news that has consequences.
     pub fn disk_space_to_report(&self) -> DiskSpace {
         let last = self.disk_space.lock().space;
         if last == DiskSpace::Full { self.measure_disk() } else { last }

@@ -1,4 +1,5 @@
-//! What a worker believes about the health of others.
+//! What a worker believes about the health of the few others that it depends on. `heartbeats` keeps
+//! it up to date.
 
 use std::collections::BTreeMap;
 use std::fmt;
@@ -10,14 +11,19 @@ use understudy_placement::{Incarnation, Member, WorkerId};
 /// Why a member cannot be relied on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Fault {
+    /// Connections to it are refused.
     Dead,
+    /// It has not answered a heartbeat in time.
     Silent,
     /// Its process runs, but its tasks do not.
     Stuck,
+    /// A later incarnation of its worker is running.
     Restarted,
-    /// By its own account.
+    /// It reports that its own disk is slow.
     SlowDisk,
+    /// It answers heartbeats, but acknowledges no syncs.
     Stalled,
+    /// It has refused log entries.
     Refusing,
     /// An operator is draining it.
     Leaving,
@@ -35,7 +41,7 @@ impl Fault {
 }
 
 impl Fault {
-    /// Whether a slice whose only current copy has this trouble stands still, so that the evicted
+    /// Whether a slice whose only current copy has this fault stands still, so that the evicted
     /// copy should take over.
     pub fn stops_commits(self) -> bool {
         self.needs_corroboration() || matches!(self, Fault::Restarted | Fault::SlowDisk)
@@ -59,18 +65,19 @@ impl fmt::Display for Fault {
     }
 }
 
+/// What is known of one watched worker.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct WorkerHealth {
-    /// The latest heard of.
+    /// The latest incarnation that has been heard of.
     pub incarnation: Incarnation,
     pub fault: Option<Fault>,
     pub disk_full: bool,
     pub(super) busy: bool,
-    /// How many of its troubles have ended.
+    /// How many of its faults have ended.
     pub(super) recoveries: u32,
 }
 
-/// The condition of each watched worker.
+/// The health of each watched worker.
 #[derive(Clone, Debug, Default)]
 pub struct Health(pub BTreeMap<WorkerId, WorkerHealth>);
 

@@ -1,10 +1,12 @@
-//! What a worker believes about the few others that it depends on, and how it finds out.
+//! A failure detector based on long-polled heartbeats.
 //!
-//! It keeps one heartbeat outstanding to each, which the other holds for a while before it answers. So a
-//! killed process is noticed as soon as its connection breaks, at the cost of three messages a second.
-//! Silence takes longer to notice. Either is only a suspicion: the council decides.
+//! A worker keeps one heartbeat outstanding to each worker that it depends on. The receiver lets
+//! the heartbeat *linger* for a while before it answers. So a killed process is noticed as soon as
+//! its connection breaks, at the cost of three messages a second. Silence takes longer to notice.
+//! Either is only a suspicion, and the council decides whether to act on it.
 //!
-//! A worker that [dozes](crate::rhythm) lets its heartbeats linger longer, and so may notice silence that much later.
+//! An [idle](super::timers) worker lets its heartbeats linger for longer, and so may notice silence
+//! that much later.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -19,8 +21,9 @@ use crate::messages::{DiskSpace, Heartbeat, HeartbeatReply};
 use crate::node::Node;
 use crate::node::health::{Fault, Health, WorkerHealth};
 
-/// Silence is measured in several waits, each this fraction of it, so that one long pause of the watcher's
-/// own is not taken for it. The first outlasts a lingering answer, and so costs an idle worker no wake-up.
+/// The heartbeat timeout is split into several waits, each one over this fraction of it, so that
+/// one long pause of the watcher's own is not mistaken for silence. The first wait outlasts a
+/// lingering answer, and so costs an idle worker no wake-up.
 const WAIT_FRACTIONS: [u32; 3] = [2, 4, 4];
 const LINGER_FRACTION: u32 = 3;
 const IDLE_LINGER_QUARTERS: u32 = 3;
@@ -38,7 +41,7 @@ impl Node {
         }
     }
 
-    /// A new incarnation starts with a clean record.
+    /// Records that this incarnation of a worker exists. A new incarnation starts with no faults.
     pub fn heard_of(&self, Member { worker, incarnation }: Member) {
         self.revise(worker, |known| {
             if incarnation > known.incarnation {
@@ -66,7 +69,7 @@ impl Node {
         let usual = self.settings.heartbeat_timeout / LINGER_FRACTION;
         loop {
             let called = health.borrow().0[&worker].incarnation;
-            // What befalls a call to one incarnation says nothing of its successor.
+            // A failed call to one incarnation says nothing about its successor.
             let suspect = |fault| {
                 let blamed = |known| WorkerHealth { fault: Some(fault), ..known };
                 self.revise(worker, |known| if known.incarnation == called { blamed(known) } else { known });
@@ -157,14 +160,16 @@ impl Node {
             let node = node.clone();
             let answering = async move {
                 if request.is_empty() {
-                    // Peers leave a stuck worker behind sooner. This is for a last copy, which has none to do so.
+                    // An empty request is a plain ping, which a stuck worker stops answering. Peers
+                    // evict such a worker sooner, so this matters only for a last copy, which has
+                    // no peer to do so.
                     let hangs = node.stall_detector.stuck_for() > 2 * node.settings.stall_timeout();
                     return (!hangs).then(|| codec::encode(&node.me.incarnation));
                 }
                 let Heartbeat { from, linger } = codec::decode(&request).ok()?;
                 node.heard_of(from);
                 if !linger.is_zero() {
-                    // All its peers are answered in one waking.
+                    // The timer is aligned, so that all the peers are answered in one wake-up.
                     node.timers
                         .sleep_aligned(linger.min(node.settings.heartbeat_timeout), Duration::ZERO)
                         .await;

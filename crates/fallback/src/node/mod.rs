@@ -1,4 +1,5 @@
-//! What all the copies on one worker share.
+//! What all the copies on one worker share: its write-ahead log, its state as a witness, and its
+//! failure detector.
 
 pub mod disk_space;
 pub mod health;
@@ -31,7 +32,8 @@ use crate::settings::Settings;
 use crate::witness::WitnessState;
 use crate::witness::third_copy::ThirdCopies;
 
-/// Locks are taken in this order: a copy, its files or the book, the third copies, the log.
+/// The state of a worker that belongs to no single copy. Locks are taken in this order: a copy, its
+/// files or the witness state, the third copies, and the log.
 pub struct Node {
     pub host: Host,
     pub me: Member,
@@ -66,10 +68,12 @@ impl Node {
         slice: SliceId,
         request: Request,
     ) -> Result<Reply, NetworkError> {
+        let unreachable = health::unreachable(&self.health, worker);
+        let call = async { self.host.call(worker.into(), Service::Transfer, &(slice, request)).await };
         tokio::select! {
             biased;
-            () = health::unreachable(&self.health, worker) => Err(NetworkError::Broken(worker.into())),
-            reply = async { self.host.call(worker.into(), Service::Transfer, &(slice, request)).await } => reply,
+            () = unreachable => Err(NetworkError::Broken(worker.into())),
+            reply = call => reply,
         }
     }
 
@@ -77,7 +81,7 @@ impl Node {
         self.timers.is_idle(self.log.next_lsn().number)
     }
 
-    /// The wait between two rounds of a periodic task.
+    /// Sleeps for about `period`, and wakes together with the worker's other periodic tasks.
     pub fn sleep_aligned(&self, period: Duration) -> Sleep {
         self.timers.sleep_aligned(period, period / 2)
     }
@@ -94,7 +98,8 @@ impl Node {
         !self.host.disk.free_bytes().is_ok_and(|free| free < needed)
     }
 
-    /// Logs all that the files below `first_file` hold besides entries.
+    /// Logs a summary of all that the log files below `first_file` hold besides entries, so that
+    /// they can be trimmed.
     pub async fn log_summary(&self, first_file: u64) {
         let record = {
             let (witness_state, copies) = (self.witness_state.lock(), self.third_copies.lock());

@@ -1,8 +1,9 @@
 //! Tells a worker that is busy from one that is stuck.
 //!
-//! Heartbeats are answered on a thread apart, so they show only that the process runs. Its tasks may be seconds late
-//! either because they are short of the processor, which an eviction only makes worse, or because their thread
-//! hangs. The difference is that a busy worker keeps getting something done.
+//! Heartbeats are answered on a thread of their own, so they show only that the process runs. The
+//! worker's other tasks may be seconds late because they are short of processor time, which an
+//! eviction only makes worse, or because their thread hangs. The difference is that a busy worker
+//! keeps getting something done.
 
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
@@ -13,6 +14,7 @@ use tokio::time::Instant;
 
 const DELAY_MEMORY: Duration = Duration::from_secs(10);
 
+/// Watches a periodic tick on the worker's main tasks.
 pub struct StallDetector {
     period: Duration,
     ticks: Mutex<Ticks>,
@@ -39,12 +41,13 @@ impl StallDetector {
         (ticks.last, ticks.seen_working) = (now, now);
     }
 
-    /// Only for work as a primary: what other threads do says nothing of the one that ticks.
+    /// Records progress. Only work as a primary is reported, because what other threads do says
+    /// nothing about the thread that ticks.
     pub fn note_work(&self) {
         self.has_worked.store(true, Relaxed);
     }
 
-    /// For how long it has neither ticked nor done anything else.
+    /// For how long the worker has neither ticked nor done any other work.
     pub fn stuck_for(&self) -> Duration {
         let mut ticks = self.ticks.lock();
         if self.has_worked.swap(false, Relaxed) {
@@ -53,6 +56,7 @@ impl StallDetector {
         ticks.seen_working.elapsed()
     }
 
+    /// The longest that a tick has recently been late, including one that is overdue now.
     pub fn max_recent_delay(&self) -> Duration {
         let ticks = self.ticks.lock();
         let overdue = ticks.last.elapsed().saturating_sub(self.period);

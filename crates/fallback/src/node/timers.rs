@@ -1,7 +1,8 @@
-//! One rhythm for all of a worker's periodic tasks.
+//! Timer coalescing for a worker's periodic tasks.
 //!
-//! Waking is most of what an idle worker costs. So every period is counted from one moment, which makes tasks wake
-//! together, and a worker whose log has stood still for a while *dozes*: nothing wakes it more often than its tick.
+//! Waking up is most of what an idle worker costs. So every period is measured from one moment,
+//! which makes the tasks wake together. A worker is *idle* once its log has stood still for a
+//! while, and then nothing wakes it more often than its tick.
 
 use std::time::Duration;
 

@@ -1,9 +1,12 @@
-//! Checkpoints: a slice's whole state in one file, so that the log before it can go.
+//! Checkpoints: a slice's whole state in one file, so that the log before it can be trimmed.
 //!
-//! A checkpoint says which records of the physical log it covers, rather than which entries. So
-//! when it comes from the other copy, it also voids whatever this copy had logged that went another
-//! way. It holds only entries that no later primary will overwrite, so that `truncation` can
-//! rebuild the machine without any that are.
+//! A checkpoint says which records of the write-ahead log it covers, and not which entries. So a
+//! checkpoint that is made from the other copy's snapshot also cancels any diverged entries that
+//! this copy had logged.
+//!
+//! A checkpoint holds only *permanent* entries, which no later primary will overwrite. That lets
+//! `truncation` rebuild the machine without a diverged tail. The rule is waived only when waiting
+//! would let the log outgrow its budget.
 
 use std::io;
 use std::time::Duration;
@@ -22,7 +25,8 @@ use crate::log::Lsn;
 use crate::machine::{Machine, Role};
 
 pub const DIRECTORY: &str = "checkpoints";
-/// Synced in pieces, so that no commit waits for the device behind the whole file.
+/// A checkpoint is synced in pieces of this size, so that no commit has to wait for the device to
+/// write the whole file.
 const PIECE_BYTES: usize = 2 << 20;
 const POLL_INTERVAL: Duration = Duration::from_millis(10);
 
@@ -39,8 +43,8 @@ pub fn path_of(slice: SliceId) -> String {
     format!("{DIRECTORY}/{slice}")
 }
 
-/// False if it was put off, because the last entries may yet be overwritten. With `force`,
-/// it never is.
+/// Writes a checkpoint. Returns false if it was put off because the last entries may yet be
+/// overwritten, which never happens with `force`.
 pub(crate) async fn checkpoint<M: Machine>(copy: &SliceCopy<M>, force: bool) -> Result<bool, FileError> {
     let mut checkpointed = copy.checkpointed.lock().await;
     let (snapshot, position, replay_from) = {
@@ -55,7 +59,8 @@ pub(crate) async fn checkpoint<M: Machine>(copy: &SliceCopy<M>, force: bool) -> 
     Ok(true)
 }
 
-/// Waits briefly. The standby of an idle slice hears within a tick.
+/// Waits a short time for `position` to become permanent. Even on an idle slice, the standby hears
+/// of that within a tick.
 async fn becomes_permanent<M: Machine>(copy: &SliceCopy<M>, position: Position) -> bool {
     let deadline = Instant::now() + copy.node.settings.heartbeat_timeout;
     loop {
@@ -70,7 +75,8 @@ async fn becomes_permanent<M: Machine>(copy: &SliceCopy<M>, position: Position) 
     }
 }
 
-/// Replaces this stale copy with the other's snapshot, on disk first. Nothing is logged for it meanwhile.
+/// Replaces a stale copy's state, first on disk and then in memory. The caller must ensure that
+/// nothing is logged for the slice meanwhile.
 pub(crate) async fn install<M: Machine>(
     copy: &SliceCopy<M>,
     machine: M,
@@ -114,7 +120,7 @@ async fn write_checkpoint<M: Machine>(
         _ = host.disk.remove(&partial);
         transfer::disk_error(&copy.node, &path, error)
     })?;
-    // There is no going back to the old checkpoint, so not even a full disk can be lived with here.
+    // The old checkpoint is gone, so any failure here halts the worker, even a full disk.
     match host.disk.sync_directory(DIRECTORY).await {
         Ok(()) => Ok(()),
         Err(error) => host.halt(format!("cannot sync {path}: {error}")).await,

@@ -1,10 +1,17 @@
-//! Rebuilds a worker's copies, and its book as a witness, from whatever its disk holds.
+//! Crash recovery: rebuilds a worker's copies, and its state as a witness, from checkpoints and the
+//! write-ahead log. It is redo only.
 //!
-//! Recovery never fails because of damage, and never decides that a copy is current. Each copy comes back as
-//! some true earlier state of its slice: its checkpoint, and the entries that follow on from it without a gap.
-//! A torn last batch is normal. A gap before an intact batch, or a bad checkpoint, is damage, and the worker
-//! then vouches to nobody for what that may have swallowed. Damage stays in the log until it is trimmed, but says
-//! nothing against a later incarnation, which caught up before it was named current.
+//! # Invariants
+//!
+//! - Each copy comes back as some true earlier state of its slice: its checkpoint, and the entries
+//!   that follow on from that without a gap.
+//! - Recovery never decides that a copy is current. `catch_up` and `last_copy` do that.
+//! - Damage never makes recovery fail, so nothing that it reads is asserted.
+//!
+//! A torn last batch is normal. A gap before an intact batch is damage, and so is a bad checkpoint.
+//! The worker then does not vouch for anything that the damage may have destroyed. Damage stays in
+//! the log until that is trimmed, but it is not held against a later incarnation, which had to
+//! catch up before it was made current.
 
 pub mod checkpoint;
 pub mod truncation;
@@ -57,7 +64,8 @@ pub async fn recover<M: Machine>(
     if let Some((file, offset, batch)) = recovered.last_batch.take() {
         host.disk.open(&file.path())?.write_and_sync(offset, batch).await?;
     }
-    // Only now is the summary that let these go sure to outlast them.
+    // The summary that allowed these files to be trimmed is now certain to be durable, so they can
+    // go.
     let first_file = recovered.first_file;
     for trimmed in recovered.log_files.extract_if(.., |file| file.name.number < first_file) {
         host.disk.remove(&trimmed.name.path())?;

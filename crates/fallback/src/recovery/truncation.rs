@@ -1,9 +1,9 @@
-//! Takes back the tail of a deposed primary's log.
+//! Log truncation: removes the uncommitted tail of a deposed primary's log.
 //!
 //! A machine cannot undo an entry, so it is rebuilt from its checkpoint and the entries before the
 //! tail. That is why a checkpoint holds only entries that can never be overwritten. A copy that can
-//! reach the acting primary takes a snapshot from it instead; this is for one that has only a third
-//! worker's record to go by.
+//! reach the acting primary takes a snapshot from it instead. Truncation is for a copy that has
+//! only a third worker's record to go by.
 
 use bytes::Bytes;
 use understudy_host::{Disk, codec, probe};
@@ -15,7 +15,7 @@ use crate::log::{self, FileName, Lsn, Record};
 use crate::machine::Machine;
 use crate::recovery::checkpoint::{self, Checkpoint};
 
-/// Drops this stale copy's entries after `keep`. `None` if it cannot, and then nothing has
+/// Drops this stale copy's entries after `keep`. Returns `None` if it cannot, and then nothing has
 /// changed.
 pub(crate) async fn truncate<M: Machine>(copy: &SliceCopy<M>, keep: Position) -> Option<()> {
     let (node, slice) = (&copy.node, copy.slice.id);
@@ -28,14 +28,15 @@ pub(crate) async fn truncate<M: Machine>(copy: &SliceCopy<M>, keep: Position) ->
         let files = node.log.files.with_entries_after(slice, 0);
         node.host.compute(move || rebuild::<M>(&*disk, &context, slice, &files, keep)).await?
     };
+    assert!(position <= keep, "the rebuilt machine still has part of the tail");
     checkpoint::install(copy, machine, encoded, position).await.ok()?;
     probe!("a diverged tail is truncated");
     tracing::info!(%slice, ?position, "dropped the entries that a later primary overwrote");
     Some(())
 }
 
-/// The machine just before its first entry past `keep`, with its encoding and its position. `None`
-/// if the checkpoint is past `keep` already, or if damage ends the replay early.
+/// The machine just before its first entry past `keep`, with its encoding and its position. Returns
+/// `None` if the checkpoint is past `keep` already, or if damage ends the replay early.
 fn rebuild<M: Machine>(
     disk: &dyn Disk,
     context: &M::Context,

@@ -1,7 +1,5 @@
-//! Takes in other workers' logs, as a standby, as a copy that is catching up, or as a witness.
-//!
-//! Entries are applied as they arrive. A receipt is given only for the epoch that the copy is in when the
-//! receipt is written, so once a standby has taken over, the primary that it deposed can count nothing.
+//! Receives other workers' log entries, as a standby, as a copy that is catching up, or as a
+//! witness. A copy applies entries as they arrive.
 
 use std::sync::Arc;
 
@@ -18,15 +16,15 @@ use crate::messages::{Ack, Append, Item, Refusal, ReplicationRequest};
 use crate::third_worker;
 use crate::witness::{Note, RecordRequest};
 
-/// Replay lets go of the lock, and of the thread, this often.
+/// Replay releases the lock, and yields the thread, after this many entries.
 const MAX_ENTRIES_PER_LOCK: usize = 256;
 
 /// An item that has been taken in.
 #[derive(Default)]
 struct Taken {
-    /// The receipt waits until this record of the physical log is durable.
+    /// The ack waits until this record of the physical log is durable.
     record: u64,
-    /// And is void unless this copy is then still in this epoch.
+    /// The ack becomes a refusal unless this slice's copy is then still in this epoch.
     valid_in: Option<(SliceId, Epoch)>,
 }
 
@@ -113,8 +111,8 @@ fn take_append<M: Machine>(copy: &Arc<SliceCopy<M>>, append: Append) -> Result<T
     })
 }
 
-/// Logs and applies those of `entries` that continue this copy's log. With `needs_files`, it stops at
-/// an entry whose files are not all here, and gives those.
+/// Logs and applies those of `entries` that continue this copy's log. With `needs_files`, it stops
+/// at an entry whose files are not all here, and returns those.
 pub(crate) fn follow<M: Machine>(
     copy: &SliceCopy<M>,
     state: &mut State<M>,
@@ -145,8 +143,8 @@ pub(crate) fn follow<M: Machine>(
     Ok(())
 }
 
-/// Logs, applies and syncs entries without regard to their files, unless `epoch` is given and
-/// ends.
+/// Logs, applies and syncs entries, whether or not their files are here. If `epoch` is given, it
+/// stops when that epoch ends.
 pub(crate) async fn apply_backlog<M: Machine>(copy: &SliceCopy<M>, entries: &[Entry], epoch: Option<Epoch>) {
     let mut record = 0;
     for entries in entries.chunks(MAX_ENTRIES_PER_LOCK) {

@@ -1,8 +1,8 @@
-//! Carries the logs of a worker's acting primaries to their followers and witnesses.
+//! Sends the logs of a worker's acting primaries to their followers and witnesses.
 //!
-//! One task sends for all slices, so whatever has gathered for one worker since the last look travels in one
-//! shipment. Entries that need only be received go apart from those that must be synced, so that a lock never
-//! waits for another slice's disk.
+//! One task sends for all slices, so everything that is waiting for one worker travels in one
+//! request. Entries that need only be received travel apart from those that must be synced, so that
+//! a row lock never waits for another slice's disk.
 
 use std::collections::BTreeMap;
 use std::time::Duration;

@@ -1,4 +1,5 @@
-//! Assembles one worker's copies, and starts the tasks that look after them.
+//! The crate's entry point: recovers one worker's copies, and starts the tasks that look after
+//! them.
 
 pub mod requests;
 pub mod status;
@@ -107,12 +108,14 @@ impl<M: Machine> Fallback<M> {
         Ok(Fallback { local })
     }
 
-    /// The wait between two rounds of a periodic task. It ends when the worker's other tasks wake.
+    /// Sleeps for about `period`, between two rounds of a periodic task. It ends when the worker's
+    /// other tasks wake, so that an idle worker wakes seldom.
     pub fn sleep_aligned(&self, period: Duration) -> Sleep {
         self.local.node.sleep_aligned(period)
     }
 
-    /// The same, but longer while nothing is being written.
+    /// Like [`sleep_aligned`](Self::sleep_aligned), but sleeps for longer while nothing is being
+    /// written.
     pub fn sleep_aligned_or_idle(&self, period: Duration) -> Sleep {
         self.sleep_aligned(if self.local.node.is_idle() {
             period.max(self.local.node.settings.heartbeat_timeout)
@@ -121,16 +124,17 @@ impl<M: Machine> Fallback<M> {
         })
     }
 
-    /// `None` if the layout gives this worker no copy of the slice.
+    /// This worker's copy of the slice, or `None` if the layout gives it none.
     pub fn copy(&self, slice: SliceId) -> Option<&Arc<SliceCopy<M>>> {
         self.local.copy(slice)
     }
 
+    /// All of this worker's copies, current or stale, in the order of their slices.
     pub fn copies(&self) -> impl Iterator<Item = &Arc<SliceCopy<M>>> {
         self.local.copies()
     }
 
-    /// Gives up every copy, so that the worker can be stopped without a failure being seen.
+    /// Returns up every copy, so that the worker can be stopped without a failure being seen.
     ///
     /// On success no copy here is current, or will become so. On failure the worker carries on, and
     /// catches up with whatever it had given up.

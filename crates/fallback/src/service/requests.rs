@@ -86,8 +86,8 @@ fn report_witnessed_log<M: Machine>(
     }
 }
 
-/// Testimony ends the survivor's epoch, so it is given only if the survivor seems lost from
-/// here too.
+/// Returns an evicted copy the witness's log report. That fences the survivor's epoch, so it is
+/// done only if the survivor seems lost from here too.
 fn fence<M: Machine>(local: &LocalCopies<M>, slice: SliceId, roles: Roles) -> Option<WitnessLogReport> {
     let Witness::Worker(appointed) = roles.witness else { return None };
     local.node.watch(roles.acting.worker);

@@ -10,18 +10,24 @@ use crate::copy::progress::ProgressMeter;
 use crate::machine::{Machine, Role};
 use crate::service::Fallback;
 
+/// The state of replication on one worker, as operators see it.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Status {
     /// Every copy on this worker is current, so any peer may now die.
     pub serving: bool,
+    /// How many slices the layout gives this worker a copy of.
     pub copies: usize,
+    /// How many of those copies may answer reads.
     pub current_copies: usize,
+    /// How many of them are acting primaries.
     pub acting_copies: usize,
+    /// The size of the missed-change records that it keeps for its absent peers.
     pub missed_change_bytes: u64,
     /// The missed-change records that it stores for other workers, with their files.
     pub third_copy_bytes: u64,
     /// The slices whose latest commits are on this worker's disk and no other.
     pub slices_on_one_disk: Vec<SliceId>,
+    /// The size of its write-ahead log on disk.
     pub log_bytes: u64,
     /// How often one of its copies has been left alone by a failover.
     pub failovers: u64,
@@ -29,15 +35,19 @@ pub struct Status {
     pub catch_up: Option<Progress>,
 }
 
+/// How far a worker has got in catching up, over all its copies.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Progress {
+    /// The entries, snapshots and files that it has fetched so far.
     pub copied_bytes: u64,
+    /// That, and what is known to be left. It grows as copies find out what they lack.
     pub total_bytes: u64,
+    /// An estimate from the rate so far. It is absent until every stale copy has begun.
     pub time_left: Option<Duration>,
 }
 
 impl<M: Machine> Fallback<M> {
-    /// Takes no slice's lock.
+    /// Describes the worker. It takes no slice's lock, so it answers even if one is stuck.
     pub fn status(&self) -> Status {
         let copies: Vec<_> = self.copies().map(|copy| (*copy.role.borrow(), *copy.progress.lock())).collect();
         let count = |role| copies.iter().filter(|(held, _)| *held == role).count();

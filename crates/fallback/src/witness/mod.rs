@@ -1,13 +1,20 @@
-//! A worker's work as the witness of slices of which it holds no copy.
+//! A witness: a third party to a slice that holds no copy of it, and remembers how far its log has
+//! got.
 //!
-//! A restarted copy whose peer is dead cannot tell a current disk from an old one. The witness can: no entry
-//! counts until the witness has it durably too. It is sent entries at the same moment as the standby, so it
-//! adds no round to a commit, and it keeps them only until it hears that every copy has them. A copy that is
-//! behind by no more than that short tail completes its log from it. A copy that is further behind has an old
-//! disk.
+//! A restarted copy whose peer is dead cannot tell a current disk from an old one. The witness can,
+//! because no entry is committed until the witness has it durably too. The primary sends it entries
+//! in *notes*, at the same moment as it sends them to the standby, so it adds no round trip to a
+//! commit. It keeps them only until it hears that they are replicated. A copy that lacks no more
+//! than that short tail completes its log from it. A copy that is further behind has an old disk.
 //!
-//! The witness's own disk may be old, empty or damaged. It vouches for its answer only if the disk holds an
-//! intact log of the incarnation that was appointed.
+//! # Invariants
+//!
+//! - Every entry that was committed under a witness is at or below the end of its [`WitnessedLog`].
+//! - Giving a log report fences the epoch: the witness takes no more notes in it.
+//! - The witness's own disk may be old, empty or damaged. It vouches for a report only if the disk
+//!   holds an intact log of the incarnation that was appointed.
+//!
+//! A witness serves no reads, and has no vote in who becomes the primary.
 
 pub mod third_copy;
 
@@ -20,12 +27,12 @@ use crate::entry::Entry;
 
 const INCARNATIONS_REMEMBERED: usize = 1024;
 
-/// From an acting primary to its witness.
+/// A message from an acting primary to its witness.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Note {
     pub slice: SliceId,
     pub epoch: Epoch,
-    /// Durable on every current copy.
+    /// The log is durable on every current copy up to here.
     pub replicated: Position,
     pub entries: Vec<Entry>,
     /// How far this note and the earlier ones reach.
@@ -55,13 +62,14 @@ pub struct WitnessedLog {
 }
 
 impl WitnessedLog {
-    /// Every entry that counted under this witness is at or below this position.
+    /// Every entry that was committed under this witness is at or below this position.
     pub fn last(&self) -> Position {
         self.tail.back().map_or(self.replicated, |entry| entry.position)
     }
 }
 
-/// Everything that a worker can testify to.
+/// Everything that a worker knows as a witness, and about which of its own incarnations its disk
+/// can vouch for.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct WitnessState {
     /// The incarnations whose notes this disk holds intact, oldest first.
@@ -69,8 +77,8 @@ pub struct WitnessState {
     /// The copies of incarnations before this one may have had more than the disk shows.
     undamaged_since: Incarnation,
     logs: BTreeMap<SliceId, WitnessedLog>,
-    /// For each slice, the last epoch in which testimony was given. A restart closes those epochs anyway,
-    /// because a note is addressed to one incarnation.
+    /// For each slice, the last epoch that is fenced. This need not be durable, because a note is
+    /// addressed to one incarnation, and so a restart fences every epoch.
     #[serde(skip)]
     closed: BTreeMap<SliceId, Epoch>,
 }
@@ -113,7 +121,7 @@ impl WitnessState {
             && self.logs.get(&slice).is_none_or(|log| epoch >= log.epoch)
     }
 
-    /// False if an earlier note is missing.
+    /// Adds the note to the slice's log. Returns false if an earlier note is missing.
     pub fn take(&mut self, note: &Note, taken_by: Incarnation) -> bool {
         let log = self.logs.entry(note.slice).or_default();
         if note.epoch > log.epoch {
@@ -133,11 +141,13 @@ impl WitnessState {
         complete
     }
 
-    /// Also closes the epoch. Otherwise a primary that is alive but out of the asker's reach could go on to
-    /// count an entry that the asker acknowledged before it lost its disk.
+    /// Returns the slice's log, and fences the epoch. Otherwise a primary that is alive but out of
+    /// the asker's reach could go on to commit an entry that the asker acknowledged before it lost
+    /// its disk.
     pub fn report_log(&mut self, slice: SliceId, epoch: Epoch) -> WitnessedLog {
         let closed = self.closed.entry(slice).or_default();
         *closed = epoch.max(*closed);
+        assert!(!self.is_open(slice, epoch), "a reported log can still grow");
         self.logs.get(&slice).cloned().unwrap_or_default()
     }
 }

@@ -10,7 +10,7 @@
 //! `takeover` reads it.
 //!
 //! No answer's correctness depends on the record. A copy that has used one must still reach the
-//! floor and all that the witness knows of, like any other that claims a slice.
+//! floor and all that the witness knows of, as in any last-copy recovery.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -65,8 +65,8 @@ impl Span {
     }
 
     /// If a log that ends at `last` has a tail that a later primary overwrote, the position to
-    /// truncate it to. Such a tail never counted. The truncated log may have a further one, from an
-    /// earlier epoch.
+    /// truncate it to. Such a tail was never committed. The truncated log may have a further one,
+    /// from an earlier epoch.
     pub fn divergence(&self, last: Position) -> Option<Position> {
         let end = *self.epoch_ends.iter().rfind(|end| end.epoch <= last.epoch)?;
         (self.last().epoch > last.epoch && last > end).then_some(end)

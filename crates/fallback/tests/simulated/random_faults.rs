@@ -1,4 +1,4 @@
-//! Seeded storms of faults. Nothing that counted may ever be lost, and the system must heal afterwards.
+//! Seeded storms of faults. Nothing that was committed may ever be lost, and the system must heal afterwards.
 //!
 //! `FALLBACK_SEEDS=500..600` runs other seeds, and `RUST_LOG=understudy_fallback=debug` tells the story.
 

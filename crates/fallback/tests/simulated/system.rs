@@ -1,4 +1,4 @@
-//! A council and some workers in a simulated world, with writers on every slice and a record of what counted.
+//! A council and some workers in a simulated world, with writers on every slice and a record of what was committed.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
@@ -63,13 +63,13 @@ pub struct System {
     pub layout: Arc<Layout>,
     settings: Settings,
     workers: Arc<Mutex<BTreeMap<WorkerId, Fallback<Ledger>>>>,
-    counted: Arc<Mutex<BTreeMap<SliceId, Counted>>>,
+    committed: Arc<Mutex<BTreeMap<SliceId, Committed>>>,
     writing: Arc<AtomicBool>,
     council: Arc<OnceLock<Client>>,
 }
 
 #[derive(Clone, Default)]
-struct Counted {
+struct Committed {
     /// The number that each place in the ledger must hold for ever.
     places: BTreeMap<usize, u64>,
     latest: Option<Instant>,
@@ -83,13 +83,13 @@ impl System {
             .with_timer(SimulatedTime(Instant::now()))
             .with_test_writer()
             .try_init();
-        let (workers, counted, council) = Default::default();
+        let (workers, committed, council) = Default::default();
         System {
             world,
             layout: Arc::new(layout),
             settings,
             workers,
-            counted,
+            committed,
             council,
             writing: Arc::new(true.into()),
         }
@@ -175,28 +175,29 @@ impl System {
         }
         copy.committed(ticket).await.ok()?;
 
-        let mut counted = self.counted.lock();
-        let counted = counted.entry(copy.slice()).or_default();
-        assert_eq!(counted.places.insert(place, number), None, "two entries counted in one place");
-        let previous = counted.latest.replace(Instant::now());
-        counted.longest_stall = counted.longest_stall.max(previous.map_or(Duration::ZERO, |at| at.elapsed()));
+        let mut committed = self.committed.lock();
+        let committed = committed.entry(copy.slice()).or_default();
+        assert_eq!(committed.places.insert(place, number), None, "two entries committed in one place");
+        let previous = committed.latest.replace(Instant::now());
+        committed.longest_stall =
+            committed.longest_stall.max(previous.map_or(Duration::ZERO, |at| at.elapsed()));
         Some(())
     }
 
-    /// As a gateway would: whatever counted before the map was read is on every copy that answers under it.
+    /// As a gateway would: whatever was committed before the map was read is on every copy that answers under it.
     async fn read(self) {
         loop {
             sleep(milliseconds(self.world.roll(20..=400))).await;
-            let counted = self.counted.lock().clone();
+            let committed = self.committed.lock().clone();
             let Ok(map) = self.council().refresh_map().await else { continue };
-            for (slice, Counted { places, .. }) in counted {
+            for (slice, Committed { places, .. }) in committed {
                 for copy in self.copies(slice) {
                     let Ok(ledger) = copy.current(map.roles(slice).epoch) else { continue };
                     for (place, number) in &places {
                         assert_eq!(
                             ledger.numbers.get(*place),
                             Some(number),
-                            "{slice} lost an entry that counted"
+                            "{slice} lost an entry that was committed"
                         );
                     }
                 }
@@ -221,19 +222,19 @@ impl System {
         self.layout.slices_on(one).filter(|slice| slice.peer_of(one) == other).map(|slice| slice.id).collect()
     }
 
-    /// The slices in which nothing counts during the next two seconds.
+    /// The slices in which nothing commits during the next two seconds.
     pub async fn stopped_slices(&self) -> BTreeSet<SliceId> {
         let began = Instant::now();
         sleep(seconds(2)).await;
-        let counted = self.counted.lock();
-        self.slices().filter(|slice| counted.get(slice).and_then(|it| it.latest) < Some(began)).collect()
+        let committed = self.committed.lock();
+        self.slices().filter(|slice| committed.get(slice).and_then(|it| it.latest) < Some(began)).collect()
     }
 
     /// In simulated time, since the last call. It includes up to 150 ms in which the writers are idle.
     pub fn longest_stall(&self) -> Duration {
         let stall =
-            |it: &mut Counted| std::mem::take(&mut it.longest_stall).max(it.latest.unwrap().elapsed());
-        self.counted.lock().values_mut().map(stall).max().unwrap()
+            |it: &mut Committed| std::mem::take(&mut it.longest_stall).max(it.latest.unwrap().elapsed());
+        self.committed.lock().values_mut().map(stall).max().unwrap()
     }
 
     /// The latest epoch of each slice that a running copy has heard of.
@@ -255,7 +256,7 @@ impl System {
         }
     }
 
-    /// The system heals, its copies are equal and hold all that counted, and nothing else is left on disk.
+    /// The system heals, its copies are equal and hold all that was committed, and nothing else is left on disk.
     pub async fn verify(&self) {
         self.until_serving().await;
         assert_eq!(self.stopped_slices().await, BTreeSet::new());
@@ -268,8 +269,12 @@ impl System {
                 "the copies of {slice} differ"
             );
             let ledger = copies[0].inspect();
-            for (place, number) in &self.counted.lock()[&slice].places {
-                assert_eq!(ledger.numbers.get(*place), Some(number), "{slice} lost an entry that counted");
+            for (place, number) in &self.committed.lock()[&slice].places {
+                assert_eq!(
+                    ledger.numbers.get(*place),
+                    Some(number),
+                    "{slice} lost an entry that was committed"
+                );
             }
         }
         for worker in self.layout.workers() {
@@ -280,7 +285,7 @@ impl System {
 
     /// For a slice whose loss an operator has accepted.
     pub fn forget_what_counted(&self, slice: SliceId) {
-        self.counted.lock().remove(&slice);
+        self.committed.lock().remove(&slice);
     }
 
     pub fn stop_writing(&self) {

@@ -1,7 +1,7 @@
 //! A wrong eviction is harmless: the evicted copy and a third worker's record bring the slice back
 //! without the survivor.
 //!
-//! The system's reader checks all the while that no current copy lacks an entry that counted.
+//! The system's reader checks all the while that no current copy lacks an entry that was committed.
 
 use std::collections::BTreeSet;
 
@@ -87,7 +87,7 @@ impl System {
         running.flat_map(|worker| worker.status().slices_on_one_disk).collect()
     }
 
-    /// Ends every fault. Nothing that counted is lost, and no third worker stores anything in the
+    /// Ends every fault. Nothing that was committed is lost, and no third worker stores anything in the
     /// end.
     async fn recover(&self) {
         self.world.heal();
