@@ -98,7 +98,7 @@ fn accepts(parameter: &str, given: SqlType, common: &mut Option<SqlType>, conver
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum PostgresSetting {
     /// It tunes plans or memory, and cannot change an answer.
-    Tuning { name: &'static str, default: &'static str },
+    Tuning { default: &'static str },
     /// A session may set it, and something would then behave differently.
     Session,
     /// No session may set it.
@@ -106,16 +106,21 @@ pub enum PostgresSetting {
 }
 
 impl PostgresSetting {
-    /// By its name in lower case.
-    pub fn named(name: &str) -> Option<PostgresSetting> {
-        SETTINGS.lines().find_map(|line| {
+    /// Each with its name in lower case.
+    pub fn all() -> impl Iterator<Item = (&'static str, PostgresSetting)> {
+        SETTINGS.lines().filter_map(|line| {
             let mut words = line.splitn(3, ' ');
-            let name = words.next().filter(|&known| known == name)?;
-            Some(match words.next()? {
-                "tuning" => PostgresSetting::Tuning { name, default: words.next()? },
+            let (name, kind) = (words.next()?, words.next()?);
+            let setting = match kind {
+                "tuning" => PostgresSetting::Tuning { default: words.next()? },
                 "session" => PostgresSetting::Session,
                 _ => PostgresSetting::Server,
-            })
+            };
+            Some((name, setting))
         })
+    }
+
+    pub fn named(name: &str) -> Option<PostgresSetting> {
+        PostgresSetting::all().find(|(known, _)| known.eq_ignore_ascii_case(name)).map(|(_, setting)| setting)
     }
 }

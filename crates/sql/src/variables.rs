@@ -4,7 +4,7 @@
 //! accept just the spellings that ask for it.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -23,7 +23,9 @@ enum Rule {
     /// Each of these spellings is satisfied by the default, which stays.
     SatisfiedBy(&'static [&'static str]),
     /// It tunes what PostgreSQL has and we do not, and cannot change an answer. `SET` says that it has no effect.
-    Tuning,
+    Tuning {
+        is_boolean: bool,
+    },
     Boolean,
     Milliseconds,
     TimeZone,
@@ -134,7 +136,8 @@ impl Variables {
     }
 
     pub fn all(&self) -> impl Iterator<Item = (&'static str, &str)> {
-        VARIABLES.iter().filter_map(|variable| Some((variable.0, self.get(variable.0).ok()?.1)))
+        let value = |name: &str| self.changed.get(&name.to_ascii_lowercase()).map(String::as_str);
+        ALL_VARIABLES.iter().map(move |&Variable(name, default, ..)| (name, value(name).unwrap_or(default)))
     }
 
     /// The variables that clients are told of, where they differ from `told`.
@@ -166,7 +169,7 @@ impl Variables {
         let rule = rule
             .or_else(|| (PostgresSetting::named(&name)? == PostgresSetting::Server).then_some(Rule::Fixed));
         let value = match rule.ok_or_else(|| unrecognized(&name))? {
-            Rule::Any | Rule::Tuning => value.to_owned(),
+            Rule::Any | Rule::Tuning { is_boolean: false } => value.to_owned(),
             Rule::Fixed => {
                 return Err(SqlState::new("55P02").error(format!("parameter \"{name}\" cannot be changed")));
             }
@@ -175,7 +178,9 @@ impl Variables {
             Rule::OneOf(_) | Rule::SatisfiedBy(_) => {
                 return Err(SqlError::unsupported(format!("setting {name} to \"{value}\"")));
             }
-            Rule::Boolean => if boolean(value).ok_or_else(invalid)? { "on" } else { "off" }.to_owned(),
+            Rule::Boolean | Rule::Tuning { is_boolean: true } => {
+                if boolean(value).ok_or_else(invalid)? { "on" } else { "off" }.to_owned()
+            }
             Rule::Milliseconds => {
                 let milliseconds = parse_milliseconds(value).ok_or_else(invalid)?;
                 let timeout = match name.as_str() {
@@ -254,20 +259,27 @@ pub fn validate_default(name: &str, value: &str) -> Result<String> {
     Ok(trial.get(name)?.0.to_owned())
 }
 
-fn find(name: &str) -> Option<Variable> {
-    let tuning = || match PostgresSetting::named(&name.to_ascii_lowercase())? {
-        PostgresSetting::Tuning { name, default } => Some(Variable(name, default, false, Rule::Tuning)),
+/// Our own variables, and then PostgreSQL's tuning.
+static ALL_VARIABLES: LazyLock<Vec<Variable>> = LazyLock::new(|| {
+    let tuning = PostgresSetting::all().filter_map(|(name, setting)| match setting {
+        PostgresSetting::Tuning { default } if VARIABLES.iter().all(|own| own.0 != name) => {
+            Some(Variable(name, default, false, Rule::Tuning { is_boolean: matches!(default, "on" | "off") }))
+        }
         _ => None,
-    };
-    VARIABLES.iter().find(|variable| variable.0.eq_ignore_ascii_case(name)).copied().or_else(tuning)
+    });
+    VARIABLES.iter().copied().chain(tuning).collect()
+});
+
+fn find(name: &str) -> Option<Variable> {
+    ALL_VARIABLES.iter().find(|variable| variable.0.eq_ignore_ascii_case(name)).copied()
 }
 
 pub fn has_no_effect(name: &str) -> bool {
-    find(name).is_some_and(|variable| matches!(variable.3, Rule::Tuning))
+    find(name).is_some_and(|variable| matches!(variable.3, Rule::Tuning { .. }))
 }
 
 fn unrecognized(name: &str) -> SqlError {
-    if PostgresSetting::named(&name.to_ascii_lowercase()).is_some() {
+    if PostgresSetting::named(name).is_some() {
         return SqlError::unsupported(format!("the setting {name}"));
     }
     SqlState::UNDEFINED_OBJECT.error(format!("unrecognized configuration parameter \"{name}\""))

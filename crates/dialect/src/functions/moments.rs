@@ -22,6 +22,7 @@ pub struct Moments {
 }
 
 impl Moments {
+    #[inline]
     pub fn of(x: f64, y: f64) -> Moments {
         let deviation = |value: f64| if value.is_finite() { 0.0 } else { f64::NAN };
         Moments {
@@ -34,6 +35,7 @@ impl Moments {
         }
     }
 
+    #[inline]
     pub fn merge<const IS_PAIRED: bool>(&self, later: &Moments) -> Result<Moments> {
         let (count, sum_x, sum_y) =
             (self.count + later.count, self.sum_x + later.sum_x, self.sum_y + later.sum_y);
@@ -54,6 +56,9 @@ impl Moments {
         } else {
             merged.xx +=
                 later.xx + if later.count == 1.0 { dx * dx / (count * self.count) } else { dx * dx * weight };
+        }
+        if (merged.sum_x + merged.sum_y + merged.xx + merged.yy + merged.xy).is_finite() {
+            return Ok(merged);
         }
         // An infinite input has already made its products NaN, so what is infinite here has overflowed.
         let is_finite = |one: f64, other: f64| one.is_finite() && other.is_finite();

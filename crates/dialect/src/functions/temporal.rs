@@ -61,11 +61,15 @@ pub(super) fn declare(library: &mut Library) {
             }
             Interval { microseconds: span.microseconds / SECOND * SECOND, ..span }
         }
+        "length_as_timestamp "(span: Interval) -> Timestamp {
+            let far = || SqlError::unsupported("RANGE with an offset over intervals this long");
+            Timestamp(span.total_microseconds().try_into().map_err(|_| far())?)
+        }
         // DataFusion takes a frame to be unbounded where it cannot add an offset, as to an infinity.
         "frame_measure "(local: Timestamp) -> Timestamp {
             const FAR: i64 = 200_000 * 365 * DAY;
-            if local.is_finite() && local.0 > FAR / 2 {
-                return Err(SqlError::unsupported("RANGE with an offset after the year 100,000"));
+            if local.is_finite() && local.0.abs() > FAR / 2 {
+                return Err(SqlError::unsupported("RANGE with an offset over values beyond 100,000 years"));
             }
             Timestamp(local.0.clamp(-FAR, FAR))
         }

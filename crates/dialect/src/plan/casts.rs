@@ -90,6 +90,17 @@ pub fn exact_constant(value: &Numeric) -> Option<Typed> {
     ))
 }
 
+/// One array is converted to another through its text. This is where that would give other elements.
+fn differs_through_text(from: SqlType, to: SqlType) -> bool {
+    match from.element().zip(to.element()) {
+        Some((from, to)) if from == to || to.is_text() => false,
+        Some((SqlType::Float4 | SqlType::Float8 | SqlType::Bool | SqlType::Interval, _)) => true,
+        Some((SqlType::Numeric, to)) => to.is_integer(),
+        Some((SqlType::Int4, SqlType::Bool) | (SqlType::Jsonb, _)) => true,
+        _ => false,
+    }
+}
+
 /// Arrow's own cast, for the conversions that cannot fail. The optimiser can see through it.
 fn widen(expr: Expr, to: SqlType) -> Result<Expr> {
     Ok(match expr {
@@ -136,7 +147,9 @@ impl Planner<'_> {
                 to.unconstrained()
             )));
         }
-        if matches!((from, to), (SqlType::Letter, SqlType::Int4) | (SqlType::Int4, SqlType::Letter)) {
+        let is_letter_code =
+            matches!((from, to), (SqlType::Letter, SqlType::Int4) | (SqlType::Int4, SqlType::Letter));
+        if is_letter_code || (!value.is_null() && differs_through_text(from, to)) {
             return Err(crate::SqlError::unsupported(format!("converting {from} to {to}")));
         }
         if value.is_null() {

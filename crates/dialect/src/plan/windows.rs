@@ -41,6 +41,18 @@ impl Window {
     }
 }
 
+/// The type of the offsets of `RANGE` over a key of this type.
+fn offset_type(key_type: SqlType) -> Result<SqlType> {
+    use SqlType::{Date, Interval, Time, Timestamp, TimestampTz};
+    match key_type {
+        SqlType::Int2 | SqlType::Int4 | SqlType::Int8 => Ok(SqlType::Int8),
+        SqlType::Float4 | SqlType::Float8 => Ok(SqlType::Float8),
+        SqlType::Decimal { .. } => Ok(key_type),
+        Date | Time | Timestamp | TimestampTz | Interval => Ok(Interval),
+        other => Err(SqlError::unsupported(format!("RANGE with an offset over type {other}"))),
+    }
+}
+
 fn misuse(message: impl Into<String>) -> SqlError {
     SqlState::WINDOWING_ERROR.error(message)
 }
@@ -109,15 +121,15 @@ impl Planner<'_> {
             return Err(misuse("a frame cannot end before it starts"));
         }
         let has_offset = places.0 % 2 == 1 || places.1 % 2 == 1;
-        let (units, offset_type) = match (written.units, spec.order_by.as_slice()) {
+        let (units, key_type) = match (written.units, spec.order_by.as_slice()) {
             (ast::WindowFrameUnits::Rows, _) => (WindowFrameUnits::Rows, None),
             (ast::WindowFrameUnits::Groups, []) => {
                 return Err(misuse("GROUPS mode requires an ORDER BY clause"));
             }
             (ast::WindowFrameUnits::Range, [key]) if has_offset => {
-                let (measure, offset_type) = self.range_measure(&key.expr)?;
+                let (measure, key_type) = self.range_measure(&key.expr)?;
                 order[0].expr = measure;
-                (WindowFrameUnits::Range, Some(offset_type))
+                (WindowFrameUnits::Range, Some(key_type))
             }
             (ast::WindowFrameUnits::Range, _) if has_offset => {
                 return Err(misuse(
@@ -132,41 +144,53 @@ impl Planner<'_> {
         };
         let frame = WindowFrame::new_bounds(
             units,
-            self.frame_bound(&start, offset_type)?,
-            self.frame_bound(&end, offset_type)?,
+            self.frame_bound(&start, key_type)?,
+            self.frame_bound(&end, key_type)?,
         );
         Ok(Window { partition, order, frame })
     }
 
-    /// The sort key in a type that DataFusion can add an offset to, and the offset's type.
+    /// The sort key in a type that DataFusion can add an offset to, and the key's own type.
     fn range_measure(&mut self, key: &ast::Expr) -> Result<(Expr, SqlType)> {
         let key = self.bind_known(key)?;
-        let (measure, offset) = match key.sql_type {
-            SqlType::Int2 | SqlType::Int4 | SqlType::Int8 => (SqlType::Int8, SqlType::Int8),
-            SqlType::Float4 | SqlType::Float8 => (SqlType::Float8, SqlType::Float8),
-            SqlType::Decimal { .. } => (key.sql_type, key.sql_type),
-            SqlType::Date | SqlType::Timestamp => (SqlType::Timestamp, SqlType::Interval),
-            SqlType::TimestampTz if self.context.time_zone.is_fixed() => {
-                (SqlType::Timestamp, SqlType::Interval)
+        let key_type = key.sql_type;
+        let measure = match key_type {
+            SqlType::TimestampTz if !self.context.time_zone.is_fixed() => {
+                self.call("timezone", &[Typed::new(nodes::text("UTC"), SqlType::Text), key])?
             }
-            other => return Err(SqlError::unsupported(format!("RANGE with an offset over type {other}"))),
+            SqlType::Date | SqlType::Timestamp | SqlType::TimestampTz => {
+                self.cast(key, SqlType::Timestamp, Coercion::Explicit)?
+            }
+            SqlType::Time | SqlType::Interval => self.call("length_as_timestamp ", &[key])?,
+            _ => return Ok((sort_key(&self.coerce(key, offset_type(key_type)?)?)?, key_type)),
         };
-        let key = self.cast(key, measure, Coercion::Explicit)?;
-        Ok((
-            if measure == SqlType::Timestamp {
-                self.call("frame_measure ", &[key])?.expr
-            } else {
-                sort_key(&key)?
-            },
-            offset,
-        ))
+        Ok((self.call("frame_measure ", &[measure])?.expr, key_type))
     }
 
+    /// An offset of `RANGE`, as it is to be added to the measure of a key of this type.
+    fn range_span(&self, span: Interval, key_type: SqlType) -> Result<Interval> {
+        match key_type {
+            SqlType::Interval => span.key(),
+            SqlType::Time => Ok(Interval { microseconds: span.microseconds, ..Interval::ZERO }),
+            SqlType::TimestampTz
+                if !self.context.time_zone.is_fixed() && (span.months, span.days) != (0, 0) =>
+            {
+                Err(SqlError::unsupported(
+                    "RANGE with an offset of days or months in a time zone whose offset changes",
+                )
+                .with_hint("Order by the value AT TIME ZONE that zone, or give the offset in hours."))
+            }
+            _ => Ok(span),
+        }
+    }
+
+    /// `key_type` is given for `RANGE`.
     fn frame_bound(
         &mut self,
         bound: &ast::WindowFrameBound,
-        range_type: Option<SqlType>,
+        key_type: Option<SqlType>,
     ) -> Result<WindowFrameBound> {
+        let range_type = key_type.map(offset_type).transpose()?;
         let mut offset = |written: &Option<Box<ast::Expr>>| -> Result<ScalarValue> {
             let Some(written) = written else { return Ok(ScalarValue::UInt64(None)) };
             let (given, sql_type) = (self.bind(written)?, range_type.unwrap_or(SqlType::Int8));
@@ -177,19 +201,20 @@ impl Planner<'_> {
             if value.is_null() {
                 return Err(SqlState::NULL_VALUE_NOT_ALLOWED.error("frame offset must not be null"));
             }
-            let value = value.expr.as_literal().filter(|_| !is_rounded);
-            let value = value.ok_or_else(|| {
+            let value = value.expr.as_literal().filter(|_| !is_rounded).cloned();
+            let mut value = value.ok_or_else(|| {
                 SqlError::unsupported("a frame offset that is not a constant of the key's type")
             })?;
-            let is_negative = match *value {
-                ScalarValue::IntervalMonthDayNano(Some(span)) => {
-                    Interval::from(span).total_microseconds() < 0
+            let is_negative = match value {
+                ScalarValue::IntervalMonthDayNano(Some(ref mut span)) => {
+                    *span = self.range_span((*span).into(), key_type.unwrap_or(sql_type))?.into();
+                    Interval::from(*span).total_microseconds() < 0
                 }
                 ScalarValue::Float64(Some(f64::INFINITY)) => {
                     return Err(SqlError::unsupported("an infinite frame offset"));
                 }
                 ScalarValue::Float64(Some(offset)) => offset < 0.0 || offset.is_nan(),
-                _ => *value < ScalarValue::new_default(&sql_type.arrow())?,
+                _ => value < ScalarValue::new_default(&sql_type.arrow())?,
             };
             if is_negative {
                 return Err(
@@ -197,7 +222,7 @@ impl Planner<'_> {
                 );
             }
             Ok(if range_type.is_some() {
-                value.clone()
+                value
             } else {
                 value.cast_to(&arrow::datatypes::DataType::UInt64)?
             })

@@ -11,6 +11,7 @@ use regex_syntax::hir::Hir;
 use super::too_complex;
 use crate::Result;
 
+const STEPS_PER_RUN: usize = 256;
 const STEPS_PER_CHECKPOINT: usize = 4096;
 const CACHE_BYTES: usize = 256 << 10;
 /// What computing a state of the DFA is charged, at least, in steps over known states.
@@ -115,6 +116,7 @@ impl Automaton {
     }
 
     /// The place after so many steps, and the byte that would be read next.
+    #[inline]
     fn step(&self, text: &str, span: &Range<usize>, taken: usize) -> (usize, Option<u8>) {
         let (at, next) = match self.direction {
             Direction::Forwards => (span.start + taken, span.start + taken),
@@ -138,27 +140,33 @@ impl Automaton {
             Direction::Backwards => self.dfa.start_state_reverse(cache, &input),
         };
         let Ok(mut state) = start else { return Ok(false) };
-        let mut clears = cache.clear_count();
-        for taken in 0..=span.len() {
-            // The DFA announces a match one byte late, once it has seen what follows.
-            let (at, byte) = self.step(text, &span, taken);
-            let next = match byte {
-                Some(byte) => self.dfa.next_state(cache, state, byte),
-                None => self.dfa.next_eoi_state(cache, state),
-            };
-            state = next.map_err(|_| too_complex())?;
-            spend(steps_left, 1)?;
-            if cache.clear_count() != clears {
-                clears = cache.clear_count();
-                spend(steps_left, CACHE_BYTES.max(STEPS_PER_NEW_STATE * self.dfa.get_nfa().states().len()))?;
+        let (mut taken, mut clears) = (0, cache.clear_count());
+        // Most bytes lead to an ordinary state, so steps are paid for and the cache is watched in runs.
+        loop {
+            let (first, last) = (taken, span.len().min(taken + STEPS_PER_RUN));
+            let mut outcome = None;
+            while outcome.is_none() && taken <= last {
+                // The DFA announces a match one byte late, once it has seen what follows.
+                let (at, byte) = self.step(text, &span, taken);
+                let next = match byte {
+                    Some(byte) => self.dfa.next_state(cache, state, byte),
+                    None => self.dfa.next_eoi_state(cache, state),
+                };
+                state = next.map_err(|_| too_complex())?;
+                taken += 1;
+                if state.is_tagged()
+                    && (state.is_quit() || state.is_dead() || (state.is_match() && !found(at)))
+                {
+                    outcome = Some(!state.is_quit());
+                }
             }
-            if state.is_quit() {
-                return Ok(false);
-            } else if state.is_dead() || (state.is_match() && !found(at)) {
-                break;
+            let refills = cache.clear_count() - std::mem::replace(&mut clears, cache.clear_count());
+            let refill = || CACHE_BYTES.max(STEPS_PER_NEW_STATE * self.dfa.get_nfa().states().len());
+            spend(steps_left, taken - first + if refills == 0 { 0 } else { refills * refill() })?;
+            if let Some(is_done) = outcome.or((taken > span.len()).then_some(true)) {
+                return Ok(is_done);
             }
         }
-        Ok(true)
     }
 
     fn scan_with_nfa(
