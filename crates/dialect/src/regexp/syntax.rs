@@ -210,6 +210,12 @@ impl Parser<'_> {
             let Some(atom) = atom else { break };
             parts.push(atom);
         }
+        // At the end of a branch, `{1,1}?` passes no preference up from an atom that has none of its own.
+        if let [.., Part { shape: Shape::Repeated(only), preference, .. }] = &mut parts[..]
+            && (only.min, only.max, only.body.preference) == (1, Some(1), None)
+        {
+            *preference = None;
+        }
         let traits = parts.iter().map(Traits::of).fold(Traits::default(), Traits::then);
         if !traits.has_groups {
             return Ok(traits.plain(Hir::concat(parts.into_iter().map(into_language).collect())));
