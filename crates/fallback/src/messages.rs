@@ -11,7 +11,7 @@ use crate::entry::Entry;
 use crate::machine::FilePath;
 use crate::witness::{Note, RecordRequest, WitnessedLog};
 
-/// A request to the `Transfer` service. Each is about one slice.
+/// A request to the `Ping` service. The answer is a [`HeartbeatReply`].
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Heartbeat {
     pub from: Member,
@@ -32,7 +32,9 @@ pub struct HeartbeatReply {
     pub leaving: bool,
 }
 
-/// A request to the `Ping` service. The answer is a [`HeartbeatReply`].
+/// A request to the `Replication` service, with everything that one worker has for another. The
+/// answer has an [`Ack`] for each item, and is sent once every item that asks for a sync is
+/// durable.
 pub type ReplicationRequest = Vec<Item>;
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -80,9 +82,7 @@ pub enum Refusal {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Session(pub u64);
 
-/// A request to the `Replication` service, with everything that one worker has for another. The
-/// answer has an [`Ack`] for each item, and is sent once every item that asks for a sync is
-/// durable.
+/// A request to the `Transfer` service. Each is about one slice.
 #[derive(Debug, Serialize, Deserialize)]
 pub enum Request {
     /// To the peer of a restarted copy. The answer is [`PeerLogReport`].
@@ -98,33 +98,33 @@ pub enum Request {
     /// To a third worker. The answer is the `Span` of the missed-change record that it stores, if
     /// any, once that is durable.
     ThirdCopy,
-    /// To a third worker. The answer is those of the files that it stores.
+    /// To a third worker. Asks which of the files it stores.
     Stored(Vec<FilePath>),
     /// Asks the third worker to fetch these files. The answer says only that it has tried.
     Store { survivor: Member, epoch: Epoch, files: Vec<FilePath> },
     /// From the third worker. The answer is [`Retained`], if the copy is the acting primary in this
     /// epoch.
     Retained { epoch: Epoch, files: Vec<FilePath> },
-    /// The answer is an optional [`Admission`]. Without a `last` position, the backlog is a
-    /// snapshot.
+    /// Asks to catch up. The answer is an optional [`Admission`]. Without a `last` position, the
+    /// backlog is a snapshot.
     Join { from: Member, last: Option<Position> },
-    /// The answer is the next stretch of the missed-change record, as entries.
+    /// Asks for the next entries of the missed-change record.
     Replay { after: Position, upto: u64 },
-    /// The answer is whether the session is still open.
+    /// Reports progress in catching up. The answer is whether the session is still open.
     Report { session: Session, ready: bool },
-    /// The answer is the sizes of those of the files that are there.
+    /// Asks for the sizes of those of the files that are there.
     Sizes(Vec<FilePath>),
-    /// The answer is the file's checksum, if it is complete here.
+    /// Asks for the file's checksum, which is given only if the file is complete.
     Checksum(FilePath),
-    /// The answer is a [`Chunk`], or why there is none.
+    /// Reads part of a file. The answer is a [`Chunk`], or why there is none.
     Read { file: FilePath, offset: u64 },
     /// Asks the other copy to fetch these files. The answer is a result with [`PullFailure`].
     Pull(Vec<FilePath>),
-    /// Whether the disk can take a large write of this many bytes.
+    /// Asks whether the disk can take a large write of this many bytes.
     HasRoom(u64),
-    /// The answer is a `DiskReport`.
+    /// Asks for a [`DiskReport`].
     DiskSpace,
-    /// The answer is the digest of the state kept at this position, or why there is none.
+    /// Asks for the digest of the snapshot that was saved at this position.
     Digest(Position),
 }
 

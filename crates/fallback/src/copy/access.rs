@@ -85,8 +85,8 @@ impl<M: Machine> SliceCopy<M> {
         self.wait(ticket, Awaited::Committed).await
     }
 
-    /// Like [`append_lazily`](Self::append_lazily), and the entry also waits for another's message
-    /// to the standby.
+    /// Like [`committed`](Self::committed), but an entry that was appended lazily is left to share
+    /// a sync that happens anyway.
     pub async fn committed_eventually(&self, ticket: Ticket) -> Result<(), NotPrimary> {
         self.wait(ticket, Awaited::CommittedEventually).await
     }
@@ -207,14 +207,16 @@ impl<M: Machine> Primary<'_, M> {
         ticket
     }
 
-    /// Like [`append`](Self::append), but causes no sync of its own for some milliseconds.
+    /// Like [`append`](Self::append), but the entry waits some milliseconds for another's sync
+    /// before it causes one of its own.
     pub fn append_lazily(&mut self, entry: M::Entry) -> Ticket {
         self.state.primary.as_mut().expect("the acting primary has its state").send_upto =
             self.state.last.index + 1;
         self.append_quietly(entry)
     }
 
-    /// Like [`append_lazily`](Self::append_lazily), and causes no message of its own either.
+    /// Like [`append_lazily`](Self::append_lazily), and the entry also waits to share another's
+    /// message to the standby.
     pub fn append_quietly(&mut self, entry: M::Entry) -> Ticket {
         let body = self.body_of(&entry);
         self.copy.append(&mut self.state, body);
