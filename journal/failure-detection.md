@@ -112,7 +112,7 @@ old code the first six such seeds had four failures. Reading their logs and the 
 4. Have the leader measure a run of round trips to each side, and to its fellow members as a
    control. Then quarantine the machine, with a probation that doubles.
 
-[The design note](../docs/design/council.md#removing-a-copy) has the rules.
+[The design note](../docs/design/council.md#the-failure-detector) has the rules.
 
 **Measured**, on the 400 seeds from 10,000,000,000, which have one to three rounds each. A run that
 cannot recover ends early, so the old code has fewer rounds.

@@ -1,8 +1,9 @@
-//! Many callers, one operation in flight.
+//! Batching, as in group commit: many callers share one operation in flight.
 //!
-//! A caller that finds the batcher idle is served at once; the others form the next batch. Nobody waits on
-//! a timer, and nobody joins a batch that has begun, so the operation always starts after each of its callers
-//! did. Timestamps and the leader's reads rely on that.
+//! A caller that finds the batcher idle is served at once, and those that arrive meanwhile form the
+//! next batch. Nobody waits on a timer, and nobody joins a batch that has begun. The operation
+//! therefore always starts after each of its callers did, which timestamps and the leader's reads
+//! need in order to be linearizable.
 
 use tokio::sync::{mpsc, oneshot};
 use understudy_host::Host;
@@ -40,7 +41,8 @@ impl<Input: Send + 'static, Output: Send + 'static> Batcher<Input, Output> {
         output.await.ok()
     }
 
-    /// Joins the line before returning, or fails if the line is full.
+    /// Joins the queue before returning, so that calls keep their order. The future gives `None` if
+    /// the queue was full.
     pub fn call_now(&self, input: Input) -> impl Future<Output = Option<Output>> + use<Input, Output> {
         let (caller, output) = oneshot::channel();
         drop(self.queue.try_send((input, caller)));

@@ -4,14 +4,21 @@ use understudy_placement::{CouncilId, NodeId, Timestamp, TransactionId};
 
 use crate::limits::{MAX_ENTRY_BYTES, MAX_TOTAL_BYTES, MAX_USER_BYTES};
 
+/// Why the council refused a request, or did not answer it.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error, serde::Serialize, serde::Deserialize)]
 pub enum CouncilError {
     /// No leader answered in time (SQLSTATE 58000). A write may still have taken effect, or take it later.
     #[error("the council has no majority: {}", describe(down))]
-    Unavailable { down: Vec<CouncilId> },
+    Unavailable {
+        /// The members that do not answer pings.
+        down: Vec<CouncilId>,
+    },
     /// Another transaction changed this catalog entry after the snapshot (40001).
     #[error("a concurrent transaction changed the catalog entry \"{key}\"")]
-    Conflict { key: String },
+    Conflict {
+        /// The first changed key that was found.
+        key: String,
+    },
     /// The transaction was given up for dead before it had committed (40001).
     #[error("transaction {0} was aborted while its gateway was silent")]
     Aborted(TransactionId),
@@ -29,10 +36,18 @@ pub enum CouncilError {
     Forgotten(TransactionId),
     /// The catalog's history no longer reaches back this far (72000).
     #[error("snapshot {snapshot} is older than the horizon, {horizon}")]
-    SnapshotTooOld { snapshot: Timestamp, horizon: Timestamp },
+    SnapshotTooOld {
+        /// The timestamp that was asked for.
+        snapshot: Timestamp,
+        /// The oldest timestamp that can be read.
+        horizon: Timestamp,
+    },
     /// One entry of the catalog would be too large (54000).
     #[error("a definition or comment of {bytes} bytes is too large: the limit is {MAX_ENTRY_BYTES}")]
-    EntryTooLarge { bytes: u64 },
+    EntryTooLarge {
+        /// The size of the entry's value.
+        bytes: u64,
+    },
     /// The user has been charged all that one may be (53400).
     #[error(
         "this user's definitions have filled the {} MiB of the catalog that one user may take. \
@@ -43,6 +58,7 @@ pub enum CouncilError {
     /// The users together have been charged all that they may be (53400).
     #[error("users' definitions have filled the {} MiB of the catalog that they may take", MAX_TOTAL_BYTES >> 20)]
     CatalogFull,
+    /// The node's layout of workers and clusters differs from the council's, so it must not join.
     #[error("{0} was started with another topology than the council's")]
     WrongTopology(NodeId),
 }

@@ -1,8 +1,9 @@
-//! Putting a worker's question to a gateway through others.
+//! Indirect requests: asking a node through others, like the indirect probes of SWIM.
 //!
-//! A worker that hears nothing from a gateway cannot tell whose fault that is, and if it guessed wrong a healthy
-//! transaction would lose its locks. So it asks through the workers of its cluster, and then through the council's
-//! members. The gateway counts as silent only on their word: silence from them too says that the asker is cut off.
+//! A worker that hears nothing from a gateway cannot tell whose fault that is. If it guessed wrong,
+//! a healthy transaction would lose its locks. So it asks through the workers of its cluster, and
+//! then through the council's members. The gateway is taken to be silent only if they report that.
+//! If they are silent too, it is the asker that is cut off.
 
 use std::time::Duration;
 
@@ -13,7 +14,7 @@ use tokio::time::{sleep, timeout};
 use understudy_host::{Host, Service};
 use understudy_placement::{CouncilId, NodeId, WorkerId};
 
-/// Time for a relay's own two messages.
+/// Time for the messages to and from the intermediary.
 const SLACK: Duration = Duration::from_secs(1);
 
 /// Passes questions on to gateways, and pings on to workers. Answers `None` for one that does not

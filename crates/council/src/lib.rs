@@ -1,11 +1,26 @@
-//! The council: the few processes that agree on the map, the catalog and which copies are current, and
-//! that issue timestamps and decide commits.
+//! The council: a Raft group that holds the system's metadata, issues timestamps and decides
+//! commits.
 //!
-//! A council process calls [`serve`]. Everybody else holds a [`Client`].
+//! Its few processes agree on the map (which copies of each slice are current), the catalog, and
+//! the outcome of each transaction. No row passes through them. A council process calls [`serve`],
+//! and every other node holds a [`Client`].
 //!
-//! - `state` is what the members agree on: a plain state machine, changed only by commands in the Raft log.
-//! - `member` runs Raft on a host. It recovers before it votes, and while it leads it answers questions.
-//! - `client` finds the leader, batches timestamps, and keeps a copy of the state fresh from its `update`.
+//! - `state` is what the members agree on: a deterministic state machine, changed only by commands
+//!   in the Raft log.
+//! - `member` runs Raft on a host. It recovers before it votes, and answers requests while it
+//!   leads.
+//! - `client` finds the leader, batches requests, and caches the state.
+//!
+//! Each protocol is explained at the top of one file:
+//!
+//! - the timestamp oracle, in `member/leader_state.rs`;
+//! - the record of commit decisions, in `state/decisions.rs`;
+//! - Raft's recovery from an untrusted disk, in `member/recovery.rs`;
+//! - the failure detector, in `member/detector.rs`.
+//!
+//! `docs/design/council.md` gives an overview.
+
+#![warn(missing_docs)]
 
 mod batcher;
 mod catalog;

@@ -18,7 +18,7 @@ use crate::raft::Vote;
 use crate::state::updates::{Cursor, Subscription, Update};
 use crate::state::{Change, Command, GatewayProcess};
 
-/// How long the leader keeps a [`Question::Watch`] that it has no news for.
+/// How long the leader keeps a [`Question::Watch`] for which it has no update.
 pub(crate) const WATCH_HOLD: Duration = Duration::from_millis(1_500);
 
 /// Thousands of idle workers are kept for longer, so that together they cost the council little.
@@ -31,7 +31,7 @@ pub(crate) const REPORT_PERIOD: Duration = Duration::from_millis(500);
 pub(crate) enum Request {
     /// For the leader. Any other member passes it on, so a client need only reach one of them.
     Ask(Question),
-    /// Passed on once already.
+    /// A question that a follower has forwarded. It is not forwarded again.
     Forwarded(Question),
     /// For the leader under this vote, which answers as to [`Question::Timestamps`] but without confirming that it
     /// leads. The client does that, with `ConfirmLeader`.
@@ -73,7 +73,8 @@ pub(crate) enum Question {
     Witnessed(SliceId),
     /// Gives a [`Decision`](crate::Decision).
     Outcome(TransactionId),
-    /// Gives the [`Commit`](crate::Commit)s that are kept for the earlier runs of this gateway, each with its transaction.
+    /// Gives the [`Commit`](crate::Commit)s that are kept for this gateway's earlier incarnations,
+    /// each with its transaction.
     UnfinishedCommits(GatewayProcess),
     /// Gives the [`GatewayProcess`] of each gateway that may have been issued a timestamp after this one.
     GatewaysActiveSince(Timestamp),
@@ -95,7 +96,7 @@ pub(crate) struct TimestampRequest {
 
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct TimestampReply {
-    /// The others follow it.
+    /// The first of the consecutive timestamps that were asked for.
     pub first: Timestamp,
     pub update: Update,
     pub commits: Vec<(u64, Timestamp)>,
@@ -116,31 +117,43 @@ impl Question {
 /// A timestamp, and how new the map and the catalog were when it was issued.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct IssuedTimestamp {
+    /// Above every timestamp that was issued before it was asked for.
     pub timestamp: Timestamp,
+    /// The client's map is at least this new by the time that it has the timestamp.
     pub map_version: MapVersion,
+    /// The same for the client's catalog.
     pub catalog_version: CatalogVersion,
 }
 
-/// A worker's word that it cannot hear another.
+/// A worker's report that it cannot hear another. The leader checks it before it evicts anybody.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Suspicion {
+    /// The worker that has fallen silent.
     pub suspect: WorkerId,
-    /// Rises each time that the accuser hears from the accused again, so that two outages are not taken for one.
+    /// Rises each time that the reporter hears from the suspect again, so that two outages are not
+    /// taken for one.
     pub episode: u32,
 }
 
+/// A member's role in Raft, as an operator is shown it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum MemberState {
     /// Comparing its disk with the others'. It does not vote yet.
     Recovering,
+    /// It votes, and forwards requests to the leader if it knows of one.
     Following,
+    /// It has won an election, and answers requests.
     Leading,
 }
 
+/// One member's account of itself. No other member has confirmed it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct MemberStatus {
+    /// What it is doing now.
     pub state: MemberState,
+    /// The member that it takes for the leader, if any.
     pub leader: Option<CouncilId>,
+    /// The Raft term of its latest vote.
     pub term: u64,
     /// How many entries of the council's log it has applied.
     pub applied: u64,

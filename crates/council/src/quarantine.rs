@@ -14,7 +14,7 @@ use understudy_placement::WorkerId;
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Quarantine {
-    /// Counts the changes, so that news of them may arrive in any order.
+    /// Counts the changes, so that updates may arrive in any order.
     pub version: u64,
     pub workers: BTreeSet<WorkerId>,
 }

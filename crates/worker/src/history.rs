@@ -1,9 +1,10 @@
-//! Giving up what no snapshot needs, and keeping to the undo budget.
+//! MVCC garbage collection, and the enforcement of the undo budget.
 //!
-//! Each slice's horizon follows the council's, which is the oldest snapshot in use. A snapshot that is held for
-//! too long keeps before-images from being dropped. When they fill the budget, the horizon is moved past it, and
-//! its next read gets an error that says why. Snapshots of the last few seconds are never passed, so that short
-//! queries do not pay for a long one.
+//! Each slice's horizon follows the council's, which is the oldest snapshot in use. Before-images
+//! below it are dropped, so a snapshot that is held for long makes them pile up. When they fill the
+//! budget, the horizon is moved past that snapshot, and its next read fails with "snapshot too
+//! old". Snapshots of the last few seconds are never passed, so that short queries do not pay for a
+//! long one.
 
 use std::collections::VecDeque;
 use std::sync::Arc;

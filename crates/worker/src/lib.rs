@@ -1,4 +1,4 @@
-//! One storage worker, assembled.
+//! One storage worker, assembled from the crates below it.
 //!
 //! ```text
 //!   participant    locks, writes, commits and snapshot reads      (transaction)
@@ -6,8 +6,9 @@
 //!   slice rows     recent rows, segments and the undo journal     (storage)
 //! ```
 //!
-//! This crate adds what has to happen unasked: flushes and compactions, and giving up history and dropped tables.
-//! It knows nothing of SQL. The query engine reads through [`Worker::open_view`].
+//! This crate adds the background work: flushes, compactions, and the garbage collection of old
+//! versions and dropped tables. It knows nothing of SQL. The query engine reads through
+//! [`Worker::open_view`].
 
 mod history;
 mod maintenance;
@@ -31,8 +32,10 @@ pub use salvage::SalvageOffer;
 pub use settings::Settings;
 pub use status::Status;
 
+/// Why a worker could not start.
 #[derive(Debug, thiserror::Error)]
 pub enum StartError {
+    /// The host is a gateway or a council member.
     #[error("{0} is not a worker")]
     NotAWorker(NodeId),
     #[error(transparent)]
@@ -41,7 +44,7 @@ pub enum StartError {
     Fallback(#[from] understudy_fallback::StartError),
 }
 
-/// Clones share everything.
+/// A running worker. Clones share everything.
 #[derive(Clone)]
 pub struct Worker {
     id: WorkerId,
@@ -86,14 +89,17 @@ impl Worker {
         Ok(worker)
     }
 
+    /// Its place in the layout, which stays the same across restarts.
     pub fn id(&self) -> WorkerId {
         self.id
     }
 
+    /// The worker's network, disk and task spawner.
     pub fn host(&self) -> &Host {
         &self.host
     }
 
+    /// The worker's client of the council.
     pub fn council(&self) -> &Client {
         &self.council
     }

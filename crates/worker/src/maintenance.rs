@@ -1,7 +1,8 @@
-//! Driving one slice's flushes and compactions.
+//! Running one slice's flushes and compactions.
 //!
-//! Only the acting primary runs them. It builds the new segments off the lock, ships them, and then logs the
-//! change, so both copies hold the same files. A job that fails or is overtaken has changed nothing.
+//! Only the acting primary runs them. It builds the new segments outside the slice's mutex, ships
+//! them to the other copy, and then logs the change, so both copies hold the same files. A job that
+//! fails, or whose input has changed meanwhile, has no effect.
 
 use std::sync::Arc;
 use std::time::Duration;

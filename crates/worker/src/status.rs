@@ -30,7 +30,8 @@ pub struct Status {
 }
 
 impl Worker {
-    /// [`status`](Self::status) looks at every segment, and where they are many this keeps it from delaying commits.
+    /// Like [`status`](Self::status), but on another thread if there are many segments to look at,
+    /// so that commits are not delayed.
     pub async fn status_aside(self) -> Status {
         let files = self.fallback.copies().map(|copy| copy.file_count()).max().unwrap_or(0);
         self.host.clone().compute_over(files, move || self.status()).await
@@ -58,7 +59,8 @@ impl Worker {
         Status { open_transactions: open.len(), ..status }
     }
 
-    /// In the slices of which this worker is the home primary, so that a failover does not look like skew.
+    /// The size of each table in the slices for which the layout makes this worker the primary.
+    /// Going by the layout keeps a failover from looking like skew.
     pub fn table_sizes(&self) -> BTreeMap<TableId, TableSize> {
         let (layout, mut sizes) = (self.council.map().layout.clone(), BTreeMap::<_, TableSize>::new());
         for copy in self.fallback.copies().filter(|copy| layout.slice(copy.slice()).primary == self.id) {

@@ -1,11 +1,14 @@
-//! The catalog: keys and opaque values, changed by transactions and read at a timestamp.
+//! The multi-version catalog: keys and opaque values, changed by transactions and read at a
+//! timestamp.
 //!
-//! It is kept as the entries that every snapshot sees, and the commits that only some see. The horizon moves
-//! commits from the second part to the first. Gateways keep the same structure, fed by [`CatalogDelta`]s.
+//! It is kept as a *base*, which holds the entries that every snapshot sees, and a list of the
+//! recent commits that only some see. As the horizon advances, commits are folded into the base.
+//! Gateways keep the same structure, fed by [`CatalogDelta`]s.
 //!
 //! A transaction's changes are validated, given their timestamp and installed by the one log entry
-//! that decides its commit. That timestamp lies above every snapshot issued so far, so the catalog
-//! at a snapshot is final by the time anybody has the snapshot, and no reader ever waits for DDL.
+//! that decides its commit. That timestamp lies above every snapshot issued so far. So the catalog
+//! at a snapshot is final by the time that anybody has the snapshot, and no reader waits for DDL.
+//! The exception is a backdated commit: see `state::usage`.
 
 mod quota;
 
@@ -27,16 +30,20 @@ use crate::CouncilError;
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct CatalogVersion(pub u64);
 
+/// The value under one key of the catalog, such as a table's definition.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CatalogEntry {
+    /// Encoded by the SQL layer. The council never looks inside it.
     pub value: Bytes,
     /// The stored rows that this entry keeps alive. Workers drop them once no snapshot can see any entry
     /// that owns them.
     pub table: Option<TableId>,
 }
 
+/// One transaction's write to one key of the catalog.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CatalogChange {
+    /// The key that is set or removed.
     pub key: String,
     /// `None` removes the entry.
     pub entry: Option<CatalogEntry>,
@@ -57,6 +64,7 @@ pub struct CatalogView {
 type Stored = (CatalogEntry, Author);
 
 impl CatalogView {
+    /// The entry with exactly this key, if it existed at the view's timestamp.
     pub fn get(&self, key: &str) -> Option<&CatalogEntry> {
         self.entries.get(key).map(|(entry, _)| entry)
     }
@@ -69,7 +77,8 @@ impl CatalogView {
             .take_while(move |(key, _)| key.starts_with(prefix))
     }
 
-    /// Whether it shows a backdated commit out of turn, so that its version does not identify it.
+    /// Whether it shows a backdated commit without all those decided before it, so that its version
+    /// does not identify it.
     pub fn has_gaps(&self) -> bool {
         self.has_gaps
     }
@@ -120,7 +129,8 @@ pub(crate) struct Catalog {
     recent: Vector<Commit>,
     /// For each of `recent`, the entries that it replaced.
     before_images: Vector<Arc<[Option<Stored>]>>,
-    /// For the changes in `recent`. Once they are settled, only the entries that remain are charged.
+    /// The charges for the changes in `recent`. Once those are in the base, only the entries that
+    /// remain are charged.
     recent_charges: Charges,
     /// `base` with all of `recent`: what nearly every reader wants.
     latest: CatalogView,
@@ -130,7 +140,7 @@ pub(crate) struct Catalog {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct CatalogDelta {
     version: CatalogVersion,
-    /// For a catalog so old that commits which it lacks have been settled.
+    /// Sent to a catalog so old that some commits which it lacks have been folded into the base.
     base: Option<CatalogView>,
     commits: Vec<Commit>,
 }

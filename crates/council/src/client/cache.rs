@@ -1,4 +1,4 @@
-//! A client's copy of the council's state. It only ever moves forward.
+//! A client's cache of the council's state. It only ever moves forward.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;

@@ -1,7 +1,8 @@
-//! A gateway's commits: many to one entry of the council's log, and what it has heard of them.
+//! A gateway's commits, which are proposed in batches, and what it has heard of them.
 //!
-//! Every timestamp arrives with news of the gateway's own commits below it. So the gateway can tell a reader
-//! whether a proposal lies before its snapshot without waiting for the ruling: one that is not listed never will.
+//! Every timestamp arrives with a list of the gateway's own commits below it. So the gateway can
+//! tell a reader whether a proposal is visible at its snapshot, without waiting for the decision. A
+//! proposal that is not listed can only commit later.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -32,9 +33,10 @@ struct KnownCommits {
     committed: BTreeMap<u64, Timestamp>,
 }
 
-/// Where a proposal stands in relation to a snapshot.
+/// Whether a proposed commit is visible at a snapshot, as far as this client has heard.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ProposalVisibility {
+    /// It has committed at this timestamp, which may be on either side of the snapshot.
     Committed(Timestamp),
     /// It commits after the snapshot, if at all.
     Later,
@@ -73,7 +75,8 @@ impl Commits {
 }
 
 impl Client {
-    /// The proposal takes its place in line before this returns. After an error it may still commit, at any later time.
+    /// Proposes a commit. The proposal is queued before this returns, so proposals keep their
+    /// order. After an error it may still commit, at any later time.
     pub fn commit(
         &self,
         proposal: Proposal,
@@ -92,20 +95,22 @@ impl Client {
         }
     }
 
-    /// Lets a commit's record go, once every participant has logged it. Only its gateway may call this. That run
-    /// will propose nothing more for the transactions that `watermark` covers.
+    /// Lets the council drop a commit's record, once every participant has logged it. Only its
+    /// gateway may call this, and it thereby promises to propose nothing more for the transactions
+    /// that `watermark` covers.
     pub fn forget(&self, transaction: TransactionId, watermark: Watermark) {
         let mut known = self.commits.known.lock();
         if known.process == Some((transaction.gateway, transaction.incarnation)) {
             known.committed.remove(&transaction.sequence);
-            // News that was on its way may have brought back some that were forgotten earlier.
+            // An update that was on its way may have brought back some that were forgotten earlier.
             known.committed.retain(|&sequence, _| !watermark.covers(sequence));
         }
         drop(known);
         self.commits.finished.lock().push((transaction, watermark));
     }
 
-    /// The commits that the gateway's earlier runs did not see through. No more can follow once it has registered.
+    /// The commits whose second phase the gateway's earlier incarnations did not finish. No more
+    /// can follow once it has registered.
     pub async fn unfinished_commits(
         &self,
         gateway: GatewayId,

@@ -1,8 +1,8 @@
-//! Timestamps in one round trip instead of two.
+//! The fast path to timestamps, which takes one round trip instead of two.
 //!
-//! Ordinarily the leader asks the others whether it still leads, and then answers. A client that knows the leader's
-//! vote can ask them itself, at the same moment. The proof is the same: a majority accepted that vote at some time
-//! after the client began to ask.
+//! Ordinarily the leader asks the other members whether it still leads, and then answers. A client
+//! that knows the leader's vote can ask them itself, at the same moment as it asks the leader. The
+//! proof is the same: a majority accepted that vote at some time after the client began to ask.
 
 use std::time::Duration;
 

@@ -1,10 +1,13 @@
-//! Getting a question to the leader.
+//! Getting a request to the leader.
 //!
-//! The question goes to the member that led last time. If that fails, or is merely slow, it goes to the next
-//! member too, and the first answer wins. So a paused leader costs no timeout, and a slow one is not abandoned.
-//! A member that does not lead passes the question on, or keeps it until there is a leader; a client cut off
-//! from the leader alone therefore still gets its answers, by a detour. A worker that is cut off from every member asks
-//! through another of its cluster, or its slices would stand still although no copy is in trouble.
+//! The request goes to the member that led last time. If that fails, or is merely slow, it goes to
+//! the next member too, and the first answer wins. So a paused leader costs no timeout, and a slow
+//! one is not abandoned.
+//!
+//! A follower forwards the request, or keeps it until there is a leader. A client that is cut off
+//! from the leader alone therefore still gets its answers. A worker that is cut off from every
+//! member asks through another worker of its cluster. Otherwise its slices would stand still
+//! although neither copy is in trouble.
 
 use std::collections::BTreeSet;
 use std::sync::Arc;

@@ -1,7 +1,7 @@
-//! A node's line to the council.
+//! A node's client of the council.
 //!
-//! Reads of the map, the catalog and the horizon are local. They are kept fresh by the news that comes with
-//! every timestamp, and by one standing question to the leader.
+//! Reads of the map, the catalog and the horizon are served from a local cache. That is kept fresh
+//! by the update that comes with every timestamp, and by one long poll of the leader.
 
 mod cache;
 mod commits;
@@ -44,8 +44,10 @@ use crate::{
     MemberStatus, Suspicion,
 };
 
-/// Clones share everything. Every call finds the leader and retries by itself, and gives
-/// [`CouncilError::Unavailable`] after 8 seconds, but only if a majority is down.
+/// A node's connection to the council. Clones share everything.
+///
+/// Every call finds the leader and retries by itself. It gives [`CouncilError::Unavailable`] after
+/// 8 seconds, but only if a majority is down.
 #[derive(Clone)]
 pub struct Client {
     link: Arc<Link>,
@@ -59,7 +61,7 @@ pub struct Client {
 }
 
 impl Client {
-    /// Sends nothing yet. The map is the initial one until the first call that brings news.
+    /// Sends nothing yet. The map is the initial one until the first call that brings an update.
     pub fn new(host: &Host, config: Config) -> Client {
         let link = Arc::new(Link::new(host, &config));
         let cache = Arc::new(StateCache::new(config.layout));
@@ -89,8 +91,9 @@ impl Client {
         }
     }
 
-    /// Numbers this run of `host.node`, once at each start, and from then on follows the council's news: a
-    /// gateway all of it, a worker that of the slices which it holds or witnesses. On return those are fresh.
+    /// Gets this process its incarnation. Call it once, at each start. From then on the client
+    /// follows the council's updates: a gateway all of them, and a worker those for the slices that
+    /// it holds or witnesses. Those parts of the cache are fresh when this returns.
     pub async fn register(&self) -> Result<Incarnation, CouncilError> {
         let (host, layout) = (&self.link.host, fingerprint(&self.map().layout));
         let mut previous = Incarnation::default();
@@ -116,13 +119,14 @@ impl Client {
         Ok(incarnation)
     }
 
-    /// A timestamp above every one issued before this call began. On return the map and the catalog are at
-    /// least as new as the stamp says.
+    /// A timestamp above every one issued before this call began. On return the map and the catalog
+    /// are at least as new as the timestamp.
     pub async fn timestamp(&self) -> Result<IssuedTimestamp, CouncilError> {
         self.timestamp_for_changes(Vec::new()).await
     }
 
-    /// The same, for a commit that is to be proposed [`At`](crate::When::At) it. It must name every table that it has written to.
+    /// A timestamp for a commit that is to be proposed [`At`](crate::When::At) it. `tables` must
+    /// name every table that the transaction has written to.
     pub async fn timestamp_for_changes(&self, tables: Vec<TableId>) -> Result<IssuedTimestamp, CouncilError> {
         self.link.bounded(self.stamps.call(tables)).await
     }
@@ -132,7 +136,8 @@ impl Client {
         self.ask(Question::LastChanged(tables)).await
     }
 
-    /// Call this as soon as [`Client::timestamp`] returns, or while holding an older snapshot.
+    /// Keeps `snapshot` readable. Call this as soon as [`Client::timestamp`] returns, or while
+    /// holding an older snapshot.
     pub fn hold(&self, snapshot: Timestamp) -> Hold {
         self.holds.hold(snapshot)
     }
@@ -148,11 +153,13 @@ impl Client {
         Ok(first..first + u64::from(count))
     }
 
-    /// The newest roles heard of. Its `version` moves only when news of the whole map arrives.
+    /// The newest roles that this client has heard of. The `version` moves only when an update of
+    /// the whole map arrives.
     pub fn map(&self) -> Arc<Map> {
         self.cache.map.borrow().clone()
     }
 
+    /// Notifies the receiver whenever [`map`](Self::map) changes.
     pub fn watch_map(&self) -> watch::Receiver<Arc<Map>> {
         self.cache.map.subscribe()
     }
@@ -174,9 +181,10 @@ impl Client {
         self.refresh(self.subscription()).await
     }
 
-    /// Changes each slice's roles by compare-and-swap, and gives a verdict for each, which `map` also learns.
-    /// Make an `suspicion` when dropping a copy or a witness that has not agreed to it: the leader
-    /// then makes sure for itself. After an error the changes may still be made, at any later time.
+    /// Changes each slice's roles by compare-and-swap, and gives a result for each, which `map`
+    /// also learns. Pass a `suspicion` when dropping a copy or a witness that has not agreed to it,
+    /// so that the leader checks for itself. After an error the changes may still be made, at any
+    /// later time.
     pub async fn reconfigure(
         &self,
         from: Member,
@@ -212,8 +220,9 @@ impl Client {
         self.ask(Question::Witnessed(slice)).await
     }
 
-    /// Whether the gateway process that began this transaction has died, been replaced, or been silent
-    /// for 10 seconds. A reason to settle its transactions, and no proof that it will never speak again.
+    /// Whether the gateway process that began this transaction has died, been replaced, or been
+    /// silent for 10 seconds. That is a reason to resolve its transactions, but no proof that it
+    /// will never speak again.
     pub fn is_orphan(&self, transaction: TransactionId) -> bool {
         self.cache
             .rest
@@ -224,7 +233,7 @@ impl Client {
     }
 
     /// Whether the council wants `worker` kept out of its slices, because its machine loses packets
-    /// or it keeps falling silent. This is as fresh as the last news.
+    /// or it keeps falling silent. This is as fresh as the last update.
     pub fn is_quarantined(&self, worker: WorkerId) -> bool {
         self.cache.rest.read().quarantine.workers.contains(&worker)
     }
@@ -290,6 +299,8 @@ impl Client {
         self.propose(Command::Abort(transaction)).await?
     }
 
+    /// What the council has recorded for a transaction. Unlike [`abort`](Self::abort), this decides
+    /// nothing.
     pub async fn outcome(&self, transaction: TransactionId) -> Result<Decision, CouncilError> {
         self.ask(Question::Outcome(transaction)).await
     }
@@ -345,8 +356,9 @@ impl Client {
         }
     }
 
-    /// Stamps reach this client in order. So whoever got one older than the stamp taken two reports ago has
-    /// had two whole periods in which to hold it, however long the process was paused.
+    /// Reports the gateway's oldest snapshot. Timestamps reach this client in order. So whoever got
+    /// one that is older than the one taken two reports ago has had two whole periods in which to
+    /// hold it, however long the process was paused.
     async fn keep_reporting(self, gateway: GatewayId, incarnation: Incarnation) {
         let mut taken = [Timestamp::default(); 2];
         while let Some(stamp) = self.stamps.call(Vec::new()).await {

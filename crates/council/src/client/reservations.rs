@@ -23,7 +23,7 @@ pub(super) struct Reservations {
     /// An index of `active`: who has reserved each resource, and since when.
     holders: BTreeMap<Resource, BTreeMap<TransactionId, Timestamp>>,
     reads: BTreeMap<Resource, LatestReads>,
-    /// An earlier run of this gateway may have read anything up to here.
+    /// An earlier incarnation of this gateway may have read anything up to here.
     started: Timestamp,
 }
 
@@ -84,14 +84,14 @@ impl Reservations {
         }
     }
 
-    /// Called with every timestamp. Only the first of this run has any effect.
+    /// Called with every timestamp. Only the first call has any effect.
     pub fn note_start(&mut self, first: Timestamp) {
         if self.started == Timestamp::default() {
             self.started = first;
         }
     }
 
-    /// The council drops reservations by the same rule, and sends no news of that.
+    /// The council drops reservations by the same rule, and sends no update for that.
     pub fn forget_before(&mut self, horizon: Timestamp) {
         let expired = self.active.values().filter(|it| it.since < horizon).map(|it| it.transaction);
         Vec::from_iter(expired).into_iter().for_each(|transaction| self.remove(transaction));

@@ -1,9 +1,20 @@
-//! The leader's failure detector: it gathers the evidence on which workers are evicted and
-//! quarantined, and releases them when they have been steady for long enough.
+//! The failure detector, by which the leader decides which workers to evict and to quarantine.
 //!
-//! All that it knows comes from its own pings, and those are worthless if its own machine is the
-//! one that loses packets. So it checks its links to the other members along with every
-//! measurement. None of this is in the log but the quarantine itself: a new leader starts afresh.
+//! Workers watch their own peers, and report a suspicion when one falls silent. The leader then
+//! pings both workers, and `suspicions` weighs that evidence. A worker that keeps failing, or whose
+//! machine loses packets, is quarantined until it has been steady for long enough.
+//!
+//! The leader's pings are worthless if its own machine is the one that loses packets. So it checks
+//! its links to the other members along with every measurement.
+//!
+//! The invariants are these:
+//!
+//! 1. Safety never depends on the detector. Eviction is a compare-and-swap on the slice's epoch, so
+//!    a mistake costs only a catch-up.
+//! 2. A reporter that the leader has found silent evicts no worker on that evidence.
+//!
+//! Only the quarantine is in the log, so a new leader starts afresh. The timeouts are fixed, and do
+//! not adapt to the network as those of an accrual detector would.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -74,7 +85,7 @@ impl Detector {
         Arc::new(Detector { host, machine, proposals, machines, self_checks, suspicions, under_test })
     }
 
-    /// Whether to evict a running incarnation of the accused on the word of `from`.
+    /// Whether to evict a running incarnation of the suspect on the word of `from`.
     pub async fn should_evict(self: &Arc<Self>, from: Member, suspicion: Suspicion) -> bool {
         let (reporter, suspect) = (from.worker, suspicion.suspect);
         if self.is_only_one_quarantined(suspect, reporter) {
@@ -102,12 +113,12 @@ impl Detector {
         is_accepted
     }
 
-    /// `None` if the accused is dead for certain, which is known at once after a crash.
+    /// `None` if the suspect is dead for certain, which is known at once after a crash.
     async fn gather(&self, reporter: WorkerId, suspect: WorkerId) -> Option<Evidence> {
         let links = async {
             match self.host.round_trip(suspect.into(), PING_TIMEOUT).await {
                 Err(Unanswered::Dead) => Err(()),
-                // Whatever ails the accuser, it is the better of the two.
+                // Whatever the state of the reporter's link, it is the better of the two.
                 Err(Unanswered::Silent) => Ok((LinkQuality::Steady, LinkQuality::Silent)),
                 Ok(_) => Ok(futures::join!(self.link_to(reporter), self.steadiness_of(suspect))),
             }

@@ -8,6 +8,7 @@ use crate::protocol::{Reply, Request};
 use crate::state::State;
 use crate::state::updates::Update;
 
+/// Decodes `bytes` as each kind of message. No input may cause a panic.
 pub fn messages(bytes: &[u8]) {
     exercise::<Request>(bytes);
     exercise::<Reply>(bytes);

@@ -1,8 +1,12 @@
-//! The leader's watch over the gateways: which of them live, and how far back they still read.
+//! The leader's watch over the gateways: which of them are alive, and how far back they still read.
 //!
-//! None of this is in the log, so a new leader holds the horizon still until every gateway has reported to it
-//! or been given up. Silence is counted in reviews and not in seconds, so a leader that was itself paused
-//! blames nobody. A wrong guess costs a gateway an abort or a "snapshot too old", and never a wrong answer.
+//! The oldest snapshot that any gateway reports becomes the *horizon*, below which old versions are
+//! garbage. None of the reports are in the log, so a new leader holds the horizon still until every
+//! gateway has reported to it or been given up.
+//!
+//! Silence is counted in reviews and not in seconds, so a leader that was itself paused blames
+//! nobody. A wrong guess costs a gateway an abort or a "snapshot too old", and never a wrong
+//! answer.
 
 use std::collections::BTreeMap;
 
@@ -43,7 +47,8 @@ impl Gateways {
             .insert((gateway, incarnation), Watch { oldest: None, silent_for: SNAPSHOTS_RELEASED_AFTER });
     }
 
-    /// `last_issued` must be read while `state` is held, so that a gateway which is not in it has no stamp yet.
+    /// `last_issued` must be read while `state` is held, so that a gateway which is not in it has
+    /// no timestamp yet.
     pub fn review(&mut self, state: &State, last_issued: Timestamp) -> Review {
         let statuses = state.nodes.gateways();
         self.watches.retain(|(id, incarnation), _| {

@@ -1,12 +1,21 @@
-//! One spell as leader: answering questions, and issuing timestamps.
+//! The timestamp oracle, and everything else that a member does while it leads.
 //!
-//! A tenure begins by opening a new span of timestamps in the log. The span lies above all
-//! that any earlier leader could issue, and once the entry is applied, so is everything before it.
+//! The leader issues timestamps from memory, out of a range that the log has reserved. A new leader
+//! first opens a new range. That lies above all that any earlier leader could issue, and once its
+//! log entry is applied, so is every entry before it.
 //!
-//! Every answer that does not go through the log waits for a confirmation: a round, begun after the question
-//! arrived, in which a majority says that it has voted for nobody later. No later leader can then have answered
-//! anything before the question was asked. The round reads one word of memory on each member. It involves no
-//! disk, no lease and no clock, and all the questions that are waiting share it.
+//! An answer that does not go through the log waits for a *confirmation*, as in Raft's read index
+//! protocol. That is a round, begun after the request arrived, in which a majority says that it has
+//! voted for nobody later. No later leader can then have answered anything before the request was
+//! made. The round reads one word of memory on each member, and all waiting requests share it.
+//!
+//! The invariants are these:
+//!
+//! 1. A timestamp is above every one that was issued before it was asked for, by any leader.
+//! 2. The leader issues timestamps only from within the range that the log has reserved.
+//! 3. A timestamp arrives with every change to the map and the catalog that was made below it.
+//!
+//! The oracle uses no lease and no clock, so a timestamp says nothing about the time of day.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -38,8 +47,9 @@ use crate::{Change, ChangeResult, Refusal, Suspicion};
 
 const CONFIRM_TIMEOUT: Duration = Duration::from_secs(2);
 
-/// Every change wakes every worker's watch, though it concerns few. So after one that did not, a watch rests for longer
-/// the more there are, which bounds their cost however fast the changes come.
+/// Every change wakes every worker's watch, though it concerns few of them. So after a change that
+/// did not concern it, a watch pauses, for longer the more workers there are. That bounds their
+/// cost however fast the changes come.
 const PAUSE_PER_WORKER: Duration = Duration::from_micros(20);
 const MIN_PAUSE: Duration = Duration::from_millis(2);
 
@@ -48,9 +58,11 @@ pub(super) struct LeaderState {
     pub vote: Vote,
     last_issued: AtomicU64,
     running_low: Notify,
-    /// The commits that took their timestamps from memory, and all before this tenure.
+    /// The commits that took their timestamps from memory, and a bound on all those before this
+    /// leader began.
     changes: Mutex<Changes>,
-    /// The last timestamp that each run of a gateway may have been issued, by this leader or another.
+    /// The last timestamp that each incarnation of a gateway may have been issued, by this leader
+    /// or another.
     issued_to: Mutex<BTreeMap<GatewayProcess, Timestamp>>,
     confirmations: Batcher<(), ()>,
     proposals: Arc<Batcher<Command, Bytes>>,
@@ -80,7 +92,8 @@ pub(super) async fn lead(context: Arc<MemberContext>, raft: Raft, vote: Vote) {
             leader_state.review_gateways().await;
         }
     };
-    // Each commit opens a new span too, so this is for long spells of reading alone.
+    // Each commit opens a new range too, so this is needed only when there are long spells without
+    // one.
     let renew = async {
         loop {
             leader_state.running_low.notified().await;
@@ -186,9 +199,10 @@ impl LeaderState {
         }
     }
 
-    /// They are good only with a confirmation.
+    /// Issues timestamps. The caller may use them only if a confirmation also succeeds.
     pub fn timestamps(&self, wanted: &TimestampRequest) -> Option<Bytes> {
-        // One state gives the timestamps and the news, which thus holds all that was stamped below them.
+        // One state gives both the timestamps and the update, which therefore holds every change
+        // below them.
         let state = self.context.machine.state();
         let commits_after = |((gateway, incarnation), since)| {
             let commits = state.decisions.commits_of(gateway);
@@ -199,6 +213,11 @@ impl LeaderState {
         // Under one lock, so that whoever has a later timestamp and then asks finds these noted.
         let mut changes = self.changes.lock();
         let first = self.issue(&state, wanted.count.into())?;
+        assert!(first.0 > state.timestamps.floor, "a timestamp is above every commit in the log");
+        assert!(
+            self.last_issued(&state).0 <= state.timestamps.ceiling,
+            "timestamps come only from the reserved range"
+        );
         changes.note(&wanted.changing, self.last_issued(&state));
         self.issued_to.lock().extend(wanted.commits.map(|(process, _)| (process, self.last_issued(&state))));
         drop(changes);
@@ -209,7 +228,8 @@ impl LeaderState {
             under: self.vote,
         };
         drop(state);
-        // A member takes a later leader's vote before its entries, so this shows that the span was this tenure's own.
+        // A member takes a later leader's vote before its entries, so this shows that the range was
+        // this leader's own.
         self.context.accepts(self.vote).then(|| encode(&issued))
     }
 
@@ -268,7 +288,7 @@ impl LeaderState {
         self.proposals.call(Command::Reconfigure { from, changes: changes.to_vec() }).await
     }
 
-    /// Whether a change removes a copy held by the accused's newest incarnation. An older incarnation is dead
+    /// Whether a change removes a copy held by the suspect's newest incarnation. An older incarnation is dead
     /// for certain, and replacing a witness costs no redundancy, so neither needs to be corroborated.
     fn evicts_newest(&self, changes: &[Change], suspect: WorkerId) -> bool {
         let state = self.context.machine.state();

@@ -46,7 +46,7 @@ impl StateMachine {
         self.applied.read().meta.last_log_id.map_or(0, |last| last.index + 1)
     }
 
-    /// Changes whenever there is news for somebody.
+    /// Changes whenever there is an update for some client.
     pub fn watch_cursor(&self) -> watch::Receiver<Cursor> {
         self.cursor.subscribe()
     }

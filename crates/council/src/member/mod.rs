@@ -1,8 +1,9 @@
-//! One member of the council.
+//! One member of the council's Raft group.
 //!
-//! It reads its disk, recovers with the others' help, and only then starts Raft. From there on it follows
-//! the elections: each time that it wins one it begins a [`LeaderState`], and otherwise it passes questions on to
-//! whoever did. Timeouts decide only how soon a leader is replaced, never what is true.
+//! It reads its disk, recovers with the others' help, and only then starts Raft. Each time that it
+//! wins an election it builds a new [`LeaderState`]. While it does not lead, it forwards requests
+//! to the member that does. Timeouts decide only how soon a leader is replaced, and safety never
+//! depends on them.
 
 mod detector;
 pub mod fuzzing;
@@ -48,10 +49,12 @@ const RETRY_PAUSE: Duration = Duration::from_millis(50);
 const MIN_ELECTION_PAUSE: Duration = Duration::from_millis(250);
 const MAX_ELECTION_PAUSE: Duration = Duration::from_secs(4);
 
+/// The shape of the system, which every member and client must be given alike.
 #[derive(Clone, Debug)]
 pub struct Config {
     /// The council is `council-0` up to, but not including, this number.
     pub members: u32,
+    /// The workers and their clusters. A node that has another layout is refused.
     pub layout: Arc<Layout>,
 }
 

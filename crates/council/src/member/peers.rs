@@ -26,8 +26,9 @@ use crate::raft::{LogId, Snapshot, SnapshotMeta, Types, Vote};
 const RAFT_TIMEOUT: Duration = Duration::from_secs(3);
 pub(super) const TRANSFER_TIMEOUT: Duration = Duration::from_secs(20);
 
-/// Stands in a vote that only ends a term. A leader that is shown a later vote for itself, which it never asked
-/// for, neither steps down nor commits anything again, and its heartbeats keep the others from replacing it.
+/// The candidate named in a vote whose only purpose is to end a term. The leader itself must not be
+/// named. If it is shown a later vote for itself, which it never asked for, it neither steps down
+/// nor commits anything again, and its heartbeats keep the others from replacing it.
 const NOBODY: u32 = u32::MAX;
 
 #[derive(Serialize, Deserialize)]

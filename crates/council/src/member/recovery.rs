@@ -1,17 +1,28 @@
-//! Recovery: how a member that has just started earns the right to vote.
+//! Raft recovery from an untrusted disk, after the recovery protocol of Viewstamped Replication.
 //!
-//! Raft trusts a member's disk to hold all that it promised, but a disk may be old, empty or damaged, and an
-//! old one looks perfect. So every start assumes the worst. The member asks a majority of the *others*, takes
-//! the highest vote among them, and replaces its log by the most advanced of theirs unless its own is as good.
-//! Any majority that it once belonged to has a second member among those asked, so it ends up holding every
-//! entry that it helped to commit, and bound by every election that it helped to decide.
+//! Raft assumes that a member's disk holds all that it promised. But a disk may be old, empty or
+//! damaged, and an old one looks perfect. So every start assumes the worst. The member asks a
+//! majority of the *others*, takes the highest vote among them, and replaces its log by the most
+//! advanced of theirs unless its own is as good. Any majority that it once belonged to has a second
+//! member among those asked.
 //!
-//! Members answer from their disks while they are recovering themselves. A cold start, and the very first
-//! start, therefore take the same path, and need 3 of 3 or 4 of 5. An operator may vouch for a bare majority.
+//! The invariants are these:
 //!
-//! One gap remains when a member is absent. It may be a leader or a candidate that has counted a promise from
-//! before the restart, and needs only one more. So those who answer [`Fences`] it: they ignore whatever term it
-//! is in, and it must start a new one, in which the old promise counts for nothing.
+//! 1. A member neither votes nor accepts log entries until it has recovered.
+//! 2. It then holds a log and a term at least as new as those of every member that it asked. So it
+//!    has every entry that it helped to commit, and is bound by every election that it helped to
+//!    decide.
+//!
+//! Members answer from their disks while they are recovering themselves. A cold start and the very
+//! first start therefore take the same path, and need 3 members of 3, or 4 of 5. An operator may
+//! vouch for a bare majority.
+//!
+//! One gap remains when a member is absent. It may be a leader or a candidate that has counted a
+//! promise from before the restart, and needs only one more. So those who answer fence it (see
+//! [`Fences`]): they ignore whatever term it is in. It must start a new term, in which the old
+//! promise counts for nothing.
+//!
+//! This survives one bad disk at a time. It does not handle changes of membership.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
@@ -142,6 +153,13 @@ async fn adopt_best(context: &MemberContext, summaries: &BTreeMap<CouncilId, Sum
         image = fetched;
     }
     summaries.values().for_each(|summary| context.fences.inherit(&summary.fences));
+    for summary in summaries.values() {
+        assert!(image.last() >= summary.last, "a recovered log is as new as all that were inspected");
+        assert!(
+            vote.leader_id.term >= summary.vote.leader_id.term,
+            "a recovered term is as new as all that were inspected"
+        );
+    }
     image.vote = vote;
     context.store.rewrite(move |stored| *stored = image).await?;
     Ok(true)

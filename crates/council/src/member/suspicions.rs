@@ -1,13 +1,17 @@
-//! Deciding whether to evict a worker that a peer cannot hear. No I/O happens here.
+//! The failure detector's policy: whether to evict a worker that a peer cannot hear. It does no
+//! I/O.
 //!
-//! Either choice is safe, but not equally wise. A machine with a bad network accuses all its peers,
-//! and if it were believed it would hold the only current copy of all its slices. So the leader
-//! goes first by its own [`Evidence`] about the two workers. If that does not tell them apart, the
-//! side that is in more quarrels loses. Quarrels are counted by machine, since a machine's workers
-//! share its network, and are remembered for a minute, so that all its slices go the same way.
+//! The peer is the *reporter* of a suspicion, and the other worker is the *suspect*. Evicting
+//! either is safe, but not equally wise. A machine with a bad network suspects all its peers, and
+//! if it were believed it would hold the only current copy of all its slices.
 //!
-//! An accusation of a worker that answers the leader must be kept up for a while, which lets a busy
-//! moment pass. The less the accuser is trusted, the longer that is.
+//! So the leader goes first by its own [`Evidence`] about the two workers. If that does not tell
+//! them apart, the side that is in more *disputes* loses. A dispute is a suspicion in either
+//! direction. Disputes are counted by machine, since a machine's workers share its network. They
+//! are remembered for a minute, so that all of a machine's slices go the same way.
+//!
+//! If the suspect answers the leader, the suspicion must be repeated for a while, which lets a busy
+//! moment pass. The less the reporter is trusted, the longer that is.
 
 use std::cmp::Ordering;
 use std::collections::{BTreeMap, BTreeSet};
@@ -19,19 +23,19 @@ use understudy_placement::{Incarnation, Member, WorkerId};
 
 use crate::Suspicion;
 
-/// How long an accusation must be kept up.
+/// For how long a suspicion of a worker that answers the leader must be repeated, at the least.
 const MIN_SUSPICION_TIME: Duration = Duration::from_millis(600);
-/// After this long even a doubtful accuser wins, if nobody accuses it: someone must, or the slice
-/// stays stuck.
+/// After this long even a doubtful reporter wins, if the suspect does not suspect it in return. One
+/// side must win, or the slice stays stuck.
 const UNDISPUTED_SUSPICION_TIME: Duration = Duration::from_millis(1_500);
 /// After this long it wins in any case, for the same reason.
 const DISPUTED_SUSPICION_TIME: Duration = Duration::from_secs(4);
-/// The same, if the leader has seen that the accuser's link is the worse. Long before this, the
-/// accused has usually won, or the accuser has been quarantined.
+/// The same, if the leader has seen that the reporter's link is the worse one. Long before this the
+/// suspect has usually won, or the reporter has been quarantined.
 const CONTRADICTED_SUSPICION_TIME: Duration = Duration::from_secs(9);
-/// An accusation that is not repeated within this time is withdrawn.
+/// A suspicion that is not repeated within this time is withdrawn.
 const SUSPICION_EXPIRY: Duration = Duration::from_millis(1_500);
-/// For how long quarrels and evictions are remembered.
+/// For how long disputes and evictions are remembered.
 const EVICTION_MEMORY: Duration = Duration::from_secs(60);
 /// A worker is flapping if one peer has had it evicted this often within [`EVICTION_MEMORY`].
 const EVICTIONS_OF_A_FLAPPING_WORKER: usize = 3;
@@ -54,7 +58,7 @@ pub(super) struct Evidence {
     pub is_reliable: bool,
 }
 
-/// One outage, as its accuser counts them. The count starts anew in each incarnation.
+/// One outage, as its reporter counts them. The count starts anew in each incarnation.
 type Episode = (Incarnation, u32);
 
 #[derive(Clone, Copy)]
@@ -76,9 +80,9 @@ struct FaultScore {
 pub(super) struct Suspicions {
     /// The machine of each worker, in order.
     machines: Vec<MachineId>,
-    /// The latest case of each accuser and accused.
+    /// The latest case of each reporter and suspect.
     reports: BTreeMap<(WorkerId, WorkerId), Report>,
-    /// When each accused was evicted, by whom, and in which outage.
+    /// When each suspect was evicted, by whom, and in which outage.
     evictions: BTreeMap<WorkerId, BTreeMap<(WorkerId, Episode), Instant>>,
     tidied_at: Instant,
 }
@@ -93,7 +97,7 @@ impl Suspicions {
         }
     }
 
-    /// Notes an accusation, and gives for how long it has been kept up. Gives `None` for a late
+    /// Notes a suspicion, and gives for how long it has been repeated. Gives `None` for a late
     /// message about an outage that has ended.
     pub fn note(&mut self, from: Member, suspicion: Suspicion, now: Instant) -> Option<Duration> {
         self.forget_old(now);
@@ -108,7 +112,7 @@ impl Suspicions {
         Some(now - report.first_made)
     }
 
-    /// Notes an accusation, and says whether to act on it now.
+    /// Notes a suspicion, and says whether to evict the suspect now.
     pub fn should_evict(
         &mut self,
         from: Member,
@@ -117,9 +121,14 @@ impl Suspicions {
         now: Instant,
     ) -> bool {
         let (reporter, suspect) = (from.worker, suspicion.suspect);
-        let kept_up = self.note(from, suspicion, now);
+        let repeated_for = self.note(from, suspicion, now);
         let needed = self.time_needed(reporter, suspect, evidence, now);
-        let is_accepted = kept_up.zip(needed).is_some_and(|(kept_up, needed)| kept_up >= needed);
+        let is_accepted =
+            repeated_for.zip(needed).is_some_and(|(repeated_for, needed)| repeated_for >= needed);
+        assert!(
+            !is_accepted || evidence.reporter != LinkQuality::Silent,
+            "a worker that does not answer the leader evicts nobody"
+        );
         if is_accepted {
             let outage = (reporter, (from.incarnation, suspicion.episode));
             self.evictions.entry(suspect).or_default().insert(outage, now);
@@ -136,7 +145,7 @@ impl Suspicions {
             .any(|one| reporters().filter(|other| *other == one).count() >= EVICTIONS_OF_A_FLAPPING_WORKER)
     }
 
-    /// For how long the accusation must be kept up. `None` if it cannot succeed.
+    /// For how long the suspicion must be repeated. `None` if it cannot succeed.
     fn time_needed(
         &self,
         reporter: WorkerId,
@@ -145,7 +154,7 @@ impl Suspicions {
         now: Instant,
     ) -> Option<Duration> {
         Some(match (evidence.reporter, evidence.suspect) {
-            // An accuser that can speak but not hear would win every copy, and serve none of them.
+            // An reporter that can speak but not hear would win every copy, and serve none of them.
             (LinkQuality::Silent, _) => return None,
             _ if !evidence.is_reliable => DISPUTED_SUSPICION_TIME,
             (_, LinkQuality::Silent) => Duration::ZERO,
@@ -180,7 +189,7 @@ impl Suspicions {
         }
     }
 
-    /// Thousands of accusations may arrive together, so this is not done for each.
+    /// Thousands of suspicions may arrive together, so this is not done for each.
     fn forget_old(&mut self, now: Instant) {
         if now - self.tidied_at < SUSPICION_EXPIRY {
             return;
@@ -230,7 +239,7 @@ mod tests {
         }
     }
 
-    /// After how many milliseconds a lone accusation is upheld.
+    /// After how many milliseconds a lone suspicion is accepted.
     fn time_to_evict(evidence: Evidence) -> Option<u64> {
         let (mut table, start) = (Suspicions::default(), Instant::now());
         (0..10_000)
@@ -256,7 +265,7 @@ mod tests {
     }
 
     #[test]
-    fn a_worker_answers_for_the_past_quarrels_of_its_machine() {
+    fn a_worker_answers_for_the_past_disputes_of_its_machine() {
         // Workers 0 and 4 share a machine.
         let mut table = Suspicions::new((0..8).map(|worker| MachineId(worker % 4)).collect());
         let start = Instant::now();
@@ -269,7 +278,7 @@ mod tests {
     }
 
     #[test]
-    fn three_outages_in_a_minute_are_flapping_but_three_accusers_are_not() {
+    fn three_outages_in_a_minute_are_flapping_but_three_reporters_are_not() {
         let (mut table, start) = (Suspicions::default(), Instant::now());
         let silent = Evidence { suspect: LinkQuality::Silent, ..BOTH_STEADY };
         let flapping = [(0, 0), (1, 50), (2, 70), (3, 80)].map(|(outage, second)| {
@@ -280,8 +289,8 @@ mod tests {
         assert_eq!(flapping, [false, false, false, true]);
     }
 
-    /// Repeats the accusations every 100 ms, and gives those upheld in the first round that upholds any.
-    fn first_upheld(suspicions: &[(u32, u32)]) -> (u64, Vec<(u32, u32)>) {
+    /// Repeats the suspicions every 100 ms, and gives those accepted in the first round that accepts any.
+    fn first_accepted(suspicions: &[(u32, u32)]) -> (u64, Vec<(u32, u32)>) {
         let (mut table, start) = (Suspicions::default(), Instant::now());
         let round = |milliseconds| {
             let now = start + Duration::from_millis(milliseconds);
@@ -292,18 +301,18 @@ mod tests {
     }
 
     #[test]
-    fn of_two_that_accuse_each_other_only_one_wins() {
-        assert_eq!(first_upheld(&[(0, 1), (1, 0)]), (600, vec![(0, 1)]));
+    fn of_two_that_suspect_each_other_only_one_wins() {
+        assert_eq!(first_accepted(&[(0, 1), (1, 0)]), (600, vec![(0, 1)]));
     }
 
     #[test]
-    fn the_worker_that_quarrels_with_everybody_loses() {
+    fn the_worker_in_dispute_with_everybody_loses() {
         let suspicions = [(0, 1), (0, 2), (0, 3), (1, 0), (2, 0), (3, 0)];
-        assert_eq!(first_upheld(&suspicions), (600, vec![(1, 0), (2, 0), (3, 0)]));
+        assert_eq!(first_accepted(&suspicions), (600, vec![(1, 0), (2, 0), (3, 0)]));
     }
 
     #[test]
-    fn an_earlier_defeat_does_not_outweigh_the_number_of_quarrels() {
+    fn an_earlier_defeat_does_not_outweigh_the_number_of_disputes() {
         let (mut table, start) = (Suspicions::default(), Instant::now());
         table.evictions.entry(WorkerId(1)).or_default().insert((WorkerId(2), (Incarnation(1), 0)), start);
         let mut round = |now| [(0, 1), (0, 2), (1, 0), (2, 0)].map(|(by, of)| table.hear(by, of, 0, now));
@@ -312,8 +321,8 @@ mod tests {
     }
 
     #[test]
-    fn an_accuser_that_nobody_answers_wins_in_the_end() {
-        assert_eq!(first_upheld(&[(0, 1), (0, 2)]), (1_500, vec![(0, 1), (0, 2)]));
+    fn a_reporter_that_nobody_answers_wins_in_the_end() {
+        assert_eq!(first_accepted(&[(0, 1), (0, 2)]), (1_500, vec![(0, 1), (0, 2)]));
     }
 
     #[test]
@@ -327,7 +336,7 @@ mod tests {
     }
 
     #[test]
-    fn occasional_accusations_evict_nobody() {
+    fn occasional_suspicions_evict_nobody() {
         let (mut table, start) = (Suspicions::default(), Instant::now());
         assert!((0..100).all(|nth| !table.hear(0, 1, 0, start + Duration::from_secs(2 * nth))));
     }

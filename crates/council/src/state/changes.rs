@@ -1,11 +1,13 @@
-//! When each table may last have been changed.
+//! When each table may last have been changed, by which gateways validate their caches.
 //!
-//! A commit names its tables at the moment that it gets its timestamp, which is before any snapshot can lie above it.
-//! So a gateway can learn from one question that the rows which it keeps are still right, where otherwise it must ask
-//! every worker. The log notes the commits that it stamps, and a leader those that it stamps from memory.
+//! A commit names its tables at the moment that it gets its timestamp, which is before any snapshot
+//! can lie above it. So a gateway can learn from one request that its cached rows are still right,
+//! where otherwise it would have to ask every worker. The log records the commits to which it
+//! assigns timestamps, and the leader records those that take theirs from its memory.
 //!
-//! The answer is only ever too late: tables share slots, aborted commits count, and a new leader takes all tables to
-//! have changed just before it began.
+//! The answer is an upper bound, which can only cause a needless cache miss. Tables share slots,
+//! aborted commits are included, and a new leader assumes that all tables changed just before it
+//! began.
 
 use std::collections::BTreeMap;
 

@@ -1,8 +1,15 @@
-//! The outcomes of transactions.
+//! The record of commit decisions, which takes the place of a coordinator's log in two-phase
+//! commit.
 //!
-//! The first outcome proposed stands. A commit's timestamp is kept until its coordinator says that every
-//! participant has logged it. After that it is one bit, and under its gateway's watermark not even that. A
-//! forgotten transaction can never be decided, so neither a paused gateway nor a delayed message decides one twice.
+//! The invariants are these:
+//!
+//! 1. The first outcome that is proposed for a transaction stands.
+//! 2. A commit's timestamp is kept until its coordinator says that every participant has logged it.
+//! 3. A forgotten transaction can never be decided, so neither a paused gateway nor a delayed
+//!    message decides one twice.
+//!
+//! A forgotten transaction costs one bit, and nothing once its gateway's watermark covers it. The
+//! reason for an abort is not recorded.
 
 use std::collections::BTreeMap;
 
@@ -12,7 +19,7 @@ use understudy_placement::{GatewayId, Incarnation, Outcome, TransactionId, Water
 
 use super::{Commit, Decision};
 
-/// One run of one gateway's process.
+/// One incarnation of one gateway.
 pub(crate) type GatewayProcess = (GatewayId, Incarnation);
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -20,9 +27,10 @@ pub(crate) struct Decisions(BTreeMap<GatewayId, Decided>);
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 struct Decided {
-    /// Of any run.
+    /// The commits of any incarnation that have not been forgotten.
     committed: BTreeMap<TransactionId, Commit>,
-    /// The rest is about this run, by sequence number. Nothing more can be decided for an earlier one.
+    /// The remaining fields are about this incarnation, by sequence number. Nothing more can be
+    /// decided for an earlier one.
     newest: Incarnation,
     aborted: RoaringTreemap,
     forgotten: RoaringTreemap,
@@ -46,7 +54,7 @@ impl Decisions {
         }
     }
 
-    /// Those that are not forgotten, of all the gateway's runs.
+    /// The commits that are not forgotten, of all the gateway's incarnations.
     pub fn commits_of(&self, gateway: GatewayId) -> impl Iterator<Item = (&TransactionId, &Commit)> {
         self.0.get(&gateway).into_iter().flat_map(|decided| &decided.committed)
     }
@@ -55,7 +63,7 @@ impl Decisions {
         self.0.values().map(|decided| decided.committed.len()).sum()
     }
 
-    /// Ends the gateway's earlier runs.
+    /// Ends the gateway's earlier incarnations, whose undecided transactions can now never commit.
     pub fn begin_incarnation(&mut self, (gateway, incarnation): GatewayProcess) {
         let decided = self.0.entry(gateway).or_default();
         if incarnation > decided.newest {
@@ -66,6 +74,7 @@ impl Decisions {
 
     /// For an undecided transaction. `None` aborts it.
     pub fn decide(&mut self, transaction: TransactionId, commit: Option<Commit>) {
+        assert_eq!(self.of(transaction), Decision::Undecided, "a transaction is decided once");
         self.begin_incarnation((transaction.gateway, transaction.incarnation));
         let decided = self.0.entry(transaction.gateway).or_default();
         match commit {

@@ -1,7 +1,8 @@
-//! What the council's members agree on, and the commands that change it.
+//! The replicated state machine: what the council's members agree on, and the commands that change
+//! it.
 //!
-//! [`State::apply_all`] is deterministic and never fails: a command that is out of date, repeated or nonsense
-//! changes nothing and says so in its answer.
+//! [`State::apply_all`] is deterministic and never fails. A command that is out of date, repeated
+//! or meaningless changes nothing, and its answer says so.
 
 mod changes;
 mod decisions;
@@ -43,7 +44,7 @@ use crate::quarantine::Quarantine;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Command {
-    /// Opens a span of timestamps above all that have been issued.
+    /// Opens a range of timestamps above all that have been issued.
     NewTimestampRange,
     /// Gives a [`Registration`].
     Register {
@@ -56,7 +57,7 @@ pub(crate) enum Command {
     AllocateIds {
         count: u32,
     },
-    /// Gives a verdict for each change.
+    /// Gives a [`ChangeResult`] for each change.
     Reconfigure {
         from: Member,
         changes: Vec<Change>,
@@ -150,7 +151,8 @@ impl State {
                 }
                 return encode(&decisions);
             }
-            // One that has lapsed with the horizon must not come back without the reads that it missed.
+            // A reservation that the horizon has passed must not come back, since it has missed the
+            // reads made meanwhile.
             Command::Reserve(reservation) if reservation.since < self.horizon => {}
             Command::Reserve(reservation) => self.usage.reserve(reservation),
             Command::Revoke(holders) => {
@@ -236,7 +238,8 @@ impl State {
         match self.decisions.of(transaction) {
             Decision::Decided(Outcome::Committed(timestamp)) => return CommitDecision::Committed(timestamp),
             Decision::Decided(Outcome::Aborted) => {
-                // The first ruling may have been lost with its leader, and its reason is the one to give.
+                // The first answer may have been lost with its leader, so its reason is worked out
+                // again.
                 let reason = self.validate(transaction, &used, &when).err();
                 return CommitDecision::Refused(reason.unwrap_or(CouncilError::Aborted(transaction)));
             }

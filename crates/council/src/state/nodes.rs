@@ -1,7 +1,9 @@
-//! Incarnations: which run of each node's process is the newest.
+//! Incarnations, which number the successive processes of each node, so that old ones can be
+//! fenced.
 //!
-//! Registering is a compare-and-swap on the previous incarnation. Otherwise a dead process's request, delayed
-//! in the network, could take the newest number from its living successor and leave it stale for good.
+//! Registering is a compare-and-swap on the previous incarnation. Otherwise a dead process's
+//! request, delayed in the network, could take the newest number from its living successor and
+//! leave that one stale for good.
 
 use std::collections::BTreeMap;
 

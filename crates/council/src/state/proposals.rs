@@ -11,7 +11,9 @@ use crate::{CatalogChange, CouncilError};
 /// New roles for one slice, if its epoch is still `from_epoch`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Change {
+    /// The slice whose roles are to change.
     pub slice: SliceId,
+    /// The epoch that the sender believes to be current.
     pub from_epoch: Epoch,
     /// The council sets the epoch to the one after `from_epoch`.
     pub roles: Roles,
@@ -26,6 +28,7 @@ pub struct ChangeResult {
     pub refusal: Option<Refusal>,
 }
 
+/// Why a [`Change`] was not made.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Refusal {
     /// The slice has left `from_epoch`.
@@ -34,26 +37,32 @@ pub enum Refusal {
     StaleIncarnation,
     /// The sender's worker holds none of the slice's current copies, or the roles name a stranger.
     NotCurrent,
-    /// A restarted sender would serve alone, from a floor below what is known to have counted.
+    /// A restarted sender would serve alone, from a floor below log entries that are known to be
+    /// committed.
     OldDisk,
-    /// The accused worker is alive, and the council has not, or not yet, taken the accuser's side.
+    /// The suspect is alive, and the leader has not, or not yet, accepted the suspicion.
     Uncorroborated,
 }
 
 /// A request to commit a transaction that is prepared on all its participants.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Proposal {
+    /// The transaction to decide. A repeated proposal gets the first decision again.
     pub transaction: TransactionId,
+    /// The slices that must log the outcome before the council may forget it.
     pub participants: Vec<SliceId>,
     /// What it has read or written. No later commit to these may be backdated to before this one.
     pub used: Vec<Resource>,
+    /// How its timestamp is chosen.
     pub when: When,
 }
 
+/// Where a transaction is to stand in the serial order.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum When {
     /// No row that it read can change before it is decided, so the council chooses the timestamp.
     Now {
+        /// The timestamp at which it read the catalog.
         snapshot: Timestamp,
         /// It conflicts if one of these entries has changed since its snapshot.
         catalog_keys: Vec<String>,
@@ -69,28 +78,36 @@ pub enum When {
     /// It has checked its reads at this timestamp. It cannot change the catalog, which later
     /// snapshots may have read already.
     At(Timestamp),
-    /// It is backdated to its snapshot, if nobody has used the targets that it has reserved. The
-    /// other fields are as in `Now`.
+    /// It is backdated to its snapshot, if nobody has used the targets that it has reserved.
     AtSnapshot {
+        /// The timestamp at which it read everything, and at which it commits.
         snapshot: Timestamp,
+        /// It conflicts if one of these entries has changed since its snapshot.
         catalog_keys: Vec<String>,
+        /// Installed with the commit, and visible from its snapshot on.
         catalog_changes: Vec<CatalogChange>,
+        /// Who is charged for those changes.
         author: crate::Author,
+        /// Every table that it has written to.
         written: Vec<TableId>,
     },
 }
 
-/// Kept until every participant has logged it.
+/// The record of a commit, which is kept until every participant has logged it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Commit {
+    /// The transaction's place in the serial order.
     pub timestamp: Timestamp,
+    /// The slices to tell, should the gateway restart before it has told them.
     pub participants: Vec<SliceId>,
 }
 
+/// The council's answer to a [`Proposal`].
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum CommitDecision {
+    /// It is durably committed, at this timestamp.
     Committed(Timestamp),
-    /// It is aborted.
+    /// It is aborted, for this reason.
     Refused(CouncilError),
     /// It is still undecided: a lender is not on record as committed.
     Deferred,
@@ -101,7 +118,9 @@ pub enum CommitDecision {
 /// What the council knows of a transaction.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Decision {
+    /// Nothing is recorded, so it may yet commit or abort.
     Undecided,
+    /// This outcome is final.
     Decided(Outcome),
     /// It did not commit, or else every participant has logged that it did: look at the slice again.
     Forgotten,

@@ -1,4 +1,4 @@
-//! The true map: each slice's roles, changed only by compare-and-swap on its epoch.
+//! The authoritative map: each slice's roles, changed only by compare-and-swap on its epoch.
 //!
 //! Only a worker that holds a copy may change a slice, and only from its newest incarnation. So a
 //! promotion that was delayed past a restart is refused. A copy that was removed cannot put itself
@@ -19,10 +19,11 @@ use super::{Change, ChangeResult, Nodes, Refusal};
 pub(crate) struct Slices {
     map: Map,
     last_changed: BTreeMap<SliceId, MapVersion>,
-    /// The same pairs by version, so that news costs what changed and not what exists.
+    /// The same pairs by version, so that the cost of an update depends only on what has changed.
     by_version: BTreeSet<(MapVersion, SliceId)>,
-    /// Where the council stands in as witness: the highest position that it was told. It outlasts its epoch,
-    /// because entries may go on counting between the choice of a new floor and the swap.
+    /// For the slices whose witness is the council, the highest position that it was told. That
+    /// outlasts its epoch, because more log entries may be committed between the choice of a new
+    /// floor and the swap.
     witnessed: BTreeMap<SliceId, Position>,
 }
 
@@ -63,7 +64,7 @@ impl Slices {
             .collect()
     }
 
-    /// A change to a slice that does not exist gets no verdict.
+    /// A change to a slice that does not exist gets no result.
     pub fn reconfigure(&mut self, nodes: &Nodes, from: Member, changes: &[Change]) -> Vec<ChangeResult> {
         changes.iter().filter_map(|change| self.compare_and_swap(nodes, from, change)).collect()
     }
@@ -77,6 +78,7 @@ impl Slices {
         if let Err(refusal) = self.admit(nodes, from, change, &old) {
             return Some(ChangeResult { roles: old, refusal: Some(refusal) });
         }
+        assert_eq!(old.epoch, change.from_epoch, "roles change only from the epoch that the sender saw");
         self.map.learn(slice, new);
         self.advance_version();
         if let Some(before) = self.last_changed.insert(slice, self.map.version) {

@@ -1,7 +1,8 @@
-//! How a client's copy of the council's state is kept up to date.
+//! The incremental updates that keep a client's cache of the council's state fresh.
 //!
-//! The client says how far it has got with a [`Cursor`], and gets only what changed since and concerns it.
-//! News is always of committed state, and each part carries its version, so it may arrive in any order.
+//! The client says how far it has got with a [`Cursor`], and gets only what has changed since and
+//! concerns it. An update is always of state that the log has committed, and each part carries its
+//! version, so updates may arrive in any order.
 
 use std::collections::BTreeMap;
 
@@ -16,6 +17,7 @@ use crate::catalog::CatalogDelta;
 use crate::quarantine::Quarantine;
 use crate::state::Reservation;
 
+/// Which parts of the state a client wants to hear of.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Subscription {
     Map,
@@ -38,7 +40,7 @@ pub(crate) struct Cursor {
     pub quarantine: u64,
 }
 
-/// The newest run of a gateway's process.
+/// What the council knows of a gateway's newest incarnation.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct GatewayStatus {
     pub incarnation: Incarnation,

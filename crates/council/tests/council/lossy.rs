@@ -32,7 +32,7 @@ async fn pair(system: &System) -> [(Client, Member); 2] {
     [(client, first), (other, second)]
 }
 
-/// Keeps accusing `suspect` until `quarantined` is, and says whether the accusation was upheld.
+/// Keeps reporting `suspect` until `quarantined` is, and says whether the suspicion was accepted.
 async fn accuse_until_quarantined(
     (client, reporter): &(Client, Member),
     suspect: WorkerId,

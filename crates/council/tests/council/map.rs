@@ -77,7 +77,7 @@ fn a_removed_copy_cannot_return_by_itself_or_in_a_dead_incarnation() {
 }
 
 #[test]
-fn a_worker_that_answers_the_leader_is_evicted_only_if_the_accusation_is_kept_up() {
+fn a_worker_that_answers_the_leader_is_evicted_only_if_the_suspicion_is_repeated_for() {
     simulate(2, 3, |system| async move {
         let [(client, primary), _] = pair(&system).await;
         let report = || refusal(&client, primary, change(1, primary, None, Position::default()), Some(1));
@@ -88,7 +88,7 @@ fn a_worker_that_answers_the_leader_is_evicted_only_if_the_accusation_is_kept_up
 }
 
 #[test]
-fn an_accuser_that_can_speak_but_not_hear_wins_nothing() {
+fn a_reporter_that_can_speak_but_not_hear_wins_nothing() {
     simulate(2, 3, |system| async move {
         let [(client, primary), _] = pair(&system).await;
         system.members().for_each(|member| system.world.cut_one_way(member, primary.worker));
