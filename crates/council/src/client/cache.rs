@@ -64,7 +64,7 @@ impl StateCache {
     }
 
     pub fn learn(&self, subscription: Subscription, update: Update) {
-        let Update { cursor, horizon, roles, catalog, reservations, gateways, dropped, quarantine } = update;
+        let Update { cursor, horizon, roles, catalog, reservations, gateways, .. } = update;
         let whole_map = !matches!(subscription, Subscription::Worker(_));
         self.learn_roles(&roles, whole_map.then_some(cursor.map));
         let mut known = self.catalog.write();
@@ -81,13 +81,13 @@ impl StateCache {
             rest.gateway_changes = cursor.gateways;
             rest.gateways.extend(gateways);
         }
-        if let Some(newer) = quarantine.filter(|it| it.version > rest.quarantine.version) {
+        if let Some(newer) = update.quarantine.filter(|it| it.version > rest.quarantine.version) {
             rest.quarantine = newer;
         }
         if !whole_map {
             rest.own_slices = rest.own_slices.max(cursor.map);
             rest.dropped_count = rest.dropped_count.max(cursor.dropped);
-            rest.dropped.extend(dropped.iter().map(|table| table.0));
+            rest.dropped.extend(update.dropped.iter().map(|table| table.0));
         }
     }
 

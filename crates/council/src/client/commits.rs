@@ -51,7 +51,8 @@ impl Commits {
             let finished = finished.clone();
             move |proposals| {
                 let (link, forget) = (link.clone(), std::mem::take(&mut *finished.lock()));
-                async move { link.ask(Question::Propose(Command::Commit { proposals, forget })).await }
+                let command = Command::Commit { proposals, forget };
+                async move { link.ask(Question::Propose(command)).await }
             }
         });
         Commits { proposals, finished, known: Mutex::default() }

@@ -158,7 +158,7 @@ impl Link {
     pub async fn bounded<T>(&self, waiting: impl Future<Output = Option<T>>) -> Result<T, CouncilError> {
         tokio::select! {
             biased;
-            outcome = waiting => outcome.ok_or_else(|| CouncilError::Unavailable { down: Vec::new() }),
+            outcome = waiting => outcome.ok_or(CouncilError::Unavailable { down: Vec::new() }),
             outage = self.until_down() => Err(outage),
         }
     }

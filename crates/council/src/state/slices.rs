@@ -53,8 +53,8 @@ impl Slices {
     pub fn changed_since(&self, known: MapVersion, worker: Option<WorkerId>) -> Vec<(SliceId, Roles)> {
         let concerns = |slice: SliceId, worker: WorkerId| {
             let home = self.layout().slice(slice);
-            let witnesses =
-                matches!(self.map.roles(slice).witness, Witness::Worker(third) if third.worker == worker);
+            let witness = self.map.roles(slice).witness;
+            let witnesses = matches!(witness, Witness::Worker(third) if third.worker == worker);
             home.primary == worker || home.fallback == worker || witnesses
         };
         let changed = self.by_version.range((MapVersion(known.0.saturating_add(1)), SliceId(0))..);

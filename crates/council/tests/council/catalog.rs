@@ -193,9 +193,10 @@ fn a_borrower_commits_only_after_its_lenders() {
         let borrow = || propose(&gateway, transaction(2), after_lenders(&[transaction(1)]));
         assert_eq!(borrow().await, CommitDecision::Deferred);
         let decisions = (propose(&gateway, transaction(1), after_lenders(&[])).await, borrow().await);
-        assert!(
-            matches!(decisions, (CommitDecision::Committed(lender), CommitDecision::Committed(borrower)) if lender < borrower)
-        );
+        let (CommitDecision::Committed(lender), CommitDecision::Committed(borrower)) = decisions else {
+            panic!("{decisions:?}")
+        };
+        assert!(lender < borrower);
     });
 }
 

@@ -59,7 +59,7 @@ impl SliceRequest<'_> {
                 Err(waiting) => return Ok(waiting),
             },
         };
-        self.counted(ticket).await?;
+        self.committed(ticket).await?;
         self.participant.charge(self, request.transaction).map(|()| Answer::Written(affected))
     }
 

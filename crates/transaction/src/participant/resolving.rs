@@ -35,7 +35,7 @@ impl SliceRequest<'_> {
         };
         // Its locks must not pass on until that log entry is committed, or a failover could revive
         // the transaction.
-        self.counted(ticket).await?;
+        self.committed(ticket).await?;
         // They must also wait for a new version of the map. Its gateway then notices the loss
         // before it sees the work of the next holder: see `confirm_locks`.
         self.participant.0.router.council.advance_map_version().await?;

@@ -118,7 +118,8 @@ impl<'p> SliceRequest<'p> {
         self.replicated(self.copy.received(ticket)).await
     }
 
-    pub async fn counted(&self, ticket: Ticket) -> Result<()> {
+    /// Waits until the log entry is committed, so that no failover can lose it.
+    pub async fn committed(&self, ticket: Ticket) -> Result<()> {
         self.replicated(self.copy.committed(ticket)).await
     }
 

@@ -62,7 +62,7 @@ impl SliceRequest<'_> {
                 }
             }
         };
-        self.counted(ticket).await?;
+        self.committed(ticket).await?;
         self.participant.charge(self, request.caller.transaction)?;
         if meets_read_sets
             && request.prepare.is_some()
@@ -170,7 +170,7 @@ impl SliceRequest<'_> {
             }
             state.ticket()
         };
-        self.counted(ticket).await.map(|()| Answer::Done)
+        self.committed(ticket).await.map(|()| Answer::Done)
     }
 
     /// The planted bug: one slice in four does not undo.
