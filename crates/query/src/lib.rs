@@ -14,26 +14,29 @@
 //! On both sides all computing happens in `pools`, which keep short queries ahead of long ones, and within
 //! the pool of `memory`.
 
-mod engine;
+mod batches;
+mod dispatch;
 mod failure;
 pub mod fuzzing;
+mod gateway;
 mod memory;
 mod node;
 mod operators;
-mod planning;
+mod planner;
 mod pools;
 mod row_functions;
-mod running;
-mod serving;
 mod spill;
+mod spool;
+mod task_registry;
 mod transport;
 mod users;
+mod worker;
 
-pub use engine::{Engine, Reuse, Rows, Tuning, WriteError};
+pub use gateway::{Engine, Queueing, Reuse, Rows, WriteError};
 pub use node::Settings;
 pub use operators::Output;
-pub use planning::{StoredTable, filter_of, reads};
+pub use planner::{StoredTable, Tuning, filter_of, reads};
 pub use row_functions::{new_row_id, require, required_value, row_ids};
-pub use running::{Queueing, Spool};
-pub use serving::{Serving, serve};
+pub use spool::Spool;
 pub use users::UserId;
+pub use worker::{Serving, serve};

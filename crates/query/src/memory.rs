@@ -142,6 +142,18 @@ impl fmt::Display for QueryMemory {
     }
 }
 
+/// What a query has found of the workers' memory.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum MemoryMode {
+    #[default]
+    InMemory,
+    /// It has run out, so large joins go through the disk, and the query waits with the heavy ones.
+    Spilling,
+    /// It has run out again, so the query runs beside none of its user's others but short ones. It also
+    /// waits a while for other users' to end, but never holds those up.
+    Exclusive,
+}
+
 #[cfg(test)]
 mod tests {
     use std::sync::Arc;

@@ -7,17 +7,16 @@ use datafusion::common::{Result, internal_datafusion_err};
 use datafusion::execution::disk_manager::DiskManagerBuilder;
 use datafusion::execution::runtime_env::RuntimeEnvBuilder;
 use datafusion::execution::{SessionState, SessionStateBuilder, TaskContext};
+use datafusion::physical_optimizer::PhysicalOptimizerRule;
 use datafusion::prelude::SessionConfig;
 use understudy_council::Client;
 use understudy_host::Host;
 use understudy_placement::NodeId;
 
 use crate::memory::QueryMemory;
-use crate::planning::OnePartition;
 use crate::pools::{PriorityPools, QUICK_FOR_A_QUERY, QUICK_FOR_A_TASK};
-use crate::running::HedgeBudget;
 use crate::spill::Spills;
-use crate::transport::{BroadcastCache, Peers};
+use crate::transport::{BroadcastCache, HedgeBudget, Peers};
 
 /// Relayed rows are kept in up to this fraction more than a node's memory for queries.
 const BROADCAST_CACHE_SHARE: usize = 8;
@@ -37,6 +36,9 @@ pub struct Settings {
     pub patient: bool,
 }
 
+type PhysicalRules = Vec<Arc<dyn PhysicalOptimizerRule + Send + Sync>>;
+
+/// The resources that all queries share on one gateway or worker.
 pub(crate) struct Node {
     pub host: Host,
     pub council: Client,
@@ -46,12 +48,14 @@ pub(crate) struct Node {
     pub hedge_budget: HedgeBudget,
     pub broadcast_cache: BroadcastCache,
     spills: Spills,
+    physical_rules: PhysicalRules,
     /// Built by the first query, so that an idle worker stays small.
     session: OnceLock<(SessionState, Arc<TaskContext>)>,
 }
 
 impl Node {
-    pub fn new(host: Host, council: Client, settings: Settings) -> Arc<Node> {
+    /// `physical_rules` replace DataFusion's physical optimizer. A worker plans nothing, and has none.
+    pub fn new(host: Host, council: Client, settings: Settings, physical_rules: PhysicalRules) -> Arc<Node> {
         let spills = Spills::new(host.clone(), settings.spill_directory.clone(), settings.disk_reserve);
         let quick = if matches!(host.node, NodeId::Worker(_)) { QUICK_FOR_A_TASK } else { QUICK_FOR_A_QUERY };
         let (pools, peers) =
@@ -64,6 +68,7 @@ impl Node {
             pools,
             peers,
             spills,
+            physical_rules,
             hedge_budget: HedgeBudget::default(),
             session: OnceLock::new(),
         })
@@ -125,7 +130,7 @@ impl Node {
             let mut builder = builder.with_default_features();
             builder.scalar_functions().get_or_insert_default().extend(crate::row_functions::all());
             let state = understudy_dialect::install(builder)
-                .with_physical_optimizer_rules(vec![Arc::new(OnePartition)])
+                .with_physical_optimizer_rules(self.physical_rules.clone())
                 .build();
             let functions = state.task_ctx();
             (state, functions)

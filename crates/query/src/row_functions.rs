@@ -10,10 +10,8 @@ use datafusion::common::{Result, ScalarValue, internal_err};
 use datafusion::logical_expr::{
     ColumnarValue, Expr, ScalarFunctionArgs, ScalarUDF, ScalarUDFImpl, Signature, Volatility, lit,
 };
-use datafusion::physical_expr::ScalarFunctionExpr;
+use datafusion::physical_expr::{PhysicalExpr, ScalarFunctionExpr};
 use understudy_dialect::{SqlError, SqlState};
-
-use crate::operators::Expression;
 
 static ROW_ID: LazyLock<Arc<ScalarUDF>> =
     LazyLock::new(|| Arc::new(RowId(Signature::nullary(Volatility::Volatile)).into()));
@@ -61,7 +59,7 @@ pub fn required_value(expr: &Expr) -> Option<&Expr> {
 }
 
 /// The same, in a physical plan.
-pub(crate) fn required_argument(expression: &Expression) -> Option<&Expression> {
+pub(crate) fn required_argument(expression: &Arc<dyn PhysicalExpr>) -> Option<&Arc<dyn PhysicalExpr>> {
     let call = expression.downcast_ref::<ScalarFunctionExpr>()?;
     call.args().first().filter(|_| call.name() == REQUIRE.name())
 }

@@ -18,7 +18,8 @@ use datafusion::logical_expr::{LogicalPlan, UserDefinedLogicalNode};
 use datafusion::physical_planner::{DefaultPhysicalPlanner, ExtensionPlanner, PhysicalPlanner};
 use futures::StreamExt;
 
-use super::{Batches, Operation, Plan};
+use super::{Operation, Plan};
+use crate::batches::Batches;
 
 #[derive(Debug)]
 pub(crate) struct Barrier;

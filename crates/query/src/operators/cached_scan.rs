@@ -11,7 +11,8 @@ use datafusion::execution::TaskContext;
 use futures::StreamExt;
 use understudy_storage::passing;
 
-use super::{Batches, Operation, Plan, Scan, relabel};
+use super::{Operation, Plan, Scan, relabel};
+use crate::batches::Batches;
 
 /// Its input has every row and column of the table.
 #[derive(Debug)]

@@ -23,14 +23,11 @@ use datafusion::physical_plan::filter::FilterExec;
 use datafusion::physical_plan::joins::utils::JoinFilter;
 use datafusion::physical_plan::joins::{HashJoinExec, NestedLoopJoinExec};
 use datafusion::physical_plan::projection::ProjectionExec;
-use futures::{Stream, StreamExt};
-use understudy_dialect::{checkpoint, held_bytes, reserve};
+use understudy_dialect::checkpoint;
 
 use super::repetition::{limit_repetition, with_batch_rows};
-use super::{Batches, Expression, Operation, Plan, Sink, with_like_inputs};
-
-/// A batch that stands for more than this, and for much more than it occupies, is cut up.
-pub(super) const MAX_EXPANDED_BYTES: usize = 4 << 20;
+use super::{Expression, Operation, Plan, Sink, with_like_inputs};
+use crate::batches::Batches;
 
 /// For a plan that is about to be run.
 pub(super) fn with_checkpoints(plan: &Plan) -> Result<Plan> {
@@ -119,38 +116,6 @@ impl Operation for Checked {
 impl fmt::Display for Checked {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         formatter.write_str(Self::NAME)
-    }
-}
-
-/// The same rows, with a checkpoint before each batch, and room in the budget to make a full copy of it.
-pub(crate) fn in_safe_batches(mut batches: Batches) -> impl Stream<Item = Result<RecordBatch>> + Send {
-    // The parts of a batch that are still to come, last first.
-    let mut parts = Vec::new();
-    futures::stream::poll_fn(move |context| {
-        let batch = match parts.pop() {
-            Some(part) => part,
-            None => match batches.poll_next_unpin(context) {
-                std::task::Poll::Ready(Some(Ok(batch))) => batch,
-                other => return other,
-            },
-        };
-        Some(first_safe_part(batch, &mut parts)).into()
-    })
-}
-
-fn first_safe_part(mut batch: RecordBatch, later_parts: &mut Vec<RecordBatch>) -> Result<RecordBatch> {
-    loop {
-        let expanded_bytes: usize = batch.columns().iter().map(|column| held_bytes(column)).sum();
-        if expanded_bytes <= MAX_EXPANDED_BYTES {
-            return Ok(checkpoint().map(|()| batch)?);
-        }
-        // DataFusion charges each part for all the buffers that it shares, so real bytes are left together.
-        if batch.num_rows() == 1 || expanded_bytes <= 2 * batch.get_array_memory_size() {
-            return Ok(reserve(expanded_bytes).map(|()| batch)?);
-        }
-        let half = batch.num_rows() / 2;
-        later_parts.push(batch.slice(half, batch.num_rows() - half));
-        batch = batch.slice(0, half);
     }
 }
 

@@ -20,10 +20,9 @@ use xxhash_rust::xxh3::xxh3_128;
 use super::nesting::{Nester, Sealed, Socket};
 use super::template::Placeholder;
 use super::{
-    CollectKeys, Concat, Forwarded, GatewayBroadcast, Materialize, MaterializedScan, Operation, PerPart,
-    Plan, Ring, RuntimeFilter, Scan, Sink, Spilling, StageHead, ValidateCache,
+    CollectKeys, Concat, Forwarded, GatewayBroadcast, IntermediateGather, Materialize, MaterializedScan,
+    Operation, PerPart, Plan, Ring, RuntimeFilter, Scan, Sink, Spilling, StageHead, ValidateCache,
 };
-use crate::running::IntermediateGather;
 
 /// About how much more than its bytes a plan takes while it is being decoded.
 const DECODED_GROWTH: usize = 8;

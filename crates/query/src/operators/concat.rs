@@ -9,7 +9,8 @@ use datafusion::execution::TaskContext;
 use datafusion::physical_plan::ExecutionPlanProperties;
 use futures::StreamExt;
 
-use super::{Batches, Operation, Plan, relabel};
+use super::{Operation, Plan, relabel};
+use crate::batches::Batches;
 
 /// All partitions of all inputs, in no order. Every task runs every branch, over its own slices.
 #[derive(Debug)]

@@ -31,7 +31,8 @@ use datafusion::physical_plan::joins::utils::JoinFilter;
 use datafusion::physical_plan::joins::{HashJoinExec, NestedLoopJoinExec};
 use futures::StreamExt;
 
-use super::{Batches, Expression, Operation, Plan, with_like_inputs};
+use super::{Expression, Operation, Plan, with_like_inputs};
+use crate::batches::Batches;
 use crate::node::{Node, provided};
 
 /// If no key is hashed more often than this, no probing row finds more matches, and that side is

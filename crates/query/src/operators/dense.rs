@@ -21,7 +21,8 @@ use datafusion::physical_plan::InputOrderMode;
 use datafusion::physical_plan::aggregates::{AggregateExec, AggregateMode};
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 
-use super::{Batches, Expression, Given, Operation, Plan, with_like_inputs};
+use super::{Expression, Given, Operation, Plan, with_like_inputs};
+use crate::batches::Batches;
 
 const MAX_SLOTS: usize = 1 << 17;
 /// Beyond the first so many slots, there must be a row for every so many, or clearing them would cost the most.

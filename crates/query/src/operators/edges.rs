@@ -16,11 +16,13 @@ use futures::StreamExt;
 use serde::{Deserialize, Serialize};
 use understudy_placement::{Layout, SliceId};
 
-use super::{Batches, Expression, MaterializedScan, Operation, Plan, Scan, ValidateCache, nodes_of, relabel};
+use super::{
+    Expression, FragmentRunner, MaterializedScan, Operation, Plan, RunningTask, Scan, ValidateCache,
+    nodes_of, relabel,
+};
+use crate::batches::Batches;
 use crate::failure::Failure;
 use crate::node::provided;
-use crate::running::Attempt;
-use crate::serving::RunningTask;
 use crate::transport::{BroadcastHash, CachedBroadcast, FragmentId, decode_batches};
 
 /// A piece of a plan that runs on workers.
@@ -66,7 +68,7 @@ impl Operation for Gather {
     }
 
     fn run(self: Arc<Self>, _: &[Plan], schema: SchemaRef, context: Arc<TaskContext>) -> Result<Batches> {
-        let batches = provided::<Attempt>(&context)?.gather(&self, &context)?;
+        let batches = provided::<FragmentRunner>(&context)?.0.clone().gather(&self, &context)?;
         Ok(batches.map(move |batch| relabel(batch?, &schema)).boxed())
     }
 }

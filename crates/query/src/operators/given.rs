@@ -8,7 +8,8 @@ use datafusion::common::{Result, internal_datafusion_err};
 use datafusion::execution::TaskContext;
 use parking_lot::Mutex;
 
-use super::{Batches, Operation, Plan};
+use super::{Operation, Plan};
+use crate::batches::Batches;
 
 pub(super) struct Given(Mutex<Option<Batches>>);
 

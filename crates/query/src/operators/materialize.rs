@@ -21,11 +21,11 @@ use understudy_host::codec;
 use understudy_placement::{SliceId, WorkerId};
 
 use super::codec::garbled;
-use super::{Batches, Operation, Plan, relabel};
+use super::{Operation, Plan, RunningTask, relabel};
+use crate::batches::Batches;
 use crate::failure::Failure;
 use crate::node::{Node, provided};
-use crate::running::{Spool, Spooled};
-use crate::serving::RunningTask;
+use crate::spool::{Spool, Spooled};
 use crate::transport::{Request, Ticket};
 
 /// A partition keeps at most this fraction of a node's memory for queries. What it keeps cannot be

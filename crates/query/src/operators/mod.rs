@@ -9,11 +9,13 @@ mod cached_scan;
 mod checked;
 mod codec;
 mod concat;
+mod context;
 mod deduplicate;
 mod dense;
 mod edges;
 mod forwarding;
 mod given;
+mod intermediate;
 mod key_set;
 mod materialize;
 mod nesting;
@@ -21,6 +23,7 @@ mod parallel;
 mod per_part;
 mod ranged_join;
 mod repetition;
+mod restarts;
 mod runtime_filter;
 mod scan;
 mod sink;
@@ -45,12 +48,13 @@ use datafusion::physical_plan::{
     ChildrenPropertiesMode, DisplayAs, DisplayFormatType, ExecutionPlan, Partitioning, PlanProperties,
     ReplaceChildrenOptions,
 };
-use futures::stream::BoxStream;
 
 pub(crate) use barrier::Barrier;
-pub(crate) use checked::in_safe_batches;
 pub(crate) use codec::Codec;
 pub(crate) use concat::Concat;
+pub(crate) use context::{FragmentRunner, RunFragment, RunningTask};
+pub(crate) use intermediate::IntermediateGather;
+pub(crate) use restarts::Restarts;
 pub(crate) use validate_cache::{CacheDependency, ValidateCache};
 
 pub(crate) use cached_scan::CachedScan;
@@ -69,11 +73,11 @@ pub(crate) use spilled_join::Spilling;
 pub(crate) use stage_head::{Routes, StageHead};
 pub(crate) use template::{PlanTemplates, pack};
 
+use crate::batches::{Batches, in_safe_batches};
 use crate::pools::yielding;
 
 pub(crate) type Plan = Arc<dyn ExecutionPlan>;
 pub(crate) type Expression = Arc<dyn PhysicalExpr>;
-pub(crate) type Batches = BoxStream<'static, Result<RecordBatch>>;
 
 /// All that differs between our nodes. `Display` gives the line of `EXPLAIN`.
 pub(crate) trait Operation: fmt::Debug + fmt::Display + Send + Sync + Sized + 'static {

@@ -26,9 +26,9 @@ use prost::Message;
 use serde::{Deserialize, Serialize};
 
 use super::codec::garbled;
-use super::{Batches, Codec, Exchange, Expression, Operation, Plan, for_this_worker, with_like_inputs};
+use super::{Codec, Exchange, Expression, Operation, Plan, RunningTask, for_this_worker, with_like_inputs};
+use crate::batches::Batches;
 use crate::node::provided;
-use crate::serving::RunningTask;
 
 /// A node or an expression takes two or three levels of a message.
 const LEVELS_IN_A_MESSAGE: usize = 24;

@@ -22,12 +22,12 @@ use parking_lot::Mutex;
 
 use super::scan::{ChosenParts, Parts};
 use super::{
-    Batches, Operation, PerPart, Plan, RuntimeFilter, Scan, Sink, Spilling, nodes_of, with_like_inputs,
+    Operation, PerPart, Plan, RunningTask, RuntimeFilter, Scan, Sink, Spilling, nodes_of, with_like_inputs,
 };
+use crate::batches::Batches;
 use crate::failure::Failure;
 use crate::node::provided;
 use crate::pools::PriorityPool;
-use crate::serving::RunningTask;
 
 pub(super) fn with_threads(plan: Plan) -> Result<Plan> {
     if nodes_of(&plan).filter_map(Scan::of).any(|scan| scan.is_large) { arrange(&plan) } else { Ok(plan) }

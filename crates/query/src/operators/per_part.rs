@@ -20,10 +20,9 @@ use understudy_placement::SliceId;
 use understudy_storage::PartIdentity;
 
 use super::scan::{ChosenParts, Parts};
-use super::{Batches, Given, Operation, Plan, Scan, nodes_of, relabel, with_like_inputs};
+use super::{Given, Operation, Plan, RunningTask, Scan, nodes_of, relabel, with_like_inputs};
+use crate::batches::{Batches, compact};
 use crate::node::provided;
-use crate::serving::RunningTask;
-use crate::transport::compact;
 
 /// Fewer rows are scanned faster than a plan can be started for each.
 const MIN_ROWS: usize = 2048;

@@ -21,9 +21,9 @@ use understudy_rows::{ColumnType, Condition, Test, Value};
 use super::checked::Checked;
 use super::deduplicate::is_deduplication;
 use super::spilled_join::divisible_join;
-use super::{Batches, Expression, Operation, Plan, Scan, nodes_of, with_like_inputs};
+use super::{Expression, Operation, Plan, RunningTask, Scan, nodes_of, with_like_inputs};
+use crate::batches::Batches;
 use crate::node::provided;
-use crate::serving::RunningTask;
 
 const ROWS_PER_RANGE: usize = 32 << 10;
 /// Every range costs a look at each segment's summary.

@@ -21,8 +21,8 @@ use datafusion::physical_plan::unnest::UnnestExec;
 use futures::{StreamExt, TryStreamExt, stream};
 use understudy_dialect::{held_bytes, reserve};
 
-use super::checked::MAX_EXPANDED_BYTES;
-use super::{Batches, Expression, Operation, Plan};
+use super::{Expression, Operation, Plan};
+use crate::batches::{Batches, MAX_EXPANDED_BYTES};
 use crate::node::{Node, provided};
 
 const USUAL_BATCH_ROWS: usize = 8192;

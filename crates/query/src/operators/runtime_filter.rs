@@ -17,9 +17,9 @@ use futures::StreamExt;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
-use super::{Batches, KeySet, Operation, Plan, relabel};
+use super::{KeySet, Operation, Plan, RunningTask, relabel};
+use crate::batches::Batches;
 use crate::node::provided;
-use crate::serving::RunningTask;
 use crate::transport::FragmentId;
 
 /// What is left of small batches is joined, since the operators above pay for each.

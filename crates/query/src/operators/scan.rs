@@ -17,10 +17,10 @@ use understudy_placement::SliceId;
 use understudy_rows::{ColumnId, ColumnType, Filter, TableShape, Test, Value, array_of};
 use understudy_storage::{PartView, TableView};
 
-use super::{Batches, Operation, Plan, relabel};
+use super::{Operation, Plan, RunningTask, relabel};
+use crate::batches::Batches;
 use crate::failure::Failure;
 use crate::node::provided;
-use crate::serving::RunningTask;
 use crate::transport::Count;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -18,12 +18,11 @@ use understudy_transaction::{BulkAction, BulkGrant, BulkWriter};
 use super::bad_row::Computation;
 use super::ranged_join::with_ranged_joins;
 use super::spilled_join::with_spilled_joins;
-use super::{Batches, Operation, Plan, in_safe_batches};
+use super::{Operation, Plan, Restarts, RunningTask};
+use crate::batches::{Batches, in_safe_batches};
 use crate::failure::Failure;
 use crate::node::{Node, provided};
 use crate::pools::PriorityPool;
-use crate::running::Restarts;
-use crate::serving::RunningTask;
 
 /// A task that writes more than this goes on in the bulk lane.
 const SMALL_WRITE_ROWS: usize = 4096;

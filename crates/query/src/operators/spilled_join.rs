@@ -19,7 +19,8 @@ use datafusion::physical_plan::repartition::BatchPartitioner;
 use datafusion::physical_plan::{ExecutionPlanProperties, SpillManager};
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 
-use super::{Batches, Expression, Operation, Plan, with_inputs};
+use super::{Expression, Operation, Plan, with_inputs};
+use crate::batches::Batches;
 use crate::node::{Node, provided};
 
 const FILES: usize = 64;

@@ -19,10 +19,10 @@ use futures::{FutureExt, StreamExt};
 use serde::{Deserialize, Serialize};
 use understudy_placement::{BUCKETS, Bucket, buckets_of};
 
-use super::{Batches, Expression, Operation, Plan, for_this_worker};
+use super::{Expression, Operation, Plan, RunningTask, for_this_worker};
+use crate::batches::Batches;
 use crate::failure::Failure;
 use crate::node::provided;
-use crate::serving::RunningTask;
 use crate::transport::FragmentId;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -17,7 +17,8 @@ use quick_cache::sync::Cache;
 use understudy_host::codec;
 
 use super::codec::{Shipped, garbled};
-use super::{Batches, Codec, Operation, Plan, nodes_of, with_like_inputs};
+use super::{Codec, Operation, Plan, nodes_of, with_like_inputs};
+use crate::batches::Batches;
 
 /// Counted in encoded bytes, of which decoded plans are about ten times the size.
 const CACHE_BYTES: u64 = 1 << 20;

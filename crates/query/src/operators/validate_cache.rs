@@ -12,10 +12,10 @@ use understudy_placement::Timestamp;
 use understudy_rows::{Filter, TableShape};
 
 use super::scan::open_views;
-use super::{Batches, Operation, Plan};
+use super::{Operation, Plan, RunningTask};
+use crate::batches::Batches;
 use crate::failure::Failure;
 use crate::node::provided;
-use crate::serving::RunningTask;
 
 /// That the rows of a table which pass a filter are as they were at an earlier snapshot.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -21,7 +21,8 @@ use futures::{StreamExt, TryStreamExt, stream};
 use parking_lot::Mutex;
 
 use super::repetition::widest_value;
-use super::{Batches, Expression, Given, Operation, Plan, with_like_inputs};
+use super::{Expression, Given, Operation, Plan, with_like_inputs};
+use crate::batches::Batches;
 
 /// Whole partitions are computed as soon as they make this many rows.
 const ROWS_AT_A_TIME: usize = 8192;

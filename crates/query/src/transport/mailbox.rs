@@ -18,8 +18,8 @@ use tokio::time::timeout;
 use understudy_placement::WorkerId;
 
 use super::{FragmentId, decode_batches};
+use crate::batches::Batches;
 use crate::failure::Failure;
-use crate::operators::Batches;
 
 const MAX_QUEUED_MESSAGES: usize = 64;
 const COMPLETED_REMEMBERED: usize = 256;

@@ -4,17 +4,15 @@
 //! bound. The reply to a plan is its first page: for a short query that is the whole conversation.
 
 mod broadcast_cache;
-mod channel;
-mod cursor;
+mod hedge_budget;
 mod mailbox;
 mod pages;
 mod peers;
 mod protocol;
 
 pub(crate) use broadcast_cache::{BroadcastCache, BroadcastHash, CachedBroadcast};
-pub(crate) use channel::{Channels, StageTasks, url_of};
-pub(crate) use cursor::{Caller, Cursor};
+pub(crate) use hedge_budget::HedgeBudget;
 pub(crate) use mailbox::{Address, Mailboxes, SequenceNumber};
-pub(crate) use pages::{PAGE_BYTES, compact, decode_batches, encode_batches, encode_compressed, paginate};
+pub(crate) use pages::{PAGE_BYTES, decode_batches, encode_batches, encode_compressed, paginate};
 pub(crate) use peers::Peers;
 pub(crate) use protocol::*;

@@ -4,21 +4,18 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use datafusion::arrow::array::{ArrayRef, AsArray, RecordBatch};
-use datafusion::arrow::datatypes::DataType;
+use datafusion::arrow::array::RecordBatch;
 use datafusion::arrow::ipc::CompressionType;
 use datafusion::arrow::ipc::reader::StreamReader;
 use datafusion::arrow::ipc::writer::{IpcWriteOptions, StreamWriter};
-use datafusion::arrow::record_batch::RecordBatchOptions;
 use datafusion::common::Result;
 use futures::{Stream, StreamExt};
 use tokio::time::{Instant, timeout_at};
-use understudy_dialect::{held_bytes, reserve};
 use understudy_placement::WorkerId;
 
 use super::{Count, FragmentId, Page, RowCounts};
+use crate::batches::{Batches, compact, in_safe_batches};
 use crate::failure::Failure;
-use crate::operators::{Batches, in_safe_batches};
 
 pub(crate) const PAGE_BYTES: usize = 512 << 10;
 
@@ -109,21 +106,4 @@ impl Encoder {
     fn finish(self) -> Result<Bytes> {
         Ok(self.0.map(StreamWriter::into_inner).transpose()?.unwrap_or_default().into())
     }
-}
-
-/// A few views can pin the buffers of a whole segment, and Arrow would send them all.
-pub(crate) fn compact(batch: &RecordBatch) -> Result<RecordBatch> {
-    // For this copy, and the one that encoding it makes.
-    reserve(2 * batch.columns().iter().map(|column| held_bytes(column)).sum::<usize>())?;
-    let compact = |column: &ArrayRef| match column.data_type() {
-        DataType::Utf8View => Arc::new(column.as_string_view().gc()) as ArrayRef,
-        DataType::BinaryView => Arc::new(column.as_binary_view().gc()),
-        _ => column.clone(),
-    };
-    let options = RecordBatchOptions::new().with_row_count(Some(batch.num_rows()));
-    Ok(RecordBatch::try_new_with_options(
-        batch.schema(),
-        batch.columns().iter().map(compact).collect(),
-        &options,
-    )?)
 }

@@ -7,13 +7,12 @@ use bytes::Bytes;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use understudy_placement::{Epoch, NodeId, SliceId, WorkerId};
-use understudy_rows::TableShape;
+use understudy_rows::{ColumnId, TableShape, Value};
 use understudy_transaction::ReadView;
 
 use super::{Address, BroadcastHash, SequenceNumber};
 use crate::UserId;
 use crate::failure::Failure;
-use crate::planning::Sample;
 use crate::pools::PriorityPool;
 
 /// Names one attempt at a query. The number is random, so a restarted gateway never takes it for its own.
@@ -167,4 +166,25 @@ impl RowCounts {
     pub fn take(&self) -> Counts {
         std::mem::take(&mut self.0.lock())
     }
+}
+
+/// One worker's answer for some of its slices.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Sample {
+    pub slices: usize,
+    pub rows: u64,
+    /// Without those that are deleted or not yet committed.
+    pub live_rows: u64,
+    pub columns: Vec<ColumnSample>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct ColumnSample {
+    pub column: ColumnId,
+    pub range: Option<(Value, Value)>,
+    pub sampled: usize,
+    /// How many different values there were among those sampled.
+    pub different: usize,
+    /// How many of those sampled had the most common value.
+    pub commonest: usize,
 }

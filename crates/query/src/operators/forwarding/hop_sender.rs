@@ -13,8 +13,8 @@ use futures::{StreamExt, TryStreamExt, stream};
 use understudy_placement::WorkerId;
 
 use super::ring::Hop;
+use crate::batches::Batches;
 use crate::failure::Failure;
-use crate::operators::Batches;
 use crate::transport::{Address, Peers, Request, SequenceNumber, encode_compressed};
 
 /// About how much is sent to each peer at once.

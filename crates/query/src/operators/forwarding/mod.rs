@@ -22,11 +22,12 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use understudy_placement::{SliceId, WorkerId, buckets_of};
 
-use super::{Batches, Operation, Plan, nodes_of, relabel};
+use super::{Operation, Plan, nodes_of, relabel};
+use crate::batches::Batches;
 use crate::failure::Failure;
 use crate::node::provided;
+use crate::operators::RunningTask;
 use crate::pools::PriorityPool;
-use crate::serving::RunningTask;
 use crate::transport::{Address, Count, FragmentId};
 use hop_sender::HopSender;
 

@@ -1,0 +1,64 @@
+//! Streams of record batches, and what every layer needs to handle them within a memory budget.
+
+use std::sync::Arc;
+
+use datafusion::arrow::array::{ArrayRef, AsArray, RecordBatch, RecordBatchOptions};
+use datafusion::arrow::datatypes::DataType;
+use datafusion::common::Result;
+use futures::stream::BoxStream;
+use futures::{Stream, StreamExt};
+use understudy_dialect::{checkpoint, held_bytes, reserve};
+
+pub(crate) type Batches = BoxStream<'static, Result<RecordBatch>>;
+
+/// A batch that stands for more than this, and for much more than it occupies, is cut up.
+pub(crate) const MAX_EXPANDED_BYTES: usize = 4 << 20;
+
+/// The same rows, with a checkpoint before each batch, and room in the budget to make a full copy of it.
+pub(crate) fn in_safe_batches(mut batches: Batches) -> impl Stream<Item = Result<RecordBatch>> + Send {
+    // The parts of a batch that are still to come, last first.
+    let mut parts = Vec::new();
+    futures::stream::poll_fn(move |context| {
+        let batch = match parts.pop() {
+            Some(part) => part,
+            None => match batches.poll_next_unpin(context) {
+                std::task::Poll::Ready(Some(Ok(batch))) => batch,
+                other => return other,
+            },
+        };
+        Some(first_safe_part(batch, &mut parts)).into()
+    })
+}
+
+fn first_safe_part(mut batch: RecordBatch, later_parts: &mut Vec<RecordBatch>) -> Result<RecordBatch> {
+    loop {
+        let expanded_bytes: usize = batch.columns().iter().map(|column| held_bytes(column)).sum();
+        if expanded_bytes <= MAX_EXPANDED_BYTES {
+            return Ok(checkpoint().map(|()| batch)?);
+        }
+        // DataFusion charges each part for all the buffers that it shares, so real bytes are left together.
+        if batch.num_rows() == 1 || expanded_bytes <= 2 * batch.get_array_memory_size() {
+            return Ok(reserve(expanded_bytes).map(|()| batch)?);
+        }
+        let half = batch.num_rows() / 2;
+        later_parts.push(batch.slice(half, batch.num_rows() - half));
+        batch = batch.slice(0, half);
+    }
+}
+
+/// A few views can pin the buffers of a whole segment, and Arrow would send them all.
+pub(crate) fn compact(batch: &RecordBatch) -> Result<RecordBatch> {
+    // For this copy, and the one that encoding it makes.
+    reserve(2 * batch.columns().iter().map(|column| held_bytes(column)).sum::<usize>())?;
+    let compact = |column: &ArrayRef| match column.data_type() {
+        DataType::Utf8View => Arc::new(column.as_string_view().gc()) as ArrayRef,
+        DataType::BinaryView => Arc::new(column.as_binary_view().gc()),
+        _ => column.clone(),
+    };
+    let options = RecordBatchOptions::new().with_row_count(Some(batch.num_rows()));
+    Ok(RecordBatch::try_new_with_options(
+        batch.schema(),
+        batch.columns().iter().map(compact).collect(),
+        &options,
+    )?)
+}

@@ -1,0 +1,197 @@
+//! Which worker runs which task, and when to stop trying.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use tokio::time::{Instant, sleep};
+use understudy_dialect::SqlState;
+use understudy_host::HUNG_AFTER;
+use understudy_placement::{Epoch, Incarnation, Map, Roles, SliceId, WorkerId};
+use understudy_transaction::TransactionError;
+
+use crate::failure::Failure;
+use crate::memory::MemoryMode;
+use crate::node::Node;
+
+/// How long a damaged file is given to be repaired.
+const REPAIR_TIMEOUT: Duration = Duration::from_secs(6);
+
+/// A slice whose copies have all been silent for this long is not tried until one of them answers.
+const DOUBTFUL_AFTER: Duration = Duration::from_millis(500);
+
+/// A query that joins an outage late still waits this long, in case the map has news.
+const MIN_OUTAGE_WAIT: Duration = Duration::from_secs(2);
+
+/// Failures further apart than this had progress between them.
+const STREAK_GAP: Duration = Duration::from_secs(3);
+
+/// A query is sent back to a worker that has died under it only if the other copy has failed it as often. If it
+/// then sees that worker die this many times, it is taken for the cause. A rolling restart counts once.
+const MAX_DEATHS_OF_A_WORKER: usize = 3;
+
+/// A query that is there whenever a worker dies may well be the cause.
+const MAX_STREAKS: usize = 20;
+const PAUSE: Duration = Duration::from_millis(50);
+
+pub(crate) type Assignment = (WorkerId, Vec<(SliceId, Epoch)>);
+
+/// The workers that have failed one query, or one task of it.
+#[derive(Clone, Default)]
+pub(crate) struct RetryState {
+    failures: BTreeMap<WorkerId, usize>,
+    /// When the present run of failures began, and its latest.
+    streak: Option<(Instant, Instant)>,
+    streaks: usize,
+    /// The processes of each worker that have been lost while they had its tasks.
+    lost: BTreeMap<WorkerId, BTreeSet<Incarnation>>,
+    /// Whether to do without kept rows.
+    pub bypasses_cache: bool,
+    pub memory_mode: MemoryMode,
+}
+
+impl RetryState {
+    /// Gives each slice to a current copy: the one that has failed least, then one that is not suspect, then the
+    /// acting primary, whose cache is warm.
+    pub fn choose_copies<'r>(
+        &self,
+        node: &Node,
+        slices: impl Iterator<Item = (SliceId, &'r Roles)>,
+    ) -> Vec<Assignment> {
+        assign_by(slices, |worker| self.routing_cost(node, worker))
+    }
+
+    /// Every slice, heeding failures but no passing suspicion, so that the same workers keep talking to each other.
+    pub fn assign_all(&self, map: &Map) -> Vec<Assignment> {
+        let slices = map.layout.slices().iter().map(|slice| (slice.id, map.roles(slice.id)));
+        assign_by(slices, |worker| self.failures.get(&worker))
+    }
+
+    pub fn assign(
+        &self,
+        node: &Node,
+        map: &Map,
+        slices: impl IntoIterator<Item = SliceId>,
+    ) -> Vec<Assignment> {
+        self.choose_copies(node, slices.into_iter().map(|slice| (slice, map.roles(slice))))
+    }
+
+    /// Workers for up to `count` tasks that read no slice, from a random start so that queries share the load.
+    pub fn pick(&self, node: &Node, map: &Map, count: usize) -> Vec<WorkerId> {
+        let assignments = self.assign(node, map, map.layout.slices().iter().map(|slice| slice.id));
+        let mut workers: Vec<_> =
+            assignments.into_iter().map(|(worker, _)| (self.routing_cost(node, worker), worker)).collect();
+        let best = workers.iter().map(|(routing_cost, _)| *routing_cost).min();
+        workers.retain(|(routing_cost, _)| Some(*routing_cost) == best);
+        let start = node.host.random() as usize % workers.len();
+        workers.iter().cycle().skip(start).take(count).map(|(_, worker)| *worker).collect()
+    }
+
+    fn routing_cost(&self, node: &Node, worker: WorkerId) -> (usize, bool) {
+        (
+            self.failures.get(&worker).copied().unwrap_or(0),
+            !node.settings.patient && node.peers.is_suspect(worker),
+        )
+    }
+
+    pub fn has_failures(&self) -> bool {
+        !self.failures.is_empty()
+    }
+
+    /// Whether to hold each task's rows at the gateway until the task has ended. A single failure is not worth the disk.
+    pub fn holds_rows(&self) -> bool {
+        self.failures.values().sum::<usize>() >= 2
+    }
+
+    pub fn avoid(&mut self, worker: WorkerId) {
+        *self.failures.entry(worker).or_default() += 1;
+    }
+
+    /// Notes that `worker` has been lost, and gives how many of its processes have been.
+    fn count_deaths(&mut self, node: &Node, worker: WorkerId) -> usize {
+        let map = node.council.map();
+        let mut copies = map.layout.slices().iter().flat_map(|slice| map.roles(slice.id).copies());
+        let lost = self.lost.entry(worker).or_default();
+        lost.extend(copies.find(|copy| copy.worker == worker).map(|copy| copy.incarnation));
+        lost.len()
+    }
+
+    /// Returns when it is time to try again. Gives the error for the client instead if that would not help: above all,
+    /// if the copies of one of `slices` are down.
+    pub async fn recover(
+        &mut self,
+        failure: Failure,
+        node: &Node,
+        slices: &[SliceId],
+    ) -> Result<(), Failure> {
+        let Some(failed_worker) = failure.failed_worker() else { return Err(failure) };
+        tracing::debug!(%failure, "a query goes on without a worker");
+        self.avoid(failed_worker);
+        if matches!(failure, Failure::Lost(_))
+            && self.count_deaths(node, failed_worker) >= MAX_DEATHS_OF_A_WORKER
+        {
+            let message =
+                format!("{failed_worker} has died {MAX_DEATHS_OF_A_WORKER} times while running this query");
+            let detail = "The query may be the cause, so it is not tried again.";
+            return Err(Failure::Sql(SqlState::SYSTEM_ERROR.error(message).with_detail(detail)));
+        }
+        let now = Instant::now();
+        let began = match self.streak {
+            Some((began, latest)) if now - latest < STREAK_GAP => began,
+            _ => {
+                self.streaks += 1;
+                now
+            }
+        };
+        self.streak = Some((began, now));
+        let is_damage = matches!(failure, Failure::Refused(_, TransactionError::Damaged { .. }));
+        if now - began > if is_damage { REPAIR_TIMEOUT } else { HUNG_AFTER } || self.streaks > MAX_STREAKS {
+            return Err(Failure::Sql(failure.into()));
+        }
+        await_copies(node, slices, failed_worker, began).await?;
+        if self.failures[&failed_worker] > 1 {
+            sleep(PAUSE).await;
+        }
+        Ok(())
+    }
+}
+
+/// Waits while all the copies are silent of any of the slices that `failed_worker` holds, and fails once they are down.
+async fn await_copies(
+    node: &Node,
+    slices: &[SliceId],
+    failed_worker: WorkerId,
+    since: Instant,
+) -> Result<(), Failure> {
+    let layout = node.council.map().layout.clone();
+    let all = slices.iter().map(|&slice| layout.slice(slice));
+    let held: Vec<_> = all
+        .filter(|slice_layout| [slice_layout.primary, slice_layout.fallback].contains(&failed_worker))
+        .collect();
+    loop {
+        let map = node.council.map();
+        let down = held.iter().find(|slice_layout| node.host.is_slice_down(&map, slice_layout.id));
+        if let Some(slice_layout) = down.filter(|_| since.elapsed() >= MIN_OUTAGE_WAIT) {
+            let (slice, primary, fallback) = (slice_layout.id, slice_layout.primary, slice_layout.fallback);
+            return Err(Failure::Transaction(TransactionError::Unavailable { slice, primary, fallback }));
+        }
+        let outage = |slice| map.roles(slice).copies().map(|copy| node.host.absence_of(copy)).min();
+        if held.iter().all(|slice_layout| outage(slice_layout.id) < Some(DOUBTFUL_AFTER)) {
+            return Ok(());
+        }
+        sleep(PAUSE).await;
+    }
+}
+
+/// Gives each slice to its copy of least `cost`, or at equal cost to the acting primary.
+fn assign_by<'r, Cost: Ord>(
+    slices: impl Iterator<Item = (SliceId, &'r Roles)>,
+    cost: impl Fn(WorkerId) -> Cost,
+) -> Vec<Assignment> {
+    let mut assignments: BTreeMap<_, Vec<_>> = BTreeMap::new();
+    for (slice, roles) in slices {
+        let copies = roles.copies().map(|copy| copy.worker);
+        let best = copies.min_by_key(|&worker| cost(worker)).expect("a slice has an acting primary");
+        assignments.entry(best).or_default().push((slice, roles.epoch));
+    }
+    assignments.into_iter().collect()
+}

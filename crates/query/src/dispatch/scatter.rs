@@ -1,0 +1,219 @@
+//! Tasks that talk only to whoever started them: one message to each worker, and for a short query one reply.
+//!
+//! Until its first page is used a task can be replaced by tasks on the other copies of its slices. That is done when
+//! it fails, and also as a *hedge* when it is merely late, and then the first to answer wins. So a paused worker
+//! costs a dashboard some milliseconds, and not the second or two that it takes to be sure.
+//!
+//! A job that *holds* its rows uses no page of a task before the last has come, so the task can be replaced at any time.
+
+use std::collections::BTreeMap;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use bytes::Bytes;
+use datafusion::common::Result;
+use futures::future::{BoxFuture, select_ok, try_join_all};
+use futures::stream::{BoxStream, FuturesUnordered};
+use futures::{FutureExt, StreamExt, TryStreamExt};
+use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, sleep};
+use understudy_placement::{Roles, SliceId, WorkerId};
+use understudy_transaction::ReadView;
+
+use super::{Assignment, Caller, RetryState};
+use crate::batches::Batches;
+use crate::failure::Failure;
+use crate::pools::PriorityPool;
+use crate::spool::Spool;
+use crate::transport::{CachedBroadcast, FragmentId, Request, Task};
+
+/// How long a task is left alone before its worker is asked whether it is there, and then has to say so.
+const MIN_HEDGE_DELAY: Duration = Duration::from_millis(8);
+const HEDGE_DELAY_PER_TASK: Duration = Duration::from_micros(100);
+const MAX_HEDGE_DELAY: Duration = Duration::from_millis(250);
+
+/// A task is a straggler when it has taken this many times as long as most of the others did.
+const STRAGGLING: u32 = 8;
+
+/// What all the tasks of a fragment have in common.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Job {
+    pub fragment: FragmentId,
+    pub plan: Bytes,
+    pub view: ReadView,
+    /// The slice whose task leads.
+    pub leader: SliceId,
+    pub page_bytes: usize,
+    pub pool: PriorityPool,
+    /// How many there are in all. The more, the longer the slowest usually takes.
+    pub tasks: usize,
+    /// False if the tasks write, or exchange rows.
+    pub repeatable: bool,
+    /// Only the gateway holds rows, since a delegate is itself replaced as a whole.
+    #[serde(skip)]
+    pub holds_rows: bool,
+    /// Whether each task confirms premises before its first page.
+    pub validates_cache: bool,
+    /// Those that the plan names. A delegate has been sent its own.
+    #[serde(skip)]
+    pub broadcasts: Vec<Arc<CachedBroadcast>>,
+}
+
+/// A first request: to a worker, for some slices.
+pub(crate) struct TaskRequest {
+    pub assignment: Assignment,
+    /// A plan that has other workers read the slices. Without one the worker reads them itself.
+    pub aggregator_plan: Option<Bytes>,
+}
+
+pub(crate) struct Scatter {
+    caller: Caller,
+    job: Job,
+    /// A delegate is told the copies of its slices. A gateway follows the map.
+    given: Option<BTreeMap<SliceId, Roles>>,
+    requests: usize,
+    answered: AtomicUsize,
+    started: Instant,
+    /// How long three quarters of the errands took to answer, once they have.
+    usual: OnceLock<Duration>,
+}
+
+type Opening<'f> = BoxFuture<'f, Result<Vec<Batches>, Failure>>;
+
+impl Scatter {
+    /// Streams that between them cover each of the errands' slices once, each as its first page arrives.
+    pub fn start(
+        caller: Caller,
+        job: Job,
+        given: Option<BTreeMap<SliceId, Roles>>,
+        requests: Vec<TaskRequest>,
+        retry_state: &RetryState,
+    ) -> BoxStream<'static, Result<Batches>> {
+        caller.node.hedge_budget.earn(requests.len());
+        let (answered, started, usual) = (AtomicUsize::new(0), Instant::now(), OnceLock::new());
+        let scatter =
+            Arc::new(Scatter { caller, job, given, requests: requests.len(), answered, started, usual });
+        let run_with_failover = |request| scatter.clone().run_with_failover(request, retry_state.clone());
+        let answers: FuturesUnordered<_> = requests.into_iter().map(run_with_failover).collect();
+        let streams = |streams: Vec<Batches>| futures::stream::iter(streams).map(Ok);
+        answers
+            .inspect(move |_| scatter.note_answer())
+            .map_ok(streams)
+            .err_into::<datafusion::common::DataFusionError>()
+            .try_flatten()
+            .boxed()
+    }
+
+    fn run_with_failover(
+        self: Arc<Self>,
+        request: TaskRequest,
+        mut retry_state: RetryState,
+    ) -> Opening<'static> {
+        async move {
+            let (node, worker) = (&self.caller.node, request.assignment.0);
+            let slices: Vec<_> = request.assignment.1.iter().map(|&(slice, _)| slice).collect();
+            let mut original = self.open(vec![request]);
+            if !self.job.repeatable {
+                return original.await;
+            }
+            let outcome = tokio::select! {
+                biased;
+                outcome = &mut original => outcome,
+                elsewhere = self.hedge_when_due(worker, &slices, &retry_state), if !node.settings.patient => {
+                    select_ok([original, self.open(elsewhere)]).await.map(|(streams, _)| streams)
+                }
+            };
+            let Err(failure) = outcome else { return outcome };
+            if self.given.is_some() && retry_state.has_failures() {
+                // Only the gateway can learn of new copies, and so only it should wait for them.
+                return Err(failure);
+            }
+            retry_state.recover(failure, node, &slices).await?;
+            let requests = self.requests_for(&slices, &retry_state).into_iter();
+            let streams = try_join_all(
+                requests.map(|request| self.clone().run_with_failover(request, retry_state.clone())),
+            );
+            Ok(streams.await?.into_iter().flatten().collect())
+        }
+        .boxed()
+    }
+
+    fn requests_for(&self, slices: &[SliceId], retry_state: &RetryState) -> Vec<TaskRequest> {
+        let map = self.caller.node.council.map();
+        let roles = |&slice| (slice, self.given.as_ref().map_or(map.roles(slice), |given| &given[&slice]));
+        let assignments = retry_state.choose_copies(&self.caller.node, slices.iter().map(roles));
+        assignments.into_iter().map(|assignment| TaskRequest { assignment, aggregator_plan: None }).collect()
+    }
+
+    fn open(&self, requests: Vec<TaskRequest>) -> Opening<'_> {
+        let Job { fragment, ref view, leader, page_bytes, pool, .. } = self.job;
+        let open = |TaskRequest { assignment: (worker, slices), aggregator_plan }| {
+            let (slices, plan) =
+                aggregator_plan.map_or_else(|| (slices, self.job.plan.clone()), |plan| (Vec::new(), plan));
+            let leads = slices.iter().any(|&(slice, _)| slice == leader);
+            let task = Task { fragment, view: view.clone(), slices, leads, pool };
+            async move {
+                let (node, broadcasts) = (&self.caller.node, &self.job.broadcasts);
+                let run = |ticket| {
+                    let broadcasts = broadcasts.iter().map(|broadcast| broadcast.name).collect();
+                    Request::Run { ticket, task: task.clone(), plan: plan.clone(), broadcasts, page_bytes }
+                };
+                // Each worker's message is a copy of the plan.
+                understudy_dialect::reserve(2 * plan.len()).map_err(Failure::Sql)?;
+                let batches = loop {
+                    match self.caller.open(worker, &run).await {
+                        Err(Failure::BroadcastMissing) => {
+                            node.broadcast_cache.send_missing(&node.peers, worker, broadcasts).await?
+                        }
+                        outcome => break outcome?.into_batches(),
+                    }
+                };
+                match self.job.holds_rows {
+                    true => Ok(Spool::new(node.state().runtime_env()).fill(batches).await?),
+                    false => Ok(batches),
+                }
+            }
+        };
+        try_join_all(requests.into_iter().map(open)).boxed()
+    }
+
+    /// Ends when `worker` is late and the slices have other copies, with errands to those. A worker that answers
+    /// probes is late only if it straggles: otherwise the task is just long, and would be as long anywhere.
+    async fn hedge_when_due(
+        &self,
+        worker: WorkerId,
+        slices: &[SliceId],
+        retry_state: &RetryState,
+    ) -> Vec<TaskRequest> {
+        let node = &self.caller.node;
+        let mut max_wait =
+            (MIN_HEDGE_DELAY + HEDGE_DELAY_PER_TASK * self.job.tasks as u32).min(MAX_HEDGE_DELAY);
+        loop {
+            sleep(max_wait).await;
+            if self.is_straggling() || !node.peers.answers_within(worker, max_wait).await {
+                let mut avoiding = retry_state.clone();
+                avoiding.avoid(worker);
+                let elsewhere = self.requests_for(slices, &avoiding);
+                if elsewhere.iter().all(|request| request.assignment.0 != worker)
+                    && node.hedge_budget.spend(elsewhere.len())
+                {
+                    return elsewhere;
+                }
+            }
+            max_wait = (max_wait * 2).min(MAX_HEDGE_DELAY.max(max_wait));
+        }
+    }
+
+    fn note_answer(&self) {
+        if (self.answered.fetch_add(1, Ordering::Relaxed) + 1) * 4 >= self.requests * 3 {
+            self.usual.get_or_init(|| self.started.elapsed());
+        }
+    }
+
+    fn is_straggling(&self) -> bool {
+        self.usual
+            .get()
+            .is_some_and(|&usual| self.started.elapsed() > usual.max(MIN_HEDGE_DELAY) * STRAGGLING)
+    }
+}

@@ -1,0 +1,233 @@
+//! One try at a query: the fragments that it has planned, and the means to run them.
+
+use std::sync::Arc;
+
+use datafusion::common::Result;
+use datafusion::execution::TaskContext;
+use futures::future::BoxFuture;
+use futures::{StreamExt, TryFutureExt};
+use parking_lot::Mutex;
+use understudy_transaction::ReadView;
+
+use super::admission::{AdmissionSlot, Demand, Queueing};
+use super::cache_validation::CacheDependencies;
+use super::{Gateway, Reuse, direct, staged};
+use crate::batches::Batches;
+use crate::dispatch::{Assignment, Caller, RetryState};
+use crate::memory::MemoryMode;
+use crate::node::Node;
+use crate::operators::{
+    CacheDependency, Fragment, FragmentRunner, Gather, Operation, Plan, RunFragment, for_running, nodes_of,
+};
+use crate::planner::{Executor, PlanContext};
+use crate::pools::PriorityPool;
+use crate::spool::Spool;
+use crate::transport::QueryId;
+
+/// Rows for each worker to join, sort or group, from which a query counts as steady or as heavy.
+const STEADY_WORK: f64 = 30_000.0;
+const HEAVY_WORK: f64 = 2_000_000.0;
+
+const ROWS_TO_OUTLAST_QUICK: f64 = 100_000.0;
+
+/// Workers stop their tasks once this is dropped, even if nothing tells them to.
+pub(crate) struct Attempt {
+    pub(super) gateway: Arc<Gateway>,
+    pub(super) caller: Caller,
+    pub(super) retry_state: RetryState,
+    pub(super) view: ReadView,
+    pub(super) dependencies: CacheDependencies,
+    queueing: Queueing,
+    pub(super) context: PlanContext,
+    progress: Mutex<Progress>,
+}
+
+#[derive(Default)]
+struct Progress {
+    gathered: Vec<Fragment>,
+
+    admitted: Option<(Demand, Option<AdmissionSlot>)>,
+}
+
+impl Attempt {
+    pub(super) fn new(
+        gateway: Arc<Gateway>,
+        view: ReadView,
+        queueing: Queueing,
+        reuse: Reuse,
+        retry_state: RetryState,
+        executes: bool,
+    ) -> Arc<Attempt> {
+        let node = gateway.node.clone();
+        let query = QueryId { gateway: node.host.node, number: node.host.random(), user: queueing.user };
+        gateway.live.lock().insert(query);
+        let may_reuse = reuse == Reuse::Allowed;
+        // A transaction that has written sees rows of its own, which no other may be shown.
+        let uses_cache = may_reuse && view.own.is_none() && !retry_state.bypasses_cache;
+        let context = PlanContext {
+            node: node.clone(),
+            layout: node.council.map().layout.clone(),
+            tuning: gateway.tuning.clone(),
+            snapshot: view.snapshot,
+            executes,
+            spills_joins: retry_state.memory_mode > MemoryMode::InMemory,
+            may_reuse,
+            table_cache: uses_cache.then(|| gateway.table_cache.clone()),
+            notes: Mutex::default(),
+        };
+        let caller = Caller { node, query, row_counts: Arc::default() };
+        Arc::new(Attempt {
+            gateway,
+            caller,
+            retry_state,
+            view,
+            dependencies: CacheDependencies::default(),
+            queueing,
+            context,
+            progress: Mutex::default(),
+        })
+    }
+
+    pub fn node(&self) -> &Arc<Node> {
+        &self.caller.node
+    }
+
+    /// The lane for work that cannot find its own, because it is spread over tasks that the library spawns.
+    pub(super) fn expected_pool(&self) -> PriorityPool {
+        match self.context.expected_work() / self.context.layout.worker_count() as f64 {
+            HEAVY_WORK.. => PriorityPool::Heavy,
+            STEADY_WORK.. => PriorityPool::Steady,
+            _ => PriorityPool::Quick,
+        }
+    }
+
+    /// The fragment, with what is known of it from earlier runs. This run is noted in its turn.
+    pub(super) fn as_expected(&self, fragment: &Fragment) -> Fragment {
+        self.progress.lock().gathered.push(fragment.clone());
+        Fragment { rows: self.gateway.feedback.rows_of(fragment), ..fragment.clone() }
+    }
+
+    /// Tasks that are sure to outlast the quick lane stay out of it. There they would all start at once, and for
+    /// some milliseconds take every core from the commits and the short queries.
+    pub(super) fn first_pool(&self, fragment: &Fragment) -> PriorityPool {
+        if fragment.rows / self.context.layout.worker_count() as f64 >= ROWS_TO_OUTLAST_QUICK {
+            PriorityPool::Steady
+        } else {
+            PriorityPool::Quick
+        }
+    }
+
+    fn demand_of(&self, plan: &Plan) -> Demand {
+        let of_reading = |Gather { fragment, .. }: &Gather| {
+            if self.gateway.feedback.rows_of(fragment) / self.context.layout.worker_count() as f64
+                >= ROWS_TO_OUTLAST_QUICK
+            {
+                Demand::Scanning
+            } else if fragment.slices(&self.context.layout).len() == 1 {
+                Demand::Negligible
+            } else {
+                Demand::Short
+            }
+        };
+        match self.expected_pool() {
+            PriorityPool::Quick if self.gateway.admission.limits(Demand::Short) => {
+                nodes_of(plan).filter_map(Gather::of).map(of_reading).max().unwrap_or(Demand::Negligible)
+            }
+            PriorityPool::Quick => Demand::Negligible,
+            PriorityPool::Steady => Demand::Steady,
+            PriorityPool::Heavy | PriorityPool::Bulk => Demand::Heavy,
+        }
+    }
+
+    /// Starts a plan whose top runs at the gateway, once there is room for the work expected so far.
+    pub async fn execute(self: &Arc<Self>, plan: &Plan) -> Result<Batches> {
+        if !self.context.executes {
+            return Ok(futures::stream::empty().boxed());
+        }
+        let carries = |gather: &Gather| direct::can_validate_cache(self, &gather.fragment);
+        if !self.dependencies.are_validated() && !nodes_of(plan).filter_map(Gather::of).any(carries) {
+            self.validate().await?;
+        }
+        let demand = self.demand_of(plan);
+        if self.progress.lock().admitted.as_ref().is_none_or(|(admitted, _)| *admitted < demand) {
+            self.leave_admission();
+            let slot = self
+                .gateway
+                .admission
+                .enter(&self.node().host, demand, self.retry_state.memory_mode, &self.queueing)
+                .await;
+            self.progress.lock().admitted = Some((demand, slot));
+        }
+        let node = self.node();
+        let config = node.config().with_extension(Arc::new(FragmentRunner(self.clone())));
+        let batches = for_running(plan)?.execute(0, node.context(config))?.boxed();
+        Ok(if self.dependencies.are_validated() { batches } else { self.clone().once_validated(batches) })
+    }
+
+    pub(super) fn leave_admission(&self) {
+        self.progress.lock().admitted = None;
+    }
+
+    pub(super) fn is_direct(&self, fragment: &Fragment) -> bool {
+        fragment.exchanges().next().is_none() && !self.context.tuning.always_staged
+    }
+
+    /// A fragment's tasks. Between them they hold each of its slices once.
+    pub(super) fn route(&self, fragment: &Fragment, staged: bool) -> Vec<Assignment> {
+        let (node, map) = (self.node(), self.node().council.map());
+        let most = self.context.tasks_for(fragment.rows, staged);
+        let slices = fragment.slices(&self.context.layout);
+        if slices.is_empty() {
+            let count = ((fragment.rows / self.context.tuning.rows_per_task) as usize).clamp(1, most);
+            return self
+                .retry_state
+                .pick(node, &map, count)
+                .into_iter()
+                .map(|worker| (worker, Vec::new()))
+                .collect();
+        }
+        let assignments = self.retry_state.assign(node, &map, slices);
+        let split = |(worker, slices): Assignment| slices.into_iter().map(move |slice| (worker, vec![slice]));
+        if most > self.context.layout.worker_count() {
+            assignments.into_iter().flat_map(split).collect()
+        } else {
+            assignments
+        }
+    }
+}
+
+impl Executor for Arc<Attempt> {
+    fn fetch<'a>(&'a self, plan: &'a Plan) -> BoxFuture<'a, Result<Batches>> {
+        Box::pin(self.execute(plan))
+    }
+
+    fn depend_on(&self, dependency: CacheDependency) {
+        self.dependencies.add(dependency);
+    }
+}
+
+impl RunFragment for Attempt {
+    fn gather(self: Arc<Self>, gather: &Gather, context: &Arc<TaskContext>) -> Result<Batches> {
+        if self.is_direct(&gather.fragment) || self.context.is_wide() {
+            direct::gather(&self, gather, context)
+        } else if self.retry_state.holds_rows() {
+            // Its tasks cannot be replaced singly, but at least they need not outlive a slow client.
+            let spool = Spool::new(self.node().state().runtime_env());
+            Ok(spool.fill(staged::gather(self, gather)?).try_flatten_stream().boxed())
+        } else {
+            staged::gather(self, gather)
+        }
+    }
+}
+
+impl Drop for Attempt {
+    fn drop(&mut self) {
+        self.gateway.live.lock().remove(&self.caller.query);
+        let counts = self.caller.row_counts.take();
+        self.progress
+            .get_mut()
+            .gathered
+            .iter()
+            .for_each(|fragment| self.gateway.feedback.note(fragment, &counts));
+    }
+}

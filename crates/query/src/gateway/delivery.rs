@@ -1,0 +1,220 @@
+//! Giving the client each row exactly once, although the query may be run several times.
+//!
+//! Another attempt gives the same rows in another order, so it cannot resume by counting. Instead the gateway keeps
+//! a *receipt* for each row that it has sent, a 128-bit hash, and a later attempt drops one row for each receipt.
+//! What is left of a sorted result is still sorted.
+//!
+//! That needs the rows to be the same each time. They are not if the plan has a `LIMIT` among ties, a sum of floats
+//! or `random()`, so such a result is held in a [`Spool`] until it is complete. So is whatever remains of a result
+//! whose receipts no longer fit in memory, and so are the first rows of any, which spares a short one all of this.
+//!
+//! A client that stops reading would keep its query's hash tables and sorted rows on the workers for ever. Once a worker
+//! is short of memory, such an attempt is *suspended*: dropped, and run again into the spool if the client reads on.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use datafusion::arrow::array::{BooleanArray, RecordBatch};
+use datafusion::arrow::compute::filter_record_batch;
+use datafusion::arrow::row::{RowConverter, SortField};
+use datafusion::common::Result;
+use datafusion::common::tree_node::TreeNode;
+use datafusion::execution::memory_pool::{MemoryConsumer, MemoryReservation};
+use datafusion::execution::runtime_env::RuntimeEnv;
+use datafusion::logical_expr::LogicalPlan;
+use futures::SinkExt;
+use futures::TryStreamExt;
+use futures::channel::mpsc::Sender;
+use tokio::sync::Notify;
+use xxhash_rust::xxh3::xxh3_128;
+
+use super::{Attempt, Gateway};
+use crate::batches::Batches;
+use crate::failure::Failure;
+use crate::spool::Spool;
+
+const ROWS_HELD_FIRST: usize = 4096;
+const MAX_SENT_HASHES: usize = 16 << 20;
+const STALLED_AFTER: Duration = Duration::from_secs(1);
+
+/// The hash, and the count that goes with it after a failure.
+const SENT_HASH_BYTES: usize = size_of::<u128>() + size_of::<u32>();
+
+pub(super) struct Delivery {
+    client: Sender<RecordBatch>,
+    runtime: Arc<RuntimeEnv>,
+    policy: Policy,
+    sent_hashes: Vec<u128>,
+    reservation: MemoryReservation,
+    /// Present if the plan holds rows on the workers.
+    memory_pressure: Option<Arc<Notify>>,
+    was_suspended: bool,
+}
+
+pub(super) enum Progress {
+    Complete,
+    Suspended,
+}
+
+enum Policy {
+    /// No worker takes part, so there is only ever one attempt.
+    Stream,
+    StreamWithReceipts(RowConverter),
+    Hold,
+}
+
+impl Delivery {
+    pub fn new(plan: &LogicalPlan, client: Sender<RecordBatch>, gateway: &Gateway) -> Delivery {
+        let runtime = gateway.node.state().runtime_env().clone();
+        let fields: Vec<_> =
+            plan.schema().fields().iter().map(|field| SortField::new(field.data_type().clone())).collect();
+        let policy = match RowConverter::new(fields) {
+            _ if crate::reads(plan).is_empty() => Policy::Stream,
+            Ok(converter) if may_stream(plan) => Policy::StreamWithReceipts(converter),
+            _ => Policy::Hold,
+        };
+        let reservation =
+            MemoryConsumer::new("SentHashes").with_can_spill(true).register(&runtime.memory_pool);
+        let holds_rows = plan.exists(|node| Ok(matches!(node, LogicalPlan::Join(_) | LogicalPlan::Sort(_))));
+        let may_suspend = matches!((&policy, holds_rows), (Policy::StreamWithReceipts(_), Ok(true)));
+        let memory_pressure = may_suspend.then(|| gateway.memory_pressure.clone());
+        Delivery {
+            client,
+            runtime,
+            policy,
+            sent_hashes: Vec::new(),
+            reservation,
+            memory_pressure,
+            was_suspended: false,
+        }
+    }
+
+    /// Sends on those of one attempt's rows that no earlier attempt has.
+    pub async fn deliver(
+        &mut self,
+        attempt: Arc<Attempt>,
+        mut batches: Batches,
+    ) -> Result<Progress, Failure> {
+        self.sent_hashes.sort_unstable();
+        let mut sent_before =
+            SentBefore { matched: vec![0; self.sent_hashes.len()], outstanding: self.sent_hashes.len() };
+        let mut held = Spool::new(&self.runtime);
+        let mut streaming = !matches!(self.policy, Policy::Hold) && !self.was_suspended;
+        let mut unreserved_rows = 0;
+        while let Some(mut batch) = batches.try_next().await? {
+            if sent_before.outstanding > 0 {
+                batch = sent_before.remove_from(&batch, &self.hashes(&batch)?, &self.sent_hashes)?;
+            }
+            unreserved_rows += batch.num_rows();
+            held.push(batch)?;
+            let flowing = !self.sent_hashes.is_empty()
+                || held.rows > ROWS_HELD_FIRST
+                || matches!(self.policy, Policy::Stream);
+            if streaming && flowing {
+                streaming = self.make_room(std::mem::take(&mut unreserved_rows));
+                if streaming {
+                    attempt.leave_admission();
+                    for batch in std::mem::replace(&mut held, Spool::new(&self.runtime)).drain()? {
+                        if !self.wait_unless_memory_is_short().await? {
+                            self.was_suspended = true;
+                            return Ok(Progress::Suspended);
+                        }
+                        let batch = batch?;
+                        self.sent_hashes.extend(self.hashes(&batch)?);
+                        self.send(batch).await?;
+                    }
+                }
+            }
+        }
+        drop((attempt, batches));
+        if sent_before.outstanding > 0 {
+            return Err(Failure::internal(
+                "a query gave other rows when it was run again at the same snapshot",
+            ));
+        }
+        for batch in held.drain()? {
+            self.send(batch?).await?;
+        }
+        Ok(Progress::Complete)
+    }
+
+    pub async fn client_is_ready(&mut self) -> Result<(), Failure> {
+        std::future::poll_fn(|context| self.client.poll_ready(context)).await.map_err(Failure::internal)
+    }
+
+    /// Whether the client will take more. If not, it has kept the query waiting while others need the memory.
+    async fn wait_unless_memory_is_short(&mut self) -> Result<bool, Failure> {
+        let Some(memory_pressure) = self.memory_pressure.clone() else { return Ok(true) };
+        let is_in_the_way = async {
+            tokio::time::sleep(STALLED_AFTER).await;
+            memory_pressure.notified().await;
+        };
+        tokio::select! {
+            biased;
+            ready = self.client_is_ready() => ready.map(|()| true),
+            () = is_in_the_way => Ok(false),
+        }
+    }
+
+    fn make_room(&self, rows: usize) -> bool {
+        matches!(self.policy, Policy::Stream)
+            || (self.sent_hashes.len() + rows <= MAX_SENT_HASHES
+                && self.reservation.try_grow(rows * SENT_HASH_BYTES).is_ok())
+    }
+
+    fn hashes(&self, batch: &RecordBatch) -> Result<Vec<u128>> {
+        Ok(match &self.policy {
+            Policy::StreamWithReceipts(_) if batch.num_columns() == 0 => vec![0; batch.num_rows()],
+            Policy::StreamWithReceipts(converter) => {
+                converter.convert_columns(batch.columns())?.iter().map(|row| xxh3_128(row.as_ref())).collect()
+            }
+            Policy::Stream | Policy::Hold => Vec::new(),
+        })
+    }
+
+    async fn send(&mut self, batch: RecordBatch) -> Result<(), Failure> {
+        if batch.num_rows() == 0 {
+            return Ok(());
+        }
+        self.client.feed(batch).await.map_err(Failure::internal)
+    }
+}
+
+/// Which receipts of earlier attempts this one has met again. Those receipts are the first in the list, and sorted.
+struct SentBefore {
+    /// At the first of each run of equal receipts, how many of them have been met.
+    matched: Vec<u32>,
+    outstanding: usize,
+}
+
+impl SentBefore {
+    fn remove_from(
+        &mut self,
+        batch: &RecordBatch,
+        hashes: &[u128],
+        sent_hashes: &[u128],
+    ) -> Result<RecordBatch> {
+        let sent_hashes = &sent_hashes[..self.matched.len()];
+        let is_new = |hash: &u128| {
+            let first = sent_hashes.partition_point(|sent_hash| sent_hash < hash);
+            let Some(matched) = self.matched.get_mut(first) else { return true };
+            let was_sent = sent_hashes.get(first + *matched as usize) == Some(hash);
+            *matched += u32::from(was_sent);
+            self.outstanding -= usize::from(was_sent);
+            !was_sent
+        };
+        Ok(filter_record_batch(batch, &BooleanArray::from(hashes.iter().map(is_new).collect::<Vec<_>>()))?)
+    }
+}
+
+/// Whether another attempt would give the same rows. Groups and windows are held even if they would
+/// be, since a slow client would otherwise keep all their state on the workers.
+fn may_stream(plan: &LogicalPlan) -> bool {
+    let keeps_state = |node: &LogicalPlan| {
+        Ok(matches!(
+            node,
+            LogicalPlan::Aggregate(_) | LogicalPlan::Window(_) | LogicalPlan::RecursiveQuery(_)
+        ))
+    };
+    matches!(plan.exists(keeps_state), Ok(false)) && understudy_dialect::is_repeatable(plan)
+}

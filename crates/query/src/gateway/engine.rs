@@ -1,0 +1,259 @@
+//! The gateway's side: what the SQL layer calls.
+
+use std::collections::HashSet;
+use std::pin::Pin;
+use std::sync::Arc;
+use std::task::{Context, Poll};
+
+use datafusion::arrow::array::RecordBatch;
+use datafusion::execution::SessionState;
+use datafusion::logical_expr::LogicalPlan;
+use futures::stream::BoxStream;
+use futures::{FutureExt, Stream, StreamExt};
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+use understudy_budget::{Budget, StopOnDrop};
+use understudy_council::Client;
+use understudy_dialect::SqlError;
+use understudy_host::{Host, Service};
+use understudy_rows::TableId;
+use understudy_transaction::{BulkGrant, ReadView, Transaction, TransactionError};
+
+use super::{Admission, CardinalityFeedback, Query, Queueing, Sizes};
+use crate::dispatch::RetryState;
+use crate::failure::Failure;
+use crate::memory::MemoryMode;
+use crate::node::{Node, Settings};
+use crate::operators::{Output, Restarts, Sink};
+use crate::planner::{OnePartition, TableCache, Tuning};
+use crate::pools::PriorityPool;
+use crate::transport::{QueryId, WhichEnded};
+
+/// Small tables are kept between queries in up to this fraction more than a gateway's memory for queries.
+const TABLE_CACHE_SHARE: usize = 32;
+
+/// Runs one gateway's queries. Clones share everything.
+#[derive(Clone)]
+pub struct Engine {
+    gateway: Arc<Gateway>,
+    queueing: Queueing,
+    reuse: Reuse,
+}
+
+/// Whether a query may use, and leave behind, partial aggregates and relayed rows. Answers are the same either way.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Reuse {
+    Allowed,
+    /// For measuring what a query costs the first time, with its data in memory.
+    Forbidden,
+}
+
+#[derive(Clone)]
+pub(crate) struct Gateway {
+    pub node: Arc<Node>,
+    pub tuning: Tuning,
+    pub sizes: Arc<Sizes>,
+    pub admission: Arc<Admission>,
+    pub table_cache: Arc<TableCache>,
+    pub feedback: Arc<CardinalityFeedback>,
+
+    /// The attempts under way. A worker that asks is told that all others have ended.
+    pub live: Arc<Mutex<HashSet<QueryId>>>,
+    /// Wakes whoever waits, each time that a worker says that it is short of memory.
+    pub memory_pressure: Arc<Notify>,
+}
+
+/// A query's result. Dropping it stops the work on every node.
+pub struct Rows {
+    batches: BoxStream<'static, Result<RecordBatch, Failure>>,
+    budget: StopOnDrop,
+}
+
+impl Rows {
+    /// The budget of the query's part on this gateway.
+    pub fn budget(&self) -> Budget {
+        self.budget.budget()
+    }
+}
+
+impl Stream for Rows {
+    type Item = Result<RecordBatch, SqlError>;
+
+    fn poll_next(mut self: Pin<&mut Self>, context: &mut Context<'_>) -> Poll<Option<Self::Item>> {
+        self.batches.poll_next_unpin(context).map_err(SqlError::from)
+    }
+}
+
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum WriteError {
+    #[error(transparent)]
+    Query(#[from] SqlError),
+    /// Kept as it is, because only the caller can put names to its tables and keys.
+    #[error(transparent)]
+    Transaction(#[from] TransactionError),
+}
+
+impl From<Failure> for WriteError {
+    fn from(failure: Failure) -> WriteError {
+        match failure {
+            Failure::Transaction(error) => WriteError::Transaction(error),
+            other => WriteError::Query(other.into()),
+        }
+    }
+}
+
+impl Engine {
+    /// Serves [`Service::Query`], on which workers ask whether queries still run.
+    pub fn new(host: Host, council: Client, settings: Settings) -> Engine {
+        let live = Arc::new(Mutex::new(HashSet::new()));
+        let memory_pressure = Arc::new(Notify::new());
+        let (running, pressure) = (live.clone(), memory_pressure.clone());
+        host.serve(Service::Query, move |_, WhichEnded { mut queries, is_short_of_memory }| {
+            if is_short_of_memory {
+                pressure.notify_waiters();
+            }
+            let running = running.lock();
+            queries.retain(|query| !running.contains(query));
+            std::future::ready(queries)
+        });
+        let table_cache = Arc::new(TableCache::new(settings.memory_bytes / TABLE_CACHE_SHARE));
+        let node = Node::new(host, council, settings, vec![Arc::new(OnePartition)]);
+        let (tuning, sizes, admission, feedback) = Default::default();
+        let gateway =
+            Gateway { node, tuning, sizes, admission, table_cache, feedback, live, memory_pressure };
+        Engine { gateway: Arc::new(gateway), queueing: Queueing::default(), reuse: Reuse::Allowed }
+    }
+
+    /// The same engine, which plans by other sizes.
+    pub fn tuned(&self, tuning: Tuning) -> Engine {
+        Engine { gateway: Arc::new(Gateway { tuning, ..Gateway::clone(&self.gateway) }), ..self.clone() }
+    }
+
+    /// The same engine, which admits no more large queries at once than workers with this much memory in all can hold.
+    pub fn for_workers_with(&self, all_workers_bytes: u64) -> Engine {
+        let workers = self.gateway.node.council.map().layout.worker_count() as u64;
+        let admission = Arc::new(Admission::for_workers(workers, all_workers_bytes / workers));
+        Engine { gateway: Arc::new(Gateway { admission, ..Gateway::clone(&self.gateway) }), ..self.clone() }
+    }
+
+    /// The same engine, which tells `queueing` when its queries must wait for room to run.
+    pub fn watched(&self, queueing: &Queueing) -> Engine {
+        Engine { queueing: queueing.clone(), ..self.clone() }
+    }
+
+    pub fn with_reuse(self, reuse: Reuse) -> Engine {
+        Engine { reuse, ..self }
+    }
+
+    /// The functions and rules that every node has. Optimize plans with this, or with a copy that has more:
+    /// other functions, and tables other than [`StoredTable`](crate::StoredTable), run on the gateway.
+    pub fn state(&self) -> &SessionState {
+        self.gateway.node.state()
+    }
+
+    /// Starts an optimized plan. Hold the view's snapshot until the rows are dropped.
+    pub fn run(&self, plan: LogicalPlan, view: ReadView) -> Rows {
+        let (sender, batches) = futures::channel::mpsc::channel(0);
+        // It runs whether or not its rows are read, so that it can tell when its client has stalled.
+        let (query, budget) = (self.query(plan, view), Budget::until_dropped());
+        let watched = budget.budget();
+        let running = async move {
+            tokio::select! {
+                biased;
+                outcome = query.run(sender) => outcome,
+                reason = watched.until_overdrawn() => Err(Failure::Sql(reason.into())),
+            }
+        };
+        let start = || {
+            self.queueing
+                .user
+                .run(|| self.gateway.node.pools.stream(PriorityPool::Quick, running.into_stream()))
+        };
+        let outcome = budget.budget().run(start);
+        let batches = batches.map(Ok).chain(outcome.filter_map(async |ended| ended.err().map(Err)));
+        Rows { batches: batches.fuse().boxed(), budget }
+    }
+
+    /// Writes the rows of an optimized plan from the nodes that produce them, and counts the rows written.
+    /// If one of those nodes is lost, its share is undone and run again, or where that cannot be told apart, all.
+    pub async fn write(
+        &self,
+        plan: LogicalPlan,
+        outputs: Vec<Output>,
+        transaction: &mut Transaction,
+        mut grant: BulkGrant,
+        view: ReadView,
+    ) -> Result<u64, WriteError> {
+        let (mut query, mut retry_state) = (self.query(plan, view), RetryState::default());
+        loop {
+            let (restarts, serving) = Restarts::serve(transaction, &grant);
+            let sink = Sink {
+                grant: grant.clone(),
+                outputs: outputs.clone(),
+                spills_joins: retry_state.memory_mode > MemoryMode::InMemory,
+                restarts: Some(restarts),
+            };
+            let writing = self.run_until_dropped(query.clone().write(sink, retry_state.clone()));
+            let outcome = tokio::select! {
+                outcome = writing => outcome,
+                error = serving => return Err(error.into()),
+            };
+            match outcome {
+                Ok(written) => {
+                    self.forget_size(grant.table.id);
+                    return Ok(written);
+                }
+                Err(failure) => query.recover(&mut retry_state, failure).await?,
+            }
+            (grant, query.view) = transaction.restart_statement(&grant, query.view).await?;
+        }
+    }
+
+    /// The lines of `EXPLAIN`: which workers run what. To `analyze` runs the plan, and adds how many rows moved.
+    pub async fn explain(
+        &self,
+        plan: LogicalPlan,
+        view: ReadView,
+        analyze: bool,
+    ) -> Result<Vec<String>, SqlError> {
+        Ok(self.run_until_dropped(self.query(plan, view).explain(analyze)).await?)
+    }
+
+    /// Forgets the table's cached size, as after `COPY` or `ANALYZE`.
+    pub fn forget_size(&self, table: TableId) {
+        self.gateway.sizes.forget(table);
+    }
+
+    /// Samples a table afresh.
+    pub async fn measure(&self, table: &Arc<understudy_rows::TableShape>, view: ReadView) {
+        self.forget_size(table.id);
+        self.gateway.sizes.of(&self.gateway.node, table, view).await;
+    }
+
+    /// About how many rows the table had when this gateway last sampled it.
+    pub fn estimated_rows(&self, table: TableId) -> Option<f64> {
+        self.gateway.sizes.known(table).map(|size| size.live_rows)
+    }
+
+    /// Runs `work` in the lanes, under a budget of its own that ends with this future.
+    async fn run_until_dropped<T: Send + 'static>(
+        &self,
+        work: impl Future<Output = Result<T, Failure>> + Send + 'static,
+    ) -> Result<T, Failure> {
+        let budget = Budget::until_dropped();
+        budget
+            .budget()
+            .attach(self.queueing.user.attach(self.gateway.node.pools.run(PriorityPool::Quick, work)))
+            .await
+    }
+
+    fn query(&self, plan: LogicalPlan, view: ReadView) -> Query {
+        Query {
+            gateway: self.gateway.clone(),
+            plan,
+            view,
+            queueing: self.queueing.clone(),
+            reuse: self.reuse,
+        }
+    }
+}

@@ -1,0 +1,75 @@
+//! What operators are given by whoever runs them.
+//!
+//! An operator finds its context in DataFusion's `TaskContext`, with [`provided`](crate::node::provided).
+//! A worker provides a [`RunningTask`], and a gateway provides a [`FragmentRunner`]. Operators therefore
+//! depend on neither side's implementation.
+
+use std::sync::Arc;
+
+use datafusion::common::Result;
+use datafusion::execution::TaskContext;
+use tokio::sync::watch;
+use understudy_worker::Worker;
+
+use super::{CollectedKeys, Gather, PartCache};
+use crate::batches::Batches;
+use crate::dispatch::Caller;
+use crate::failure::Failure;
+use crate::spool::Spooled;
+use crate::task_registry::TaskRegistry;
+use crate::transport::{CachedBroadcast, Count, FragmentId, Mailboxes, Task, Ticket};
+
+/// Runs a fragment on workers, for the [`Gather`] that reads it.
+pub(crate) trait RunFragment: Send + Sync {
+    fn gather(self: Arc<Self>, gather: &Gather, context: &Arc<TaskContext>) -> Result<Batches>;
+}
+
+/// The gateway's context. It is a struct because DataFusion looks extensions up by their concrete type.
+pub(crate) struct FragmentRunner(pub Arc<dyn RunFragment>);
+
+/// A task on its worker, as its operators see it.
+#[derive(Clone)]
+pub(crate) struct RunningTask {
+    pub caller: Caller,
+    pub worker: Worker,
+    pub task: Task,
+    pub cache: Arc<PartCache>,
+    pub mailboxes: Arc<Mailboxes>,
+    pub broadcasts: Vec<Arc<CachedBroadcast>>,
+    pub collected_keys: CollectedKeys,
+    pub registry: Arc<TaskRegistry>,
+    /// Its sender is dropped when the task's ticket is closed.
+    pub open: watch::Receiver<()>,
+}
+
+impl RunningTask {
+    /// The same task, for the part of its plan that is another fragment.
+    pub fn counting_as(&self, fragment: FragmentId) -> RunningTask {
+        RunningTask { task: Task { fragment, ..self.task.clone() }, ..self.clone() }
+    }
+
+    pub fn count(&self, count: Count) {
+        self.caller.row_counts.add([((self.task.fragment, self.worker.id()), count)]);
+    }
+
+    /// Keeps rows on this worker until the query ends, under the number that this gives.
+    pub fn keep_materialized(&self, rows: Spooled) -> u64 {
+        let number = self.caller.node.host.random();
+        self.registry.keep_materialized(Ticket { query: self.caller.query, number }, Arc::new(rows));
+        number
+    }
+
+    /// The rows that this worker keeps under such a number, unless it has lost them.
+    pub fn materialized(&self, number: u64) -> Option<Arc<Spooled>> {
+        self.registry.materialized(Ticket { query: self.caller.query, number })
+    }
+
+    /// Ends when the task's ticket is closed, with the failure that anyone still reading it must get.
+    pub fn closed(&self) -> impl Future<Output = Failure> + use<> {
+        let (mut open, worker) = (self.open.clone(), self.worker.id());
+        async move {
+            while open.changed().await.is_ok() {}
+            Failure::Lost(worker)
+        }
+    }
+}

@@ -1,0 +1,57 @@
+//! The second level of a two-level scatter, which runs on an intermediate aggregator.
+
+use datafusion::arrow::datatypes::SchemaRef;
+use datafusion::common::Result;
+use datafusion::execution::TaskContext;
+use futures::{StreamExt, TryFutureExt, TryStreamExt};
+use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
+use std::fmt;
+use std::sync::Arc;
+use understudy_placement::{Roles, SliceId};
+
+use super::{Operation, Plan, RunningTask, relabel};
+use crate::batches::Batches;
+use crate::dispatch::{Assignment, Job, RetryState, Scatter, TaskRequest};
+use crate::node::provided;
+
+/// On a delegate: the rows that a job gives for these slices.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct IntermediateGather {
+    pub job: Job,
+    pub copies: BTreeMap<SliceId, Roles>,
+    /// Given if the delegate may not choose among the copies.
+    pub assignments: Option<Vec<Assignment>>,
+}
+
+impl Operation for IntermediateGather {
+    const NAME: &str = "IntermediateGather";
+
+    fn run(self: Arc<Self>, _: &[Plan], schema: SchemaRef, context: Arc<TaskContext>) -> Result<Batches> {
+        let (running, retry_state) = (provided::<RunningTask>(&context)?, RetryState::default());
+        let copies = self.copies.iter().map(|(&slice, roles)| (slice, roles));
+        let assignments = self
+            .assignments
+            .clone()
+            .unwrap_or_else(|| retry_state.choose_copies(&running.caller.node, copies));
+        let requests = assignments
+            .into_iter()
+            .map(|assignment| TaskRequest { assignment, aggregator_plan: None })
+            .collect();
+        let job = Job { broadcasts: running.broadcasts.clone(), ..self.job.clone() };
+        let mut streams =
+            Scatter::start(running.caller.clone(), job, Some(self.copies.clone()), requests, &retry_state);
+        if self.job.validates_cache {
+            // The delegate's first page must be word from its whole group.
+            let all = streams.try_collect::<Vec<_>>().map_ok(|all| futures::stream::iter(all).map(Ok));
+            streams = all.try_flatten_stream().boxed();
+        }
+        Ok(streams.try_flatten_unordered(None).map(move |batch| relabel(batch?, &schema)).boxed())
+    }
+}
+
+impl fmt::Display for IntermediateGather {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(formatter, "Gather {} slices for the gateway", self.copies.len())
+    }
+}

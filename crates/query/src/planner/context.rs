@@ -1,0 +1,96 @@
+//! What the planner is told about an attempt, and the little that it may ask of the executor.
+
+use std::sync::Arc;
+
+use datafusion::common::Result;
+use futures::future::BoxFuture;
+use parking_lot::Mutex;
+use understudy_placement::{Layout, Timestamp};
+
+use super::{TableCache, Tuning};
+use crate::batches::Batches;
+use crate::node::Node;
+use crate::operators::{CacheDependency, Plan};
+use crate::transport::FragmentId;
+
+/// A worker with this many rows to read gets a task for each slice, and so several threads.
+const ROWS_TO_SPLIT: f64 = 200_000.0;
+
+/// Streams between stages grow as the square of their tasks, so only small systems split theirs.
+const MAX_SPLIT_TASKS: usize = 64;
+const MAX_SPLIT_STAGE_TASKS: usize = 24;
+
+/// Planning is adaptive: a join's small side and a materialized subplan are computed first, so that the
+/// rest can be planned for their real rows. This is how the planner has them computed.
+pub(crate) trait Executor: Sync {
+    /// Starts a finished plan. It gives no rows for a plain `EXPLAIN`.
+    fn fetch<'a>(&'a self, plan: &'a Plan) -> BoxFuture<'a, Result<Batches>>;
+
+    /// Records that the plan uses cached rows. Nothing may reach the client until they are validated.
+    fn depend_on(&self, dependency: CacheDependency);
+}
+
+/// The inputs to planning one attempt at a query, and what planning has noted so far.
+pub(crate) struct PlanContext {
+    pub node: Arc<Node>,
+    pub layout: Arc<Layout>,
+    pub tuning: Tuning,
+    pub snapshot: Timestamp,
+    /// False for a plain `EXPLAIN`.
+    pub executes: bool,
+    /// True once an earlier attempt has run out of memory.
+    pub spills_joins: bool,
+    /// Whether workers may cache partial aggregates.
+    pub may_reuse: bool,
+    /// Present if this attempt may read from the table cache and add to it.
+    pub table_cache: Option<Arc<TableCache>>,
+    pub notes: Mutex<PlanNotes>,
+}
+
+/// What the executor needs to know about a plan, besides the plan itself.
+#[derive(Default)]
+pub(crate) struct PlanNotes {
+    fragments: FragmentId,
+    work: f64,
+    materializations: Vec<Plan>,
+}
+
+impl PlanContext {
+    /// Whether the system is *wide*: it has too many workers for each to talk to all the others, or for
+    /// the gateway to send a table to each of them with every query.
+    pub fn is_wide(&self) -> bool {
+        self.layout.worker_count() > self.tuning.max_narrow_workers && !self.tuning.always_staged
+    }
+
+    /// How many tasks share a fragment that takes in this many rows, if it visits every slice.
+    pub fn tasks_for(&self, rows: f64, staged: bool) -> usize {
+        let (workers, slices) = (self.layout.worker_count(), self.layout.slices().len());
+        let max_split = if staged { MAX_SPLIT_STAGE_TASKS } else { MAX_SPLIT_TASKS };
+        if rows / workers as f64 >= ROWS_TO_SPLIT && slices <= max_split { slices } else { workers }
+    }
+
+    pub fn next_fragment(&self) -> FragmentId {
+        let mut notes = self.notes.lock();
+        notes.fragments += 1;
+        notes.fragments
+    }
+
+    /// Notes that the plan joins, sorts, groups or moves about this many more rows.
+    pub fn expect_work(&self, rows: f64) {
+        self.notes.lock().work += rows;
+    }
+
+    /// The total that [`expect_work`](Self::expect_work) has noted. Admission control goes by it.
+    pub fn expected_work(&self) -> f64 {
+        self.notes.lock().work
+    }
+
+    /// Notes a plan that was run first and materialized, for `EXPLAIN`.
+    pub fn note_materialization(&self, plan: Plan) {
+        self.notes.lock().materializations.push(plan);
+    }
+
+    pub fn materializations(&self) -> Vec<Plan> {
+        self.notes.lock().materializations.clone()
+    }
+}

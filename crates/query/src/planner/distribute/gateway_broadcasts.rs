@@ -1,0 +1,193 @@
+//! Small inputs that the gateway computes while planning, and sends out inside the next fragment's plan.
+//!
+//! One that only filters and projects a table is [kept](crate::gateway::TableCache) for later queries. In a wide system, a
+//! query that reads nothing but small tables is answered from kept copies of them, and wakes no worker.
+
+use std::sync::Arc;
+
+use datafusion::arrow::array::RecordBatch;
+use datafusion::arrow::compute::{SortColumn, concat_batches, lexsort_to_indices, take_record_batch};
+use datafusion::common::Result;
+use datafusion::physical_plan::execution_plan::reset_plan_states;
+use datafusion::physical_plan::work_table::WorkTableExec;
+use futures::TryStreamExt;
+use understudy_rows::Filter;
+
+use super::Distributor;
+use super::placement::{Place, Placed};
+use crate::batches::compact;
+use crate::operators::{
+    CacheDependency, CachedScan, Codec, GatewayBroadcast, Operation, Payload, Plan, Scan, nodes_of,
+};
+use crate::planner::BroadcastRows;
+use crate::planner::estimate::Estimate;
+use crate::planner::lineage::{is_deterministic, scanned_row_by_row};
+use crate::transport::{CachedBroadcast, encode_batches};
+
+/// The most that a relay is expected to carry to all tasks together.
+const MAX_TOTAL_INLINE_BYTES: f64 = (256 << 20) as f64;
+
+/// A wide system's workers keep rows that the gateway keeps, so those may be this many times as large as others.
+const CACHED_ALLOWANCE: f64 = 4.0;
+
+/// A relay that turns out this many times as large as any is expected to be is abandoned.
+const MAX_OVERRUN: f64 = 4.0;
+
+/// The gateway alone gets through this many rows in less time than it takes to ask every worker of a wide system.
+const SMALL_TABLE_ROWS: f64 = 50e3;
+
+/// A relay, and its rows.
+pub(super) type Fetched = (Placed, RecordBatch);
+
+impl Distributor<'_> {
+    /// The same rows on workers, unless they are at the gateway and too many to send.
+    pub(super) async fn spread(&self, placed: &Placed) -> Result<Option<Placed>> {
+        if placed.is_on_workers() {
+            return Ok(Some(placed.clone()));
+        }
+        Ok(self.broadcast_from_gateway(placed, true).await?.map(|(broadcast_input, _)| broadcast_input))
+    }
+
+    /// False also if its scans name their slices, since they then wake few workers anyway.
+    pub(super) fn reads_only_small_tables(&self, plan: &Plan) -> bool {
+        let Some(table_cache) = self.context.table_cache.as_deref().filter(|_| self.context.is_wide()) else {
+            return false;
+        };
+        let (layout, scans) = (&self.context.layout, || nodes_of(plan).filter_map(Scan::of));
+        let is_small = |scan: &Scan| {
+            let rows = self.estimator.table_rows(scan.table.id);
+            let whole = Estimate { rows, domains: Vec::new() }.bytes(&scan.table.schema());
+            rows <= SMALL_TABLE_ROWS
+                && whole < self.context.tuning.gateway_broadcast_bytes
+                && table_cache.is_unchanged(scan.table.id)
+        };
+        let is_everywhere =
+            |scan: &Scan| layout.slices_for_filter(&scan.table, &scan.filter).len() == layout.slices().len();
+        scans().all(is_small) && scans().any(is_everywhere)
+    }
+
+    /// The whole table is kept, so that it serves whatever is asked of it next.
+    pub(super) async fn scan_table_cache(&self, node: &Plan, scan: &Scan) -> Result<Option<Placed>> {
+        if !self.scans_table_cache {
+            return Ok(None);
+        }
+        let projection = (0..scan.table.columns.len()).collect();
+        let whole = Scan { projection, filter: Filter::default(), ..scan.clone() };
+        let placed = self.scan(&whole.clone().plan(scan.table.schema(), Vec::new()), &whole);
+        let cached_scan = |(broadcast_input, _): Fetched| {
+            CachedScan(scan.clone()).plan(node.schema(), vec![broadcast_input.plan])
+        };
+        Ok(self.broadcast_from_gateway(&placed, false).await?.map(cached_scan).map(Placed::at_gateway))
+    }
+
+    /// Whether workers would keep these rows, so that relaying them again sends nothing.
+    pub(super) fn is_cached_by_workers(&self, placed: &Placed) -> bool {
+        self.context.is_wide()
+            && scanned_row_by_row(&placed.plan).is_some()
+            && nodes_of(&placed.plan).all(is_deterministic)
+    }
+
+    /// The most of these rows that may be relayed.
+    pub(super) fn gateway_broadcast_bytes(&self, placed: &Placed) -> f64 {
+        if self.is_cached_by_workers(placed) {
+            return self.context.tuning.gateway_broadcast_bytes * CACHED_ALLOWANCE;
+        }
+        self.inline_bytes()
+    }
+
+    /// The most that may go to every task inside its plan.
+    pub(super) fn inline_bytes(&self) -> f64 {
+        self.context
+            .tuning
+            .gateway_broadcast_bytes
+            .min(MAX_TOTAL_INLINE_BYTES / self.estimator.workers as f64)
+    }
+
+    /// The scan on which alone these rows depend, if they are worth keeping.
+    pub(super) fn cacheable_scan<'p>(&self, placed: &'p Placed) -> Option<&'p Scan> {
+        let scan =
+            scanned_row_by_row(&placed.plan).filter(|_| nodes_of(&placed.plan).all(is_deterministic))?;
+        self.context
+            .table_cache
+            .as_deref()
+            .is_some_and(|table_cache| table_cache.is_unchanged(scan.table.id))
+            .then_some(scan)
+    }
+
+    /// Finds the rows now. Gives up if they are too many, or if they differ with each step of a recursive query.
+    pub(super) async fn broadcast_from_gateway(
+        &self,
+        placed: &Placed,
+        once: bool,
+    ) -> Result<Option<Fetched>> {
+        let source = self.gather(placed.clone(), None).plan;
+        if nodes_of(&source).any(|node| node.is::<WorkTableExec>()) {
+            return Ok(None);
+        }
+        let fetched = match self.cacheable_scan(placed).filter(|_| self.context.executes) {
+            Some(scan) => self.cached_or_computed(scan, placed, &source).await?,
+            None => self.compute(placed, &source).await?,
+        };
+        let Some(fetched) = fetched else { return Ok(None) };
+        let (schema, rows) = (source.schema(), fetched.rows.num_rows() as f64);
+        let is_worth_caching =
+            fetched.broadcast.encoded().len() > self.context.tuning.min_cached_broadcast_bytes;
+        let payload = match self.is_cached_by_workers(placed) && is_worth_caching {
+            true => Payload::Cached(fetched.broadcast.name, Some(fetched.broadcast.clone())),
+            false => Payload::Inline(fetched.broadcast.encoded().clone()),
+        };
+        let broadcast_input = GatewayBroadcast { payload, once, source: Some(source) };
+        let plan = broadcast_input.plan(schema, Vec::new());
+        Ok(Some((Placed { plan, place: Place::Workers(None), rows }, fetched.rows.clone())))
+    }
+
+    async fn cached_or_computed(
+        &self,
+        scan: &Scan,
+        placed: &Placed,
+        source: &Plan,
+    ) -> Result<Option<Arc<BroadcastRows>>> {
+        let fingerprint = Codec::fingerprint(&placed.plan)?;
+        let table_cache = self.context.table_cache.as_deref();
+        if let Some((fetched, dependency)) =
+            table_cache.and_then(|it| it.get(fingerprint, self.context.snapshot))
+        {
+            self.executor.depend_on(dependency);
+            return Ok(Some(fetched));
+        }
+        let fetched = self.compute(placed, source).await?;
+        if let Some((table_cache, fetched)) = table_cache.zip(fetched.clone()) {
+            let (table, filter) = (scan.table.clone(), scan.filter.clone());
+            table_cache.insert(
+                fingerprint,
+                fetched,
+                CacheDependency { table, filter, since: self.context.snapshot },
+            );
+        }
+        Ok(fetched)
+    }
+
+    async fn compute(&self, placed: &Placed, source: &Plan) -> Result<Option<Arc<BroadcastRows>>> {
+        let (mut batches, mut bytes) = (Vec::new(), 0);
+        // A join keeps what it has seen, and this plan may have to run again.
+        let mut computing = self.executor.fetch(&reset_plan_states(source.clone())?).await?;
+        while let Some(batch) = computing.try_next().await? {
+            let sizes = batch.columns().iter().map(|column| column.to_data().get_slice_memory_size());
+            bytes += batch.num_rows() + sizes.sum::<Result<usize, _>>()?;
+            if bytes as f64 > self.gateway_broadcast_bytes(placed) * MAX_OVERRUN {
+                return Ok(None);
+            }
+            batches.push(batch);
+        }
+        let rows = concat_batches(&source.schema(), &batches)?;
+        let rows = compact(&if self.is_cached_by_workers(placed) { in_order(rows) } else { rows })?;
+        Ok(Some(Arc::new(BroadcastRows { broadcast: CachedBroadcast::new(encode_batches([&rows])?), rows })))
+    }
+}
+
+/// In one order if they can be sorted, so that every gateway makes the same parcel of the same rows.
+fn in_order(rows: RecordBatch) -> RecordBatch {
+    let columns: Vec<_> =
+        rows.columns().iter().map(|values| SortColumn { values: values.clone(), options: None }).collect();
+    lexsort_to_indices(&columns, None).and_then(|order| take_record_batch(&rows, &order)).unwrap_or(rows)
+}

@@ -1,0 +1,279 @@
+//! Joins: matching rows must meet, and as few bytes as possible should move to make them.
+//!
+//! Sides that are placed by keys which the join equates have met already. Otherwise one side is copied to all of
+//! the other's tasks, or rows are shuffled by key; and a side that lies by a key stays, while the other is shuffled
+//! to it. At the gateway are done what allows none of these, such as a full join without keys, and the labelling
+//! of a few groups from a table that it keeps.
+
+use datafusion::common::{JoinType, NullEquality, Result};
+use datafusion::physical_plan::aggregates::AggregateExec;
+use datafusion::physical_plan::joins::HashJoinExec;
+
+use super::gateway_broadcasts::Fetched;
+use super::placement::{Key, KeyPart, Place, Placed, is_hashable};
+use super::runtime_filters::Prefetched;
+use super::{Distributor, rebuild};
+use crate::operators::{Operation, Plan, RowPartitioning, Spilling};
+use crate::planner::estimate::Estimate;
+use crate::planner::lineage::Join;
+use crate::planner::{Tuning, merge_again};
+
+/// A parcel is hashed but not sent, and what it is weighed against would be sent over several hops.
+const CACHED_BROADCAST_COST: f64 = 0.02;
+
+#[derive(Clone)]
+enum Strategy {
+    /// Copies this side to every task of the other, through the gateway.
+    GatewayBroadcast(usize),
+    /// Copies this side to every task of the other, from worker to worker.
+    Broadcast(usize),
+    /// Shuffles these sides by these of the join's keys.
+    Shuffle { sides: Vec<usize>, keys: Vec<usize> },
+}
+
+impl Distributor<'_> {
+    pub(super) async fn join(&self, node: &Plan, join: Join<'_>) -> Result<Placed> {
+        let left = self.place(join.sides[0]).await?;
+        let (settled, placed) = match self.prefetch_keys(node, &join, &left).await? {
+            None => return self.meet(node, join, left, None).await,
+            Some(Prefetched::JoinEliminated(plan)) => (plan.clone(), self.place(&plan).await?),
+            Some(Prefetched::Filtered(plan, fetched)) => {
+                let join = Join::of(&plan).expect("only its sides have changed");
+                (plan.clone(), self.meet(&plan, join, left, fetched).await?)
+            }
+        };
+        self.estimator.observe(node, self.estimator.of(&settled).rows);
+        Ok(placed)
+    }
+
+    /// `fetched` is the left side as a relay, if the gateway has it already.
+    async fn meet(
+        &self,
+        node: &Plan,
+        join: Join<'_>,
+        left: Placed,
+        fetched: Option<Fetched>,
+    ) -> Result<Placed> {
+        let sides = [left, self.place(join.sides[1]).await?];
+        let estimates = join.sides.map(|side| self.estimator.of(side));
+        self.context.expect_work(estimates[0].rows + estimates[1].rows);
+        if have_met(&join, &sides) {
+            return self.join_on_workers(node, &join, sides);
+        }
+        if let Some(labels) = self.labels_at_gateway(&join, &sides, &estimates)
+            && let Some((cached, _)) = self.fetch(&sides, labels, &fetched).await?
+        {
+            // Each worker sends its own copy of most groups, and only one need be labelled.
+            let groups = self.gather(sides[1 - labels].clone(), None).plan;
+            let mut inputs = vec![merge_again(join.sides[1 - labels], groups)?];
+            inputs.insert(labels, cached.plan);
+            return Ok(Placed::at_gateway(rebuild(node, inputs)?));
+        }
+        for strategy in self.strategies(&join, &sides, &estimates, fetched.is_some()) {
+            if let Some(moved) =
+                self.apply(strategy, node, &join, sides.clone(), &estimates, &fetched).await?
+            {
+                return self.join_on_workers(node, &join, moved);
+            }
+        }
+        Ok(Placed::at_gateway(rebuild(node, sides.map(|side| self.gather(side, None).plan).into())?))
+    }
+
+    /// The side that the gateway can keep, if the other has been aggregated down to less than copies of it would be.
+    /// Other rows stay on their workers, since a wrong estimate of them could flood the gateway.
+    fn labels_at_gateway(
+        &self,
+        join: &Join,
+        sides: &[Placed; 2],
+        estimates: &[Estimate; 2],
+    ) -> Option<usize> {
+        let bytes = |side: usize| estimates[side].bytes(&join.sides[side].schema());
+        (0..2).find(|&labels| {
+            let groups = 1 - labels;
+            let copies = bytes(labels) * self.estimator.workers as f64;
+            join.kind == JoinType::Inner
+                && join.sides[groups].is::<AggregateExec>()
+                && bytes(labels) <= self.gateway_broadcast_bytes(&sides[labels])
+                && bytes(groups) <= self.gateway_broadcast_bytes(&sides[groups]).min(2.0 * copies)
+                && estimates[groups].combinations(join.keys(groups)) * self.estimator.workers as f64
+                    <= self.context.tuning.gather_rows
+                && self.cacheable_scan(&sides[labels]).is_some()
+        })
+    }
+
+    /// The ways to join on workers, the cheapest first.
+    fn strategies(
+        &self,
+        join: &Join,
+        sides: &[Placed; 2],
+        estimates: &[Estimate; 2],
+        has_left: bool,
+    ) -> Vec<Strategy> {
+        let Tuning { gather_bytes, round_bytes, exchange_bytes, .. } = self.context.tuning;
+        let bytes = [0, 1].map(|side| estimates[side].bytes(&join.sides[side].schema()));
+        let on_workers = [0, 1].map(|side| sides[side].is_on_workers());
+        if on_workers != [true, true] && (0..2).all(|side| !on_workers[side] || bytes[side] <= gather_bytes) {
+            return Vec::new();
+        }
+        let mut costed = Vec::new();
+        for side in (0..2).filter(|&side| !join.preserves(side) && on_workers[1 - side]) {
+            // Each task that gets a copy must also hash it or probe with it.
+            let copies = 2.0 * bytes[side] * self.context.tasks_for(sides[1 - side].rows, true) as f64;
+            if bytes[side] <= self.gateway_broadcast_bytes(&sides[side]) {
+                let copies = if self.is_cached_by_workers(&sides[side]) {
+                    copies * CACHED_BROADCAST_COST
+                } else {
+                    copies
+                };
+                let needs_round = on_workers[side]
+                    && !(side == 0 && has_left)
+                    && self.cacheable_scan(&sides[side]).is_none();
+                costed.push((
+                    copies + if needs_round { round_bytes } else { 0.0 },
+                    Strategy::GatewayBroadcast(side),
+                ));
+            }
+            if on_workers[side] {
+                costed.push((copies + exchange_bytes, Strategy::Broadcast(side)));
+            }
+        }
+        let movable =
+            |side: usize| on_workers[side] || bytes[side] <= self.gateway_broadcast_bytes(&sides[side]);
+        let mut shuffle = |sides: Vec<usize>, keys: Vec<usize>| {
+            if !join.null_aware && !keys.is_empty() && sides.iter().all(|&side| movable(side)) {
+                let cost: f64 = sides.iter().map(|&side| bytes[side] + exchange_bytes).sum();
+                costed.push((cost, Strategy::Shuffle { sides, keys }));
+            }
+        };
+        let hashable = |nth: &usize| {
+            is_hashable(&join.on[*nth].0, join.sides[0]) && is_hashable(&join.on[*nth].1, join.sides[1])
+        };
+        for (staying, side) in sides.iter().enumerate() {
+            let columns = join.key_columns(staying);
+            let equated = |part: &KeyPart| {
+                columns.iter().position(|key| key.is_some_and(|key| part.columns.contains(&key)))
+            };
+            let keys = side.key().and_then(|key| key.0.iter().map(equated).collect::<Option<Vec<_>>>());
+            shuffle(vec![1 - staying], keys.filter(|keys| keys.iter().all(hashable)).unwrap_or_default());
+        }
+        shuffle(vec![0, 1], (0..join.on.len()).filter(hashable).collect());
+        costed.sort_by(|(one, _), (other, _)| one.total_cmp(other));
+        costed.into_iter().map(|(_, strategy)| strategy).collect()
+    }
+
+    /// Gives `None` if a side turns out too large to relay.
+    async fn apply(
+        &self,
+        strategy: Strategy,
+        node: &Plan,
+        join: &Join<'_>,
+        mut sides: [Placed; 2],
+        estimates: &[Estimate; 2],
+        fetched: &Option<Fetched>,
+    ) -> Result<Option<[Placed; 2]>> {
+        match strategy {
+            Strategy::GatewayBroadcast(side) => {
+                let Some((broadcast_input, rows)) = self.fetch(&sides, side, fetched).await? else {
+                    return Ok(None);
+                };
+                let hash_join = node.downcast_ref::<HashJoinExec>();
+                let nulls_differ =
+                    hash_join.is_some_and(|join| join.null_equality() == NullEquality::NullEqualsNothing);
+                let is_restricted = side == 0 && fetched.is_some();
+                if nulls_differ && !is_restricted && join.drops_unmatched(1 - side) && self.context.executes {
+                    sides[1 - side].plan =
+                        self.add_key_conditions(&sides[1 - side].plan, join, side, &rows)?;
+                }
+                if self.context.executes {
+                    self.estimator.observe(join.sides[side], broadcast_input.rows);
+                }
+                sides[side] = broadcast_input;
+            }
+            Strategy::Broadcast(side) => {
+                sides[side] =
+                    self.exchange(sides[side].clone(), RowPartitioning::Broadcast, estimates[side].rows);
+            }
+            Strategy::Shuffle { sides: moving, keys } => {
+                for side in moving {
+                    let Some(spread) = self.spread(&sides[side]).await? else { return Ok(None) };
+                    let all: Vec<_> = join.keys(side).collect();
+                    let partitioning =
+                        RowPartitioning::Shuffle(keys.iter().map(|&nth| all[nth].clone()).collect());
+                    sides[side] = self.exchange(spread, partitioning, estimates[side].rows);
+                }
+            }
+        }
+        Ok(Some(sides))
+    }
+
+    async fn fetch(
+        &self,
+        sides: &[Placed; 2],
+        side: usize,
+        left: &Option<Fetched>,
+    ) -> Result<Option<Fetched>> {
+        if side == 0 && left.is_some() {
+            Ok(left.clone())
+        } else {
+            self.broadcast_from_gateway(&sides[side], false).await
+        }
+    }
+
+    fn join_on_workers(&self, node: &Plan, join: &Join, mut sides: [Placed; 2]) -> Result<Placed> {
+        if !self.writes {
+            self.add_local_filters(node, join, &mut sides)?;
+        }
+        let mut placed = joined(node, join, sides)?;
+        if self.context.spills_joins {
+            placed.plan = Spilling.plan(placed.plan.schema(), vec![placed.plan]);
+        }
+        Ok(placed)
+    }
+}
+
+/// Whether rows that match are sure to have one bucket.
+fn have_met(join: &Join, sides: &[Placed; 2]) -> bool {
+    let (Some(Key(left)), Some(Key(right))) = (sides[0].key(), sides[1].key()) else { return false };
+    let pairs: Vec<_> =
+        join.key_columns(0).into_iter().zip(join.key_columns(1)).filter_map(|(l, r)| l.zip(r)).collect();
+    let equal = |(left, right): (&KeyPart, &KeyPart)| {
+        (left.constant.is_some() && left.constant == right.constant)
+            || pairs.iter().any(|(one, other)| left.columns.contains(one) && right.columns.contains(other))
+    };
+    !join.null_aware && left.len() == right.len() && left.iter().zip(right).all(equal)
+}
+
+fn joined(node: &Plan, join: &Join, sides: [Placed; 2]) -> Result<Placed> {
+    // A side that is padded with nulls no longer holds the values that placed its rows.
+    let intact = (0..2).filter(|&side| !join.preserves(1 - side));
+    let mut key = intact.filter_map(|side| Some(with_equals(node, join, side, sides[side].key()?))).reduce(
+        |mut key, other| {
+            key.0.iter_mut().zip(other.0).for_each(|(part, other)| part.columns.extend(other.columns));
+            key
+        },
+    );
+    if let Some(key) = key.as_mut().filter(|_| have_met(join, &sides)) {
+        for side in (0..2).filter(|&side| join.preserves(1 - side)) {
+            let padded = sides[side].key().into_iter().flat_map(|key| key.through(node, side).0);
+            key.0.iter_mut().zip(padded).for_each(|(part, padded)| part.or_null.extend(padded.columns));
+        }
+    }
+    let rows = sides[0].rows + sides[1].rows;
+    Ok(Placed { plan: rebuild(node, sides.map(|side| side.plan).into())?, place: Place::Workers(key), rows })
+}
+
+/// A side's key in terms of the join's columns, with those of the other side that an inner join makes equal to it.
+fn with_equals(node: &Plan, join: &Join, side: usize, key: &Key) -> Key {
+    let mut carried = key.through(node, side);
+    if join.kind == JoinType::Inner {
+        let pairs: Vec<_> = join.key_columns(side).into_iter().zip(join.key_columns(1 - side)).collect();
+        let equals = |part: &KeyPart| {
+            let equated =
+                pairs.iter().filter(|(ours, _)| ours.is_some_and(|ours| part.columns.contains(&ours)));
+            KeyPart { columns: equated.filter_map(|(_, theirs)| *theirs).collect(), ..KeyPart::default() }
+        };
+        let others = Key(key.0.iter().map(equals).collect()).through(node, 1 - side);
+        carried.0.iter_mut().zip(others.0).for_each(|(part, other)| part.columns.extend(other.columns));
+    }
+    carried
+}

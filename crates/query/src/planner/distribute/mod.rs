@@ -1,0 +1,286 @@
+//! Where each node of a plan runs.
+//!
+//! Going up from the scans, rows stay on their workers for as long as that is known to be right, and move only
+//! when a node needs rows that lie apart to be together. A node that this module does not know runs at the
+//! gateway over all of its input, which is always right.
+//!
+//! One rule makes the rest simple: within a fragment, every hashed row is in the task that owns its *bucket*. That
+//! holds for stored rows and for shuffled ones, since both use the storage hash.
+
+mod aggregates;
+mod gateway_broadcasts;
+mod joins;
+mod placement;
+mod runtime_filters;
+mod scan_conditions;
+
+use std::sync::Arc;
+
+use datafusion::common::Result;
+use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};
+use datafusion::physical_expr::{LexOrdering, ScalarFunctionExpr};
+use datafusion::physical_plan::ExecutionPlanProperties;
+use datafusion::physical_plan::aggregates::AggregateExec;
+use datafusion::physical_plan::coop::CooperativeExec;
+use datafusion::physical_plan::empty::EmptyExec;
+use datafusion::physical_plan::filter::FilterExec;
+use datafusion::physical_plan::limit::{GlobalLimitExec, LocalLimitExec};
+use datafusion::physical_plan::projection::ProjectionExec;
+use datafusion::physical_plan::sorts::sort::SortExec;
+use datafusion::physical_plan::unnest::UnnestExec;
+use datafusion::physical_plan::work_table::WorkTableExec;
+use futures::FutureExt;
+use futures::future::BoxFuture;
+
+use super::lineage::{Join, column_of};
+use super::{Estimator, Executor, PlanContext};
+use crate::operators::{
+    Barrier, Concat, Exchange, Expression, Fragment, Gather, Materialize, MaterializedScan, Operation, Plan,
+    RowPartitioning, RuntimeFilter, Scan, Sink, with_inputs,
+};
+use placement::{Key, Place, Placed, is_hashable};
+
+/// The plan for the gateway to run, with its fragments below its leaves.
+///
+/// This may take time: the small inputs that are relayed to workers are computed on the way, so that what they
+/// turn out to hold can shape the rest of the plan.
+pub(crate) async fn distribute(
+    plan: &Plan,
+    sink: Option<Sink>,
+    estimator: &Estimator,
+    context: &PlanContext,
+    executor: &dyn Executor,
+) -> Result<Plan> {
+    let writes = sink.is_some();
+    let mut distributor =
+        Distributor { estimator, context, executor, ordered: !writes, writes, scans_table_cache: false };
+    distributor.scans_table_cache = distributor.reads_only_small_tables(plan);
+    let mut placed = distributor.place(plan).await?;
+    if let Some(mut sink) = sink {
+        if !placed.writes_in_place(&sink.grant.table, &sink.outputs) {
+            sink.restarts = None;
+            placed = distributor.bring_to_slices(placed, &sink, estimator.of(plan).rows);
+        }
+        placed.plan = sink.over(placed.plan);
+    }
+    Ok(distributor.gather(placed, None).plan)
+}
+
+/// As [`distribute`], for a plan whose rows are to stay where they are computed. If that is on
+/// workers, the result gives their [`Partition`](crate::operators::Partition)s, and this says so.
+pub(super) async fn distribute_in_place(
+    plan: &Plan,
+    estimator: &Estimator,
+    context: &PlanContext,
+    executor: &dyn Executor,
+) -> Result<(Plan, bool)> {
+    let mut distributor =
+        Distributor { estimator, context, executor, ordered: true, writes: false, scans_table_cache: false };
+    distributor.scans_table_cache = distributor.reads_only_small_tables(plan);
+    let mut placed = distributor.place(plan).await?;
+    let is_on_workers = placed.is_on_workers();
+    if is_on_workers {
+        placed.plan = Materialize::over(placed.plan);
+    }
+    Ok((distributor.gather(placed, None).plan, is_on_workers))
+}
+
+#[derive(Clone, Copy)]
+struct Distributor<'d> {
+    estimator: &'d Estimator,
+    context: &'d PlanContext,
+    executor: &'d dyn Executor,
+    /// Whether anything above can observe the order of rows. A table that is being written cannot.
+    ordered: bool,
+    /// A sink divides its own joins into pieces, for which it must find them as they are.
+    writes: bool,
+    /// Whether the gateway scans its own kept copies of the tables.
+    scans_table_cache: bool,
+}
+
+impl Distributor<'_> {
+    fn place<'p>(&'p self, node: &'p Plan) -> BoxFuture<'p, Result<Placed>> {
+        async move {
+            if Barrier::of(node).is_some() {
+                return self.place(node.children()[0]).await;
+            }
+            if let Some(scan) = Scan::of(node) {
+                return Ok(self.scan_table_cache(node, scan).await?.unwrap_or_else(|| self.scan(node, scan)));
+            }
+            if MaterializedScan::of(node).is_some_and(|scan| scan.slices().next().is_some()) {
+                let rows = self.estimator.of(node).rows;
+                return Ok(Placed { plan: node.clone(), place: Place::Workers(None), rows });
+            }
+            if self.runs_on_workers(node) {
+                if let Some(join) = Join::of(node) {
+                    return self.ordering().join(node, join).await;
+                } else if let Some(aggregate) = node.downcast_ref::<AggregateExec>() {
+                    return self.ordering().aggregate(node, aggregate).await;
+                } else if let Some(keys) = aggregates::window_partition(node) {
+                    return self.ordering().window(node, keys).await;
+                } else if let Some(sort) = node.downcast_ref::<SortExec>() {
+                    return self.sort(node, sort).await;
+                } else if let Some(limit) = node.downcast_ref::<GlobalLimitExec>() {
+                    return self.ordering().limit(node, limit).await;
+                } else if Concat::of(node).is_some() {
+                    return self.concat(node).await;
+                } else if node.is::<ProjectionExec>()
+                    || node.is::<FilterExec>()
+                    || node.is::<UnnestExec>()
+                    || RuntimeFilter::of(node).is_some()
+                {
+                    return self.place(node.children()[0]).await?.under(node);
+                }
+            }
+            let mut inputs = Vec::new();
+            for input in node.children() {
+                inputs.push(self.gather(self.ordering().place(input).await?, None).plan);
+            }
+            Ok(Placed::at_gateway(rebuild(node, inputs)?))
+        }
+        .boxed()
+    }
+
+    fn ordering(&self) -> Self {
+        Distributor { ordered: true, ..*self }
+    }
+
+    /// In a wide system, shuffles many rows to the workers that will store them. Otherwise each task would write a few
+    /// rows to every slice.
+    fn bring_to_slices(&self, placed: Placed, sink: &Sink, rows: f64) -> Placed {
+        let table = &sink.grant.table;
+        let column = |&position: &usize| {
+            let column = sink.outputs.first()?.column_for(table, position)?;
+            let agreed = sink.outputs.iter().all(|output| output.column_for(table, position) == Some(column));
+            Some(column_of(&placed.plan, column)).filter(|key| agreed && is_hashable(key, &placed.plan))
+        };
+        let keys = table.distribution.iter().map(column).collect::<Option<Vec<_>>>();
+        let pays =
+            self.context.is_wide() && placed.is_on_workers() && rows > self.context.tuning.rows_per_task;
+        match keys.filter(|keys| pays && !keys.is_empty()) {
+            Some(keys) => self.exchange(placed, RowPartitioning::Shuffle(keys), rows),
+            None => placed,
+        }
+    }
+
+    fn scan(&self, node: &Plan, scan: &Scan) -> Placed {
+        if self.context.layout.slices_for_filter(&scan.table, &scan.filter).is_empty() {
+            return Placed::at_gateway(Arc::new(EmptyExec::new(node.schema())));
+        }
+        Placed {
+            plan: match self.is_large(node) {
+                true => Scan { is_large: true, ..scan.clone() }.in_place_of(node, Vec::new()),
+                false => node.clone(),
+            },
+            place: Place::Workers(Key::stored(scan)),
+            rows: self.estimator.of(node).rows,
+        }
+    }
+
+    fn is_large(&self, scan: &Plan) -> bool {
+        self.estimator.of(scan).rows >= self.context.tuning.large_scan_rows * self.estimator.workers as f64
+    }
+
+    /// Each task sorts, or keeps its top rows, and the gateway merges.
+    async fn sort(&self, node: &Plan, sort: &SortExec) -> Result<Placed> {
+        if !self.ordered && sort.fetch().is_none() {
+            return self.place(sort.input()).await;
+        }
+        let sorted = self.ordering().place(sort.input()).await?.under(node)?;
+        self.context.expect_work(if sort.fetch().is_none() { self.estimator.of(node).rows } else { 0.0 });
+        let mut merged = self.gather(sorted, Some(sort.expr().clone()));
+        if let Some(fetch) = sort.fetch() {
+            merged.plan = Arc::new(GlobalLimitExec::new(merged.plan, 0, Some(fetch)));
+        }
+        Ok(merged)
+    }
+
+    async fn limit(&self, node: &Plan, limit: &GlobalLimitExec) -> Result<Placed> {
+        let mut input = self.place(limit.input()).await?;
+        if let (Place::Workers(_), Some(fetch)) = (&input.place, limit.fetch()) {
+            input.plan = Arc::new(LocalLimitExec::new(input.plan, limit.skip().saturating_add(fetch)));
+        }
+        self.gather(input, None).under(node)
+    }
+
+    async fn concat(&self, node: &Plan) -> Result<Placed> {
+        let mut branches = Vec::new();
+        for branch in node.children() {
+            branches.push(self.place(branch).await?);
+        }
+        if branches.iter().any(Placed::is_on_workers) {
+            let mut spread = Vec::new();
+            for branch in &branches {
+                spread.extend(self.spread(branch).await?);
+            }
+            if spread.len() == branches.len() {
+                let rows = spread.iter().map(|branch| branch.rows).sum();
+                let plan = with_inputs(node, spread.into_iter().map(|branch| branch.plan).collect())?;
+                return Ok(Placed { plan, place: Place::Workers(None), rows });
+            }
+        }
+        let branches = branches.into_iter().map(|branch| self.gather(branch, None).plan).collect();
+        Ok(Placed::at_gateway(with_inputs(node, branches)?))
+    }
+
+    /// Whether workers know every function that the node calls. Those of a session are known only at its gateway.
+    fn runs_on_workers(&self, node: &Plan) -> bool {
+        let known = self.context.node.state().scalar_functions();
+        let is_unknown = |expression: &Expression| {
+            let call = expression.downcast_ref::<ScalarFunctionExpr>();
+            Ok(call.is_some_and(|call| known.get(call.name()).is_none_or(|known| **known != *call.fun())))
+        };
+        let stop_at_unknown = &mut |expression: &Expression| {
+            Ok(if expression.exists(is_unknown)? {
+                TreeNodeRecursion::Stop
+            } else {
+                TreeNodeRecursion::Continue
+            })
+        };
+        matches!(node.apply_expressions(stop_at_unknown), Ok(TreeNodeRecursion::Continue))
+    }
+
+    fn close(&self, placed: Placed) -> Fragment {
+        Fragment { id: self.context.next_fragment(), plan: placed.plan, rows: placed.rows }
+    }
+
+    fn gather(&self, placed: Placed, order: Option<LexOrdering>) -> Placed {
+        if !placed.is_on_workers() {
+            return placed;
+        }
+        let schema = placed.plan.schema();
+        Placed::at_gateway(Gather { fragment: self.close(placed), order }.plan(schema, Vec::new()))
+    }
+
+    /// Deals `rows` rows from workers to workers.
+    fn exchange(&self, placed: Placed, partitioning: RowPartitioning, rows: f64) -> Placed {
+        assert!(placed.is_on_workers());
+        self.context.expect_work(rows);
+        let key = match &partitioning {
+            RowPartitioning::Broadcast => None,
+            RowPartitioning::Shuffle(keys) => Some(Key::shuffled(keys, &placed.plan)),
+        };
+        let schema = placed.plan.schema();
+        let plan = Exchange { fragment: self.close(placed), partitioning }.plan(schema, Vec::new());
+        Placed { plan, place: Place::Workers(key), rows }
+    }
+}
+
+/// `node` over other inputs, sorted if it needs them so.
+fn rebuild(node: &Plan, inputs: Vec<Plan>) -> Result<Plan> {
+    let node = with_inputs(node, inputs)?;
+    let mut sorted = Vec::new();
+    for (input, required) in node.children().into_iter().zip(node.required_input_ordering()) {
+        sorted.push(match required.map(|required| required.into_single()) {
+            Some(order) if !input.equivalence_properties().ordering_satisfy_requirement(order.clone())? => {
+                Arc::new(SortExec::new(order.into(), input.clone()))
+            }
+            _ => input.clone(),
+        });
+    }
+    let node = with_inputs(&node, sorted)?;
+    // These can make rows for ever without reading any, and must still give up their thread now and then.
+    let is_ours = Scan::of(&node).is_some() || node.is::<WorkTableExec>();
+    let productive = Join::of(&node).is_some() || (node.children().is_empty() && !is_ours);
+    Ok(if productive { Arc::new(CooperativeExec::new(node)) } else { node })
+}

@@ -1,0 +1,181 @@
+//! What is known of where a plan's rows are.
+
+use datafusion::arrow::datatypes::{DataType, TimeUnit};
+use datafusion::common::Result;
+use datafusion::physical_expr::expressions::CaseExpr;
+use datafusion::physical_plan::projection::ProjectionExec;
+use understudy_rows::{TableShape, Test, Value};
+
+use super::rebuild;
+use crate::operators::{Expression, Output, Plan, Scan};
+use crate::planner::lineage::{as_column, origin};
+
+#[derive(Clone)]
+pub(super) struct Placed {
+    pub plan: Plan,
+    pub place: Place,
+    /// On workers: about how many rows the unfinished fragment takes in.
+    pub rows: f64,
+}
+
+#[derive(Clone)]
+pub(super) enum Place {
+    Gateway,
+    /// Each row is in exactly one task: with a key, the task that owns the bucket of its values.
+    Workers(Option<Key>),
+}
+
+/// The values whose storage hash placed each row, in the order in which they were hashed.
+#[derive(Clone)]
+pub(super) struct Key(pub Vec<KeyPart>);
+
+#[derive(Clone, Default)]
+pub(super) struct KeyPart {
+    /// The columns that hold this value.
+    pub columns: Vec<usize>,
+    /// Those that hold either it or null, as on the padded side of an outer join.
+    pub or_null: Vec<usize>,
+    /// The value, if it is the same for all rows. Then no column need hold it.
+    pub constant: Option<Value>,
+}
+
+impl Placed {
+    pub fn at_gateway(plan: Plan) -> Placed {
+        Placed { plan, place: Place::Gateway, rows: 0.0 }
+    }
+
+    pub fn is_on_workers(&self) -> bool {
+        matches!(self.place, Place::Workers(_))
+    }
+
+    pub fn key(&self) -> Option<&Key> {
+        match &self.place {
+            Place::Workers(key) => key.as_ref(),
+            Place::Gateway => None,
+        }
+    }
+
+    /// Whether rows that agree on these expressions are sure to be in one place.
+    pub fn keeps_together(&self, expressions: &[Expression]) -> bool {
+        let columns: Vec<_> =
+            expressions.iter().filter_map(|expression| as_column(expression, &self.plan)).collect();
+        let is_fixed = |part: &KeyPart| {
+            part.constant.is_some() || part.columns.iter().any(|held| columns.contains(held))
+        };
+        !self.is_on_workers() || self.key().is_some_and(|key| key.0.iter().all(is_fixed))
+    }
+
+    /// Whether each row, written as these outputs say, is sure to go to a slice of the task that has it. A key is
+    /// never written as null.
+    pub fn writes_in_place(&self, table: &TableShape, outputs: &[Output]) -> bool {
+        let Some(Key(parts)) = self.key().filter(|key| key.0.len() == table.distribution.len()) else {
+            return false;
+        };
+        outputs.iter().all(|output| {
+            parts.iter().zip(&table.distribution).all(|(part, &position)| {
+                output.column_for(table, position).is_some_and(|column| {
+                    part.columns.contains(&column)
+                        || (part.or_null.contains(&column) && table.key.contains(&position))
+                })
+            })
+        })
+    }
+
+    /// Runs `node` over these rows, where they are.
+    pub fn under(self, node: &Plan) -> Result<Placed> {
+        let place = match self.place {
+            Place::Gateway => Place::Gateway,
+            Place::Workers(key) => Place::Workers(key.map(|key| key.through(node, 0))),
+        };
+        Ok(Placed { plan: rebuild(node, vec![self.plan])?, place, rows: self.rows })
+    }
+}
+
+impl KeyPart {
+    /// As the key of a `MERGE`'s row is: the source's if it is inserted, and otherwise the table's.
+    fn is_given_or_null_by(&self, expression: &Expression, input: &Plan) -> bool {
+        let Some(case) = expression.downcast_ref::<CaseExpr>() else {
+            let is_held = |column| self.columns.contains(&column) || self.or_null.contains(&column);
+            return as_column(expression, input).is_some_and(is_held);
+        };
+        let mut results = case.when_then_expr().iter().map(|(_, then)| then).chain(case.else_expr());
+        results.all(|result| self.is_given_or_null_by(result, input))
+    }
+}
+
+impl Key {
+    pub fn stored(scan: &Scan) -> Option<Key> {
+        let part = |&position: &usize| {
+            let constant = scan.filter.conditions.iter().find_map(|condition| match &condition.test {
+                Test::OneOf(values)
+                    if condition.column == scan.table.columns[position].id && values.len() == 1 =>
+                {
+                    values.first().cloned()
+                }
+                _ => None,
+            });
+            let columns = (0..scan.projection.len()).filter(|&column| scan.projection[column] == position);
+            KeyPart { columns: columns.collect(), constant, or_null: Vec::new() }
+        };
+        Some(Key(scan.table.distribution.iter().map(part).collect())).filter(|key| !key.0.is_empty())
+    }
+
+    pub fn shuffled(keys: &[Expression], input: &Plan) -> Key {
+        let part =
+            |key| KeyPart { columns: as_column(key, input).into_iter().collect(), ..KeyPart::default() };
+        Key(keys.iter().map(part).collect())
+    }
+
+    /// This key of one of `node`'s inputs, in terms of `node`'s own columns.
+    pub fn through(&self, node: &Plan, input: usize) -> Key {
+        let origins: Vec<_> = (0..node.schema().fields().len()).map(|column| origin(node, column)).collect();
+        let carry = |part: &KeyPart| {
+            let holds = |column: &usize| {
+                origins[*column].is_some_and(|(from, held)| from == input && part.columns.contains(&held))
+            };
+            let holds_or_null = |column: &usize| match node.downcast_ref::<ProjectionExec>() {
+                Some(projection) => {
+                    part.is_given_or_null_by(&projection.expr()[*column].expr, projection.input())
+                }
+                None => {
+                    origins[*column].is_some_and(|(from, held)| from == input && part.or_null.contains(&held))
+                }
+            };
+            KeyPart {
+                columns: (0..origins.len()).filter(holds).collect(),
+                or_null: (0..origins.len())
+                    .filter(|_| !part.or_null.is_empty())
+                    .filter(holds_or_null)
+                    .collect(),
+                constant: part.constant.clone(),
+            }
+        };
+        Key(self.0.iter().map(carry).collect())
+    }
+}
+
+/// Whether the storage hash takes this expression's values, and tells them apart.
+pub(super) fn is_hashable(expression: &Expression, input: &Plan) -> bool {
+    use DataType::*;
+    let hashable = |data_type| {
+        matches!(
+            data_type,
+            Boolean
+                | Int16
+                | Int32
+                | Int64
+                | Float32
+                | Float64
+                | Decimal128(..)
+                | Utf8
+                | Utf8View
+                | Binary
+                | BinaryView
+                | Date32
+                | Time64(TimeUnit::Microsecond)
+                | Timestamp(TimeUnit::Microsecond, _)
+        )
+    };
+    let volatile = datafusion::physical_expr_common::physical_expr::is_volatile(expression);
+    !volatile && expression.data_type(&input.schema()).is_ok_and(hashable)
+}

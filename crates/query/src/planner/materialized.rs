@@ -1,0 +1,128 @@
+//! Computing a query's [`Materialization`]s, before the rest of it is planned.
+//!
+//! They belong to one attempt. Another attempt may find other rows, so a result that depends on
+//! them is held back until it is complete, and a write that does is undone if they are lost.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use datafusion::arrow::datatypes::SchemaRef;
+use datafusion::catalog::{Session, TableProvider};
+use datafusion::common::Result;
+use datafusion::common::tree_node::{Transformed, TreeNode};
+use datafusion::datasource::provider_as_source;
+use datafusion::execution::SessionState;
+use datafusion::logical_expr::{Expr, LogicalPlan, TableScan, TableType};
+use datafusion::physical_plan::execution_plan::reset_plan_states;
+use datafusion::physical_planner::PhysicalPlanner;
+use futures::TryStreamExt;
+use understudy_dialect::Materialization;
+
+use super::distribute::distribute_in_place;
+use super::{Estimator, Executor, PlanContext, arrange};
+use crate::operators::{Barrier, Location, Materialize, MaterializedScan, Operation, Partition, Plan};
+
+/// The plans of a query's materializations, and then its own.
+pub(crate) fn with_materializations(plan: &LogicalPlan) -> impl Iterator<Item = &LogicalPlan> {
+    Materialization::all_in(plan).into_iter().map(Materialization::plan).chain([plan])
+}
+
+/// The number and the location of each that has been computed, by its id.
+#[derive(Default)]
+pub(crate) struct Materializations(HashMap<u64, (usize, Location)>);
+
+impl Materializations {
+    /// Computes all that `plan` needs.
+    pub async fn compute(
+        plan: &LogicalPlan,
+        estimator: &Estimator,
+        context: &PlanContext,
+        executor: &dyn Executor,
+    ) -> Result<Self> {
+        let mut computed = Materializations::default();
+        for table in Materialization::all_in(plan) {
+            let plan = arrange(computed.physical_plan(table.plan(), context.node.state()).await?, estimator)?;
+            let (distributed, is_on_workers) =
+                distribute_in_place(&plan, estimator, context, executor).await?;
+            // It is run as a copy, so that what `EXPLAIN` keeps holds no hash table.
+            let mut batches = executor.fetch(&reset_plan_states(distributed.clone())?).await?;
+            context.note_materialization(distributed);
+            let (rows, location) = if is_on_workers {
+                let mut partitions = if context.executes { Vec::new() } else { everywhere(context) };
+                while let Some(batch) = batches.try_next().await? {
+                    partitions.extend(Partition::listed_in(&batch)?);
+                }
+                (partitions.iter().map(|partition| partition.rows).sum(), Location::Workers(partitions))
+            } else {
+                let spooled = Materialize::hold(&context.node, batches).await?;
+                (spooled.rows, Location::Gateway(Arc::new(spooled)))
+            };
+            let number = estimator.note_materialized(&plan, context.executes.then_some(rows));
+            computed.0.insert(table.id(), (number, location));
+        }
+        Ok(computed)
+    }
+
+    /// The plan that one thread would run, reading those that have been computed.
+    pub async fn physical_plan(&self, plan: &LogicalPlan, state: &SessionState) -> Result<Plan> {
+        let planner = Barrier::physical_planner();
+        if self.0.is_empty() {
+            return planner.create_physical_plan(plan, state).await;
+        }
+        let attach = |mut node: LogicalPlan| {
+            if let LogicalPlan::TableScan(scan) = &mut node
+                && let Some(provider) = self.provider_for(scan)?
+            {
+                scan.source = provider_as_source(Arc::new(provider));
+                return Ok(Transformed::yes(node));
+            }
+            Ok(Transformed::no(node))
+        };
+        planner.create_physical_plan(&plan.clone().transform_up(attach)?.data, state).await
+    }
+
+    fn provider_for(&self, scan: &TableScan) -> Result<Option<ScanProvider>> {
+        let Some(table) = Materialization::scanned_by(scan) else { return Ok(None) };
+        let ((number, location), schema) = (self.0[&table.id()].clone(), scan.source.schema());
+        let read = scan.projection.clone().unwrap_or_else(|| (0..schema.fields().len()).collect());
+        let columns = read.iter().map(|&column| table.position_of(column)).collect();
+        let plan =
+            MaterializedScan { number, location, columns }.plan(Arc::new(schema.project(&read)?), Vec::new());
+        Ok(Some(ScanProvider { schema, plan }))
+    }
+}
+
+/// What a plain `EXPLAIN`, which computes nothing, takes the partitions to be.
+fn everywhere(context: &PlanContext) -> Vec<Partition> {
+    let slices = context.layout.slices().iter();
+    slices.map(|slice| Partition { worker: slice.primary, number: 0, slice: slice.id, rows: 0 }).collect()
+}
+
+/// Hands DataFusion's planner the operator for one particular scan.
+#[derive(Debug)]
+struct ScanProvider {
+    schema: SchemaRef,
+    plan: Plan,
+}
+
+#[async_trait]
+impl TableProvider for ScanProvider {
+    fn schema(&self) -> SchemaRef {
+        self.schema.clone()
+    }
+
+    fn table_type(&self) -> TableType {
+        TableType::View
+    }
+
+    async fn scan(
+        &self,
+        _: &dyn Session,
+        _: Option<&Vec<usize>>,
+        _: &[Expr],
+        _: Option<usize>,
+    ) -> Result<Plan> {
+        Ok(self.plan.clone())
+    }
+}

@@ -1,0 +1,72 @@
+//! Table statistics, extrapolated from the samples of a few workers.
+
+use std::collections::HashMap;
+
+use understudy_rows::{ColumnId, ColumnType, TableShape, Value};
+
+use crate::transport::Sample;
+
+/// A value that is sampled less often than this may be common only by chance.
+const MIN_COMMON: usize = 16;
+
+#[derive(Debug, Default)]
+pub(crate) struct TableSize {
+    pub rows: f64,
+    pub live_rows: f64,
+    pub columns: HashMap<ColumnId, ColumnSize>,
+}
+
+#[derive(Debug)]
+pub(crate) struct ColumnSize {
+    pub distinct: f64,
+    /// The share of the rows that have its most common value, if that stands out.
+    pub commonest: f64,
+    pub range: Option<(f64, f64)>,
+}
+
+pub(crate) fn extrapolate(table: &TableShape, samples: &[Sample], all_slices: usize) -> TableSize {
+    let counted: usize = samples.iter().map(|sample| sample.slices).sum();
+    let counted_rows: u64 = samples.iter().map(|sample| sample.rows).sum();
+    let rows = counted_rows as f64 * all_slices as f64 / counted as f64;
+    let size = |position: usize| {
+        let column = &table.columns[position];
+        let found =
+            || samples.iter().flat_map(|sample| &sample.columns).filter(|found| found.column == column.id);
+        let ranges = found().filter_map(|found| found.range.as_ref());
+        let ranges = ranges.filter_map(|(least, greatest)| Some((magnitude(least)?, magnitude(greatest)?)));
+        let range = ranges.reduce(|(a, b), (c, d)| (a.min(c), b.max(d)));
+        let fullest = found().max_by_key(|found| found.sampled).filter(|found| found.sampled > 0);
+        let whole = matches!(
+            column.column_type,
+            ColumnType::Int16 | ColumnType::Int32 | ColumnType::Int64 | ColumnType::Date
+        );
+        let distinct = match (range, fullest) {
+            _ if table.key == [position] => rows,
+            (Some((least, greatest)), _) if whole => greatest - least + 1.0,
+            // Each worker sees other values of a distribution column, so its repeats prove little.
+            (_, Some(found)) if found.different * 2 <= found.sampled && table.distribution != [position] => {
+                found.different as f64
+            }
+            (_, Some(found)) => rows * found.different as f64 / found.sampled as f64,
+            (_, None) => rows,
+        };
+        // A sample takes the first rows of segments, so it exaggerates the column by which they are sorted.
+        let skewed =
+            fullest.filter(|found| found.commonest >= MIN_COMMON && table.order.first() != Some(&position));
+        let commonest = skewed.map_or(0.0, |found| found.commonest as f64 / found.sampled as f64);
+        (column.id, ColumnSize { distinct: distinct.min(rows).max(1.0), commonest, range })
+    };
+    let live_rows = samples.iter().map(|sample| sample.live_rows).sum::<u64>() as f64 * all_slices as f64
+        / counted as f64;
+    TableSize { rows, live_rows, columns: (0..table.columns.len()).map(size).collect() }
+}
+
+/// Where a value lies on a line, if its type has one.
+pub(super) fn magnitude(value: &Value) -> Option<f64> {
+    match value {
+        Value::Integer(integer) => Some(*integer as f64),
+        Value::Numeric(unscaled) => Some(*unscaled as f64),
+        Value::Float(float) => Some(float.0).filter(|float| float.is_finite()),
+        _ => None,
+    }
+}

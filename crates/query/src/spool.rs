@@ -1,0 +1,131 @@
+//! Rows that are held back: in memory while they are few, and then in a file.
+
+use std::fs::File;
+use std::io::{BufReader, BufWriter};
+use std::sync::Arc;
+
+use datafusion::arrow::array::RecordBatch;
+use datafusion::arrow::ipc::reader::StreamReader;
+use datafusion::arrow::ipc::writer::StreamWriter;
+use datafusion::common::{Result, internal_datafusion_err};
+use datafusion::execution::memory_pool::{MemoryConsumer, MemoryReservation};
+use datafusion::execution::runtime_env::RuntimeEnv;
+use datafusion::execution::{SpillFile, SpillWriter};
+use futures::{StreamExt, TryStreamExt};
+
+use crate::batches::Batches;
+
+const MAX_BYTES_IN_MEMORY: usize = 16 << 20;
+
+pub struct Spool {
+    runtime: Arc<RuntimeEnv>,
+    reservation: MemoryReservation,
+    max_bytes_in_memory: usize,
+    first: Vec<RecordBatch>,
+    rest: Option<Overflow>,
+    pub rows: usize,
+}
+
+/// The rows of a finished [`Spool`], which can be read any number of times.
+pub(crate) struct Spooled {
+    _reservation: MemoryReservation,
+    first: Vec<RecordBatch>,
+    rest: Option<Arc<dyn SpillFile>>,
+    pub rows: usize,
+}
+
+struct Overflow {
+    file: Arc<dyn SpillFile>,
+    writer: StreamWriter<BufWriter<Box<dyn SpillWriter>>>,
+}
+
+impl Spool {
+    pub fn new(runtime: &Arc<RuntimeEnv>) -> Spool {
+        let reservation = MemoryConsumer::new("Spool").with_can_spill(true).register(&runtime.memory_pool);
+        let max_bytes_in_memory = MAX_BYTES_IN_MEMORY;
+        Spool {
+            runtime: runtime.clone(),
+            reservation,
+            max_bytes_in_memory,
+            first: Vec::new(),
+            rest: None,
+            rows: 0,
+        }
+    }
+
+    /// Takes all of `batches`, of which at most `max_bytes_in_memory` stay out of the file.
+    pub(crate) async fn hold(mut self, mut batches: Batches, max_bytes_in_memory: usize) -> Result<Spooled> {
+        self.max_bytes_in_memory = self.max_bytes_in_memory.min(max_bytes_in_memory);
+        while let Some(batch) = batches.try_next().await? {
+            self.push(crate::batches::compact(&batch)?)?;
+        }
+        let rest = self.rest.map(Overflow::finish).transpose()?;
+        Ok(Spooled { _reservation: self.reservation, first: self.first, rest, rows: self.rows })
+    }
+
+    /// Takes all of `batches` as fast as they come, and then gives them again.
+    pub async fn fill(mut self, mut batches: Batches) -> Result<Batches> {
+        while let Some(batch) = batches.try_next().await? {
+            self.push(batch)?;
+        }
+        Ok(futures::stream::iter(self.drain()?).boxed())
+    }
+
+    pub fn push(&mut self, batch: RecordBatch) -> Result<()> {
+        self.rows += batch.num_rows();
+        let bytes = datafusion::common::utils::memory::get_record_batch_memory_size(&batch);
+        let fits = self.reservation.size() + bytes <= self.max_bytes_in_memory;
+        let overflow = match &mut self.rest {
+            Some(overflow) => overflow,
+            None if fits && self.reservation.try_grow(bytes).is_ok() => {
+                self.first.push(batch);
+                return Ok(());
+            }
+            none => {
+                let file = self.runtime.disk_manager.create_tmp_file("holding a result")?;
+                let writer = StreamWriter::try_new_buffered(file.open_writer()?, batch.schema_ref())?;
+                none.insert(Overflow { file, writer })
+            }
+        };
+        Ok(overflow.writer.write(&crate::batches::compact(&batch)?)?)
+    }
+
+    /// What it holds apart from its file.
+    pub fn bytes_in_memory(&self) -> usize {
+        self.reservation.size()
+    }
+
+    /// The rows, in the order in which they came.
+    pub fn drain(self) -> Result<impl Iterator<Item = Result<RecordBatch>> + Send> {
+        let rest = self.rest.map(|overflow| open(&*overflow.finish()?)).transpose()?.into_iter().flatten();
+        let reservation = self.reservation;
+        let first = self.first.into_iter().map(Ok);
+        Ok(first.chain(rest.map(move |batch| {
+            reservation.free();
+            Ok(batch?)
+        })))
+    }
+}
+
+impl Overflow {
+    fn finish(mut self) -> Result<Arc<dyn SpillFile>> {
+        self.writer.finish()?;
+        self.writer.flush()?;
+        Ok(self.file)
+    }
+}
+
+impl Spooled {
+    /// These columns of the rows, in the order in which the rows came.
+    pub fn read(self: Arc<Self>, columns: Vec<usize>) -> Result<Batches> {
+        let rest = self.rest.as_deref().map(open).transpose()?.into_iter().flatten();
+        let first = (0..self.first.len()).map(move |nth| Ok(self.first[nth].clone()));
+        Ok(futures::stream::iter(first.chain(rest).map(move |batch| Ok(batch?.project(&columns)?))).boxed())
+    }
+}
+
+/// An open file can be read after its name has gone.
+fn open(file: &dyn SpillFile) -> Result<StreamReader<BufReader<File>>> {
+    let path = file.path().ok_or_else(|| internal_datafusion_err!("a spill file has no path"))?;
+    Ok(StreamReader::try_new_buffered(File::open(path)?, None)?)
+}

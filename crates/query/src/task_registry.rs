@@ -1,0 +1,195 @@
+//! The work that a worker keeps for its callers, and how it is sure to be rid of it.
+//!
+//! A caller closes its ticket when it loses interest, but that message may be lost and the caller may die. So
+//! while any work is kept, the worker asks its gateways which queries have ended. Closing by mistake is safe:
+//! whoever still wanted the rows is told that this worker lost them, and starts again.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::BoxStream;
+use parking_lot::Mutex;
+use tokio::sync::watch;
+use tokio::time::{sleep, timeout};
+use understudy_budget::{Budget, StopOnDrop};
+use understudy_host::{HUNG_AFTER, NetworkError, Service};
+use understudy_placement::{NodeId, WorkerId};
+
+use crate::failure::Failure;
+use crate::node::Node;
+use crate::spool::Spooled;
+use crate::transport::{Answer, Page, QueryId, Reply, RowCounts, Ticket, WhichEnded};
+
+const INQUIRY_INTERVAL: Duration = Duration::from_millis(250);
+
+/// A dead gateway refuses the inquiry at once. This is for one that is paused or cut off, and so has no heartbeat.
+const SILENCE_LIMIT: Duration = Duration::from_secs(3);
+const WATCH_AFTER: Duration = Duration::from_secs(1);
+
+/// Every worker asks one gateway about the same query, so in a large system they ask less often and wait longer.
+const INTERVAL_PER_WORKER: Duration = Duration::from_micros(600);
+const SILENCE_PER_WORKER: Duration = Duration::from_millis(5);
+
+type Pages = BoxStream<'static, Result<Page, Failure>>;
+
+pub(crate) struct TaskRegistry {
+    node: Arc<Node>,
+    workers: u32,
+    /// A gateway is listed for exactly as long as a task is watching it.
+    gateways: Mutex<HashMap<NodeId, HashMap<QueryId, Query>>>,
+}
+
+struct Query {
+    row_counts: Arc<RowCounts>,
+    tickets: HashMap<u64, Entry>,
+    /// For all of the query's tasks on this worker. It is dropped after the tickets, so that a caller who is still
+    /// waiting hears that its task was lost, and not that it was cancelled.
+    budget: StopOnDrop,
+    /// Most queries end before anyone need ask about them.
+    outlived_an_interval: bool,
+}
+
+impl Default for Query {
+    fn default() -> Query {
+        let (row_counts, tickets) = Default::default();
+        Query { row_counts, tickets, budget: Budget::until_dropped(), outlived_an_interval: false }
+    }
+}
+
+struct Entry {
+    /// Dropped to close the ticket.
+    open: watch::Sender<()>,
+    /// Away while a caller waits for the next page.
+    pages: Option<Pages>,
+    materialized: Option<Arc<Spooled>>,
+}
+
+/// A ticket that has just been opened.
+#[derive(Clone)]
+pub(crate) struct OpenTicket {
+    pub ticket: Ticket,
+    pub row_counts: Arc<RowCounts>,
+    pub open: watch::Receiver<()>,
+    pub budget: Budget,
+}
+
+impl TaskRegistry {
+    pub fn new(node: Arc<Node>, workers: u32) -> Arc<TaskRegistry> {
+        Arc::new(TaskRegistry { node, workers, gateways: Mutex::default() })
+    }
+
+    pub fn hold(self: &Arc<Self>, ticket: Ticket) -> OpenTicket {
+        let mut gateways = self.gateways.lock();
+        let queries = gateways.entry(ticket.query.gateway).or_insert_with(|| {
+            self.node.host.spawn(self.clone().watch(ticket.query.gateway));
+            HashMap::new()
+        });
+        let query = queries.entry(ticket.query).or_default();
+        let (sender, open) = watch::channel(());
+        query.tickets.insert(ticket.number, Entry { open: sender, pages: None, materialized: None });
+        OpenTicket { ticket, row_counts: query.row_counts.clone(), open, budget: query.budget.budget() }
+    }
+
+    pub fn keep_pages(&self, ticket: Ticket, pages: Pages) {
+        self.with_entry(ticket, |entry| entry.pages = Some(pages));
+    }
+
+    /// Keeps rows under a new ticket, until its query ends.
+    pub fn keep_materialized(self: &Arc<Self>, ticket: Ticket, rows: Arc<Spooled>) {
+        self.hold(ticket);
+        self.with_entry(ticket, |entry| entry.materialized = Some(rows));
+    }
+
+    pub fn materialized(&self, ticket: Ticket) -> Option<Arc<Spooled>> {
+        self.with_entry(ticket, |entry| entry.materialized.clone()).flatten()
+    }
+
+    pub fn next_page(self: &Arc<Self>, ticket: Ticket, me: WorkerId) -> impl Future<Output = Answer> + use<> {
+        let taken = self.with_entry(ticket, |entry| Some((entry.pages.take()?, entry.open.subscribe())));
+        let registry = self.clone();
+        async move {
+            let (mut pages, mut open) = taken.flatten().ok_or(Failure::Lost(me))?;
+            let page = tokio::select! {
+                page = pages.next() => page,
+                _ = open.changed() => None,
+            };
+            let page = page.filter(|_| open.has_changed().is_ok());
+            match &page {
+                Some(Ok(Page { last: false, .. })) => registry.keep_pages(ticket, pages),
+                _ => registry.close(ticket),
+            }
+            page.unwrap_or(Err(Failure::Lost(me))).map(Reply::Page)
+        }
+    }
+
+    pub fn close(&self, ticket: Ticket) {
+        if let Some(queries) = self.gateways.lock().get_mut(&ticket.query.gateway)
+            && let Some(query) = queries.get_mut(&ticket.query)
+        {
+            query.tickets.remove(&ticket.number);
+            if query.tickets.is_empty() {
+                queries.remove(&ticket.query);
+            }
+        }
+    }
+
+    fn with_entry<T>(&self, ticket: Ticket, action: impl FnOnce(&mut Entry) -> T) -> Option<T> {
+        let mut gateways = self.gateways.lock();
+        let query = gateways.get_mut(&ticket.query.gateway)?.get_mut(&ticket.query)?;
+        query.tickets.get_mut(&ticket.number).map(action)
+    }
+
+    async fn watch(self: Arc<Self>, gateway: NodeId) {
+        loop {
+            sleep(INQUIRY_INTERVAL.max(INTERVAL_PER_WORKER * self.workers)).await;
+            let Some(candidates) = self.candidates(gateway) else { return };
+            if candidates.queries.is_empty() {
+                continue;
+            }
+            let silence = SILENCE_LIMIT.max(SILENCE_PER_WORKER * self.workers);
+            // Dropping the work of a gateway that is only busy would have it start all of that again.
+            let gone = async {
+                sleep(WATCH_AFTER.max(silence / 3)).await;
+                _ = timeout(HUNG_AFTER, self.node.host.until_silent(gateway, silence)).await;
+            };
+            let ended = tokio::select! {
+                biased;
+                ended = self.inquire(gateway, &candidates) => ended,
+                () = gone => None,
+            };
+            let ended = ended.unwrap_or(candidates.queries);
+            if let Some(queries) = self.gateways.lock().get_mut(&gateway) {
+                ended.iter().for_each(|query| drop(queries.remove(query)));
+            }
+        }
+    }
+
+    /// A broken connection proves nothing.
+    async fn inquire(&self, gateway: NodeId, candidates: &WhichEnded) -> Option<Vec<QueryId>> {
+        loop {
+            match self.node.host.call(gateway, Service::Query, candidates).await {
+                Err(NetworkError::Broken(_)) => sleep(INQUIRY_INTERVAL).await,
+                ended => return ended.ok(),
+            }
+        }
+    }
+
+    /// The queries to ask about, or `None` if the gateway has none left here and need not be watched.
+    fn candidates(&self, gateway: NodeId) -> Option<WhichEnded> {
+        let mut gateways = self.gateways.lock();
+        let queries = gateways.get_mut(&gateway)?;
+        if queries.is_empty() {
+            gateways.remove(&gateway);
+            return None;
+        }
+        let old = queries.iter_mut().filter_map(|(id, query)| {
+            std::mem::replace(&mut query.outlived_an_interval, true).then_some(*id)
+        });
+        Some(WhichEnded {
+            queries: old.collect(),
+            is_short_of_memory: self.node.memory_in_use() > self.node.settings.memory_bytes / 2,
+        })
+    }
+}

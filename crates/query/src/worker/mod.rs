@@ -1,0 +1,190 @@
+//! The worker's side: running tasks, and handing out their pages.
+//!
+//! Handlers run on the protocol's threads, so they only start work in a lane and wait for it.
+
+mod sample;
+mod stages;
+
+use std::sync::{Arc, OnceLock};
+
+use bytes::Bytes;
+use futures::future::BoxFuture;
+use futures::{FutureExt, StreamExt, TryFutureExt};
+use understudy_host::Service;
+use understudy_worker::Worker;
+
+use crate::batches::Batches;
+use crate::dispatch::Caller;
+use crate::failure::Failure;
+use crate::node::{Node, Settings};
+use crate::operators::{CollectedKeys, PartCache, PlanTemplates, RunningTask};
+use crate::pools::PriorityPool;
+use crate::task_registry::{OpenTicket, TaskRegistry};
+use crate::transport::{
+    Answer, CachedBroadcast, FragmentId, Mailboxes, PAGE_BYTES, Reply, Request, Task, Ticket, paginate,
+};
+use stages::Stages;
+
+/// The part of a worker's memory for queries that holds partial aggregates between them.
+const CACHE_SHARE: usize = 8;
+
+/// Fragments are numbered from one, so rows that are counted under this show in no `EXPLAIN`.
+const NO_FRAGMENT: FragmentId = 0;
+
+/// Answers queries from `worker`'s rows for as long as its host lives.
+pub fn serve(worker: Worker, mut settings: Settings) -> Serving {
+    let host = worker.host().clone();
+    let cache_bytes = settings.memory_bytes / CACHE_SHARE;
+    settings.memory_bytes -= cache_bytes;
+    let node = Node::new(host.clone(), worker.council().clone(), settings, Vec::new());
+    let server = Arc::new(Server {
+        registry: TaskRegistry::new(node.clone(), worker.council().map().layout.worker_count() as u32),
+        node,
+        mailboxes: Mailboxes::new(worker.id()),
+        worker,
+        cache_bytes,
+        cache: OnceLock::new(),
+        templates: OnceLock::new(),
+        stages: OnceLock::new(),
+    });
+    let serving = Serving(server.node.clone());
+    host.serve(Service::Query, move |_, request| server.handle(request));
+    serving
+}
+
+/// A view of a worker's queries. Dropping it stops nothing.
+#[derive(Clone)]
+pub struct Serving(Arc<Node>);
+
+impl Serving {
+    /// The bytes that running queries have reserved.
+    pub fn memory_in_use(&self) -> usize {
+        self.0.memory_in_use()
+    }
+}
+
+struct Server {
+    node: Arc<Node>,
+    worker: Worker,
+    registry: Arc<TaskRegistry>,
+    mailboxes: Arc<Mailboxes>,
+    cache_bytes: usize,
+    cache: OnceLock<Arc<PartCache>>,
+    templates: OnceLock<PlanTemplates>,
+    stages: OnceLock<Stages>,
+}
+
+impl Server {
+    /// Tickets are opened and closed before this returns, and so in the order in which the caller asked.
+    fn handle(self: &Arc<Self>, request: Request) -> BoxFuture<'static, Answer> {
+        match request {
+            Request::Run { ticket, task, plan, broadcasts, page_bytes } => {
+                match broadcasts.into_iter().map(|name| self.node.broadcast_cache.get(name)).collect() {
+                    Ok(broadcasts) => self.run(ticket, task, plan, broadcasts, page_bytes),
+                    Err(missing) => futures::future::err(missing).boxed(),
+                }
+            }
+            Request::Post { address, sequence, batches } => {
+                self.mailboxes.clone().deliver(address, sequence, batches).map_ok(|()| Reply::Done).boxed()
+            }
+            Request::HasBroadcast(name) => {
+                std::future::ready(self.node.broadcast_cache.get(name).map(|_| Reply::Done)).boxed()
+            }
+            Request::CacheBroadcast(encoded) => {
+                self.node.broadcast_cache.insert(CachedBroadcast::new(encoded));
+                futures::future::ok(Reply::Done).boxed()
+            }
+            Request::Install { ticket, task, key, task_count, plan } => {
+                self.install(ticket, task, key, task_count, plan)
+            }
+            Request::Open { ticket, key, head, partition, pool, page_bytes } => {
+                let server = self.clone();
+                let batches = async move { server.stages().open(key, head, partition).await };
+                let (held, batches) = (self.registry.hold(ticket), batches.try_flatten_stream().boxed());
+                self.start(held, key.stage as FragmentId, pool, page_bytes, batches)
+            }
+            Request::ReadMaterialized { ticket, rows, columns, pool } => {
+                let rows = self.registry.materialized(rows).ok_or(Failure::Lost(self.worker.id()));
+                let batches = async move { rows?.read(columns) }.try_flatten_stream().boxed();
+                self.start(self.registry.hold(ticket), NO_FRAGMENT, pool, PAGE_BYTES, batches)
+            }
+            Request::Next(ticket) => self.registry.next_page(ticket, self.worker.id()).boxed(),
+            Request::Close(ticket) => {
+                self.registry.close(ticket);
+                futures::future::ok(Reply::Done).boxed()
+            }
+            Request::Sample { table, view, slices, with_columns } => {
+                let pools = self.node.pools.clone();
+                let sampling = sample::take(self.worker.clone(), table, view, slices, with_columns);
+                async move { pools.run(PriorityPool::Quick, sampling).await.map(Reply::Sample) }.boxed()
+            }
+            Request::Ping => futures::future::ok(Reply::Done).boxed(),
+        }
+    }
+
+    fn run(
+        self: &Arc<Self>,
+        ticket: Ticket,
+        task: Task,
+        plan: Bytes,
+        broadcasts: Vec<Arc<CachedBroadcast>>,
+        page_bytes: usize,
+    ) -> BoxFuture<'static, Answer> {
+        let (held, fragment, pool) = (self.registry.hold(ticket), task.fragment, task.pool);
+        if pool == PriorityPool::Quick {
+            self.node.host.note_short_request();
+        }
+        let (server, ticket_state) = (self.clone(), held.clone());
+        let batches = async move {
+            let node = &server.node;
+            let context =
+                node.context(node.config().with_extension(server.running(task, broadcasts, ticket_state)));
+            server
+                .templates
+                .get_or_init(PlanTemplates::default)
+                .unpack(&plan, node.functions())?
+                .execute(0, context)
+        };
+        self.start(held, fragment, pool, page_bytes, batches.try_flatten_stream().boxed())
+    }
+
+    /// Starts making pages of `batches`, and answers with the first.
+    fn start(
+        &self,
+        held: OpenTicket,
+        fragment: FragmentId,
+        pool: PriorityPool,
+        page_bytes: usize,
+        batches: Batches,
+    ) -> BoxFuture<'static, Answer> {
+        let pages = paginate(batches, page_bytes, held.row_counts.clone(), (fragment, self.worker.id()));
+        let start = || held.ticket.query.user.run(|| self.node.pools.stream(pool, pages));
+        self.registry.keep_pages(held.ticket, held.budget.run(start));
+        self.registry.next_page(held.ticket, self.worker.id()).boxed()
+    }
+
+    fn running(
+        &self,
+        task: Task,
+        broadcasts: Vec<Arc<CachedBroadcast>>,
+        OpenTicket { ticket, row_counts, open, .. }: OpenTicket,
+    ) -> Arc<RunningTask> {
+        let caller = Caller { node: self.node.clone(), query: ticket.query, row_counts };
+        let cache = self.cache.get_or_init(|| Arc::new(PartCache::new(self.cache_bytes))).clone();
+        Arc::new(RunningTask {
+            caller,
+            worker: self.worker.clone(),
+            task,
+            cache,
+            mailboxes: self.mailboxes.clone(),
+            broadcasts,
+            collected_keys: CollectedKeys::default(),
+            registry: self.registry.clone(),
+            open,
+        })
+    }
+
+    fn stages(&self) -> &Stages {
+        self.stages.get_or_init(|| Stages::new(&self.node))
+    }
+}
