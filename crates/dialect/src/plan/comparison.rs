@@ -185,6 +185,7 @@ impl Planner<'_> {
     }
 
     pub(super) fn compare(&mut self, left: Typed, operator: Operator, right: Typed) -> Result<Expr> {
+        crate::checkpoint()?;
         let (left, right) = (self.refreshed(left), self.refreshed(right));
         let (left, right) = match (left.sql_type, right.sql_type) {
             (SqlType::Unknown, SqlType::Unknown) => (self.known(left)?, self.known(right)?),
@@ -345,6 +346,7 @@ impl Planner<'_> {
                 return Err(SqlError::unsupported(format!("{symbol} with ANY or ALL here")));
             };
             let test = |pattern| {
+                crate::checkpoint()?;
                 Ok(negated_if(
                     symbol.starts_with('!'),
                     self.match_values(value.clone(), matching, pattern, None)?,
@@ -420,6 +422,7 @@ pub fn literal_elements(array: &Typed) -> Result<Option<Vec<Typed>>> {
         return Ok(Some(vec![Typed::null(element)]));
     }
     let values = list.value(0);
+    crate::reserve(values.len() * size_of::<Typed>() + crate::held_bytes(&values))?;
     let constant = |index| Ok(Typed::constant(ScalarValue::try_from_array(&values, index)?, element));
     (0..values.len()).map(constant).collect::<Result<_>>().map(Some)
 }

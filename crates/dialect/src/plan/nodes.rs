@@ -15,6 +15,11 @@ use crate::{Result, SqlError, SqlType};
 
 const MAX_NODES: usize = 10_000;
 
+// DataFusion takes time in the square of a node's columns, and more than that of its sort keys, in calls that
+// cannot be stopped. PostgreSQL allows 1,664 columns, but an upsert here needs a table's columns three times over.
+const MAX_COLUMNS: usize = 5_000;
+pub const MAX_SORT_KEYS: usize = 400;
+
 pub fn one_row() -> LogicalPlan {
     LogicalPlan::EmptyRelation(EmptyRelation {
         produce_one_row: true,
@@ -27,6 +32,7 @@ pub fn columns_of(plan: &LogicalPlan) -> Vec<Expr> {
 }
 
 pub fn project(input: LogicalPlan, exprs: Vec<Expr>) -> Result<LogicalPlan> {
+    check_width(exprs.len(), MAX_COLUMNS, "columns")?;
     Ok(LogicalPlan::Projection(Projection::try_new(exprs, Arc::new(input))?))
 }
 
@@ -80,7 +86,16 @@ fn check_size<'p>(plans: impl IntoIterator<Item = &'p LogicalPlan>) -> Result<()
     Err(SqlError::unsupported(format!("a query whose plan has more than {MAX_NODES} steps")))
 }
 
+/// Fails with `54011` if one step of a plan would have more than `most` of `what`.
+pub fn check_width(count: usize, most: usize, what: &str) -> Result<()> {
+    if count > most {
+        return Err(crate::SqlState::new("54011").error(format!("a query can have at most {most} {what}")));
+    }
+    crate::checkpoint()
+}
+
 pub fn aggregate(input: LogicalPlan, keys: Vec<Expr>, aggregates: Vec<Expr>) -> Result<LogicalPlan> {
+    check_width(keys.len() + aggregates.len(), MAX_COLUMNS, "grouping keys and aggregates")?;
     let input = super::padding::shield(input, &keys)?;
     Ok(LogicalPlan::Aggregate(Aggregate::try_new(Arc::new(input), keys, aggregates)?))
 }

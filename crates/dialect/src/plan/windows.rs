@@ -18,6 +18,9 @@ use super::{Planner, Typed, nodes};
 use crate::values::interval::Interval;
 use crate::{Result, SqlError, SqlState, SqlType, ast, identifier};
 
+/// Each may inherit from the one before, which is followed by recursion.
+const MAX_NAMED_WINDOWS: usize = 200;
+
 pub fn is_window_function(name: &str) -> bool {
     "row_number rank dense_rank percent_rank cume_dist ntile lag lead first_value last_value nth_value"
         .split(' ')
@@ -61,6 +64,7 @@ impl Planner<'_> {
     /// The specification, with whatever it inherits from a named window among the first `visible`.
     fn complete_window(&mut self, mut spec: ast::WindowSpec, visible: usize) -> Result<ast::WindowSpec> {
         let Some(name) = spec.window_name.take().as_ref().map(identifier) else { return Ok(spec) };
+        nodes::check_width(self.scope().windows.len(), MAX_NAMED_WINDOWS, "named windows")?;
         let position = self
             .scope()
             .windows
@@ -105,6 +109,7 @@ impl Planner<'_> {
             ast::WindowType::NamedWindow(name) => reference_to(name.clone()),
         };
         let spec = self.complete_window(spec, usize::MAX)?;
+        nodes::check_width(spec.partition_by.len() + spec.order_by.len(), nodes::MAX_SORT_KEYS, "sort keys")?;
         let partition =
             spec.partition_by.iter().map(|expr| sort_key(&self.bind_known(expr)?)).collect::<Result<_>>()?;
         let mut order = self.sort_keys(&spec.order_by)?;

@@ -12,6 +12,7 @@ use std::hash::{Hash, Hasher};
 use std::sync::Arc;
 
 use datafusion::arrow::array::RecordBatch;
+use datafusion::arrow::compute::concat;
 use datafusion::arrow::datatypes::{DataType, Schema, SchemaRef};
 use datafusion::common::Result;
 use datafusion::execution::TaskContext;
@@ -134,7 +135,19 @@ impl PhysicalExpr for CheckedFilter {
 
     fn evaluate(&self, pairs: &RecordBatch) -> Result<ColumnarValue> {
         checkpoint()?;
-        self.0.evaluate(pairs)
+        let bytes: usize = pairs.columns().iter().map(|column| held_bytes(column)).sum();
+        let rows = pairs.num_rows().div_ceil(bytes.div_ceil(MAX_EXPANDED_BYTES).max(1));
+        if rows >= pairs.num_rows() {
+            return self.0.evaluate(pairs);
+        }
+        // Merely comparing a batch of long texts can take minutes.
+        let verdicts = |start: usize| {
+            let part = pairs.slice(start, rows.min(pairs.num_rows() - start));
+            checkpoint()?;
+            self.0.evaluate(&part)?.into_array(part.num_rows())
+        };
+        let verdicts = (0..pairs.num_rows()).step_by(rows).map(verdicts).collect::<Result<Vec<_>>>()?;
+        Ok(ColumnarValue::Array(concat(&Vec::from_iter(verdicts.iter().map(AsRef::as_ref)))?))
     }
 
     fn children(&self) -> Vec<&Expression> {

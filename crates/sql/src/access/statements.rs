@@ -216,6 +216,7 @@ impl Work<'_> {
     fn change_rights(&mut self, target: &Target, change: impl Fn(&mut Rights) -> Result<()>) -> Result<()> {
         let scope = self.scope();
         let mut apply = |object: Object, what: String| {
+            understudy_dialect::checkpoint()?;
             scope.must_own(object, &what)?;
             let mut rights = object.rights(&scope)?;
             change(&mut rights).map(|()| object.set_rights(self.transaction, &rights))

@@ -188,6 +188,7 @@ impl Scope {
     }
 
     pub fn find_in(&self, schema: &str, name: &str) -> Result<Option<Relation>> {
+        understudy_dialect::checkpoint()?;
         self.entry(super::name_key(schema, name)).map_or(Ok(None), |oid| self.find_oid(decode(&oid)?))
     }
 

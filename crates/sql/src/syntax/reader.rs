@@ -150,6 +150,7 @@ impl<'t> Reader<'t> {
     pub fn list<T>(&mut self, mut item: impl FnMut(&mut Self) -> Result<T>) -> Result<Vec<T>> {
         let mut items = vec![item(self)?];
         while self.take_token(Token::Comma) {
+            understudy_dialect::checkpoint()?;
             items.push(item(self)?);
         }
         Ok(items)

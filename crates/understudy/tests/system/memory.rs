@@ -65,6 +65,11 @@ fn greedy_statements() -> Vec<String> {
         format!("SELECT max(cardinality(a) + id) FROM t, {LONG_ARRAY}"),
         "SELECT first_value(repeat('x', CASE id WHEN 1 THEN 5000000 ELSE 1 END)) OVER (ORDER BY id) FROM t"
             .to_owned(),
+        format!(
+            "SELECT ARRAY[{}]::text FROM (SELECT repeat(id::text, 1000000) AS w FROM t WHERE id < 2 OFFSET 0) x",
+            list(3000, |_| "w".to_owned())
+        ),
+        format!("SELECT count(*) FROM t WHERE id = ANY('{{{}}}')", list(500_000, |n| n.to_string())),
         // One text, taken apart into very many values.
         "SELECT ('{' || repeat('1,', 10000000) || id || '}')::text[] FROM t WHERE id < 2".to_owned(),
         "SELECT ('[' || repeat('1,', 10000000) || id || ']')::jsonb FROM t WHERE id < 2".to_owned(),
@@ -237,5 +242,25 @@ async fn no_statement_overflows_a_stack() {
         let code = error.code().map(|code| code.code());
         assert!(matches!(code, Some("54001" | "42601" | "2201B")), "{sql:.100}: {error:?}");
         system.assert_within_memory(&sql);
+    }
+}
+
+/// Each would keep DataFusion in one call for minutes.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_plan_that_is_too_wide_is_refused() {
+    let (_system, client) = start().await;
+    let statements = [
+        format!(
+            "WITH c0 AS (SELECT * FROM t), {} SELECT FROM c30",
+            list(30, |n| format!("c{} AS (SELECT *, * FROM c{n})", n + 1))
+        ),
+        format!("SELECT id FROM t ORDER BY {}", list(3000, |n| format!("id + {n}"))),
+        format!(
+            "SELECT rank() OVER w5000 FROM t WINDOW w0 AS (), {}",
+            list(5000, |n| format!("w{} AS (w{n})", n + 1))
+        ),
+    ];
+    for sql in statements {
+        assert_eq!(refusal(&client, &sql).await.0, "54011", "{sql:.100}");
     }
 }

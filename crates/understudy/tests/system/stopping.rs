@@ -143,6 +143,8 @@ async fn joins_that_give_no_rows_stop() {
     statements.push(format!("CREATE TABLE pairs AS SELECT a.i FROM r a, r b WHERE {NEVER}"));
     statements.push(format!("UPDATE r a SET q = 0 FROM r b WHERE {NEVER}"));
     statements.push(format!("EXPLAIN ANALYZE SELECT a.i FROM r a, r b WHERE {NEVER}"));
+    let long = "(SELECT repeat(v, 30000000) AS w FROM kv OFFSET 0)";
+    statements.push(format!("SELECT count(*) FROM {long} x, {long} y, r WHERE x.w < y.w OR i < 0"));
     all_stop(&system, &nodes, "", &statements).await;
     // These run in tasks that the library for stages has started.
     all_stop(&system, &nodes, "SET force_plan_shape = exchanging", &statements[4..7]).await;
@@ -193,6 +195,7 @@ async fn a_gateways_own_computing_stops() {
         "SELECT ('[' || repeat('0,', 300000) || '1]')::jsonb @> ('[' || repeat('1,', 300000) || '1]')::jsonb".to_owned(),
         // The binder compares each aggregate with all the others.
         format!("SELECT {} FROM r", Vec::from_iter((0..100_000).map(|n| format!("max(i + {n})"))).join(", ")),
+        format!("GRANT SELECT ON {}kv TO {}public", "kv, ".repeat(100_000), "public, ".repeat(100_000)),
         "SELECT ltrim(repeat('a', 3000000), repeat('é', 3000000) || 'a')".to_owned(),
     ];
     all_stop(&system, &nodes, "", &statements).await;
