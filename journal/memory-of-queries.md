@@ -15,7 +15,7 @@ rows (1.7 GB), with 256 MiB for each worker and for the gateway, while their pri
 
 The fifth row also explained why `x > (SELECT percentile_cont(..) ..)` would have been ruinous: the percentile was taken after the join. It is now taken before.
 
-**Still uncounted** are a function's results for one batch, up to 256 MiB on each thread, a computed series of up to 20 million values, and the
+**Still uncounted** at that time, and since covered by [budgets](statement-budgets.md), were a function's results for one batch, up to 256 MiB on each thread, a computed series of up to 20 million values, and the
 states of a few huge groups while they are merged from disk. These matter only where the budgets are a few hundred MiB and the machine has no more.
 
 **Stalled readers.** With 20 clients each asking for a join of 2 million rows and reading none, every other join got `53200`. Ending such queries would

@@ -102,7 +102,8 @@ impl Kernel {
     fn run_checked(&self, call: &Call) -> Result<ArrayRef> {
         // The elements of an array may all be views of one long text, which a function may write out for each.
         let arrays = call.arguments.iter().filter(|argument| argument.array.data_type().is_nested());
-        reserve(2 * arrays.map(|argument| held_bytes(&argument.array)).sum::<usize>())?;
+        let unwritten = |it: &Argument| held_bytes(&it.array).saturating_sub(it.array.get_buffer_memory_size());
+        reserve(2 * arrays.map(unwritten).sum::<usize>())?;
         let results = understudy_budget::catch_stop(|| (self.run)(call))??;
         checkpoint().map(|()| results)
     }

@@ -240,7 +240,7 @@ async fn no_statement_overflows_a_stack() {
     for sql in statements {
         let error = client.batch_execute(&sql).await.unwrap_err();
         let code = error.code().map(|code| code.code());
-        assert!(matches!(code, Some("54001" | "42601" | "2201B")), "{sql:.100}: {error:?}");
+        assert!(matches!(code, Some("54001" | "42601" | "0A000")), "{sql:.100}: {error:?}");
         system.assert_within_memory(&sql);
     }
 }
