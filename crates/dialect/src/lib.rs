@@ -11,6 +11,7 @@ mod error;
 mod functions;
 mod materialization;
 mod optimizer;
+mod orderings;
 mod packing;
 mod parse;
 mod plan;
@@ -27,6 +28,7 @@ pub use error::{CROWDED_OUT, Result, SqlError, SqlState, checkpoint, reserve};
 pub use functions::{LIKE_PIECES, held_bytes, quote_identifier};
 pub use materialization::{Materialization, optimize};
 pub use optimizer::install;
+pub use orderings::check_orderings;
 pub use packing::{pack_column, packed, round_column, round_microseconds, rounded, unpacked};
 pub use parse::{
     MAX_NAME_BYTES, SqlText, Tokens, clip_name, hidden_identifier, identifier, name_parts, parse_expression,

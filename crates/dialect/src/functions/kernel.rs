@@ -101,9 +101,11 @@ impl Kernel {
 
     fn run_checked(&self, call: &Call) -> Result<ArrayRef> {
         // The elements of an array may all be views of one long text, which a function may write out for each.
-        let arrays = call.arguments.iter().filter(|argument| argument.array.data_type().is_nested());
-        let unwritten = |it: &Argument| held_bytes(&it.array).saturating_sub(it.array.get_buffer_memory_size());
-        reserve(2 * arrays.map(unwritten).sum::<usize>())?;
+        let text_bytes = |argument: &Argument| match argument.array.data_type() {
+            DataType::List(element) if !element.data_type().is_primitive() => held_bytes(&argument.array),
+            _ => 0,
+        };
+        reserve(2 * call.arguments.iter().map(text_bytes).sum::<usize>())?;
         let results = understudy_budget::catch_stop(|| (self.run)(call))??;
         checkpoint().map(|()| results)
     }

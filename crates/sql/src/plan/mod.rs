@@ -63,6 +63,7 @@ pub struct Query {
 impl Query {
     pub fn optimize(state: &datafusion::execution::SessionState, plan: &LogicalPlan) -> Result<Query> {
         let plan = understudy_dialect::optimize(state, plan)?;
+        understudy_dialect::check_orderings(&plan)?;
         Ok(Query { reads: understudy_query::reads(&plan), plan })
     }
 }

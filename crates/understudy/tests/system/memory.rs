@@ -1,17 +1,24 @@
 //! All memory is counted: greedy statements and sessions are refused, and no process outgrows its setting.
 
+use std::process::Command;
+
 use futures::future::{join_all, select_all};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio_postgres::Client;
 
-use crate::support::{System, refusal, rows};
+use crate::support::{System, refusal, rows, succeed};
 
 const SETTING_MIB: u64 = 256;
 
 async fn start() -> (System, Client) {
     let [workers, gateways] = ["worker", "gateway"].map(|role| format!("{role}_memory={SETTING_MIB}MiB"));
     let system = System::start(&["--workers", "2", "--set", &workers, "--set", &gateways]);
+    // If a bound is ever lost, the node dies, and the machine does not. This counts unused stacks too.
+    for name in ["gateway-0", "worker-0", "worker-1"] {
+        let pid = system.node(name)["pid"].to_string();
+        succeed(Command::new("prlimit").args(["--data=8000000000", "--pid", &pid]));
+    }
     let client = system.connect().await;
     rows(&client, "CREATE TABLE t (id int PRIMARY KEY, \"when\" int)").await;
     rows(&client, "INSERT INTO t SELECT n, n FROM generate_series(1, 20000) n").await;
@@ -263,4 +270,13 @@ async fn a_plan_that_is_too_wide_is_refused() {
     for sql in statements {
         assert_eq!(refusal(&client, &sql).await.0, "54011", "{sql:.100}");
     }
+    let sorted = |count| {
+        let (keys, places) =
+            (list(count, |n| format!("id % {} AS c{n}", n + 2)), list(count, |n| format!("c{n}")));
+        let forms = list(count, |n| format!("c{n}, c{n}::int8"));
+        format!("SELECT {forms} FROM (SELECT {keys} FROM t ORDER BY {places} LIMIT 1) sorted")
+    };
+    assert_eq!(refusal(&client, &sorted(24)).await.0, "54001");
+    // The first row is 2,520, which every number up to ten divides.
+    assert_eq!(rows(&client, &sorted(10)).await, [["0"; 18].join(" ") + " 1 1"]);
 }
