@@ -67,7 +67,7 @@ impl Writing {
                 Err(error) => retry_state.recover(error.into(), node, &slices).await?,
             }
 
-            tracing::info!(%worker, slices = slices.len(), "a bulk write redoes one task's assignment");
+            tracing::info!(%worker, slices = slices.len(), "a bulk write redoes one task's share");
             let grant = self.restarts.ask(slices.clone()).await;
             let job = self.granted(job, grant.ok_or(Failure::Transaction(TransactionError::Cancelled))?)?;
             let assignments = retry_state.assign(node, &node.council.map(), slices).into_iter();

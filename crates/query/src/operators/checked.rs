@@ -24,11 +24,11 @@ use datafusion::physical_plan::filter::FilterExec;
 use datafusion::physical_plan::joins::utils::JoinFilter;
 use datafusion::physical_plan::joins::{HashJoinExec, NestedLoopJoinExec};
 use datafusion::physical_plan::projection::ProjectionExec;
-use understudy_dialect::checkpoint;
+use understudy_dialect::{checkpoint, held_bytes};
 
 use super::repetition::{limit_repetition, with_batch_rows};
 use super::{Expression, Operation, Plan, Sink, with_like_inputs};
-use crate::batches::Batches;
+use crate::batches::{Batches, MAX_EXPANDED_BYTES};
 
 /// For a plan that is about to be run.
 pub(super) fn with_checkpoints(plan: &Plan) -> Result<Plan> {
