@@ -22,7 +22,7 @@ The data is compiled in, so that all nodes agree. `Cargo.lock` holds it at relea
 had before and what the PostgreSQL of our tests has. Later releases exist, and change today's time in
 Morocco for one; `cargo update tzdb_data` takes them.
 
-Of the nine, the ones that I looked at are old names such as `EST5EDT`, which Debian defines by rule and
+Of the nine, the ones that we looked at are old names such as `EST5EDT`, which Debian defines by rule and
 IANA as links, and one hour of 1999 under abbreviations such as `CLT`.
 
 ## Evidence
@@ -37,6 +37,6 @@ Generated inputs were sent to both systems, once, before the last fixes:
 | `to_date`, `to_timestamp` | 1,500 | 0 | 20 |
 | `to_char` of numbers, `to_number` | 3,000 | 233 | 108 |
 
-Afterwards, with another seed, the differences were 11, 0, 15, 20 and 10. Those that I looked at are of three
+Afterwards, with another seed, the differences were 11, 0, 15, 20 and 10. Those that we looked at are of three
 kinds: two different errors for one bad text; a nonsensical text or template that only PostgreSQL refuses,
 such as one that names the weekday twice; and the zone `CET` before 1892.

@@ -31,12 +31,12 @@ Floats are slower for it. Arithmetic on `numeric(p, s)` does the same work as be
 
 Processor milliseconds of all nodes, the least of five runs on a busy machine. These are development builds:
 the libraries were optimized in both, and this crate only in the second, which favours the second.
-I guessed that the checks for overflow were what `stddev` paid for. Making them one check changed nothing.
+We guessed that the checks for overflow were what `stddev` paid for. Making them one check changed nothing.
 
 ## Evidence
 
 2,802 generated queries ran every aggregate over every kind of frame, on values that include NaN, the
-infinities and nulls. 126 were refused, those that I looked at for a frame that ends before it starts.
+infinities and nulls. 126 were refused, those that we looked at for a frame that ends before it starts.
 Three differed. Two were the same float written with another last digit: the standard library breaks a
 tie between two shortest forms the other way, so `ryu` now gives all digits. The third remains: PostgreSQL's
 `avg` of values near `1e308` fails because it also sums their squares, and ours gives the average.

@@ -23,7 +23,7 @@ The tests missed them because their patterns were all unambiguous, and their tex
    where the match starts. A lazy DFA then reports every end, and the groups are found by scanning each
    part forwards and the rest backwards. [`regexp/mod.rs`](../crates/dialect/src/regexp/mod.rs) has the steps.
 
-I expected to need a second, quick path for unambiguous patterns, and left it out: the one path costs up to a
+We expected to need a second, quick path for unambiguous patterns, and left it out: the one path costs up to a
 fifth more than before. The URL's host cost 670 until the scan stopped paying for its steps byte by byte.
 
 | 500,000 URLs | before | after |
@@ -53,5 +53,5 @@ patterns, PostgreSQL found one too complex, and one differed: at the end of a br
 no preference up. That is now a test.
 
 The classes were compared for the first 55,000 characters. Eight of the fourteen differ somewhere. The
-differences that I looked at were characters that Unicode has added or reclassified since the release
+differences that we looked at were characters that Unicode has added or reclassified since the release
 that this machine's C library follows, such as U+0363 and U+1C89.

@@ -6,7 +6,7 @@ Valid SQL that we lack should get `0A000`. It got that only where somebody had t
 feature: 13 pairs of words for syntax, some prefixes for functions, 29 types, and no settings. All else
 was called a syntax error or said not to exist, which sends the user looking for a typing mistake.
 
-To measure it I wrote 375 statements that PostgreSQL 15 accepts, going through its manual chapter by
+To measure it we wrote 375 statements that PostgreSQL 15 accepts, going through its manual chapter by
 chapter and choosing the rarer forms. They are [a test](../tests/sql/valid_statements.sql) now.
 
 | | the same answer | `0A000` | another error | another answer |
@@ -15,7 +15,7 @@ chapter and choosing the rarer forms. They are [a test](../tests/sql/valid_state
 | with the grammar and the lists | 82 | 268 | 17 | 2 |
 | after fixing the rest one by one | 93 | 282 | 0 | 0 |
 
-The middle row leaves out six statements whose fixtures my script had loaded twice. One statement was
+The middle row leaves out six statements whose fixtures our script had loaded twice. One statement was
 taken out of the list because it still fails: `CREATE TABLE n (a t)`, where `t` is a table, gets `42704`,
 since a column's type is read before there is a catalog to ask.
 
@@ -30,7 +30,7 @@ since a column's type is read before there is a catalog to ask.
 Its grammar is that of a later release, so newer syntax gets `0A000` too. It builds its tree by
 recursion, so it runs on a thread with a stack sized for the statement, and is given at most 20,000 tokens.
 
-I first gave it the text. Its scanner then panicked on a character that PostgreSQL has no token for, which
+We first gave it the text. Its scanner then panicked on a character that PostgreSQL has no token for, which
 the test that sends garbage to every port found at once. It now gets our tokens, each replaced by a plain
 one of its kind.
 
