@@ -331,3 +331,10 @@ pub(crate) fn keep_stack_or_unwind(bytes: usize) {
 pub fn reserve(bytes: usize) -> Result<()> {
     Ok(understudy_budget::reserve(bytes)?)
 }
+
+/// The error for anything that is nested too deeply for the stack.
+pub fn too_deep() -> SqlError {
+    SqlState::STATEMENT_TOO_COMPLEX
+        .error("stack depth limit exceeded")
+        .with_hint("Nest the statement less deeply.")
+}

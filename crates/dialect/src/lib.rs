@@ -7,6 +7,7 @@
 //! [`ColumnEncoder`] and [`ColumnDecoder`] carry values to and from the client.
 
 mod barrier;
+mod bind;
 mod error;
 mod functions;
 mod materialization;
@@ -14,7 +15,6 @@ mod optimizer;
 mod orderings;
 mod packing;
 mod parse;
-mod plan;
 mod postgres_names;
 mod regexp;
 mod repeatability;
@@ -23,26 +23,27 @@ mod values;
 mod wire;
 
 pub use barrier::Barrier;
-pub use datafusion::sql::sqlparser::ast;
-pub use error::{CROWDED_OUT, Result, SqlError, SqlState, checkpoint, reserve};
-pub use functions::{LIKE_PIECES, held_bytes, quote_identifier};
-pub use materialization::{Materialization, optimize};
-pub use optimizer::install;
-pub use orderings::check_orderings;
-pub use packing::{pack_column, packed, round_column, round_microseconds, rounded, unpacked};
-pub use parse::{
-    MAX_NAME_BYTES, SqlText, Tokens, clip_name, hidden_identifier, identifier, name_parts, parse_expression,
-    parse_name, parse_query, reserved_words,
-};
-pub use plan::{
+pub use bind::{
     Catalog, ForeignFunction, PlannedQuery, Planner, Relation, RelationColumn, ResultColumn, SessionLiteral,
     Typed, assign_value, assignment_cast, check_collation, column_name, computed_once, sort_key,
     subquery_result,
 };
-pub use postgres_names::PostgresSetting;
+pub use datafusion::sql::sqlparser::ast;
+pub use error::{CROWDED_OUT, Result, SqlError, SqlState, checkpoint, reserve};
+pub use functions::{LIKE_PIECES, held_bytes};
+pub use materialization::{Materialization, optimize};
+pub use optimizer::install;
+pub use orderings::check_orderings;
+pub use packing::{pack_column, packed, rounded, unpacked};
+pub use parse::{
+    MAX_NAME_BYTES, SqlText, Tokens, clip_name, hidden_identifier, identifier, name_parts, parse_expression,
+    parse_name, parse_query, reserved_words,
+};
+pub use postgres_names::{PostgresSetting, quote_identifier};
 pub use repeatability::{is_repeatable, is_repeatable_expression};
 pub use types::{Element, SqlType};
 pub use values::numeric::Numeric;
+pub use values::precision::{round_column, round_microseconds};
 pub use values::zone::TimeZone;
 pub use wire::{ColumnDecoder, ColumnEncoder, Format, decode, decode_value, display_value};
 

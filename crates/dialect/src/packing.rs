@@ -2,19 +2,13 @@
 
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, AsArray, Int64Array, StringViewBuilder};
-use arrow::compute::cast;
-use arrow::datatypes::{DataType, Int64Type};
+use arrow::array::{Array, ArrayRef, StringViewBuilder};
 use bytes::BytesMut;
 use datafusion::common::ScalarValue;
 use datafusion::logical_expr::{Expr, lit};
 
 use crate::functions::call;
-use crate::values::calendar::{SECOND, Timestamp};
 use crate::{ColumnEncoder, Format, Result, SqlType, TimeZone};
-
-/// PostgreSQL rounds a half away from this moment, the start of 2000.
-const ORIGIN: i64 = 946_684_800 * SECOND;
 
 fn with_type_and_zone(value: Expr, sql_type: SqlType) -> Vec<Expr> {
     let text = |text: String| lit(ScalarValue::Utf8View(Some(text)));
@@ -57,25 +51,4 @@ pub fn pack_column(values: &ArrayRef, sql_type: SqlType) -> Result<ArrayRef> {
 /// A time or a timestamp, to so many decimals of a second.
 pub fn rounded(value: Expr, precision: u8) -> Expr {
     call("round_seconds", [value, lit(i32::from(precision))])
-}
-
-pub fn round_column(values: &ArrayRef, precision: u8) -> Result<ArrayRef> {
-    let sql_type = SqlType::from_arrow(values.data_type())?;
-    let plain = cast(values, &DataType::Int64)?;
-    let rounded: Int64Array =
-        plain.as_primitive::<Int64Type>().unary(|value| round_microseconds(value, sql_type, precision));
-    Ok(rounded
-        .to_data()
-        .into_builder()
-        .data_type(values.data_type().clone())
-        .build()
-        .map(arrow::array::make_array)?)
-}
-
-/// A time or a timestamp, as it is held.
-pub fn round_microseconds(value: i64, sql_type: SqlType, precision: u8) -> i64 {
-    let unit = 10_i64.pow(6 - u32::from(precision));
-    let rounds_down = value < ORIGIN && sql_type != SqlType::Time;
-    let raised = value.saturating_add((unit - i64::from(rounds_down)) / 2);
-    if Timestamp(value).is_finite() { raised.saturating_sub(raised.rem_euclid(unit)) } else { value }
 }

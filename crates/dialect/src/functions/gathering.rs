@@ -19,7 +19,7 @@ pub static GATHER: LazyLock<Arc<AggregateUDF>> = LazyLock::new(|| Gather::functi
 pub static GATHER_FRAME: LazyLock<Arc<AggregateUDF>> = LazyLock::new(|| Gather::function(true));
 
 /// For the arrays of all the rows that share a frame.
-const MOST_FRAME_COPIES_BYTES: usize = 512 << 20;
+const MAX_FRAME_COPIES_BYTES: usize = 512 << 20;
 const VIEW_BYTES: usize = size_of::<u128>();
 
 /// The bytes of an array's own values, whatever larger buffers it shares.
@@ -127,7 +127,7 @@ impl Accumulator for OneGroup {
     }
 
     fn evaluate(&mut self) -> Result<ScalarValue> {
-        if self.is_window && self.rows.saturating_mul(self.bytes) > MOST_FRAME_COPIES_BYTES {
+        if self.is_window && self.rows.saturating_mul(self.bytes) > MAX_FRAME_COPIES_BYTES {
             return resources_err!("a frame of {} rows is too large to gather for each of them", self.rows);
         }
         self.inner.evaluate()

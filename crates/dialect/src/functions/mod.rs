@@ -54,7 +54,6 @@ pub use fields::Field;
 pub use gathering::{GATHER, GATHER_FRAME, held_bytes};
 use kernel::{Call, Kernel, Returns};
 pub use patterns::LIKE_PIECES;
-pub use text::quote_identifier;
 pub use total::{FOLDS, fold};
 pub use with_value::{WITH_VALUE, variable, with_value};
 

@@ -5,6 +5,7 @@ use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
 
 use super::{Call, Library, Returns};
+use crate::postgres_names::quote_identifier;
 use crate::values::primitive::{hex, parse_hex, utf8};
 use crate::{Result, SqlError, SqlState, SqlType, checkpoint, reserve};
 
@@ -239,14 +240,6 @@ fn split_part<'t>(text: &'t str, delimiter: &str, field: i32) -> Result<&'t str>
         }
     };
     Ok(part.unwrap_or(""))
-}
-
-/// A name as it must be written in a statement.
-pub fn quote_identifier(name: &str) -> String {
-    let plain = name.starts_with(|c| matches!(c, 'a'..='z' | '_'))
-        && name.chars().all(|c| matches!(c, 'a'..='z' | '0'..='9' | '_'))
-        && !crate::postgres_names::is_keyword(name);
-    if plain { name.to_owned() } else { format!("\"{}\"", name.replace('"', "\"\"")) }
 }
 
 fn quote_literal(text: &str) -> String {

@@ -69,8 +69,8 @@ macro_rules! with_fold {
             ("exact_sum", DataType::Float32) => Sum<f32>,
             ("exact_sum", DataType::Float64) => Sum<f64>,
             ("exact_sum", _) => Sum<Numeric>,
-            ("moments", _) => Spread<false>,
-            ("paired_moments", _) => Spread<true>,
+            ("moments", _) => Dispersion<false>,
+            ("paired_moments", _) => Dispersion<true>,
             ("least_interval", _) => Extreme<false>,
             ("greatest_interval", _) => Extreme<true>,
             ("frame_bit_and", _) => Bits<'&'>,
@@ -219,9 +219,9 @@ macro_rules! float_sums {
 float_sums!(f32: Float32Type, f64: Float64Type);
 
 #[derive(Debug)]
-struct Spread<const IS_PAIRED: bool>;
+struct Dispersion<const IS_PAIRED: bool>;
 
-impl<const IS_PAIRED: bool> Fold for Spread<IS_PAIRED> {
+impl<const IS_PAIRED: bool> Fold for Dispersion<IS_PAIRED> {
     type Value = Moments;
     const ROUNDS: bool = true;
 

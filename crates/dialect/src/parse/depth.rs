@@ -10,18 +10,13 @@ use datafusion::sql::sqlparser::keywords::Keyword;
 use datafusion::sql::sqlparser::tokenizer::{Token, TokenWithSpan};
 
 use crate::ast::{BinaryOperator, Expr, TableFactor, Value, VisitorMut};
-use crate::{Result, SqlError, SqlState};
+use crate::error::too_deep;
+use crate::{Result, SqlError};
 
 pub const MAX_TREE_DEPTH: usize = 200;
 const MAX_CHAIN: usize = 10_000;
 const MAX_SET_OPERATIONS: usize = 500;
 const BALANCE_FROM: usize = 16;
-
-pub fn too_deep() -> SqlError {
-    SqlState::STATEMENT_TOO_COMPLEX
-        .error("stack depth limit exceeded")
-        .with_hint("Nest the statement less deeply.")
-}
 
 /// Whether the tree might be deep enough to need [`Limit`]. Every token but a name or a value is counted as
 /// one more level, until a comma ends its chain.

@@ -38,7 +38,7 @@ impl Effort {
         let parsed = if may_be_deep { stacker::grow(DEEP_STACK_BYTES, parse) } else { parse() };
         self.0 = STEPS_LEFT.replace(usize::MAX);
         let parsed = parsed?;
-        if self.0 == 0 { Err(super::too_deep()) } else { Ok(parsed) }
+        if self.0 == 0 { Err(crate::error::too_deep()) } else { Ok(parsed) }
     }
 }
 

@@ -17,9 +17,9 @@ mod tokens;
 use datafusion::sql::sqlparser::parser::{Parser, ParserError};
 use datafusion::sql::sqlparser::tokenizer::{Token, TokenizerError};
 
+use crate::error::too_deep;
 use crate::{Result, SqlError, ast};
 
-pub(crate) use depth::too_deep;
 pub use names::{MAX_NAME_BYTES, clip_name};
 pub use text::SqlText;
 pub use tokens::Tokens;

@@ -118,7 +118,7 @@ pub fn normalized(text: &str) -> Result<String> {
 fn normalized_within(json: &str, depth: usize, spent: &Cell<usize>) -> Result<String> {
     crate::checkpoint()?;
     if depth > MAX_DEPTH {
-        return Err(crate::parse::too_deep());
+        return Err(crate::error::too_deep());
     }
     if spent.replace(spent.get() + BYTES_PER_VALUE) > MAX_BYTES {
         return Err(SqlState::PROGRAM_LIMIT_EXCEEDED.error("the jsonb value is too large"));

@@ -12,6 +12,7 @@ pub mod json_edits;
 pub mod numeric;
 mod numeric_bytes;
 mod numeric_math;
+pub mod precision;
 pub mod primitive;
 pub mod uuid;
 pub mod zone;

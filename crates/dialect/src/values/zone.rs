@@ -26,17 +26,17 @@ enum Rule {
     /// Seconds east of Greenwich, and an abbreviation that is padded with zeros.
     Fixed(i32, [u8; MAX_LABEL_BYTES]),
     /// A position in [`PLACES`].
-    Place(u16),
+    NamedZone(u16),
     /// A position in [`ABBREVIATIONS`], of one whose offset has changed over the years.
     Abbreviation(u16),
 }
 
-struct Place {
+struct NamedZone {
     name: &'static str,
     rules: &'static TimeZoneRef<'static>,
 }
 
-impl Place {
+impl NamedZone {
     fn at(&self, Instant(moment): Instant) -> &'static LocalTimeType {
         let found = self.rules.find_local_time_type(moment.div_euclid(SECOND));
         found.unwrap_or(&self.rules.local_time_types()[0])
@@ -48,8 +48,8 @@ fn ignoring_case(one: &str, other: &str) -> Ordering {
     one.bytes().map(lower).cmp(other.bytes().map(lower))
 }
 
-static PLACES: LazyLock<Vec<Place>> = LazyLock::new(|| {
-    let place = |&name: &&'static str| Some(Place { name, rules: tzdb_data::find_tz(name.as_bytes())? });
+static PLACES: LazyLock<Vec<NamedZone>> = LazyLock::new(|| {
+    let place = |&name: &&'static str| Some(NamedZone { name, rules: tzdb_data::find_tz(name.as_bytes())? });
     let mut places = Vec::from_iter(tzdb_data::TZ_NAMES.iter().filter_map(place));
     places.sort_by(|one, other| ignoring_case(one.name, other.name));
     places
@@ -76,7 +76,8 @@ static ABBREVIATIONS: LazyLock<Vec<Abbreviation>> = LazyLock::new(|| {
             .filter(|(_, time)| time.time_zone_designation() == name)
             .map(|(since, time)| (since * SECOND, time.ut_offset()))
             .collect();
-        let rule = if meanings.is_empty() { Rule::Place(place) } else { Rule::Abbreviation(position as u16) };
+        let rule =
+            if meanings.is_empty() { Rule::NamedZone(place) } else { Rule::Abbreviation(position as u16) };
         Abbreviation { name, zone: TimeZone(rule), meanings }
     };
     include_str!("../../catalog/zone_abbreviations.txt").lines().enumerate().map(abbreviation).collect()
@@ -116,7 +117,7 @@ impl TimeZone {
         if name.eq_ignore_ascii_case("utc") {
             return Ok(Some(TimeZone::default()));
         } else if let Some(place) = place_named(name) {
-            return Ok(Some(TimeZone(Rule::Place(place))));
+            return Ok(Some(TimeZone(Rule::NamedZone(place))));
         }
         let is_offset = |character: char| character.is_ascii_digit() || matches!(character, '+' | '-' | ',');
         let (label, offset) = match name.strip_prefix('<').and_then(|rest| rest.split_once('>')) {
@@ -162,7 +163,7 @@ impl TimeZone {
     pub(crate) fn is_fixed(self) -> bool {
         match self.0 {
             Rule::Utc | Rule::Fixed(..) => true,
-            Rule::Place(place) => PLACES[usize::from(place)].rules.transitions().is_empty(),
+            Rule::NamedZone(place) => PLACES[usize::from(place)].rules.transitions().is_empty(),
             Rule::Abbreviation(_) => false,
         }
     }
@@ -172,7 +173,7 @@ impl TimeZone {
         let seconds = match self.0 {
             Rule::Utc => 0,
             Rule::Fixed(offset, _) => offset,
-            Rule::Place(place) => PLACES[usize::from(place)].at(instant).ut_offset(),
+            Rule::NamedZone(place) => PLACES[usize::from(place)].at(instant).ut_offset(),
             Rule::Abbreviation(position) => {
                 let meanings = &ABBREVIATIONS[usize::from(position)].meanings;
                 meanings[meanings.partition_point(|&(since, _)| since <= instant.0).saturating_sub(1)].1
@@ -184,7 +185,9 @@ impl TimeZone {
     pub(crate) fn abbreviation_at(self, instant: Instant) -> String {
         match self.0 {
             Rule::Fixed(_, label) => String::from_utf8_lossy(&label).trim_end_matches('\0').to_owned(),
-            Rule::Place(place) => PLACES[usize::from(place)].at(instant).time_zone_designation().to_owned(),
+            Rule::NamedZone(place) => {
+                PLACES[usize::from(place)].at(instant).time_zone_designation().to_owned()
+            }
             Rule::Utc | Rule::Abbreviation(_) => self.to_string(),
         }
     }
@@ -232,7 +235,7 @@ impl fmt::Display for TimeZone {
             Rule::Fixed(offset, _) => {
                 write!(formatter, "<{}>{}", self.abbreviation_at(Instant(0)), signed_clock(-offset, '-'))
             }
-            Rule::Place(place) => formatter.write_str(PLACES[usize::from(place)].name),
+            Rule::NamedZone(place) => formatter.write_str(PLACES[usize::from(place)].name),
             Rule::Abbreviation(position) => formatter.write_str(ABBREVIATIONS[usize::from(position)].name),
         }
     }

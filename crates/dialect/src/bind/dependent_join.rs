@@ -1,4 +1,7 @@
-//! Spreading, the general way to [decorrelate](super::decorrelate): the outer values are carried up through every node.
+//! Pushing a dependent join down, which is the general way to [decorrelate](super::decorrelate).
+//!
+//! The *domain* is the set of distinct outer values. It is joined in at the bottom of the subquery,
+//! and every node above carries those values along as extra columns.
 
 use datafusion::common::tree_node::{Transformed, TreeNode, TreeNodeRecursion};
 use datafusion::common::{Column, DFSchemaRef, TableReference};
@@ -14,7 +17,7 @@ use crate::materialization::share;
 use crate::{Result, SqlError};
 
 /// A plan, and its columns that hold the domain's values.
-type Spread = (LogicalPlan, Vec<Expr>);
+type WithOuterValues = (LogicalPlan, Vec<Expr>);
 
 /// The values for which `plan` must be computed: those of the columns of `outer` to which it refers,
 /// and of `row_tag` if each row needs a computation of its own. They are read from a copy of
@@ -73,7 +76,7 @@ pub fn matching(lefts: &[Expr], rights: &[Expr]) -> Vec<Expr> {
 }
 
 impl Planner<'_> {
-    fn copy_of(&mut self, domain: &Domain) -> Result<Spread> {
+    fn copy_of(&mut self, domain: &Domain) -> Result<WithOuterValues> {
         self.renamed(domain.values.clone(), Vec::new(), domain.references.clone())
     }
 
@@ -84,20 +87,29 @@ impl Planner<'_> {
         domain: &Domain,
         rows: LogicalPlan,
         conditions: &[Expr],
-    ) -> Result<Spread> {
+    ) -> Result<WithOuterValues> {
         let (values, columns) = self.copy_of(domain)?;
         Ok((nodes::join(values, rows, JoinType::LeftSemi, domain.bind_all(conditions, &columns)?)?, columns))
     }
 
     /// Projects `kept`, and the domain's `values` under fresh names.
-    fn renamed(&mut self, input: LogicalPlan, mut kept: Vec<Expr>, values: Vec<Expr>) -> Result<Spread> {
+    fn renamed(
+        &mut self,
+        input: LogicalPlan,
+        mut kept: Vec<Expr>,
+        values: Vec<Expr>,
+    ) -> Result<WithOuterValues> {
         let fresh: Vec<Column> = values.iter().map(|_| self.fresh("outer")).collect();
         kept.extend(values.into_iter().zip(&fresh).map(|(value, column)| named(value, column)));
         Ok((nodes::project(input, kept)?, fresh.into_iter().map(Expr::Column).collect()))
     }
 
     #[recursive::recursive]
-    pub(super) fn spread(&mut self, plan: &LogicalPlan, domain: &Domain) -> Result<Spread> {
+    pub(super) fn push_domain_down(
+        &mut self,
+        plan: &LogicalPlan,
+        domain: &Domain,
+    ) -> Result<WithOuterValues> {
         if !is_correlated(plan, &domain.outer) {
             let (values, columns) = self.copy_of(domain)?;
             return Ok((nodes::join(values, plan.clone(), JoinType::Inner, Vec::new())?, columns));
@@ -105,10 +117,12 @@ impl Planner<'_> {
         let unsupported =
             || SqlError::unsupported("a reference to an outer query beneath grouping sets or recursion");
         let (input, columns) = match (plan, plan.inputs().as_slice()) {
-            (LogicalPlan::Join(join), _) => return self.spread_join(join, domain),
-            (LogicalPlan::Union(_), inputs) => return self.spread_union(plan, inputs, domain),
-            (LogicalPlan::RecursiveQuery(recursion), _) => return self.spread_recursion(recursion, domain),
-            (_, [input]) => self.spread(input, domain)?,
+            (LogicalPlan::Join(join), _) => return self.push_domain_into_join(join, domain),
+            (LogicalPlan::Union(_), inputs) => return self.push_domain_into_union(plan, inputs, domain),
+            (LogicalPlan::RecursiveQuery(recursion), _) => {
+                return self.push_domain_into_recursion(recursion, domain);
+            }
+            (_, [input]) => self.push_domain_down(input, domain)?,
             _ => return Err(unsupported()),
         };
         let plan = match plan {
@@ -153,7 +167,7 @@ impl Planner<'_> {
         keys: &[Expr],
         aggregate: &Aggregate,
         domain: &Domain,
-    ) -> Result<Spread> {
+    ) -> Result<WithOuterValues> {
         let ((values, columns), zeros) = (self.copy_of(domain)?, counts_as_zero(aggregate));
         let results = aggregate.schema.columns().into_iter().map(|column| {
             Ok(nodes::substitute(Expr::Column(column.clone()), &zeros)?.alias_if_changed(column.name)?)
@@ -165,15 +179,15 @@ impl Planner<'_> {
         ))
     }
 
-    fn spread_join(&mut self, join: &Join, domain: &Domain) -> Result<Spread> {
-        let (left, ours) = self.spread(&join.left, domain)?;
+    fn push_domain_into_join(&mut self, join: &Join, domain: &Domain) -> Result<WithOuterValues> {
+        let (left, ours) = self.push_domain_down(&join.left, domain)?;
         let mut conditions = domain.bind_all(join.filter.as_slice(), &ours)?;
         if !matches!(join.join_type, JoinType::Right | JoinType::Full)
             && !is_correlated(&join.right, &domain.outer)
         {
             return Ok((nodes::join(left, join.right.as_ref().clone(), join.join_type, conditions)?, ours));
         }
-        let (right, theirs) = self.spread(&join.right, domain)?;
+        let (right, theirs) = self.push_domain_down(&join.right, domain)?;
         conditions.extend(matching(&ours, &theirs));
         let joined = nodes::join(left, right, join.join_type, conditions)?;
         match join.join_type {
@@ -194,8 +208,12 @@ impl Planner<'_> {
     }
 
     /// The rows of each round carry the outer values that they belong to.
-    fn spread_recursion(&mut self, recursion: &RecursiveQuery, domain: &Domain) -> Result<Spread> {
-        let (first, columns) = self.spread(&recursion.static_term, domain)?;
+    fn push_domain_into_recursion(
+        &mut self,
+        recursion: &RecursiveQuery,
+        domain: &Domain,
+    ) -> Result<WithOuterValues> {
+        let (first, columns) = self.push_domain_down(&recursion.static_term, domain)?;
         let first =
             nodes::project(first, [nodes::columns_of(&recursion.static_term), columns.clone()].concat())?;
         let name = self.fresh(&recursion.name).name;
@@ -222,22 +240,22 @@ impl Planner<'_> {
             }
             _ => Ok(Transformed::no(node)),
         })?;
-        let (next, carried) = self.spread(&next.data, domain)?;
+        let (next, carried) = self.push_domain_down(&next.data, domain)?;
         let next = nodes::project(next, [nodes::columns_of(&recursion.recursive_term), carried].concat())?;
         let recursion = RecursiveQuery::try_new(name, first.into(), next.into(), recursion.is_distinct)?;
         Ok((LogicalPlan::RecursiveQuery(recursion), columns))
     }
 
-    fn spread_union(
+    fn push_domain_into_union(
         &mut self,
         union: &LogicalPlan,
         inputs: &[&LogicalPlan],
         domain: &Domain,
-    ) -> Result<Spread> {
+    ) -> Result<WithOuterValues> {
         let names: Vec<Column> = domain.references.iter().map(|_| self.fresh("outer")).collect();
         let mut sides = Vec::new();
         for input in inputs {
-            let (side, columns) = self.spread(input, domain)?;
+            let (side, columns) = self.push_domain_down(input, domain)?;
             let values = columns.into_iter().zip(&names).map(|(value, name)| named(value, name));
             sides.push(nodes::project(side, nodes::columns_of(union).into_iter().chain(values).collect())?);
         }

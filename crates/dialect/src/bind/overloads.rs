@@ -5,7 +5,7 @@
 use super::casts::{Coercion, can_cast, digits};
 use super::{Planner, Typed};
 use crate::functions::{self, Overload};
-use crate::{Result, SqlError, SqlState, SqlType, postgres_names};
+use crate::{Result, SqlError, SqlState, SqlType};
 
 fn listed(arguments: &[Typed]) -> Vec<String> {
     arguments.iter().map(|argument| argument.sql_type.unconstrained().to_string()).collect()
@@ -21,7 +21,7 @@ fn converts(from: SqlType, to: SqlType) -> bool {
 
 /// `0A000` if PostgreSQL has such a function, and otherwise `42883`.
 pub fn no_function(name: &str, arguments: &[Typed]) -> SqlError {
-    if postgres_names::has_function(name, &types_of(arguments), converts) {
+    if super::postgres_signatures::has_function(name, &types_of(arguments), converts) {
         return SqlError::unsupported(format!("the function {name}({})", listed(arguments).join(", ")));
     }
     SqlState::UNDEFINED_FUNCTION
@@ -32,7 +32,7 @@ pub fn no_function(name: &str, arguments: &[Typed]) -> SqlError {
 pub fn no_operator(symbol: &str, operands: &[Typed]) -> SqlError {
     let mut words = listed(operands);
     words.insert(words.len() - 1, symbol.to_owned());
-    if postgres_names::has_operator(symbol, &types_of(operands), converts) {
+    if super::postgres_signatures::has_operator(symbol, &types_of(operands), converts) {
         return SqlError::unsupported(format!("the operator {}", words.join(" ")));
     }
     SqlState::UNDEFINED_FUNCTION.error(format!("operator does not exist: {}", words.join(" "))).with_hint(

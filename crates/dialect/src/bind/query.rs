@@ -89,7 +89,7 @@ impl Planner<'_> {
         crate::checkpoint()?;
         self.queries_bound += 1;
         if self.queries_bound > MAX_QUERIES || self.query_depth > MAX_QUERY_DEPTH {
-            return Err(crate::parse::too_deep());
+            return Err(crate::error::too_deep());
         }
         let outer_tables = self.common_tables.len();
         self.query_depth += 1;

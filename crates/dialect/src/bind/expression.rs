@@ -18,7 +18,7 @@ fn check_size(expr: &Expr) -> Result<()> {
         nodes += 1;
         Ok(TreeNodeRecursion::Continue)
     })?;
-    if nodes <= MAX_NODES { Ok(()) } else { Err(crate::parse::too_deep()) }
+    if nodes <= MAX_NODES { Ok(()) } else { Err(crate::error::too_deep()) }
 }
 
 /// Text has one order, which goes by these names.

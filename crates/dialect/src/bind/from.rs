@@ -18,7 +18,7 @@ pub type Source = (LogicalPlan, Scope);
 impl Planner<'_> {
     pub(super) fn from(&mut self, items: &[ast::TableWithJoins]) -> Result<Source> {
         if items.iter().map(|item| item.joins.len() + 1).sum::<usize>() > MAX_JOINED_TABLES {
-            return Err(crate::parse::too_deep());
+            return Err(crate::error::too_deep());
         }
         let Some((first, later)) = items.split_first() else {
             return Ok((nodes::one_row(), Scope::default()));

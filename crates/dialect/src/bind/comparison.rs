@@ -160,7 +160,7 @@ impl Planner<'_> {
         rights: Vec<Typed>,
     ) -> Result<Expr> {
         if lefts.len() > MAX_ROW_WIDTH {
-            return Err(crate::parse::too_deep());
+            return Err(crate::error::too_deep());
         }
         if lefts.len() != rights.len() || lefts.is_empty() {
             return Err(SqlError::syntax("unequal number of entries in row expressions"));

@@ -1,7 +1,7 @@
 //! Turning a plan that refers to an outer query's columns into one that does not, and conditions to join it by.
 //!
 //! There are two ways. *Lifting* moves the correlated tests up out of the plan, which is all that most
-//! subqueries need and costs nothing. Where it cannot be done, *spreading* joins the distinct outer values
+//! subqueries need and costs nothing. Where it cannot be done, a [dependent join](super::dependent_join) brings the distinct outer values
 //! (the domain) in at the bottom and carries them up through every node, so that the plan runs once for all of
 //! them: the method of Neumann and Kemper's "Unnesting Arbitrary Queries". It reads the outer rows
 //! twice, so they are [shared](crate::materialization).
@@ -19,8 +19,8 @@ use datafusion::logical_expr::{
 };
 
 use super::Planner;
+use super::dependent_join::{domain, matching};
 use super::nodes::{self, named};
-use super::spread::{domain, matching};
 use crate::materialization::{Shared, reads_last_round};
 use crate::repeatability::is_volatile_call;
 use crate::{Result, SqlError};
@@ -96,7 +96,7 @@ impl Planner<'_> {
             return Ok((plan, conditions));
         }
         let domain = domain(&plan, outer, row_tag)?;
-        let (plan, columns) = self.spread(&plan, &domain)?;
+        let (plan, columns) = self.push_domain_down(&plan, &domain)?;
         Ok((plan, matching(&domain.references, &columns)))
     }
 
@@ -124,7 +124,7 @@ impl Planner<'_> {
         let domain = domain(&plan, outer, row_tag)?;
         let (input, columns) = match lifted {
             Some((rows, conditions)) => self.values_with_match(&domain, rows, &conditions)?,
-            None => self.spread(&aggregate.input, &domain)?,
+            None => self.push_domain_down(&aggregate.input, &domain)?,
         };
         Ok((
             nodes::aggregate(input, columns.clone(), domain.bind_aggregates(aggregate, &columns)?)?,

@@ -1,0 +1,56 @@
+//! Whether PostgreSQL has a function or an operator for some argument types, which decides whether
+//! a call that we cannot bind is unsupported or simply wrong.
+
+use crate::SqlType;
+use crate::postgres_names::{FUNCTIONS, OPERATORS, entry};
+
+/// Whether a value of the first type converts to the second without being asked to.
+pub type Converts = fn(SqlType, SqlType) -> bool;
+
+pub fn has_function(name: &str, arguments: &[SqlType], converts: Converts) -> bool {
+    entry(FUNCTIONS, name).is_some_and(|signatures| any_accepts(signatures, arguments, converts))
+}
+
+pub fn has_operator(symbol: &str, operands: &[SqlType], converts: Converts) -> bool {
+    entry(OPERATORS, symbol).is_some_and(|signatures| any_accepts(signatures, operands, converts))
+}
+
+/// A signature is written as `(text,int4?,any*)`: `?` has a default, and `*` may be repeated.
+fn any_accepts(signatures: &str, arguments: &[SqlType], converts: Converts) -> bool {
+    signatures.split(' ').filter(|signature| !signature.is_empty()).any(|signature| {
+        let parameters = Vec::from_iter(signature.trim_matches(['(', ')']).split_terminator(','));
+        let required = parameters.iter().filter(|parameter| !parameter.ends_with('?')).count();
+        let repeated = parameters.last().filter(|last| last.ends_with('*'));
+        let mut wanted = parameters.iter().chain(repeated.into_iter().cycle());
+        let mut common = None;
+        arguments.len() >= required
+            && arguments.iter().all(|&given| {
+                let name = wanted.next().map(|name| name.trim_end_matches(['?', '*']));
+                name.is_some_and(|name| accepts(name, given, &mut common, converts))
+            })
+    })
+}
+
+/// The polymorphic parameters of one call must agree on a `common` type.
+fn accepts(parameter: &str, given: SqlType, common: &mut Option<SqlType>, converts: Converts) -> bool {
+    if given == SqlType::Unknown || parameter == "any" || (given, parameter) == (SqlType::Time, "timetz") {
+        return true;
+    }
+    let element = match parameter {
+        "anyarray" | "anycompatiblearray" => given.element(),
+        "anynonarray" => Some(given).filter(|given| given.element().is_none()),
+        "anyelement" | "anycompatible" => Some(given),
+        _ => {
+            let is_named = |known: &SqlType| match parameter.strip_prefix('_') {
+                Some(element) => matches!(known, SqlType::Array(_)) && known.name() == element,
+                None => !matches!(known, SqlType::Array(_)) && known.name() == parameter,
+            };
+            return SqlType::all().find(is_named).is_some_and(|wanted| converts(given, wanted));
+        }
+    };
+    element.is_some_and(|ours| {
+        let theirs = *common.get_or_insert(ours);
+        ours == theirs
+            || (parameter.starts_with("anycompatible") && (converts(ours, theirs) || converts(theirs, ours)))
+    })
+}
