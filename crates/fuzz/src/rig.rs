@@ -70,7 +70,6 @@ impl Rig {
                     spill_directory,
                     disk_reserve: 0,
                     threads: 1,
-                    patient: false,
                 };
                 understudy_query::serve(worker.clone(), queries);
                 workers.push(worker);

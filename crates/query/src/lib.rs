@@ -28,6 +28,8 @@ mod row_functions;
 mod spill;
 mod spool;
 mod task_registry;
+#[cfg(test)]
+mod tests;
 mod transport;
 mod users;
 mod worker;

@@ -33,7 +33,19 @@ pub struct Settings {
     /// Threads for each lane. None starts before it is needed.
     pub threads: usize,
     /// Waits for a worker that is merely late. Tests of plans need that, whose shapes would else depend on the load.
+    #[cfg(test)]
     pub patient: bool,
+}
+
+impl Settings {
+    /// Whether to carry on without a worker that is merely late. Only tests turn this off.
+    pub(crate) fn bypasses_late_workers(&self) -> bool {
+        #[cfg(test)]
+        if self.patient {
+            return false;
+        }
+        true
+    }
 }
 
 type PhysicalRules = Vec<Arc<dyn PhysicalOptimizerRule + Send + Sync>>;

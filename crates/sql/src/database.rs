@@ -123,7 +123,6 @@ impl Database {
                     spill_directory,
                     disk_reserve,
                     threads,
-                    patient: false,
                 },
             )
             .for_workers_with(all_workers_bytes),

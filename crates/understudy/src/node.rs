@@ -96,7 +96,6 @@ async fn start_worker(system: &System, location: &NodeLocation<'_>, host: &Host)
         spill_directory: system.directory_of(location).join("spill"),
         disk_reserve: chosen.disk_reserve_bytes(),
         threads: (2 * cores()).div_ceil(system.machine.workers as usize).min(cores()).min(affordable_threads),
-        patient: false,
     };
     limit_statements(location.node, "worker_memory", memory_bytes, system.machine.workers);
     let worker = Worker::start(host.clone(), settings).await?;

@@ -120,7 +120,7 @@ impl Scatter {
             let outcome = tokio::select! {
                 biased;
                 outcome = &mut original => outcome,
-                elsewhere = self.hedge_when_due(worker, &slices, &retry_state), if !node.settings.patient => {
+                elsewhere = self.hedge_when_due(worker, &slices, &retry_state), if node.settings.bypasses_late_workers() => {
                     select_ok([original, self.open(elsewhere)]).await.map(|(streams, _)| streams)
                 }
             };

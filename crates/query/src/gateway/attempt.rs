@@ -169,7 +169,7 @@ impl Attempt {
     }
 
     pub(super) fn is_direct(&self, fragment: &Fragment) -> bool {
-        fragment.exchanges().next().is_none() && !self.context.tuning.always_staged
+        fragment.exchanges().next().is_none() && self.context.tuning.allows_direct_dispatch()
     }
 
     /// A fragment's tasks. Between them they hold each of its slices once.

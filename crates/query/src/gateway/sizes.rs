@@ -95,7 +95,7 @@ async fn measure(node: Arc<Node>, table: Arc<TableShape>, view: ReadView) -> Opt
     // Without columns every condition would seem to leave one row, and the gateway would be sent a large table.
     let (mut samples, mut has_columns) = (Vec::new(), false);
     let wait = |has_columns| match has_columns {
-        _ if node.settings.patient => Duration::MAX,
+        _ if !node.settings.bypasses_late_workers() => Duration::MAX,
         true => SAMPLE_WAIT.saturating_sub(began.elapsed()),
         false => COLUMNS_WAIT.saturating_sub(began.elapsed()),
     };

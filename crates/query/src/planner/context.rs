@@ -59,7 +59,7 @@ impl PlanContext {
     /// Whether the system is *wide*: it has too many workers for each to talk to all the others, or for
     /// the gateway to send a table to each of them with every query.
     pub fn is_wide(&self) -> bool {
-        self.layout.worker_count() > self.tuning.max_narrow_workers && !self.tuning.always_staged
+        self.layout.worker_count() > self.tuning.max_narrow_workers && self.tuning.allows_direct_dispatch()
     }
 
     /// How many tasks share a fragment that takes in this many rows, if it visits every slice.

@@ -31,6 +31,7 @@ pub struct Tuning {
     /// In a wide system, an exchange takes as many hops as keep each task to this many peers in each.
     pub max_peers: u32,
     /// Runs even fragments without exchanges as stages, to measure what sending them straight saves.
+    #[cfg(test)]
     pub always_staged: bool,
 }
 
@@ -50,12 +51,22 @@ impl Default for Tuning {
             max_narrow_workers: 32,
             min_cached_broadcast_bytes: 2048,
             max_peers: 20,
+            #[cfg(test)]
             always_staged: false,
         }
     }
 }
 
 impl Tuning {
+    /// Whether a fragment may be sent straight to its workers. Only tests turn this off.
+    pub(crate) fn allows_direct_dispatch(&self) -> bool {
+        #[cfg(test)]
+        if self.always_staged {
+            return false;
+        }
+        true
+    }
+
     /// Sifts even the smallest scan.
     pub fn runtime_filters() -> Tuning {
         Tuning { large_scan_rows: 0.0, read_twice: f64::MAX, passing: 1.0, ..Tuning::default() }

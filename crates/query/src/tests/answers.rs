@@ -1,9 +1,9 @@
 //! Every query gives the right rows in every shape that its plan can take.
 
-use understudy_query::Tuning;
+use crate::Tuning;
 
-use crate::shop;
-use crate::system::{System, exchanging, forwarding, through_aggregators};
+use super::shop;
+use super::system::{System, exchanging, forwarding, through_aggregators};
 
 const QUERIES: &[&str] = &[
     "SELECT 1 + 1",

@@ -3,11 +3,11 @@
 
 use std::time::{Duration, Instant};
 
+use crate::{Engine, Tuning};
 use futures::TryStreamExt;
-use understudy_query::{Engine, Tuning};
 
-use crate::system::System;
-use crate::{shop, tpch};
+use super::system::System;
+use super::{shop, tpch};
 
 fn setting<T: std::str::FromStr>(name: &str, default: T) -> T {
     std::env::var(name).ok().and_then(|text| text.parse().ok()).unwrap_or(default)

@@ -4,6 +4,7 @@ use std::collections::HashMap;
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
+use crate::{Engine, Output, Rows, Serving, Settings, StoredTable, Tuning, WriteError, reads};
 use datafusion::arrow::array::RecordBatch;
 use datafusion::arrow::util::display::array_value_to_string;
 use datafusion::datasource::MemTable;
@@ -19,7 +20,6 @@ use understudy_council::{Client, Config};
 use understudy_dialect::SqlError;
 use understudy_host::{Host, real};
 use understudy_placement::{CouncilId, GatewayId, Layout, NodeId, WorkerId};
-use understudy_query::{Engine, Output, Rows, Serving, Settings, StoredTable, Tuning, WriteError, reads};
 use understudy_rows::{Column, ColumnId, ColumnType, TableShape, Value};
 use understudy_transaction::{BulkAction, BulkWriter, CatalogEntry, Coordinator, ReadView, Transaction};
 use understudy_worker::Worker;
@@ -328,7 +328,7 @@ async fn start_node(host: Host, config: Config, settings: Settings) -> Started {
         }
         NodeId::Worker(_) => {
             let worker = Worker::start(host, understudy_worker::Settings::new(config)).await.unwrap();
-            Started::Worker(understudy_query::serve(worker, settings))
+            Started::Worker(crate::serve(worker, settings))
         }
         _ => {
             let council = Client::new(&host, config);

@@ -1,11 +1,11 @@
 //! Memory is bounded, and work that nobody wants any more stops and gives it back.
 
+use crate::Tuning;
 use futures::TryStreamExt;
 use understudy_placement::GatewayId;
-use understudy_query::Tuning;
 
-use crate::shop;
-use crate::system::{System, eventually, exchanging, text_of};
+use super::shop;
+use super::system::{System, eventually, exchanging, text_of};
 
 const ENDLESS: &str = "SELECT a.note, max(a.sku + b.sku + c.sku) FROM line a, line b, product c GROUP BY 1";
 

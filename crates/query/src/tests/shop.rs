@@ -1,6 +1,6 @@
 //! A few tables with nulls, skew, keys that match nothing, and every way of being distributed.
 
-use crate::system::System;
+use super::system::System;
 
 /// `line` has `lines` rows, and `receipt` lies with it.
 pub async fn stock(system: &mut System, lines: usize) {

@@ -5,7 +5,7 @@ use tpchgen::generators::*;
 use tpchgen::q_and_a::queries::query;
 use tpchgen_arrow::*;
 
-use crate::system::{System, exchanging};
+use super::system::{System, exchanging};
 
 const PARAMETERS: [&str; 22] = [
     "90",

@@ -1,9 +1,9 @@
 //! Work is done where the rows are, and what must move goes between workers.
 
-use understudy_query::{Reuse, Tuning};
+use crate::{Reuse, Tuning};
 
-use crate::shop;
-use crate::system::{System, exchanging};
+use super::shop;
+use super::system::{System, exchanging};
 
 /// The rows that each edge of this kind moved.
 fn moved(plan: &str, edge: &str) -> Vec<u64> {

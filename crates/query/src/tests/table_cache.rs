@@ -1,11 +1,11 @@
 //! A small table that the gateway has kept saves a round, and is never shown to a snapshot that it does not fit.
 
+use crate::{Engine, Tuning};
 use futures::TryStreamExt;
 use understudy_placement::WorkerId;
-use understudy_query::{Engine, Tuning};
 
-use crate::shop;
-use crate::system::{System, text_of, through_aggregators};
+use super::shop;
+use super::system::{System, text_of, through_aggregators};
 
 /// Lines of stores 21 and 22 have no store, until a test adds one.
 const LABELLED: &str = "SELECT count(*), count(DISTINCT region) FROM line JOIN store USING (store)";

@@ -2,12 +2,12 @@
 
 use std::time::Duration;
 
+use crate::Tuning;
 use futures::{StreamExt, TryStreamExt};
 use understudy_placement::WorkerId;
-use understudy_query::Tuning;
 
-use crate::shop;
-use crate::system::{System, exchanging, forwarding, text_of, through_aggregators};
+use super::shop;
+use super::system::{System, exchanging, forwarding, text_of, through_aggregators};
 
 #[derive(Clone, Copy)]
 enum Fault {
