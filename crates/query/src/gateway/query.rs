@@ -5,7 +5,6 @@ use std::sync::Arc;
 
 use datafusion::arrow::array::{AsArray, RecordBatch};
 use datafusion::arrow::datatypes::UInt64Type;
-use datafusion::common::ScalarValue;
 use datafusion::common::tree_node::TreeNode;
 use datafusion::logical_expr::LogicalPlan;
 use futures::TryStreamExt;
@@ -22,10 +21,7 @@ use crate::dispatch::RetryState;
 use crate::failure::Failure;
 use crate::memory::{MemoryMode, was_crowded_out};
 use crate::operators::{Plan, Sink};
-use crate::planner::{
-    Estimator, Materializations, arrange, distribute, first_subquery, push_down_conditions, replace_subquery,
-    with_materializations,
-};
+use crate::planner::{Estimator, Materializations, arrange, distribute, with_materializations};
 use crate::reads;
 
 #[derive(Clone)]
@@ -37,56 +33,80 @@ pub(crate) struct Query {
     pub reuse: Reuse,
 }
 
+/// What becomes of the rows of a query that only reads.
+trait Consumer {
+    type Output;
+
+    /// Runs one attempt's plan. Gives `None` to have the query planned and run again.
+    fn consume(
+        &mut self,
+        attempt: Arc<Attempt>,
+        plan: Plan,
+    ) -> impl Future<Output = Result<Option<Self::Output>, Failure>> + Send;
+}
+
+impl Consumer for Delivery {
+    type Output = ();
+
+    async fn consume(&mut self, attempt: Arc<Attempt>, plan: Plan) -> Result<Option<()>, Failure> {
+        let batches = attempt.execute(&plan).await?;
+        // The plan would keep the hash tables of its joins alive for as long as the client reads.
+        drop(plan);
+        match self.deliver(attempt, batches).await? {
+            Progress::Complete => Ok(Some(())),
+            Progress::Suspended => self.client_is_ready().await.map(|()| None),
+        }
+    }
+}
+
+/// Counts the rows, and describes the plan.
+struct Explain {
+    /// Present for `EXPLAIN ANALYZE`.
+    started: Option<Instant>,
+}
+
+impl Consumer for Explain {
+    type Output = Vec<String>;
+
+    async fn consume(&mut self, attempt: Arc<Attempt>, plan: Plan) -> Result<Option<Vec<String>>, Failure> {
+        let count = async |rows, batch: RecordBatch| Ok(rows + batch.num_rows());
+        let rows = attempt.execute(&plan).await?.try_fold(0, count).await?;
+        Ok(Some(explain::lines(&attempt, &plan, self.started.map(|started| (rows, started.elapsed())))))
+    }
+}
+
 impl Query {
-    pub async fn run(mut self, client: Sender<RecordBatch>) -> Result<(), Failure> {
-        self.run_subqueries(true).await?;
-        let mut delivery = Delivery::new(&self.plan, client, &self.gateway);
+    /// Runs the query to its end, and sends each row to `client` exactly once.
+    pub async fn run(self, client: Sender<RecordBatch>) -> Result<(), Failure> {
+        self.with_retries(Delivery::new(&self.plan, client, &self.gateway), true).await
+    }
+
+    pub async fn explain(self, analyze: bool) -> Result<Vec<String>, Failure> {
+        self.with_retries(Explain { started: analyze.then(Instant::now) }, analyze).await
+    }
+
+    /// The retry loop of every query that only reads. It plans one attempt after another, until
+    /// `consumer` has its result or a failure proves to be final.
+    async fn with_retries<C: Consumer>(&self, mut consumer: C, executes: bool) -> Result<C::Output, Failure> {
         let mut retry_state = RetryState::default();
         loop {
-            let outcome = async {
-                let (attempt, plan) = self.attempt(&retry_state, None, true).await?;
-                let batches = attempt.execute(&plan).await?;
-                drop(plan);
-                delivery.deliver(attempt, batches).await
+            let outcome = match self.attempt(&retry_state, None, executes).await {
+                Ok((attempt, plan)) => consumer.consume(attempt, plan).await,
+                Err(failure) => Err(failure),
             };
-            match outcome.await {
-                Ok(Progress::Complete) => return Ok(()),
-                Ok(Progress::Suspended) => delivery.client_is_ready().await?,
+            match outcome {
+                Ok(Some(result)) => return Ok(result),
+                Ok(None) => {}
                 Err(failure) => self.recover(&mut retry_state, failure).await?,
             }
         }
     }
 
     /// One attempt only: before another, the caller must undo what this one wrote.
-    pub async fn write(mut self, sink: Sink, retry_state: RetryState) -> Result<u64, Failure> {
-        self.run_subqueries(true).await?;
+    pub async fn write(self, sink: Sink, retry_state: RetryState) -> Result<u64, Failure> {
         let (attempt, plan) = self.attempt(&retry_state, Some(sink), true).await?;
         let counts: Vec<_> = attempt.execute(&plan).await?.try_collect().await?;
         Ok(counts.iter().flat_map(|counts| counts.column(0).as_primitive::<UInt64Type>().values()).sum())
-    }
-
-    pub async fn explain(mut self, analyze: bool) -> Result<Vec<String>, Failure> {
-        let started = Instant::now();
-        let subqueries = self.run_subqueries(analyze).await?;
-        let mut retry_state = RetryState::default();
-        let mut lines = loop {
-            let outcome = async {
-                let (attempt, plan) = self.attempt(&retry_state, None, analyze).await?;
-                let count = async |rows, batch: RecordBatch| Ok(rows + batch.num_rows());
-                let rows = attempt.execute(&plan).await?.try_fold(0, count).await?;
-                Ok(explain::lines(&attempt, &plan, analyze.then(|| (rows, started.elapsed()))))
-            };
-            match outcome.await {
-                Ok(lines) => break lines,
-                Err(failure) => self.recover(&mut retry_state, failure).await?,
-            }
-        };
-        for subquery in subqueries {
-            let (attempt, plan) = subquery.attempt(&retry_state, None, false).await?;
-            lines.push("Subquery, run first".to_owned());
-            lines.extend(explain::lines(&attempt, &plan, None).into_iter().map(|line| format!("  {line}")));
-        }
-        Ok(lines)
     }
 
     pub async fn recover(&self, retry_state: &mut RetryState, failure: Failure) -> Result<(), Failure> {
@@ -155,45 +175,6 @@ impl Query {
         match Box::pin(planning).await {
             Ok(plan) => Ok((attempt, plan)),
             Err(error) => Err(attempt.attribute(error.into()).await),
-        }
-    }
-
-    /// Replaces each scalar subquery by its value, or by null if nothing is to be run, and gives those replaced.
-    async fn run_subqueries(&mut self, executes: bool) -> Result<Vec<Query>, Failure> {
-        let mut replaced = Vec::new();
-        while let Some(subquery) = first_subquery(&self.plan)? {
-            let query = Query { plan: subquery.subquery.as_ref().clone(), ..self.clone() };
-            let null = ScalarValue::try_new_null(query.plan.schema().field(0).data_type())?;
-            let value = if executes { query.only_value().await? } else { None };
-            self.plan = replace_subquery(std::mem::take(&mut self.plan), &subquery, &value.unwrap_or(null))?;
-            replaced.push(query);
-        }
-        if executes && !replaced.is_empty() {
-            self.plan = push_down_conditions(std::mem::take(&mut self.plan), self.gateway.node.state())?;
-        }
-        Ok(replaced)
-    }
-
-    async fn only_value(&self) -> Result<Option<ScalarValue>, Failure> {
-        let mut retry_state = RetryState::default();
-        loop {
-            let outcome = async {
-                let (attempt, plan) = self.attempt(&retry_state, None, true).await?;
-                let (mut batches, mut value) = (attempt.execute(&plan).await?, None);
-                while let Some(batch) = batches.try_next().await? {
-                    if batch.num_rows() + usize::from(value.is_some()) > 1 {
-                        let message = "more than one row returned by a subquery used as an expression";
-                        return Err(Failure::Sql(SqlState::CARDINALITY_VIOLATION.error(message)));
-                    } else if batch.num_rows() == 1 {
-                        value = Some(ScalarValue::try_from_array(batch.column(0), 0)?);
-                    }
-                }
-                Ok(value)
-            };
-            match outcome.await {
-                Ok(value) => return Ok(value),
-                Err(failure) => self.recover(&mut retry_state, failure).await?,
-            }
         }
     }
 }

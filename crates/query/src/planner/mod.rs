@@ -19,7 +19,7 @@ mod lineage;
 mod materialized;
 mod semi_joins;
 mod statistics;
-mod subqueries;
+
 mod table;
 mod table_cache;
 mod tuning;
@@ -40,7 +40,7 @@ pub(crate) use distribute::distribute;
 pub(crate) use estimate::Estimator;
 pub(crate) use materialized::{Materializations, with_materializations};
 pub(crate) use statistics::{TableSize, extrapolate};
-pub(crate) use subqueries::{first_subquery, push_down_conditions, replace_subquery};
+
 pub use table::{StoredTable, reads};
 pub(crate) use table_cache::{BroadcastRows, TableCache};
 pub use tuning::Tuning;

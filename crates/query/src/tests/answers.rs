@@ -29,7 +29,7 @@ const QUERIES: &[&str] = &[
     "SELECT DISTINCT note, number FROM line",
     "SELECT store, number, sum(amount) FROM line GROUP BY ROLLUP (store, number)",
     "SELECT id, count(*) FROM nothing GROUP BY ROLLUP (id)",
-    "SELECT sku, array_agg(receipt ORDER BY receipt DESC), first_value(day ORDER BY receipt) FROM line GROUP BY sku",
+    "SELECT sku, array_agg(receipt ORDER BY receipt DESC), (array_agg(day ORDER BY receipt))[1] FROM line GROUP BY sku",
     "SELECT DISTINCT ON (sku) sku, receipt FROM line ORDER BY sku, receipt",
     "SELECT receipt, number, sum(amount) OVER (PARTITION BY store, receipt ORDER BY number) FROM line",
     "SELECT receipt, number, rank() OVER (PARTITION BY sku ORDER BY amount), count(*) OVER (PARTITION BY day) FROM line",
@@ -62,7 +62,7 @@ const QUERIES: &[&str] = &[
     "SELECT count(*) FROM line WHERE day = (SELECT max(day) FROM line WHERE sku < (SELECT avg(sku) FROM product))",
     "SELECT name, (SELECT count(*) FROM line WHERE line.sku = product.sku), (SELECT max(id) FROM nothing) FROM product",
     "SELECT n, count(sku) FROM (VALUES (7), (8), (-1)) wanted (n) LEFT JOIN line ON sku = n GROUP BY n",
-    "SELECT unnest([store, store * 2]) FROM store",
+    "SELECT unnest(ARRAY[store, store * 2]) FROM store",
     "WITH RECURSIVE chain (sku, depth) AS (SELECT sku, 0 FROM product WHERE sku > 590 UNION ALL SELECT price, depth + 1 FROM chain JOIN product USING (sku) WHERE depth < 3) SELECT * FROM chain",
 ];
 
@@ -91,7 +91,11 @@ const JOINS: &[(&str, &str, &str)] = &[
         "a.k = b.k AND number < price",
     ),
     ("SELECT name AS k FROM product", "SELECT name AS k FROM tag", "a.k = b.k"),
-    ("SELECT sku AS k FROM product", "SELECT value AS k FROM generate_series(590, 610)", "a.k = b.k"),
+    (
+        "SELECT sku AS k FROM product",
+        "SELECT value AS k FROM generate_series(590::bigint, 610) AS value",
+        "a.k = b.k",
+    ),
     (
         "SELECT sku AS k FROM line GROUP BY sku",
         "SELECT customer AS k FROM receipt GROUP BY customer",
@@ -171,7 +175,7 @@ async fn cached_aggregates_follow_the_table() {
     for added in 0..3 {
         assert_eq!(system.ask(engine, total).await.unwrap(), [(60_000 + added).to_string()]);
         let row = format!(
-            "SELECT store, {added} - 10, number, sku, day, amount, note FROM line WHERE receipt = 1 AND number = 1"
+            "SELECT store, {added}::bigint - 10, number, sku, day, amount, note FROM line WHERE receipt = 1 AND number = 1"
         );
         assert_eq!(system.insert(engine, "line", &row).await.unwrap(), 1);
     }

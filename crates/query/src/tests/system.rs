@@ -6,10 +6,15 @@ use std::time::Duration;
 
 use crate::{Engine, Output, Rows, Serving, Settings, StoredTable, Tuning, WriteError, reads};
 use datafusion::arrow::array::RecordBatch;
+use datafusion::arrow::datatypes::FieldRef;
 use datafusion::arrow::util::display::array_value_to_string;
-use datafusion::datasource::MemTable;
-use datafusion::execution::SessionStateBuilder;
+use datafusion::catalog::TableProvider;
+use datafusion::datasource::{MemTable, provider_as_source};
+use datafusion::execution::{SessionState, SessionStateBuilder};
 use datafusion::logical_expr::LogicalPlan;
+use datafusion::physical_optimizer::optimizer::PhysicalOptimizer;
+use datafusion::physical_plan::collect;
+use datafusion::physical_planner::{DefaultPhysicalPlanner, PhysicalPlanner};
 use datafusion::prelude::{SessionConfig, SessionContext};
 use futures::TryStreamExt;
 use std::thread::JoinHandle;
@@ -17,7 +22,9 @@ use tempfile::TempDir;
 use tokio::runtime::{Builder, Handle};
 use tokio::sync::oneshot;
 use understudy_council::{Client, Config};
-use understudy_dialect::SqlError;
+use understudy_dialect::{
+    Catalog, Planner, Relation, RelationColumn, SqlError, SqlType, optimize, parse_query,
+};
 use understudy_host::{Host, real};
 use understudy_placement::{CouncilId, GatewayId, Layout, NodeId, WorkerId};
 use understudy_rows::{Column, ColumnId, ColumnType, TableShape, Value};
@@ -28,12 +35,47 @@ pub struct System {
     pub engine: Engine,
     pub layout: Arc<Layout>,
     pub coordinator: Coordinator,
-    stored: SessionContext,
-    in_memory: SessionContext,
+    /// The same tables twice: on the workers, and in memory for the expected answers.
+    stored: Tables,
+    in_memory: Tables,
+    /// Plain DataFusion, with the functions that the binder calls.
+    reference: SessionContext,
     shapes: HashMap<String, Arc<TableShape>>,
     workers: Vec<Serving>,
     nodes: HashMap<NodeId, Process>,
     _directory: TempDir,
+}
+
+/// A catalog for the binder.
+#[derive(Default)]
+struct Tables(HashMap<String, Arc<dyn TableProvider>>);
+
+impl Catalog for Tables {
+    fn relation(&self, name: &[String]) -> Result<Option<Relation>, SqlError> {
+        let Some(table) = self.0.get(&name.join(".")) else { return Ok(None) };
+        let column = |field: &FieldRef| {
+            Ok(RelationColumn {
+                name: field.name().clone(),
+                sql_type: SqlType::from_field(field)?,
+                hidden: false,
+            })
+        };
+        let columns = table.schema().fields().iter().map(column).collect::<Result<_, SqlError>>()?;
+        Ok(Some(Relation::Table {
+            source: provider_as_source(table.clone()),
+            columns,
+            primary_key: Vec::new(),
+        }))
+    }
+}
+
+impl Tables {
+    /// Binds and optimizes a query as the SQL layer does.
+    fn plan(&self, state: &SessionState, sql: &str) -> LogicalPlan {
+        let bound =
+            parse_query(sql).and_then(|query| Planner::new(self, Default::default(), &[]).query(&query));
+        bound.and_then(|bound| optimize(state, &bound.plan)).unwrap_or_else(|error| panic!("{sql}: {error}"))
+    }
 }
 
 /// A node's protocol thread. Once this is dropped, none of its tasks runs again and its sockets close.
@@ -133,18 +175,23 @@ impl System {
             }
         }
         let (engine, coordinator) = gateway.unwrap();
-        let stored = SessionContext::new_with_state(engine.state().clone());
+
         let plain = SessionStateBuilder::new().with_config(SessionConfig::new().with_target_partitions(2));
-        let in_memory = SessionContext::new_with_state(
+        // The dialect's ordered aggregates sort their own input, and do not support this rule.
+        let mut rules = PhysicalOptimizer::new().rules;
+        rules.retain(|rule| rule.name() != "OptimizeAggregateOrder");
+        let plain = plain.with_physical_optimizer_rules(rules);
+        let reference = SessionContext::new_with_state(
             understudy_dialect::install(plain.with_default_features()).build(),
         );
-        let shapes = HashMap::new();
+        let (stored, in_memory, shapes) = Default::default();
         System {
             engine,
             layout,
             coordinator,
             stored,
             in_memory,
+            reference,
             shapes,
             workers,
             nodes,
@@ -172,7 +219,7 @@ impl System {
 
     /// Makes a table of a query's rows. Its key is its first `key` columns, and `distribution` some of those.
     pub async fn create_as(&mut self, name: &str, key: usize, distribution: &[usize], sql: &str) {
-        let frame = self.in_memory.sql(sql).await.unwrap();
+        let frame = self.reference.sql(sql).await.unwrap();
         let empty = RecordBatch::new_empty(frame.schema().inner().clone());
         let batches = [vec![empty], frame.collect().await.unwrap()].concat();
         self.create(name, &(0..key).collect::<Vec<_>>(), distribution, batches).await;
@@ -232,11 +279,11 @@ impl System {
         transaction.commit().await.unwrap();
 
         self.stored
-            .register_table(name, Arc::new(StoredTable::new(name, shape.clone(), schema.clone())))
-            .unwrap();
-        self.in_memory
-            .register_table(name, Arc::new(MemTable::try_new(schema, vec![batches]).unwrap()))
-            .unwrap();
+            .0
+            .insert(name.to_owned(), Arc::new(StoredTable::new(name, shape.clone(), schema.clone())));
+        let in_memory = Arc::new(MemTable::try_new(schema, vec![batches]).unwrap());
+        self.reference.register_table(name, in_memory.clone()).unwrap();
+        self.in_memory.0.insert(name.to_owned(), in_memory);
         self.shapes.insert(name.to_owned(), shape);
     }
 
@@ -248,17 +295,9 @@ impl System {
 
     /// The transaction holds the snapshot.
     pub async fn prepare(&self, sql: &str) -> (LogicalPlan, ReadView, Transaction) {
-        let plan = self.plan(sql).await;
+        let plan = self.stored.plan(self.engine.state(), sql);
         let mut transaction = self.begin().await;
         (plan.clone(), transaction.view(&reads(&plan)).await.unwrap(), transaction)
-    }
-
-    async fn plan(&self, sql: &str) -> LogicalPlan {
-        self.stored
-            .sql(sql)
-            .await
-            .and_then(|frame| frame.into_optimized_plan())
-            .unwrap_or_else(|error| panic!("{sql}: {error}"))
     }
 
     pub async fn open(&self, engine: &Engine, sql: &str) -> (Rows, Transaction) {
@@ -277,7 +316,8 @@ impl System {
     }
 
     pub async fn insert(&self, engine: &Engine, table: &str, sql: &str) -> Result<u64, WriteError> {
-        let (plan, shape, mut transaction) = (self.plan(sql).await, &self.shapes[table], self.begin().await);
+        let (plan, shape, mut transaction) =
+            (self.stored.plan(self.engine.state(), sql), &self.shapes[table], self.begin().await);
         let grant = transaction.bulk_grant(shape).await?;
         let view = transaction.view(&reads(&plan)).await?;
         let output =
@@ -288,7 +328,10 @@ impl System {
     }
 
     pub async fn expected(&self, sql: &str) -> Vec<String> {
-        text_of(&self.in_memory.sql(sql).await.unwrap().collect().await.unwrap())
+        let state = self.reference.state();
+        let plan = self.in_memory.plan(&state, sql);
+        let plan = DefaultPhysicalPlanner::default().create_physical_plan(&plan, &state).await.expect(sql);
+        text_of(&collect(plan, state.task_ctx()).await.expect(sql))
     }
 
     /// The order of rows counts if the query's last clause but a limit is `ORDER BY`.
