@@ -17,10 +17,10 @@ pub(crate) enum Failure {
     /// The worker is alive, but its copy of a slice is stale or damaged.
     #[error("{1}")]
     Refused(WorkerId, TransactionError),
-    /// Rows that the gateway had kept are not those of the snapshot.
+    /// The table has changed since its rows were put in the table cache.
     #[error("{0} has changed")]
     StaleCache(TableId),
-    /// The worker has not been sent a parcel, or no longer keeps it.
+    /// The worker has not been sent a cached broadcast, or no longer keeps it.
     #[error("a worker lacks a cached broadcast")]
     BroadcastMissing,
     /// Materialized rows were lost with the worker that held them. No task can make up for that:

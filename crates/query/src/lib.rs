@@ -1,18 +1,37 @@
-//! Queries: from an optimized logical plan to a stream of batches.
+//! Distributed query execution: from an optimized logical plan to a stream of batches.
 //!
-//! A gateway's [`Engine`] takes a plan through these parts, and [`serve`] is the workers' half.
+//! DataFusion's operators do the computing. This crate decides where they run, carries rows between
+//! them, and keeps a query alive while workers fail. A gateway calls [`Engine`], and each worker
+//! calls [`serve`].
 //!
-//! - `planning` turns it into a tree of *fragments*. A fragment is a piece of the plan that several *tasks*
-//!   run at once, each on one worker and over slices of which that worker holds a copy.
-//! - `operators` are the nodes that this crate adds to DataFusion's: scans, the edges between fragments,
-//!   and the sink of a bulk write.
-//! - `running` routes the tasks and sees the query through failures. A fragment that needs nothing from other
-//!   workers is sent straight to them; one that does runs as stages of `datafusion-distributed`.
-//! - `transport` carries plans out and pages of rows back, and notices workers that have gone silent.
-//! - `serving` runs tasks on a worker.
+//! A plan is cut into *fragments* wherever rows must move between nodes. A fragment runs as several
+//! *tasks* at once, each on one worker and over slices of which that worker holds a copy. One try
+//! at planning and running a query is an *attempt*. A system of more than 32 workers is *wide*, and
+//! moves rows in ways that need fewer connections.
 //!
-//! On both sides all computing happens in `pools`, which keep short queries ahead of long ones, and within
-//! the pool of `memory`.
+//! # The path of one query
+//!
+//! 1. [`Engine::run`] starts the query in the priority pool for short work.
+//! 2. `gateway/query.rs` starts an attempt, and `planner` turns the logical plan into fragments.
+//! 3. `gateway/attempt.rs` waits for admission, and runs the top of the plan on the gateway. Each
+//!    `Gather` operator at its leaves stands for a fragment.
+//! 4. `gateway/direct.rs` routes that fragment's tasks, and `dispatch/scatter.rs` sends them.
+//! 5. `worker` decodes each task's plan and runs it. `operators/scan.rs` reads the slices, and the
+//!    reply is the first page of rows.
+//! 6. `gateway/delivery.rs` passes the result to the client.
+//!
+//! # Layers
+//!
+//! Each layer uses only those below it in this list.
+//!
+//! - `gateway` and `worker` are the two halves of execution. Neither imports the other.
+//! - `planner` orders joins and cuts plans into fragments.
+//! - `operators` holds the plan nodes that this crate adds to DataFusion's.
+//! - `dispatch` starts tasks on other workers, and `task_registry` tracks those that run on this
+//!   one.
+//! - `node` holds what all queries share on one gateway or worker.
+//! - `transport` has the messages and the failure detector, `pools` the threads, and `memory`,
+//!   `spill` and `spool` the space.
 
 mod batches;
 mod dispatch;

@@ -142,7 +142,7 @@ impl fmt::Display for QueryMemory {
     }
 }
 
-/// What a query has found of the workers' memory.
+/// How an attempt uses the workers' memory. A query that runs out moves to the next mode.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum MemoryMode {
     #[default]

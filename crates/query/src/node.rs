@@ -18,7 +18,7 @@ use crate::pools::{PriorityPools, QUICK_FOR_A_QUERY, QUICK_FOR_A_TASK};
 use crate::spill::Spills;
 use crate::transport::{BroadcastCache, HedgeBudget, Peers};
 
-/// Relayed rows are kept in up to this fraction more than a node's memory for queries.
+/// Broadcast rows are kept in up to this fraction more than a node's memory for queries.
 const BROADCAST_CACHE_SHARE: usize = 8;
 
 /// What queries may use on one node, gateway or worker.
@@ -30,7 +30,7 @@ pub struct Settings {
     pub spill_directory: PathBuf,
     /// The free space that commits must be left.
     pub disk_reserve: u64,
-    /// Threads for each lane. None starts before it is needed.
+    /// Threads for each pool. None starts before it is needed.
     pub threads: usize,
     /// Waits for a worker that is merely late. Tests of plans need that, whose shapes would else depend on the load.
     #[cfg(test)]

@@ -1,6 +1,6 @@
 //! Where queries put the rows that do not fit in memory.
 //!
-//! A join deals its rows to many files, and a worker may be running dozens of such joins. So a file is open only for
+//! A join partitions its rows to many files, and a worker may be running dozens of such joins. So a file is open only for
 //! the moment of a read or a write: descriptors are few, and commits and scans need them too. They need the disk as
 //! well, so a query that would eat into its reserve is refused first.
 

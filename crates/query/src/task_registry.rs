@@ -1,8 +1,9 @@
-//! The work that a worker keeps for its callers, and how it is sure to be rid of it.
+//! The task registry: the work that a worker keeps for its callers, and its garbage collection.
 //!
-//! A caller closes its ticket when it loses interest, but that message may be lost and the caller may die. So
-//! while any work is kept, the worker asks its gateways which queries have ended. Closing by mistake is safe:
-//! whoever still wanted the rows is told that this worker lost them, and starts again.
+//! Each task is registered under a *ticket*, a number that its caller chose. The caller closes the
+//! ticket when it loses interest, but that message may be lost and the caller may die. So while any
+//! task is registered, the worker asks its gateway which queries have ended. Closing by mistake is
+//! safe: whoever still wanted the rows is told that this worker lost them, and starts again.
 
 use std::collections::HashMap;
 use std::sync::Arc;

@@ -19,7 +19,7 @@ pub(crate) struct Caller {
     pub row_counts: Arc<RowCounts>,
 }
 
-/// Work that a worker keeps for us, and stops when this is dropped.
+/// A task that a worker runs for us. Dropping this closes its ticket, which stops the task.
 pub(crate) struct RemoteTask {
     caller: Caller,
     worker: WorkerId,
@@ -34,6 +34,7 @@ pub(crate) struct Cursor {
 }
 
 impl Caller {
+    /// Sends a request under a new ticket, and waits for the reply.
     pub async fn start_task(
         &self,
         worker: WorkerId,
@@ -45,6 +46,7 @@ impl Caller {
         Ok((remote_task, answer.await?))
     }
 
+    /// Starts a task, and waits for its first page.
     pub async fn open(
         &self,
         worker: WorkerId,

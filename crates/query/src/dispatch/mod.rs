@@ -1,4 +1,9 @@
-//! Starting tasks.
+//! Starting tasks on other workers, and reading their rows.
+//!
+//! Gateways use this, and so do workers that act as intermediate aggregators or read another's
+//! stage. `routing` chooses a copy of each slice, `scatter` sends the tasks and retries or hedges
+//! them, and `cursor` pulls their pages. `channel` does the same calls for
+//! `datafusion-distributed`.
 
 mod channel;
 mod cursor;

@@ -33,6 +33,7 @@ const MAX_DEATHS_OF_A_WORKER: usize = 3;
 const MAX_STREAKS: usize = 20;
 const PAUSE: Duration = Duration::from_millis(50);
 
+/// A worker, and the slices that its task reads, each with the epoch in which it was routed.
 pub(crate) type Assignment = (WorkerId, Vec<(SliceId, Epoch)>);
 
 /// The workers that have failed one query, or one task of it.
@@ -44,7 +45,7 @@ pub(crate) struct RetryState {
     streaks: usize,
     /// The processes of each worker that have been lost while they had its tasks.
     lost: BTreeMap<WorkerId, BTreeSet<Incarnation>>,
-    /// Whether to do without kept rows.
+    /// Whether to do without cached rows.
     pub bypasses_cache: bool,
     pub memory_mode: MemoryMode,
 }
@@ -60,7 +61,8 @@ impl RetryState {
         assign_by(slices, |worker| self.routing_cost(node, worker))
     }
 
-    /// Every slice, heeding failures but no passing suspicion, so that the same workers keep talking to each other.
+    /// Assigns every slice. This avoids workers that have failed but not those that are only
+    /// suspect, so that the same workers keep talking to each other and reuse their connections.
     pub fn assign_all(&self, map: &Map) -> Vec<Assignment> {
         let slices = map.layout.slices().iter().map(|slice| (slice.id, map.roles(slice.id)));
         assign_by(slices, |worker| self.failures.get(&worker))

@@ -1,10 +1,24 @@
-//! Tasks that talk only to whoever started them: one message to each worker, and for a short query one reply.
+//! Scatter-gather with retries and hedged requests.
 //!
-//! Until its first page is used a task can be replaced by tasks on the other copies of its slices. That is done when
-//! it fails, and also as a *hedge* when it is merely late, and then the first to answer wins. So a paused worker
-//! costs a dashboard some milliseconds, and not the second or two that it takes to be sure.
+//! A [`Job`] is a fragment whose tasks talk only to whoever started them. Each worker gets one
+//! message, and for a short query sends one reply.
 //!
-//! A job that *holds* its rows uses no page of a task before the last has come, so the task can be replaced at any time.
+//! Until its first page is used, a task can be replaced by tasks on the other copies of its slices.
+//! That is done when it fails. It is also done as a *hedge* when the task is merely late, and then
+//! whichever answers first wins. A task is late if its worker does not answer a probe, or if it has
+//! taken eight times as long as most of the others. So a paused worker costs a dashboard some
+//! milliseconds, and not the second or two that it takes to be sure that the worker has failed.
+//!
+//! The invariants:
+//!
+//! - The streams that are returned cover each slice exactly once. No row of a task that lost or
+//!   failed is used.
+//! - A task that writes or exchanges rows is never hedged or retried here.
+//! - Hedges are limited by a budget, so that they add little load when every worker is slow.
+//!
+//! A task that fails after its first page has been used is not resumed: the error goes to the
+//! caller. A job that *holds* its rows avoids that, by using no page of a task until the last has
+//! come.
 
 use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicUsize, Ordering};
@@ -28,7 +42,7 @@ use crate::pools::PriorityPool;
 use crate::spool::Spool;
 use crate::transport::{CachedBroadcast, FragmentId, Request, Task};
 
-/// How long a task is left alone before its worker is asked whether it is there, and then has to say so.
+/// How long a task runs before its worker is probed, and how long the worker then has to answer.
 const MIN_HEDGE_DELAY: Duration = Duration::from_millis(8);
 const HEDGE_DELAY_PER_TASK: Duration = Duration::from_micros(100);
 const MAX_HEDGE_DELAY: Duration = Duration::from_millis(250);
@@ -50,39 +64,42 @@ pub(crate) struct Job {
     pub tasks: usize,
     /// False if the tasks write, or exchange rows.
     pub repeatable: bool,
-    /// Only the gateway holds rows, since a delegate is itself replaced as a whole.
+    /// Only the gateway holds rows, since an intermediate aggregator is itself replaced as a whole.
     #[serde(skip)]
     pub holds_rows: bool,
-    /// Whether each task confirms premises before its first page.
+    /// Whether each task validates the table cache before it gives its first page.
     pub validates_cache: bool,
-    /// Those that the plan names. A delegate has been sent its own.
+    /// The cached broadcasts that the plan refers to. An intermediate aggregator has its own
+    /// copies.
     #[serde(skip)]
     pub broadcasts: Vec<Arc<CachedBroadcast>>,
 }
 
-/// A first request: to a worker, for some slices.
+/// The request that starts one task: a worker, and the slices that it is to cover.
 pub(crate) struct TaskRequest {
     pub assignment: Assignment,
-    /// A plan that has other workers read the slices. Without one the worker reads them itself.
+    /// If present, the worker is an intermediate aggregator, and runs this plan instead of reading
+    /// the slices.
     pub aggregator_plan: Option<Bytes>,
 }
 
+/// One job's tasks, while their first pages are awaited.
 pub(crate) struct Scatter {
     caller: Caller,
     job: Job,
-    /// A delegate is told the copies of its slices. A gateway follows the map.
+    /// An intermediate aggregator is told the copies of its slices. A gateway follows the map.
     given: Option<BTreeMap<SliceId, Roles>>,
     requests: usize,
     answered: AtomicUsize,
     started: Instant,
-    /// How long three quarters of the errands took to answer, once they have.
+    /// How long three quarters of the requests took to answer, once they have.
     usual: OnceLock<Duration>,
 }
 
 type Opening<'f> = BoxFuture<'f, Result<Vec<Batches>, Failure>>;
 
 impl Scatter {
-    /// Streams that between them cover each of the errands' slices once, each as its first page arrives.
+    /// Streams that between them cover each of the requests' slices once, each as its first page arrives.
     pub fn start(
         caller: Caller,
         job: Job,
@@ -105,6 +122,8 @@ impl Scatter {
             .boxed()
     }
 
+    /// Gets the first pages for one request's slices, from its worker or else from the other
+    /// copies.
     fn run_with_failover(
         self: Arc<Self>,
         request: TaskRequest,
@@ -117,10 +136,11 @@ impl Scatter {
             if !self.job.repeatable {
                 return original.await;
             }
+            let hedge = self.hedge_when_due(worker, &slices, &retry_state);
             let outcome = tokio::select! {
                 biased;
                 outcome = &mut original => outcome,
-                elsewhere = self.hedge_when_due(worker, &slices, &retry_state), if node.settings.bypasses_late_workers() => {
+                elsewhere = hedge, if node.settings.bypasses_late_workers() => {
                     select_ok([original, self.open(elsewhere)]).await.map(|(streams, _)| streams)
                 }
             };
@@ -131,9 +151,8 @@ impl Scatter {
             }
             retry_state.recover(failure, node, &slices).await?;
             let requests = self.requests_for(&slices, &retry_state).into_iter();
-            let streams = try_join_all(
-                requests.map(|request| self.clone().run_with_failover(request, retry_state.clone())),
-            );
+            let retry = |request| self.clone().run_with_failover(request, retry_state.clone());
+            let streams = try_join_all(requests.map(retry));
             Ok(streams.await?.into_iter().flatten().collect())
         }
         .boxed()
@@ -146,6 +165,7 @@ impl Scatter {
         assignments.into_iter().map(|assignment| TaskRequest { assignment, aggregator_plan: None }).collect()
     }
 
+    /// Sends the requests, and waits for a first page from each.
     fn open(&self, requests: Vec<TaskRequest>) -> Opening<'_> {
         let Job { fragment, ref view, leader, page_bytes, pool, .. } = self.job;
         let open = |TaskRequest { assignment: (worker, slices), aggregator_plan }| {
@@ -178,7 +198,7 @@ impl Scatter {
         try_join_all(requests.into_iter().map(open)).boxed()
     }
 
-    /// Ends when `worker` is late and the slices have other copies, with errands to those. A worker that answers
+    /// Ends when `worker` is late and the slices have other copies, with requests to those. A worker that answers
     /// probes is late only if it straggles: otherwise the task is just long, and would be as long anywhere.
     async fn hedge_when_due(
         &self,

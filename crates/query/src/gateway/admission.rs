@@ -1,15 +1,17 @@
-//! How many queries that need much memory may run at once.
+//! Admission control: how many queries that need much memory may run at once.
 //!
-//! Lanes share out the processors, so as a rule only joins, sorts and large groupings wait here, and each only behind
-//! others of about its size. But every running task holds some decoded blocks, so where workers have little memory any
-//! query of more than one slice needs a place. It is given up when rows start to flow, so that a slow client holds
-//! none, and lapses after a while, so that a few endless queries cannot shut out the rest.
+//! Priority pools share out the processors, so as a rule only joins, sorts and large groupings wait
+//! here for a *slot*, and each only behind others of about its size. But every running task holds
+//! some decoded blocks, so where workers have little memory, any query of more than one slice needs
+//! a slot.
 //!
-//! A transaction that holds locks has places apart, or everybody who wants its rows would be waiting for the readers too.
+//! A slot is released when rows start to flow, so that a slow client holds none. It also expires
+//! after a while, so that a few endless queries cannot shut out the rest. Transactions that hold
+//! locks have separate slots, or everybody who wants their rows would be waiting for the readers
+//! too. Each class of slot is [shared fairly](super::fair_queue) between users.
 //!
-//! Each kind of place is [shared fairly](super::fair_queue) between users.
-//!
-//! A query that runs out of memory is not refused for that. It runs again with less, and at last by itself.
+//! A query that runs out of memory is not refused at once. It runs again with its joins spilling,
+//! and then with no other large query beside it: see [`MemoryMode`].
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -31,6 +33,7 @@ const MANY_WORKERS: u64 = 256;
 const MAX_SHORT_TASKS: u64 = 1 << 15;
 const SLOT_TIMEOUT: Duration = Duration::from_secs(20);
 
+/// The classes of query, from the lightest up. Each that has to wait has a queue of its own.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Demand {
     /// It never waits.
@@ -120,7 +123,8 @@ impl Admission {
         self.for_readers.contains_key(&demand)
     }
 
-    /// Waits for a place. The queue is bounded by the gateway's connections.
+    /// Waits for a slot, if this class needs one. The queue is bounded by the gateway's
+    /// connections.
     pub async fn enter(
         &self,
         host: &Host,

@@ -28,9 +28,10 @@ use crate::transport::QueryId;
 const STEADY_WORK: f64 = 30_000.0;
 const HEAVY_WORK: f64 = 2_000_000.0;
 
+/// A task that reads this many rows is sure to use up its time in the quick pool.
 const ROWS_TO_OUTLAST_QUICK: f64 = 100_000.0;
 
-/// Workers stop their tasks once this is dropped, even if nothing tells them to.
+/// One try at a query. Workers stop its tasks once it is dropped, even if no message tells them to.
 pub(crate) struct Attempt {
     pub(super) gateway: Arc<Gateway>,
     pub(super) caller: Caller,
@@ -92,7 +93,8 @@ impl Attempt {
         &self.caller.node
     }
 
-    /// The lane for work that cannot find its own, because it is spread over tasks that the library spawns.
+    /// The pool that the planner's estimate of the work calls for. It is used for stages, whose
+    /// tasks `datafusion-distributed` spawns, so that they cannot be metered and demoted.
     pub(super) fn expected_pool(&self) -> PriorityPool {
         match self.context.expected_work() / self.context.layout.worker_count() as f64 {
             HEAVY_WORK.. => PriorityPool::Heavy,
@@ -101,13 +103,14 @@ impl Attempt {
         }
     }
 
-    /// The fragment, with what is known of it from earlier runs. This run is noted in its turn.
+    /// The fragment, with its estimate corrected by cardinality feedback. The rows that it reads
+    /// this time are recorded when the attempt ends.
     pub(super) fn as_expected(&self, fragment: &Fragment) -> Fragment {
         self.progress.lock().gathered.push(fragment.clone());
         Fragment { rows: self.gateway.feedback.rows_of(fragment), ..fragment.clone() }
     }
 
-    /// Tasks that are sure to outlast the quick lane stay out of it. There they would all start at once, and for
+    /// Tasks that are sure to outlast the quick pool stay out of it. There they would all start at once, and for
     /// some milliseconds take every core from the commits and the short queries.
     pub(super) fn first_pool(&self, fragment: &Fragment) -> PriorityPool {
         if fragment.rows / self.context.layout.worker_count() as f64 >= ROWS_TO_OUTLAST_QUICK {
@@ -117,6 +120,7 @@ impl Attempt {
         }
     }
 
+    /// The class of admission slot that the plan needs.
     fn demand_of(&self, plan: &Plan) -> Demand {
         let of_reading = |Gather { fragment, .. }: &Gather| {
             if self.gateway.feedback.rows_of(fragment) / self.context.layout.worker_count() as f64
@@ -168,6 +172,7 @@ impl Attempt {
         self.progress.lock().admitted = None;
     }
 
+    /// Whether the fragment reads from no other worker, and so can be sent straight to its workers.
     pub(super) fn is_direct(&self, fragment: &Fragment) -> bool {
         fragment.exchanges().next().is_none() && self.context.tuning.allows_direct_dispatch()
     }

@@ -1,8 +1,14 @@
-//! What an attempt has assumed about [kept](super::table_cache) rows, and how it makes sure.
+//! Validating the rows that an attempt took from the [table cache](crate::planner::TableCache).
 //!
-//! The invariant: no row, no end of rows and no SQL error leaves a plan while a premise is unconfirmed. A fragment that
-//! is sent straight to every slice takes the premises along, which costs no message. Failing that they get a round
-//! of their own, or in a wide system a question to the council.
+//! The invariant: no row, no end of rows and no SQL error leaves a plan while one of its
+//! dependencies has not been validated. There are three ways to validate, and the cheapest that
+//! applies is used.
+//!
+//! 1. A fragment that is sent straight to every slice takes the dependencies along, at no extra
+//!    message.
+//! 2. Otherwise they are sent to the workers in a round trip of their own.
+//! 3. In a wide system that would be thousands of messages, so the council is asked instead when
+//!    the tables last changed.
 
 use std::sync::Arc;
 
@@ -26,7 +32,7 @@ struct Recorded {
     validated: usize,
 }
 
-/// Stands for the premises that had been assumed by some moment.
+/// Identifies the dependencies that had been added by some moment.
 #[derive(Clone, Copy)]
 pub(super) struct DependencyCount(usize);
 
@@ -53,7 +59,7 @@ impl CacheDependencies {
 }
 
 impl Attempt {
-    /// Confirms in a round of its own whatever has not been confirmed yet.
+    /// Validates, in a round trip of its own, whatever has not been validated yet.
     pub(super) async fn validate(self: &Arc<Self>) -> Result<()> {
         let Some((validate, upto)) = self.dependencies.unvalidated() else { return Ok(()) };
         if self.context.is_wide() {
@@ -80,7 +86,8 @@ impl Attempt {
         }
     }
 
-    /// The failure to report in place of one that outdated rows may have caused.
+    /// Stale cached rows could cause an SQL error that the real rows would not. If they are stale,
+    /// this gives that failure instead, so that the query runs again.
     pub(super) async fn attribute(self: &Arc<Self>, failure: Failure) -> Failure {
         match failure {
             Failure::Sql(_) => self.validate().await.err().map_or(failure, Failure::from),
@@ -88,7 +95,7 @@ impl Attempt {
         }
     }
 
-    /// Holds back the first thing that `batches` gives until the premises are confirmed.
+    /// Holds back the first item of `batches` until the dependencies are validated.
     pub(super) fn once_validated(self: Arc<Self>, mut batches: Batches) -> Batches {
         let validated = async move {
             let first = match batches.try_next().await {

@@ -1,15 +1,17 @@
-//! Giving the client each row exactly once, although the query may be run several times.
+//! Exactly-once delivery: the client gets each row once, although the query may run several times.
 //!
-//! Another attempt gives the same rows in another order, so it cannot resume by counting. Instead the gateway keeps
-//! a *receipt* for each row that it has sent, a 128-bit hash, and a later attempt drops one row for each receipt.
-//! What is left of a sorted result is still sorted.
+//! Another attempt gives the same rows in another order, so it cannot resume by counting. Instead
+//! the gateway remembers a 128-bit hash of each row that it has sent, and a later attempt drops one
+//! row for each such hash. What is left of a sorted result is still sorted.
 //!
-//! That needs the rows to be the same each time. They are not if the plan has a `LIMIT` among ties, a sum of floats
-//! or `random()`, so such a result is held in a [`Spool`] until it is complete. So is whatever remains of a result
-//! whose receipts no longer fit in memory, and so are the first rows of any, which spares a short one all of this.
+//! That needs the rows to be the same each time. They are not if the plan has a `LIMIT` among ties,
+//! a sum of floats or `random()`, so such a result is held in a [`Spool`] until it is complete. The
+//! rest of a result is held too once its hashes no longer fit in memory. The first few thousand
+//! rows of any result are also held, so a short result needs no hashes at all.
 //!
-//! A client that stops reading would keep its query's hash tables and sorted rows on the workers for ever. Once a worker
-//! is short of memory, such an attempt is *suspended*: dropped, and run again into the spool if the client reads on.
+//! A client that stops reading would keep its query's hash tables and sorted rows on the workers
+//! for ever. Once a worker is short of memory, such an attempt is *suspended*: it is dropped, and
+//! is run again into the spool if the client reads on.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -180,9 +182,10 @@ impl Delivery {
     }
 }
 
-/// Which receipts of earlier attempts this one has met again. Those receipts are the first in the list, and sorted.
+/// Which rows of earlier attempts this one has met again. Their hashes come first in the list,
+/// sorted.
 struct SentBefore {
-    /// At the first of each run of equal receipts, how many of them have been met.
+    /// For the first of each run of equal hashes, how many of them have been met.
     matched: Vec<u32>,
     outstanding: usize,
 }

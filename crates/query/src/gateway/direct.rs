@@ -1,8 +1,13 @@
-//! A fragment that needs nothing from other workers, sent straight to those that hold its slices.
+//! Direct dispatch: a fragment is sent straight to the workers that hold its slices, one message to
+//! each.
 //!
-//! With very many workers even one message to each is too much for a gateway. It then sends the fragment to a few
-//! *delegates*, each of which runs it on a group of workers and merges what they return. If a delegate fails, the
-//! gateway asks that group itself.
+//! This is the path of most queries. It also carries a wide system's plans with exchanges, which
+//! `wide` has first turned into a single fragment.
+//!
+//! With very many workers, even one message to each is too much for a gateway. It then sends the
+//! fragment to a few workers that act as *intermediate aggregators*: each runs it on a group of
+//! workers, and merges what they return. If an aggregator fails, the gateway asks that group
+//! itself.
 
 use std::sync::Arc;
 use std::task::{Poll, ready};
@@ -27,15 +32,17 @@ use crate::transport::PAGE_BYTES;
 /// About how much of a large result waits at the gateway, in a page from each task.
 const BYTES_IN_FLIGHT: usize = 8 << 20;
 
-/// Each keeps a connection to every worker of its group.
+/// How many workers of a group take turns as its aggregator. Each keeps a connection to all the
+/// others.
 const AGGREGATORS_PER_GROUP: usize = 8;
 
-/// Whether a first page from each of the fragment's tasks is word from every slice.
+/// True if the fragment reads every slice, so that its replies can validate the table cache.
 pub(super) fn can_validate_cache(attempt: &Attempt, fragment: &Fragment) -> bool {
     let layout = &attempt.context.layout;
     attempt.is_direct(fragment) && fragment.slices(layout).len() == layout.slices().len()
 }
 
+/// Routes the fragment's tasks, sends them, and combines their rows into one stream.
 pub(super) fn gather(attempt: &Arc<Attempt>, gather: &Gather, context: &Arc<TaskContext>) -> Result<Batches> {
     let fragment = &attempt.as_expected(&gather.fragment);
     let exchanges = !attempt.is_direct(fragment);
@@ -43,6 +50,7 @@ pub(super) fn gather(attempt: &Arc<Attempt>, gather: &Gather, context: &Arc<Task
         true => wide::lower(attempt, gather)?,
         false => (fragment.plan.clone(), attempt.route(fragment, false)),
     };
+    // If cached rows have yet to be validated, these tasks do that too, which saves a round trip.
     let carries =
         |_: &_| ValidateCache::of(&fragment.plan).is_none() && can_validate_cache(attempt, fragment);
     let (plan, carried) = match attempt.dependencies.unvalidated().filter(carries) {
@@ -110,7 +118,8 @@ pub(super) fn gather(attempt: &Arc<Attempt>, gather: &Gather, context: &Arc<Task
     Ok(merging.try_flatten_stream().boxed())
 }
 
-/// Some of the group's workers take turns to stand for it, since that is more work than a task is.
+/// The request that has one of the group's workers run the job on all of them. Workers take turns
+/// at this, since it is more work than a task is.
 fn through_aggregator(
     attempt: &Attempt,
     plan: &Plan,

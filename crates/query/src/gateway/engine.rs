@@ -1,4 +1,4 @@
-//! The gateway's side: what the SQL layer calls.
+//! The entry points that the SQL layer calls.
 
 use std::collections::HashSet;
 use std::pin::Pin;
@@ -29,7 +29,8 @@ use crate::planner::{OnePartition, TableCache, Tuning};
 use crate::pools::PriorityPool;
 use crate::transport::{QueryId, WhichEnded};
 
-/// Small tables are kept between queries in up to this fraction more than a gateway's memory for queries.
+/// The table cache may take this fraction of a gateway's memory for queries, in addition to that
+/// memory.
 const TABLE_CACHE_SHARE: usize = 32;
 
 /// Runs one gateway's queries. Clones share everything.
@@ -40,7 +41,8 @@ pub struct Engine {
     reuse: Reuse,
 }
 
-/// Whether a query may use, and leave behind, partial aggregates and relayed rows. Answers are the same either way.
+/// Whether a query may use and fill the caches of partial aggregates and of small tables. Answers
+/// are the same either way.
 #[derive(Clone, Copy, PartialEq)]
 pub enum Reuse {
     Allowed,
@@ -48,6 +50,7 @@ pub enum Reuse {
     Forbidden,
 }
 
+/// What all of one gateway's queries share.
 #[derive(Clone)]
 pub(crate) struct Gateway {
     pub node: Arc<Node>,
@@ -57,7 +60,7 @@ pub(crate) struct Gateway {
     pub table_cache: Arc<TableCache>,
     pub feedback: Arc<CardinalityFeedback>,
 
-    /// The attempts under way. A worker that asks is told that all others have ended.
+    /// The attempts under way. When a worker asks about any other, it is told that it has ended.
     pub live: Arc<Mutex<HashSet<QueryId>>>,
     /// Wakes whoever waits, each time that a worker says that it is short of memory.
     pub memory_pressure: Arc<Notify>,
@@ -154,7 +157,8 @@ impl Engine {
     /// Starts an optimized plan. Hold the view's snapshot until the rows are dropped.
     pub fn run(&self, plan: LogicalPlan, view: ReadView) -> Rows {
         let (sender, batches) = futures::channel::mpsc::channel(0);
-        // It runs whether or not its rows are read, so that it can tell when its client has stalled.
+        // The query is polled whether or not its rows are read, so that it can notice a stalled
+        // client.
         let (query, budget) = (self.query(plan, view), Budget::until_dropped());
         let watched = budget.budget();
         let running = async move {
@@ -174,8 +178,10 @@ impl Engine {
         Rows { batches: batches.fuse().boxed(), budget }
     }
 
-    /// Writes the rows of an optimized plan from the nodes that produce them, and counts the rows written.
-    /// If one of those nodes is lost, its share is undone and run again, or where that cannot be told apart, all.
+    /// Writes the rows of an optimized plan from the nodes that produce them, and counts the rows
+    /// written. If one of those nodes is lost, its rows are undone and written again. Where they
+    /// cannot be told from the others, the whole statement is. That needs the transaction, which is
+    /// why writes have a retry loop of their own.
     pub async fn write(
         &self,
         plan: LogicalPlan,
@@ -235,7 +241,7 @@ impl Engine {
         self.gateway.sizes.known(table).map(|size| size.live_rows)
     }
 
-    /// Runs `work` in the lanes, under a budget of its own that ends with this future.
+    /// Runs `work` in the pools, under a budget of its own that ends with this future.
     async fn run_until_dropped<T: Send + 'static>(
         &self,
         work: impl Future<Output = Result<T, Failure>> + Send + 'static,

@@ -1,10 +1,10 @@
 //! A semaphore that is fair between users.
 //!
 //! Serving users in rotation is not enough, because a running query cannot be preempted: one user's
-//! long queries could hold every place, and the next user would wait for one of them to end. So the
+//! long queries could hold every slot, and the next user would wait for one of them to end. So the
 //! queries of the other user who runs most are not counted against a request. No one user can then
 //! delay another, and no more than twice the capacity ever runs. When several users together fill
-//! the queue, a free place goes to whoever runs fewest, and among those in rotation.
+//! the queue, a free slot goes to whoever runs fewest, and among those in rotation.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -37,7 +37,7 @@ struct User {
     /// One of those running must be the user's only one.
     runs_exclusively: bool,
     waiting: VecDeque<Request>,
-    /// When it was last given a place, or else when it arrived.
+    /// When it was last given a slot, or else when it arrived.
     last_turn: u64,
 }
 
@@ -47,7 +47,7 @@ struct Request {
     grant: oneshot::Sender<()>,
 }
 
-/// A place, or a request for one. Dropping it gives up either.
+/// A slot, or a request for one. Dropping it gives up either.
 pub(super) struct Permit {
     queue: FairQueue,
     user: UserId,
@@ -56,7 +56,7 @@ pub(super) struct Permit {
 
 impl FairQueue {
     pub fn new(capacity: usize) -> FairQueue {
-        assert!(capacity > 0, "a queue without places would admit nobody");
+        assert!(capacity > 0, "a queue without slots would admit nobody");
         let state = Mutex::new(State { capacity, users: BTreeMap::new(), clock: 0 });
         FairQueue(Arc::new(Shared { state, became_idle: Notify::new() }))
     }
@@ -71,7 +71,7 @@ impl FairQueue {
             let requests =
                 state.users.entry(user).or_insert_with(|| User { last_turn: number, ..User::default() });
             requests.waiting.push_back(Request { number, is_exclusive, grant });
-            state.grant_places();
+            state.grant_slots();
             Permit { queue: self.clone(), user, number }
         };
         granted.await.expect("a request is granted unless its permit is dropped");
@@ -91,14 +91,14 @@ impl FairQueue {
 }
 
 impl State {
-    fn grant_places(&mut self) {
+    fn grant_slots(&mut self) {
         while let Some(id) = self.next_user() {
             let user = self.users.get_mut(&id).expect("it was just chosen");
             let request = user.waiting.pop_front().expect("it has a request");
             self.clock += 1;
             (user.runs_exclusively, user.last_turn) = (request.is_exclusive, self.clock);
             user.running += 1;
-            // If the caller has gone, its permit is about to give the place back.
+            // If the caller has gone, its permit is about to give the slot back.
             _ = request.grant.send(());
         }
     }
@@ -133,7 +133,7 @@ impl Drop for Permit {
         if is_idle && user.waiting.is_empty() {
             state.users.remove(&self.user);
         }
-        state.grant_places();
+        state.grant_slots();
         drop(state);
         if is_idle {
             self.queue.0.became_idle.notify_waiters();

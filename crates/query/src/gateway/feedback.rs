@@ -1,7 +1,8 @@
-//! How many rows a repeated aggregate really read last time.
+//! Cardinality feedback: how many rows a repeated aggregate really read last time.
 //!
-//! Its estimate counts every row that it covers, but most of those may lie in segments whose partial results are
-//! cached. Going by the estimate, a dashboard over a large day would be run as if it were a report.
+//! The planner's estimate counts every row that the aggregate covers, but most of those may be in
+//! segments whose partial results are cached. Going by the estimate, a dashboard over a large day
+//! would be queued and scheduled as if it were a long report.
 
 use quick_cache::sync::Cache;
 

@@ -1,16 +1,27 @@
-//! Seeing a query through, whatever happens to the workers.
+//! The gateway's half of execution: admission, retries, and exactly-once delivery of rows.
 //!
-//! Every task reads one snapshot, which either copy of a slice can serve, so anything can be run again. There are
-//! two levels at which that happens:
+//! Every task reads at one snapshot, which either copy of a slice can serve. So any read can be run
+//! again elsewhere, without waiting for the council to evict a worker. That happens at two levels.
 //!
-//! - A task that talks only to the gateway, and of whose rows none has been used, is replaced by itself (`scatter`).
-//! - Otherwise the whole query starts a new `attempt`, which avoids the lost worker. `delivery` makes sure that the
-//!   client still gets each row once.
+//! - A task that talks only to the gateway, and none of whose rows has been used, is retried or
+//!   hedged by itself. See `dispatch`.
+//! - Otherwise `query` starts a new `attempt`, which avoids the failed worker. It does the same
+//!   when the table cache proves stale, or when memory runs out.
 //!
-//! If workers keep failing, new attempts might never catch up with the client. So from the third on, the gateway uses no
-//! row of a task before it has them all. A failure then costs only the task that it struck.
+//! The invariants:
 //!
-//! A task that writes is replaced by itself only if its rows can be undone apart from the others' (`redo`).
+//! - All attempts at a query read at the same snapshot.
+//! - The client gets each row exactly once, however many attempts it takes. See `delivery`.
+//! - A task that writes runs again only after its rows have been undone. Where they can be told
+//!   from other tasks' rows, `redo` undoes them alone. Otherwise the whole statement is undone.
+//! - Dropping an attempt stops its tasks on every worker, even if no message reaches them.
+//!
+//! If workers kept failing, new attempts might never catch up with the client. So after two
+//! failures the gateway uses no row of a task until it has them all, and a further failure costs
+//! only that task.
+//!
+//! No intermediate result is checkpointed: a query with exchanges starts again from its scans. A
+//! query does not survive the loss of its gateway.
 
 mod admission;
 mod attempt;

@@ -24,6 +24,7 @@ use crate::operators::{Plan, Sink};
 use crate::planner::{Estimator, Materializations, arrange, distribute, with_materializations};
 use crate::reads;
 
+/// One statement's plan and snapshot, which stay the same for all of its attempts.
 #[derive(Clone)]
 pub(crate) struct Query {
     pub gateway: Arc<Gateway>,
@@ -109,6 +110,8 @@ impl Query {
         Ok(counts.iter().flat_map(|counts| counts.column(0).as_primitive::<UInt64Type>().values()).sum())
     }
 
+    /// Adjusts `retry_state` so that the next attempt avoids `failure`, and returns when it is time
+    /// for that attempt. Gives the error for the client instead if another attempt would not help.
     pub async fn recover(&self, retry_state: &mut RetryState, failure: Failure) -> Result<(), Failure> {
         if let Failure::StaleCache(table) = failure {
             self.gateway.table_cache.note_change(table, self.view.snapshot);
@@ -142,6 +145,8 @@ impl Query {
         retry_state.recover(failure, &self.gateway.node, &slices).await
     }
 
+    /// Starts an attempt and plans it: samples the tables' sizes, computes any materializations,
+    /// orders the joins, and cuts the plan into fragments.
     async fn attempt(
         &self,
         retry_state: &RetryState,
@@ -155,7 +160,8 @@ impl Query {
         let tables: HashMap<_, _> =
             tables.iter().zip(measured).filter_map(|((table, _), size)| Some((table.id, size?))).collect();
         let mut retry_state = retry_state.clone();
-        // Rows are written as they are produced, and cannot be held back until premises are confirmed.
+        // Rows are written as they are produced, and cannot be held back until the cache is
+        // validated.
         retry_state.bypasses_cache |= sink.is_some();
         let attempt = Attempt::new(
             self.gateway.clone(),

@@ -66,7 +66,7 @@ pub(super) fn gather(attempt: Arc<Attempt>, gather: &Gather) -> Result<Batches> 
             _ => batches.poll_next_unpin(context),
         }))
     };
-    // What the library spawns stays in the lane in which it is started.
+    // What the library spawns stays in the pool in which it is started.
     Ok(node.pools.stream(pool, batches.try_flatten_stream().map_err(Failure::from)).err_into().boxed())
 }
 

@@ -1,4 +1,5 @@
-//! A fragment with exchanges below it, as one plan that every worker of a wide system runs: see [`Ring`].
+//! Lowering a fragment and the exchanges below it into one plan that every worker of a wide system
+//! runs. Its exchanges become multi-hop shuffles: see [`Ring`].
 
 use std::collections::BTreeMap;
 

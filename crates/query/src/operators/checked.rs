@@ -4,7 +4,7 @@
 //! [`Checked`] node. That is not enough for a join, which may try billions of pairs without giving a row, so its
 //! filter gets a checkpoint too.
 //!
-//! Between two checkpoints an operator deals with one batch, and may copy it. A batch of *views* can stand for far
+//! Between two checkpoints an operator partitions with one batch, and may copy it. A batch of *views* can stand for far
 //! more than it occupies, as when a join pairs one long text with thousands of rows. Such a batch is cut up first.
 
 use std::fmt;

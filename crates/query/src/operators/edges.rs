@@ -1,7 +1,8 @@
-//! Fragments, and the three ways in which rows leave one: gathered at the gateway, exchanged between workers, or
-//! relayed through the gateway inside the next fragment's plan.
+//! Fragments, and the three ways in which rows leave one: they are gathered at the gateway,
+//! exchanged between workers, or broadcast by the gateway.
 //!
-//! An edge is a leaf of the fragment that reads it. It names no workers: tasks are routed when it runs.
+//! Each of these edges is a leaf of the fragment that reads it. It names no workers, because tasks
+//! are routed when it runs.
 
 use std::collections::BTreeSet;
 use std::fmt;
@@ -82,7 +83,7 @@ impl fmt::Display for Gather {
     }
 }
 
-/// The rows of one fragment's tasks, dealt straight to another's.
+/// The rows of one fragment's tasks, sent straight to the tasks of another.
 #[derive(Clone, Debug)]
 pub(crate) struct Exchange {
     pub fragment: Fragment,
@@ -137,7 +138,7 @@ pub(crate) enum Payload {
 }
 
 impl GatewayBroadcast {
-    /// At the gateway: the parcels that `plan` names.
+    /// At the gateway: the cached broadcasts that `plan` names.
     pub fn cached_in(plan: &Plan) -> Vec<Arc<CachedBroadcast>> {
         let broadcast = |broadcast_input: &GatewayBroadcast| match &broadcast_input.payload {
             Payload::Inline(_) => None,

@@ -15,12 +15,12 @@ use crate::batches::Batches;
 use crate::dispatch::{Assignment, Job, RetryState, Scatter, TaskRequest};
 use crate::node::provided;
 
-/// On a delegate: the rows that a job gives for these slices.
+/// Runs a job on a group of workers, and gives their rows for the aggregator to merge.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct IntermediateGather {
     pub job: Job,
     pub copies: BTreeMap<SliceId, Roles>,
-    /// Given if the delegate may not choose among the copies.
+    /// Given if the aggregator may not choose among the copies.
     pub assignments: Option<Vec<Assignment>>,
 }
 
@@ -42,7 +42,7 @@ impl Operation for IntermediateGather {
         let mut streams =
             Scatter::start(running.caller.clone(), job, Some(self.copies.clone()), requests, &retry_state);
         if self.job.validates_cache {
-            // The delegate's first page must be word from its whole group.
+            // The aggregator's first page must prove that its whole group has validated the cache.
             let all = streams.try_collect::<Vec<_>>().map_ok(|all| futures::stream::iter(all).map(Ok));
             streams = all.try_flatten_stream().boxed();
         }

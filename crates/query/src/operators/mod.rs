@@ -1,7 +1,8 @@
 //! The nodes that this crate adds to DataFusion's plans.
 //!
-//! Every node of every plan here has one partition: parallelism comes from tasks. A task is then a single
-//! future, which is cheap to start and can be moved between lanes.
+//! Each implements [`Operation`], and gets what it needs from its `context`. Every node of every
+//! plan here has one partition, because parallelism comes from tasks. A task is then a single
+//! future, which is cheap to start and can be moved between priority pools.
 
 mod bad_row;
 mod barrier;
@@ -158,12 +159,12 @@ impl<T: Operation> ExecutionPlan for Operator<T> {
     }
 }
 
-/// The last changes to a plan that is about to be run, and shares no state with any other.
+/// The rewrites that a worker makes to its own copy of a plan, just before running it.
 fn for_this_worker(plan: Plan) -> Result<Plan> {
     for_running(&parallel::with_threads(plan)?)
 }
 
-/// Those of them that a gateway makes too.
+/// The rewrites that both gateways and workers make to a plan just before running it.
 pub(crate) fn for_running(plan: &Plan) -> Result<Plan> {
     let plan = deduplicate::before_semi_joins(&dense::with_dense_aggregates(plan)?)?;
     checked::with_checkpoints(&window_memory::within_memory(&plan)?)

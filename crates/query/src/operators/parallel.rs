@@ -115,7 +115,7 @@ impl Operation for Parallel {
     }
 }
 
-/// The task's share of the worker's cores, of which a lane has two threads for each.
+/// The task's share of the worker's cores, of which a priority pool has two threads for each.
 fn threads_for(running: &RunningTask) -> usize {
     let node = &running.caller.node;
     let layout = &node.council.map().layout;

@@ -1,7 +1,8 @@
-//! Dropping, as soon as they are read, the rows that a join further up would drop.
+//! The operators of runtime filters, which drop the rows that a join further up would drop.
 //!
-//! The keys come inside the plan if the gateway has found them. Otherwise the task notes them itself, as they pass
-//! on their way into the join's hash table, which is complete before the join reads its other side.
+//! The keys come inside the plan if the gateway has prefetched them. Otherwise [`CollectKeys`]
+//! collects them as they pass into the join's hash table, which is complete before the join reads
+//! its other side. `planner/distribute/runtime_filters.rs` decides where both go.
 
 use std::collections::HashMap;
 use std::fmt;
@@ -25,27 +26,29 @@ use crate::transport::FragmentId;
 /// What is left of small batches is joined, since the operators above pay for each.
 const MIN_BATCH_ROWS: usize = 4096;
 
-/// Noted keys that let most of this many rows pass are not worth testing any more.
+/// A local filter is switched off if most of this many rows have passed it.
 const TRIAL_ROWS: usize = 32 << 10;
 const MAX_PASSING: f64 = 0.6;
 
-/// A task gives up noting keys long before they would matter to its worker's memory.
+/// A task stops collecting keys long before they would matter to its worker's memory.
 const BYTES_PER_COLLECTED_ROW: usize = 1 << 10;
 
 /// Drawn from the same numbers as fragments are.
 pub(crate) type KeySetId = FragmentId;
 
-/// The keys that one task has noted.
+/// The key sets that one task has collected.
 #[derive(Clone, Default)]
 pub(crate) struct CollectedKeys(Arc<Mutex<HashMap<KeySetId, KeySet>>>);
 
-/// Passes its rows on, and when they end notes the values that some columns had.
+/// Passes its rows on, and when they end publishes the set of values that some columns had.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct CollectKeys(pub Vec<(KeySetId, usize)>);
 
+/// Keeps the rows that pass all of its filters, and tests the most selective first.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct RuntimeFilter(pub Vec<KeyFilter>);
 
+/// Tests whether one column's value is in a set of keys.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct KeyFilter {
     pub column: usize,
@@ -127,7 +130,7 @@ impl Operation for RuntimeFilter {
     }
 }
 
-/// A sieve at work.
+/// A running filter, with counts of how selective it has been.
 struct Test {
     column: usize,
     keys: KeySet,
@@ -143,7 +146,7 @@ impl Test {
 }
 
 impl RuntimeFilter {
-    /// Keys that have not been noted are done without.
+    /// A local filter is left out if its keys were too many to collect.
     fn tests(&self, running: Option<&RunningTask>) -> Vec<Test> {
         let test = |key_filter: &KeyFilter| {
             let (keys, is_optional) = match &key_filter.keys {

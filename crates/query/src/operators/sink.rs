@@ -24,7 +24,7 @@ use crate::failure::Failure;
 use crate::node::{Node, provided};
 use crate::pools::PriorityPool;
 
-/// A task that writes more than this goes on in the bulk lane.
+/// A task that writes more than this goes on in the bulk pool.
 const SMALL_WRITE_ROWS: usize = 4096;
 const MAX_BUFFERED_BYTES: usize = 64 << 20;
 /// A small share, because the slice holds each row several times over while it sorts, encodes and looks for it.

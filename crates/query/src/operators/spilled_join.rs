@@ -1,6 +1,6 @@
 //! A hash join done in pieces, for a query whose hash tables have not fitted in memory.
 //!
-//! If the hashed side proves small after all, nothing changes. Otherwise both sides are dealt to files by the hash of
+//! If the hashed side proves small after all, nothing changes. Otherwise both sides are partitioned into files by the hash of
 //! their keys, so rows that match are in files of one number. The files are then joined a few at a time. This is put
 //! into a plan on the worker, by a sink or by [`Spilling`].
 

@@ -1,8 +1,10 @@
-//! The top of each stage of `datafusion-distributed`, which makes its shuffles follow the storage hash.
+//! The top of each stage of `datafusion-distributed`, which makes its shuffles follow the storage
+//! hash.
 //!
-//! The library deals rows by DataFusion's hash, and stored rows lie where ours put them: joined as they are, most
-//! matches are silently lost. So the head adds a column of *tokens*, and the library hashes only that. A task's
-//! token is some number that DataFusion's hash sends to it.
+//! The library partitions rows by DataFusion's hash, while stored rows are placed by ours. If the
+//! two were joined as they are, most matches would be silently lost. So the head adds a column of
+//! *tokens*, and the library hashes only that. A task's token is some number that DataFusion's hash
+//! sends to it.
 
 use std::fmt;
 use std::sync::Arc;

@@ -1,9 +1,12 @@
-//! Plans that a worker decodes once and runs many times.
+//! Plan templates, which a worker decodes once and runs many times.
 //!
-//! Decoding a plan makes DataFusion work out every node's properties again, which takes longer than a short task's
-//! rows do. But two runs of one statement usually differ only in our own nodes: a scan's filter, some relayed rows.
-//! So a plan travels as an *outline*, in which those nodes are blank, beside a list of what fills them. A worker
-//! keeps decoded outlines by their bytes. They are never run, and hold nothing of any table, so none can go stale.
+//! Decoding a plan makes DataFusion work out every node's properties again, which takes longer than
+//! a short task's rows do. But two runs of one statement usually differ only in our own nodes, such
+//! as a scan's filter or some broadcast rows. So a plan travels as a *template*, in which those
+//! nodes are placeholders, beside a list of the operations that fill them.
+//!
+//! A worker caches decoded templates by their bytes. They are never run and hold nothing of any
+//! table, so none can go stale.
 
 use std::fmt;
 use std::sync::Arc;
@@ -24,7 +27,7 @@ use crate::batches::Batches;
 const CACHE_BYTES: u64 = 1 << 20;
 const TYPICAL_TEMPLATE_BYTES: u64 = 2 << 10;
 
-/// The outline, and its blanks' operations from the top down.
+/// Encodes the plan's template, and the operations for its placeholders from the top down.
 pub(crate) fn pack(plan: &Plan) -> Result<Bytes> {
     let operations: Vec<_> = nodes_of(plan).filter_map(Shipped::of).collect();
     Ok(codec::encode(&(Codec::Template.write(plan)?, operations)))

@@ -1,4 +1,5 @@
-//! Checking that rows which the gateway kept from an earlier query are still the rows of this one's snapshot.
+//! The worker's part in validating the table cache: checking that a table has had no commit since
+//! the gateway read it.
 
 use std::fmt;
 use std::sync::Arc;
@@ -17,7 +18,8 @@ use crate::batches::Batches;
 use crate::failure::Failure;
 use crate::node::provided;
 
-/// That the rows of a table which pass a filter are as they were at an earlier snapshot.
+/// The condition that those rows of a table which pass a filter are as they were at the snapshot
+/// `since`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct CacheDependency {
     pub table: Arc<TableShape>,
@@ -25,8 +27,9 @@ pub(crate) struct CacheDependency {
     pub since: Timestamp,
 }
 
-/// Fails with [`Failure::StaleCache`] unless the premises hold in the task's slices. Only then does it give the rows of
-/// its input, if it has one, so any page from the task is proof.
+/// Fails with [`Failure::StaleCache`] unless the dependencies hold in the task's slices. Only then
+/// does it give the rows of its input, if it has one, so any page from the task proves that they
+/// hold.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct ValidateCache {
     pub dependencies: Vec<CacheDependency>,

@@ -80,7 +80,7 @@ struct Input {
     plan: Plan,
     ids: Vec<usize>,
     estimate: Estimate,
-    /// The ids of the columns by which its rows will probably lie.
+    /// The ids of the columns by which its rows will probably be distributed.
     likely_distribution: Vec<usize>,
 }
 
@@ -256,7 +256,7 @@ impl Graph<'_> {
         (on.is_empty(), (matches(&one.estimate, &other.estimate, &on) * weight) as u64)
     }
 
-    /// Whether `input` lies by columns on which it is joined to `other`.
+    /// Whether `input` is distributed by columns on which it is joined to `other`.
     fn stays(&self, input: &Input, other: &Input) -> bool {
         let is_key = |id: &usize| {
             let mut keys = self.conditions.iter().filter(|condition| condition.equates.is_some());

@@ -1,4 +1,4 @@
-//! By which of their columns rows will probably lie, before anything has been placed. It guides the order of joins.
+//! By which of their columns rows will probably be distributed, before anything has been placed. It guides the order of joins.
 
 use datafusion::physical_plan::aggregates::AggregateExec;
 

@@ -1,12 +1,24 @@
-//! From a logical plan to fragments.
+//! The distributed planner: greedy join ordering, and cost-based placement of exchanges.
 //!
-//! DataFusion first makes the plan that one thread would run if it had all the rows. Then, guided by `estimate`:
+//! DataFusion first makes the physical plan that one thread would run if it had all the rows. These
+//! passes then rewrite it, guided by the row counts of `estimate`:
 //!
-//! 1. `semi_joins` moves each `IN` down to its table, and `join_order` arranges the joins, and chooses the side of each that is held in memory;
-//! 2. `early_aggregate` moves aggregates below joins that only label their groups;
-//! 3. `distribute` decides where each node runs, and cuts the plan where rows must move.
+//! 1. `semi_joins` moves each `IN` down to the table that it tests.
+//! 2. `join_order` orders the joins, and chooses the side of each that is hashed.
+//! 3. `early_aggregate` moves an aggregate below a join that only supplies labels for its groups.
+//! 4. `distribute` decides where each node runs, adds runtime filters, and cuts the plan into
+//!    fragments wherever rows must move.
 //!
-//! Estimates decide only speed. Every choice gives the same rows.
+//! Planning is adaptive. The last pass may have a join's small side computed, through an
+//! [`Executor`], and plans the rest for the rows that it really has. A plan therefore belongs to
+//! one attempt at one snapshot, and is never cached.
+//!
+//! Two invariants hold. Estimates decide only speed, so every choice gives the same rows. And every
+//! node has one partition, because parallelism comes from tasks.
+//!
+//! There is no exhaustive search over join orders, and there are no stored statistics or
+//! histograms: sizes come from samples of a few workers. A plan names no workers either. Its tasks
+//! are routed when it runs, so that they can avoid a worker that has just failed.
 
 mod conditions;
 mod context;
@@ -52,8 +64,8 @@ pub(crate) fn arrange(plan: Plan, estimator: &Estimator) -> Result<Plan> {
     early_aggregate::rewrite(join_order::rewrite(&semi_joins::lower(plan)?, estimator)?, estimator)
 }
 
-/// Does to `outputs`, which come from several tasks that run `fragment`, what will shrink them as its top node
-/// shrank each task's own rows.
+/// Adds over `outputs`, which come from several tasks of `fragment`, the step that reduced each
+/// task's own rows: merging partial aggregates, sorting, or a limit.
 pub(crate) fn merge_again(fragment: &Plan, outputs: Plan) -> Result<Plan> {
     match fragment.downcast_ref::<AggregateExec>() {
         Some(partial) if early_aggregate::is_simple_partial(partial) => {
@@ -70,8 +82,8 @@ pub(crate) fn merge_again(fragment: &Plan, outputs: Plan) -> Result<Plan> {
     }
 }
 
-/// Leaves every node with one partition. It is the only physical rule that runs: DataFusion's own plan for the
-/// threads of one process, and cost more than a short query does.
+/// Leaves every node with one partition. It is the only physical rule that runs. DataFusion's own
+/// rules plan for the threads of one process, and take longer than a short query does.
 #[derive(Debug)]
 pub(crate) struct OnePartition;
 

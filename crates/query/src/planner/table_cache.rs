@@ -1,8 +1,20 @@
-//! Small tables that the gateway has relayed before, kept so that the next join with one needs no round to fetch it.
+//! The table cache: small tables kept at the gateway, with optimistic validation at each use.
 //!
-//! Nobody tells a gateway when a table changes. Instead whoever uses kept rows takes on a [`CacheDependency`]: that the table
-//! has had no commit since they were read. The query's own tasks check it at the query's own snapshot, and nothing is
-//! shown to the client until all have. If it is false the query runs again without the kept rows.
+//! A join with a small table would otherwise cost a round trip to every worker just to fetch it.
+//! Nobody tells a gateway when a table changes. Instead, a query that uses cached rows takes on a
+//! [`CacheDependency`]: the condition that the table has had no commit since they were read. It
+//! goes ahead as if that were true, and `gateway/cache_validation.rs` checks it.
+//!
+//! The invariants:
+//!
+//! - No row, end of rows or SQL error reaches the client until every dependency has been validated.
+//!   If one fails, the query runs again and bypasses the cache.
+//! - An entry serves only snapshots at or after the one at which it was read.
+//! - A transaction that has written neither reads the cache nor fills it, since it sees rows of its
+//!   own. Nor does a statement that writes, since its rows cannot be held back.
+//!
+//! Entries are never updated in place, and there are no invalidation messages or leases. A table
+//! that is found to have changed just bypasses the cache for ten seconds.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -24,7 +36,7 @@ const TABLES_REMEMBERED: usize = 1024;
 /// A table that has changed is likely to again, and each wrong guess wastes a round.
 const BYPASS_AFTER_CHANGE: Duration = Duration::from_secs(10);
 
-/// The rows of a relay, both as they are used at the gateway and as they are sent.
+/// The rows of a gateway broadcast, both as they are used at the gateway and as they are sent.
 pub(crate) struct BroadcastRows {
     pub rows: RecordBatch,
     pub broadcast: Arc<CachedBroadcast>,
@@ -43,11 +55,14 @@ impl TableCache {
         TableCache { entries, changes: Cache::new(TABLES_REMEMBERED) }
     }
 
+    /// Whether the table has not recently been found to have changed. This is only a hint that
+    /// caching it will pay.
     pub fn is_unchanged(&self, table: TableId) -> bool {
         self.changes.get(&table).is_none_or(|(found, _)| found.elapsed() > BYPASS_AFTER_CHANGE)
     }
 
-    /// Rows from a later snapshot are of no use: the premise speaks only of commits after them.
+    /// Rows that were read at a later snapshot are of no use, because validation looks only for
+    /// commits after they were read.
     pub fn get(
         &self,
         fingerprint: u128,
@@ -62,6 +77,7 @@ impl TableCache {
         self.entries.insert(fingerprint, (rows, dependency));
     }
 
+    /// Records that validation failed for `table` at `snapshot`.
     pub fn note_change(&self, table: TableId, snapshot: Timestamp) {
         self.changes.insert(table, (Instant::now(), snapshot));
     }

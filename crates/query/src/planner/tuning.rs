@@ -16,17 +16,19 @@ pub struct Tuning {
     pub exchange_bytes: f64,
     /// A task that reads no slice is worth starting for this many rows.
     pub rows_per_task: f64,
-    /// A scan of this many rows on each worker is worth several threads, and sifting by the keys of a join above it.
+    /// A scan of this many rows on each worker is worth several threads, and a runtime filter.
     pub large_scan_rows: f64,
-    /// Keys are sent to sift a scan if they let at most this share of its rows pass.
+    /// The gateway sends a runtime filter only if at most this fraction of the scan's rows pass it.
     pub passing: f64,
-    /// To find them the gateway may have this share of that scan's rows read, perhaps for a second time.
+    /// To prefetch a filter's keys, the gateway may read this many rows for each row of the scan to
+    /// be filtered.
     pub read_twice: f64,
-    /// A fragment with more tasks than this is sent through delegates.
+    /// A fragment with more tasks than this is sent through intermediate aggregators.
     pub max_direct_tasks: usize,
-    /// A system with more workers than this is *wide*: its exchanges are forwarded, and its workers keep relayed tables.
+    /// A system with more workers than this is *wide*: it uses multi-hop shuffles and cached
+    /// broadcasts.
     pub max_narrow_workers: usize,
-    /// Fewer bytes than this cost less inside every task's plan than it does to hand them over as a parcel.
+    /// Fewer bytes than this cost less inside every task's plan than it does to hand them over as a cached broadcast.
     pub min_cached_broadcast_bytes: usize,
     /// In a wide system, an exchange takes as many hops as keep each task to this many peers in each.
     pub max_peers: u32,
@@ -67,7 +69,7 @@ impl Tuning {
         true
     }
 
-    /// Sifts even the smallest scan.
+    /// Gives even the smallest scan a runtime filter.
     pub fn runtime_filters() -> Tuning {
         Tuning { large_scan_rows: 0.0, read_twice: f64::MAX, passing: 1.0, ..Tuning::default() }
     }

@@ -1,17 +1,24 @@
-//! Three pools of threads, so that short queries never wait behind long ones, and commits behind neither.
+//! Priority pools: a multi-level feedback queue, so that short queries do not wait behind long
+//! ones.
 //!
-//! Nobody labels a query and no estimate is trusted. Work starts in the quick lane, and when it has used its
-//! allowance of processor time there it moves down to threads of lower priority. The operating system does the
-//! rest, also between the workers of one machine: a lower lane gets only the cores that higher ones leave.
+//! There are three levels, each a pool of threads with a lower operating-system priority than the
+//! last: *quick*, *steady* and *heavy*. Nobody labels a query. Work starts in the quick pool unless
+//! it is clearly large, and is demoted when it has used that pool's allowance of processor time.
+//! The operating system does the rest, also between the workers of one machine, since a lower pool
+//! gets only the cores that higher ones leave. A fourth pool is for bulk writes, whose threads
+//! [make way](understudy_host::Host::make_way) for short requests.
 //!
-//! A fourth is for large writes alone, whose threads [make way](understudy_host::Host::make_way) for short requests.
+//! The invariants:
 //!
-//! Work can move only when it yields. If it does not, its [checkpoints](understudy_budget::threads) give the lane a
-//! new thread instead.
+//! - No query runs on the threads that carry commits.
+//! - Work that takes a lock which commits need runs in the quick pool, so that a thread of low
+//!   priority is never left holding one.
+//! - Work keeps its statement's budget and its user, in whichever pool it runs.
 //!
-//! Below the quick lane, each lane's threads are [shared](turns) between users.
-//!
-//! A lane starts its threads when it is first used, so an idle worker has none.
+//! There is no preemption, and no promotion. Work can be demoted only when it yields. If it does
+//! not, its [checkpoints](understudy_budget::threads) give the pool a new thread instead. Below the
+//! quick pool, each pool's threads are [shared](turns) between users. A pool starts its threads
+//! when it is first used, so an idle worker has none.
 
 mod single_threads;
 mod spawned;
@@ -37,10 +44,10 @@ use single_threads::SingleThreadRuntimes;
 use spawned::under_current_budget;
 use turns::RunQueue;
 
-/// How long work may keep a thread before it lets others in its lane have a turn.
+/// How long work may keep a thread before it lets others in its pool have a turn.
 const TURN: Duration = Duration::from_micros(500);
 
-/// The processor time that work may use before it leaves the quick lane. A worker has one task of many, and a gateway
+/// The processor time that work may use before it leaves the quick pool. A worker has one task of many, and a gateway
 /// has the whole query's planning and merging.
 pub(crate) const QUICK_FOR_A_TASK: Duration = Duration::from_millis(5);
 pub(crate) const QUICK_FOR_A_QUERY: Duration = Duration::from_millis(15);
@@ -58,7 +65,7 @@ pub(crate) enum PriorityPool {
 }
 
 impl PriorityPool {
-    /// Makes the calling thread one of this lane's.
+    /// Makes the calling thread one of this pool's.
     fn adopt(self) {
         CURRENT.set(Some(self));
         if self != PriorityPool::Quick {
@@ -80,7 +87,7 @@ pub(crate) struct PriorityPools {
     threads: usize,
     quick_allowance: Duration,
     quick: SingleThreadRuntimes,
-    /// The other lanes. Their threads share work, since the library spawns tasks of its own there.
+    /// The other pools. Their threads share work, since the library spawns tasks of its own there.
     runtimes: [OnceLock<Runtime>; 3],
 }
 
@@ -117,7 +124,7 @@ impl PriorityPools {
         Work(handle)
     }
 
-    /// Computes `items` in a lane, one ahead of the reader. A panic becomes the last item.
+    /// Computes `items` in a priority pool, one ahead of the reader. A panic becomes the last item.
     pub fn stream<T: Send + 'static>(
         self: &Arc<Self>,
         pool: PriorityPool,
@@ -224,7 +231,7 @@ impl Drop for PriorityPools {
 }
 
 /// Makes a stream that is always ready give up its thread now and then. Only then can the work that reads it
-/// be stopped, or moved to another lane.
+/// be stopped, or moved to another pool.
 pub(crate) fn yielding<S: Stream + Send + Unpin>(mut stream: S) -> impl Stream<Item = S::Item> + Send {
     let mut turn_began = None;
     futures::stream::poll_fn(move |context| {

@@ -1,4 +1,4 @@
-//! The quick lane's threads, each with a runtime to itself.
+//! The quick pool's threads, each with a runtime to itself.
 //!
 //! Threads that share a runtime wake each other in case there is work to steal. For a task of half a millisecond
 //! that added a fifth to its cost. Here a task wakes one thread, the least busy, and stays on it.

@@ -1,7 +1,7 @@
-//! Sharing a lane's threads between users, however many tasks each has.
+//! Sharing a priority pool's threads between users, however many tasks each has.
 //!
-//! A lane runs its ready tasks in rotation, so a user with a hundred tasks would get a hundred times
-//! the processor time of a user with one. While a lane has work of more than one user, each user may
+//! A pool runs its ready tasks in rotation, so a user with a hundred tasks would get a hundred times
+//! the processor time of a user with one. While a priority pool has work of more than one user, each user may
 //! therefore have only as many tasks in its run queue as it has threads. The rest wait outside it.
 
 use std::cell::OnceCell;
@@ -22,25 +22,25 @@ thread_local! {
     static THIS_POOL: OnceCell<Arc<RunQueue>> = const { OnceCell::new() };
 }
 
-/// The users who have tasks in one lane.
+/// The users who have tasks in one pool.
 pub(super) struct RunQueue {
     threads: usize,
-    /// Each user's places in the run queue. Every task of that user holds a clone.
-    places: Mutex<HashMap<UserId, Arc<Semaphore>>>,
+    /// Each user's slots in the run queue. Every task of that user holds a clone.
+    slots: Mutex<HashMap<UserId, Arc<Semaphore>>>,
     is_contended: AtomicBool,
 }
 
-/// One task's presence in a lane.
+/// One task's presence in a priority pool.
 struct Member {
     pool: Arc<RunQueue>,
     user: UserId,
     /// Taken only when it is dropped.
-    places: Option<Arc<Semaphore>>,
+    slots: Option<Arc<Semaphore>>,
 }
 
 impl RunQueue {
     pub fn new(threads: usize) -> Arc<RunQueue> {
-        Arc::new(RunQueue { threads, places: Mutex::default(), is_contended: AtomicBool::new(false) })
+        Arc::new(RunQueue { threads, slots: Mutex::default(), is_contended: AtomicBool::new(false) })
     }
 
     /// Makes the tasks that run on the calling thread take turns in this queue.
@@ -49,20 +49,20 @@ impl RunQueue {
     }
 
     fn join(self: &Arc<Self>, user: UserId) -> Member {
-        let mut places = self.places.lock();
-        let own = places.entry(user).or_insert_with(|| Arc::new(Semaphore::new(self.threads))).clone();
-        self.is_contended.store(places.len() > 1, Ordering::Relaxed);
-        Member { pool: self.clone(), user, places: Some(own) }
+        let mut slots = self.slots.lock();
+        let own = slots.entry(user).or_insert_with(|| Arc::new(Semaphore::new(self.threads))).clone();
+        self.is_contended.store(slots.len() > 1, Ordering::Relaxed);
+        Member { pool: self.clone(), user, slots: Some(own) }
     }
 }
 
 impl Member {
-    /// What the task must wait for before its next turn, if other users have tasks in the lane.
+    /// What the task must wait for before its next turn, if other users have tasks in the pool.
     fn wait_for_turn(&self) -> Option<BoxFuture<'static, ()>> {
-        let places = self.places.as_ref().filter(|_| self.pool.is_contended.load(Ordering::Relaxed))?.clone();
+        let slots = self.slots.as_ref().filter(|_| self.pool.is_contended.load(Ordering::Relaxed))?.clone();
         let waiting = async move {
             // It is not held during the turn itself, so a turn that never yields stalls nobody.
-            let _place = places.acquire().await;
+            let _slot = slots.acquire().await;
             tokio::task::yield_now().await;
         };
         Some(waiting.boxed())
@@ -71,18 +71,18 @@ impl Member {
 
 impl Drop for Member {
     fn drop(&mut self) {
-        let mut places = self.pool.places.lock();
-        if self.places.take().is_some_and(|own| Arc::strong_count(&own) == 2) {
-            places.remove(&self.user);
+        let mut slots = self.pool.slots.lock();
+        if self.slots.take().is_some_and(|own| Arc::strong_count(&own) == 2) {
+            slots.remove(&self.user);
         }
-        self.pool.is_contended.store(places.len() > 1, Ordering::Relaxed);
+        self.pool.is_contended.store(slots.len() > 1, Ordering::Relaxed);
     }
 }
 
-/// Polls `work` in `user`'s turns, in whichever lanes it comes to run.
+/// Polls `work` in `user`'s turns, in whichever pools it comes to run.
 pub(super) async fn in_turns_of<F: Future>(user: UserId, work: F) -> F::Output {
     let mut work = pin!(work);
-    // Declared in this order so that a wait, which also holds the user's places, is dropped first.
+    // Declared in this order so that a wait, which also holds the user's slots, is dropped first.
     let mut member = None::<Member>;
     let mut waiting = None;
     poll_fn(|context| {
@@ -139,6 +139,6 @@ mod tests {
             hog.abort();
             _ = hog.await;
         }
-        assert!(pool.places.lock().is_empty());
+        assert!(pool.slots.lock().is_empty());
     }
 }

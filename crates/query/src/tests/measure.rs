@@ -52,7 +52,7 @@ async fn short_queries_sent_straight_and_as_stages() {
 
 #[tokio::test]
 #[ignore = "a measurement"]
-async fn many_workers_with_and_without_delegates() {
+async fn many_workers_with_and_without_intermediate_aggregators() {
     let mut system = System::start(setting("WORKERS", 256), 4).await;
     system.create_as("numbers", 1, &[0], "SELECT value FROM generate_series(1, 100000)").await;
     for max_direct_tasks in [usize::MAX, 1, usize::MAX, 1] {

@@ -1,5 +1,9 @@
-//! The engine on a small system in one process, with real sockets and disks. Answers are compared with those of
-//! plain DataFusion over the same rows in memory.
+//! The engine on a small system in one process, with real sockets and disks. Queries are planned by
+//! our binder, and their answers are compared with those of plain DataFusion over the same rows in
+//! memory.
+//!
+//! These tests are inside the crate so that the two switches that they need exist in no other
+//! build.
 
 mod answers;
 mod failures;

@@ -1,7 +1,9 @@
-//! Relayed rows that workers keep between queries, so that a wide system sends a small table once and not every time.
+//! The workers' cache of broadcast rows, which lets a wide system send a small table once and not
+//! with every query.
 //!
-//! A parcel is named by a hash of its bytes, so a kept one can never be stale. A task names its parcels, and a worker
-//! that lacks one refuses the task. Whoever sent it, the gateway or a delegate, then hands the parcel over.
+//! The cache is content-addressed: an entry is named by a hash of its bytes, so it can never be
+//! stale. A task lists the hashes that it needs, and a worker that lacks one refuses the task. Its
+//! sender, which is the gateway or an intermediate aggregator, then sends the rows and tries again.
 
 use std::collections::HashMap;
 use std::sync::{Arc, OnceLock};
@@ -21,10 +23,10 @@ use xxhash_rust::xxh3::xxh3_128;
 use super::{Peers, Request};
 use crate::failure::Failure;
 
-/// A parcel is kept for this long whatever the budget, so that the task for which it came finds it.
+/// A cached broadcast is kept for this long whatever the budget, so that the task for which it came finds it.
 const GRACE: Duration = Duration::from_secs(5);
 
-/// A probe waits behind a parcel on its connection, so each must get enough of the network to pass quickly.
+/// A probe waits behind a cached broadcast on its connection, so each must get enough of the network to pass quickly.
 const SENT_AT_ONCE: usize = 2;
 
 pub(crate) type BroadcastHash = u128;
@@ -45,7 +47,7 @@ impl CachedBroadcast {
         &self.encoded
     }
 
-    /// They share the parcel's bytes.
+    /// They share the broadcast's bytes.
     pub fn batches(&self) -> Result<Vec<RecordBatch>> {
         if let Some(batches) = self.decoded.get() {
             return Ok(batches.clone());
@@ -57,7 +59,7 @@ impl CachedBroadcast {
     }
 }
 
-/// The parcels that one node has received, and its turns to send others.
+/// The broadcasts that one node has received, and a limit on how many it sends at once.
 pub(crate) struct BroadcastCache {
     budget_bytes: usize,
     cached: Mutex<HashMap<BroadcastHash, (Arc<CachedBroadcast>, Instant)>>,

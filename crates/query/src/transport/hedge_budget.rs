@@ -24,7 +24,8 @@ impl HedgeBudget {
         self.earned.update(Ordering::Relaxed, Ordering::Relaxed, add);
     }
 
-    /// Hedging a delegate asks its whole group, and counts as one for each cluster's worth of tasks.
+    /// Takes the tokens for one hedge, if there are enough. Hedging an intermediate aggregator asks
+    /// its whole group, and counts as one hedge for each cluster's worth of tasks.
     pub fn spend(&self, tasks: usize) -> bool {
         let subtract = |earned: usize| earned.checked_sub(TASKS_PER_HEDGE * tasks.div_ceil(MAX_CLUSTER_SIZE));
         self.earned.try_update(Ordering::Relaxed, Ordering::Relaxed, subtract).is_ok()

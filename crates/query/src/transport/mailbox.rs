@@ -25,7 +25,7 @@ const MAX_QUEUED_MESSAGES: usize = 64;
 const COMPLETED_REMEMBERED: usize = 256;
 const HOLD_BACK: Duration = Duration::from_secs(1);
 
-/// How long a letter waits for its task to start. It may also have come after the task was stopped.
+/// How long a message waits for its task to start. It may also have come after the task was stopped.
 const TASK_EXPECTED_WITHIN: Duration = Duration::from_secs(20);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -37,12 +37,13 @@ pub(crate) struct Address {
     pub position: u32,
 }
 
-/// Tells a letter from a copy of it. A sender waits for each to be delivered before it sends the next.
+/// Lets a mailbox drop a message that was sent twice. A sender waits for each message to be
+/// delivered before it sends the next.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub(crate) struct SequenceNumber {
     /// Among the mailbox's senders.
     pub sender: usize,
-    /// Rises with each letter, and is never zero.
+    /// Rises with each message, and is never zero.
     pub number: u64,
     pub last: bool,
 }
@@ -51,7 +52,7 @@ pub(crate) struct SequenceNumber {
 pub(crate) struct Mailboxes {
     me: WorkerId,
     open: watch::Sender<HashMap<Address, Arc<Mailbox>>>,
-    /// The latest to have got all their letters. Anything more for them is a copy.
+    /// The latest to have got all their messages. Anything more for them is a copy.
     completed: Mutex<VecDeque<Address>>,
 }
 
@@ -60,7 +61,7 @@ struct Mailbox {
     room: Arc<Semaphore>,
     memory: MemoryReservation,
     unfinished_senders: watch::Sender<usize>,
-    /// The number of each sender's latest letter.
+    /// The number of each sender's latest message.
     latest: Mutex<Vec<u64>>,
 }
 
@@ -82,7 +83,7 @@ impl Mailboxes {
         Arc::new(Mailboxes { me, open: watch::Sender::default(), completed: Mutex::default() })
     }
 
-    /// The rows end only when every sender has said that it has finished. Once they are dropped, letters are discarded.
+    /// The rows end only when every sender has said that it has finished. Once they are dropped, messages are discarded.
     pub fn open(
         self: &Arc<Self>,
         address: Address,

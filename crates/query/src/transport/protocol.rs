@@ -53,7 +53,7 @@ pub(crate) struct StageTask {
     pub number: usize,
 }
 
-/// How a stage deals its rows to the next.
+/// How a stage partitions its rows to the next.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Head {
     Whole,
@@ -132,6 +132,7 @@ pub(crate) struct WhichEnded {
     pub is_short_of_memory: bool,
 }
 
+/// A piece of a task's result. The reader asks for each page in turn.
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) struct Page {
     /// An Arrow stream, or nothing.

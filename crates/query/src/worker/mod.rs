@@ -1,6 +1,11 @@
-//! The worker's side: running tasks, and handing out their pages.
+//! The worker's half of execution: running tasks, and handing out their pages.
 //!
-//! Handlers run on the protocol's threads, so they only start work in a lane and wait for it.
+//! A `Run` request registers a task, fills in its plan template, and starts the plan in a priority
+//! pool. The reply is the first page. The task computes one page ahead, and then waits for a `Next`
+//! request.
+//!
+//! Handlers run on the threads that also carry commits, so they only start work in a pool and wait
+//! for it.
 
 mod sample;
 mod stages;

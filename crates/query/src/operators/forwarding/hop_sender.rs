@@ -20,7 +20,7 @@ use crate::transport::{Address, Peers, Request, SequenceNumber, encode_compresse
 /// About how much is sent to each peer at once.
 const MESSAGE_BYTES: usize = 128 << 10;
 
-/// Every task of the system sends at the same time. With a letter to each peer under way, they fill the network's
+/// Every task of the system sends at the same time. With a message to each peer under way, they fill the network's
 /// queues for so long that heartbeats seem lost.
 const BYTES_IN_FLIGHT: usize = 64 << 10;
 
@@ -82,7 +82,7 @@ impl HopSender {
         for (row, &to_go) in (0..).zip(rows.column(width).as_primitive::<UInt32Type>().values()) {
             if self.broadcasts {
                 let copies =
-                    (0..self.hop.peers).filter_map(|peer| Some((peer, self.hop.spread(to_go, peer)?)));
+                    (0..self.hop.peers).filter_map(|peer| Some((peer, self.hop.fan_out(to_go, peer)?)));
                 copies.for_each(|(peer, rest)| give(peer, row, rest));
             } else {
                 let (peer, rest) = self.hop.step(to_go);

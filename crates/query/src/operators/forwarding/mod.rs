@@ -1,8 +1,10 @@
-//! Exchanges in a wide system, where a stream between every two tasks would be millions of streams.
+//! The multi-hop shuffle: exchanges in a wide system, where a stream between every two tasks would
+//! be millions of streams.
 //!
-//! Every worker runs one task with the whole plan, the fragments below its exchanges included. Each exchange pushes its
-//! input's rows round a [ring], through a few hops, and gives the rows that arrive for this task. Tasks depend on each
-//! other, so none is replaced or hedged alone: when one is lost the query runs again.
+//! Every worker runs one task with the whole plan, including the fragments below its exchanges.
+//! Each exchange pushes its input's rows round a [ring] of the workers in a few hops, and gives the
+//! rows that arrive for this task. Tasks depend on each other, so none is retried or hedged alone:
+//! when one is lost, the query runs again.
 
 mod hop_sender;
 mod ring;
@@ -36,8 +38,8 @@ use hop_sender::HopSender;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Ring {
     pub run: u64,
-    /// Each worker has the seat of its number. One without a task has a stand-in, which only passes rows on, so that
-    /// all others keep their peers and their connections.
+    /// A worker's position on the ring is its number. A worker without a task has a stand-in, which
+    /// only passes rows on, so that all the others keep their peers and their connections.
     pub stand_ins: BTreeMap<WorkerId, WorkerId>,
     /// The slices that are not in their primary's task.
     pub moved: BTreeMap<SliceId, WorkerId>,
@@ -124,7 +126,8 @@ impl Ring {
         Ok(join_ring(me, self.departures(exchange, node, &running, context)))
     }
 
-    /// Opens a seat's mailbox for each hop, and sends `rows` on their way from there.
+    /// Opens the mailboxes of one ring position, one for each hop, and sends `rows` on their way
+    /// from there.
     fn join_ring(
         &self,
         WorkerId(position): WorkerId,

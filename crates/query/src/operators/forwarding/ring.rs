@@ -27,7 +27,7 @@ impl Hop {
     }
 
     /// For a row that this task and the next `reach - 1` must get: how many tasks `peer`'s copy is for, if it gets one.
-    pub fn spread(self, reach: u32, peer: u32) -> Option<u32> {
+    pub fn fan_out(self, reach: u32, peer: u32) -> Option<u32> {
         Some(reach.saturating_sub(peer * self.stride).min(self.stride)).filter(|&reach| reach > 0)
     }
 }
@@ -52,7 +52,7 @@ mod tests {
             let copies = hops.iter().fold(vec![(0, tasks)], |copies, &hop| {
                 let send = |(at, reach)| {
                     (0..hop.peers)
-                        .filter_map(move |peer| Some((at + peer * hop.stride, hop.spread(reach, peer)?)))
+                        .filter_map(move |peer| Some((at + peer * hop.stride, hop.fan_out(reach, peer)?)))
                 };
                 copies.into_iter().flat_map(send).collect()
             });

@@ -54,7 +54,7 @@ impl Distributor<'_> {
         let groups = aggregate.group_expr().input_exprs();
         let rows = self.estimator.of(below).rows;
         if self.context.is_wide() && states.is_on_workers() && !states.keeps_together(&groups) {
-            // Delegates merge their groups' states, so the gateway gets each group once from each of them.
+            // Intermediate aggregators merge their groups' states, so the gateway gets each group once from each of them.
             let merges = merge_again(&states.plan, states.plan.clone())
                 .is_ok_and(|merged| merged.is::<AggregateExec>());
             let merges = merges && self.estimator.workers > self.context.tuning.max_direct_tasks;

@@ -1,7 +1,12 @@
-//! Small inputs that the gateway computes while planning, and sends out inside the next fragment's plan.
+//! Gateway broadcasts: small inputs that the gateway computes while planning, and sends to every
+//! task.
 //!
-//! One that only filters and projects a table is [kept](crate::gateway::TableCache) for later queries. In a wide system, a
-//! query that reads nothing but small tables is answered from kept copies of them, and wakes no worker.
+//! An *inline* broadcast travels inside the fragment's plan. In a wide system a small table goes as
+//! a *cached* broadcast instead, which workers keep, so that only its hash travels.
+//!
+//! An input that only filters and projects a table also goes into the [table
+//! cache](crate::planner::TableCache). In a wide system, a query that reads nothing but small
+//! tables is answered from that cache, and contacts no worker.
 
 use std::sync::Arc;
 
@@ -24,31 +29,32 @@ use crate::planner::estimate::Estimate;
 use crate::planner::lineage::{is_deterministic, scanned_row_by_row};
 use crate::transport::{CachedBroadcast, encode_batches};
 
-/// The most that a relay is expected to carry to all tasks together.
+/// The most that a gateway broadcast is expected to carry to all tasks together.
 const MAX_TOTAL_INLINE_BYTES: f64 = (256 << 20) as f64;
 
-/// A wide system's workers keep rows that the gateway keeps, so those may be this many times as large as others.
+/// A cached broadcast is sent only once, so it may be this many times as large as an inline one.
 const CACHED_ALLOWANCE: f64 = 4.0;
 
-/// A relay that turns out this many times as large as any is expected to be is abandoned.
+/// A broadcast is abandoned if its rows turn out this many times as large as the planner allows.
 const MAX_OVERRUN: f64 = 4.0;
 
 /// The gateway alone gets through this many rows in less time than it takes to ask every worker of a wide system.
 const SMALL_TABLE_ROWS: f64 = 50e3;
 
-/// A relay, and its rows.
+/// The operator that gives a broadcast's rows to a task, and those rows.
 pub(super) type Fetched = (Placed, RecordBatch);
 
 impl Distributor<'_> {
     /// The same rows on workers, unless they are at the gateway and too many to send.
-    pub(super) async fn spread(&self, placed: &Placed) -> Result<Option<Placed>> {
+    pub(super) async fn move_to_workers(&self, placed: &Placed) -> Result<Option<Placed>> {
         if placed.is_on_workers() {
             return Ok(Some(placed.clone()));
         }
         Ok(self.broadcast_from_gateway(placed, true).await?.map(|(broadcast_input, _)| broadcast_input))
     }
 
-    /// False also if its scans name their slices, since they then wake few workers anyway.
+    /// Whether to answer from the table cache alone. That is not worth it if every scan is
+    /// restricted to some slices, since the query then contacts few workers anyway.
     pub(super) fn reads_only_small_tables(&self, plan: &Plan) -> bool {
         let Some(table_cache) = self.context.table_cache.as_deref().filter(|_| self.context.is_wide()) else {
             return false;
@@ -66,7 +72,8 @@ impl Distributor<'_> {
         scans().all(is_small) && scans().any(is_everywhere)
     }
 
-    /// The whole table is kept, so that it serves whatever is asked of it next.
+    /// Replaces a scan by one of the table cache. The whole table is cached, so that it serves any
+    /// later query.
     pub(super) async fn scan_table_cache(&self, node: &Plan, scan: &Scan) -> Result<Option<Placed>> {
         if !self.scans_table_cache {
             return Ok(None);
@@ -80,14 +87,14 @@ impl Distributor<'_> {
         Ok(self.broadcast_from_gateway(&placed, false).await?.map(cached_scan).map(Placed::at_gateway))
     }
 
-    /// Whether workers would keep these rows, so that relaying them again sends nothing.
+    /// Whether workers would keep these rows, so that broadcasting them again sends nothing.
     pub(super) fn is_cached_by_workers(&self, placed: &Placed) -> bool {
         self.context.is_wide()
             && scanned_row_by_row(&placed.plan).is_some()
             && nodes_of(&placed.plan).all(is_deterministic)
     }
 
-    /// The most of these rows that may be relayed.
+    /// The most of these rows that may be broadcast.
     pub(super) fn gateway_broadcast_bytes(&self, placed: &Placed) -> f64 {
         if self.is_cached_by_workers(placed) {
             return self.context.tuning.gateway_broadcast_bytes * CACHED_ALLOWANCE;
@@ -103,7 +110,7 @@ impl Distributor<'_> {
             .min(MAX_TOTAL_INLINE_BYTES / self.estimator.workers as f64)
     }
 
-    /// The scan on which alone these rows depend, if they are worth keeping.
+    /// The one scan that these rows come from, if they may go into the table cache.
     pub(super) fn cacheable_scan<'p>(&self, placed: &'p Placed) -> Option<&'p Scan> {
         let scan =
             scanned_row_by_row(&placed.plan).filter(|_| nodes_of(&placed.plan).all(is_deterministic))?;
@@ -114,7 +121,8 @@ impl Distributor<'_> {
             .then_some(scan)
     }
 
-    /// Finds the rows now. Gives up if they are too many, or if they differ with each step of a recursive query.
+    /// Computes the rows now, or finds them in the cache. Gives `None` if they are too many, or if
+    /// they differ with each step of a recursive query. With `once`, only one task produces them.
     pub(super) async fn broadcast_from_gateway(
         &self,
         placed: &Placed,
@@ -185,7 +193,7 @@ impl Distributor<'_> {
     }
 }
 
-/// In one order if they can be sorted, so that every gateway makes the same parcel of the same rows.
+/// In one order if they can be sorted, so that every gateway makes the same broadcast of the same rows.
 fn in_order(rows: RecordBatch) -> RecordBatch {
     let columns: Vec<_> =
         rows.columns().iter().map(|values| SortColumn { values: values.clone(), options: None }).collect();

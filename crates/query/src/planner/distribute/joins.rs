@@ -1,9 +1,11 @@
-//! Joins: matching rows must meet, and as few bytes as possible should move to make them.
+//! Distributed joins: co-located, broadcast or shuffled, whichever moves the fewest bytes.
 //!
-//! Sides that are placed by keys which the join equates have met already. Otherwise one side is copied to all of
-//! the other's tasks, or rows are shuffled by key; and a side that lies by a key stays, while the other is shuffled
-//! to it. At the gateway are done what allows none of these, such as a full join without keys, and the labelling
-//! of a few groups from a table that it keeps.
+//! If both sides are distributed by keys that the join equates, they are co-located and nothing
+//! moves. Otherwise one side is broadcast to all tasks of the other, or rows are shuffled by key. A
+//! side that is already distributed by a join key stays, and only the other is shuffled.
+//!
+//! The gateway runs a join that allows none of these, such as a full join without keys. It also
+//! joins a few aggregated groups to a table that it has cached.
 
 use datafusion::common::{JoinType, NullEquality, Result};
 use datafusion::physical_plan::aggregates::AggregateExec;
@@ -18,7 +20,8 @@ use crate::planner::estimate::Estimate;
 use crate::planner::lineage::Join;
 use crate::planner::{Tuning, merge_again};
 
-/// A parcel is hashed but not sent, and what it is weighed against would be sent over several hops.
+/// The relative cost of a cached broadcast. Workers hash it but are not sent it, while the exchange
+/// that it is compared with would cross the network in several hops.
 const CACHED_BROADCAST_COST: f64 = 0.02;
 
 #[derive(Clone)]
@@ -46,7 +49,8 @@ impl Distributor<'_> {
         Ok(placed)
     }
 
-    /// `fetched` is the left side as a relay, if the gateway has it already.
+    /// Moves rows until those that match are in one task, and joins them there. `fetched` is the
+    /// left side, if the gateway has computed it already.
     async fn meet(
         &self,
         node: &Plan,
@@ -161,7 +165,7 @@ impl Distributor<'_> {
         costed.into_iter().map(|(_, strategy)| strategy).collect()
     }
 
-    /// Gives `None` if a side turns out too large to relay.
+    /// Gives `None` if a side turns out too large to broadcast.
     async fn apply(
         &self,
         strategy: Strategy,
@@ -195,11 +199,11 @@ impl Distributor<'_> {
             }
             Strategy::Shuffle { sides: moving, keys } => {
                 for side in moving {
-                    let Some(spread) = self.spread(&sides[side]).await? else { return Ok(None) };
+                    let Some(on_workers) = self.move_to_workers(&sides[side]).await? else { return Ok(None) };
                     let all: Vec<_> = join.keys(side).collect();
                     let partitioning =
                         RowPartitioning::Shuffle(keys.iter().map(|&nth| all[nth].clone()).collect());
-                    sides[side] = self.exchange(spread, partitioning, estimates[side].rows);
+                    sides[side] = self.exchange(on_workers, partitioning, estimates[side].rows);
                 }
             }
         }

@@ -40,10 +40,9 @@ use crate::operators::{
 };
 use placement::{Key, Place, Placed, is_hashable};
 
-/// The plan for the gateway to run, with its fragments below its leaves.
-///
-/// This may take time: the small inputs that are relayed to workers are computed on the way, so that what they
-/// turn out to hold can shape the rest of the plan.
+/// Gives the plan for the gateway to run, whose leaves are the `Gather`s of its fragments. This may
+/// take time, because the small inputs that the gateway broadcasts are computed on the way, so that
+/// their rows can shape the rest of the plan.
 pub(crate) async fn distribute(
     plan: &Plan,
     sink: Option<Sink>,
@@ -85,6 +84,7 @@ pub(super) async fn distribute_in_place(
     Ok((distributor.gather(placed, None).plan, is_on_workers))
 }
 
+/// The state of one bottom-up pass over a plan.
 #[derive(Clone, Copy)]
 struct Distributor<'d> {
     estimator: &'d Estimator,
@@ -94,11 +94,12 @@ struct Distributor<'d> {
     ordered: bool,
     /// A sink divides its own joins into pieces, for which it must find them as they are.
     writes: bool,
-    /// Whether the gateway scans its own kept copies of the tables.
+    /// Whether the gateway scans its own cached copies of the tables.
     scans_table_cache: bool,
 }
 
 impl Distributor<'_> {
+    /// Decides where `node` runs, after doing so for its inputs, and moves their rows there.
     fn place<'p>(&'p self, node: &'p Plan) -> BoxFuture<'p, Result<Placed>> {
         async move {
             if Barrier::of(node).is_some() {
@@ -209,13 +210,13 @@ impl Distributor<'_> {
             branches.push(self.place(branch).await?);
         }
         if branches.iter().any(Placed::is_on_workers) {
-            let mut spread = Vec::new();
+            let mut on_workers = Vec::new();
             for branch in &branches {
-                spread.extend(self.spread(branch).await?);
+                on_workers.extend(self.move_to_workers(branch).await?);
             }
-            if spread.len() == branches.len() {
-                let rows = spread.iter().map(|branch| branch.rows).sum();
-                let plan = with_inputs(node, spread.into_iter().map(|branch| branch.plan).collect())?;
+            if on_workers.len() == branches.len() {
+                let rows = on_workers.iter().map(|branch| branch.rows).sum();
+                let plan = with_inputs(node, on_workers.into_iter().map(|branch| branch.plan).collect())?;
                 return Ok(Placed { plan, place: Place::Workers(None), rows });
             }
         }
@@ -240,10 +241,12 @@ impl Distributor<'_> {
         matches!(node.apply_expressions(stop_at_unknown), Ok(TreeNodeRecursion::Continue))
     }
 
+    /// Ends the fragment that has been growing on the workers.
     fn close(&self, placed: Placed) -> Fragment {
         Fragment { id: self.context.next_fragment(), plan: placed.plan, rows: placed.rows }
     }
 
+    /// Brings the rows to the gateway, unless they are there already. `order` merges sorted tasks.
     fn gather(&self, placed: Placed, order: Option<LexOrdering>) -> Placed {
         if !placed.is_on_workers() {
             return placed;
@@ -252,7 +255,7 @@ impl Distributor<'_> {
         Placed::at_gateway(Gather { fragment: self.close(placed), order }.plan(schema, Vec::new()))
     }
 
-    /// Deals `rows` rows from workers to workers.
+    /// Ends a fragment with a shuffle or a broadcast of about `rows` rows, from workers to workers.
     fn exchange(&self, placed: Placed, partitioning: RowPartitioning, rows: f64) -> Placed {
         assert!(placed.is_on_workers());
         self.context.expect_work(rows);

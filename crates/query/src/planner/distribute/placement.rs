@@ -10,6 +10,7 @@ use super::rebuild;
 use crate::operators::{Expression, Output, Plan, Scan};
 use crate::planner::lineage::{as_column, origin};
 
+/// A subplan that has been distributed, and where its rows are.
 #[derive(Clone)]
 pub(super) struct Placed {
     pub plan: Plan,

@@ -1,8 +1,23 @@
-//! Carrying the keys of a join's small side down to the large scans of its other side.
+//! Runtime filters: the keys of a join's small side, pushed down to the large scans of its other
+//! side.
 //!
-//! A join that will keep one row in a hundred should not wait for the other ninety-nine to be copied, grouped,
-//! joined to something else and shuffled. So the gateway *surveys* the small side before it plans the large one,
-//! which it can then plan for the rows that are left. Where the sides meet within a task, the task does it alone.
+//! A join that keeps one row in a hundred should not wait for the other ninety-nine to be copied,
+//! grouped, joined to something else and shuffled. So they are dropped just above the scan, by a
+//! bitmap or a Bloom filter of the small side's keys. The keys are found in one of two ways.
+//!
+//! - The gateway *prefetches* them before it plans the large side, and sends them inside the plan.
+//!   It can then plan for the rows that are left. If the set is exact and the join only tests
+//!   whether a match exists, the join is removed altogether.
+//! - Where both sides meet within a task, the task collects the keys as it builds its hash table.
+//!   Such a *local* filter costs no message, and is switched off if it drops too few rows.
+//!
+//! The invariant is that a filter drops only rows that the join would drop. It is therefore pushed
+//! through a node only if dropping an input row removes nothing but output rows with that key,
+//! which `routes` decides. And keys are read apart from the join only from a plan that gives the
+//! same rows each time.
+//!
+//! A filter tests a single column, of integers, dates or text. It skips no storage:
+//! `scan_conditions` does that, for keys that make a short list or a tight range.
 
 use std::sync::Arc;
 
@@ -28,9 +43,9 @@ const MAX_SPARE_KEYS: f64 = 1.5;
 
 /// What became of a join once the keys of its left side were known.
 pub(super) enum Prefetched {
-    /// It only asked which rows match, so this takes its place.
+    /// The join only tested whether a match exists, so this plan replaces it.
     JoinEliminated(Plan),
-    /// The join over a sifted right side, and the left side's rows if all of them were fetched.
+    /// The join over a filtered right side, and the left side's rows if all of them were fetched.
     Filtered(Plan, Option<Fetched>),
 }
 
@@ -40,7 +55,7 @@ struct CandidateKey {
     theirs: usize,
     /// About what share of the right side's rows have a key of the left.
     share: f64,
-    /// The rows of the largest scan that it would sift.
+    /// The rows of the largest scan that it would filter.
     scanned: f64,
 }
 
@@ -114,7 +129,7 @@ impl Distributor<'_> {
         Ok(Some(Prefetched::Filtered(with_inputs(node, vec![small.clone(), right])?, None)))
     }
 
-    /// The keys that would sift a scan before the join's tasks could, the most selective first.
+    /// The keys that would filter a scan before the join's tasks could, the most selective first.
     fn candidate_keys(&self, node: &Plan, join: &Join, left: &Placed) -> Vec<CandidateKey> {
         let is_one_table = nodes_of(join.sides[1]).filter_map(Scan::of).count() == 1;
         let wanted = |(ours, theirs): (usize, usize)| {
@@ -207,7 +222,8 @@ impl Distributor<'_> {
         nodes_of(plan).filter(|node| Scan::of(node).is_some()).map(|scan| self.estimator.of(scan).rows).sum()
     }
 
-    /// Has each task of a join sift its own scans by the keys that it has just hashed.
+    /// Adds local filters: each task of the join filters its own scans by the keys that it has
+    /// hashed.
     pub(super) fn add_local_filters(&self, node: &Plan, join: &Join, sides: &mut [Placed; 2]) -> Result<()> {
         let mut collected_keys = Vec::new();
         for (ours, theirs) in filter_keys(node, join) {
@@ -258,7 +274,7 @@ impl Distributor<'_> {
         Vec::from_iter(passes.then_some((input, below)))
     }
 
-    /// The scans, with their columns, that a sieve on `column` would reach, if they are large and have none there yet.
+    /// The scans, with their columns, that a key filter on `column` would reach, if they are large and have none there yet.
     fn large_scans(&self, plan: &Plan, column: usize) -> Vec<(Plan, usize)> {
         if Scan::of(plan).is_some() {
             return Vec::from_iter(self.is_large(plan).then(|| (plan.clone(), column)));
@@ -282,7 +298,7 @@ impl Distributor<'_> {
         }
     }
 
-    /// `plan` without the rows that fail the sieve, dropped as far down as they can be.
+    /// `plan` without the rows that fail the key filter, dropped as far down as they can be.
     fn push(&self, plan: &Plan, mut key_filter: KeyFilter) -> Result<Plan> {
         let mut inputs: Vec<_> = plan.children().into_iter().cloned().collect();
         let mut branches = self.branches(plan, key_filter.column);
