@@ -6,8 +6,10 @@ use std::sync::Arc;
 use understudy_dialect::Result;
 use understudy_transaction::{Catalog, LockPolicy};
 
-use super::{ADMINISTRATOR, Actor, Object, Privileges, RoleId};
+use super::rights::Object;
+use super::roles::{ADMINISTRATOR, Actor, RoleId};
 use crate::catalog::oid_in_key;
+use crate::syntax::Privileges;
 
 const WRITING: [Privileges; 4] =
     [Privileges::INSERT, Privileges::UPDATE, Privileges::DELETE, Privileges::TRUNCATE];

@@ -3,11 +3,16 @@
 use std::time::Duration;
 
 use tokio::time::timeout;
+use understudy_council::Client;
 use understudy_dialect::{Result, SqlState};
 
-use super::{ADMINISTRATOR, Actor, Assignments, Entries, Object, Privileges, Role, RoleSettings, denied};
-use crate::Database;
+use super::denied;
+use super::rights::Object;
+use super::roles::{ADMINISTRATOR, Actor, Role};
+use super::settings::{Assignments, RoleSettings};
+use crate::catalog::Entries;
 use crate::error::failed;
+use crate::syntax::Privileges;
 
 /// After this the administrator gets in with the settings that the gateway last heard of.
 const ADMINISTRATOR_COUNCIL_TIMEOUT: Duration = Duration::from_secs(1);
@@ -24,16 +29,16 @@ pub struct Account {
     pub(crate) variables: Assignments,
 }
 
-impl Database {
+impl Account {
     /// Sees every change that has committed. Only the administrator's can be had without the council.
-    pub async fn account(&self, user: &str) -> Result<Option<Account>> {
-        let up_to_date = self.council().timestamp();
+    pub(crate) async fn load(council: &Client, user: &str) -> Result<Option<Account>> {
+        let up_to_date = council.timestamp();
         if user == ADMINISTRATOR {
             _ = timeout(ADMINISTRATOR_COUNCIL_TIMEOUT, up_to_date).await;
         } else {
             up_to_date.await.map_err(failed)?;
         }
-        let catalog = &self.council().latest_catalog();
+        let catalog = &council.latest_catalog();
         let Some(role) = Role::find(catalog, user)? else { return Ok(None) };
         let actor = Actor::of(catalog, &role.id)?;
         let may_connect = actor.holds(&Object::Database.rights(catalog)?).include(Privileges::CONNECT);
@@ -47,9 +52,7 @@ impl Database {
             may_connect,
         }))
     }
-}
 
-impl Account {
     /// To be asked after the password has been proved, so that a stranger learns nothing from the answer.
     pub fn may_log_in(&self) -> Result<()> {
         if !self.role.can_login {

@@ -4,62 +4,10 @@ use serde::{Deserialize, Serialize};
 use understudy_dialect::Result;
 use understudy_transaction::Transaction;
 
-use super::{Entries, RoleId, put};
-use crate::catalog::{BUILT_IN_SCHEMAS, Oid};
-
-/// A set of them.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Privileges(u16);
-
-impl Privileges {
-    pub const NONE: Privileges = Privileges(0);
-    pub const ALL: Privileges = Privileges(u16::MAX);
-    pub const SELECT: Privileges = Privileges(1);
-    pub const INSERT: Privileges = Privileges(1 << 1);
-    pub const UPDATE: Privileges = Privileges(1 << 2);
-    pub const DELETE: Privileges = Privileges(1 << 3);
-    pub const TRUNCATE: Privileges = Privileges(1 << 4);
-    pub const USAGE: Privileges = Privileges(1 << 5);
-    pub const CREATE: Privileges = Privileges(1 << 6);
-    pub const CONNECT: Privileges = Privileges(1 << 7);
-    pub const TEMPORARY: Privileges = Privileges(1 << 8);
-    pub const REFERENCES: Privileges = Privileges(1 << 9);
-
-    pub const OF_TABLES: &[(&str, Privileges)] = &[
-        ("SELECT", Self::SELECT),
-        ("INSERT", Self::INSERT),
-        ("UPDATE", Self::UPDATE),
-        ("DELETE", Self::DELETE),
-        ("TRUNCATE", Self::TRUNCATE),
-        ("REFERENCES", Self::REFERENCES),
-        ("TRIGGER", Privileges(1 << 10)),
-    ];
-    pub const OF_SEQUENCES: &[(&str, Privileges)] =
-        &[("USAGE", Self::USAGE), ("SELECT", Self::SELECT), ("UPDATE", Self::UPDATE)];
-    pub const OF_SCHEMAS: &[(&str, Privileges)] = &[("USAGE", Self::USAGE), ("CREATE", Self::CREATE)];
-    pub const OF_DATABASE: &[(&str, Privileges)] = &[
-        ("CONNECT", Self::CONNECT),
-        ("CREATE", Self::CREATE),
-        ("TEMPORARY", Self::TEMPORARY),
-        ("TEMP", Self::TEMPORARY),
-    ];
-
-    pub fn with(self, more: Privileges) -> Privileges {
-        Privileges(self.0 | more.0)
-    }
-
-    pub fn without(self, fewer: Privileges) -> Privileges {
-        Privileges(self.0 & !fewer.0)
-    }
-
-    pub fn include(self, needed: Privileges) -> bool {
-        needed.without(self) == Privileges::NONE
-    }
-
-    pub fn names(self, kind: &[(&'static str, Privileges)]) -> Vec<&'static str> {
-        kind.iter().filter(|(_, privilege)| self.include(*privilege)).map(|(name, _)| *name).collect()
-    }
-}
+use super::put;
+use super::roles::RoleId;
+use crate::catalog::{BUILT_IN_SCHEMAS, Entries, Oid};
+use crate::syntax::Privileges;
 
 #[derive(Clone, Copy)]
 pub enum Object<'n> {

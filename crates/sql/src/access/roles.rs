@@ -4,8 +4,9 @@ use serde::{Deserialize, Serialize};
 use understudy_dialect::{Result, SqlState};
 use understudy_transaction::Catalog;
 
-use super::{Entries, Privileges, Rights};
-use crate::catalog::{Oid, decode};
+use super::rights::Rights;
+use crate::catalog::{Entries, Oid, decode};
+use crate::syntax::Privileges;
 
 /// The superuser that every system has. Its password is among the credentials, so that no statement, restore or
 /// outage of the council can lock the operator out.
@@ -42,7 +43,7 @@ impl RoleId {
         RoleId { oid: Oid(understudy_introspection::Role::OWNER), name: ADMINISTRATOR.to_owned() }
     }
 
-    pub(super) fn password_key(&self) -> String {
+    pub fn password_key(&self) -> String {
         format!("password/{}", self.oid.0)
     }
 }
@@ -52,7 +53,7 @@ impl Role {
         Role { id: RoleId::administrator(), can_login: true, is_superuser: true, member_of: Vec::new() }
     }
 
-    pub(super) fn key(name: &str) -> String {
+    pub fn key(name: &str) -> String {
         format!("role/{name}")
     }
 

@@ -7,8 +7,9 @@ use serde::{Deserialize, Serialize};
 use understudy_dialect::Result;
 use understudy_transaction::Transaction;
 
-use super::{Entries, RoleId, put};
-use crate::catalog::Oid;
+use super::put;
+use super::roles::RoleId;
+use crate::catalog::{Entries, Oid};
 
 /// Variables by name, with their values, in the order in which they were first set.
 pub type Assignments = Vec<(String, String)>;

@@ -4,8 +4,11 @@ use understudy_dialect::Result;
 use understudy_introspection::{self as shown, Access};
 use understudy_transaction::Catalog;
 
-use super::{Actor, Object, Privileges, Role, RoleId, RoleSettings, all_roles};
+use super::rights::Object;
+use super::roles::{Actor, Role, RoleId, all_roles};
+use super::settings::RoleSettings;
 use crate::catalog::{self, BUILT_IN_SCHEMAS, Relation};
+use crate::syntax::Privileges;
 
 /// What `user` may do, and who owns what.
 pub fn shown_access(catalog: &Catalog, user: &RoleId, relations: &[Relation]) -> Result<Access> {

@@ -3,26 +3,24 @@
 //! Each session keeps its own [`Activity`] up to date, under a lock that only a watcher ever contends for. A
 //! gateway knows only its own sessions. The [`Lookout`] gathers the other nodes' [`Report`]s into system tables.
 
-mod lookout;
+mod registry;
 mod report;
 mod waits;
 
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Instant, SystemTime, UNIX_EPOCH};
 
 use parking_lot::Mutex;
 use tokio_util::sync::CancellationToken;
 use understudy_query::Queueing;
 
-pub use lookout::{Lookout, Signal, Viewer};
+pub use registry::{CancelKey, SessionRegistry};
 pub use report::{Report, SessionReport, gateway_of, process_id};
 pub use waits::{Histogram, Waits};
 
-use crate::TransactionStatus;
-use crate::catalog::Identity;
 use crate::interrupt::Interrupt;
 use crate::plan::Plan;
-use crate::session::now;
+use crate::scope::Identity;
 use crate::syntax::{Command, Parsed};
 use crate::variables::Variables;
 
@@ -106,4 +104,15 @@ impl Activity {
             state.transaction_began = state.transaction_began.filter(|_| status != TransactionStatus::Idle);
         }
     }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum TransactionStatus {
+    Idle,
+    InTransaction,
+    Failed,
+}
+
+pub fn now() -> i64 {
+    SystemTime::now().duration_since(UNIX_EPOCH).map_or(0, |since| since.as_micros() as i64)
 }

@@ -7,14 +7,14 @@ use understudy_dialect::Result;
 use understudy_placement::{GatewayId, NodeId};
 use understudy_transaction::OpenTransaction;
 
-use super::{Activity, Waits};
+use super::registry::SessionRegistry;
+use super::waits::Waits;
+use super::{Activity, TransactionStatus, now};
 use crate::access::{Actor, RoleId};
-use crate::catalog::Concealment;
 use crate::error::failed;
 use crate::plan::Route;
-use crate::session::now;
-use crate::work::CONCEALED_PLAN;
-use crate::{Database, TransactionStatus};
+use crate::scope::{CONCEALED_PLAN, Concealment};
+use crate::services::Services;
 
 const LONGEST_TEXT: usize = 4096;
 const HIDDEN_TEXT: &str = "<insufficient privilege>";
@@ -82,12 +82,12 @@ impl SessionReport {
     }
 }
 
-impl Database {
+impl SessionRegistry {
     /// Shows the text of a statement only if `viewer` acts for its user.
-    pub fn report(&self, viewer: &Actor) -> Report {
-        let open = self.coordinator().open_transactions().into_iter();
+    pub fn report(&self, services: &Services, viewer: &Actor) -> Report {
+        let open = services.coordinator().open_transactions().into_iter();
         let mut open: BTreeMap<_, _> = open.filter_map(|open| Some((open.session?, open))).collect();
-        let gateway = self.host().node;
+        let gateway = services.host().node;
         let describe = |activity: &Activity| {
             let (identity, state) = (&activity.identity, activity.state.lock().clone());
             let text = state
@@ -118,11 +118,11 @@ impl Database {
             }
         };
         let sessions = self.activities().iter().map(|activity| &**activity).map(describe).collect();
-        Report { gateway, sessions, waits: self.waits().copy() }
+        Report { gateway, sessions, waits: self.waits.copy() }
     }
 
     /// The plan of the statement that a session is running, if it has one and `viewer` acts for its user.
-    pub async fn plan_of(&self, process_id: i32, viewer: &Actor) -> Result<Vec<String>> {
+    pub async fn plan_of(&self, services: &Services, process_id: i32, viewer: &Actor) -> Result<Vec<String>> {
         let activity = self.activity(process_id).filter(|activity| viewer.acts_for(&activity.identity.role));
         let Some(plan) = activity.and_then(|activity| activity.state.lock().plan.clone()) else {
             return Ok(Vec::new());
@@ -138,9 +138,9 @@ impl Database {
             Route::Bulk(write) => &write.query,
             Route::Unbound | Route::Chain(_) => return Ok(Vec::new()),
         };
-        let mut transaction = self.coordinator().begin();
+        let mut transaction = services.coordinator().begin();
         transaction.next_statement().await.map_err(failed)?;
         let view = transaction.view(&[]).await.map_err(failed)?;
-        self.engine().explain(query.plan.clone(), view, false).await
+        services.engine().explain(query.plan.clone(), view, false).await
     }
 }

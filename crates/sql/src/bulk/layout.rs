@@ -16,11 +16,13 @@ use understudy_transaction::BulkAction;
 
 use super::conflicts::Conflicts;
 use super::returning::{Returning, by_position};
-use crate::catalog::{Reaction, Scope, Table};
+use crate::catalog::Table;
 use crate::error::UPSERT;
-use crate::integrity::Transition;
-use crate::keyed::Compiler;
-use crate::plan::targets::RowPattern;
+use crate::expression::Compiler;
+use crate::scope::Scope;
+use crate::syntax::Reaction;
+use crate::targets::RowPattern;
+use crate::transition::Transition;
 
 /// A change as a plan that is not yet optimized, and what to do with its rows.
 #[derive(Debug)]
@@ -152,7 +154,7 @@ impl Lowered {
             TransitionLayout { columns: referenced, positions }
         });
 
-        let (mut plan, state) = (selected.plan.clone(), compiler.scope.database.engine().state());
+        let (mut plan, state) = (selected.plan.clone(), compiler.scope.services.engine().state());
         if let Some(acts) = selected.is_in(&old, |arm| !matches!(arm, SelectedArm::Nothing)) {
             let acting = |plan| LogicalPlanBuilder::new(plan).filter(acts.clone())?.build();
             plan = match &selected.conflicts {
@@ -338,7 +340,7 @@ fn append(columns: &mut Vec<Expr>, more: impl IntoIterator<Item = Expr>) -> Vec<
     (start..columns.len()).collect()
 }
 
-pub(super) fn name_at(position: usize) -> String {
+pub fn name_at(position: usize) -> String {
     format!("w{position}")
 }
 
@@ -347,7 +349,7 @@ pub(super) fn column_at(position: usize) -> Expr {
     ident(name_at(position))
 }
 
-pub(super) fn project(input: LogicalPlan, columns: Vec<Expr>) -> Result<LogicalPlan> {
+pub fn project(input: LogicalPlan, columns: Vec<Expr>) -> Result<LogicalPlan> {
     let named = columns.into_iter().enumerate().map(|(position, column)| column.alias(name_at(position)));
     Ok(LogicalPlanBuilder::new(input).project(named)?.build()?)
 }

@@ -14,11 +14,11 @@ use understudy_dialect::{RelationColumn, Result, ResultColumn, SqlError, SqlType
 use super::conflicts::{Conflicts, KeyColumn, numbered};
 use super::layout::{Lowered, Selected, SelectedArm, Twice, checked, whole_rows};
 use super::returning::Returning;
-use crate::catalog::{Scope, Table};
+use crate::catalog::Table;
 use crate::error::UPSERT;
-use crate::keyed::Compiler;
-use crate::plan::targets::{self, Arbiter, RowPattern};
+use crate::expression::Compiler;
 use crate::syntax::{Action, Arm, Change, Effect, build};
+use crate::targets::{self, Arbiter, RowPattern};
 
 /// What `RETURNING` calls the columns that it takes from other tables than the target.
 const CARRIED: &str = "carried columns";
@@ -59,7 +59,7 @@ pub fn lower(compiler: &mut Compiler, change: &Change) -> Result<Lowered> {
                 || !matches!(arbiters[..], [Arbiter::PrimaryKey])
                 || (arm.condition.is_some() && is_source_ordered);
             if compares_rows {
-                rows = numbered(compiler.scope.database.engine().state(), rows, is_source_ordered)?;
+                rows = numbered(compiler.scope.services.engine().state(), rows, is_source_ordered)?;
                 let sql_type = if is_source_ordered { SqlType::Int8 } else { SqlType::Bytea };
                 columns.push(RelationColumn { name: ORDINAL.to_owned(), sql_type, hidden: true });
             }
@@ -72,7 +72,7 @@ pub fn lower(compiler: &mut Compiler, change: &Change) -> Result<Lowered> {
             let tests = tests.collect::<Result<Vec<_>>>()?.into_iter();
             let on = tests.reduce(|one, other| build::binary(one, BinaryOperator::Or, other));
             let from = build::join(
-                build::table(&Scope::provided(EXCLUDED), None),
+                build::table(&build::provided(EXCLUDED), None),
                 target,
                 on.expect("there is an arbiter"),
                 true,

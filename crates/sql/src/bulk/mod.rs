@@ -7,12 +7,10 @@ mod chain;
 mod conflicts;
 mod layout;
 mod lower;
-mod matching;
-mod narrow;
 mod returning;
 mod write;
 
-pub use chain::Chain;
-pub use layout::{Lowered, checked, whole_rows};
+pub use chain::{Chain, described};
+pub use layout::{Lowered, Twice, checked, name_at, project, whole_rows};
 pub use lower::lower;
 pub use write::BulkWrite;

@@ -8,7 +8,8 @@ use understudy_dialect::ast::SelectItem;
 use understudy_dialect::{RelationColumn, Result, ResultColumn};
 
 use super::layout::{column_at, project};
-use crate::keyed::{Compiler, Tables, locate, named_items};
+use crate::expression::{Compiler, Tables, locate};
+use crate::keyed::named_items;
 
 #[derive(Debug)]
 pub struct Returning {

@@ -4,9 +4,10 @@ use serde::{Deserialize, Serialize};
 use understudy_dialect::{SqlText, SqlType};
 use understudy_rows::ColumnId;
 
-use super::Oid;
+use super::objects::Oid;
+use crate::syntax::{IndexKind, Reaction};
 
-/// No structure is stored for it. One that is unique is [upheld](crate::integrity) by searching the table.
+/// No structure is stored for it. One that is unique is [upheld](crate::statements) by searching the table.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Index {
     pub name: String,
@@ -16,13 +17,6 @@ pub struct Index {
     /// Those that the keys and the predicate use. Their texts follow a column's change of name.
     pub columns: Vec<ColumnId>,
     pub nulls_are_distinct: bool,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum IndexKind {
-    Plain,
-    Unique,
-    UniqueConstraint,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -43,16 +37,6 @@ pub struct ForeignKey {
     pub is_deferred: bool,
 }
 
-/// What becomes of the rows that refer to a key which is taken away.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Reaction {
-    NoAction,
-    Restrict,
-    Cascade,
-    SetNull,
-    SetDefault,
-}
-
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct SequenceDefinition {
     /// Names the [counter](crate::sequences). A restart makes a new one, and so can be rolled back.
@@ -65,13 +49,6 @@ pub struct SequenceDefinition {
     pub cycles: bool,
     /// The column with which it is dropped.
     pub owner: Option<(Oid, ColumnId)>,
-}
-
-/// When an identity column takes its value from its sequence.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Generated {
-    Always,
-    ByDefault,
 }
 
 impl Index {
@@ -88,20 +65,5 @@ impl Index {
 impl IndexKey {
     pub fn column(&self) -> Option<ColumnId> {
         if let IndexKey::Column(id) = self { Some(*id) } else { None }
-    }
-}
-
-impl Reaction {
-    pub const ALL: [Reaction; 5] =
-        [Reaction::NoAction, Reaction::Restrict, Reaction::Cascade, Reaction::SetNull, Reaction::SetDefault];
-
-    pub fn words(self) -> &'static str {
-        match self {
-            Reaction::NoAction => "NO ACTION",
-            Reaction::Restrict => "RESTRICT",
-            Reaction::Cascade => "CASCADE",
-            Reaction::SetNull => "SET NULL",
-            Reaction::SetDefault => "SET DEFAULT",
-        }
     }
 }

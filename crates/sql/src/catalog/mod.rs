@@ -15,30 +15,26 @@
 //! transactions that take one name conflict. Temporary relations are here too, in a schema for each session,
 //! which makes them transactional like any other.
 
-mod functions;
-mod introspection;
 mod links;
 mod objects;
 mod packing;
-mod scope;
-mod stored_sql;
 mod table;
-mod view_text;
-mod views;
+mod view_options;
 
-use understudy_dialect::{Result, SqlError, parse_name};
+use bytes::Bytes;
+use understudy_council::CatalogView;
+use understudy_dialect::{Result, SqlError, parse_name, quote_identifier};
 use understudy_host::codec;
 use understudy_rows::ColumnId;
 use understudy_transaction::{Audience, Catalog, CatalogEntry, Transaction};
 
-pub use links::{ForeignKey, Generated, Index, IndexKey, IndexKind, Reaction, SequenceDefinition};
-pub use objects::{Binding, Body, Check, ColumnDefinition, Oid, Relation, TableDefinition, ViewDefinition};
-pub use scope::{Concealment, Dependencies, Environment, Identity, Scope};
-pub use stored_sql::{next_value_of, oid_literals, rename_columns};
-pub use table::Table;
-pub use views::ViewOptions;
-
-use understudy_dialect::quote_identifier;
+pub use links::{ForeignKey, Index, IndexKey, SequenceDefinition};
+pub use objects::{
+    Binding, Body, Check, ColumnDefinition, Oid, Relation, TableDefinition, ViewDefinition, rename_columns,
+};
+pub use packing::stored_value;
+pub use table::{Table, as_known};
+pub use view_options::ViewOptions;
 
 pub const TEMPORARY_PREFIX: &str = "pg_temp_";
 
@@ -49,7 +45,7 @@ pub fn schema_key(schema: &str) -> String {
     format!("schema/{}", quote_identifier(schema))
 }
 
-fn name_key(schema: &str, name: &str) -> String {
+pub fn name_key(schema: &str, name: &str) -> String {
     format!("name/{}.{}", quote_identifier(schema), quote_identifier(name))
 }
 
@@ -215,4 +211,25 @@ pub fn store_new_rows(transaction: &mut Transaction, relation: &Relation) {
     let entry =
         CatalogEntry { value: codec::encode(relation), table: relation.table().map(|table| table.id) };
     transaction.change_catalog_for(audience, relation_key(relation.oid), Some(entry));
+}
+
+/// Somewhere to read the catalog. A `Scope` notes what it reads, and a bare [`Catalog`] does not.
+pub trait Entries {
+    fn read(&self, key: String) -> Option<Bytes>;
+
+    fn decoded<T: serde::de::DeserializeOwned>(&self, key: String) -> Result<Option<T>> {
+        self.read(key).map(|value| decode(&value)).transpose()
+    }
+}
+
+impl Entries for Catalog {
+    fn read(&self, key: String) -> Option<Bytes> {
+        self.peek(&key).map(|entry| entry.value.clone())
+    }
+}
+
+impl Entries for CatalogView {
+    fn read(&self, key: String) -> Option<Bytes> {
+        self.get(&key).map(|entry| entry.value.clone())
+    }
 }

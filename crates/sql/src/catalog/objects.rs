@@ -2,14 +2,19 @@
 //!
 //! Expressions and queries are stored as text, beside the names that their columns and tables had when they
 //! were written. They are bound by those names ever after, so a rename rewrites nothing, and a column added
-//! later never appears in an old view's `*`. Their literals are [fixed](super::stored_sql) too.
+//! later never appears in an old view's `*`. Their literals are fixed too (`scope/stored_sql.rs`).
+
+use std::ops::ControlFlow;
 
 use serde::{Deserialize, Serialize};
-use understudy_dialect::{Result, SqlError, SqlState, SqlText, SqlType, quote_identifier};
+use understudy_dialect::{
+    self as dialect, Result, SqlError, SqlState, SqlText, SqlType, ast, identifier, quote_identifier,
+};
 use understudy_rows::{ColumnId, TableId, Value};
 
-use super::{ForeignKey, Generated, Index, IndexKey, IndexKind, SequenceDefinition, TEMPORARY_PREFIX};
-use crate::syntax::{Kind, Name};
+use super::TEMPORARY_PREFIX;
+use super::links::{ForeignKey, Index, IndexKey, SequenceDefinition};
+use crate::syntax::{Generated, IndexKind, Kind, Name};
 
 /// Names a schema or a relation for its whole life.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -198,7 +203,7 @@ impl TableDefinition {
 
     /// A check's condition, with its columns' present names.
     pub fn current_condition(&self, check: &Check) -> Result<SqlText> {
-        super::rename_columns(&check.condition, |known| {
+        rename_columns(&check.condition, |known| {
             check.columns.iter().find(|(_, name)| name == known).map(|&(id, _)| self.name_of(id))
         })
     }
@@ -219,4 +224,35 @@ impl TableDefinition {
                 .iter()
                 .any(|index| index.kind == IndexKind::UniqueConstraint && index.name == name)
     }
+}
+
+/// Returns an expression over one table with each column under the name that `new_name` gives it.
+/// The table's own name is left out, since it may change.
+pub fn rename_columns<'n>(text: &SqlText, new_name: impl Fn(&str) -> Option<&'n str>) -> Result<SqlText> {
+    let mut edits = Vec::new();
+    let _ = ast::visit_expressions(&text.expression()?, |expr| {
+        let parts = match expr {
+            // An unquoted `user` or `current_date` is a function, whatever columns there are.
+            ast::Expr::Identifier(word) if is_reserved(word) => &[],
+            ast::Expr::Identifier(name) => std::slice::from_ref(name),
+            ast::Expr::CompoundIdentifier(parts) => &parts[..],
+            _ => &[],
+        };
+        if let (Some(first), Some(last)) = (parts.first(), parts.last()) {
+            let old = identifier(last);
+            let new = new_name(&old).map_or(old.clone(), str::to_owned);
+            if new != old || parts.len() > 1 {
+                edits.push((first.span.union(&last.span), SqlText::default().name(&new)));
+            }
+        }
+        ControlFlow::<()>::Continue(())
+    });
+    // The parser repeats an operand where it spells one form as several.
+    edits.sort_by_key(|(span, _)| span.start);
+    edits.dedup();
+    text.replace(edits)
+}
+
+fn is_reserved(word: &ast::Ident) -> bool {
+    word.quote_style.is_none() && dialect::reserved_words().any(|it| word.value.eq_ignore_ascii_case(it))
 }

@@ -3,11 +3,12 @@
 //! Storage has no arrays, so one is *packed* as its text, and the planner unpacks it as it is scanned. Only the bulk
 //! path does this, and so a table with an array never takes the keyed one. A time with a precision is rounded.
 
+use datafusion::common::ScalarValue;
 use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder};
 use understudy_dialect::{Result, round_microseconds, unpacked};
-use understudy_rows::Value;
+use understudy_rows::{Value, value_at};
 
-use super::Table;
+use super::table::Table;
 
 impl Table {
     pub fn has_arrays(&self) -> bool {
@@ -53,4 +54,17 @@ impl Table {
             }
         }
     }
+}
+
+pub fn stored_value(scalar: &ScalarValue) -> Result<Value> {
+    Ok(match scalar {
+        ScalarValue::Int32(Some(integer)) | ScalarValue::Date32(Some(integer)) => {
+            Value::Integer((*integer).into())
+        }
+        ScalarValue::Int64(Some(integer)) => Value::Integer(*integer),
+        ScalarValue::Utf8View(Some(text)) => Value::Text(text.clone()),
+        ScalarValue::BinaryView(Some(bytes)) => Value::Bytes(bytes.clone()),
+        null if null.is_null() => Value::Null,
+        other => value_at(&other.to_array()?, 0)?,
+    })
 }

@@ -12,7 +12,8 @@ use understudy_query::StoredTable;
 use understudy_rows::{Column, ColumnId, TableShape, Value};
 use understudy_transaction::TransactionError;
 
-use super::{Body, Check, ColumnDefinition, Index, IndexKey, Oid, Relation, TableDefinition};
+use super::links::{Index, IndexKey};
+use super::objects::{Body, Check, ColumnDefinition, Oid, Relation, TableDefinition};
 use crate::syntax::{Kind, Name, build};
 
 /// `definition.columns`, `shape.columns` and `columns` list the same columns in the same order.
@@ -107,7 +108,7 @@ impl Table {
         Ok(self.positions(names)?.into_iter().map(|position| self.definition.columns[position].id).collect())
     }
 
-    /// Whether a change to one of its rows can break a constraint that [concerns others](crate::integrity).
+    /// Whether a change to one of its rows can break a constraint that [concerns others](crate::statements).
     pub fn is_linked(&self) -> bool {
         let TableDefinition { indexes, foreign_keys, referrers, .. } = &self.definition;
         indexes.iter().any(Index::is_unique) || !foreign_keys.is_empty() || !referrers.is_empty()
@@ -224,7 +225,7 @@ impl Table {
 }
 
 /// Gives columns the names that a stored text knows them by, and hides those that it does not know.
-pub(super) fn as_known(
+pub fn as_known(
     mut columns: Vec<RelationColumn>,
     ids: impl Iterator<Item = ColumnId>,
     known: &[(ColumnId, String)],

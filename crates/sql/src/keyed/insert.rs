@@ -8,13 +8,16 @@ use understudy_query::row_ids;
 use understudy_rows::{Key, Row, Value, value_at};
 use understudy_transaction::Transaction;
 
+use super::Effected;
+use super::projection::Projection;
+use super::rules::Rules;
 use super::source::rows_of;
 use super::update::Assignments;
-use super::{Arguments, Compiler, Effected, Formula, Inputs, Projection, Rules};
-use crate::database::run_blocking;
 use crate::error::{UPSERT, affected_twice, failed};
-use crate::plan::targets;
+use crate::expression::{Arguments, Compiler, Formula, Inputs};
+use crate::services::run_blocking;
 use crate::syntax::{Action, Change, Effect, build};
+use crate::targets;
 
 #[derive(Debug)]
 pub struct Insert {

@@ -8,7 +8,6 @@
 //! planner, which either runs it or reports the error that the client sees. It may also give up while
 //! running, if the rows prove too many, but only before it has changed any.
 
-mod formula;
 mod insert;
 mod projection;
 mod rules;
@@ -21,14 +20,15 @@ use std::sync::Arc;
 
 use arrow::array::RecordBatch;
 use understudy_dialect::Result;
+use understudy_rows::Row;
 use understudy_transaction::Transaction;
 
-pub use formula::{Arguments, Compiler, Formula, Inputs, Tables, locate, stored_value};
-pub use projection::{Projection, named_items};
+use projection::Projection;
+pub use projection::named_items;
 pub use rules::Rules;
 
 use crate::catalog::Table;
-use crate::integrity::TouchedRows;
+use crate::expression::{Arguments, Compiler};
 use crate::syntax::{Action, Command};
 
 #[derive(Debug)]
@@ -98,3 +98,6 @@ impl Keyed {
         }
     }
 }
+
+/// Each row as it was and as it is, where it was and is.
+pub type TouchedRows = Vec<(Option<Row>, Option<Row>)>;

@@ -6,8 +6,7 @@ use arrow::array::RecordBatch;
 use understudy_dialect::ast::{Expr, SelectItem, SelectItemQualifiedWildcardKind};
 use understudy_dialect::{Result, ResultColumn, SqlError, SqlState, column_name, identifier, name_parts};
 
-use super::formula::Tables;
-use super::{Arguments, Compiler, Formula, Inputs};
+use crate::expression::{Arguments, Compiler, Formula, Inputs, Tables};
 use crate::syntax::build;
 
 #[derive(Debug)]

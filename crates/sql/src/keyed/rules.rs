@@ -6,8 +6,8 @@ use arrow::array::{Array, AsArray};
 use understudy_dialect::{Result, SqlError, pack_column};
 use understudy_rows::{Row, value_at};
 
-use super::{Arguments, Compiler, Formula, Inputs};
 use crate::catalog::Table;
+use crate::expression::{Arguments, Compiler, Formula, Inputs};
 
 #[derive(Debug)]
 pub struct Rules {

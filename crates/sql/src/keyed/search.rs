@@ -13,11 +13,10 @@ use understudy_dialect::{RelationColumn, Result, ResultColumn, SqlType, assign_v
 use understudy_rows::{Condition, Filter, Key, Row, Test, Value};
 use understudy_transaction::{LockMode, Transaction};
 
-use super::formula::{Tables, parameter_index};
 use super::source::{Source, elements};
-use super::{Arguments, Compiler, Formula};
 use crate::catalog::Table;
 use crate::error::failed;
+use crate::expression::{Arguments, Compiler, Formula, Tables, parameter_index};
 use crate::syntax::build;
 
 /// Beyond these a query on the workers is cheaper, and holds less at the gateway.

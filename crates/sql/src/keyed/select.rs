@@ -6,9 +6,11 @@ use understudy_dialect::{Result, ast};
 use understudy_rows::{Row, Value};
 use understudy_transaction::{LockMode, Transaction};
 
+use super::Effected;
+use super::projection::Projection;
 use super::search::{Access, Search};
-use super::{Arguments, Compiler, Effected, Inputs, Projection};
 use crate::catalog::Table;
+use crate::expression::{Arguments, Compiler, Inputs};
 use crate::syntax::build;
 
 #[derive(Debug)]

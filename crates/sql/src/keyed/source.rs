@@ -5,8 +5,7 @@ use arrow::array::{Array, AsArray};
 use understudy_dialect::{RelationColumn, Result, ResultColumn, ast, identifier};
 use understudy_rows::{Row, Value};
 
-use super::formula::values_of;
-use super::{Arguments, Compiler, Formula, Inputs};
+use crate::expression::{Arguments, Compiler, Formula, Inputs, values_of};
 use crate::syntax::build;
 
 #[derive(Debug)]

@@ -5,15 +5,16 @@ use understudy_dialect::Result;
 use understudy_rows::{Key, Row, TableShape};
 use understudy_transaction::{LockMode, Transaction};
 
-use super::formula::Tables;
+use super::projection::Projection;
+use super::rules::Rules;
 use super::search::{Access, Search};
 use super::source::Source;
-use super::{Arguments, Compiler, Effected, Formula, Inputs, Projection, Rules};
+use super::{Effected, TouchedRows};
 use crate::catalog::Table;
 use crate::error::failed;
-use crate::integrity::TouchedRows;
-use crate::plan::targets;
+use crate::expression::{Arguments, Compiler, Formula, Inputs, Tables};
 use crate::syntax::{Action, Assignment, Change, Effect};
+use crate::targets;
 
 #[derive(Debug)]
 pub struct Update {

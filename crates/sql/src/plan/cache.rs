@@ -12,7 +12,7 @@ use understudy_budget::{measured, uncounted};
 use understudy_dialect::{Result, SqlType};
 
 use super::Plan;
-use crate::catalog::Environment;
+use crate::scope::Environment;
 use crate::syntax::{self, Parsed};
 
 /// Each of the two caches takes up to this fraction of the gateway's memory, within the second limit.

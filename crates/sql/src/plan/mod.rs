@@ -5,27 +5,25 @@
 //! [`Route::Unbound`], and only describes it.
 
 mod cache;
-pub mod targets;
 
 use std::sync::Arc;
 use std::time::Duration;
 
 use datafusion::common::ScalarValue;
-use datafusion::logical_expr::LogicalPlan;
 use understudy_budget::{measured, with_room_for_copies};
 use understudy_dialect::{Result, ResultColumn, SqlError, SqlType};
-use understudy_rows::{Filter, TableShape};
 use understudy_transaction::LockMode;
 
 pub use cache::{PlanCache, PlanKey};
 
 use crate::bulk::{self, BulkWrite, Chain};
-use crate::catalog::{Dependencies, Environment, Scope, Table};
-use crate::keyed::{Compiler, Keyed};
+use crate::catalog::Table;
+use crate::expression::Compiler;
+use crate::keyed::Keyed;
+use crate::query::Query;
+use crate::scope::{Dependencies, Environment, Scope};
+use crate::services::PLAN_COPIES;
 use crate::syntax::Command;
-
-/// The binder and the optimizer clone trees freely, and name each expression by printing it, constants and all.
-pub const PLAN_COPIES: usize = 2;
 
 #[derive(Debug)]
 pub struct Plan {
@@ -51,21 +49,6 @@ pub enum Route {
     /// Its parts are planned as it runs, since each reads what the one before has staged.
     Chain(Chain),
     Unbound,
-}
-
-/// An optimized plan, and the rows that its result depends on.
-#[derive(Clone, Debug)]
-pub struct Query {
-    pub plan: LogicalPlan,
-    pub reads: Vec<(Arc<TableShape>, Filter)>,
-}
-
-impl Query {
-    pub fn optimize(state: &datafusion::execution::SessionState, plan: &LogicalPlan) -> Result<Query> {
-        let plan = understudy_dialect::optimize(state, plan)?;
-        understudy_dialect::check_orderings(&plan)?;
-        Ok(Query { reads: understudy_query::reads(&plan), plan })
-    }
 }
 
 impl Plan {
@@ -96,7 +79,7 @@ impl Plan {
         let is_bound = |compiler: &Compiler| {
             Ok::<_, SqlError>(values.is_some() || compiler.planner.parameter_types()?.is_empty())
         };
-        let state = scope.database.engine().state();
+        let state = scope.services.engine().state();
         let (columns, route) = match command {
             Command::Select { query, .. } => {
                 let planned = compiler.planner.query(query)?;

@@ -8,11 +8,11 @@ use futures::StreamExt;
 use tokio::sync::Mutex;
 use understudy_budget::Charge;
 use understudy_dialect::{Result, ResultColumn, SqlError, SqlState};
-
 use understudy_query::Spool;
 
 use super::Session;
-use crate::response::{Batches, Response, Rows, Tag};
+use crate::results::{Batches, Rows, Tag};
+use crate::statements::Response;
 
 /// Each holds a query open on the workers.
 const MOST_CURSORS: usize = 256;
@@ -69,9 +69,9 @@ impl Session {
         }
         let mut spooled = None;
         if is_held {
-            let mut spool = Spool::new(self.database.engine().state().runtime_env());
+            let mut spool = Spool::new(self.services.engine().state().runtime_env());
             while let Some(batch) = rows.batches.next().await.transpose()? {
-                spool = self.database.plan_aside(move || Ok(spool.push(batch).map(|()| spool)?)).await?;
+                spool = self.services.plan_aside(move || Ok(spool.push(batch).map(|()| spool)?)).await?;
             }
             spooled = Some(self.client.memory.keep(spool.bytes_in_memory())?);
             rows.batches = futures::stream::iter(spool.drain()?).map(|batch| Ok(batch?)).boxed();

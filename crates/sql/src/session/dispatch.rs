@@ -6,13 +6,16 @@ use std::time::Duration;
 use datafusion::common::ScalarValue;
 use understudy_dialect::{Result, ResultColumn, SqlError, SqlState, SqlType, ast};
 
-use super::{Prepared, Session, TransactionStatus};
-use crate::copy::{CopyIn, CopyOut};
-use crate::keyed::{Arguments, Compiler, Inputs};
+use super::{Prepared, Session};
+use crate::activity::TransactionStatus;
+use crate::expression::{Arguments, Compiler, Inputs};
 use crate::plan::Plan;
-use crate::response::{Response, Rows};
+use crate::results::{Rows, text_columns};
+use crate::statements::{
+    CopyIn, CopyOut, Response, current_plan, define, drop_temporary_relations, execute, explain,
+    explain_columns, find_plan, lock_tables, maintain,
+};
 use crate::syntax::{Command, Discard, Parsed};
-use crate::work::{Work, explain_columns, text_columns};
 
 impl Session {
     pub(super) async fn describe(
@@ -26,7 +29,9 @@ impl Session {
             _ => None,
         };
         let plan = match planned {
-            Some(statement) => Some(self.work().await?.plan(statement, declared.to_vec(), None).await?),
+            Some(statement) => Some(
+                find_plan(&mut self.statement_context().await?, statement, declared.to_vec(), None).await?,
+            ),
             None => None,
         };
         let columns = match &*parsed.command {
@@ -62,14 +67,14 @@ impl Session {
     ) -> Result<Response> {
         match &*parsed.command {
             Command::Select { .. } | Command::Change(_) | Command::Chain(_) => {
-                let mut work = self.work().await?;
-                let plan = current_plan(&mut work, parsed, plan).await?;
-                work.client.activity.follow(&plan);
-                work.client.memory.use_plan(plan.bytes);
+                let mut context = self.statement_context().await?;
+                let plan = current_plan(&mut context, parsed, plan).await?;
+                context.client.activity.follow(&plan);
+                context.client.memory.use_plan(plan.bytes);
                 if let Command::Select { never_waits: true, .. } = *parsed.command {
-                    work.transaction.set_lock_timeout(Some(Duration::ZERO));
+                    context.transaction.set_lock_timeout(Some(Duration::ZERO));
                 }
-                work.follow(parsed, &plan, values).await
+                execute(&mut context, parsed, &plan, values).await
             }
             // Boxed, so that the futures of the common statements stay small.
             other => Box::pin(self.utility(other, plan, values)).await,
@@ -88,16 +93,17 @@ impl Session {
             }
             Command::Empty => return Ok(Response::Empty),
             Command::Define(definition) => {
-                return self.work().await?.define(definition).await.map(Response::Done);
+                return define(&mut self.statement_context().await?, definition).await.map(Response::Done);
             }
             Command::CopyFrom { table, columns, options } => {
-                let copy = CopyIn::start(&mut self.work().await?, table, columns, options).await?;
+                let copy =
+                    CopyIn::start(&mut self.statement_context().await?, table, columns, options).await?;
                 return Ok(self.copy.insert(copy).response());
             }
             Command::CopyTo { source, options } => {
                 let rows = self.rows_of(source, None, &[]).await?;
                 let time_zone = self.client.variables.time_zone;
-                return CopyOut::new(self.database.clone(), rows, options, time_zone).map(Response::CopyOut);
+                return CopyOut::new(self.services.clone(), rows, options, time_zone).map(Response::CopyOut);
             }
             Command::Explain { statement, analyze, asks_for_detail } => {
                 if *asks_for_detail {
@@ -106,9 +112,9 @@ impl Session {
                             .to_owned(),
                     );
                 }
-                let mut work = self.work().await?;
-                let plan = current_plan(&mut work, statement, plan).await?;
-                return work.explain(statement, &plan, values, *analyze).await;
+                let mut context = self.statement_context().await?;
+                let plan = current_plan(&mut context, statement, plan).await?;
+                return explain(&mut context, statement, &plan, values, *analyze).await;
             }
             Command::Show(name) => return self.show(name.as_deref()).map(Response::Rows),
             Command::Execute { name, arguments } => {
@@ -137,13 +143,15 @@ impl Session {
             }
             Command::Lock { tables, mode, never_waits } => {
                 self.block("LOCK TABLE")?;
-                let mut work = self.work().await?;
+                let mut context = self.statement_context().await?;
                 if *never_waits {
-                    work.transaction.set_lock_timeout(Some(Duration::ZERO));
+                    context.transaction.set_lock_timeout(Some(Duration::ZERO));
                 }
-                work.lock_tables(tables, *mode).await.map(|()| "LOCK TABLE")?
+                lock_tables(&mut context, tables, *mode).await.map(|()| "LOCK TABLE")?
             }
-            Command::Maintain { tag, tables } => self.work().await?.maintain(tables).await.map(|()| *tag)?,
+            Command::Maintain { tag, tables } => {
+                maintain(&mut self.statement_context().await?, tables).await.map(|()| *tag)?
+            }
             Command::Set { name, value, local } => {
                 self.set(name, value.as_deref(), *local).map(|()| "SET")?
             }
@@ -210,7 +218,7 @@ impl Session {
                 written.len()
             )));
         }
-        let scope = self.work().await?.scope();
+        let scope = self.statement_context().await?.scope();
         scope.notes.lock().cannot_wait = true;
         let mut compiler = Compiler::new(&scope, &[]);
         let value = |((number, expr), &sql_type): ((usize, _), _)| {
@@ -235,7 +243,7 @@ impl Session {
             self.held_cursors.clear();
         }
         if what != Discard::Plans && self.client.has_temporary_schema {
-            self.work().await?.drop_temporary_relations()?;
+            drop_temporary_relations(&mut self.statement_context().await?)?;
         }
         Ok(match what {
             Discard::All => "DISCARD ALL",
@@ -243,20 +251,5 @@ impl Session {
             // A plan is checked against the catalog each time that it is used, so none is ever stale.
             Discard::Plans => "DISCARD PLANS",
         })
-    }
-}
-
-/// The plan that a statement was prepared with if that still holds, or else one with the same parameter types.
-async fn current_plan(
-    work: &mut Work<'_>,
-    statement: &Parsed,
-    prepared: Option<&Arc<Plan>>,
-) -> Result<Arc<Plan>> {
-    match prepared {
-        Some(plan) if work.can_use(plan) => Ok(plan.clone()),
-        _ => {
-            let declared = prepared.iter().flat_map(|plan| plan.parameter_types.iter().copied().map(Some));
-            work.plan(statement, declared.collect(), None).await
-        }
     }
 }

@@ -1,10 +1,7 @@
 //! One client's connection: its statements, its variables and the state of its transaction.
 
-mod at_commit;
-mod client;
 mod cursors;
 mod dispatch;
-mod memory;
 mod transactions;
 
 use std::sync::Arc;
@@ -15,28 +12,27 @@ use foldhash::HashMap;
 use understudy_budget::{Budget, Charge};
 use understudy_dialect::{Context, Result, ResultColumn, SqlError, SqlState, SqlType, checkpoint};
 
-pub(crate) use client::Client;
 use transactions::Open;
-pub use transactions::TransactionStatus;
-pub(crate) use transactions::now;
 
-use crate::activity::Activity;
-use crate::catalog::Identity;
-use crate::copy::CopyIn;
-use crate::integrity::Touch;
+use crate::activity::{Activity, CancelKey, SessionRegistry, TransactionStatus, now};
+use crate::context::Client;
 use crate::interrupt::Interrupt;
-use crate::plan::Plan;
-use crate::response::{Notice, Response};
+use crate::plan::{Plan, PlanCache};
+use crate::results::Notice;
+use crate::scope::Identity;
+use crate::services::Services;
+use crate::statements::{CopyIn, Response, Touch, sweep_schemas, uphold};
 use crate::syntax::{Command, Parsed};
 use crate::variables::Variables;
-use crate::{CancelKey, Database};
 
 /// How often a transaction's first statement is run again, as after waiting for `ALTER TABLE` or `TRUNCATE`.
 const MOST_FRESH_STARTS: usize = 3;
 
 /// Dropping a session, even in the middle of a call, rolls back its transaction.
 pub struct Session {
-    database: Database,
+    services: Services,
+    plans: Arc<PlanCache>,
+    registry: Arc<SessionRegistry>,
     cancel_key: CancelKey,
     client: Client,
     /// What `RESET` goes back to: the defaults, under the parameters of the login.
@@ -76,7 +72,9 @@ impl Prepared {
 
 impl Session {
     pub(crate) fn new(
-        database: Database,
+        services: Services,
+        plans: Arc<PlanCache>,
+        registry: Arc<SessionRegistry>,
         identity: Identity,
         parameters: &[(String, String)],
         cancel_key: CancelKey,
@@ -84,7 +82,9 @@ impl Session {
     ) -> Result<Session> {
         let client = Client::new(identity, parameters, interrupt)?;
         Ok(Session {
-            database,
+            services,
+            plans,
+            registry,
             cancel_key,
             initial_variables: client.variables.clone(),
             client,
@@ -128,7 +128,7 @@ impl Session {
     /// The client is being told that it may send its next request.
     pub fn rest(&mut self) {
         self.client.memory.rest();
-        self.activity().end_statement(self.database.waits());
+        self.activity().end_statement(&self.registry.waits);
         self.activity().rest(self.status(), &self.client.variables);
     }
 
@@ -161,7 +161,7 @@ impl Session {
     #[expect(clippy::disallowed_methods, reason = "this is a client's statement")]
     pub fn parse(&mut self, sql: &str) -> Result<Vec<Parsed>> {
         self.start_clock();
-        let statements = self.database.plans().parse(sql)?;
+        let statements = self.plans.parse(sql)?;
         self.client.memory.use_trees(statements.iter().map(|statement| statement.bytes).sum());
         Ok(statements)
     }
@@ -193,7 +193,7 @@ impl Session {
         let interrupt = self.start_statement(parsed)?;
         let plan = prepared.and_then(|prepared| self.resume(prepared));
         let transaction_began = self.open.as_ref().map(|open| open.started);
-        self.activity().begin_statement(parsed, transaction_began, self.database.waits());
+        self.activity().begin_statement(parsed, transaction_began, &self.registry.waits);
         if let Command::Control(control) = &*parsed.command {
             return self.control(control).await.map(|tag| Response::Done(tag.to_owned()));
         }
@@ -255,7 +255,9 @@ impl Session {
         let (interrupt, table) = (self.client.interrupt.clone(), copy.table().clone());
         let count = interrupt.guard(copy.finish()).await?;
         if table.is_linked() {
-            interrupt.guard(async { self.work().await?.uphold([Touch::loading(table)]).await }).await?;
+            interrupt
+                .guard(async { uphold(&mut self.statement_context().await?, [Touch::loading(table)]).await })
+                .await?;
         }
         Ok(format!("COPY {count}"))
     }
@@ -290,12 +292,12 @@ impl Session {
 
 impl Drop for Session {
     fn drop(&mut self) {
-        self.database.disconnect(self.cancel_key);
+        self.registry.disconnect(self.cancel_key);
         (self.copy, self.open) = (None, None);
         self.forget_unfinished();
         if self.client.has_temporary_schema {
             let own = self.client.identity.temporary_schema.clone();
-            crate::ddl::sweep_schemas(&self.database, move |schema| *schema == *own);
+            sweep_schemas(&self.services, move |schema| *schema == *own);
         }
     }
 }

@@ -4,26 +4,21 @@
 //! the next [`Session::sync`]. An error ends an implicit transaction and *fails* a block, which then takes only
 //! `ROLLBACK`, in whole or to a savepoint. Variables and cursors go back with the rows.
 
-use std::time::{Instant, SystemTime, UNIX_EPOCH};
+use std::time::Instant;
 
 use understudy_dialect::{Result, SqlError, SqlState};
 use understudy_transaction::{Savepoint, Transaction};
 
 use super::Session;
 use super::cursors::Cursor;
+use crate::activity::{TransactionStatus, now};
+use crate::context::StatementContext;
 use crate::error::failed;
+use crate::statements::before_commit;
 use crate::syntax::{Command, Control};
 use crate::variables::Variables;
-use crate::work::Work;
 
 const READ_ONLY: &str = "transaction_read_only";
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum TransactionStatus {
-    Idle,
-    InTransaction,
-    Failed,
-}
 
 pub(super) struct Open {
     pub cursors: Vec<Cursor>,
@@ -60,10 +55,6 @@ impl Open {
     }
 }
 
-pub fn now() -> i64 {
-    SystemTime::now().duration_since(UNIX_EPOCH).map_or(0, |since| since.as_micros() as i64)
-}
-
 impl Session {
     pub fn status(&self) -> TransactionStatus {
         match &self.open {
@@ -98,7 +89,7 @@ impl Session {
                 // Nothing can save it, so others need not wait for its client to say so.
                 if open.savepoints.is_empty() {
                     open.cursors.clear();
-                    std::mem::replace(&mut open.transaction, self.database.coordinator().begin()).rollback();
+                    std::mem::replace(&mut open.transaction, self.services.coordinator().begin()).rollback();
                 }
             }
             _ => self.roll_back(),
@@ -133,7 +124,7 @@ impl Session {
         }
         Ok(Open {
             cursors: Vec::new(),
-            transaction: self.database.coordinator().begin_for(self.client.identity.process_id),
+            transaction: self.services.coordinator().begin_for(self.client.identity.process_id),
             started: now(),
             is_block: false,
             has_failed: false,
@@ -154,24 +145,25 @@ impl Session {
     }
 
     /// Starts a statement that needs the catalog or the rows.
-    pub(super) async fn work(&mut self) -> Result<Work<'_>> {
+    pub(super) async fn statement_context(&mut self) -> Result<StatementContext<'_>> {
         self.open()?.has_snapshot = true;
-        let context = self.context();
-        let Session { database, client, open: Some(open), .. } = self else {
+        let evaluation = self.context();
+        let Session { services, plans, client, open: Some(open), .. } = self else {
             unreachable!("it was just opened")
         };
         open.transaction.set_lock_timeout(client.variables.lock_timeout);
         client.lock_policy.iter().for_each(|policy| open.transaction.restrict_locks(policy));
-        let mut work = Work { database, transaction: &mut open.transaction, client, context };
-        work.next_statement().await?;
-        Ok(work)
+        let mut context =
+            StatementContext { services, transaction: &mut open.transaction, client, plans, evaluation };
+        context.next_statement().await?;
+        Ok(context)
     }
 
     /// Puts a new transaction in the place of one that has shown the client nothing, and says whether it did.
     pub(super) fn start_afresh(&mut self) -> bool {
         let unseen = self.open.as_mut().filter(|open| !open.has_answered && open.savepoints.is_empty());
         let session = self.client.identity.process_id;
-        unseen.map(|open| open.transaction = self.database.coordinator().begin_for(session)).is_some()
+        unseen.map(|open| open.transaction = self.services.coordinator().begin_for(session)).is_some()
     }
 
     /// Even a statement that reads no rows, or fails, tells its client something about the catalog.
@@ -257,7 +249,9 @@ impl Session {
 
     async fn commit(&mut self) -> Result<()> {
         if self.open.is_some() && !self.client.at_commit.is_empty() {
-            if let Err(error) = Box::pin(async { self.work().await?.before_commit().await }).await {
+            if let Err(error) =
+                Box::pin(async { before_commit(&mut self.statement_context().await?).await }).await
+            {
                 self.roll_back();
                 return Err(error);
             }
@@ -268,11 +262,11 @@ impl Session {
             return Ok(());
         };
         let held = Vec::from_iter(cursors.into_iter().filter(|cursor| cursor.is_held));
-        self.activity().end_statement(self.database.waits());
+        self.activity().end_statement(&self.registry.waits);
         let began = Instant::now();
         let outcome = transaction.commit().await;
         if outcome.as_ref().is_ok_and(Option::is_some) {
-            self.database.waits().commits.record(began.elapsed());
+            self.registry.waits.commits.record(began.elapsed());
         }
         self.held_cursors.extend(held.into_iter().filter(|_| outcome.is_ok()));
         self.client.variables = if outcome.is_ok() { variables_to_keep } else { variables_before };
@@ -281,7 +275,7 @@ impl Session {
 
     pub(super) fn forget_unfinished(&mut self) {
         let counters = std::mem::take(&mut self.client.at_commit).counters;
-        counters.into_iter().for_each(|(_, counter)| self.database.counters().forget(counter));
+        counters.into_iter().for_each(|(_, counter)| self.services.counters().forget(counter));
     }
 
     fn roll_back(&mut self) {

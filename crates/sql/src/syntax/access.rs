@@ -5,8 +5,10 @@ use std::fmt;
 use datafusion::sql::sqlparser::tokenizer::Token;
 use understudy_dialect::{Result, SqlError, SqlState};
 
-use super::{Definition, Kind, Name, Reader};
-use crate::access::Privileges;
+use super::Name;
+use super::definitions::{Definition, Kind};
+use super::privileges::Privileges;
+use super::reader::Reader;
 
 /// `grant` is false for `REVOKE`.
 #[derive(Debug)]

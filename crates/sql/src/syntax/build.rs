@@ -278,3 +278,8 @@ pub fn replace_columns(expr: &mut Expr, replacement: impl FnMut(Option<&str>, &s
     }
     let _ = ast::VisitMut::visit(expr, &mut Replacer { replacement, depth: 0 });
 }
+
+/// The name of a relation whose rows the statement computes itself. No real schema's name is empty.
+pub fn provided(name: &str) -> [String; 2] {
+    [String::new(), name.to_owned()]
+}

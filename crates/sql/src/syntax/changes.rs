@@ -4,7 +4,8 @@ use datafusion::sql::sqlparser::parser::Parser;
 use datafusion::sql::sqlparser::tokenizer::Token;
 use understudy_dialect::{Result, SqlError, ast};
 
-use super::{Name, Reader, build};
+use super::reader::Reader;
+use super::{Name, build};
 
 /// A statement that changes the rows of one table.
 #[derive(Debug)]

@@ -5,7 +5,9 @@ use understudy_budget::current_bytes;
 use understudy_dialect::{Result, SqlError};
 use understudy_transaction::LockMode;
 
-use super::{Command, Control, Definition, Discard, Parsed, Reader};
+use super::definitions::Definition;
+use super::reader::Reader;
+use super::{Command, Control, Discard, Parsed};
 
 /// First words of PostgreSQL's other statements, which deserve `0A000` and not a syntax error.
 const OTHER_STATEMENTS: &str = "CALL CHECKPOINT CLUSTER DO IMPORT LISTEN LOAD NOTIFY REASSIGN REINDEX \

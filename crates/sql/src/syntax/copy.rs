@@ -4,7 +4,8 @@
 use datafusion::sql::sqlparser::tokenizer::Token;
 use understudy_dialect::{Format, Result, SqlError, SqlState};
 
-use super::{Command, Parsed, Reader, build};
+use super::reader::Reader;
+use super::{Command, Parsed, build};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum CopyFormat {

@@ -4,11 +4,10 @@ use datafusion::sql::sqlparser::dialect::{Dialect, PostgreSqlDialect, Precedence
 use datafusion::sql::sqlparser::tokenizer::Token;
 use understudy_dialect::{Result, SqlError, SqlState, SqlText, SqlType};
 
-use super::{
-    AccessChange, Alteration, ColumnSpec, Constraint, Definition, Kind, Likeness, NewTable, NewView, Reader,
-    Target,
-};
-use crate::catalog::IndexKind;
+use super::access::{AccessChange, Target};
+use super::definitions::{Alteration, ColumnSpec, Constraint, Definition, Kind, Likeness, NewTable, NewView};
+use super::links::IndexKind;
+use super::reader::Reader;
 
 const KINDS: [(&str, Kind); 6] = [
     ("TABLE", Kind::Table),

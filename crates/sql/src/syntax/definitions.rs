@@ -4,8 +4,9 @@ use std::fmt;
 
 use understudy_dialect::{SqlText, SqlType, ast};
 
-use super::{AccessChange, ForeignKeySpec, IndexSpec, Name, SequenceOptions};
-use crate::catalog::Generated;
+use super::Name;
+use super::access::AccessChange;
+use super::links::{ForeignKeySpec, Generated, IndexSpec, SequenceOptions};
 
 /// A statement that changes the catalog.
 #[derive(Debug)]

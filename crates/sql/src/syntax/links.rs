@@ -1,10 +1,12 @@
 //! The grammar of indexes, `UNIQUE`, foreign keys and sequences.
 
 use datafusion::sql::sqlparser::tokenizer::Token;
+use serde::{Deserialize, Serialize};
 use understudy_dialect::{Result, SqlError, SqlState, SqlText, SqlType, ast};
 
-use super::{Alteration, Constraint, Definition, Name, Reader};
-use crate::catalog::{Generated, IndexKind, Reaction};
+use super::Name;
+use super::definitions::{Alteration, Constraint, Definition};
+use super::reader::Reader;
 
 #[derive(Clone, Debug)]
 pub struct IndexSpec {
@@ -187,4 +189,43 @@ impl Reader<'_> {
     fn integer(&mut self) -> Result<i64> {
         self.value()?.parse().map_err(|_| SqlError::syntax("an integer is required"))
     }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum IndexKind {
+    Plain,
+    Unique,
+    UniqueConstraint,
+}
+
+/// What becomes of the rows that refer to a key which is taken away.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Reaction {
+    NoAction,
+    Restrict,
+    Cascade,
+    SetNull,
+    SetDefault,
+}
+
+impl Reaction {
+    pub const ALL: [Reaction; 5] =
+        [Reaction::NoAction, Reaction::Restrict, Reaction::Cascade, Reaction::SetNull, Reaction::SetDefault];
+
+    pub fn words(self) -> &'static str {
+        match self {
+            Reaction::NoAction => "NO ACTION",
+            Reaction::Restrict => "RESTRICT",
+            Reaction::Cascade => "CASCADE",
+            Reaction::SetNull => "SET NULL",
+            Reaction::SetDefault => "SET DEFAULT",
+        }
+    }
+}
+
+/// When an identity column takes its value from its sequence.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Generated {
+    Always,
+    ByDefault,
 }

@@ -13,6 +13,7 @@ mod copy;
 mod ddl;
 mod definitions;
 mod links;
+mod privileges;
 mod queries;
 mod reader;
 
@@ -25,7 +26,8 @@ pub use access::{AccessChange, Password, RoleOption, Target, VariableChange};
 pub use changes::{Action, Arm, Assignment, Change, Conflict, ConflictTarget, Effect};
 pub use copy::{CopyFormat, CopyOptions};
 pub use definitions::{Alteration, ColumnSpec, Constraint, Definition, Kind, Likeness, NewTable, NewView};
-pub use links::{ForeignKeySpec, IndexSpec, SequenceOptions};
+pub use links::{ForeignKeySpec, Generated, IndexKind, IndexSpec, Reaction, SequenceOptions};
+pub use privileges::Privileges;
 use reader::Reader;
 
 /// The parts of a possibly qualified name.
@@ -58,7 +60,7 @@ pub enum Command {
     },
     Change(Box<Change>),
     /// The items of a `WITH` that holds changes, and last the statement that it belongs to. Each part finds what
-    /// an earlier one gave under the name that [`Scope::provided`](crate::catalog::Scope::provided) gives its index.
+    /// an earlier one gave under the name that [`build::provided`] gives its index.
     Chain(Vec<Arc<Command>>),
     Define(Box<Definition>),
     Control(Control),

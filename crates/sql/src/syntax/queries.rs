@@ -7,8 +7,10 @@ use datafusion::sql::sqlparser::tokenizer::Token;
 use understudy_dialect::{Result, SqlError, ast, name_parts};
 use understudy_transaction::LockMode;
 
-use super::{Change, Command, Definition, NewTable, Reader, build};
-use crate::catalog::Scope;
+use super::changes::Change;
+use super::definitions::{Definition, NewTable};
+use super::reader::Reader;
+use super::{Command, build};
 
 /// One item of a `WITH` clause.
 struct CommonTable {
@@ -34,7 +36,7 @@ impl Reader<'_> {
         let is_chain = tables.iter().any(|table| matches!(table.body, Body::Change(_)));
         for CommonTable { name, columns, materialized, body } in tables {
             // In a chain each item becomes a part, and leaves in `with` a query of what that part gives.
-            let result = build::select_from(&Scope::provided(&parts.len().to_string()), &[]);
+            let result = build::select_from(&build::provided(&parts.len().to_string()), &[]);
             let table = |query| build::common_table(&name, &columns, query, materialized);
             let query = match body {
                 Body::Query(query) if !is_chain => Some(query),

@@ -1,0 +1,154 @@
+//! The list of a gateway's sessions, through which they are counted, cancelled and terminated.
+
+use std::sync::{Arc, OnceLock};
+
+use foldhash::HashMap;
+use parking_lot::Mutex;
+use tokio::runtime::{Handle, RuntimeFlavor};
+use understudy_dialect::{Result, SqlError, SqlState};
+use understudy_host::Host;
+use understudy_introspection::SystemTable;
+
+use super::Activity;
+use super::report::gateway_of;
+use super::waits::Waits;
+use crate::access::{Account, RoleId};
+use crate::monitor::{LiveSystem, Lookout, Signal, Viewer};
+
+/// Kept for superusers beyond `max_connections`, so that they can find and end others' sessions.
+const RESERVED_CONNECTIONS: usize = 16;
+
+/// Lets another connection cancel a session's statement.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct CancelKey {
+    pub process_id: i32,
+    pub secret: i32,
+}
+
+pub struct SessionRegistry {
+    host: Host,
+    max_connections: usize,
+    /// By process id, with the secret of each one's cancel key.
+    sessions: Mutex<HashMap<i32, (i32, Arc<Activity>)>>,
+    pub waits: Waits,
+    lookout: OnceLock<Arc<dyn Lookout>>,
+}
+
+impl SessionRegistry {
+    pub fn new(host: Host, max_connections: usize) -> SessionRegistry {
+        SessionRegistry {
+            host,
+            max_connections,
+            sessions: Mutex::default(),
+            waits: Waits::default(),
+            lookout: OnceLock::new(),
+        }
+    }
+
+    /// Adds the session to the gateway's, if the limits on connections allow it.
+    ///
+    /// A session is added here before other gateways are asked for their counts. So two logins
+    /// that race for a role's last connection may both be refused, but are never both admitted.
+    pub async fn register(&self, key: CancelKey, activity: &Arc<Activity>, account: &Account) -> Result<()> {
+        let role = &account.role.id;
+        let too_many = || {
+            SqlState::TOO_MANY_CONNECTIONS.error(format!("too many connections for role \"{}\"", role.name))
+        };
+        let spare = {
+            let mut sessions = self.sessions.lock();
+            let reserved = if account.role.is_superuser { RESERVED_CONNECTIONS } else { 0 };
+            if sessions.len() >= self.max_connections + reserved {
+                return Err(SqlState::TOO_MANY_CONNECTIONS.error("sorry, too many clients already"));
+            }
+            let spare = |limit: u32| (limit as usize).checked_sub(count_of(&sessions, role) + 1);
+            let spare =
+                account.connection_limit.map(|limit| spare(limit).ok_or_else(too_many)).transpose()?;
+            sessions.insert(key.process_id, (key.secret, activity.clone()));
+            spare
+        };
+        if let Some((spare, lookout)) = spare.zip(self.lookout())
+            && lookout.count_sessions_elsewhere(role.clone()).await > spare
+        {
+            return Err(too_many());
+        }
+        Ok(())
+    }
+
+    /// How many sessions the role has on this gateway.
+    pub fn count_sessions(&self, role: &RoleId) -> usize {
+        count_of(&self.sessions.lock(), role)
+    }
+
+    /// Fails the statement that the session is running, if any, with `57014`. A wrong key does nothing.
+    pub fn cancel(&self, key: CancelKey) {
+        if let Some((secret, activity)) = self.sessions.lock().get(&key.process_id)
+            && *secret == key.secret
+        {
+            activity.interrupt.cancel();
+        }
+    }
+
+    pub fn disconnect(&self, key: CancelKey) {
+        self.sessions.lock().remove(&key.process_id);
+    }
+
+    /// Gives statements the system tables that show other nodes. Only the first call counts.
+    pub fn see_through(&self, lookout: Arc<dyn Lookout>) {
+        self.lookout.get_or_init(|| lookout);
+    }
+
+    pub fn lookout(&self) -> Option<Arc<dyn Lookout>> {
+        self.lookout.get().cloned()
+    }
+
+    pub fn activity(&self, process_id: i32) -> Option<Arc<Activity>> {
+        self.sessions.lock().get(&process_id).map(|(_, activity)| activity.clone())
+    }
+
+    pub fn activities(&self) -> Vec<Arc<Activity>> {
+        self.sessions.lock().values().map(|(_, activity)| activity.clone()).collect()
+    }
+
+    /// Whether there is such a session here.
+    pub fn obey(&self, Signal { process_id, terminates, from }: Signal) -> Result<bool> {
+        let Some(activity) = self.activity(process_id) else { return Ok(false) };
+        if !from.acts_for(&activity.identity.role) || (activity.identity.is_superuser && !from.is_superuser) {
+            return Err(
+                SqlState::INSUFFICIENT_PRIVILEGE.error("permission denied to stop another user's session")
+            );
+        }
+        tracing::info!(process_id, terminates, "a session is told to stop");
+        if terminates {
+            activity.termination.cancel()
+        } else {
+            activity.interrupt.cancel()
+        }
+        Ok(true)
+    }
+}
+
+impl LiveSystem for SessionRegistry {
+    fn tables(&self, viewer: Viewer) -> Vec<Arc<dyn SystemTable>> {
+        self.lookout().map(|lookout| lookout.tables(viewer)).unwrap_or_default()
+    }
+
+    /// A function cannot await, so for another gateway's session this holds up its thread for a round trip.
+    fn signal(&self, signal: Signal) -> Result<bool> {
+        let is_elsewhere =
+            gateway_of(signal.process_id).is_some_and(|gateway| self.host.node != gateway.into());
+        let Some(lookout) = self.lookout().filter(|_| is_elsewhere) else { return self.obey(signal) };
+        let (sender, receiver) = std::sync::mpsc::channel();
+        let wait = || {
+            self.host.spawn(async move { drop(sender.send(lookout.signal(signal).await)) });
+            receiver.recv().map_err(SqlError::internal)?
+        };
+        match Handle::try_current().map(|runtime| runtime.runtime_flavor()) {
+            Ok(RuntimeFlavor::MultiThread) => tokio::task::block_in_place(wait),
+            _ => wait(),
+        }
+    }
+}
+
+fn count_of(sessions: &HashMap<i32, (i32, Arc<Activity>)>, role: &RoleId) -> usize {
+    sessions.values().filter(|(_, activity)| activity.identity.role.oid == role.oid).count()
+}

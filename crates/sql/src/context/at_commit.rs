@@ -1,0 +1,51 @@
+//! What a transaction's statements leave to be done when it commits.
+
+use understudy_dialect::SqlType;
+use understudy_rows::{ColumnId, Value};
+
+use crate::catalog::{Oid, Table};
+
+/// Rolling back to a savepoint removes nothing from here. Each step allows for what it names being gone.
+#[derive(Default)]
+pub struct AtCommit {
+    /// The tests of deferred foreign keys.
+    pub doubts: Vec<Doubt>,
+    /// The private counters, each after its sequence.
+    pub counters: Vec<(Oid, Oid)>,
+    /// Tables that are `ON COMMIT DROP`.
+    pub doomed: Vec<Oid>,
+}
+
+impl AtCommit {
+    pub fn is_empty(&self) -> bool {
+        self.doubts.is_empty() && self.counters.is_empty() && self.doomed.is_empty()
+    }
+}
+
+/// A search for rows that refer to nothing. It names what it is about, since that may change before a commit.
+#[derive(Clone, PartialEq)]
+pub struct Doubt {
+    pub child: Oid,
+    pub constraint: String,
+    pub bounds: Bounds,
+    /// Whether it was the parent that changed.
+    pub blames_parent: bool,
+}
+
+/// Only the rows that meet all of these need be looked at.
+#[derive(Clone, Default, PartialEq)]
+pub struct Bounds(pub Vec<Bound>);
+
+#[derive(Clone, PartialEq)]
+pub struct Bound {
+    pub column: ColumnId,
+    pub sql_type: SqlType,
+    pub values: Vec<Value>,
+}
+
+impl Bounds {
+    /// The bounds on the columns that the table still has.
+    pub fn within<'b>(&'b self, table: &'b Table) -> impl Iterator<Item = &'b Bound> {
+        self.0.iter().filter(|bound| table.definition.columns.iter().any(|column| column.id == bound.column))
+    }
+}

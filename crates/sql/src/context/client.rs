@@ -1,0 +1,138 @@
+//! The part of a session that a running statement may see and change.
+
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, RecordBatch, StringViewArray};
+use understudy_dialect::{Context, Result, ResultColumn, SqlError, SqlState};
+use understudy_transaction::LockPolicy;
+
+use super::at_commit::AtCommit;
+use super::memory::Memory;
+use crate::access::lock_policy;
+use crate::activity::Activity;
+use crate::interrupt::Interrupt;
+use crate::results::{Batches, Notice, Rows, Tag, one_batch};
+use crate::scope::{Environment, Identity};
+use crate::variables::{Requests, Variables};
+
+pub struct Client {
+    pub identity: Arc<Identity>,
+    pub lock_policy: Option<LockPolicy>,
+    pub variables: Variables,
+    pub requests: Requests,
+    /// Never unset: an empty schema changes the meaning of no name.
+    pub has_temporary_schema: bool,
+    /// Of the running statement: see [`Environment::prepared_in`].
+    pub prepared_in: Option<Context>,
+    pub notices: Vec<Notice>,
+    pub at_commit: AtCommit,
+    pub interrupt: Arc<Interrupt>,
+    pub activity: Arc<Activity>,
+    pub memory: Memory,
+}
+
+impl Client {
+    pub fn new(
+        identity: Identity,
+        parameters: &[(String, String)],
+        interrupt: Arc<Interrupt>,
+    ) -> Result<Client> {
+        let mut variables = Variables::new(&identity.user, identity.is_superuser);
+        for (name, value) in parameters {
+            match name.as_str() {
+                "options" => {
+                    options(value)?.iter().try_for_each(|(name, value)| variables.set(name, value))?
+                }
+                "replication" => return Err(SqlError::unsupported("the replication protocol")),
+                _ => variables.set(name, value)?,
+            }
+        }
+        let identity = Arc::new(identity);
+        let activity = Arc::new(Activity::new(identity.clone(), interrupt.clone(), variables.clone()));
+        Ok(Client {
+            memory: Memory::new(&activity),
+            activity,
+            lock_policy: lock_policy(&identity.role),
+            identity,
+            variables,
+            requests: Requests::default(),
+            has_temporary_schema: false,
+            prepared_in: None,
+            notices: Vec::new(),
+            at_commit: AtCommit::default(),
+            interrupt,
+        })
+    }
+
+    pub fn environment(&self) -> Environment {
+        Environment {
+            user: self.identity.user.clone(),
+            role: self.identity.role.oid,
+            search_path: self.variables.search_path.clone(),
+            temporary_schema: self.has_temporary_schema.then(|| self.identity.temporary_schema.clone()),
+            time_zone: self.variables.time_zone,
+            prepared_in: self.prepared_in,
+        }
+    }
+
+    pub fn notice(&mut self, message: String) {
+        self.tell("NOTICE", &["warning", "error"], SqlState::SUCCESSFUL_COMPLETION.error(message));
+    }
+
+    pub fn mention_truncation(&mut self, long_names: &[String]) {
+        for name in long_names {
+            let short = understudy_dialect::clip_name(name, understudy_dialect::MAX_NAME_BYTES);
+            let message = format!("identifier \"{name}\" will be truncated to \"{short}\"");
+            self.tell("NOTICE", &["warning", "error"], SqlState::new("42622").error(message));
+        }
+    }
+
+    pub fn warn(&mut self, report: SqlError) {
+        self.tell("WARNING", &["error"], report);
+    }
+
+    /// For `IF EXISTS` and `IF NOT EXISTS`: with one, what would have been an error is only mentioned.
+    pub fn excuse(&mut self, error: SqlError, is_excused: bool) -> Result<()> {
+        if !is_excused {
+            return Err(error);
+        }
+        self.notice(format!("{}, skipping", error.message));
+        Ok(())
+    }
+
+    pub fn rows(&self, columns: Arc<[ResultColumn]>, batches: Batches, tag: Tag) -> Rows {
+        Rows { columns, batches, tag, interrupt: self.interrupt.clone() }
+    }
+
+    /// An answer that is given as the texts of each column.
+    pub fn text_rows(
+        &self,
+        columns: Arc<[ResultColumn]>,
+        texts: Vec<Vec<String>>,
+        tag: &str,
+    ) -> Result<Rows> {
+        let arrays =
+            texts.into_iter().map(|texts| Arc::new(StringViewArray::from_iter_values(texts)) as ArrayRef);
+        let batch = RecordBatch::try_from_iter(columns.iter().map(|column| &column.name).zip(arrays))?;
+        Ok(self.rows(columns, one_batch(batch), Tag::Fixed(tag.to_owned())))
+    }
+
+    fn tell(&mut self, severity: &'static str, silenced_by: &[&str], report: SqlError) {
+        if !self.variables.get("client_min_messages").is_ok_and(|(_, least)| silenced_by.contains(&least)) {
+            self.notices.push(Notice { severity, report });
+        }
+    }
+}
+
+/// The settings in a login's `options`: words of the form `-c name=value` or `--name=value`, in which a
+/// backslash protects a space.
+fn options(text: &str) -> Result<Vec<(String, String)>> {
+    let protected = text.replace("\\\\", "\u{1}").replace("\\ ", "\u{2}");
+    let setting = |word: &str| {
+        let word = word.replace('\u{1}', "\\").replace('\u{2}', " ");
+        let (name, value) = (word.trim_start_matches("--").trim_start_matches("-c").split_once('='))
+            .ok_or_else(|| SqlError::unsupported(format!("the start-up option \"{word}\"")))?;
+        Ok((name.replace('-', "_"), value.to_owned()))
+    };
+    protected.split_ascii_whitespace().filter(|word| *word != "-c").map(setting).collect()
+}

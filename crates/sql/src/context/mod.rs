@@ -1,0 +1,95 @@
+//! What a running statement works with.
+
+mod at_commit;
+mod client;
+mod memory;
+
+use datafusion::logical_expr::LogicalPlan;
+use futures::StreamExt;
+use understudy_dialect::{Context, Result, SqlState};
+use understudy_query::{Engine, Reuse, Tuning, UserId};
+use understudy_rows::Filter;
+use understudy_transaction::{LockMode, Transaction};
+
+pub use at_commit::{Bound, Bounds, Doubt};
+pub use client::Client;
+
+use crate::catalog::Table;
+use crate::error::failed;
+use crate::plan::PlanCache;
+use crate::query::Query;
+use crate::results::Batches;
+use crate::scope::Scope;
+use crate::services::Services;
+
+pub struct StatementContext<'s> {
+    pub services: &'s Services,
+    pub plans: &'s PlanCache,
+    pub transaction: &'s mut Transaction,
+    pub client: &'s mut Client,
+    pub evaluation: Context,
+}
+
+impl StatementContext<'_> {
+    pub async fn next_statement(&mut self) -> Result<()> {
+        self.transaction.next_statement().await.map_err(failed)
+    }
+
+    /// It does not see later changes to the catalog, even the transaction's own.
+    pub fn scope(&self) -> Scope {
+        Scope {
+            services: self.services.clone(),
+            catalog: self.transaction.catalog().clone(),
+            identity: self.client.identity.clone(),
+            environment: self.client.environment(),
+            variables: self.client.variables.clone(),
+            requests: self.client.requests.clone(),
+            context: self.evaluation,
+            notes: Default::default(),
+        }
+    }
+
+    pub fn engine(&self) -> Engine {
+        let is_forbidden = self.client.variables.is_on("forbid_result_reuse");
+        let reuse = if is_forbidden { Reuse::Forbidden } else { Reuse::Allowed };
+        let engine = match self.client.variables.changed("force_plan_shape") {
+            Some("sifting") => &self.services.engine().tuned(Tuning::runtime_filters()),
+            Some("exchanging") => &self.services.engine().tuned(Tuning::exchanging()),
+            _ => self.services.engine(),
+        };
+        let queueing = self.client.activity.queueing.holding_locks(self.transaction.may_hold_locks());
+        engine.watched(&queueing.of_user(UserId(self.client.identity.role.oid.0))).with_reuse(reuse)
+    }
+
+    /// A read-only transaction may still change the rows of a temporary table.
+    pub fn may_write(&self, what: &str, table: Option<&Table>) -> Result<()> {
+        if self.client.variables.is_on("transaction_read_only")
+            && !table.is_some_and(|table| table.is_temporary)
+        {
+            let message = format!("cannot execute {what} in a read-only transaction");
+            return Err(SqlState::READ_ONLY_SQL_TRANSACTION.error(message));
+        }
+        Ok(())
+    }
+
+    pub async fn stream(&mut self, query: &Query) -> Result<Batches> {
+        let view = self.transaction.view(&query.reads).await.map_err(failed)?;
+        let rows = self.engine().run(query.plan.clone(), view);
+        self.client.memory.open_query(rows.budget());
+        Ok(rows.boxed())
+    }
+
+    pub async fn lock_table(&mut self, table: &Table, mode: LockMode) -> Result<()> {
+        if table.is_temporary {
+            self.transaction.mark_private(table.shape.id);
+            return Ok(());
+        }
+        self.transaction.lock_where(&table.shape, &Filter::default(), mode).await.map_err(failed)
+    }
+
+    /// Optimizes a plan that the statement has built for itself.
+    pub async fn optimize(&self, plan: LogicalPlan) -> Result<Query> {
+        let services = self.services.clone();
+        self.services.plan_aside(move || Query::optimize(services.engine().state(), &plan)).await
+    }
+}

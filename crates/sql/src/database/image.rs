@@ -1,0 +1,100 @@
+//! The catalog's part in a backup and in a restore. No statement reaches any of this.
+//!
+//! An [`Image`] is every entry of the catalog as it is stored, so whatever the catalog learns to hold is backed up
+//! without a change here. Objects keep their oids. Only tables' ids are made anew, since the workers of the new
+//! system may remember having dropped a table of the same number.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use understudy_dialect::{RelationColumn, Result, SqlState};
+use understudy_rows::{Filter, TableShape};
+use understudy_transaction::{CatalogEntry, ReadView, Transaction};
+
+use super::Database;
+use crate::catalog::{self, Body, TEMPORARY_PREFIX, Table};
+use crate::error::failed;
+use crate::statements::remove_within;
+
+pub struct Image {
+    pub entries: Vec<(String, Bytes)>,
+    /// Every object's number is below this.
+    pub next_id: u64,
+}
+
+/// A transaction, and the tables whose rows are to be read or written in it.
+pub struct Tables {
+    pub transaction: Transaction,
+    pub tables: Vec<NamedTable>,
+}
+
+pub struct NamedTable {
+    pub schema: String,
+    pub name: String,
+    pub shape: Arc<TableShape>,
+    pub columns: Vec<RelationColumn>,
+}
+
+impl Database {
+    /// Everything but temporary relations, at one snapshot. The transaction is not to be committed.
+    pub async fn begin_backup(&self) -> Result<(Image, Tables, ReadView)> {
+        loop {
+            let mut transaction = self.0.services.coordinator().begin();
+            transaction.next_statement().await.map_err(failed)?;
+            remove_within(&mut transaction, |schema| schema.starts_with(TEMPORARY_PREFIX))?;
+            let catalog = transaction.catalog();
+            let entries = catalog.scan("").map(|(key, entry)| (key.to_owned(), entry.value.clone()));
+            let entries = Vec::from_iter(entries);
+            // A backup is a reader like any other: no commit may be backdated behind its back.
+            entries.iter().for_each(|(key, _)| catalog.rely_on(key));
+            let mut all = tables_of(transaction)?;
+            let reads =
+                Vec::from_iter(all.tables.iter().map(|table| (table.shape.clone(), Filter::default())));
+            let view = all.transaction.view(&reads).await;
+            if !all.transaction.take_catalog_refresh() {
+                let next_id = self.council().allocate_ids(1).await.map_err(failed)?.end;
+                return Ok((Image { entries, next_id }, all, view.map_err(failed)?));
+            }
+        }
+    }
+
+    /// A transaction that has made the image's objects, with no rows yet.
+    pub async fn begin_restore(&self, image: Image) -> Result<Tables> {
+        // First, so that nothing made from now on can have the oid of something in the image.
+        let mut wanted = 1;
+        while wanted > 0 {
+            let next = self.council().allocate_ids(wanted).await.map_err(failed)?.end;
+            wanted = image.next_id.saturating_sub(next).try_into().unwrap_or(u32::MAX);
+        }
+        let mut transaction = self.0.services.coordinator().begin();
+        transaction.next_statement().await.map_err(failed)?;
+        // Counters outlast their sequences.
+        if transaction.catalog().scan("").any(|(key, _)| !key.starts_with(crate::sequences::COUNTERS)) {
+            let message = "the system is not empty: it has tables, views, schemas, roles or grants";
+            return Err(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE.error(message));
+        }
+        for (key, value) in image.entries {
+            transaction.change_catalog(key, Some(CatalogEntry { value, table: None }));
+        }
+        for mut relation in catalog::relations(transaction.catalog())? {
+            if let Body::Table(table) = &mut relation.body {
+                table.id = transaction.create_table().await.map_err(failed)?;
+                catalog::store(&mut transaction, &relation);
+            }
+        }
+        tables_of(transaction)
+    }
+}
+
+fn tables_of(transaction: Transaction) -> Result<Tables> {
+    let mut tables = Vec::new();
+    for relation in catalog::relations(transaction.catalog())? {
+        if let Body::Table(_) = relation.body {
+            let Table { schema, name, shape, columns, .. } = &*Table::new(relation)?;
+            let (schema, name, shape, columns) =
+                (schema.clone(), name.clone(), shape.clone(), columns.clone());
+            tables.push(NamedTable { schema, name, shape, columns });
+        }
+    }
+    Ok(Tables { transaction, tables })
+}

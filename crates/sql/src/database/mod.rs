@@ -1,0 +1,212 @@
+//! A gateway's entry point: it starts the shared services, and makes a session for each client.
+
+mod image;
+
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use parking_lot::Mutex;
+use understudy_council::Client;
+use understudy_dialect::{Result, SqlState};
+use understudy_host::Host;
+use understudy_placement::{Incarnation, NodeId};
+use understudy_query::Engine;
+use understudy_transaction::Coordinator;
+
+pub use image::{Image, NamedTable, Tables};
+
+use crate::access::{Account, Actor, RoleId};
+use crate::activity::{CancelKey, Report, SessionRegistry, process_id};
+use crate::catalog::TEMPORARY_PREFIX;
+use crate::error::failed;
+use crate::interrupt::Interrupt;
+use crate::monitor::{Lookout, Signal};
+use crate::plan::PlanCache;
+use crate::scope::Identity;
+use crate::services::Services;
+use crate::session::Session;
+use crate::statements::sweep_schemas;
+
+/// A system holds one database.
+const DATABASE_NAME: &str = "understudy";
+
+/// The part of a gateway's memory that operators may reserve, and beyond which they spill. The rest is for
+/// sessions, plans, and batches on their way.
+const QUERY_POOL_PERCENT: usize = 75;
+
+/// What an operator may choose about a gateway's statements.
+#[derive(Clone, Debug)]
+pub struct Settings {
+    /// The gateway's memory, which its caches and its pool for queries take their shares of.
+    pub memory_bytes: usize,
+    /// Where the parts of queries that run on the gateway spill.
+    pub spill_directory: PathBuf,
+    /// The free space that they must leave.
+    pub disk_reserve: u64,
+    /// The memory of the workers together, which bounds how much a `COPY` sends them at once, and how many large
+    /// queries they are given.
+    pub all_workers_bytes: u64,
+    /// How many sessions the gateway serves. Superusers may open a few more.
+    pub max_connections: usize,
+    /// The variables with which every session starts, unless its role or its client sets them.
+    pub default_variables: Vec<(String, String)>,
+}
+
+/// What a client says when it connects.
+#[derive(Clone, Debug, Default)]
+pub struct Login {
+    pub user: String,
+    pub database: String,
+    /// The other start-up parameters, `options` included.
+    pub parameters: Vec<(String, String)>,
+}
+
+/// Clones share everything.
+#[derive(Clone)]
+pub struct Database(Arc<Shared>);
+
+struct Shared {
+    services: Services,
+    plans: Arc<PlanCache>,
+    registry: Arc<SessionRegistry>,
+    default_variables: Vec<(String, String)>,
+    /// How the names of this process's temporary schemas begin.
+    temporary_prefix: String,
+    connections: AtomicU64,
+}
+
+impl Database {
+    /// Registers with the council, through a client that has not registered yet, and starts the
+    /// transaction coordinator and the query engine.
+    pub async fn start(host: &Host, council: Client, settings: Settings) -> Result<Database> {
+        let incarnation: Incarnation = council.register().await.map_err(failed)?;
+        let threads = std::thread::available_parallelism().map_or(2, usize::from);
+        let Settings {
+            memory_bytes,
+            spill_directory,
+            disk_reserve,
+            all_workers_bytes,
+            max_connections,
+            default_variables,
+        } = settings;
+        let of_gateway = format!("{TEMPORARY_PREFIX}{}_", host.node).replace('-', "_");
+        let of_process = format!("{of_gateway}{incarnation}_");
+        let coordinator = Coordinator::start(host.clone(), council.clone(), incarnation);
+        let engine = Engine::new(
+            host.clone(),
+            council,
+            understudy_query::Settings {
+                memory_bytes: memory_bytes / 100 * QUERY_POOL_PERCENT,
+                spill_directory,
+                disk_reserve,
+                threads,
+            },
+        )
+        .for_workers_with(all_workers_bytes);
+        let registry = Arc::new(SessionRegistry::new(host.clone(), max_connections));
+        let services = Services::new(coordinator, engine, registry.clone(), threads, all_workers_bytes);
+        let database = Database(Arc::new(Shared {
+            services,
+            plans: Arc::new(PlanCache::new(memory_bytes)),
+            registry,
+            default_variables,
+            temporary_prefix: of_process.clone(),
+            connections: AtomicU64::default(),
+        }));
+        // The sessions of this gateway's earlier processes had no chance to clear up.
+        sweep_schemas(&database.0.services, move |schema| {
+            schema.starts_with(&of_gateway) && !schema.starts_with(&of_process)
+        });
+        Ok(database)
+    }
+
+    /// For a client that has proved whatever its account asks.
+    pub async fn connect(&self, login: Login, account: Account) -> Result<Session> {
+        account.may_log_in()?;
+        if login.database != DATABASE_NAME {
+            let message = format!("database \"{}\" does not exist", login.database);
+            return Err(SqlState::INVALID_CATALOG_NAME
+                .error(message)
+                .with_hint(format!("Connect to \"{DATABASE_NAME}\".")));
+        }
+        let NodeId::Gateway(gateway) = self.host().node else {
+            unreachable!("only a gateway has a database")
+        };
+        // The ids go round, and must pass over those of sessions that have lasted since the last time.
+        let (connection, process_id) = loop {
+            let connection = self.0.connections.fetch_add(1, Ordering::Relaxed);
+            if self.0.registry.activity(process_id(gateway, connection)).is_none() {
+                break (connection, process_id(gateway, connection));
+            }
+        };
+        let key = CancelKey { process_id, secret: self.host().random() as i32 };
+        let temporary_schema = format!("{}{connection}", self.0.temporary_prefix).into();
+        let identity = Identity {
+            user: login.user.into(),
+            role: account.role.id.clone(),
+            is_superuser: account.role.is_superuser,
+            database: login.database,
+            process_id,
+            temporary_schema,
+            drawn: Mutex::default(),
+        };
+        let interrupt = Arc::new(Interrupt::default());
+        let parameters = [&self.0.default_variables[..], &account.variables, &login.parameters].concat();
+        let Shared { services, plans, registry, .. } = &*self.0;
+        let session = Session::new(
+            services.clone(),
+            plans.clone(),
+            registry.clone(),
+            identity,
+            &parameters,
+            key,
+            interrupt,
+        )?;
+        registry.register(key, session.activity(), &account).await?;
+        Ok(session)
+    }
+
+    /// What must be known of a user before a client is let in. `None` if there is no such role.
+    pub async fn account(&self, user: &str) -> Result<Option<Account>> {
+        Account::load(self.council(), user).await
+    }
+
+    /// How many sessions the role has on this gateway.
+    pub fn count_sessions(&self, role: &RoleId) -> usize {
+        self.0.registry.count_sessions(role)
+    }
+
+    /// Fails the session's running statement, if any, with `57014`. A wrong key does nothing.
+    pub fn cancel(&self, key: CancelKey) {
+        self.0.registry.cancel(key);
+    }
+
+    /// Cancels or terminates a session of this gateway, and returns whether there is such a session.
+    pub fn obey(&self, signal: Signal) -> Result<bool> {
+        self.0.registry.obey(signal)
+    }
+
+    /// Gives statements the system tables that show other nodes. Only the first call counts.
+    pub fn see_through(&self, lookout: Arc<dyn Lookout>) {
+        self.0.registry.see_through(lookout);
+    }
+
+    /// This gateway's sessions. A statement's text is shown only if `viewer` acts for its user.
+    pub fn report(&self, viewer: &Actor) -> Report {
+        self.0.registry.report(&self.0.services, viewer)
+    }
+
+    /// The plan of a session's running statement, if it has one and `viewer` acts for its user.
+    pub async fn plan_of(&self, process_id: i32, viewer: &Actor) -> Result<Vec<String>> {
+        self.0.registry.plan_of(&self.0.services, process_id, viewer).await
+    }
+
+    pub fn council(&self) -> &Client {
+        self.0.services.council()
+    }
+
+    pub fn host(&self) -> &Host {
+        self.0.services.host()
+    }
+}

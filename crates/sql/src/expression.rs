@@ -1,0 +1,297 @@
+//! An expression compiled once, and evaluated at the gateway over a few rows or a batch of them.
+//!
+//! The dialect gives it its meaning and DataFusion computes it, exactly as in a query. Parameters are inputs
+//! like columns, so that new values need no new compilation. Most formulas in a keyed statement are only a
+//! constant, a parameter or a column, and those never touch an array.
+
+use std::sync::Arc;
+
+use arrow::array::{ArrayRef, RecordBatch, RecordBatchOptions};
+use arrow::datatypes::{DataType, Field, Schema, SchemaRef};
+use datafusion::common::tree_node::{Transformed, TreeNode};
+use datafusion::common::{Column, DFSchema, ScalarValue};
+use datafusion::logical_expr::Expr;
+use datafusion::physical_expr::PhysicalExpr;
+use understudy_dialect::{
+    Context, Planner, RelationColumn, Result, ResultColumn, SqlError, SqlType, Typed, assign_value, ast,
+    checkpoint, held_bytes, reserve,
+};
+use understudy_rows::{Row, Value, array_of, value_at};
+
+use crate::catalog::stored_value;
+use crate::scope::Scope;
+use crate::syntax::build;
+
+/// The tables whose columns a formula can name. An input row holds all their columns, in this order.
+pub type Tables<'t> = [(&'t str, &'t [RelationColumn])];
+
+/// What differs between runs of one statement.
+#[derive(Clone, Copy)]
+pub struct Arguments<'a> {
+    pub values: &'a [ScalarValue],
+    pub context: Context,
+}
+
+#[derive(Clone, Copy)]
+pub enum Inputs<'i> {
+    Rows(&'i [Row]),
+    /// An array for each column, and their length.
+    Arrays(&'i [ArrayRef], usize),
+}
+
+#[derive(Debug)]
+pub struct Formula {
+    pub sql_type: SqlType,
+    form: Form,
+}
+
+#[derive(Debug)]
+enum Form {
+    Constant(Value),
+    /// With the type that it arrives in.
+    Parameter(usize, SqlType),
+    Column(usize),
+    Computed(Box<Computed>),
+}
+
+#[derive(Debug)]
+struct Computed {
+    expression: Arc<dyn PhysicalExpr>,
+    /// What fills each field of `schema`.
+    operands: Vec<Operand>,
+    schema: SchemaRef,
+    is_volatile: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Operand {
+    Parameter(usize),
+    Column(usize, SqlType),
+}
+
+/// Binds the expressions of one statement, which share its parameters.
+pub struct Compiler<'s> {
+    pub scope: &'s Scope,
+    pub planner: Planner<'s>,
+}
+
+impl<'s> Compiler<'s> {
+    pub fn new(scope: &'s Scope, declared: &[Option<SqlType>]) -> Compiler<'s> {
+        let literal_context = scope.environment.prepared_in.unwrap_or(scope.context);
+        Compiler {
+            scope,
+            planner: Planner::new(scope, scope.context, declared).reading_literals_in(literal_context),
+        }
+    }
+
+    /// With a `target`, the value is converted as by an assignment to that column.
+    pub fn formula(
+        &mut self,
+        expr: &ast::Expr,
+        tables: &Tables,
+        target: Option<&ResultColumn>,
+    ) -> Result<Formula> {
+        let Typed { expr: bound, sql_type } = self.planner.expression(expr, tables, target)?;
+        let is_storable = sql_type.column_type().is_ok();
+        let form = match (&bound, parameter_index(expr)) {
+            (Expr::Literal(value, _), _) if is_storable => Form::Constant(stored_value(value)?),
+            (Expr::Column(column), _) => Form::Column(locate(tables, column)?.0),
+            (_, Some(index)) if is_storable => {
+                Form::Parameter(index, self.planner.expression(expr, &[], None)?.sql_type)
+            }
+            _ => Form::Computed(Box::new(self.computed(bound, tables)?)),
+        };
+        Ok(Formula { sql_type, form })
+    }
+
+    pub fn condition(&mut self, expr: &ast::Expr, tables: &Tables) -> Result<Formula> {
+        self.formula(
+            expr,
+            tables,
+            Some(&ResultColumn { name: "condition".to_owned(), sql_type: SqlType::Bool }),
+        )
+    }
+
+    fn computed(&self, bound: Expr, tables: &Tables) -> Result<Computed> {
+        let is_volatile = bound.is_volatile();
+        let (mut operands, mut fields) = (Vec::new(), Vec::new());
+        let mut field_for = |operand, data_type: DataType| {
+            let index = operands.iter().position(|known| *known == operand).unwrap_or_else(|| {
+                fields.push(Field::new(operands.len().to_string(), data_type, true));
+                operands.push(operand);
+                operands.len() - 1
+            });
+            Transformed::yes(Expr::Column(Column::new_unqualified(index.to_string())))
+        };
+        let rewritten = bound.transform_up(|expr| match &expr {
+            Expr::Column(column) => {
+                let (position, sql_type) = locate(tables, column)?;
+                Ok(field_for(Operand::Column(position, sql_type), sql_type.arrow()))
+            }
+            Expr::Placeholder(placeholder) => match (index_of(&placeholder.id), &placeholder.field) {
+                (Some(index), Some(field)) => {
+                    Ok(field_for(Operand::Parameter(index), field.data_type().clone()))
+                }
+                _ => Err(SqlError::internal(format!("parameter {} has no type", placeholder.id)).into()),
+            },
+            _ => Ok(Transformed::no(expr)),
+        })?;
+        let schema = Arc::new(Schema::new(fields));
+        let state = self.scope.services.engine().state();
+        let expression = state.create_physical_expr(rewritten.data, &DFSchema::try_from(schema.clone())?)?;
+        Ok(Computed { expression, operands, schema, is_volatile })
+    }
+}
+
+impl Formula {
+    /// The positions of the columns that it reads.
+    pub fn columns(&self) -> Vec<usize> {
+        match &self.form {
+            Form::Column(position) => vec![*position],
+            Form::Computed(computed) => (computed.operands.iter())
+                .filter_map(
+                    |operand| if let Operand::Column(position, _) = operand { Some(*position) } else { None },
+                )
+                .collect(),
+            Form::Constant(_) | Form::Parameter(..) => Vec::new(),
+        }
+    }
+
+    pub fn as_column(&self) -> Option<usize> {
+        if let Form::Column(position) = self.form { Some(position) } else { None }
+    }
+
+    pub fn is_volatile(&self) -> bool {
+        matches!(&self.form, Form::Computed(computed) if computed.is_volatile)
+    }
+
+    /// The value of a formula that reads no column.
+    pub fn value(&self, arguments: Arguments) -> Result<Value> {
+        checkpoint()?;
+        match &self.form {
+            Form::Constant(value) => Ok(value.clone()),
+            Form::Parameter(index, from) => match stored_value(arguments.get(*index)?)? {
+                value if *from == self.sql_type => Ok(value),
+                value => assign_value(value, *from, self.sql_type, arguments.context),
+            },
+            _ => Ok(value_at(&self.array(Inputs::Arrays(&[], 1), arguments)?, 0)?),
+        }
+    }
+
+    pub fn values(&self, rows: &[Row], arguments: Arguments) -> Result<Vec<Value>> {
+        match &self.form {
+            _ if rows.is_empty() => Ok(Vec::new()),
+            Form::Constant(_) | Form::Parameter(..) => {
+                let value = self.value(arguments)?;
+                reserve(outlying_bytes(&value) * rows.len())?;
+                Ok(vec![value; rows.len()])
+            }
+            Form::Column(position) => rows.iter().map(|row| copy(&row[*position])).collect(),
+            Form::Computed(_) => values_of(&self.array(Inputs::Rows(rows), arguments)?),
+        }
+    }
+
+    pub fn array(&self, inputs: Inputs, arguments: Arguments) -> Result<ArrayRef> {
+        let computed = match &self.form {
+            _ if inputs.len() == 0 => return Ok(arrow::array::new_empty_array(&self.sql_type.arrow())),
+            Form::Column(position) => return inputs.column(*position, self.sql_type),
+            Form::Computed(computed) => computed,
+            Form::Constant(_) | Form::Parameter(..) => {
+                let value = self.value(arguments)?;
+                reserve(outlying_bytes(&value) * inputs.len())?;
+                return Ok(array_of(
+                    self.sql_type.column_type()?,
+                    std::iter::repeat_n(&value, inputs.len()),
+                )?);
+            }
+        };
+        let operand = |operand: &Operand| match *operand {
+            Operand::Parameter(index) => Ok(arguments.get(index)?.to_array_of_size(inputs.len())?),
+            Operand::Column(position, sql_type) => inputs.column(position, sql_type),
+        };
+        let operands = computed.operands.iter().map(operand).collect::<Result<_>>()?;
+        let options = RecordBatchOptions::new().with_row_count(Some(inputs.len()));
+        let batch = RecordBatch::try_new_with_options(computed.schema.clone(), operands, &options)?;
+        let results = computed.expression.evaluate(&batch)?.into_array(inputs.len())?;
+        // Every caller copies them, and views may stand for far more than they occupy.
+        reserve(held_bytes(&results)).map(|()| results)
+    }
+
+    /// Keeps the rows for which this condition is true.
+    pub fn retain(&self, rows: &mut Vec<Row>, arguments: Arguments) -> Result<()> {
+        let mut verdicts = self.values(rows, arguments)?.into_iter();
+        rows.retain(|_| verdicts.next() == Some(Value::Boolean(true)));
+        Ok(())
+    }
+}
+
+impl<'a> Arguments<'a> {
+    pub fn none(context: Context) -> Arguments<'a> {
+        Arguments { values: &[], context }
+    }
+
+    fn get(self, index: usize) -> Result<&'a ScalarValue> {
+        self.values.get(index).ok_or_else(|| crate::error::no_parameter(index + 1))
+    }
+}
+
+impl Inputs<'_> {
+    pub fn len(self) -> usize {
+        match self {
+            Inputs::Rows(rows) => rows.len(),
+            Inputs::Arrays(_, length) => length,
+        }
+    }
+
+    fn column(self, position: usize, sql_type: SqlType) -> Result<ArrayRef> {
+        match self {
+            Inputs::Rows(rows) => {
+                reserve(rows.iter().map(|row| outlying_bytes(&row[position])).sum())?;
+                Ok(array_of(sql_type.column_type()?, rows.iter().map(|row| &row[position]))?)
+            }
+            Inputs::Arrays(arrays, _) => Ok(arrays[position].clone()),
+        }
+    }
+}
+
+/// What a copy of the value allocates.
+fn outlying_bytes(value: &Value) -> usize {
+    match value {
+        Value::Text(text) => text.len(),
+        Value::Bytes(bytes) => bytes.len(),
+        _ => 0,
+    }
+}
+
+fn copy(value: &Value) -> Result<Value> {
+    reserve(outlying_bytes(value)).map(|()| value.clone())
+}
+
+pub fn values_of(array: &ArrayRef) -> Result<Vec<Value>> {
+    (0..array.len()).map(|index| Ok(value_at(array, index)?)).collect()
+}
+
+/// Which parameter `expr` is, from zero, if it is nothing more.
+pub fn parameter_index(expr: &ast::Expr) -> Option<usize> {
+    match build::unnested(expr) {
+        ast::Expr::Value(ast::ValueWithSpan { value: ast::Value::Placeholder(id), .. }) => index_of(id),
+        _ => None,
+    }
+}
+
+fn index_of(placeholder: &str) -> Option<usize> {
+    placeholder.strip_prefix('$')?.parse::<usize>().ok()?.checked_sub(1)
+}
+
+/// The position of a column among those of `tables`, and its type.
+pub fn locate(tables: &Tables, wanted: &Column) -> Result<(usize, SqlType)> {
+    let columns =
+        tables.iter().flat_map(|(table, columns)| columns.iter().map(move |column| (*table, column)));
+    let is_wanted = |table: &str, column: &RelationColumn| {
+        column.name == wanted.name
+            && wanted.relation.as_ref().is_some_and(|relation| relation.table() == table)
+    };
+    (columns.enumerate().find(|(_, (table, column))| is_wanted(table, column)))
+        .map(|(position, (_, column))| (position, column.sql_type))
+        .ok_or_else(|| SqlError::internal(format!("column {wanted} is in no table")))
+}

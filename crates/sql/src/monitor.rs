@@ -1,0 +1,70 @@
+//! How a statement sees beyond its own gateway, and how it stops another.
+
+use std::sync::Arc;
+
+use futures::future::BoxFuture;
+use serde::{Deserialize, Serialize};
+use understudy_dialect::Result;
+use understudy_introspection::SystemTable;
+use understudy_rows::TableId;
+use understudy_transaction::Catalog;
+
+use crate::access::{Actor, Object, RoleId};
+use crate::catalog::{self, Body};
+use crate::syntax::Privileges;
+
+/// Whoever knows the other nodes, and can ask them.
+pub trait Lookout: Send + Sync {
+    fn tables(self: Arc<Self>, viewer: Viewer) -> Vec<Arc<dyn SystemTable>>;
+
+    /// Has the session's own gateway call [`Database::obey`](crate::Database::obey). It must answer within seconds.
+    fn signal(self: Arc<Self>, signal: Signal) -> BoxFuture<'static, Result<bool>>;
+
+    /// Adds up [`Database::count_sessions`](crate::Database::count_sessions) over the other gateways that answer promptly.
+    fn count_sessions_elsewhere(self: Arc<Self>, role: RoleId) -> BoxFuture<'static, usize>;
+}
+
+/// The user who is reading a system table.
+#[derive(Clone)]
+pub struct Viewer {
+    pub(crate) role: RoleId,
+    pub(crate) catalog: Catalog,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Signal {
+    pub process_id: i32,
+    /// Ends the session, and not just its statement.
+    pub terminates: bool,
+    pub from: Actor,
+}
+
+impl Viewer {
+    pub fn actor(&self) -> Result<Actor> {
+        Actor::of(&self.catalog, &self.role)
+    }
+
+    /// The schema, name and id of each table that the user may read.
+    pub fn tables(&self) -> Result<Vec<(String, String, TableId)>> {
+        let (actor, mut tables) = (self.actor()?, Vec::new());
+        for relation in catalog::relations(&self.catalog)? {
+            if let Body::Table(table) = relation.body
+                && actor
+                    .holds(&Object::Relation(relation.oid).rights(&self.catalog)?)
+                    .include(Privileges::SELECT)
+            {
+                tables.push((relation.schema, relation.name, table.id));
+            }
+        }
+        Ok(tables)
+    }
+}
+
+/// What a statement may ask of the running system. The gateway's list of sessions implements it.
+pub trait LiveSystem: Send + Sync {
+    /// The system tables that show sessions, locks and nodes.
+    fn tables(&self, viewer: Viewer) -> Vec<Arc<dyn SystemTable>>;
+
+    /// Stops a session on any gateway, and returns whether there was such a session.
+    fn signal(&self, signal: Signal) -> Result<bool>;
+}

@@ -1,0 +1,22 @@
+//! A query that is ready for the workers.
+
+use std::sync::Arc;
+
+use datafusion::logical_expr::LogicalPlan;
+use understudy_dialect::Result;
+use understudy_rows::{Filter, TableShape};
+
+/// An optimized plan, and the rows that its result depends on.
+#[derive(Clone, Debug)]
+pub struct Query {
+    pub plan: LogicalPlan,
+    pub reads: Vec<(Arc<TableShape>, Filter)>,
+}
+
+impl Query {
+    pub fn optimize(state: &datafusion::execution::SessionState, plan: &LogicalPlan) -> Result<Query> {
+        let plan = understudy_dialect::optimize(state, plan)?;
+        understudy_dialect::check_orderings(&plan)?;
+        Ok(Query { reads: understudy_query::reads(&plan), plan })
+    }
+}

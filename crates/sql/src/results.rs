@@ -1,0 +1,62 @@
+//! The rows and notices that a statement gives its client.
+
+use std::sync::Arc;
+
+use arrow::array::RecordBatch;
+use futures::StreamExt;
+use futures::stream::BoxStream;
+use understudy_dialect::{Result, ResultColumn, SqlError, SqlType};
+
+use crate::interrupt::Interrupt;
+
+pub(crate) type Batches = BoxStream<'static, Result<RecordBatch>>;
+
+#[derive(Clone, Debug)]
+pub struct Notice {
+    /// `NOTICE` or `WARNING`.
+    pub severity: &'static str,
+    pub report: SqlError,
+}
+
+/// A statement's rows. They may be read later, as a suspended portal's are, until their transaction ends.
+/// Dropping them stops the query.
+pub struct Rows {
+    pub(crate) columns: Arc<[ResultColumn]>,
+    pub(crate) batches: Batches,
+    pub(crate) tag: Tag,
+    pub(crate) interrupt: Arc<Interrupt>,
+}
+
+pub(crate) enum Tag {
+    /// A verb, to be followed by the number of rows sent.
+    Counting(&'static str),
+    Fixed(String),
+}
+
+impl Rows {
+    pub fn columns(&self) -> &[ResultColumn] {
+        &self.columns
+    }
+
+    /// Honours cancel and `statement_timeout`. May be dropped and called again without losing rows.
+    pub async fn next(&mut self) -> Result<Option<RecordBatch>> {
+        let batches = &mut self.batches;
+        self.interrupt.guard(async { batches.next().await.transpose() }).await
+    }
+
+    /// The command tag, given how many rows the client was sent.
+    pub fn tag(&self, sent: u64) -> String {
+        match &self.tag {
+            Tag::Counting(verb) => format!("{verb} {sent}"),
+            Tag::Fixed(tag) => tag.clone(),
+        }
+    }
+}
+
+pub(crate) fn one_batch(batch: RecordBatch) -> Batches {
+    futures::stream::iter((batch.num_rows() > 0).then_some(Ok(batch))).boxed()
+}
+
+pub fn text_columns(names: &[&str]) -> Arc<[ResultColumn]> {
+    names.iter().map(|&name| ResultColumn { name: name.to_owned(), sql_type: SqlType::Text }).collect()
+}

@@ -1,0 +1,225 @@
+//! What each statement needs. A temporary relation needs nothing, but only its own session may use it.
+
+use understudy_dialect::{Result, SqlError, SqlState};
+
+use super::Scope;
+use crate::access::{Actor, Object, Role, RoleId, denied};
+use crate::catalog::{BUILT_IN_SCHEMAS, Body, Oid, Relation, TEMPORARY_PREFIX, ViewDefinition, ViewOptions};
+use crate::syntax::{Definition, Kind, Privileges};
+
+impl Scope {
+    pub fn actor(&self) -> Result<Actor> {
+        Actor::of(self, &self.identity.role)
+    }
+
+    /// The user, unless nothing can be refused to it.
+    fn limited_actor(&self) -> Result<Option<Actor>> {
+        Ok(Some(self.actor()?).filter(|actor| !actor.is_superuser))
+    }
+
+    /// A scope that acts as the relation's owner.
+    pub fn as_owner_of(&self, relation: &Relation) -> Result<Scope> {
+        Ok(self.as_role(self.owner_of(relation)?))
+    }
+
+    /// The session's user owns its temporary relations.
+    pub fn owner_of(&self, relation: &Relation) -> Result<RoleId> {
+        match relation.is_temporary() {
+            true => self.ensure_reachable(relation).map(|()| self.identity.role.clone()),
+            false => Ok(Object::Relation(relation.oid).rights(self)?.owner),
+        }
+    }
+
+    /// A scope with exactly these privileges on tables and views, whatever its role may do.
+    pub fn confined_to(self, privileges: Vec<(Oid, Privileges)>) -> Scope {
+        self.notes.lock().confinement = Some(privileges);
+        self
+    }
+
+    /// A view must have been bound first, which shows that its nesting ends.
+    pub fn may_use(&self, relation: &Relation, needed: Privileges) -> Result<()> {
+        self.ensure_reachable(relation)?;
+        if let Some(held) = &self.notes.lock().confinement {
+            let is_held =
+                held.iter().any(|(oid, privileges)| *oid == relation.oid && privileges.include(needed));
+            return if is_held { Ok(()) } else { Err(denied_for(relation)) };
+        }
+        let Some(actor) = self.limited_actor()? else { return Ok(()) };
+        self.may_in_schema(&relation.schema, Privileges::USAGE)?;
+        self.may_use_as(&actor, relation, needed)
+    }
+
+    pub fn may_read(&self, relation: &Relation) -> Result<()> {
+        let locks = self.notes.lock().locks_rows;
+        self.may_use(
+            relation,
+            Privileges::SELECT.with(if locks { Privileges::UPDATE } else { Privileges::NONE }),
+        )
+    }
+
+    /// As in PostgreSQL, a schema's `USAGE` is needed to look a name up, and a view has done that.
+    pub fn may_read_through_view(&self, relation: &Relation) -> Result<()> {
+        self.may_use_as(&self.actor()?, relation, Privileges::SELECT)
+    }
+
+    /// Whether the session's user, and each of `others`, may read all that the view reads, so that it
+    /// hides nothing from them.
+    pub fn could_read_directly(&self, view: &ViewDefinition, others: &[RoleId]) -> Result<bool> {
+        for role in others.iter().chain([&self.identity.role]) {
+            let actor = Actor::of(self, role)?;
+            for binding in view.bindings.iter().filter(|binding| binding.is_read() && !actor.is_superuser) {
+                let Some(under) = self.find_oid(binding.oid)?.filter(|it| !it.is_temporary()) else {
+                    continue;
+                };
+                if !actor.holds(&Object::Relation(under.oid).rights(self)?).include(Privileges::SELECT)
+                    || !actor.holds(&Object::Schema(&under.schema).rights(self)?).include(Privileges::USAGE)
+                {
+                    return Ok(false);
+                }
+            }
+        }
+        Ok(true)
+    }
+
+    /// A view reads what is under it with its owner's privileges, unless it is `security_invoker`.
+    fn may_use_as(&self, actor: &Actor, relation: &Relation, needed: Privileges) -> Result<()> {
+        let rights =
+            (!relation.is_temporary()).then(|| Object::Relation(relation.oid).rights(self)).transpose()?;
+        if rights.as_ref().is_some_and(|rights| !actor.holds(rights).include(needed)) {
+            return Err(denied_for(relation));
+        }
+        let Body::View(view) = &relation.body else { return Ok(()) };
+        let is_invoker = ViewOptions::of(self, relation.oid)?.security_invoker == Some(true);
+        let owner =
+            rights.as_ref().filter(|_| !is_invoker).map_or(&self.identity.role, |rights| &rights.owner);
+        let owner = Actor::of(self, owner)?;
+        for binding in view.bindings.iter().filter(|binding| binding.is_read()) {
+            self.find_oid(binding.oid)?.map_or(Ok(()), |under| self.may_use_as(&owner, &under, needed))?;
+        }
+        Ok(())
+    }
+
+    pub fn may_in_schema(&self, schema: &str, needed: Privileges) -> Result<()> {
+        match schema.starts_with(TEMPORARY_PREFIX) {
+            true if needed == Privileges::USAGE => Ok(()),
+            true => {
+                self.may(Object::Database, Privileges::TEMPORARY, || "to create temporary tables".to_owned())
+            }
+            false => self.may(Object::Schema(schema), needed, || format!("for schema {schema}")),
+        }
+    }
+
+    fn may(&self, object: Object, needed: Privileges, what: impl FnOnce() -> String) -> Result<()> {
+        match self.limited_actor()? {
+            Some(actor) if !actor.holds(&object.rights(self)?).include(needed) => Err(denied(what())),
+            _ => Ok(()),
+        }
+    }
+
+    /// A lock keeps writers out, so it is for those who could have done that by writing.
+    pub fn may_lock(&self, table: &Relation) -> Result<()> {
+        let may = |needed| self.may_use(table, needed);
+        may(Privileges::UPDATE).or_else(|_| may(Privileges::DELETE)).or_else(|_| may(Privileges::TRUNCATE))
+    }
+
+    pub fn must_own(&self, object: Object, what: &str) -> Result<()> {
+        match self.limited_actor()? {
+            Some(actor) if !actor.acts_for(&object.rights(self)?.owner) => {
+                Err(SqlState::INSUFFICIENT_PRIVILEGE.error(format!("must be owner of {what}")))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    pub fn must_own_relation(&self, relation: &Relation) -> Result<()> {
+        match relation.is_temporary() {
+            true => self.ensure_reachable(relation),
+            false => self
+                .must_own(Object::Relation(relation.oid), &format!("{} {}", relation.kind(), relation.name)),
+        }
+    }
+
+    /// What does not exist passes, for the statement itself to report. A new relation's schema is checked
+    /// when it is chosen.
+    pub fn may_define(&self, definition: &Definition) -> Result<()> {
+        if self.limited_actor()?.is_none() {
+            return Ok(());
+        }
+        let must_own = |kind: Option<Kind>, name: &[String]| match (kind, name.join(".")) {
+            (Some(Kind::Schema), schema) if !self.has_schema(&schema) => Ok(()),
+            (Some(Kind::Schema), schema) => {
+                self.must_own(Object::Schema(&schema), &format!("schema {schema}"))
+            }
+            _ if name.is_empty() => Ok(()),
+            _ => self.find(name)?.map_or(Ok(()), |relation| {
+                self.may_in_schema(&relation.schema, Privileges::USAGE).and(self.must_own_relation(&relation))
+            }),
+        };
+        match definition {
+            Definition::CreateTable(_)
+            | Definition::CreateView(_)
+            | Definition::CreateSequence { .. }
+            | Definition::Access(_) => Ok(()),
+            // An index is its table's, and a truncation may cascade, so each is checked where its table is found.
+            Definition::Alter { kind: Kind::Index, .. }
+            | Definition::Drop { kind: Kind::Index, .. }
+            | Definition::Truncate { .. } => Ok(()),
+            Definition::CreateSchema { .. } => self.may(Object::Database, Privileges::CREATE, || {
+                format!("for database {}", self.identity.database)
+            }),
+            Definition::Alter { name, .. }
+            | Definition::CreateIndex { table: name, .. }
+            | Definition::Refresh(name) => must_own(None, name),
+            Definition::Drop { kind, names, .. } => {
+                names.iter().try_for_each(|name| must_own(Some(*kind), name))
+            }
+            Definition::Comment { kind: None, name, .. } => must_own(None, &name[..name.len() - 1]),
+            Definition::Comment { kind, name, .. } => must_own(*kind, name),
+        }
+    }
+}
+
+fn denied_for(relation: &Relation) -> SqlError {
+    denied(format_args!("for {} {}", relation.kind(), relation.name))
+}
+
+pub const OWN_NAMES: [&str; 3] = ["current_user", "current_role", "session_user"];
+
+impl Scope {
+    pub fn role(&self, name: &str) -> Result<Role> {
+        if !OWN_NAMES.contains(&name) {
+            return Role::require(self, name);
+        }
+        let own = Role::require(self, &self.identity.role.name)?;
+        if own.id == self.identity.role { Ok(own) } else { Err(denied("to a role that has been dropped")) }
+    }
+
+    /// A view reads with its owner's privileges, so nothing may be given to a role that the giver cannot act for.
+    pub fn new_owner(&self, name: &str) -> Result<RoleId> {
+        let owner = self.role(name)?.id;
+        if self.actor()?.acts_for(&owner) {
+            Ok(owner)
+        } else {
+            Err(denied(format_args!("to act for role {name}")))
+        }
+    }
+
+    pub fn set_membership(&self, member: &mut Role, group: &str, is_member: bool) -> Result<()> {
+        let group = self.role(group)?.id;
+        if is_member && Actor::of(self, &group)?.is_member_of(&member.id) {
+            let message = format!("role \"{}\" is a member of role \"{}\"", group.name, member.id.name);
+            return Err(SqlState::new("0LP01").error(message));
+        }
+        member.member_of.retain(|other| *other != group);
+        member.member_of.extend(is_member.then_some(group));
+        Ok(())
+    }
+
+    pub fn require_schemas(&self, names: &[String]) -> Result<()> {
+        names.iter().try_for_each(|name| match name.as_str() {
+            "public" => Ok(()),
+            _ if BUILT_IN_SCHEMAS.contains(&&**name) => Err(denied(format_args!("for schema {name}"))),
+            _ => self.schema_oid(name).map(drop),
+        })
+    }
+}

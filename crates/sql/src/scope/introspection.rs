@@ -1,0 +1,269 @@
+//! The catalog as `pg_catalog` and `information_schema` show it.
+//!
+//! A statement that uses them reads the whole catalog at its snapshot, once, and its plan is not kept. Its
+//! transaction's snapshot then cannot move past anybody's DDL, which fails it only if it goes on to
+//! lock a row that is newer. The listing is not validated at commit, as it is not in PostgreSQL.
+
+use std::sync::Arc;
+
+use understudy_dialect::{self as dialect, ForeignFunction, Result, SqlText, ast};
+use understudy_introspection::{self as shown, Contents, Rule, SYSTEM_SCHEMAS, SystemCatalog};
+use understudy_rows::ColumnId;
+
+use super::Scope;
+use crate::catalog::{
+    self, Body, Oid, Relation, SequenceDefinition, Subject, TableDefinition, ViewDefinition, ViewOptions,
+};
+use crate::syntax::{Generated, IndexKind};
+
+/// The entries that the system tables show. Counters are left out, since `nextval` changes them.
+const LISTED_PREFIXES: [&str; 5] = ["relation/", "schema/", "comment/", "role/", "rights/"];
+
+impl Scope {
+    /// The system table that a name means, unless a relation of the user's comes first.
+    pub(super) fn system_table(&self, name: &[String]) -> Result<Option<dialect::Relation>> {
+        match (self.system_schema_of(name)?, name.last()) {
+            (Some(schema), Some(name)) => Ok(self.inventory()?.table(schema, name)),
+            _ => Ok(None),
+        }
+    }
+
+    /// The schema of the system table that a name means.
+    pub(super) fn system_schema_of<'n>(&'n self, name: &'n [String]) -> Result<Option<&'n str>> {
+        let (schema, name) = self.split(name)?;
+        let implicit = name.starts_with("pg_").then_some("pg_catalog");
+        let searched =
+            schema.map_or_else(|| implicit.into_iter().chain(self.search_path()).collect(), |one| vec![one]);
+        if !searched.iter().any(|schema| SYSTEM_SCHEMAS.contains(schema)) {
+            return Ok(None);
+        }
+        for schema in searched {
+            if SYSTEM_SCHEMAS.contains(&schema) && self.is_system_table(schema, name) {
+                return Ok(Some(schema));
+            } else if self.find_in(schema, name)?.is_some() {
+                break;
+            }
+        }
+        Ok(None)
+    }
+
+    fn is_system_table(&self, schema: &str, name: &str) -> bool {
+        shown::built_in_tables().iter().chain(&self.live_tables()).any(|table| table.name() == (schema, name))
+    }
+
+    pub(super) fn catalog_function(&self, name: &str, arguments: usize) -> Result<Option<ForeignFunction>> {
+        match self.settings_function(name).or_else(|| self.signal_function(name)) {
+            Some(function) => Ok(Some(function)),
+            None => shown::catalog_function(name, arguments, || self.inventory()),
+        }
+    }
+
+    pub(super) fn inventory(&self) -> Result<Arc<SystemCatalog>> {
+        if let Some(inventory) = &self.notes.lock().inventory {
+            return Ok(inventory.clone());
+        }
+        LISTED_PREFIXES.iter().for_each(|prefix| self.catalog.note_listing(prefix));
+        let inventory = SystemCatalog::new(self.contents()?, self.live_tables());
+        let mut notes = self.notes.lock();
+        notes.dependencies.is_momentary = true;
+        Ok(notes.inventory.insert(inventory).clone())
+    }
+
+    fn contents(&self) -> Result<Contents> {
+        let user = self.identity.user.to_string();
+        let relations = catalog::relations(&self.catalog)?;
+        let by_oid = relations.iter().map(|relation| (relation.oid, relation)).collect();
+        let access = crate::access::shown_access(&self.catalog, &self.identity.role, &relations)?;
+        let schema = |(name, oid): (String, Oid)| shown::Schema {
+            oid: oid.0,
+            comment: catalog::comment(&self.catalog, Subject::Object(oid)),
+            name,
+        };
+        Ok(Contents {
+            database: self.identity.database.clone(),
+            user,
+            schemas: catalog::schemas(&self.catalog)?.into_iter().map(schema).collect(),
+            relations: relations
+                .iter()
+                .map(|relation| self.show(relation.clone(), &by_oid, &access))
+                .collect(),
+            search_path: self.schemas_searched(true).map(str::to_owned).collect(),
+            temporary_schema: self.identity.temporary_schema.to_string(),
+            settings: self.variables.all().map(|(name, value)| (name.to_owned(), value.to_owned())).collect(),
+            access,
+        })
+    }
+
+    fn show(
+        &self,
+        Relation { oid, schema, name, body }: Relation,
+        all: &ByOid,
+        access: &shown::Access,
+    ) -> shown::Relation {
+        let column = |id: ColumnId, name: &str, sql_type| shown::Column {
+            comment: catalog::comment(&self.catalog, Subject::Column(oid, id)),
+            ..shown::Column::new(name, sql_type)
+        };
+        let indexes = if let Body::Table(table) = &body { self.indexes(table) } else { Vec::new() };
+        let rows = if let Body::Table(table) = &body {
+            self.services.engine().estimated_rows(table.id)
+        } else {
+            None
+        };
+        let (kind, columns, constraints) = match body {
+            Body::Sequence(it) => {
+                let owner = it
+                    .owner
+                    .and_then(|(oid, id)| Some((oid.0, *numbers(table_in(all, oid)?, &[id]).first()?)));
+                let SequenceDefinition { sql_type, start, increment, least, greatest, cycles, .. } = it;
+                let sequence = shown::Sequence { sql_type, start, increment, least, greatest, cycles, owner };
+                (shown::Kind::Sequence(sequence), Vec::new(), Vec::new())
+            }
+            Body::Table(table) => {
+                let visible = table.columns.iter().filter(|column| !column.is_hidden());
+                let columns = visible.map(|it| shown::Column {
+                    not_null: it.not_null,
+                    default: it
+                        .default
+                        .as_ref()
+                        .filter(|_| it.identity.is_none())
+                        .map(|default| self.shown(default)),
+                    is_always_generated: it.identity.map(|generated| generated == Generated::Always),
+                    precision: it.precision,
+                    ..column(it.id, &it.name, it.sql_type)
+                });
+                let kind =
+                    table.query.as_ref().map_or(shown::Kind::Table, |view| shown::Kind::MaterializedView {
+                        query: self.shown_query(view),
+                        uses: uses(view),
+                        is_populated: table.is_populated,
+                    });
+                (kind, columns.collect(), self.constraints(&table, all))
+            }
+            Body::View(view) => {
+                let columns = (0..).zip(&view.columns).map(|(id, it)| column(ColumnId(id), &it.0, it.1));
+                (
+                    shown::Kind::View {
+                        query: self.shown_query(&view),
+                        uses: uses(&view),
+                        options: ViewOptions::of(&self.catalog, oid).unwrap_or_default().shown(),
+                    },
+                    columns.collect(),
+                    Vec::new(),
+                )
+            }
+        };
+        let comment = catalog::comment(&self.catalog, Subject::Object(oid));
+        let privileges = access.relations.get(&oid.0).map(|it| it.privileges.clone()).unwrap_or_default();
+        shown::Relation {
+            rows,
+            oid: oid.0,
+            schema,
+            name,
+            kind,
+            columns,
+            constraints,
+            indexes,
+            comment,
+            privileges,
+        }
+    }
+
+    /// An entry whose text can no longer be read is shown as it is, and does not hide the catalog.
+    fn shown(&self, text: &SqlText) -> String {
+        self.with_relation_names(text).as_ref().unwrap_or(text).to_string()
+    }
+
+    fn shown_query(&self, view: &ViewDefinition) -> String {
+        self.view_text(view).as_ref().unwrap_or(&view.query).to_string()
+    }
+}
+
+type ByOid<'r> = foldhash::HashMap<Oid, &'r Relation>;
+
+fn table_in<'r>(all: &ByOid<'r>, oid: Oid) -> Option<&'r TableDefinition> {
+    all.get(&oid)?.table()
+}
+
+fn uses(view: &ViewDefinition) -> Vec<shown::Oid> {
+    Vec::from_iter(std::collections::BTreeSet::from_iter(view.bindings.iter().map(|binding| binding.oid.0)))
+}
+
+/// Clients count the visible columns, from one.
+fn numbers(table: &TableDefinition, ids: &[ColumnId]) -> Vec<usize> {
+    let visible = || table.columns.iter().filter(|column| !column.is_hidden());
+    ids.iter()
+        .filter_map(|id| visible().position(|column| column.id == *id))
+        .map(|position| position + 1)
+        .collect()
+}
+
+impl Scope {
+    fn constraints(&self, table: &TableDefinition, all: &ByOid) -> Vec<shown::Constraint> {
+        let constraint = |name: &String, rule, ids: &[ColumnId]| shown::Constraint {
+            name: name.clone(),
+            rule,
+            columns: numbers(table, ids),
+        };
+        let key = table.key_name.iter().map(|name| constraint(name, Rule::PrimaryKey, &table.key));
+        let checks = table.checks.iter().map(|check| {
+            constraint(
+                &check.name,
+                Rule::Check(self.shown(table.current_condition(check).as_ref().unwrap_or(&check.condition))),
+                &Vec::from_iter(check.columns.iter().map(|(id, _)| *id)),
+            )
+        });
+        let unique = table.indexes.iter().filter(|index| index.kind == IndexKind::UniqueConstraint);
+        let unique = unique.map(|index| {
+            constraint(
+                &index.name,
+                Rule::Unique { nulls_are_distinct: index.nulls_are_distinct },
+                &index.columns,
+            )
+        });
+        let foreign = table.foreign_keys.iter().filter_map(|key| {
+            let (on_delete, on_update) = (key.on_delete.words(), key.on_update.words());
+            let columns = numbers(table_in(all, key.parent)?, &key.referenced);
+            let reference = shown::Reference {
+                table: key.parent.0,
+                columns,
+                on_delete,
+                on_update,
+                is_deferred: key.is_deferred,
+            };
+            Some(constraint(&key.name, Rule::ForeignKey(reference), &key.columns))
+        });
+        key.chain(checks).chain(unique).chain(foreign).collect()
+    }
+
+    fn indexes(&self, table: &TableDefinition) -> Vec<shown::Index> {
+        let key = table.key_name.iter().map(|name| shown::Index {
+            name: name.clone(),
+            is_primary: true,
+            is_unique: true,
+            columns: numbers(table, &table.key),
+            keys: table.key.iter().map(|&id| table.list(&[id])).collect(),
+            predicate: None,
+            nulls_are_distinct: true,
+        });
+        // As a key, any expression but a column or a call needs parentheses.
+        let key_text = |key: &SqlText| match key.expression() {
+            Ok(ast::Expr::Identifier(_) | ast::Expr::Function(_) | ast::Expr::Nested(_)) => key.to_string(),
+            _ => SqlText::of("(").text(key).syntax(")").to_string(),
+        };
+        let others = table.indexes.iter().map(|index| shown::Index {
+            name: index.name.clone(),
+            is_primary: false,
+            is_unique: index.is_unique(),
+            columns: index
+                .keys
+                .iter()
+                .map(|key| key.column().and_then(|id| numbers(table, &[id]).pop()).unwrap_or(0))
+                .collect(),
+            keys: table.keys_of(index).iter().map(key_text).collect(),
+            predicate: index.predicate.as_ref().map(SqlText::to_string),
+            nulls_are_distinct: index.nulls_are_distinct,
+        });
+        key.chain(others).collect()
+    }
+}

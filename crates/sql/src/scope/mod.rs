@@ -1,0 +1,421 @@
+//! What names mean to one statement. Every name of a table or view is resolved by [`Scope::find`].
+//!
+//! A scope notes each catalog entry that it looks at, present or absent. A plan made in it stays right for as
+//! long as those entries and the [`Environment`] are the same, whatever else has changed: one analyst's
+//! scratch table does not throw away everybody's plans.
+
+mod checks;
+mod functions;
+mod introspection;
+mod live;
+mod sequence_functions;
+mod stored_sql;
+mod view_text;
+mod views;
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use datafusion::common::ScalarValue;
+use datafusion::datasource::{ViewTable, provider_as_source};
+use datafusion::logical_expr::LogicalPlan;
+use foldhash::HashMap;
+use parking_lot::Mutex;
+use understudy_dialect::{
+    self as dialect, Context, RelationColumn, Result, SqlError, SqlState, SqlType, TimeZone,
+};
+use understudy_introspection::SystemCatalog;
+use understudy_rows::TableId;
+use understudy_transaction::{Catalog, Transaction};
+
+pub use checks::OWN_NAMES;
+use sequence_functions::Drawn;
+pub use stored_sql::{next_value_of, oid_literals};
+
+use crate::access::RoleId;
+use crate::catalog::{
+    self, BUILT_IN_SCHEMAS, Binding, Body, Entries, ForeignKey, Oid, Relation, TEMPORARY_PREFIX, Table,
+    decode,
+};
+use crate::services::Services;
+use crate::syntax::Privileges;
+use crate::variables::{Requests, Variables};
+
+/// What stays the same throughout a session.
+#[derive(Debug)]
+pub struct Identity {
+    pub user: Arc<str>,
+    pub role: RoleId,
+    /// At login. Checks go by the catalog.
+    pub is_superuser: bool,
+    pub database: String,
+    pub process_id: i32,
+    pub drawn: Mutex<Drawn>,
+    pub temporary_schema: Arc<str>,
+}
+
+/// The state of a session that decides what a statement's text means. Sessions that agree on it share plans.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Environment {
+    pub user: Arc<str>,
+    pub role: Oid,
+    pub search_path: Arc<[String]>,
+    /// Present once the session has put something in it.
+    pub temporary_schema: Option<Arc<str>>,
+    pub time_zone: TimeZone,
+    /// When and in which zone the statement was prepared, if its literals would now be read otherwise.
+    pub prepared_in: Option<Context>,
+}
+
+/// What a plan was made from.
+#[derive(Clone, Debug, Default)]
+pub struct Dependencies {
+    entries: Vec<(String, Option<Bytes>)>,
+    temporary_tables: Vec<TableId>,
+    /// Whether it holds the time, or a fact about the session, as a constant.
+    pub is_momentary: bool,
+    /// The most that any view in it hides from its user.
+    pub concealment: Concealment,
+}
+
+/// How much of a plan must not be shown, because it reads through a view what its user may not read.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Concealment {
+    #[default]
+    Nothing,
+    /// How it ran. Its runtime filters hold values of hidden rows, and its counts include them.
+    Execution,
+    /// Its shape too, which follows from the hidden rows' statistics.
+    Everything,
+}
+
+impl Dependencies {
+    /// Whether the transaction sees the same entries, on which it then relies.
+    pub fn hold_in(&self, transaction: &Transaction) -> bool {
+        let catalog = transaction.catalog();
+        !self.is_momentary
+            && self
+                .entries
+                .iter()
+                .all(|(key, value)| catalog.get(key).map(|entry| &entry.value) == value.as_ref())
+    }
+
+    pub fn declare_private(&self, transaction: &mut Transaction) {
+        self.temporary_tables.iter().for_each(|&table| transaction.mark_private(table));
+    }
+}
+
+/// Owns all that it needs, so that planning can move to another thread.
+pub struct Scope {
+    pub services: Services,
+    pub catalog: Catalog,
+    pub identity: Arc<Identity>,
+    pub environment: Environment,
+    pub variables: Variables,
+    pub requests: Requests,
+    pub context: Context,
+    pub notes: Mutex<Notes>,
+}
+
+#[derive(Default)]
+pub struct Notes {
+    pub dependencies: Dependencies,
+    /// The relations that the statement itself names.
+    pub bindings: Vec<Binding>,
+    provided: HashMap<String, (LogicalPlan, Vec<RelationColumn>)>,
+    /// The statement locks the rows that it reads, which takes more than `SELECT`.
+    pub locks_rows: bool,
+    /// Of an internal statement: the only relations that it may use, and how.
+    pub confinement: Option<Vec<(Oid, Privileges)>>,
+    /// What is being compiled will run on a thread that carries commits, and so must not call a sequence.
+    pub cannot_wait: bool,
+    pub uses_sequences: bool,
+    pub(super) inventory: Option<Arc<SystemCatalog>>,
+}
+
+impl Scope {
+    /// Lets a lowered statement select from rows that it computes itself, by the name [`build::provided`].
+    pub fn provide(&self, name: &str, rows: LogicalPlan, columns: Vec<RelationColumn>) {
+        self.notes.lock().provided.insert(name.to_owned(), (rows, columns));
+    }
+
+    /// A scope with the same meanings and notes of its own.
+    pub fn fork(&self) -> Scope {
+        Scope {
+            services: self.services.clone(),
+            catalog: self.catalog.clone(),
+            identity: self.identity.clone(),
+            environment: self.environment.clone(),
+            variables: self.variables.clone(),
+            requests: self.requests.clone(),
+            context: self.context,
+            notes: Mutex::default(),
+        }
+    }
+
+    /// A scope for SQL that `owner` wrote, and that this session merely causes to run. It has the
+    /// owner's privileges and `current_user`, and cannot change this session's settings.
+    pub fn as_role(&self, owner: RoleId) -> Scope {
+        if owner == self.identity.role {
+            return self.fork();
+        }
+        let identity = Identity {
+            user: owner.name.as_str().into(),
+            role: owner,
+            is_superuser: false,
+            database: self.identity.database.clone(),
+            process_id: self.identity.process_id,
+            drawn: Mutex::default(),
+            // No session has this one.
+            temporary_schema: TEMPORARY_PREFIX.into(),
+        };
+        let environment = Environment {
+            user: identity.user.clone(),
+            role: identity.role.oid,
+            // A name that is resolved late, as in `nextval(text)`, is not the caller's to redirect.
+            search_path: ["$user", "public"].map(String::from).into(),
+            temporary_schema: None,
+            ..self.environment.clone()
+        };
+        Scope { identity: Arc::new(identity), environment, requests: Requests::default(), ..self.fork() }
+    }
+
+    /// Compiles what can, or cannot, [wait](Notes::cannot_wait).
+    pub fn waiting<T>(&self, can_wait: bool, compile: impl FnOnce() -> T) -> T {
+        let before = std::mem::replace(&mut self.notes.lock().cannot_wait, !can_wait);
+        let compiled = compile();
+        self.notes.lock().cannot_wait = before;
+        compiled
+    }
+
+    pub fn find(&self, name: &[String]) -> Result<Option<Relation>> {
+        let (schema, name) = self.split(name)?;
+        let searched = self.environment.temporary_schema.as_deref().into_iter().chain(self.search_path());
+        for schema in schema.map_or_else(|| searched.collect(), |schema| vec![schema]) {
+            if let Some(relation) = self.find_in(schema, name)? {
+                return Ok(Some(relation));
+            }
+        }
+        Ok(None)
+    }
+
+    pub fn find_in(&self, schema: &str, name: &str) -> Result<Option<Relation>> {
+        understudy_dialect::checkpoint()?;
+        self.entry(catalog::name_key(schema, name)).map_or(Ok(None), |oid| self.find_oid(decode(&oid)?))
+    }
+
+    pub fn find_oid(&self, oid: Oid) -> Result<Option<Relation>> {
+        let relation =
+            self.entry(catalog::relation_key(oid)).map(|value| decode::<Relation>(&value)).transpose()?;
+        if let Some(relation @ Relation { body: Body::Table(table), .. }) = &relation
+            && relation.is_temporary()
+        {
+            self.notes.lock().dependencies.temporary_tables.push(table.id);
+        }
+        Ok(relation)
+    }
+
+    /// Fails for another session's temporary relation, which an oid can reach although no name does.
+    pub fn ensure_reachable(&self, relation: &Relation) -> Result<()> {
+        match relation.is_temporary() && relation.schema != *self.identity.temporary_schema {
+            true => Err(others_temporary()),
+            false => Ok(()),
+        }
+    }
+
+    pub fn require(&self, name: &[String]) -> Result<Relation> {
+        self.find(name)?.ok_or_else(|| {
+            SqlState::UNDEFINED_TABLE.error(format!("relation \"{}\" does not exist", name.join(".")))
+        })
+    }
+
+    /// A relation that another's entry names, and that therefore exists.
+    pub fn relation_of(&self, oid: Oid) -> Result<Relation> {
+        self.find_oid(oid)?.ok_or_else(|| SqlError::internal(format!("the catalog lacks relation {}", oid.0)))
+    }
+
+    pub fn table_of(&self, oid: Oid) -> Result<Arc<Table>> {
+        Table::new(self.relation_of(oid)?)
+    }
+
+    /// The foreign keys that refer to `parent`, each with its own table.
+    pub fn references_to(&self, parent: &Table) -> Result<Vec<(Arc<Table>, ForeignKey)>> {
+        let mut found = Vec::new();
+        for &oid in &parent.definition.referrers {
+            let Some(child) = self.find_oid(oid)?.map(Table::new).transpose()? else { continue };
+            let keys = child.definition.foreign_keys.iter().filter(|key| key.parent == parent.oid);
+            found.extend(keys.map(|key| (child.clone(), key.clone())));
+        }
+        Ok(found)
+    }
+
+    /// A table whose rows are to be changed.
+    pub fn writable_table(&self, name: &[String], needed: Privileges) -> Result<Arc<Table>> {
+        match self.require(name)? {
+            Relation { body: Body::View(_), .. } => {
+                Err(SqlError::unsupported("changing rows through a view"))
+            }
+            table => table
+                .expect_kind(crate::syntax::Kind::Table)
+                .and(self.may_use(&table, needed))
+                .and_then(|()| Table::new(table)),
+        }
+    }
+
+    pub fn has_schema(&self, schema: &str) -> bool {
+        BUILT_IN_SCHEMAS.contains(&schema) || self.entry(catalog::schema_key(schema)).is_some()
+    }
+
+    pub fn schema_oid(&self, schema: &str) -> Result<Oid> {
+        match self.entry(catalog::schema_key(schema)) {
+            Some(oid) => decode(&oid),
+            None if self.has_schema(schema) => {
+                Err(SqlError::unsupported(format!("changing the schema {schema}")))
+            }
+            None => Err(SqlState::INVALID_SCHEMA_NAME.error(format!("schema \"{schema}\" does not exist"))),
+        }
+    }
+
+    /// The schema and name that a new relation gets.
+    pub fn place(&self, name: &[String], temporary: bool) -> Result<(String, String)> {
+        let own = &*self.identity.temporary_schema;
+        let (schema, name) = self.split(name)?;
+        let schema = match schema {
+            None if temporary => own,
+            None => (self.search_path().find(|schema| self.has_schema(schema))).ok_or_else(|| {
+                SqlState::INVALID_SCHEMA_NAME.error("no schema has been selected to create in")
+            })?,
+            Some(schema) if schema == own => own,
+            Some(_) if temporary => {
+                let message = "cannot create temporary relation in non-temporary schema";
+                return Err(SqlState::INVALID_TABLE_DEFINITION.error(message));
+            }
+            Some(schema) if self.has_schema(schema) => schema,
+            Some(schema) => {
+                return Err(
+                    SqlState::INVALID_SCHEMA_NAME.error(format!("schema \"{schema}\" does not exist"))
+                );
+            }
+        };
+        if schema != "public" && BUILT_IN_SCHEMAS.contains(&schema) {
+            return Err(
+                SqlState::INSUFFICIENT_PRIVILEGE.error(format!("permission denied for schema {schema}"))
+            );
+        }
+        self.may_in_schema(schema, Privileges::CREATE)?;
+        Ok((schema.to_owned(), name.to_owned()))
+    }
+
+    pub(super) fn search_path(&self) -> impl Iterator<Item = &str> {
+        // The default user shares its name with the schema of the system's own tables, and does not own it.
+        let user = Some(&*self.environment.user).filter(|user| !BUILT_IN_SCHEMAS.contains(user));
+        let listed =
+            self.environment.search_path.iter().filter(|schema| !schema.starts_with(TEMPORARY_PREFIX));
+        listed.filter_map(move |schema| if schema == "$user" { user } else { Some(schema) })
+    }
+
+    /// The schemas of the path that exist, and with `implicit` those that are searched without being in it.
+    pub fn schemas_searched(&self, implicit: bool) -> impl Iterator<Item = &str> {
+        let catalog = self.search_path().all(|schema| schema != "pg_catalog").then_some("pg_catalog");
+        let unlisted = self.environment.temporary_schema.as_deref().into_iter().chain(catalog);
+        unlisted.filter(move |_| implicit).chain(self.search_path().filter(|schema| self.has_schema(schema)))
+    }
+
+    pub fn split<'n>(&'n self, name: &'n [String]) -> Result<(Option<&'n str>, &'n str)> {
+        let own = &*self.identity.temporary_schema;
+        match name {
+            [name] => Ok((None, name)),
+            [schema, name] if schema == "pg_temp" || schema == own => {
+                // Until the session has such a schema, its environment does not tell it from other sessions.
+                self.notes.lock().dependencies.is_momentary |= self.environment.temporary_schema.is_none();
+                Ok((Some(own), name))
+            }
+            [schema, _] if schema.starts_with(TEMPORARY_PREFIX) => Err(others_temporary()),
+            [schema, name] => Ok((Some(schema), name)),
+            [database, rest @ ..] if rest.len() == 2 && *database == self.identity.database => {
+                self.split(rest)
+            }
+            _ => Err(SqlError::unsupported(format!("the cross-database reference {}", name.join(".")))),
+        }
+    }
+
+    pub fn entry(&self, key: String) -> Option<Bytes> {
+        let value = self.catalog.get(&key).map(|entry| entry.value.clone());
+        let entries = &mut self.notes.lock().dependencies.entries;
+        if entries.iter().all(|(noted, _)| *noted != key) {
+            entries.push((key, value.clone()));
+        }
+        value
+    }
+}
+
+fn others_temporary() -> SqlError {
+    SqlError::unsupported("access to the temporary tables of another session")
+}
+
+/// A relation whose rows a plan computes.
+pub(super) fn computed(plan: LogicalPlan, columns: Vec<RelationColumn>) -> dialect::Relation {
+    let source = provider_as_source(Arc::new(ViewTable::new(plan, None)));
+    dialect::Relation::Table { source, columns, primary_key: Vec::new() }
+}
+
+impl dialect::Catalog for Scope {
+    fn relation(&self, name: &[String]) -> Result<Option<dialect::Relation>> {
+        if let [schema, name] = name
+            && schema.is_empty()
+        {
+            return Ok(self
+                .notes
+                .lock()
+                .provided
+                .get(name)
+                .cloned()
+                .map(|(rows, columns)| computed(rows, columns)));
+        }
+        if let Some(table) = self.system_table(name)? {
+            return Ok(Some(table));
+        }
+        let Some(relation) = self.find(name)? else { return Ok(None) };
+        let binding = Binding { written: name.to_vec(), oid: relation.oid, columns: relation.column_names() };
+        let described = self.describe(relation.clone(), &binding.columns, &[])?;
+        self.may_read(&relation)?;
+        self.notes.lock().bindings.push(binding);
+        Ok(Some(described))
+    }
+
+    fn table_function(
+        &self,
+        name: &[String],
+        arguments: &[(ScalarValue, SqlType)],
+    ) -> Result<Option<dialect::Relation>> {
+        match name.join(".").as_str() {
+            "understudy.locate" => self.locate(arguments).map(Some),
+            "pg_get_keywords" | "pg_catalog.pg_get_keywords" if arguments.is_empty() => {
+                Ok(Some(self.inventory()?.keywords()))
+            }
+            _ => Ok(None),
+        }
+    }
+
+    fn session_function(
+        &self,
+        name: &str,
+        arguments: &[ScalarValue],
+    ) -> Result<Option<(ScalarValue, SqlType)>> {
+        self.about_session(name, arguments)
+    }
+
+    fn function(&self, name: &str, arguments: usize) -> Result<Option<dialect::ForeignFunction>> {
+        self.sequence_function(name, arguments)?
+            .map_or_else(|| self.catalog_function(name, arguments), |found| Ok(Some(found)))
+    }
+}
+
+/// What is shown in place of a [concealed](Concealment) plan.
+pub const CONCEALED_PLAN: &str = "The plan is not shown, because it reads through a view that hides rows";
+
+impl Entries for Scope {
+    fn read(&self, key: String) -> Option<Bytes> {
+        self.entry(key)
+    }
+}

@@ -1,0 +1,111 @@
+//! `nextval` and its kin. They run on the gateway, and find their sequence when they are first called.
+
+use std::sync::Arc;
+
+use datafusion::logical_expr::Volatility::Volatile;
+use foldhash::HashMap;
+use parking_lot::Mutex;
+use understudy_dialect::SqlType::{Bool, Int8, Text};
+use understudy_dialect::{ForeignFunction, Result, SqlError, SqlState, parse_name};
+use understudy_introspection::function;
+
+use super::Scope;
+use crate::catalog::{Oid, Relation};
+use crate::sequences::Sequence;
+use crate::syntax::{Kind, Privileges};
+
+/// What `nextval` last gave a session.
+#[derive(Debug, Default)]
+pub struct Drawn {
+    by_sequence: HashMap<Oid, i64>,
+    last: Option<i64>,
+}
+
+struct Caller {
+    scope: Scope,
+    found: Mutex<HashMap<String, Arc<Sequence>>>,
+}
+
+impl Scope {
+    pub fn sequence_function(&self, name: &str, arguments: usize) -> Result<Option<ForeignFunction>> {
+        if !matches!(name, "nextval" | "currval" | "lastval" | "setval") {
+            return Ok(None);
+        } else if self.notes.lock().cannot_wait {
+            return Err(SqlError::unsupported(format!("{name} here")));
+        }
+        self.notes.lock().uses_sequences = true;
+        let caller = Caller { scope: self.fork(), found: Mutex::default() };
+        let undefined = |what| {
+            SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE
+                .error(format!("{what} is not yet defined in this session"))
+        };
+        Ok(Some(match name {
+            "nextval" => function(name, (&[Text], 0), Int8, Volatile, move |it| caller.next(it.text(0))),
+            "setval" => function(name, (&[Text, Int8, Bool], 1), Int8, Volatile, move |it| {
+                it.integer(1)
+                    .map(|value| caller.set(it.text(0), value, arguments < 3 || it.is_true(2)))
+                    .transpose()
+            }),
+            "currval" => function(name, (&[Text], 0), Int8, Volatile, move |it| {
+                let sequence = caller.scope.sequence_named(it.text(0))?;
+                let drawn = caller.scope.identity.drawn.lock().by_sequence.get(&sequence.oid).copied();
+                drawn.ok_or_else(|| undefined(format!("currval of sequence \"{}\"", sequence.name)))
+            }),
+            _ => function(name, (&[], 0), Int8, Volatile, move |_| {
+                caller.scope.identity.drawn.lock().last.ok_or_else(|| undefined("lastval".to_owned()))
+            }),
+        }))
+    }
+
+    /// By its name or its oid.
+    pub fn sequence_named(&self, text: &str) -> Result<Relation> {
+        let by_oid = text.parse().ok().map(|oid| self.find_oid(Oid(oid))).transpose()?.flatten();
+        let relation = by_oid.map_or_else(|| self.require(&parse_name(text)?), Ok)?;
+        self.ensure_reachable(&relation)?;
+        relation.expect_kind(Kind::Sequence).map(|()| relation)
+    }
+}
+
+impl Caller {
+    /// Whoever has `on_table` for the table that owns a sequence needs no privilege on the sequence itself.
+    fn find(&self, text: &str, on_table: Privileges) -> Result<Arc<Sequence>> {
+        if let Some(sequence) = self.found.lock().get(text) {
+            return Ok(sequence.clone());
+        }
+        let (scope, relation) = (&self.scope, self.scope.sequence_named(text)?);
+        if scope.variables.is_on("transaction_read_only") && !relation.is_temporary() {
+            return Err(SqlState::READ_ONLY_SQL_TRANSACTION
+                .error("cannot change a sequence in a read-only transaction"));
+        }
+        let definition = relation.sequence().expect("its kind was checked").clone();
+        let table = definition.owner.map(|(table, _)| scope.find_oid(table)).transpose()?.flatten();
+        let may_draw = on_table == Privileges::INSERT && scope.may_use(&relation, Privileges::USAGE).is_ok();
+        if !may_draw && table.is_none_or(|table| scope.may_use(&table, on_table).is_err()) {
+            scope.may_use(&relation, Privileges::UPDATE)?;
+        }
+        let sequence = Arc::new(Sequence { oid: relation.oid, name: relation.name, definition });
+        self.found.lock().insert(text.to_owned(), sequence.clone());
+        Ok(sequence)
+    }
+
+    fn next(&self, text: &str) -> Result<i64> {
+        let sequence = self.find(text, Privileges::INSERT)?;
+        let value = self.scope.services.counters().next(&sequence, &self.scope.catalog)?;
+        let mut drawn = self.scope.identity.drawn.lock();
+        drawn.by_sequence.insert(sequence.oid, value);
+        Ok(*drawn.last.insert(value))
+    }
+
+    fn set(&self, text: &str, value: i64, is_used: bool) -> Result<i64> {
+        let sequence = self.find(text, Privileges::UPDATE)?;
+        let (name, definition) = (&sequence.name, &sequence.definition);
+        if !(definition.least..=definition.greatest).contains(&value) {
+            let message = format!("setval: value {value} is out of bounds for sequence \"{name}\"");
+            return Err(SqlState::NUMERIC_VALUE_OUT_OF_RANGE.error(message));
+        }
+        let next = i128::from(value) + if is_used { definition.increment.into() } else { 0 };
+        self.scope.services.counters().set(&sequence, next)?;
+        self.scope.identity.drawn.lock().by_sequence.extend(is_used.then_some((sequence.oid, value)));
+        Ok(value)
+    }
+}

@@ -1,0 +1,148 @@
+//! Fixing the meaning of the SQL that the catalog keeps, and showing it again.
+//!
+//! A view, default, check or index expression must mean the same to every session, for ever. Three
+//! things in its text could make it differ, and each is settled when it is defined:
+//!
+//! - A literal that depends on the session or the day is replaced by its value, in a spelling that
+//!   does not: `'today'` becomes `'2024-06-01'::date`, and a `timestamptz` gets its offset.
+//! - A literal that names a relation, as in `nextval('s')`, is replaced by the relation's oid.
+//! - The names of tables and columns are stored beside the text, with the ids that they stood for
+//!   (see [`Binding`](catalog::Binding) and [`Check`](catalog::Check)).
+//!
+//! What PostgreSQL evaluates at each use still is: `now()`, or a cast of a column to `timestamptz`.
+//!
+//! For people and dumps, oids and old names are turned into present names, so that the text shown
+//! defines the same object again.
+
+use datafusion::sql::sqlparser::tokenizer::{Span, Token, TokenWithSpan};
+use understudy_dialect::{
+    self as dialect, ColumnEncoder, Format, Planner, Result, SessionLiteral, SqlText, SqlType,
+};
+
+use super::Scope;
+use crate::catalog::{self, Oid, Relation, decode};
+use crate::error::no_parameter;
+
+impl Scope {
+    /// Returns `text` with each literal replaced whose value depends on this session. `bind` must
+    /// bind the tree of `text` as it will be used.
+    pub fn fix_literals(
+        &self,
+        text: &SqlText,
+        bind: impl FnOnce(&mut Planner) -> Result<()>,
+    ) -> Result<SqlText> {
+        let scope = self.fork();
+        let mut planner = Planner::new(&scope, self.context, &[]).noting_literals();
+        bind(&mut planner)?;
+        // The text will be bound among the parameters of other statements.
+        if !planner.parameter_types().is_ok_and(|types| types.is_empty()) {
+            return Err(no_parameter(1));
+        }
+        let mut literals = planner.session_literals();
+        // If a literal is read as several types, the others can also read the spelling with an offset.
+        literals.sort_by_key(|literal| (literal.span.start, literal.sql_type != SqlType::TimestampTz));
+        let tokens = if literals.is_empty() { Vec::new() } else { text.tokens()? };
+        let mut edits = Vec::new();
+        for uses in literals.chunk_by(|one, next| one.span == next.span) {
+            let (literal, at) =
+                (&uses[0], tokens.partition_point(|token| token.span.start < uses[0].span.end));
+            let Some(value) = self.fixed_value(literal)? else { continue };
+            // The cast keeps the value if a column that it is compared with changes its type.
+            let needs_cast = match literal.sql_type {
+                SqlType::RegClass => !is_regclass_cast(&tokens[at..]),
+                sql_type => uses.iter().all(|it| it.sql_type == sql_type) && !has_written_type(&tokens, at),
+            };
+            let value = SqlText::default().literal(&value);
+            edits.push((literal.span, if needs_cast { value.cast(literal.sql_type) } else { value }));
+        }
+        text.replace(edits)
+    }
+
+    /// Returns `None` for the name of an index or a system table, which has no entry of its own.
+    fn fixed_value(&self, SessionLiteral { text, sql_type, .. }: &SessionLiteral) -> Result<Option<String>> {
+        if *sql_type == SqlType::RegClass {
+            let name = dialect::parse_name(text)?;
+            return Ok(match text.parse::<u64>() {
+                Ok(oid) => Some(oid.to_string()),
+                Err(_) if self.system_schema_of(&name)?.is_some() => None,
+                Err(_) => match self.find(&name)? {
+                    Some(relation) => Some(relation.oid.0.to_string()),
+                    None if self.inventory()?.has_relation(&name) => None,
+                    None => Some(self.require(&name)?.oid.0.to_string()),
+                },
+            });
+        }
+        let value = dialect::decode(Some(text.as_bytes()), *sql_type, Format::Text, self.context)?;
+        let mut spelling = bytes::BytesMut::new();
+        ColumnEncoder::new(&value.to_array()?, *sql_type, Format::Text, self.context.time_zone)?
+            .write(0, &mut spelling);
+        Ok(Some(String::from_utf8_lossy(&spelling).into_owned()))
+    }
+
+    /// Returns `text` with the present name of each relation that it names by oid.
+    pub(super) fn with_relation_names(&self, text: &SqlText) -> Result<SqlText> {
+        let mut edits = Vec::new();
+        for (span, oid) in oid_literals(text)? {
+            if let Some(relation) = self.peek_relation(oid)? {
+                edits.push((span, SqlText::default().literal(&self.shortest_name(&relation).to_string())));
+            }
+        }
+        text.replace(edits)
+    }
+
+    /// Finds a relation without making the transaction rely on it, as is right for display.
+    pub(super) fn peek_relation(&self, oid: Oid) -> Result<Option<Relation>> {
+        self.catalog.peek(&catalog::relation_key(oid)).map(|entry| decode(&entry.value)).transpose()
+    }
+
+    /// Whether the relation's bare name finds it in this session.
+    pub(super) fn is_visible(&self, relation: &Relation) -> bool {
+        let has_name =
+            |schema: &&str| self.catalog.peek(&catalog::name_key(schema, &relation.name)).is_some();
+        let searched = self.environment.temporary_schema.as_deref().into_iter();
+        searched.chain(self.search_path()).find(has_name) == Some(&relation.schema)
+    }
+
+    pub(super) fn shortest_name(&self, relation: &Relation) -> SqlText {
+        if self.is_visible(relation) { SqlText::default().name(&relation.name) } else { full_name(relation) }
+    }
+}
+
+pub(super) fn full_name(relation: &Relation) -> SqlText {
+    SqlText::default().name(&relation.schema).syntax(".").name(&relation.name)
+}
+
+/// The default of a `serial` or an identity column.
+pub fn next_value_of(sequence: Oid) -> SqlText {
+    SqlText::of("nextval(").literal(&sequence.0.to_string()).cast(SqlType::RegClass).syntax(")")
+}
+
+/// The relations that a stored text names in literals, each with the place of its literal.
+pub fn oid_literals(text: &SqlText) -> Result<Vec<(Span, Oid)>> {
+    let tokens = text.tokens()?;
+    let oid_at = |(at, token): (usize, &TokenWithSpan)| match &token.token {
+        Token::SingleQuotedString(digits) if is_regclass_cast(&tokens[at + 1..]) => {
+            Some((token.span, Oid(digits.parse().ok()?)))
+        }
+        _ => None,
+    };
+    Ok(tokens.iter().enumerate().filter_map(oid_at).collect())
+}
+
+fn is_word(token: &TokenWithSpan, words: &[&str]) -> bool {
+    matches!(&token.token, Token::Word(word) if words.iter().any(|it| word.value.eq_ignore_ascii_case(it)))
+}
+
+fn is_regclass_cast(tokens: &[TokenWithSpan]) -> bool {
+    matches!(tokens, [colons, name, ..] if colons.token == Token::DoubleColon && is_word(name, &["regclass"]))
+}
+
+/// Whether the literal that ends before `tokens[after]` has a type's name before it, or `::` after it.
+fn has_written_type(tokens: &[TokenWithSpan], after: usize) -> bool {
+    let before = after.checked_sub(2).map(|at| &tokens[at]);
+    tokens.get(after).is_some_and(|next| next.token == Token::DoubleColon)
+        || before.is_some_and(|before| {
+            before.token == Token::RParen
+                || is_word(before, &["date", "time", "timestamp", "timestamptz", "zone"])
+        })
+}

@@ -1,0 +1,189 @@
+//! The names of tables in a view's text.
+//!
+//! A view's text keeps the names that it was written with. What is shown for it must define the same
+//! view today, so a table that has been renamed, moved or hidden is shown by its present name, with
+//! its old name as an alias. If a change to its columns would alter the query, a subquery that gives
+//! the old columns takes its place.
+
+use std::ops::ControlFlow;
+
+use datafusion::sql::sqlparser::tokenizer::{Location, Span, Token, TokenWithSpan};
+use understudy_dialect::{Result, SqlText, ast, identifier, name_parts};
+
+use super::Scope;
+use super::stored_sql::full_name;
+use crate::catalog::{Binding, ColumnDefinition, Relation, ViewDefinition};
+use crate::syntax::Name;
+
+/// A name in `FROM` that is not that of a `WITH` query.
+struct TableReference {
+    name: Name,
+    span: Span,
+    has_alias: bool,
+    has_column_aliases: bool,
+}
+
+#[derive(Default)]
+struct References {
+    found: Vec<TableReference>,
+    /// For each enclosing query, its `WITH` queries and the place from which each is in scope.
+    common_tables: Vec<Vec<(String, Location)>>,
+}
+
+impl ast::Visitor for References {
+    type Break = ();
+
+    fn pre_visit_query(&mut self, query: &ast::Query) -> ControlFlow<()> {
+        let names = query.with.iter().flat_map(|with| {
+            with.cte_tables.iter().map(|table| {
+                let start =
+                    if with.recursive { Location::empty() } else { table.closing_paren_token.0.span.end };
+                (identifier(&table.alias.name), start)
+            })
+        });
+        self.common_tables.push(names.collect());
+        ControlFlow::Continue(())
+    }
+
+    fn post_visit_query(&mut self, _: &ast::Query) -> ControlFlow<()> {
+        self.common_tables.pop();
+        ControlFlow::Continue(())
+    }
+
+    fn pre_visit_table_factor(&mut self, factor: &ast::TableFactor) -> ControlFlow<()> {
+        if let ast::TableFactor::Table { name, alias, args: None, .. } = factor {
+            let span = Span::union_iter(name.0.iter().filter_map(|part| Some(part.as_ident()?.span)));
+            let name = name_parts(name);
+            let mut in_scope = self.common_tables.iter().flatten().filter(|(_, start)| *start <= span.start);
+            if !in_scope.any(|(common, _)| name == [common.as_str()])
+                && self.found.iter().all(|earlier| earlier.span != span)
+            {
+                let has_column_aliases = alias.as_ref().is_some_and(|alias| !alias.columns.is_empty());
+                self.found.push(TableReference {
+                    name,
+                    span,
+                    has_alias: alias.is_some(),
+                    has_column_aliases,
+                });
+            }
+        }
+        ControlFlow::Continue(())
+    }
+}
+
+fn references(text: &SqlText) -> Result<References> {
+    let mut references = References::default();
+    let _ = ast::Visit::visit(&*text.query()?, &mut references);
+    Ok(references)
+}
+
+impl Scope {
+    /// Adds the schema to the name of each system table that only this session's search path finds.
+    /// Such a table has no oid in the catalog by which to bind it.
+    pub fn qualify_system_tables(&self, query: &SqlText) -> Result<SqlText> {
+        let mut edits = Vec::new();
+        for TableReference { name, span, .. } in references(query)?.found {
+            if let ([bare], Some(schema)) = (&name[..], self.system_schema_of(&name)?)
+                && schema != "pg_catalog"
+            {
+                edits.push((span, SqlText::default().name(schema).syntax(".").name(bare)));
+            }
+        }
+        query.replace(edits)
+    }
+
+    /// A query that would define the same view in this session.
+    pub(super) fn view_text(&self, view: &ViewDefinition) -> Result<SqlText> {
+        let mut changed = Vec::new();
+        for binding in view.bindings.iter().filter(|binding| binding.is_read()) {
+            if let Some(relation) = self.peek_relation(binding.oid)?
+                && !(self.still_names(binding, &relation) && relation.column_names() == binding.columns)
+            {
+                changed.push((binding, relation));
+            }
+        }
+        let mut edits = Vec::new();
+        if !changed.is_empty() {
+            let tokens = view.query.tokens()?;
+            for reference in references(&view.query)?.found {
+                if let Some((binding, relation)) = changed.iter().find(|(it, _)| it.written == reference.name)
+                {
+                    edits.extend(self.present_form(&reference, binding, relation, &tokens));
+                }
+            }
+        }
+        self.with_relation_names(&view.query.replace(edits)?)
+    }
+
+    fn still_names(&self, binding: &Binding, relation: &Relation) -> bool {
+        match &binding.written[..] {
+            [name] => *name == relation.name && self.is_visible(relation),
+            [.., schema, name] => *name == relation.name && *schema == relation.schema,
+            [] => false,
+        }
+    }
+
+    fn present_form(
+        &self,
+        reference: &TableReference,
+        binding: &Binding,
+        relation: &Relation,
+        tokens: &[TokenWithSpan],
+    ) -> Option<(Span, SqlText)> {
+        let old_name = binding.written.last()?;
+        let present = relation.column_names();
+        // The name is qualified, because a `WITH` query may have the table's new name.
+        let table = if columns_matter(reference, binding, relation, tokens) {
+            let known = binding.columns.iter().filter(|(_, name)| name != ColumnDefinition::ROW_ID);
+            let columns = known.filter_map(|(id, old)| {
+                let (_, new) = present.iter().find(|(other, _)| other == id)?;
+                let column = SqlText::default().name(new);
+                Some(if new == old { column } else { column.syntax(" AS ").name(old) })
+            });
+            SqlText::of("(SELECT ").list(columns).syntax(" FROM ").text(&full_name(relation)).syntax(")")
+        } else if self.still_names(binding, relation) {
+            return None;
+        } else if *old_name == relation.name {
+            return Some((reference.span, full_name(relation)));
+        } else {
+            full_name(relation)
+        };
+        Some((reference.span, if reference.has_alias { table } else { table.syntax(" AS ").name(old_name) }))
+    }
+}
+
+/// Whether the query might mean something else over the relation's present columns. It errs toward
+/// true, which costs only a longer text.
+fn columns_matter(
+    reference: &TableReference,
+    binding: &Binding,
+    relation: &Relation,
+    tokens: &[TokenWithSpan],
+) -> bool {
+    let present = relation.column_names();
+    let gone = binding.columns.iter().filter(|column| !present.contains(column));
+    let new = present.iter().filter(|column| !binding.columns.contains(column));
+    let changed: Vec<&str> = gone.chain(new).map(|(_, name)| name.as_str()).collect();
+    let name_at = |at: usize| match &tokens.get(at)?.token {
+        Token::Word(word) => Some(identifier(&word.to_ident(Span::empty()))),
+        _ => None,
+    };
+    // What the query calls the table: its alias, or else its own name.
+    let after = tokens.partition_point(|token| token.span.start < reference.span.end);
+    let alias_at = match reference.has_alias {
+        true => after + usize::from(name_at(after).as_deref() == Some("as")),
+        false => after - 1,
+    };
+    let takes_all_columns = |at: usize| match &tokens[at].token {
+        Token::Mul => at == 0 || tokens[at - 1].token != Token::LParen,
+        _ => {
+            let is_qualifier = tokens.get(at + 1).is_some_and(|next| next.token == Token::Period);
+            name_at(at).as_deref() == Some("natural")
+                || (at != alias_at && !is_qualifier && name_at(at) == name_at(alias_at))
+        }
+    };
+    let is_changed = |at: usize| name_at(at).is_some_and(|name| changed.contains(&name.as_str()));
+    !changed.is_empty()
+        && (reference.has_column_aliases
+            || (0..tokens.len()).any(|at| takes_all_columns(at) || is_changed(at)))
+}

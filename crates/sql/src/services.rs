@@ -1,0 +1,116 @@
+//! The gateway's shared services: its transaction coordinator, query engine and planning threads.
+//!
+//! They know nothing of sessions or plans, so every layer that binds or runs a statement can use them.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use tokio::sync::Semaphore;
+use understudy_budget::{Budget, with_room_for_copies};
+use understudy_council::Client;
+use understudy_dialect::{Result, SqlError};
+use understudy_host::Host;
+use understudy_query::Engine;
+use understudy_transaction::Coordinator;
+
+use crate::monitor::LiveSystem;
+use crate::sequences::Counters;
+
+/// The binder and the optimizer clone trees freely, and name each expression by printing it, constants and all.
+pub const PLAN_COPIES: usize = 2;
+
+/// After this long, planning is [throttled](understudy_budget::threads), and no longer keeps others waiting.
+const MAX_PLANNING_TURN: Duration = Duration::from_millis(20);
+
+/// Clones share everything.
+#[derive(Clone)]
+pub struct Services(Arc<Shared>);
+
+struct Shared {
+    coordinator: Coordinator,
+    engine: Engine,
+    counters: Counters,
+    planners: Semaphore,
+    live_system: Arc<dyn LiveSystem>,
+    all_workers_bytes: u64,
+}
+
+impl Services {
+    /// `threads` is the number of cores, of which planning may use half.
+    pub fn new(
+        coordinator: Coordinator,
+        engine: Engine,
+        live_system: Arc<dyn LiveSystem>,
+        threads: usize,
+        all_workers_bytes: u64,
+    ) -> Services {
+        let counters = Counters::new(coordinator.clone());
+        let planners = Semaphore::new(threads.div_ceil(2));
+        Services(Arc::new(Shared { coordinator, engine, counters, planners, live_system, all_workers_bytes }))
+    }
+
+    pub fn live_system(&self) -> &Arc<dyn LiveSystem> {
+        &self.0.live_system
+    }
+
+    pub fn coordinator(&self) -> &Coordinator {
+        &self.0.coordinator
+    }
+
+    pub fn council(&self) -> &Client {
+        self.0.coordinator.council()
+    }
+
+    pub fn host(&self) -> &Host {
+        self.0.coordinator.host()
+    }
+
+    pub fn engine(&self) -> &Engine {
+        &self.0.engine
+    }
+
+    pub fn counters(&self) -> &Counters {
+        &self.0.counters
+    }
+
+    pub fn all_workers_bytes(&self) -> u64 {
+        self.0.all_workers_bytes
+    }
+
+    /// Plans away from the threads that carry commits, and on at most half the cores. The host's pool would not
+    /// do: its threads yield to every query, and a dashboard is waiting for this.
+    pub async fn plan_aside<T: Send + 'static>(
+        &self,
+        work: impl FnOnce() -> Result<T> + Send + 'static,
+    ) -> Result<T> {
+        let permit = self.0.planners.acquire().await.map_err(SqlError::internal)?;
+        let mut planning = std::pin::pin!(run_blocking(|| with_room_for_copies(PLAN_COPIES, work)));
+        if let Ok(planned) = tokio::time::timeout(MAX_PLANNING_TURN, &mut planning).await {
+            return planned;
+        }
+        drop(permit);
+        planning.await
+    }
+
+    /// Works through a client's data at low priority. A panic fails the statement and not the gateway.
+    pub async fn compute<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> Result<T> {
+        let stop = Budget::until_dropped();
+        let budget = stop.budget();
+        let work = move || {
+            understudy_budget::threads::mark_as_background();
+            std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| budget.run(work)))
+        };
+        let outcome = self.host().compute(work).await;
+        outcome.map_err(|_| SqlError::internal("converting the data failed"))
+    }
+}
+
+/// Does `work` on a thread that may wait. It stops at its next checkpoint if this future is dropped.
+pub(crate) async fn run_blocking<T: Send + 'static>(
+    work: impl FnOnce() -> Result<T> + Send + 'static,
+) -> Result<T> {
+    let stop = Budget::until_dropped();
+    let budget = stop.budget();
+    let outcome = tokio::task::spawn_blocking(move || budget.run(work)).await;
+    outcome.map_err(|panic| SqlError::internal(format!("the statement failed: {panic}")))?
+}

@@ -1,0 +1,143 @@
+//! A statement whose `WITH` holds changes.
+//!
+//! All its parts see the tables as they were before it, and learn of each other only through `RETURNING`. So
+//! every change is first staged, in order, each reading the staged rows of those before; and only when the
+//! last part has its view of the tables are they all applied.
+//!
+//! Each part is a query of its own, so a materialization cannot be shared between two. A `WITH` query
+//! that is read more than once, and is not repeatable, is therefore staged as well. Its rows then
+//! have two copies, as they must: once one part has acted on them, they cannot be computed again.
+
+use std::sync::Arc;
+
+use datafusion::common::ScalarValue;
+use datafusion::logical_expr::{Expr, LogicalPlan};
+use understudy_dialect::{PlannedQuery, Result, SqlError, SqlType, is_repeatable, packed};
+use understudy_query::WriteError;
+use understudy_transaction::LockMode;
+
+use super::{Staging, apply_staged, returned_rows, stage_rows};
+use crate::bulk::{Chain, described, project};
+use crate::context::StatementContext;
+use crate::error::failed;
+use crate::expression::Compiler;
+use crate::plan::{Plan, Route, lock_of};
+use crate::results::Batches;
+use crate::scope::Scope;
+use crate::statements::execute::run_query;
+use crate::statements::integrity::{Touch, uphold};
+use crate::syntax::Command;
+
+/// Gives the count and the rows of the last part.
+pub async fn run_chain(
+    context: &mut StatementContext<'_>,
+    chain: &Chain,
+    parts: &[Arc<Command>],
+    types: &[SqlType],
+    values: &[ScalarValue],
+) -> Result<(u64, Option<Batches>)> {
+    let scope = Arc::new(context.scope());
+    let (mut writes, mut touches, mut count, mut rows) = (Vec::new(), Vec::new(), 0, None);
+    for (index, part) in parts.iter().enumerate() {
+        if matches!(**part, Command::Select { .. }) && index + 1 < parts.len() {
+            let mut query = bind_query(context, &scope, part, types, values).await?;
+            if chain.readers[index] > 1 && !is_repeatable(&query.plan) {
+                query.plan = stage_query(context, chain, &query).await?;
+            }
+            scope.provide(&index.to_string(), query.plan, described(query.columns));
+            continue;
+        }
+        match plan_part(context, &scope, part, types, values).await?.route {
+            Route::Bulk(write) => {
+                context
+                    .may_write(part.change().map_or("WITH", |change| change.verb()), Some(write.table()))?;
+                let staged = stage_rows(context, &write).await?;
+                count = staged.count;
+                match write.returning() {
+                    Some(_) if index + 1 == parts.len() => {
+                        rows = returned_rows(context, &write, &staged).await?
+                    }
+                    Some(returning) => {
+                        scope.provide(
+                            &index.to_string(),
+                            returning.of(write.table().unpack(staged.scan.clone())?)?,
+                            returning.described(),
+                        );
+                    }
+                    None => {}
+                }
+                if let Some(change) = part.change().filter(|_| count > 0) {
+                    touches.push(
+                        Touch::of(write.table().clone(), change, None).with(write.transition(&staged.scan)?),
+                    );
+                }
+                writes.push((write, staged));
+            }
+            Route::Query(query) => {
+                context.next_statement().await?;
+                rows = Some(run_query(context, &query, lock_of(part)).await?);
+            }
+            _ => return Err(SqlError::internal("a part of a chain was left unbound")),
+        }
+    }
+    for (write, staged) in &writes {
+        apply_staged(context, write, staged).await?;
+    }
+    uphold(context, touches).await?;
+    Ok((count, rows))
+}
+
+/// Runs a `WITH` query into a staging table, and gives a scan of its columns there.
+async fn stage_query(
+    context: &mut StatementContext<'_>,
+    chain: &Chain,
+    query: &PlannedQuery,
+) -> Result<LogicalPlan> {
+    let columns = query.plan.schema().columns().into_iter().zip(&query.columns);
+    let stored = columns.map(|(held, column)| packed(Expr::Column(held), column.sql_type)).collect();
+    let rows = context.optimize(project(query.plan.clone(), stored)?).await?;
+    // Two consumers of one queue would deadlock if each first took a shared lock on it.
+    for (table, filter) in &rows.reads {
+        let mode = if chain.searched.contains(&table.id) { LockMode::Exclusive } else { LockMode::Shared };
+        context.transaction.lock_where(table, filter, mode).await.map_err(failed)?;
+    }
+    let Staging { shape, scan, rows, output } = Staging::new(context, rows).await?;
+    context.next_statement().await?;
+    let grant = context.transaction.bulk_grant(&shape).await.map_err(failed)?;
+    let view = context.transaction.view(&rows.reads).await.map_err(failed)?;
+    match context.engine().write(rows.plan, vec![output], context.transaction, grant, view).await {
+        Ok(_) => {}
+        Err(WriteError::Query(error)) => return Err(error),
+        Err(WriteError::Transaction(error)) => return Err(failed(error)),
+    }
+    let without_id = scan.schema().columns().into_iter().take(query.columns.len()).map(Expr::Column);
+    project(scan, without_id.collect())
+}
+
+async fn bind_query(
+    context: &mut StatementContext<'_>,
+    scope: &Arc<Scope>,
+    part: &Arc<Command>,
+    types: &[SqlType],
+    values: &[ScalarValue],
+) -> Result<PlannedQuery> {
+    let (scope, part, values) = (scope.clone(), part.clone(), values.to_vec());
+    let declared: Vec<_> = types.iter().copied().map(Some).collect();
+    let binding = move || {
+        let Command::Select { query, .. } = &*part else { unreachable!("the caller found a query") };
+        Compiler::new(&scope, &declared).planner.with_values(&values).query(query)
+    };
+    context.services.plan_aside(binding).await
+}
+
+async fn plan_part(
+    context: &mut StatementContext<'_>,
+    scope: &Arc<Scope>,
+    part: &Arc<Command>,
+    types: &[SqlType],
+    values: &[ScalarValue],
+) -> Result<Plan> {
+    let (scope, part, values) = (scope.clone(), part.clone(), values.to_vec());
+    let declared: Vec<_> = types.iter().copied().map(Some).collect();
+    context.services.plan_aside(move || Plan::general(&scope, &part, &declared, Some(&values))).await
+}

@@ -1,0 +1,190 @@
+//! Running a lowered change: lock what it may touch, then have the workers compute and write its rows.
+//!
+//! When keys move, all deletes must precede all inserts, and `RETURNING` and foreign keys need what was really written. A
+//! query need not give the same rows twice, so for these it is run once into a private *staging* table, which
+//! the further steps read. No step holds its rows in memory or sends them through the gateway.
+
+mod chain;
+mod matching;
+mod narrow;
+
+use std::sync::Arc;
+
+use arrow::datatypes::{Field, Schema};
+use datafusion::datasource::provider_as_source;
+use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder};
+use understudy_dialect::{Result, SqlError, SqlType};
+use understudy_query::{Output, StoredTable, WriteError, new_row_id};
+use understudy_rows::{Column, ColumnId, ColumnType, TableShape, Value};
+use understudy_transaction::{BulkAction, LockMode, TransactionError};
+
+pub use chain::run_chain;
+use narrow::narrow;
+
+use crate::bulk::{BulkWrite, Twice, name_at};
+use crate::context::StatementContext;
+use crate::error::{UPSERT, affected_twice, failed};
+use crate::query::Query;
+use crate::results::Batches;
+use crate::transition::Transition;
+
+const MOST_ROWS_IN_ORDER: u64 = 8192;
+
+/// A change's rows, in a staging table.
+pub struct Staged {
+    pub count: u64,
+    pub scan: LogicalPlan,
+}
+
+/// What a change did.
+pub struct Written {
+    pub count: u64,
+    /// The rows of `RETURNING`.
+    pub returned: Option<Batches>,
+    pub transition: Option<Transition>,
+}
+
+pub async fn run_bulk_write(context: &mut StatementContext<'_>, write: &BulkWrite) -> Result<Written> {
+    if write.lowered.moves_keys || write.returning().is_some() || write.lowered.transition.is_some() {
+        let staged = stage_rows(context, write).await?;
+        apply_staged(context, write, &staged).await?;
+        let returned = returned_rows(context, write, &staged).await?;
+        return Ok(Written { count: staged.count, returned, transition: write.transition(&staged.scan)? });
+    }
+    let query = lock_target(context, write).await?;
+    let count =
+        write_step(context, write, &write.table().shape, &query, write.lowered.outputs.clone()).await?;
+    Ok(Written { count, returned: None, transition: None })
+}
+
+/// Runs the query, and changes nothing yet.
+pub async fn stage_rows(context: &mut StatementContext<'_>, write: &BulkWrite) -> Result<Staged> {
+    let query = lock_target(context, write).await?;
+    let Staging { shape, scan, rows, output } = Staging::new(context, query).await?;
+    Ok(Staged { count: write_step(context, write, &shape, &rows, vec![output]).await?, scan })
+}
+
+pub async fn apply_staged(
+    context: &mut StatementContext<'_>,
+    write: &BulkWrite,
+    staged: &Staged,
+) -> Result<()> {
+    let query = context.optimize(staged.scan.clone()).await?;
+    for outputs in write.lowered.outputs.chunk_by(|_, later| later.action != BulkAction::Insert) {
+        write_step(context, write, &write.table().shape, &query, outputs.to_vec()).await?;
+    }
+    Ok(())
+}
+
+pub async fn returned_rows(
+    context: &mut StatementContext<'_>,
+    write: &BulkWrite,
+    staged: &Staged,
+) -> Result<Option<Batches>> {
+    let Some(returning) = write.returning() else { return Ok(None) };
+    // The ids of one batch are consecutive, and clients match a few returned rows to what they sent by their order.
+    let id = staged.scan.schema().columns().pop().filter(|_| staged.count <= MOST_ROWS_IN_ORDER);
+    let rows = match id {
+        Some(id) => LogicalPlanBuilder::new(staged.scan.clone()).sort_by([Expr::Column(id)])?.build()?,
+        None => staged.scan.clone(),
+    };
+    let query = context.optimize(returning.of(write.table().unpack(rows)?)?).await?;
+    context.next_statement().await?;
+    context.stream(&query).await.map(Some)
+}
+
+/// Gives the query to run, which reads no more of the table than has been locked.
+async fn lock_target(context: &mut StatementContext<'_>, write: &BulkWrite) -> Result<Query> {
+    if write.lowered.twice == Twice::Duplicate {
+        return Ok(write.query.clone());
+    }
+    let shape = &write.table().shape;
+    let query = narrow(context, &write.query, shape.id).await?;
+    for (_, filter) in query.reads.iter().filter(|(read, _)| read.id == shape.id) {
+        context.transaction.lock_where(shape, filter, LockMode::Exclusive).await.map_err(failed)?;
+    }
+    Ok(query)
+}
+
+/// One step, which sees those before it.
+async fn write_step(
+    context: &mut StatementContext<'_>,
+    write: &BulkWrite,
+    into: &Arc<TableShape>,
+    query: &Query,
+    outputs: Vec<Output>,
+) -> Result<u64> {
+    context.next_statement().await?;
+    // Asked for even when staging, so that the reads are locked as for writing the table itself.
+    let mut grant = context.transaction.bulk_grant(&write.table().shape).await.map_err(failed)?;
+    if into.id != grant.table.id {
+        grant = context.transaction.bulk_grant(into).await.map_err(failed)?;
+    }
+    grant.once_only = matches!(write.lowered.twice, Twice::Fail(_));
+    let view = context.transaction.view(&query.reads).await.map_err(failed)?;
+    let engine = context.engine();
+    let written = engine.write(query.plan.clone(), outputs, context.transaction, grant, view).await;
+    engine.forget_size(into.id);
+    written.map_err(|error| explain_failure(context, write, error))
+}
+
+fn explain_failure(context: &StatementContext<'_>, write: &BulkWrite, error: WriteError) -> SqlError {
+    use TransactionError::{ChangedTwice, DuplicateKey};
+    match (error, write.lowered.twice) {
+        (WriteError::Query(error), _) => error,
+        (WriteError::Transaction(ChangedTwice { .. }), Twice::Fail(command)) => affected_twice(command),
+        // The table was locked and searched for each key, so a duplicate can only be the statement's own.
+        (WriteError::Transaction(DuplicateKey { .. }), Twice::Fail(UPSERT))
+            if !write.lowered.moves_keys && write.lowered.is_arbitrated_by_key =>
+        {
+            affected_twice(UPSERT)
+        }
+        (WriteError::Transaction(error), _) => write.table().failure(error, context.evaluation.time_zone),
+    }
+}
+
+/// An empty staging table, and how to fill it with a query's rows.
+pub(super) struct Staging {
+    pub shape: Arc<TableShape>,
+    pub scan: LogicalPlan,
+    /// The query, with an id after each row.
+    pub rows: Query,
+    pub output: Output,
+}
+
+impl Staging {
+    pub async fn new(context: &mut StatementContext<'_>, Query { plan, reads }: Query) -> Result<Staging> {
+        let (shape, scan) = staging_table(context, &plan).await?;
+        let output =
+            Output { action: BulkAction::Insert, columns: (0..shape.columns.len()).collect(), when: None };
+        let columns = plan.schema().columns().into_iter().map(Expr::Column).chain([new_row_id()]);
+        let rows = Query { plan: LogicalPlanBuilder::new(plan).project(columns)?.build()?, reads };
+        Ok(Staging { shape, scan, rows, output })
+    }
+}
+
+/// A table for the plan's columns and a row id, and a scan of it. No catalog entry owns it, so it ends with
+/// the transaction.
+async fn staging_table(
+    context: &mut StatementContext<'_>,
+    plan: &LogicalPlan,
+) -> Result<(Arc<TableShape>, LogicalPlan)> {
+    let types = plan.schema().fields().iter().map(|field| SqlType::from_field(field)?.column_type());
+    let column = |(id, column_type): (u32, Result<_>)| {
+        Ok(Column { id: ColumnId(id), column_type: column_type?, missing: Value::Null })
+    };
+    let columns: Vec<_> =
+        (0..).zip(types.chain([Ok(ColumnType::Bytes)])).map(column).collect::<Result<_>>()?;
+    let fields: Vec<_> = columns
+        .iter()
+        .map(|column| Field::new(name_at(column.id.0 as usize), column.column_type.arrow(), true))
+        .collect();
+    let (id, key) = (context.transaction.create_table().await.map_err(failed)?, vec![columns.len() - 1]);
+    let shape = Arc::new(TableShape { id, columns, distribution: key.clone(), order: key.clone(), key });
+    let source = provider_as_source(Arc::new(StoredTable::new(
+        "staging",
+        shape.clone(),
+        Arc::new(Schema::new(fields)),
+    )));
+    Ok((shape, LogicalPlanBuilder::scan("staging", source, None)?.build()?))
+}

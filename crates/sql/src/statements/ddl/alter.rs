@@ -1,0 +1,399 @@
+//! `ALTER TABLE` and `ALTER VIEW`.
+//!
+//! Stored rows know their columns only by id, and a column that they lack reads as its `missing` value, so
+//! adding, dropping and renaming columns touches no row. A new constraint is proved by a scan.
+//! Only a new primary key, which changes where every row belongs, a new type or a volatile default copies the table.
+//! Every change locks the table first, so that writers in progress finish instead of being overtaken.
+
+use std::sync::Arc;
+
+use datafusion::common::Column;
+use datafusion::functions_aggregate::count::count;
+use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder};
+use futures::TryStreamExt;
+use understudy_dialect::{Result, ResultColumn, SqlError, SqlState, SqlType, ast, round_microseconds};
+use understudy_rows::{ColumnId, Value};
+use understudy_transaction::LockMode;
+
+use super::columns::default_formula;
+use super::create::{fill, key_name, second_primary_key};
+use super::drop::drop_relations;
+use super::indexes::{
+    add_foreign_key, add_index, bind_index, drop_broken_references, index_spec, prove_links, rename_index,
+};
+use super::sequences::{default_for, restart_sequence, sequence_owner, sequences_of};
+use super::{ensure_free, new_table_id, store_relation};
+use crate::bulk::checked;
+use crate::catalog::{self, Body, Relation, Table, TableDefinition, ViewOptions};
+use crate::context::StatementContext;
+use crate::expression::{Arguments, Compiler};
+use crate::syntax::{Alteration, ColumnSpec, Constraint, IndexKind, Kind, Name, build};
+
+pub(super) async fn alter(
+    context: &mut StatementContext<'_>,
+    kind: Kind,
+    name: &Name,
+    if_exists: bool,
+    alterations: &[Alteration],
+) -> Result<()> {
+    match (kind, alterations) {
+        (Kind::Index, [Alteration::Rename(new)]) => return rename_index(context, name, new, if_exists),
+        (Kind::Index, _) => return Err(SqlError::unsupported("this change to an index")),
+        _ => {}
+    }
+    let mut relation = match context.scope().require(name) {
+        Err(missing) if missing.state == SqlState::UNDEFINED_TABLE => {
+            return context.client.excuse(missing, if_exists);
+        }
+        found => found?,
+    };
+    // As in PostgreSQL, `ALTER TABLE` may rename a view.
+    if kind != Kind::Table {
+        relation.expect_kind(kind)?;
+    }
+    if relation.table().is_some() {
+        context.lock_table(&*Table::new(relation.clone())?, LockMode::Exclusive).await?;
+    }
+    for alteration in alterations {
+        match alteration {
+            Alteration::Rename(name) => rename_relation(context, &mut relation, None, Some(name))?,
+            Alteration::SetSchema(schema) => rename_relation(context, &mut relation, Some(schema), None)?,
+            Alteration::Restart { column: None, first } => {
+                restart_sequence(context, &mut relation, *first).await?
+            }
+            Alteration::SetOptions(changes) => {
+                let options = ViewOptions::of(&context.scope(), relation.oid)?.with(changes)?;
+                options.store(context.transaction, relation.oid);
+            }
+            Alteration::OwnedBy(column) => {
+                if let Body::Sequence(sequence) = &mut relation.body {
+                    sequence.owner = sequence_owner(context, column.as_ref())?;
+                }
+            }
+            _ => alter_table(context, &mut relation, alteration).await?,
+        }
+        store_relation(context, &relation);
+    }
+    Ok(())
+}
+
+fn rename_relation(
+    context: &mut StatementContext<'_>,
+    relation: &mut Relation,
+    schema: Option<&String>,
+    name: Option<&String>,
+) -> Result<()> {
+    let wanted = [schema.unwrap_or(&relation.schema).clone(), name.unwrap_or(&relation.name).clone()];
+    let (schema, name) = context.scope().place(&wanted, false)?;
+    if schema.starts_with(catalog::TEMPORARY_PREFIX) != relation.is_temporary() {
+        return Err(SqlError::unsupported("moving a relation into or out of a temporary schema"));
+    }
+    ensure_free(context, &schema, &name)?;
+    for mut sequence in
+        if schema == relation.schema { Vec::new() } else { sequences_of(context, relation.oid, None)? }
+    {
+        rename_relation(context, &mut sequence, Some(&schema), None)?;
+        store_relation(context, &sequence);
+    }
+    catalog::remove(context.transaction, relation);
+    (relation.schema, relation.name) = (schema, name);
+    Ok(())
+}
+
+async fn alter_table(
+    context: &mut StatementContext<'_>,
+    relation: &mut Relation,
+    alteration: &Alteration,
+) -> Result<()> {
+    let (oid, Body::Table(table @ TableDefinition { query: None, .. })) = (relation.oid, &mut relation.body)
+    else {
+        return Err(SqlError::unsupported(format!("altering the columns of a {}", relation.kind())));
+    };
+    match alteration {
+        Alteration::AddColumn { column, constraints, if_not_exists } => {
+            if let Err(taken) = table.ensure_unused(&column.name) {
+                return context.client.excuse(taken, *if_not_exists);
+            }
+            add_column(context, relation, column).await?;
+            for constraint in constraints {
+                add_constraint(context, relation, constraint).await?;
+            }
+        }
+        Alteration::DropColumn { name, if_exists, cascade } => match table.column_mut(name) {
+            Err(missing) => context.client.excuse(missing, *if_exists)?,
+            Ok(&mut catalog::ColumnDefinition { id, .. }) => {
+                drop_column(table, id, name)?;
+                drop_broken_references(
+                    context,
+                    relation,
+                    &format!("column {name} of table {}", relation.name),
+                    *cascade,
+                )?;
+                drop_relations(context, sequences_of(context, oid, Some(id))?, *cascade).await?;
+                drop_broken_views(context, relation, name, *cascade).await?;
+            }
+        },
+        Alteration::RenameColumn { from, to } => {
+            table.column_mut(from)?;
+            table.ensure_unused(to)?;
+            table.column_mut(from)?.name.clone_from(to);
+            table.rename_in_indexes(from, to)?;
+        }
+        Alteration::SetDefault { column, default } => {
+            let column = table.column_mut(column)?;
+            if column.identity.is_some() {
+                return Err(SqlError::syntax(format!("column \"{}\" is an identity column", column.name)));
+            }
+            let fixed = |default| default_formula(&context.scope(), &column.name, column.sql_type, default);
+            column.default = default.as_ref().map(fixed).transpose()?.map(|(text, _)| text);
+        }
+        Alteration::SetNotNull { column, not_null } => {
+            let id = table.column_mut(column)?.id;
+            if !not_null && table.key_name.is_some() && table.key.contains(&id) {
+                return Err(SqlState::INVALID_TABLE_DEFINITION
+                    .error(format!("column \"{column}\" is in a primary key")));
+            }
+            if !std::mem::replace(&mut table.column_mut(column)?.not_null, *not_null) && *not_null {
+                prove_constraints(context, relation).await?;
+            }
+        }
+        Alteration::SetType { column, sql_type, precision, using } => {
+            set_type(context, relation, column, (*sql_type, *precision), using.as_deref()).await?;
+            prove_links(context, relation).await?;
+        }
+        Alteration::AddIdentity { column: name, generated, options } => {
+            let column = table.column_mut(name)?.clone();
+            if !column.not_null || column.default.is_some() {
+                return Err(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE
+                    .error(format!("column \"{name}\" must be NOT NULL and have no default")));
+            }
+            let spec = ColumnSpec {
+                sequence: Some(options.clone()),
+                ..ColumnSpec::new(column.name, column.sql_type)
+            };
+            let default = default_for(context, relation, column.id, &spec).await?;
+            let column = relation.table_mut()?.column_mut(name)?;
+            (column.default, column.identity) = (default, Some(*generated));
+        }
+        Alteration::Restart { column: Some(name), first } => {
+            let column = table.column_mut(name)?;
+            let sequence =
+                sequences_of(context, oid, Some(column.id))?.pop().filter(|_| column.identity.is_some());
+            let plain = || {
+                SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE
+                    .error(format!("column \"{name}\" is not an identity column"))
+            };
+            restart_sequence(context, &mut sequence.ok_or_else(plain)?, *first).await?;
+        }
+        Alteration::RenameConstraint { from, .. } if !table.has_constraint(from) => {
+            return Err(no_constraint(from, &relation.name));
+        }
+        Alteration::RenameConstraint { from, to } => {
+            table.ensure_no_constraint(to, &relation.name).map(|()| table.rename_part(from, to))?
+        }
+        Alteration::AddConstraint(constraint) => add_constraint(context, relation, constraint).await?,
+        Alteration::DropConstraint { name, .. } if table.key_name.as_ref() == Some(name) => {
+            return Err(SqlError::unsupported("dropping a primary key"));
+        }
+        Alteration::DropConstraint { name, if_exists, .. } if !table.has_constraint(name) => {
+            context.client.excuse(no_constraint(name, &relation.name), *if_exists)?
+        }
+        Alteration::DropConstraint { name, cascade, .. } => {
+            table.checks.retain(|check| check.name != *name);
+            table.indexes.retain(|index| index.name != *name || index.kind != IndexKind::UniqueConstraint);
+            table.foreign_keys.retain(|key| key.name != *name);
+            drop_broken_references(
+                context,
+                relation,
+                &format!("constraint {name} on table {}", relation.name),
+                *cascade,
+            )?;
+        }
+        Alteration::Rename(_)
+        | Alteration::SetOptions(_)
+        | Alteration::SetSchema(_)
+        | Alteration::Restart { .. }
+        | Alteration::OwnedBy(_) => unreachable!("these apply to any relation"),
+    }
+    Ok(())
+}
+
+async fn add_column(
+    context: &mut StatementContext<'_>,
+    relation: &mut Relation,
+    column: &ColumnSpec,
+) -> Result<()> {
+    let old = Table::new(relation.clone())?;
+    let default = default_for(context, relation, old.definition.next_column, column).await?;
+    let formula = default
+        .as_ref()
+        .map(|text| default_formula(&context.scope(), &column.name, column.sql_type, text))
+        .transpose()?
+        .map(|(_, formula)| formula);
+    let (column, table) = (ColumnSpec { default, ..column.clone() }, relation.table_mut()?);
+    let missing = match formula {
+        Some(formula) if formula.is_volatile() || column.sql_type.element().is_some() => {
+            table.add_column(&column, Value::Null)?;
+            table.id = new_table_id(context, &old.schema).await?;
+            return fill(context, Table::new(relation.clone())?, scan(&old, old.positions(&[])?)?)
+                .await
+                .map(drop);
+        }
+        Some(formula) => formula.value(Arguments::none(context.evaluation))?,
+        None => Value::Null,
+    };
+    let may_break = column.not_null && missing.is_null();
+    table.add_column(
+        &column,
+        match (missing, column.precision) {
+            (Value::Integer(microseconds), Some(precision)) => {
+                Value::Integer(round_microseconds(microseconds, column.sql_type, precision))
+            }
+            (missing, _) => missing,
+        },
+    )?;
+    if may_break { prove_constraints(context, relation).await } else { Ok(()) }
+}
+
+async fn add_constraint(
+    context: &mut StatementContext<'_>,
+    relation: &mut Relation,
+    constraint: &Constraint,
+) -> Result<()> {
+    let old = Table::new(relation.clone())?;
+    let mut table = old.definition.clone();
+    match constraint {
+        Constraint::Check { name, condition } => {
+            table.add_check(&context.scope(), &old.name, name.as_deref(), condition)?;
+            relation.body = Body::Table(table);
+            prove_constraints(context, relation).await
+        }
+        Constraint::Unique(index) => add_index(context, relation, index, true).await,
+        Constraint::ForeignKey(key) => add_foreign_key(context, relation, key, true).await,
+        Constraint::PrimaryKey { .. } if table.key_name.is_some() => Err(second_primary_key(&old.name)),
+        Constraint::PrimaryKey { name, columns } => {
+            // What was left to the default followed the hidden key, and now follows the new one.
+            let chosen = |positions: &[usize]| match positions.iter().any(|&at| old.columns[at].hidden) {
+                true => Vec::new(),
+                false => positions.iter().map(|&at| old.columns[at].name.clone()).collect(),
+            };
+            table.columns.retain(|column| !column.is_hidden());
+            let key = Some((key_name(&old.name, name), &columns[..]));
+            table.arrange(key, &chosen(&old.shape.distribution), &chosen(&old.shape.order))?;
+            table.id = new_table_id(context, &old.schema).await?;
+            relation.body = Body::Table(table);
+            fill(context, Table::new(relation.clone())?, scan(&old, old.positions(&[])?)?).await.map(drop)
+        }
+    }
+}
+
+async fn set_type(
+    context: &mut StatementContext<'_>,
+    relation: &mut Relation,
+    name: &str,
+    (sql_type, precision): (SqlType, Option<u8>),
+    using: Option<&ast::Expr>,
+) -> Result<()> {
+    let (old, scope) = (Table::new(relation.clone())?, context.scope());
+    let (position, mut table) = (old.position(name)?, old.definition.clone());
+    sql_type.packed().column_type()?;
+    if !sql_type.can_be_key() && (old.shape.key.contains(&position) || old.shape.order.contains(&position)) {
+        return Err(SqlError::unsupported(format!("a key or an order of type {sql_type}")));
+    }
+    let column = &mut table.columns[position];
+    (column.sql_type, column.precision, column.missing) = (sql_type, precision, Value::Null);
+    if let Some(default) = &mut column.default {
+        *default = default_formula(&scope, name, sql_type, default)?.0;
+    }
+    // The literals that are compared with the column may now have another type.
+    let id = column.id;
+    for check in std::mem::take(&mut table.checks) {
+        if check.columns.iter().any(|(used, _)| *used == id) {
+            table.add_check(&scope, &old.name, Some(&check.name), &table.current_condition(&check)?)?;
+        } else {
+            table.checks.push(check);
+        }
+    }
+    let altered = Table::new(Relation { body: Body::Table(table.clone()), ..relation.clone() })?;
+    for index in table.indexes.iter_mut().filter(|index| index.columns.contains(&id)) {
+        *index = bind_index(&scope, &altered, &index_spec(&old.definition, index))?;
+    }
+
+    // A view uses the column if it would not bind without it.
+    let mut without = old.definition.clone();
+    without.columns[position].id = without.next_column;
+    store_relation(context, &Relation { body: Body::Table(without), ..relation.clone() });
+    let used = || SqlError::unsupported("altering the type of a column that a view uses");
+    drop_broken_views(context, relation, name, false).await.map_err(|_| used())?;
+
+    let visible = old.positions(&[])?;
+    let mut values: Vec<_> =
+        visible.iter().map(|&at| Expr::Column(Column::new(Some("altered"), &old.columns[at].name))).collect();
+    let (target, tables) = (ResultColumn { name: name.to_owned(), sql_type }, [("altered", &*old.columns)]);
+    let mut written = using.cloned().unwrap_or_else(|| build::column("altered", name));
+    build::replace_columns(&mut written, |_, name| Some(build::column("altered", name)));
+    let converted = Compiler::new(&scope, &[]).planner.expression(&written, &tables, Some(&target))?.expr;
+    values[visible.iter().position(|&at| at == position).expect("it was found by its name")] = converted;
+    let values = values.into_iter().enumerate().map(|(nth, value)| value.alias(nth.to_string()));
+    let rows = LogicalPlanBuilder::new(old.scan("altered")?).project(values)?.build()?;
+
+    table.id = new_table_id(context, &old.schema).await?;
+    relation.body = Body::Table(table);
+    fill(context, Table::new(relation.clone())?, rows).await.map(drop)
+}
+
+/// Fails unless every row meets the table's constraints. The rows are tested where they are.
+async fn prove_constraints(context: &mut StatementContext<'_>, relation: &Relation) -> Result<()> {
+    let table: Arc<Table> = Table::new(relation.clone())?;
+    let (scope, all) = (context.scope(), Vec::from_iter(0..table.columns.len()));
+    let tested = checked(&mut Compiler::new(&scope, &[]), &table, scan(&table, all.clone())?, &all)?;
+    // Counting each column keeps the one that carries the tests from being optimized away.
+    let counts = tested.schema().columns().into_iter().map(|column| count(Expr::Column(column)));
+    let counted = LogicalPlanBuilder::new(tested).aggregate(Vec::<Expr>::new(), counts)?;
+    let query = context.optimize(counted.build()?).await?;
+    context.next_statement().await?;
+    context.stream(&query).await?.try_for_each(|_| async { Ok(()) }).await
+}
+
+/// A view needed the column if it no longer binds without it.
+async fn drop_broken_views(
+    context: &mut StatementContext<'_>,
+    table: &Relation,
+    column: &str,
+    cascade: bool,
+) -> Result<()> {
+    let scope = context.scope();
+    catalog::rely_on_views_of(&scope.catalog, table.oid);
+    let is_broken = |relation: &Relation| {
+        relation.view().is_some_and(|view| scope.bind_view(&relation.name, view, &[]).is_err())
+    };
+    let broken: Vec<_> =
+        catalog::views_of(&scope.catalog, table.oid)?.into_iter().filter(is_broken).collect();
+    match broken.first() {
+        Some(view) if !cascade => {
+            Err(super::drop::still_needed(&format!("column {column} of table {}", table.name), view))
+        }
+        _ => drop_relations(context, broken, true).await,
+    }
+}
+
+fn no_constraint(name: &str, table: &str) -> SqlError {
+    SqlState::UNDEFINED_OBJECT.error(format!("constraint \"{name}\" of relation \"{table}\" does not exist"))
+}
+
+fn drop_column(table: &mut TableDefinition, id: ColumnId, name: &str) -> Result<()> {
+    if table.key.contains(&id) || table.order.contains(&id) {
+        return Err(SqlError::unsupported(format!(
+            "dropping column \"{name}\", by which the table is keyed, distributed or ordered,"
+        )));
+    }
+    table.columns.retain(|column| column.id != id);
+    table.indexes.retain(|index| !index.columns.contains(&id));
+    table.foreign_keys.retain(|key| !key.columns.contains(&id));
+    table.checks.retain(|check| check.columns.iter().all(|(used, _)| *used != id));
+    Ok(())
+}
+
+fn scan(table: &Table, positions: Vec<usize>) -> Result<LogicalPlan> {
+    Ok(LogicalPlanBuilder::new(table.scan("altered")?).select(positions)?.build()?)
+}

@@ -1,0 +1,174 @@
+//! Building up a table's definition, a column and a constraint at a time, for `CREATE` and `ALTER` alike.
+
+use understudy_dialect::{RelationColumn, Result, ResultColumn, SqlError, SqlState, SqlText, SqlType};
+use understudy_rows::{ColumnId, TableId, Value};
+
+use crate::catalog::{Check, ColumnDefinition, TableDefinition};
+use crate::expression::{Compiler, Formula, Tables};
+use crate::scope::Scope;
+use crate::syntax::ColumnSpec;
+
+const MOST_COLUMNS: usize = 1600;
+
+impl TableDefinition {
+    pub(super) fn empty(id: TableId) -> TableDefinition {
+        TableDefinition {
+            id,
+            columns: Vec::new(),
+            next_column: ColumnId(0),
+            key_name: None,
+            key: Vec::new(),
+            distribution: Vec::new(),
+            order: Vec::new(),
+            checks: Vec::new(),
+            indexes: Vec::new(),
+            foreign_keys: Vec::new(),
+            referrers: Vec::new(),
+            query: None,
+            is_populated: true,
+        }
+    }
+
+    pub(super) fn column_mut(&mut self, name: &str) -> Result<&mut ColumnDefinition> {
+        (self.columns.iter_mut().find(|column| column.name == name && !column.is_hidden()))
+            .ok_or_else(|| SqlState::UNDEFINED_COLUMN.error(format!("column \"{name}\" does not exist")))
+    }
+
+    pub(super) fn ensure_unused(&self, name: &str) -> Result<()> {
+        if name == ColumnDefinition::ROW_ID || self.columns.iter().any(|column| column.name == name) {
+            return Err(SqlState::DUPLICATE_COLUMN.error(format!("column \"{name}\" already exists")));
+        }
+        Ok(())
+    }
+
+    pub(super) fn add_column(&mut self, spec: &ColumnSpec, missing: Value) -> Result<()> {
+        self.ensure_unused(&spec.name)?;
+        spec.sql_type.packed().column_type()?;
+        if self.columns.len() >= MOST_COLUMNS {
+            return Err(
+                SqlState::new("54011").error(format!("tables can have at most {MOST_COLUMNS} columns"))
+            );
+        }
+        self.push(spec, missing);
+        Ok(())
+    }
+
+    fn push(&mut self, spec: &ColumnSpec, missing: Value) -> ColumnId {
+        let (id, ColumnSpec { name, sql_type, not_null, default, precision, identity, .. }) =
+            (self.next_column, spec.clone());
+        self.columns.push(ColumnDefinition {
+            id,
+            name,
+            sql_type,
+            not_null,
+            default,
+            identity,
+            precision,
+            missing,
+        });
+        self.next_column = ColumnId(id.0 + 1);
+        id
+    }
+
+    /// Gives the table its key and its physical arrangement. An empty list asks for the default.
+    pub(super) fn arrange(
+        &mut self,
+        primary_key: Option<(String, &[String])>,
+        distributed_by: &[String],
+        order_by: &[String],
+    ) -> Result<()> {
+        self.distribution = self.arranging(distributed_by, "DISTRIBUTED BY")?;
+        self.order = self.arranging(order_by, "ORDER BY")?;
+        if let Some((name, columns)) = primary_key {
+            (self.key_name, self.key) = (Some(name), self.arranging(columns, "PRIMARY KEY")?);
+            self.columns.iter_mut().for_each(|column| column.not_null |= self.key.contains(&column.id));
+            if !self.distribution.iter().all(|id| self.key.contains(id)) {
+                return Err(SqlState::INVALID_TABLE_DEFINITION
+                    .error("the columns of DISTRIBUTED BY must all be in the primary key")
+                    .with_detail("A key must find its row on a single worker."));
+            }
+        } else {
+            let name = ColumnDefinition::ROW_ID.to_owned();
+            let row_id = self.push(&ColumnSpec::new(name, SqlType::Bytea), Value::Null);
+            self.key = self.distribution.iter().copied().chain([row_id]).collect();
+        }
+        for list in [&mut self.distribution, &mut self.order].into_iter().filter(|list| list.is_empty()) {
+            list.clone_from(&self.key);
+        }
+        Ok(())
+    }
+
+    fn arranging(&mut self, names: &[String], clause: &str) -> Result<Vec<ColumnId>> {
+        let id = |(index, name): (usize, &String)| {
+            let column = self.column_mut(name)?;
+            if names[..index].contains(name) {
+                Err(SqlState::DUPLICATE_COLUMN.error(format!("column \"{name}\" appears twice in {clause}")))
+            } else if !column.sql_type.can_be_key() {
+                Err(SqlError::unsupported(format!("a column of type {} in {clause}", column.sql_type))
+                    .with_hint(
+                        "Equal values of this type can be stored differently. Those of numeric(p, s) cannot.",
+                    ))
+            } else {
+                Ok(column.id)
+            }
+        };
+        names.iter().enumerate().map(id).collect()
+    }
+
+    pub(super) fn add_check(
+        &mut self,
+        scope: &Scope,
+        table: &str,
+        name: Option<&str>,
+        condition: &SqlText,
+    ) -> Result<()> {
+        let described = |column: &ColumnDefinition| RelationColumn {
+            name: column.name.clone(),
+            sql_type: column.sql_type,
+            hidden: column.is_hidden(),
+        };
+        let all: Vec<_> = self.columns.iter().map(described).collect();
+        let (condition, formula) =
+            scope.waiting(false, || stored_formula(scope, condition, &[(table, &all)], Some(&boolean())))?;
+        let used = formula.columns().into_iter().map(|position| &self.columns[position]);
+        let columns: Vec<_> = used.map(|column| (column.id, column.name.clone())).collect();
+        let column = match &columns[..] {
+            [(_, column)] => column.as_str(),
+            _ => "",
+        };
+        let name = match name {
+            Some(name) => self.ensure_no_constraint(name, table).map(|()| name.to_owned())?,
+            None => super::names::invented_name(table, column, "check", |name| self.has_constraint(name)),
+        };
+        self.checks.push(Check { name, condition, columns });
+        Ok(())
+    }
+}
+
+/// The target to which a condition is assigned.
+pub(super) fn boolean() -> ResultColumn {
+    ResultColumn { name: "condition".to_owned(), sql_type: SqlType::Bool }
+}
+
+/// As [`stored_formula`], for a column's default.
+pub(super) fn default_formula(
+    scope: &Scope,
+    column: &str,
+    sql_type: SqlType,
+    default: &SqlText,
+) -> Result<(SqlText, Formula)> {
+    stored_formula(scope, default, &[], Some(&ResultColumn { name: column.to_owned(), sql_type }))
+}
+
+/// Returns an expression as the catalog is to keep it, with its meaning fixed, and compiled.
+pub(super) fn stored_formula(
+    scope: &Scope,
+    written: &SqlText,
+    tables: &Tables,
+    target: Option<&ResultColumn>,
+) -> Result<(SqlText, Formula)> {
+    let tree = written.expression()?;
+    let text = scope.fix_literals(written, |planner| planner.expression(&tree, tables, target).map(drop))?;
+    let formula = Compiler::new(scope, &[]).formula(&text.expression()?, tables, target)?;
+    Ok((text, formula))
+}

@@ -1,0 +1,274 @@
+//! `CREATE TABLE`, `CREATE VIEW` and `CREATE SCHEMA`.
+
+use std::sync::Arc;
+
+use datafusion::logical_expr::LogicalPlan;
+use understudy_dialect::{PlannedQuery, Planner, Result, SqlError, SqlState, SqlText, SqlType, ast};
+use understudy_rows::Value;
+
+use super::indexes::{add_foreign_key, add_index};
+use super::like::copy_comments;
+use super::sequences::default_for;
+use super::{ensure_free, give_to_user, new_oid, new_table_id, store_relation};
+use crate::access::Object;
+use crate::bulk::{BulkWrite, Lowered, whole_rows};
+use crate::catalog::{
+    self, Binding, Body, Oid, Relation, Table, TableDefinition, ViewDefinition, ViewOptions,
+};
+use crate::context::StatementContext;
+use crate::error::no_parameter;
+use crate::expression::Compiler;
+use crate::scope::{Scope, oid_literals};
+use crate::statements::bulk::run_bulk_write;
+use crate::syntax::{ColumnSpec, Constraint, Kind, NewTable, NewView};
+use crate::targets::RowPattern;
+
+/// Gives the number of rows, if a query filled the table.
+pub(super) async fn create_table(context: &mut StatementContext<'_>, new: &NewTable) -> Result<Option<u64>> {
+    let (schema, name) = context.scope().place(&new.name, new.temporary)?;
+    if let Err(taken) = ensure_free(context, &schema, &name) {
+        return context.client.excuse(taken, new.if_not_exists).map(|()| None);
+    }
+    if new.has_fill_factor {
+        context.client.notice("fillfactor has no effect, since rows are not stored in pages".to_owned());
+    }
+    if new.is_unlogged {
+        context.client.notice("UNLOGGED has no effect, since every table is kept on two workers".to_owned());
+    }
+    if new.drops_on_commit && !schema.starts_with(catalog::TEMPORARY_PREFIX) {
+        return Err(
+            SqlState::INVALID_TABLE_DEFINITION.error("ON COMMIT can only be used on temporary tables")
+        );
+    }
+    let (planned, remembered) = match (&new.remembered, &new.query) {
+        (Some(text), _) => {
+            let (planned, view) = define_view(context, text, &new.column_names).await?;
+            (Some(planned), Some(view))
+        }
+        (None, Some(query)) => (Some(bind_query(context, query.clone()).await?.0), None),
+        (None, None) => (None, None),
+    };
+    let selected = planned.as_ref().map(|planned| result_columns(planned, &new.column_names)).transpose()?;
+    for binding in remembered.iter().flat_map(|view| &view.bindings) {
+        if context.scope().relation_of(binding.oid)?.is_temporary() {
+            return Err(SqlError::unsupported("a materialized view of a temporary relation"));
+        }
+    }
+    let selected = selected.into_iter().flatten().map(|(name, sql_type)| ColumnSpec::new(name, sql_type));
+    let written_out =
+        new.like.as_ref().map(|like| super::like::written_out(&context.scope(), new, like)).transpose()?;
+    let layout = written_out.as_ref().unwrap_or(new);
+    let columns: Vec<_> = layout.columns.iter().cloned().chain(selected).collect();
+
+    let mut definition = TableDefinition::empty(new_table_id(context, &schema).await?);
+    let oid = Oid::numbered(definition.id.number());
+    fill_in(&mut definition, &context.scope(), &name, &columns, layout)?;
+    if let Some(like) = new.like.as_ref().filter(|like| like.comments) {
+        copy_comments(context, like, oid, &definition)?;
+    }
+    (definition.is_populated, definition.query) = (remembered.is_none() || !new.with_no_data, remembered);
+    let mut relation = Relation { oid, schema, name, body: Body::Table(definition) };
+    for column in &columns {
+        let id = relation.table_mut()?.column_mut(&column.name)?.id;
+        let default = default_for(context, &relation, id, column).await?;
+        relation.table_mut()?.column_mut(&column.name)?.default = default;
+    }
+    store_relation(context, &relation);
+    give_to_user(context, &relation);
+    context.client.at_commit.doomed.extend(new.drops_on_commit.then_some(relation.oid));
+    // A foreign key may refer to a unique column of its own table that is declared later.
+    for constraint in &layout.constraints {
+        if let Constraint::Unique(index) = constraint {
+            add_index(context, &mut relation, index, false).await?;
+        }
+    }
+    for constraint in &layout.constraints {
+        if let Constraint::ForeignKey(key) = constraint {
+            add_foreign_key(context, &mut relation, key, false).await?;
+        }
+    }
+    match planned.filter(|_| !new.with_no_data) {
+        Some(planned) => fill(context, Table::new(relation)?, planned.plan).await.map(Some),
+        None => Ok(None),
+    }
+}
+
+/// Inserts the rows of a plan that has the table's first visible columns. Any others get their defaults.
+pub(super) async fn fill(
+    context: &mut StatementContext<'_>,
+    table: Arc<Table>,
+    rows: LogicalPlan,
+) -> Result<u64> {
+    let scope = context.scope();
+    let write = context.services.plan_aside(move || {
+        let compiler = &mut Compiler::new(&scope, &[]);
+        let pattern = RowPattern::new(&table, &[], rows.schema().fields().len())?;
+        let rows = whole_rows(compiler, &table, rows, &pattern)?;
+        BulkWrite::new(scope.services.engine().state(), Lowered::inserting(compiler, table, rows, None)?)
+    });
+    Ok(run_bulk_write(context, &write.await?).await?.count)
+}
+
+/// Also gives the scope, whose notes say what the query named.
+async fn bind_query(
+    context: &mut StatementContext<'_>,
+    query: Box<ast::Query>,
+) -> Result<(PlannedQuery, Scope)> {
+    let scope = context.scope();
+    let (planned, scope) = (context.services.plan_aside(move || {
+        let planned = {
+            let mut planner = Planner::new(&scope, scope.context, &[]);
+            planner.query(&query).and_then(|planned| without_parameters(&planner).map(|()| planned))?
+        };
+        Ok((planned, scope))
+    }))
+    .await?;
+    scope.notes.lock().dependencies.declare_private(context.transaction);
+    Ok((planned, scope))
+}
+
+/// Binds the query of a view or a materialized view, and fixes its meaning.
+async fn define_view(
+    context: &mut StatementContext<'_>,
+    written: &SqlText,
+    names: &[String],
+) -> Result<(PlannedQuery, ViewDefinition)> {
+    let (scope, written) = (context.scope(), written.clone());
+    let fixing = move || {
+        let tree = written.query()?;
+        scope.qualify_system_tables(&scope.fix_literals(&written, |planner| planner.query(&tree).map(drop))?)
+    };
+    let mut query = context.services.plan_aside(fixing).await?;
+    let (planned, scope) = bind_query(context, query.query()?).await?;
+    let columns = result_columns(&planned, names)?;
+    if planned.columns.iter().zip(names).any(|(column, name)| column.name != *name) {
+        // The text alone must say what the columns are called, since a dump has no more.
+        let names = names.iter().map(|name| SqlText::default().name(name));
+        query = SqlText::of("SELECT * FROM (").text(&query).syntax(") AS query(").list(names).syntax(")");
+    }
+    let mut bindings = std::mem::take(&mut scope.notes.lock().bindings);
+    for (_, oid) in oid_literals(&query)? {
+        if let Some(relation) = scope.find_oid(oid)? {
+            scope.ensure_reachable(&relation)?;
+            bindings.push(Binding { written: Vec::new(), oid, columns: Vec::new() });
+        }
+    }
+    Ok((planned, ViewDefinition { query, columns, bindings }))
+}
+
+pub(super) async fn create_view(context: &mut StatementContext<'_>, new: &NewView) -> Result<()> {
+    let (_, view) = define_view(context, &new.query, &new.column_names).await?;
+    let (scope, mut temporary) = (context.scope(), new.temporary);
+    for binding in &view.bindings {
+        temporary |= scope.find_oid(binding.oid)?.is_some_and(|relation| relation.is_temporary());
+    }
+    let (schema, name) = scope.place(&new.name, temporary)?;
+    let old = scope.find_in(&schema, &name)?.filter(|_| new.or_replace);
+    let oid = match &old {
+        Some(old) => {
+            scope.must_own_relation(old).and(ensure_replaceable(old, &view))?;
+            catalog::remove(context.transaction, old);
+            old.oid
+        }
+        None => {
+            ensure_free(context, &schema, &name)?;
+            new_oid(context).await?
+        }
+    };
+    let relation = Relation { oid, schema, name: name.clone(), body: Body::View(view.clone()) };
+    store_relation(context, &relation);
+    ViewOptions::default().with(&new.options)?.store(context.transaction, oid);
+    if old.is_none() {
+        give_to_user(context, &relation);
+    }
+    // A replacement may have closed a circle of views.
+    context.scope().bind_view(&name, &view, &[]).map(drop)
+}
+
+pub(super) async fn create_schema(
+    context: &mut StatementContext<'_>,
+    name: &str,
+    if_not_exists: bool,
+    owner: Option<&str>,
+) -> Result<()> {
+    if context.scope().has_schema(name) {
+        let taken = SqlState::DUPLICATE_SCHEMA.error(format!("schema \"{name}\" already exists"));
+        return context.client.excuse(taken, if_not_exists);
+    } else if name.starts_with("pg_") {
+        return Err(SqlState::new("42939").error(format!("unacceptable schema name \"{name}\"")));
+    }
+    let oid = new_oid(context).await?;
+    let owner = context.scope().new_owner(owner.unwrap_or("current_user"))?;
+    catalog::add_schema(context.transaction, name, oid);
+    Object::Schema(name).give_to(context.transaction, owner);
+    Ok(())
+}
+
+fn fill_in(
+    definition: &mut TableDefinition,
+    scope: &Scope,
+    table: &str,
+    columns: &[ColumnSpec],
+    new: &NewTable,
+) -> Result<()> {
+    for column in columns {
+        definition.add_column(column, Value::Null)?;
+    }
+    let mut primary_key = None;
+    for constraint in &new.constraints {
+        match constraint {
+            Constraint::Check { name, condition } => {
+                definition.add_check(scope, table, name.as_deref(), condition)?
+            }
+            Constraint::Unique(_) | Constraint::ForeignKey(_) => {}
+            Constraint::PrimaryKey { .. } if primary_key.is_some() => return Err(second_primary_key(table)),
+            Constraint::PrimaryKey { name, columns } => {
+                primary_key = Some((key_name(table, name), &columns[..]))
+            }
+        }
+    }
+    definition.arrange(primary_key, &new.distributed_by, &new.order_by)
+}
+
+pub(super) fn key_name(table: &str, written: &Option<String>) -> String {
+    written.clone().unwrap_or_else(|| super::names::invented_name(table, "", "pkey", |_| false))
+}
+
+pub(super) fn second_primary_key(table: &str) -> SqlError {
+    SqlState::INVALID_TABLE_DEFINITION
+        .error(format!("multiple primary keys for table \"{table}\" are not allowed"))
+}
+
+fn without_parameters(planner: &Planner) -> Result<()> {
+    match planner.parameter_types() {
+        Ok(types) if types.is_empty() => Ok(()),
+        _ => Err(no_parameter(1)),
+    }
+}
+
+/// A query's columns as those of a relation, the first of them renamed.
+fn result_columns(planned: &PlannedQuery, names: &[String]) -> Result<Vec<(String, SqlType)>> {
+    if names.len() > planned.columns.len() {
+        return Err(SqlError::syntax("more column names were given than the query has columns"));
+    }
+    let mut columns: Vec<(String, SqlType)> = Vec::new();
+    for (index, column) in planned.columns.iter().enumerate() {
+        let name = names.get(index).unwrap_or(&column.name);
+        if columns.iter().any(|(earlier, _)| earlier == name) {
+            return Err(
+                SqlState::DUPLICATE_COLUMN.error(format!("column \"{name}\" specified more than once"))
+            );
+        }
+        columns.push((name.clone(), column.sql_type));
+    }
+    Ok(columns)
+}
+
+fn ensure_replaceable(old: &Relation, new: &ViewDefinition) -> Result<()> {
+    match &old.body {
+        Body::View(old) if new.columns.starts_with(&old.columns) => Ok(()),
+        Body::View(_) => Err(SqlState::INVALID_TABLE_DEFINITION
+            .error(format!("cannot drop, rename or change the type of a column of view \"{}\"", old.name))),
+        Body::Table(_) | Body::Sequence(_) => old.expect_kind(Kind::View),
+    }
+}

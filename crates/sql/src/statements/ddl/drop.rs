@@ -1,0 +1,198 @@
+//! `DROP` and `TRUNCATE`. Neither touches a row: workers let a table's rows go once no snapshot can see an
+//! entry that owns them.
+
+use std::time::Duration;
+
+use foldhash::HashSet;
+use understudy_dialect::{Result, SqlError, SqlState};
+use understudy_transaction::{LockMode, Transaction};
+
+use super::indexes::{drop_index, drop_reference};
+use super::new_table_id;
+use super::sequences::{drop_defaults_of, restart_sequence, sequences_of};
+use crate::access::Object;
+use crate::catalog::{self, BUILT_IN_SCHEMAS, Oid, Relation, Table, ViewOptions};
+use crate::context::StatementContext;
+use crate::error::failed;
+use crate::services::Services;
+use crate::syntax::{Kind, Name, Privileges};
+
+const SWEEP_PAUSE: Duration = Duration::from_secs(5);
+
+pub(super) async fn drop_objects(
+    context: &mut StatementContext<'_>,
+    kind: Kind,
+    names: &[Name],
+    if_exists: bool,
+    cascade: bool,
+) -> Result<()> {
+    let mut doomed = Vec::new();
+    for name in names {
+        if kind == Kind::Schema {
+            doomed.extend(drop_schema(context, &name.join("."), if_exists, cascade)?);
+        } else if kind == Kind::Index {
+            drop_index(context, name, if_exists, cascade).await?;
+        } else if let Some(relation) = context.scope().find(name)? {
+            relation.expect_kind(kind)?;
+            doomed.push(relation);
+        } else {
+            let missing =
+                SqlState::UNDEFINED_TABLE.error(format!("{kind} \"{}\" does not exist", name.join(".")));
+            context.client.excuse(missing, if_exists)?;
+        }
+    }
+    drop_relations(context, doomed, cascade).await
+}
+
+/// Gives the relations that were in it.
+fn drop_schema(
+    context: &mut StatementContext<'_>,
+    schema: &str,
+    if_exists: bool,
+    cascade: bool,
+) -> Result<Vec<Relation>> {
+    if BUILT_IN_SCHEMAS.contains(&schema) {
+        return Err(SqlError::unsupported(format!("dropping the schema {schema}")));
+    } else if !context.scope().has_schema(schema) {
+        let missing = SqlState::INVALID_SCHEMA_NAME.error(format!("schema \"{schema}\" does not exist"));
+        return context.client.excuse(missing, if_exists).map(|()| Vec::new());
+    }
+    catalog::rely_on_members(context.transaction.catalog(), schema);
+    let members = catalog::relations_in(context.transaction.catalog(), schema)?;
+    if let Some(member) = members.first().filter(|_| !cascade) {
+        return Err(still_needed(&format!("schema {schema}"), member));
+    }
+    let oid = context.scope().schema_oid(schema)?;
+    catalog::remove_comments(context.transaction, oid);
+    Object::Schema(schema).forget(context.transaction);
+    context.transaction.change_catalog(catalog::schema_key(schema), None);
+    Ok(members)
+}
+
+pub async fn drop_relations(
+    context: &mut StatementContext<'_>,
+    mut doomed: Vec<Relation>,
+    cascade: bool,
+) -> Result<()> {
+    let mut seen: HashSet<Oid> = doomed.iter().map(|relation| relation.oid).collect();
+    let (catalog, own) = (context.transaction.catalog(), &context.client.identity.temporary_schema);
+    // Scratch tables come and go all day, and their sequences can only be in the session's own schema.
+    let mut sequences = match doomed.iter().all(Relation::is_temporary) {
+        true => catalog::relations_in(catalog, own)?,
+        false => catalog::sequences(catalog)?,
+    };
+    while let Some(relation) = doomed.pop() {
+        catalog::rely_on_views_of(context.transaction.catalog(), relation.oid);
+        let views = catalog::views_of(context.transaction.catalog(), relation.oid)?;
+        for view in views.into_iter().filter(|view| seen.insert(view.oid)) {
+            if !cascade {
+                return Err(still_needed(&format!("{} {}", relation.kind(), relation.name), &view));
+            }
+            context.client.notice(format!("drop cascades to {} {}", view.kind(), view.name));
+            doomed.push(view);
+        }
+        let is_owned = |other: &mut Relation| {
+            other.sequence().and_then(|it| it.owner).is_some_and(|(table, _)| table == relation.oid)
+        };
+        doomed.extend(sequences.extract_if(.., is_owned).filter(|sequence| seen.insert(sequence.oid)));
+        catalog::remove(context.transaction, &relation);
+        catalog::remove_comments(context.transaction, relation.oid);
+        ViewOptions::default().store(context.transaction, relation.oid);
+        Object::Relation(relation.oid).forget(context.transaction);
+        if relation.sequence().is_some() {
+            drop_defaults_of(context, &relation, &doomed, cascade)?;
+        } else if relation.table().is_some() {
+            let table = Table::new(relation)?;
+            context.lock_table(&table, LockMode::Exclusive).await?;
+            for (child, key) in context.scope().references_to(&table)? {
+                if doomed.iter().all(|other| other.oid != child.oid) {
+                    drop_reference(context, child.oid, &key, &format!("table {}", table.name), cascade)?;
+                }
+            }
+        }
+    }
+    Ok(())
+}
+
+pub(super) async fn truncate(
+    context: &mut StatementContext<'_>,
+    names: &[Name],
+    restart: bool,
+    cascade: bool,
+) -> Result<()> {
+    let mut emptied =
+        names.iter().map(|name| Ok(context.scope().require(name)?.oid)).collect::<Result<Vec<_>>>()?;
+    for nth in 0.. {
+        let Some(&oid) = emptied.get(nth) else { break };
+        let mut relation = context.scope().relation_of(oid)?;
+        relation.expect_kind(Kind::Table).and(context.scope().may_use(&relation, Privileges::TRUNCATE))?;
+        let table = Table::new(relation.clone())?;
+        context.lock_table(&table, LockMode::Exclusive).await?;
+        for (child, _) in context.scope().references_to(&table)? {
+            if emptied.contains(&child.oid) {
+                continue;
+            } else if !cascade {
+                return Err(SqlState::FEATURE_NOT_SUPPORTED
+                    .error("cannot truncate a table referenced in a foreign key constraint")
+                    .with_hint(format!(
+                        "Truncate table \"{}\" at the same time, or use TRUNCATE ... CASCADE.",
+                        child.name
+                    )));
+            }
+            context.client.notice(format!("truncate cascades to table \"{}\"", child.name));
+            emptied.push(child.oid);
+        }
+        relation.table_mut()?.id = new_table_id(context, &table.schema).await?;
+        catalog::store_new_rows(context.transaction, &relation);
+        for mut sequence in if restart { sequences_of(context, oid, None)? } else { Vec::new() } {
+            context.scope().must_own_relation(&relation)?;
+            restart_sequence(context, &mut sequence, None).await?;
+        }
+    }
+    Ok(())
+}
+
+pub fn drop_temporary_relations(context: &mut StatementContext<'_>) -> Result<()> {
+    remove_within(context.transaction, |schema| *schema == *context.client.identity.temporary_schema)
+}
+
+pub(super) fn still_needed(what: &str, by: &Relation) -> SqlError {
+    needed_by(what, &format!("{} {}", by.kind(), by.name))
+}
+
+pub(super) fn needed_by(what: &str, by: &str) -> SqlError {
+    SqlState::DEPENDENT_OBJECTS_STILL_EXIST
+        .error(format!("cannot drop {what} because other objects depend on it"))
+        .with_detail(format!("{by} depends on {what}"))
+        .with_hint("Use DROP ... CASCADE to drop the dependent objects too.")
+}
+
+/// Drops, in the background, what is in the temporary schemas of sessions that have ended.
+pub fn sweep_schemas(services: &Services, is_abandoned: impl Fn(&str) -> bool + Send + Sync + 'static) {
+    let coordinator = services.coordinator().clone();
+    services.host().spawn(async move {
+        loop {
+            let mut transaction = coordinator.begin();
+            let swept = async {
+                transaction.next_statement().await.map_err(failed)?;
+                remove_within(&mut transaction, &is_abandoned)?;
+                transaction.commit().await.map_err(failed)
+            };
+            match swept.await {
+                Ok(_) => return,
+                Err(error) => tracing::warn!(%error, "temporary tables could not be dropped yet"),
+            }
+            tokio::time::sleep(SWEEP_PAUSE).await;
+        }
+    });
+}
+
+/// Removes everything in those temporary schemas that are doomed.
+pub fn remove_within(transaction: &mut Transaction, is_doomed: impl Fn(&str) -> bool) -> Result<()> {
+    for relation in catalog::temporary_relations(transaction.catalog(), is_doomed)? {
+        catalog::remove(transaction, &relation);
+        catalog::remove_comments(transaction, relation.oid);
+        ViewOptions::default().store(transaction, relation.oid);
+    }
+    Ok(())
+}

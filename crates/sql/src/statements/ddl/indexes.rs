@@ -1,0 +1,377 @@
+//! Indexes and foreign keys: making them, and keeping them true to the columns and tables that they name.
+
+use understudy_dialect::ast::BinaryOperator;
+use understudy_dialect::{
+    Context, Planner, Result, ResultColumn, SqlError, SqlState, SqlText, SqlType, TimeZone,
+};
+use understudy_rows::ColumnId;
+use understudy_transaction::LockMode;
+
+use super::columns::{boolean, stored_formula};
+use super::names::invented_name;
+use super::{ensure_free, store_relation};
+use crate::catalog::{
+    self, ForeignKey, Index, IndexKey, Oid, Relation, Table, TableDefinition, rename_columns,
+};
+use crate::context::StatementContext;
+use crate::expression::{Compiler, Tables};
+use crate::scope::Scope;
+use crate::statements::integrity::{prove_reference, prove_unique};
+use crate::syntax::{ForeignKeySpec, IndexKind, IndexSpec, Kind, Name, Privileges, build};
+
+pub(super) async fn create_index(
+    context: &mut StatementContext<'_>,
+    table: &Name,
+    spec: &IndexSpec,
+    if_not_exists: bool,
+) -> Result<()> {
+    let mut relation = context.scope().require(table)?;
+    if let Some(Err(taken)) = spec.name.as_ref().map(|name| ensure_no_index(context, &relation.schema, name))
+    {
+        return context.client.excuse(taken, if_not_exists);
+    }
+    context.lock_table(&*Table::new(relation.clone())?, LockMode::Exclusive).await?;
+
+    add_index(context, &mut relation, spec, true).await
+}
+
+fn ensure_no_index(context: &StatementContext<'_>, schema: &str, name: &str) -> Result<()> {
+    match holder_of_index(context, schema, name)? {
+        Some(_) => Err(SqlState::DUPLICATE_TABLE.error(format!("relation \"{name}\" already exists"))),
+        None => ensure_free(context, schema, name),
+    }
+}
+
+fn holder_of_index(context: &StatementContext<'_>, schema: &str, name: &str) -> Result<Option<Relation>> {
+    let holds = |table: &TableDefinition| {
+        table.key_name.as_deref() == Some(name) || table.indexes.iter().any(|it| it.name == name)
+    };
+    let mut relations = catalog::relations_in(context.transaction.catalog(), schema)?.into_iter();
+    Ok(relations.find(|relation| relation.table().is_some_and(holds)))
+}
+
+/// Stores the relation too.
+pub(super) async fn add_index(
+    context: &mut StatementContext<'_>,
+    relation: &mut Relation,
+    spec: &IndexSpec,
+    has_rows: bool,
+) -> Result<()> {
+    let table = Table::new(relation.clone())?;
+    let index = bind_index(&context.scope(), &table, spec)?;
+    let keys = &index.keys;
+    let word = |key: &IndexKey| match key {
+        IndexKey::Column(id) => Ok(table.definition.name_of(*id).to_owned()),
+        IndexKey::Expression(text) => {
+            Ok(understudy_dialect::column_name(&text.expression()?).replace("?column?", "expr"))
+        }
+    };
+    let words = keys.iter().map(word).collect::<Result<Vec<_>>>()?.join("_");
+    let label = if spec.kind == IndexKind::UniqueConstraint { "key" } else { "idx" };
+    let name = spec.name.clone().unwrap_or_else(|| {
+        invented_name(&table.name, &words, label, |name| {
+            ensure_no_index(context, &table.schema, name).is_err()
+        })
+    });
+    ensure_no_index(context, &table.schema, &name)?;
+    if spec.kind == IndexKind::Plain && keys.iter().any(|key| key.column().is_none()) {
+        context.client.notice(format!(
+            "index \"{name}\" will find rows only by those of its keys that are plain columns"
+        ));
+    }
+    let index = Index { name, ..index };
+    relation.table_mut()?.indexes.push(index.clone());
+    store_relation(context, relation);
+    if has_rows && index.is_unique() { prove_unique(context, &table, &index).await } else { Ok(()) }
+}
+
+/// The table that has the index which a statement names, and the index's own name.
+fn find_index(context: &StatementContext<'_>, name: &Name) -> Result<(Relation, String)> {
+    let scope = context.scope();
+    let (schema, own) = scope.split(name)?;
+    for schema in schema.map_or_else(|| scope.schemas_searched(true).collect(), |schema| vec![schema]) {
+        if let Some(relation) = holder_of_index(context, schema, own)? {
+            return scope.must_own_relation(&relation).map(|()| (relation, own.to_owned()));
+        }
+    }
+    Err(SqlState::UNDEFINED_OBJECT.error(format!("index \"{}\" does not exist", name.join("."))))
+}
+
+pub(super) async fn drop_index(
+    context: &mut StatementContext<'_>,
+    name: &Name,
+    if_exists: bool,
+    cascade: bool,
+) -> Result<()> {
+    let (mut relation, name) = match find_index(context, name) {
+        Err(missing) if missing.state == SqlState::UNDEFINED_OBJECT => {
+            return context.client.excuse(missing, if_exists);
+        }
+        found => found?,
+    };
+    context.lock_table(&*Table::new(relation.clone())?, LockMode::Exclusive).await?;
+    if relation.table_mut()?.has_constraint(&name) {
+        let message = format!(
+            "cannot drop index {name} because constraint {name} on table {} requires it",
+            relation.name
+        );
+        return Err(SqlState::DEPENDENT_OBJECTS_STILL_EXIST.error(message));
+    }
+    relation.table_mut()?.indexes.retain(|index| index.name != name);
+    drop_broken_references(context, &mut relation, &format!("index {name}"), cascade)
+}
+
+pub(super) fn rename_index(
+    context: &mut StatementContext<'_>,
+    name: &Name,
+    new: &str,
+    if_exists: bool,
+) -> Result<()> {
+    let (mut relation, name) = match find_index(context, name) {
+        Err(missing) if missing.state == SqlState::UNDEFINED_OBJECT => {
+            return context.client.excuse(missing, if_exists);
+        }
+        found => found?,
+    };
+    ensure_no_index(context, &relation.schema, new)?;
+    relation.table_mut()?.rename_part(&name, new);
+    store_relation(context, &relation);
+    Ok(())
+}
+
+/// Stores the relation too.
+pub(super) async fn add_foreign_key(
+    context: &mut StatementContext<'_>,
+    relation: &mut Relation,
+    spec: &ForeignKeySpec,
+    has_rows: bool,
+) -> Result<()> {
+    store_relation(context, relation);
+    let mut parent = context.scope().require(&spec.parent)?;
+    parent.expect_kind(Kind::Table)?;
+    context.scope().may_use(&parent, Privileges::REFERENCES)?;
+    if parent.is_temporary() != relation.is_temporary() {
+        return Err(SqlState::INVALID_TABLE_DEFINITION
+            .error("a foreign key cannot join a temporary table and a permanent one"));
+    }
+    let (ours, theirs) = (Table::new(relation.clone())?, Table::new(parent.clone())?);
+    context.lock_table(&theirs, LockMode::Exclusive).await?;
+    let columns = ours.ids(&spec.columns)?;
+    let referenced = match spec.referenced[..] {
+        [] if theirs.row_id().is_some() => {
+            return Err(SqlState::UNDEFINED_OBJECT
+                .error(format!("there is no primary key for referenced table \"{}\"", theirs.name)));
+        }
+        [] => theirs.definition.key.clone(),
+        _ => theirs.ids(&spec.referenced)?,
+    };
+    if columns.len() != referenced.len() {
+        return Err(SqlState::new("42830")
+            .error("number of referencing and referenced columns for foreign key disagree"));
+    } else if !theirs.definition.is_unique_by(&referenced) {
+        let message = format!(
+            "there is no unique constraint matching given keys for referenced table \"{}\"",
+            theirs.name
+        );
+        return Err(SqlState::new("42830").error(message));
+    }
+    let name = match &spec.name {
+        Some(name) => ours.definition.ensure_no_constraint(name, &ours.name).map(|()| name.clone())?,
+        None => invented_name(&ours.name, &spec.columns.join("_"), "fkey", |name| {
+            ours.definition.has_constraint(name)
+        }),
+    };
+    let equal = |(&id, &other): (_, _)| {
+        build::binary(
+            ours.column_with_id("child", id),
+            BinaryOperator::Eq,
+            theirs.column_with_id("parent", other),
+        )
+    };
+    let test = build::all(columns.iter().zip(&referenced).map(equal)).expect("a key has columns");
+    let tables = [("child", &*ours.columns), ("parent", &*theirs.columns)];
+    Compiler::new(&context.scope(), &[]).condition(&test, &tables).map_err(|error| {
+        SqlState::DATATYPE_MISMATCH
+            .error(format!("foreign key constraint \"{name}\" cannot be implemented"))
+            .with_detail(error.message)
+    })?;
+
+    let ForeignKeySpec { on_delete, on_update, is_deferred, .. } = *spec;
+    let key = ForeignKey {
+        name: name.clone(),
+        columns,
+        parent: parent.oid,
+        referenced,
+        on_delete,
+        on_update,
+        is_deferred,
+    };
+    relation.table_mut()?.foreign_keys.push(key);
+    let (child, mut referrers) = (
+        relation.oid,
+        Vec::from_iter(context.scope().references_to(&theirs)?.iter().map(|(table, _)| table.oid)),
+    );
+    referrers.retain(|&other| other != child);
+    referrers.dedup();
+    referrers.push(child);
+    let parent = if parent.oid == child { &mut *relation } else { &mut parent };
+    parent.table_mut()?.referrers = referrers;
+    store_relation(context, parent);
+    store_relation(context, relation);
+    if has_rows { prove_reference(context, child, name).await } else { Ok(()) }
+}
+
+/// Stores a table that has lost `what`, and deals with the foreign keys that needed it.
+pub(super) fn drop_broken_references(
+    context: &mut StatementContext<'_>,
+    relation: &mut Relation,
+    what: &str,
+    cascade: bool,
+) -> Result<()> {
+    store_relation(context, relation);
+    let table = Table::new(relation.clone())?;
+    for (child, key) in context.scope().references_to(&table)? {
+        if !table.definition.is_unique_by(&key.referenced) {
+            drop_reference(context, child.oid, &key, what, cascade)?;
+        }
+    }
+    context.scope().relation_of(relation.oid).map(|stored| *relation = stored)
+}
+
+pub(super) fn drop_reference(
+    context: &mut StatementContext<'_>,
+    child: Oid,
+    key: &ForeignKey,
+    needing: &str,
+    cascade: bool,
+) -> Result<()> {
+    let mut child = context.scope().relation_of(child)?;
+    let constraint = format!("constraint {} on table {}", key.name, child.name);
+    if !cascade {
+        return Err(super::drop::needed_by(needing, &constraint));
+    }
+    context.client.notice(format!("drop cascades to {constraint}"));
+    child.table_mut()?.foreign_keys.retain(|other| other.name != key.name);
+    store_relation(context, &child);
+    Ok(())
+}
+
+/// After a table's values have been computed anew.
+pub(super) async fn prove_links(context: &mut StatementContext<'_>, relation: &Relation) -> Result<()> {
+    store_relation(context, relation);
+    let table = Table::new(relation.clone())?;
+    for index in table.definition.indexes.iter().filter(|index| index.is_unique()) {
+        prove_unique(context, &table, index).await?;
+    }
+    let own = table.definition.foreign_keys.iter().map(|key| (table.clone(), key.clone()));
+    for (child, key) in own.chain(context.scope().references_to(&table)?).collect::<Vec<_>>() {
+        prove_reference(context, child.oid, key.name).await?;
+    }
+    Ok(())
+}
+
+/// Binds an index's keys and predicate. Its name is empty unless `spec` gives one.
+pub(super) fn bind_index(scope: &Scope, table: &Table, spec: &IndexSpec) -> Result<Index> {
+    let (tables, mut columns) = ([(&*table.name, &*table.columns)], Vec::new());
+    let id = |position: usize| table.definition.columns[position].id;
+    let mut bind = |written: &SqlText, target: Option<&ResultColumn>| {
+        let (text, formula) = stored_formula(scope, written, &tables, target)?;
+        if formula.is_volatile() || !is_same_in_all_sessions(scope, &text, &tables, target)? {
+            return Err(SqlState::new("42P17").error("functions in an index must be marked IMMUTABLE"));
+        }
+        if formula.sql_type == SqlType::Json {
+            return Err(
+                SqlState::UNDEFINED_OBJECT.error("data type json has no equality, and cannot be indexed")
+            );
+        }
+        columns.extend(formula.columns().into_iter().map(id));
+        Ok((rename_columns(&text, |_| None)?, formula.as_column()))
+    };
+    let mut keys = Vec::new();
+    for key in &spec.keys {
+        let (text, column) = bind(key, None)?;
+        keys.push(column.map_or(IndexKey::Expression(text), |position| IndexKey::Column(id(position))));
+    }
+    let predicate =
+        spec.predicate.as_ref().map(|it| bind(it, Some(&boolean()))).transpose()?.map(|(text, _)| text);
+    let IndexSpec { kind, nulls_are_distinct, .. } = *spec;
+    Ok(Index {
+        name: spec.name.clone().unwrap_or_default(),
+        kind,
+        keys,
+        predicate,
+        columns,
+        nulls_are_distinct,
+    })
+}
+
+/// If two sessions could disagree on a key, each could add a row that the other finds to be a duplicate.
+fn is_same_in_all_sessions(
+    scope: &Scope,
+    text: &SqlText,
+    tables: &Tables,
+    target: Option<&ResultColumn>,
+) -> Result<bool> {
+    let tree = text.expression()?;
+    let bind_in = |zone| {
+        let mut planner =
+            Planner::new(scope, Context { time_zone: TimeZone::parse(zone)?, ..scope.context }, &[]);
+        let bound = planner.expression(&tree, tables, target)?;
+        Ok::<_, SqlError>(Some(bound).filter(|_| !planner.is_momentary()))
+    };
+    let in_utc = bind_in("UTC")?;
+    Ok(in_utc.is_some() && in_utc == bind_in("Asia/Tokyo")?)
+}
+
+/// What would define the index again.
+pub(super) fn index_spec(table: &TableDefinition, index: &Index) -> IndexSpec {
+    IndexSpec {
+        name: Some(index.name.clone()),
+        kind: index.kind,
+        keys: table.keys_of(index),
+        predicate: index.predicate.clone(),
+        nulls_are_distinct: index.nulls_are_distinct,
+    }
+}
+
+impl TableDefinition {
+    /// Of a constraint or an index.
+    pub(super) fn rename_part(&mut self, old: &str, new: &str) {
+        let checks = self.checks.iter_mut().map(|it| &mut it.name);
+        let links = self
+            .indexes
+            .iter_mut()
+            .map(|it| &mut it.name)
+            .chain(self.foreign_keys.iter_mut().map(|it| &mut it.name));
+        checks
+            .chain(links)
+            .chain(&mut self.key_name)
+            .filter(|name| *name == old)
+            .for_each(|name| *name = new.to_owned());
+    }
+
+    pub(super) fn rename_in_indexes(&mut self, old: &str, new: &str) -> Result<()> {
+        for Index { keys, predicate, .. } in &mut self.indexes {
+            let expressions = keys
+                .iter_mut()
+                .filter_map(|key| if let IndexKey::Expression(text) = key { Some(text) } else { None });
+            for text in expressions.chain(predicate) {
+                *text = rename_columns(text, |name| (name == old).then_some(new))?;
+            }
+        }
+        Ok(())
+    }
+
+    fn is_unique_by(&self, columns: &[ColumnId]) -> bool {
+        self.unique_sets()
+            .any(|(_, set)| set.len() == columns.len() && set.iter().all(|id| columns.contains(id)))
+    }
+
+    pub(super) fn ensure_no_constraint(&self, name: &str, table: &str) -> Result<(), SqlError> {
+        let taken = || {
+            SqlState::DUPLICATE_OBJECT
+                .error(format!("constraint \"{name}\" for relation \"{table}\" already exists"))
+        };
+        if self.has_constraint(name) { Err(taken()) } else { Ok(()) }
+    }
+}

@@ -1,0 +1,91 @@
+//! `CREATE TABLE .. (LIKE other)`.
+
+use std::sync::Arc;
+
+use understudy_dialect::Result;
+
+use crate::catalog::{self, Oid, Relation, Subject, Table, TableDefinition};
+use crate::context::StatementContext;
+use crate::scope::Scope;
+use crate::syntax::{ColumnSpec, Constraint, IndexSpec, Likeness, NewTable, SequenceOptions};
+
+/// What one table takes from another, as if it had been written out.
+pub(super) fn written_out(scope: &Scope, new: &NewTable, like: &Likeness) -> Result<NewTable> {
+    let (_, model) = model(scope, like)?;
+    let relations = catalog::sequences(&scope.catalog)?;
+    let options_of = |id| {
+        let its =
+            relations.iter().filter_map(Relation::sequence).find(|it| it.owner == Some((model.oid, id)))?;
+        let [start, increment, least, greatest] =
+            [its.start, its.increment, its.least, its.greatest].map(Some);
+        Some(SequenceOptions {
+            start,
+            increment,
+            least,
+            greatest,
+            cycles: its.cycles,
+            ..SequenceOptions::default()
+        })
+    };
+    let columns =
+        model.definition.columns.iter().filter(|column| !column.is_hidden()).map(|column| ColumnSpec {
+            name: column.name.clone(),
+            sql_type: column.sql_type,
+            not_null: column.not_null,
+            default: column.default.clone().filter(|_| like.defaults && column.identity.is_none()),
+            precision: column.precision,
+            identity: column.identity.filter(|_| like.identity),
+            sequence: column.identity.filter(|_| like.identity).and_then(|_| options_of(column.id)),
+        });
+    let mut constraints = Vec::new();
+    for check in model.definition.checks.iter().filter(|_| like.checks) {
+        let condition = model.definition.current_condition(check)?;
+        constraints.push(Constraint::Check { name: Some(check.name.clone()), condition });
+    }
+    let names = |positions: &[usize]| -> Vec<String> {
+        let columns = positions
+            .iter()
+            .map(|&position| &model.columns[position])
+            .filter(|column| like.key && !column.hidden);
+        columns.map(|column| column.name.clone()).collect()
+    };
+    if like.key && model.row_id().is_none() {
+        constraints.push(Constraint::PrimaryKey { name: None, columns: names(&model.shape.key) });
+    }
+    constraints.extend(model.definition.indexes.iter().filter(|_| like.key).map(|index| {
+        Constraint::Unique(IndexSpec { name: None, ..super::indexes::index_spec(&model.definition, index) })
+    }));
+    let or_like =
+        |written: &[String], positions| if written.is_empty() { names(positions) } else { written.to_vec() };
+    Ok(NewTable {
+        columns: columns.chain(new.columns.iter().cloned()).collect(),
+        constraints: constraints.into_iter().chain(new.constraints.iter().cloned()).collect(),
+        distributed_by: or_like(&new.distributed_by, &model.shape.distribution),
+        order_by: or_like(&new.order_by, &model.shape.order),
+        ..NewTable::default()
+    })
+}
+
+fn model(scope: &Scope, like: &Likeness) -> Result<(Oid, Arc<Table>)> {
+    let relation: Relation = scope.require(&like.table)?;
+    scope.may_read(&relation)?;
+    Ok((relation.oid, Table::new(relation)?))
+}
+
+/// Call it before the new table is stored, when its name cannot yet hide the other's.
+pub(super) fn copy_comments(
+    context: &mut StatementContext<'_>,
+    like: &Likeness,
+    oid: Oid,
+    new: &TableDefinition,
+) -> Result<()> {
+    let scope = context.scope();
+    let (model_oid, model) = model(&scope, like)?;
+    let theirs = model.definition.columns.iter().filter(|column| !column.is_hidden());
+    for (theirs, ours) in theirs.zip(&new.columns) {
+        if let Some(text) = catalog::comment(&scope.catalog, Subject::Column(model_oid, theirs.id)) {
+            catalog::set_comment(context.transaction, Subject::Column(oid, ours.id), Some(&text));
+        }
+    }
+    Ok(())
+}

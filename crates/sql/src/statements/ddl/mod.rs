@@ -1,0 +1,122 @@
+//! Statements that change the catalog.
+//!
+//! They are transactional: nobody else sees a change before it commits, and whoever wrote while relying on the
+//! old entry, and commits later, gets `40001`. Where a statement also depends on a table's rows, or throws them
+//! away, it first locks the table, so that it waits for writers in progress instead of losing their work.
+
+mod alter;
+mod columns;
+mod comment;
+mod create;
+mod drop;
+mod indexes;
+mod like;
+mod materialized;
+mod names;
+mod roles;
+mod sequences;
+
+use understudy_dialect::{Result, SqlState};
+use understudy_rows::TableId;
+
+use alter::alter;
+use comment::comment_on;
+use create::{create_schema, create_table, create_view};
+use drop::{drop_objects, truncate};
+pub use drop::{drop_relations, drop_temporary_relations, remove_within, sweep_schemas};
+use indexes::create_index;
+use materialized::refresh;
+use roles::change_access;
+use sequences::{create_sequence, sequence_owner};
+
+use crate::access::Object;
+use crate::catalog::{self, Oid, Relation};
+use crate::context::StatementContext;
+use crate::error::failed;
+use crate::syntax::Definition;
+
+/// Gives the command tag.
+pub async fn define(context: &mut StatementContext<'_>, definition: &Definition) -> Result<String> {
+    let user = &context.client.identity;
+    context.transaction.charge_catalog_to((!user.is_superuser).then_some(user.role.oid.0));
+    let tag = apply_definition(context, definition).await?;
+    context.transaction.catalog().check_own_size().map_err(failed)?;
+    Ok(tag)
+}
+
+async fn apply_definition(context: &mut StatementContext<'_>, definition: &Definition) -> Result<String> {
+    let tag = definition.tag();
+    context.may_write(&tag, None)?;
+    context.scope().may_define(definition)?;
+    match definition {
+        Definition::Access(change) => change_access(context, change).await?,
+        Definition::CreateTable(table) => {
+            if let Some(count) = create_table(context, table).await? {
+                return Ok(format!("SELECT {count}"));
+            }
+        }
+        Definition::CreateView(view) => create_view(context, view).await?,
+        Definition::CreateSchema { name, if_not_exists, owner } => {
+            create_schema(context, name, *if_not_exists, owner.as_deref()).await?
+        }
+        Definition::Alter { kind, name, if_exists, alterations } => {
+            alter(context, *kind, name, *if_exists, alterations).await?;
+        }
+        Definition::Drop { kind, names, if_exists, cascade } => {
+            drop_objects(context, *kind, names, *if_exists, *cascade).await?
+        }
+        Definition::Truncate { names, restart, cascade } => {
+            truncate(context, names, *restart, *cascade).await?
+        }
+        Definition::Refresh(name) => refresh(context, name).await?,
+        Definition::CreateSequence { name, temporary, if_not_exists, options } => {
+            let place = context.scope().place(name, *temporary)?;
+            match ensure_free(context, &place.0, &place.1) {
+                Err(taken) => context.client.excuse(taken, *if_not_exists)?,
+                Ok(()) => drop(
+                    create_sequence(
+                        context,
+                        place,
+                        options,
+                        sequence_owner(context, options.owner.as_ref())?,
+                    )
+                    .await?,
+                ),
+            }
+        }
+        Definition::Comment { kind, name, text } => comment_on(context, *kind, name, text.as_deref())?,
+        Definition::CreateIndex { table, if_not_exists, index } => {
+            create_index(context, table, index, *if_not_exists).await?
+        }
+    }
+    Ok(tag)
+}
+
+pub async fn new_oid(context: &StatementContext<'_>) -> Result<Oid> {
+    Ok(Oid::numbered(context.services.council().allocate_ids(1).await.map_err(failed)?.start))
+}
+
+/// An id for the rows of a table in `schema`. A temporary table's says whose quota they count against.
+async fn new_table_id(context: &mut StatementContext<'_>, schema: &str) -> Result<TableId> {
+    let owner = schema.starts_with(catalog::TEMPORARY_PREFIX).then_some(context.client.identity.role.oid.0);
+    context.transaction.create_table_for(owner).await.map_err(failed)
+}
+
+fn ensure_free(context: &StatementContext<'_>, schema: &str, name: &str) -> Result<()> {
+    match context.scope().find_in(schema, name)? {
+        Some(_) => Err(SqlState::DUPLICATE_TABLE.error(format!("relation \"{name}\" already exists"))),
+        None => Ok(()),
+    }
+}
+
+/// Makes the user the owner of a relation that it has just created.
+fn give_to_user(context: &mut StatementContext<'_>, relation: &Relation) {
+    if !relation.is_temporary() {
+        Object::Relation(relation.oid).give_to(context.transaction, context.client.identity.role.clone());
+    }
+}
+
+fn store_relation(context: &mut StatementContext<'_>, relation: &Relation) {
+    context.client.has_temporary_schema |= relation.is_temporary();
+    catalog::store(context.transaction, relation);
+}

@@ -1,0 +1,158 @@
+//! `CREATE SEQUENCE`, its alterations, and the sequences that `serial` and identity columns bring with them.
+
+use understudy_dialect::{Result, SqlError, SqlText, SqlType};
+use understudy_rows::ColumnId;
+
+use super::columns::default_formula;
+use super::names::invented_name;
+use super::{ensure_free, give_to_user, new_oid, store_relation};
+use crate::access::Object;
+use crate::catalog::{self, Body, Oid, Relation, SequenceDefinition, Table};
+use crate::context::StatementContext;
+use crate::scope::{next_value_of, oid_literals};
+use crate::syntax::{ColumnSpec, Kind, Name, SequenceOptions};
+
+pub(super) async fn create_sequence(
+    context: &mut StatementContext<'_>,
+    (schema, name): (String, String),
+    options: &SequenceOptions,
+    owner: Option<(Oid, ColumnId)>,
+) -> Result<Oid> {
+    let (oid, increment) = (new_oid(context).await?, options.increment.unwrap_or(1));
+    let sql_type = options.sql_type.unwrap_or(SqlType::Int8);
+    if !sql_type.is_integer() {
+        return Err(SqlError::invalid_parameter("sequence type must be smallint, integer, or bigint"));
+    }
+    let limit = i64::MAX >> (64 - 8 * sql_type.size());
+    let least = options.least.unwrap_or(if increment > 0 { 1 } else { !limit });
+    let greatest = options.greatest.unwrap_or(if increment > 0 { limit } else { -1 });
+    let start = options.start.unwrap_or(if increment > 0 { least } else { greatest });
+    if increment == 0 || least >= greatest || least < !limit || greatest > limit {
+        return Err(SqlError::invalid_parameter(
+            "a sequence needs an increment, and a range within that of its type",
+        ));
+    }
+    let definition = SequenceDefinition {
+        counter: oid,
+        sql_type,
+        start,
+        increment,
+        least,
+        greatest,
+        cycles: options.cycles,
+        owner,
+    };
+    let mut relation = Relation { oid, schema, name, body: Body::Sequence(definition) };
+    restart_sequence(context, &mut relation, None).await?;
+    give_to_user(context, &relation);
+    Ok(oid)
+}
+
+/// Gives a sequence a new counter, and stores it.
+pub(super) async fn restart_sequence(
+    context: &mut StatementContext<'_>,
+    relation: &mut Relation,
+    first: Option<i64>,
+) -> Result<()> {
+    relation.expect_kind(Kind::Sequence)?;
+    let Body::Sequence(sequence) = &mut relation.body else { unreachable!("the kind was checked") };
+    let first = first.unwrap_or(sequence.start);
+    if !(sequence.least..=sequence.greatest).contains(&first) {
+        return Err(SqlError::invalid_parameter(format!(
+            "the first value ({first}) is outside the sequence's range"
+        )));
+    }
+    sequence.counter = new_oid(context).await?;
+    context.services.counters().create(sequence.counter, first);
+    context.client.at_commit.counters.push((relation.oid, sequence.counter));
+    store_relation(context, relation);
+    Ok(())
+}
+
+/// The column that `OWNED BY` names.
+pub(super) fn sequence_owner(
+    context: &StatementContext<'_>,
+    name: Option<&Name>,
+) -> Result<Option<(Oid, ColumnId)>> {
+    let Some((column, table)) = name.and_then(|name| name.split_last()) else { return Ok(None) };
+    let relation = context.scope().require(table)?;
+    context.scope().must_own_relation(&relation)?;
+    let table = Table::new(relation)?;
+    Ok(Some((table.oid, table.definition.columns[table.position(column)?].id)))
+}
+
+/// The sequences that belong to a table, or to one of its columns.
+pub fn sequences_of(
+    context: &StatementContext<'_>,
+    table: Oid,
+    column: Option<ColumnId>,
+) -> Result<Vec<Relation>> {
+    let is_owner = |(oid, id): (Oid, ColumnId)| oid == table && column.is_none_or(|column| column == id);
+    let mut relations = catalog::sequences(context.transaction.catalog())?;
+    relations
+        .retain(|relation| relation.sequence().and_then(|sequence| sequence.owner).is_some_and(is_owner));
+    Ok(relations)
+}
+
+/// The default that is stored for a column of `table`. It makes the column's sequence, if it is to have one.
+pub(super) async fn default_for(
+    context: &mut StatementContext<'_>,
+    table: &Relation,
+    id: ColumnId,
+    column: &ColumnSpec,
+) -> Result<Option<SqlText>> {
+    let Some(options) = &column.sequence else {
+        let fixed =
+            |default| Ok(default_formula(&context.scope(), &column.name, column.sql_type, default)?.0);
+        return column.default.as_ref().map(fixed).transpose();
+    };
+    if column.default.is_some() {
+        return Err(SqlError::syntax(format!(
+            "multiple default values specified for column \"{}\"",
+            column.name
+        )));
+    }
+    let name = invented_name(&table.name, &column.name, "seq", |name| {
+        ensure_free(context, &table.schema, name).is_err()
+    });
+    let options = SequenceOptions { sql_type: Some(column.sql_type), ..options.clone() };
+    let sequence =
+        create_sequence(context, (table.schema.clone(), name), &options, Some((table.oid, id))).await?;
+    // A table that is being created is not in the catalog yet, and will be the user's own.
+    if !table.is_temporary() && context.scope().find_oid(table.oid)?.is_some() {
+        let owner = context.scope().owner_of(table)?;
+        Object::Relation(sequence).give_to(context.transaction, owner);
+    }
+    Ok(Some(next_value_of(sequence)))
+}
+
+/// Deals with the defaults that call a sequence which is being dropped.
+pub(super) fn drop_defaults_of(
+    context: &mut StatementContext<'_>,
+    sequence: &Relation,
+    doomed: &[Relation],
+    cascade: bool,
+) -> Result<()> {
+    let calls = |default: &Option<SqlText>| {
+        default.iter().flat_map(oid_literals).flatten().any(|(_, oid)| oid == sequence.oid)
+    };
+    let users = match sequence.is_temporary() {
+        true => catalog::relations_in(context.transaction.catalog(), &sequence.schema)?,
+        false => catalog::relations(context.transaction.catalog())?,
+    };
+    for mut relation in users {
+        let is_user =
+            relation.table().is_some_and(|table| table.columns.iter().any(|column| calls(&column.default)));
+        if !is_user || doomed.iter().any(|other| other.oid == relation.oid) {
+            continue;
+        } else if !cascade {
+            let user = format!("a default of table {}", relation.name);
+            return Err(super::drop::needed_by(&format!("sequence {}", sequence.name), &user));
+        }
+        for column in relation.table_mut()?.columns.iter_mut().filter(|column| calls(&column.default)) {
+            (column.default, column.identity) = (None, None);
+        }
+        store_relation(context, &relation);
+    }
+    Ok(())
+}

@@ -1,0 +1,243 @@
+//! The statements that look for violations, and those that carry out a foreign key's action.
+//!
+//! They are built as trees, with values as parameters. A user who may change a table need not be able
+//! to read it, nor the tables that refer to it, so each statement carries the privileges that it
+//! needs on its own one or two tables. It has no others.
+
+use std::sync::Arc;
+
+use arrow::array::AsArray;
+use datafusion::common::ScalarValue;
+use futures::TryStreamExt;
+use understudy_dialect::ast::{self, BinaryOperator, Expr};
+use understudy_dialect::{Result, SqlError, SqlType};
+use understudy_rows::{ColumnId, Value, array_of};
+
+use super::quoting;
+use super::touch::{Event, Touch};
+use crate::catalog::{ForeignKey, Index, Oid, Table};
+use crate::context::{Bound, Bounds, StatementContext};
+use crate::plan::{Plan, Route};
+use crate::statements::bulk::run_bulk_write;
+use crate::syntax::{Action, Assignment, Change, Command, Effect, Privileges, Reaction, build};
+use crate::transition::{self, Transition};
+
+const CHILD: &str = "child";
+const PARENT: &str = "parent";
+
+/// An internal query or change.
+pub(super) struct Statement {
+    command: Command,
+    parameters: Parameters,
+    /// It runs as the owner of this table, who wrote the defaults and checks that it evaluates.
+    table: Oid,
+    privileges: Vec<(Oid, Privileges)>,
+    /// If it reads one, with the table that was changed.
+    transition: Option<(Transition, Arc<Table>)>,
+}
+
+#[derive(Default)]
+struct Parameters {
+    types: Vec<Option<SqlType>>,
+    values: Vec<ScalarValue>,
+}
+
+impl Parameters {
+    fn add(&mut self, value: &Value, sql_type: SqlType) -> Result<Expr> {
+        self.values.push(ScalarValue::try_from_array(&array_of(sql_type.column_type()?, [value])?, 0)?);
+        self.types.push(Some(sql_type));
+        Ok(build::parameter(self.values.len()))
+    }
+
+    fn add_all(&mut self, bound: &Bound) -> Result<Vec<Expr>> {
+        bound.values.iter().map(|value| self.add(value, bound.sql_type)).collect()
+    }
+}
+
+/// Selects the text of `shown` for one row, or with `duplicated` for one group of several.
+fn first_row(
+    from: Vec<ast::TableWithJoins>,
+    shown: Vec<Expr>,
+    tests: Vec<Expr>,
+    duplicated: bool,
+) -> Command {
+    let separator = Expr::value(ast::Value::SingleQuotedString(", ".to_owned()));
+    let text = build::call("concat_ws", [separator].into_iter().chain(shown.clone()));
+    let mut query = build::select(vec![text], from, build::all(tests));
+    if duplicated && let ast::SetExpr::Select(select) = query.body.as_mut() {
+        // A number in `GROUP BY` would be taken for a position in the select list.
+        let group = |key| {
+            if matches!(build::unnested(&key), Expr::Value(_)) { build::call("concat", [key]) } else { key }
+        };
+        select.group_by = ast::GroupByExpr::Expressions(shown.into_iter().map(group).collect(), Vec::new());
+        let count = build::call("count", [build::number(1)]);
+        select.having = Some(build::binary(count, BinaryOperator::Gt, build::number(1)));
+    }
+    query.limit_clause = Some(ast::LimitClause::LimitOffset {
+        limit: Some(build::number(1)),
+        offset: None,
+        limit_by: Vec::new(),
+    });
+    Command::Select { query, lock: None, never_waits: false }
+}
+
+/// Gives the text of one value that the index would hold twice.
+pub(super) fn duplicates(table: &Table, index: &Index, bounds: &Bounds) -> Result<Statement> {
+    let (keys, predicate) = table.index_expressions(index, CHILD)?;
+    let (mut parameters, mut tests) = (Parameters::default(), Vec::from_iter(predicate));
+    tests.extend(keys.iter().filter(|_| index.nulls_are_distinct).cloned().map(build::is_not_null));
+    for bound in bounds.within(table) {
+        tests.push(build::is_in(table.column_with_id(CHILD, bound.column), parameters.add_all(bound)?));
+    }
+    Ok(Statement {
+        command: first_row(vec![table.reference(CHILD)], keys, tests, true),
+        parameters,
+        table: table.oid,
+        privileges: vec![(table.oid, Privileges::SELECT)],
+        transition: None,
+    })
+}
+
+/// The rows of `child` that refer to `parent` by `key`, as far as they are within `bounds`.
+pub(super) struct References<'r> {
+    pub child: &'r Table,
+    pub key: &'r ForeignKey,
+    pub parent: &'r Arc<Table>,
+    pub bounds: &'r Bounds,
+}
+
+impl References<'_> {
+    fn ours(&self, id: ColumnId) -> Expr {
+        self.child.column_with_id(CHILD, id)
+    }
+
+    /// Each referring column, with the column that it refers to.
+    fn pairs(&self) -> impl Iterator<Item = (ColumnId, ColumnId)> {
+        self.key.columns.iter().copied().zip(self.key.referenced.iter().copied())
+    }
+
+    fn first(&self, other: Option<ast::TableWithJoins>, tests: Vec<Expr>) -> Command {
+        let shown = self.key.columns.iter().map(|&id| self.ours(id)).collect();
+        first_row([self.child.reference(CHILD)].into_iter().chain(other).collect(), shown, tests, false)
+    }
+
+    /// Gives the text of one reference to a row that does not exist.
+    pub fn orphans(&self) -> Result<Statement> {
+        let (mut parameters, theirs) = (Parameters::default(), |id| self.parent.column_with_id(PARENT, id));
+        let mut tests: Vec<_> = self.pairs().map(|(id, _)| build::is_not_null(self.ours(id))).collect();
+        let mut matches: Vec<_> = self
+            .pairs()
+            .map(|(id, other)| build::binary(theirs(other), BinaryOperator::Eq, self.ours(id)))
+            .collect();
+        for bound in self.bounds.within(self.child) {
+            let list = parameters.add_all(bound)?;
+            let referenced = self.pairs().filter(|(id, _)| *id == bound.column);
+            matches.extend(referenced.map(|(_, other)| build::is_in(theirs(other), list.clone())));
+            tests.push(build::is_in(self.ours(bound.column), list));
+        }
+        tests.push(build::not_exists(self.parent.reference(PARENT), build::all(matches)));
+        Ok(Statement {
+            command: self.first(None, tests),
+            parameters,
+            table: self.child.oid,
+            privileges: vec![(self.child.oid, Privileges::SELECT), (self.parent.oid, Privileges::SELECT)],
+            transition: None,
+        })
+    }
+
+    /// Finds the references to keys that `event` took away. With `RESTRICT` the statement gives the
+    /// text of one, and otherwise it carries out the action.
+    pub fn affected(&self, transition: &Transition, event: Event, reaction: Reaction) -> Result<Statement> {
+        let mut parameters = Parameters::default();
+        let same = |(id, other)| build::binary(self.ours(id), BinaryOperator::Eq, transition::old(other));
+        let mut tests: Vec<_> = self.pairs().map(same).collect();
+        for bound in self.bounds.within(self.child) {
+            tests.push(build::is_in(self.ours(bound.column), parameters.add_all(bound)?));
+        }
+        if event == Event::Delete {
+            tests.push(transition::is_deleted());
+        } else {
+            let differs =
+                |&id| Expr::IsDistinctFrom(Box::new(transition::old(id)), Box::new(transition::new(id)));
+            let differences = self.key.referenced.iter().map(differs);
+            tests.push(Expr::IsFalse(Box::new(transition::is_deleted())));
+            tests.extend(differences.reduce(|one, other| build::binary(one, BinaryOperator::Or, other)));
+        }
+        let assign = |value: fn(ColumnId) -> Expr| {
+            let column = |id| self.child.definition.name_of(id).to_owned();
+            Effect::Update(
+                self.pairs()
+                    .map(|(id, other)| Assignment { column: column(id), value: value(other) })
+                    .collect(),
+            )
+        };
+        let effect = match (reaction, event) {
+            (Reaction::NoAction | Reaction::Restrict, _) => None,
+            (Reaction::Cascade, Event::Delete) => Some(Effect::Delete),
+            (Reaction::Cascade, Event::Update) => Some(assign(transition::new)),
+            (Reaction::SetNull, _) => Some(assign(|_| build::null())),
+            (Reaction::SetDefault, _) => Some(assign(|_| build::default())),
+        };
+        let command = match effect {
+            None => self.first(Some(transition::reference()), tests),
+            Some(effect) => Command::Change(Box::new(Change {
+                with: None,
+                table: self.child.full_name(),
+                alias: CHILD.to_owned(),
+                action: Action::Search {
+                    effect,
+                    from: vec![transition::reference()],
+                    condition: build::all(tests),
+                },
+                returning: Vec::new(),
+            })),
+        };
+        Ok(Statement {
+            privileges: vec![(
+                self.child.oid,
+                command.change().map_or(Privileges::SELECT, Change::privileges),
+            )],
+            command,
+            parameters,
+            table: self.child.oid,
+            transition: Some((transition.clone(), self.parent.clone())),
+        })
+    }
+}
+
+async fn plan_internal(context: &mut StatementContext<'_>, statement: Statement) -> Result<(Command, Route)> {
+    let Statement { command, parameters: Parameters { types, values }, table, privileges, transition } =
+        statement;
+    context.next_statement().await?;
+    let scope = context.scope();
+    let scope = scope.as_owner_of(&scope.relation_of(table)?)?.confined_to(privileges);
+    if let Some((transition, changed)) = transition {
+        transition.provide(&scope, &changed);
+    }
+    let planning = move || Ok((Plan::general(&scope, &command, &types, Some(&values))?, command));
+    let (plan, command) = context.services.plan_aside(planning).await?;
+    plan.dependencies.declare_private(context.transaction);
+    Ok((command, plan.route))
+}
+
+pub(super) async fn first_text(
+    context: &mut StatementContext<'_>,
+    statement: Statement,
+) -> Result<Option<String>> {
+    let (_, Route::Query(query)) = plan_internal(context, statement).await? else {
+        return Err(SqlError::internal("a search for violations is not a query"));
+    };
+    let batches: Vec<_> = context.stream(&query).await?.try_collect().await?;
+    let found = batches.iter().find(|batch| batch.num_rows() > 0);
+    Ok(found.map(|batch| batch.column(0).as_string_view().value(0).to_owned()))
+}
+
+pub(super) async fn run_action(context: &mut StatementContext<'_>, statement: Statement) -> Result<Touch> {
+    let (command, route) = plan_internal(context, statement).await?;
+    let (Some(change), Route::Bulk(write)) = (command.change(), route) else {
+        return Err(SqlError::internal("a foreign key's reaction is not a change"));
+    };
+    let table = Arc::clone(write.table());
+    let written = run_bulk_write(context, &write).await.map_err(|error| quoting(context, &table, error))?;
+    Ok(Touch::of(table, change, None).with(written.transition))
+}

@@ -1,0 +1,162 @@
+//! What a statement did to a table, as far as its constraints care.
+
+use std::sync::Arc;
+
+use understudy_dialect::{Result, SqlError};
+use understudy_rows::{ColumnId, Row, Value};
+
+use crate::catalog::{ForeignKey, Index, IndexKey, Table};
+use crate::context::{Bound, Bounds};
+use crate::keyed::TouchedRows;
+use crate::syntax::{Action, Change, Effect, Reaction};
+use crate::transition::Transition;
+
+/// More values than this are no quicker to look for than all.
+const MOST_VALUES: usize = 2000;
+
+pub struct Touch {
+    pub table: Arc<Table>,
+    inserts: bool,
+    deletes: bool,
+    assigned: Vec<ColumnId>,
+    /// Of a keyed statement.
+    rows: Option<TouchedRows>,
+    /// Of a bulk statement, if a foreign key has an action to take.
+    transition: Option<Transition>,
+}
+
+/// What a statement did to a referenced key.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Event {
+    Delete,
+    Update,
+}
+
+impl Touch {
+    pub fn loading(table: Arc<Table>) -> Touch {
+        Touch { table, inserts: true, deletes: false, assigned: Vec::new(), rows: None, transition: None }
+    }
+
+    /// Adds what a bulk statement kept of its old rows.
+    pub fn with(self, transition: Option<Transition>) -> Touch {
+        Touch { transition, ..self }
+    }
+
+    pub fn of(table: Arc<Table>, change: &Change, rows: Option<TouchedRows>) -> Touch {
+        let effects: Vec<&Effect> = match &change.action {
+            Action::Insert { conflict, .. } => conflict.iter().map(|conflict| &conflict.arm.effect).collect(),
+            Action::Search { effect, .. } => vec![effect],
+            Action::Merge { arms, .. } => arms.iter().map(|arm| &arm.effect).collect(),
+        };
+        let mut touch =
+            Touch { inserts: matches!(change.action, Action::Insert { .. }), rows, ..Touch::loading(table) };
+        for effect in effects {
+            match effect {
+                Effect::Insert { .. } => touch.inserts = true,
+                Effect::Delete => touch.deletes = true,
+                Effect::Update(assignments) => {
+                    let positions =
+                        assignments.iter().filter_map(|assignment| touch.table.find(&assignment.column));
+                    touch
+                        .assigned
+                        .extend(positions.map(|position| touch.table.definition.columns[position].id));
+                }
+                Effect::Nothing => {}
+            }
+        }
+        touch
+    }
+
+    /// Whether its table must afterwards be searched for what it wrote.
+    pub(super) fn adds_doubt(&self) -> bool {
+        let definition = &self.table.definition;
+        definition.indexes.iter().any(|index| index.is_unique() && self.new_in_index(index).is_some())
+            || definition.foreign_keys.iter().any(|key| self.new_references(key).is_some())
+    }
+
+    fn assigns(&self, columns: &[ColumnId]) -> bool {
+        columns.iter().any(|id| self.assigned.contains(id))
+    }
+
+    /// The rows in which one of `columns` changed, if they are known.
+    fn changed<'t>(
+        &'t self,
+        columns: &[ColumnId],
+    ) -> Option<impl Iterator<Item = &'t (Option<Row>, Option<Row>)>> {
+        let positions: Vec<_> = columns.iter().map(|&id| self.table.definition.place_of(id)).collect();
+        Some(self.rows.as_ref()?.iter().filter(move |pair| match pair {
+            (Some(old), Some(new)) => positions.iter().any(|&at| old[at] != new[at]),
+            _ => true,
+        }))
+    }
+
+    /// What `rows` hold in the first column of each pair, as a bound on the second.
+    fn bounds<'r>(
+        &self,
+        rows: Option<impl Iterator<Item = &'r Row>>,
+        pairs: impl Iterator<Item = (ColumnId, ColumnId)>,
+    ) -> Option<Bounds> {
+        let Some(rows) = rows.map(Vec::from_iter) else { return Some(Bounds::default()) };
+        let bound = |(ours, column)| {
+            let position = self.table.definition.place_of(ours);
+            let mut values: Vec<Value> = rows.iter().map(|row| row[position].clone()).collect();
+            values.sort();
+            values.dedup();
+            let sql_type = self.table.columns[position].sql_type;
+            let is_useful =
+                sql_type.can_be_key() && values.len() <= MOST_VALUES && !values.iter().any(Value::is_null);
+            is_useful.then_some(Bound { column, sql_type, values })
+        };
+        (!rows.is_empty()).then(|| Bounds(pairs.filter_map(bound).collect()))
+    }
+
+    fn has_no_null(&self, row: &Row, columns: &[ColumnId]) -> bool {
+        columns.iter().all(|&id| !row[self.table.definition.place_of(id)].is_null())
+    }
+
+    /// Where a duplicate may now be. `None`, here and below, is nowhere.
+    pub(super) fn new_in_index(&self, index: &Index) -> Option<Bounds> {
+        let plain: Vec<_> = index.keys.iter().filter_map(IndexKey::column).collect();
+        let may_clash = |row: &&Row| !index.nulls_are_distinct || self.has_no_null(row, &plain);
+        let rows = self.changed(&index.columns).map(|pairs| pairs.flat_map(|(_, new)| new).filter(may_clash));
+        self.bounds(rows, plain.iter().map(|&id| (id, id)))
+            .filter(|_| self.inserts || self.assigns(&index.columns))
+    }
+
+    /// Bounded by the rows' own keys too, or two transactions that refer to one row would read each other's.
+    pub(super) fn new_references(&self, key: &ForeignKey) -> Option<Bounds> {
+        let refers = |row: &&Row| self.has_no_null(row, &key.columns);
+        let rows = self.changed(&key.columns).map(|pairs| pairs.flat_map(|(_, new)| new).filter(refers));
+        // A deferred search would miss a row whose own key has changed meanwhile, so such a change counts as a new row.
+        let own_key = &self.table.definition.key;
+        let moves = key.is_deferred && self.assigns(own_key);
+        let columns = key.columns.iter().chain(own_key).map(|&id| (id, id));
+        self.bounds(rows.filter(|_| !moves), columns)
+            .filter(|_| self.inserts || moves || self.assigns(&key.columns))
+    }
+
+    /// The values that rows of another table may no longer refer to.
+    pub(super) fn lost_referents(&self, key: &ForeignKey) -> Option<Bounds> {
+        let was_referent = |row: &&Row| self.has_no_null(row, &key.referenced);
+        let rows =
+            self.changed(&key.referenced).map(|pairs| pairs.flat_map(|(old, _)| old).filter(was_referent));
+        let pairs = key.referenced.iter().copied().zip(key.columns.iter().copied());
+        self.bounds(rows, pairs).filter(|_| self.deletes || self.assigns(&key.referenced))
+    }
+
+    /// What the statement may have done to the key's referents, each with the key's action for it.
+    pub(super) fn events(&self, key: &ForeignKey) -> impl Iterator<Item = (Event, Reaction)> + use<> {
+        let deleted = self.deletes.then_some((Event::Delete, key.on_delete));
+        deleted.into_iter().chain(self.assigns(&key.referenced).then_some((Event::Update, key.on_update)))
+    }
+
+    /// Call it only if the key has [lost referents](Touch::lost_referents), and an action for that.
+    pub(super) fn transition(&self, key: &ForeignKey) -> Result<Transition> {
+        match &self.rows {
+            Some(rows) => Transition::of_rows(&self.table, rows, &key.referenced),
+            None => {
+                self.transition.clone().ok_or_else(|| SqlError::internal("a change kept no transition table"))
+            }
+        }
+    }
+}

@@ -1,0 +1,80 @@
+//! The old and new values of the referenced columns in the rows that a statement changed.
+//!
+//! `NO ACTION` asks only whether every reference still has a referent when the statement ends. The
+//! other actions concern each key that was taken away, even if another row has taken its place, as
+//! in `SET id = id + 1`. That cannot be learned from the table afterwards, so the statement keeps a
+//! *transition table*, as a trigger would have. A bulk statement's lies among its staged rows.
+
+use datafusion::common::ScalarValue;
+use datafusion::logical_expr::{Expr, LogicalPlan, LogicalPlanBuilder, lit};
+use understudy_dialect::{RelationColumn, Result, SqlType, ast};
+use understudy_rows::{ColumnId, Row, Value, array_of};
+
+use crate::catalog::Table;
+use crate::scope::Scope;
+use crate::syntax::build;
+
+const NAME: &str = "transition";
+
+/// A row for each row that was deleted or updated.
+#[derive(Clone)]
+pub struct Transition {
+    /// Whether the row was deleted, and then the old and the new value of each of `columns`.
+    pub rows: LogicalPlan,
+    pub columns: Vec<ColumnId>,
+}
+
+impl Transition {
+    /// From the rows of a keyed statement, of which at least one was there before it.
+    pub fn of_rows(
+        table: &Table,
+        changes: &[(Option<Row>, Option<Row>)],
+        columns: &[ColumnId],
+    ) -> Result<Transition> {
+        let mut rows = Vec::new();
+        for (old, new) in changes.iter().filter(|(old, _)| old.is_some()) {
+            let mut values = vec![lit(new.is_none())];
+            for position in columns.iter().map(|&id| table.definition.place_of(id)) {
+                let pair = [old, new].map(|row| row.as_ref().map_or(&Value::Null, |row| &row[position]));
+                let pair = array_of(table.shape.columns[position].column_type, pair)?;
+                for nth in 0..2 {
+                    values.push(Expr::Literal(ScalarValue::try_from_array(&pair, nth)?, None));
+                }
+            }
+            rows.push(values);
+        }
+        Ok(Transition { rows: LogicalPlanBuilder::values(rows)?.build()?, columns: columns.to_vec() })
+    }
+
+    /// Lets statements that are planned in `scope` read it. `table` is the one that was changed.
+    pub fn provide(&self, scope: &Scope, table: &Table) {
+        let column = |name, sql_type| RelationColumn { name, sql_type, hidden: false };
+        let pairs = self.columns.iter().flat_map(|&id| {
+            let sql_type = table.columns[table.definition.place_of(id)].sql_type;
+            ["old", "new"].map(|age| column(name_of(age, id), sql_type))
+        });
+        let columns = [column("deleted".to_owned(), SqlType::Bool)].into_iter().chain(pairs);
+        scope.provide(NAME, self.rows.clone(), columns.collect());
+    }
+}
+
+fn name_of(age: &str, id: ColumnId) -> String {
+    format!("{age} {}", id.0)
+}
+
+/// The transition table as an item of `FROM`. The next three functions name its columns.
+pub fn reference() -> ast::TableWithJoins {
+    build::table(&build::provided(NAME), None)
+}
+
+pub fn is_deleted() -> ast::Expr {
+    build::column(NAME, "deleted")
+}
+
+pub fn old(id: ColumnId) -> ast::Expr {
+    build::column(NAME, &name_of("old", id))
+}
+
+pub fn new(id: ColumnId) -> ast::Expr {
+    build::column(NAME, &name_of("new", id))
+}
