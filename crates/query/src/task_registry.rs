@@ -1,7 +1,7 @@
 //! The task registry: the work that a worker keeps for its callers, and its garbage collection.
 //!
-//! Each task is registered under a *ticket*, a number that its caller chose. The caller closes the
-//! ticket when it loses interest, but that message may be lost and the caller may die. So while any
+//! Each task is registered under a *handle*, a number that its caller chose. The caller closes the
+//! handle when it loses interest, but that message may be lost and the caller may die. So while any
 //! task is registered, the worker asks its gateway which queries have ended. Closing by mistake is
 //! safe: whoever still wanted the rows is told that this worker lost them, and starts again.
 
@@ -21,7 +21,7 @@ use understudy_placement::{NodeId, WorkerId};
 use crate::failure::Failure;
 use crate::node::Node;
 use crate::spool::Spooled;
-use crate::transport::{Answer, Page, QueryId, Reply, RowCounts, Ticket, WhichEnded};
+use crate::transport::{Answer, Page, QueryId, Reply, RowCounts, TaskHandle, WhichEnded};
 
 const INQUIRY_INTERVAL: Duration = Duration::from_millis(250);
 
@@ -44,8 +44,8 @@ pub(crate) struct TaskRegistry {
 
 struct Query {
     row_counts: Arc<RowCounts>,
-    tickets: HashMap<u64, Entry>,
-    /// For all of the query's tasks on this worker. It is dropped after the tickets, so that a caller who is still
+    handles: HashMap<u64, Entry>,
+    /// For all of the query's tasks on this worker. It is dropped after the handles, so that a caller who is still
     /// waiting hears that its task was lost, and not that it was cancelled.
     budget: StopOnDrop,
     /// Most queries end before anyone need ask about them.
@@ -54,23 +54,23 @@ struct Query {
 
 impl Default for Query {
     fn default() -> Query {
-        let (row_counts, tickets) = Default::default();
-        Query { row_counts, tickets, budget: Budget::until_dropped(), outlived_an_interval: false }
+        let (row_counts, handles) = Default::default();
+        Query { row_counts, handles, budget: Budget::until_dropped(), outlived_an_interval: false }
     }
 }
 
 struct Entry {
-    /// Dropped to close the ticket.
+    /// Dropped to close the handle.
     open: watch::Sender<()>,
     /// Away while a caller waits for the next page.
     pages: Option<Pages>,
     materialized: Option<Arc<Spooled>>,
 }
 
-/// A ticket that has just been opened.
+/// A handle that has just been opened.
 #[derive(Clone)]
-pub(crate) struct OpenTicket {
-    pub ticket: Ticket,
+pub(crate) struct OpenHandle {
+    pub handle: TaskHandle,
     pub row_counts: Arc<RowCounts>,
     pub open: watch::Receiver<()>,
     pub budget: Budget,
@@ -81,34 +81,38 @@ impl TaskRegistry {
         Arc::new(TaskRegistry { node, workers, gateways: Mutex::default() })
     }
 
-    pub fn hold(self: &Arc<Self>, ticket: Ticket) -> OpenTicket {
+    pub fn hold(self: &Arc<Self>, handle: TaskHandle) -> OpenHandle {
         let mut gateways = self.gateways.lock();
-        let queries = gateways.entry(ticket.query.gateway).or_insert_with(|| {
-            self.node.host.spawn(self.clone().watch(ticket.query.gateway));
+        let queries = gateways.entry(handle.query.gateway).or_insert_with(|| {
+            self.node.host.spawn(self.clone().watch(handle.query.gateway));
             HashMap::new()
         });
-        let query = queries.entry(ticket.query).or_default();
+        let query = queries.entry(handle.query).or_default();
         let (sender, open) = watch::channel(());
-        query.tickets.insert(ticket.number, Entry { open: sender, pages: None, materialized: None });
-        OpenTicket { ticket, row_counts: query.row_counts.clone(), open, budget: query.budget.budget() }
+        query.handles.insert(handle.number, Entry { open: sender, pages: None, materialized: None });
+        OpenHandle { handle, row_counts: query.row_counts.clone(), open, budget: query.budget.budget() }
     }
 
-    pub fn keep_pages(&self, ticket: Ticket, pages: Pages) {
-        self.with_entry(ticket, |entry| entry.pages = Some(pages));
+    pub fn keep_pages(&self, handle: TaskHandle, pages: Pages) {
+        self.with_entry(handle, |entry| entry.pages = Some(pages));
     }
 
-    /// Keeps rows under a new ticket, until its query ends.
-    pub fn keep_materialized(self: &Arc<Self>, ticket: Ticket, rows: Arc<Spooled>) {
-        self.hold(ticket);
-        self.with_entry(ticket, |entry| entry.materialized = Some(rows));
+    /// Keeps rows under a new handle, until its query ends.
+    pub fn keep_materialized(self: &Arc<Self>, handle: TaskHandle, rows: Arc<Spooled>) {
+        self.hold(handle);
+        self.with_entry(handle, |entry| entry.materialized = Some(rows));
     }
 
-    pub fn materialized(&self, ticket: Ticket) -> Option<Arc<Spooled>> {
-        self.with_entry(ticket, |entry| entry.materialized.clone()).flatten()
+    pub fn materialized(&self, handle: TaskHandle) -> Option<Arc<Spooled>> {
+        self.with_entry(handle, |entry| entry.materialized.clone()).flatten()
     }
 
-    pub fn next_page(self: &Arc<Self>, ticket: Ticket, me: WorkerId) -> impl Future<Output = Answer> + use<> {
-        let taken = self.with_entry(ticket, |entry| Some((entry.pages.take()?, entry.open.subscribe())));
+    pub fn next_page(
+        self: &Arc<Self>,
+        handle: TaskHandle,
+        me: WorkerId,
+    ) -> impl Future<Output = Answer> + use<> {
+        let taken = self.with_entry(handle, |entry| Some((entry.pages.take()?, entry.open.subscribe())));
         let registry = self.clone();
         async move {
             let (mut pages, mut open) = taken.flatten().ok_or(Failure::Lost(me))?;
@@ -118,28 +122,28 @@ impl TaskRegistry {
             };
             let page = page.filter(|_| open.has_changed().is_ok());
             match &page {
-                Some(Ok(Page { last: false, .. })) => registry.keep_pages(ticket, pages),
-                _ => registry.close(ticket),
+                Some(Ok(Page { last: false, .. })) => registry.keep_pages(handle, pages),
+                _ => registry.close(handle),
             }
             page.unwrap_or(Err(Failure::Lost(me))).map(Reply::Page)
         }
     }
 
-    pub fn close(&self, ticket: Ticket) {
-        if let Some(queries) = self.gateways.lock().get_mut(&ticket.query.gateway)
-            && let Some(query) = queries.get_mut(&ticket.query)
+    pub fn close(&self, handle: TaskHandle) {
+        if let Some(queries) = self.gateways.lock().get_mut(&handle.query.gateway)
+            && let Some(query) = queries.get_mut(&handle.query)
         {
-            query.tickets.remove(&ticket.number);
-            if query.tickets.is_empty() {
-                queries.remove(&ticket.query);
+            query.handles.remove(&handle.number);
+            if query.handles.is_empty() {
+                queries.remove(&handle.query);
             }
         }
     }
 
-    fn with_entry<T>(&self, ticket: Ticket, action: impl FnOnce(&mut Entry) -> T) -> Option<T> {
+    fn with_entry<T>(&self, handle: TaskHandle, action: impl FnOnce(&mut Entry) -> T) -> Option<T> {
         let mut gateways = self.gateways.lock();
-        let query = gateways.get_mut(&ticket.query.gateway)?.get_mut(&ticket.query)?;
-        query.tickets.get_mut(&ticket.number).map(action)
+        let query = gateways.get_mut(&handle.query.gateway)?.get_mut(&handle.query)?;
+        query.handles.get_mut(&handle.number).map(action)
     }
 
     async fn watch(self: Arc<Self>, gateway: NodeId) {

@@ -106,7 +106,7 @@ impl WorkerChannel for Channel {
                 }
             };
             let task = stage.tasks[key.number].1.clone();
-            let install = |ticket| Request::Install { ticket, task, key, task_count, plan };
+            let install = |handle| Request::Install { handle, task, key, task_count, plan };
             self.channels.caller.start_task(self.worker, install).await
         };
         let (remote_task, _) =
@@ -134,7 +134,7 @@ impl WorkerChannel for Channel {
         let (worker, key, pool) = (self.worker, request.task_key.into(), self.channels.pool);
         let open = |partition| {
             let (caller, head) = (self.channels.caller.clone(), head.clone());
-            let open = move |ticket| Request::Open { ticket, key, head, partition, pool, page_bytes };
+            let open = move |handle| Request::Open { handle, key, head, partition, pool, page_bytes };
             let opening = async move { caller.open(worker, open).await };
             opening.map_ok(Cursor::into_batches).err_into().try_flatten_stream().boxed()
         };

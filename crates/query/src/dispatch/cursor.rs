@@ -9,7 +9,7 @@ use understudy_placement::WorkerId;
 use crate::batches::Batches;
 use crate::failure::Failure;
 use crate::node::Node;
-use crate::transport::{Answer, Page, QueryId, Reply, Request, RowCounts, Ticket, decode_batches};
+use crate::transport::{Answer, Page, QueryId, Reply, Request, RowCounts, TaskHandle, decode_batches};
 
 /// One node's means of calling workers on behalf of one query.
 #[derive(Clone)]
@@ -19,11 +19,11 @@ pub(crate) struct Caller {
     pub row_counts: Arc<RowCounts>,
 }
 
-/// A task that a worker runs for us. Dropping this closes its ticket, which stops the task.
+/// A task that a worker runs for us. Dropping this closes its handle, which stops the task.
 pub(crate) struct RemoteTask {
     caller: Caller,
     worker: WorkerId,
-    ticket: Ticket,
+    handle: TaskHandle,
     finished: bool,
 }
 
@@ -34,15 +34,15 @@ pub(crate) struct Cursor {
 }
 
 impl Caller {
-    /// Sends a request under a new ticket, and waits for the reply.
+    /// Sends a request under a new handle, and waits for the reply.
     pub async fn start_task(
         &self,
         worker: WorkerId,
-        request: impl FnOnce(Ticket) -> Request,
+        request: impl FnOnce(TaskHandle) -> Request,
     ) -> Result<(RemoteTask, Reply), Failure> {
-        let ticket = Ticket { query: self.query, number: self.node.host.random() };
-        let remote_task = RemoteTask { caller: self.clone(), worker, ticket, finished: false };
-        let answer = self.node.peers.call(worker, &request(ticket));
+        let handle = TaskHandle { query: self.query, number: self.node.host.random() };
+        let remote_task = RemoteTask { caller: self.clone(), worker, handle, finished: false };
+        let answer = self.node.peers.call(worker, &request(handle));
         Ok((remote_task, answer.await?))
     }
 
@@ -50,7 +50,7 @@ impl Caller {
     pub async fn open(
         &self,
         worker: WorkerId,
-        request: impl FnOnce(Ticket) -> Request,
+        request: impl FnOnce(TaskHandle) -> Request,
     ) -> Result<Cursor, Failure> {
         let (mut remote_task, reply) = self.start_task(worker, request).await?;
         let first = remote_task.accept(reply)?;
@@ -71,7 +71,7 @@ impl RemoteTask {
 impl Drop for RemoteTask {
     fn drop(&mut self) {
         if !self.finished {
-            self.caller.node.peers.tell(self.worker, &Request::Close(self.ticket));
+            self.caller.node.peers.tell(self.worker, &Request::Close(self.handle));
         }
     }
 }
@@ -85,8 +85,8 @@ impl Cursor {
             |(mut remote_task, coming)| async move {
                 let Some(coming) = coming else { return Ok(None) };
                 let page = remote_task.accept(coming.await?)?;
-                let RemoteTask { caller, worker, ticket, .. } = &remote_task;
-                let coming = (!page.last).then(|| caller.node.peers.call(*worker, &Request::Next(*ticket)));
+                let RemoteTask { caller, worker, handle, .. } = &remote_task;
+                let coming = (!page.last).then(|| caller.node.peers.call(*worker, &Request::Next(*handle)));
                 caller.row_counts.add(page.counts);
                 let batches = futures::stream::iter(decode_batches(&page.batches)?).map(Ok);
                 datafusion::common::Result::<_>::Ok(Some((batches, (remote_task, coming))))

@@ -175,9 +175,9 @@ impl Scatter {
             let task = Task { fragment, view: view.clone(), slices, leads, pool };
             async move {
                 let (node, broadcasts) = (&self.caller.node, &self.job.broadcasts);
-                let run = |ticket| {
+                let run = |handle| {
                     let broadcasts = broadcasts.iter().map(|broadcast| broadcast.name).collect();
-                    Request::Run { ticket, task: task.clone(), plan: plan.clone(), broadcasts, page_bytes }
+                    Request::Run { handle, task: task.clone(), plan: plan.clone(), broadcasts, page_bytes }
                 };
                 // Each worker's message is a copy of the plan.
                 understudy_dialect::reserve(2 * plan.len()).map_err(Failure::Sql)?;

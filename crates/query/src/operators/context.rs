@@ -17,7 +17,7 @@ use crate::dispatch::Caller;
 use crate::failure::Failure;
 use crate::spool::Spooled;
 use crate::task_registry::TaskRegistry;
-use crate::transport::{CachedBroadcast, Count, FragmentId, Mailboxes, Task, Ticket};
+use crate::transport::{CachedBroadcast, Count, FragmentId, Mailboxes, Task, TaskHandle};
 
 /// Runs a fragment on workers, for the [`Gather`] that reads it.
 pub(crate) trait RunFragment: Send + Sync {
@@ -38,7 +38,7 @@ pub(crate) struct RunningTask {
     pub broadcasts: Vec<Arc<CachedBroadcast>>,
     pub collected_keys: CollectedKeys,
     pub registry: Arc<TaskRegistry>,
-    /// Its sender is dropped when the task's ticket is closed.
+    /// Its sender is dropped when the task's handle is closed.
     pub open: watch::Receiver<()>,
 }
 
@@ -55,16 +55,16 @@ impl RunningTask {
     /// Keeps rows on this worker until the query ends, under the number that this gives.
     pub fn keep_materialized(&self, rows: Spooled) -> u64 {
         let number = self.caller.node.host.random();
-        self.registry.keep_materialized(Ticket { query: self.caller.query, number }, Arc::new(rows));
+        self.registry.keep_materialized(TaskHandle { query: self.caller.query, number }, Arc::new(rows));
         number
     }
 
     /// The rows that this worker keeps under such a number, unless it has lost them.
     pub fn materialized(&self, number: u64) -> Option<Arc<Spooled>> {
-        self.registry.materialized(Ticket { query: self.caller.query, number })
+        self.registry.materialized(TaskHandle { query: self.caller.query, number })
     }
 
-    /// Ends when the task's ticket is closed, with the failure that anyone still reading it must get.
+    /// Ends when the task's handle is closed, with the failure that anyone still reading it must get.
     pub fn closed(&self) -> impl Future<Output = Failure> + use<> {
         let (mut open, worker) = (self.open.clone(), self.worker.id());
         async move {

@@ -26,7 +26,7 @@ use crate::batches::Batches;
 use crate::failure::Failure;
 use crate::node::{Node, provided};
 use crate::spool::{Spool, Spooled};
-use crate::transport::{Request, Ticket};
+use crate::transport::{Request, TaskHandle};
 
 /// A partition keeps at most this fraction of a node's memory for queries. What it keeps cannot be
 /// spilled later, when the rest of the query may need the room.
@@ -55,9 +55,10 @@ impl Partition {
         if self.worker == running.worker.id() {
             return running.materialized(self.number).ok_or(lost)?.read(columns);
         }
-        let (rows, pool) = (Ticket { query: running.caller.query, number: self.number }, running.task.pool);
+        let (rows, pool) =
+            (TaskHandle { query: running.caller.query, number: self.number }, running.task.pool);
         let fetching = async move {
-            let request = |ticket| Request::ReadMaterialized { ticket, rows, columns, pool };
+            let request = |handle| Request::ReadMaterialized { handle, rows, columns, pool };
             Ok(running.caller.open(self.worker, request).await?.into_batches())
         };
         let attribute = move |error: DataFusionError| match Failure::from(error) {

@@ -117,9 +117,9 @@ async fn queries_go_on_while_a_worker_in_each_cluster_is_lost() {
     }
 }
 
-/// Of the three groups, the first loses its delegate, and the others a member.
+/// Of the three groups, the first loses its aggregator, and the others a member.
 #[tokio::test]
-async fn delegates_survive_workers_and_can_be_lost() {
+async fn intermediate_aggregators_survive_workers_and_can_be_lost() {
     let mut system = System::start(9, 3).await;
     shop::stock(&mut system, 8_000).await;
     let engine = system.engine.tuned(through_aggregators());

@@ -1,4 +1,4 @@
-//! A small table that the gateway has kept saves a round, and is never shown to a snapshot that it does not fit.
+//! A small table that the gateway has cached saves a round trip, and is never shown to a snapshot that it does not fit.
 
 use crate::{Engine, Tuning};
 use futures::TryStreamExt;
@@ -16,7 +16,7 @@ async fn shop() -> System {
     system
 }
 
-/// Asks until the gateway has kept the stores, which shows as their being fetched from nobody.
+/// Asks until the gateway has cached the stores, which shows as their being fetched from nobody.
 async fn warm(system: &System, engine: &Engine, sql: &str) {
     system.ask(engine, sql).await.unwrap();
     let plan = system.explain(engine, sql, true).await;
@@ -72,13 +72,13 @@ async fn an_old_snapshot_does_not_see_newer_cached_rows() {
     warm(&system, &system.engine, LABELLED).await;
     let old: Vec<_> = system.engine.run(plan, old_view).try_collect().await.unwrap();
     assert_eq!(text_of(&old), ["8400|4"]);
-    // The old snapshot's rows have now been kept, and are not shown to a new one either.
+    // The old snapshot's rows have now been cached, and are not shown to a new one either.
     assert_eq!(system.ask(&system.engine, LABELLED).await.unwrap(), ["8800|5"]);
 }
 
 #[tokio::test]
 async fn the_other_copy_validates_for_a_dead_worker() {
-    // Only a patient system is sure to have kept the rows, and only the other hedges.
+    // Only a patient system is sure to have cached the rows, and only the other hedges.
     for patient in [true, false] {
         let mut system = if patient { System::patient(4, 4).await } else { System::start(4, 4).await };
         shop::stock(&mut system, 9_200).await;

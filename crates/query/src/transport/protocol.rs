@@ -26,7 +26,7 @@ pub(crate) struct QueryId {
 
 /// Names work that a worker keeps for a caller. The caller chooses it, and so can close it before any reply.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
-pub(crate) struct Ticket {
+pub(crate) struct TaskHandle {
     pub query: QueryId,
     pub number: u64,
 }
@@ -66,15 +66,15 @@ pub(crate) enum Head {
 pub(crate) enum Request {
     /// Runs a plan that needs nothing from other workers, and gives its first page.
     Run {
-        ticket: Ticket,
+        handle: TaskHandle,
         task: Task,
         plan: Bytes,
         broadcasts: Vec<BroadcastHash>,
         page_bytes: usize,
     },
-    /// Keeps a stage's plan, for the next stage to `Open`, until the ticket is closed.
+    /// Keeps a stage's plan, for the next stage to `Open`, until the handle is closed.
     Install {
-        ticket: Ticket,
+        handle: TaskHandle,
         task: Task,
         key: StageTask,
         task_count: usize,
@@ -82,7 +82,7 @@ pub(crate) enum Request {
     },
     /// Gives the first page of one partition of an installed plan.
     Open {
-        ticket: Ticket,
+        handle: TaskHandle,
         key: StageTask,
         head: Head,
         partition: usize,
@@ -91,8 +91,8 @@ pub(crate) enum Request {
     },
     /// Gives the first page of some columns of the materialized rows that are kept under `rows`.
     ReadMaterialized {
-        ticket: Ticket,
-        rows: Ticket,
+        handle: TaskHandle,
+        rows: TaskHandle,
         columns: Vec<usize>,
         pool: PriorityPool,
     },
@@ -104,8 +104,8 @@ pub(crate) enum Request {
     },
     HasBroadcast(BroadcastHash),
     CacheBroadcast(Bytes),
-    Next(Ticket),
-    Close(Ticket),
+    Next(TaskHandle),
+    Close(TaskHandle),
     Sample {
         table: Arc<TableShape>,
         view: ReadView,

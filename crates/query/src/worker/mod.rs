@@ -24,9 +24,9 @@ use crate::failure::Failure;
 use crate::node::{Node, Settings};
 use crate::operators::{CollectedKeys, PartCache, PlanTemplates, RunningTask};
 use crate::pools::PriorityPool;
-use crate::task_registry::{OpenTicket, TaskRegistry};
+use crate::task_registry::{OpenHandle, TaskRegistry};
 use crate::transport::{
-    Answer, CachedBroadcast, FragmentId, Mailboxes, PAGE_BYTES, Reply, Request, Task, Ticket, paginate,
+    Answer, CachedBroadcast, FragmentId, Mailboxes, PAGE_BYTES, Reply, Request, Task, TaskHandle, paginate,
 };
 use stages::Stages;
 
@@ -80,12 +80,12 @@ struct Server {
 }
 
 impl Server {
-    /// Tickets are opened and closed before this returns, and so in the order in which the caller asked.
+    /// Handles are opened and closed before this returns, and so in the order in which the caller asked.
     fn handle(self: &Arc<Self>, request: Request) -> BoxFuture<'static, Answer> {
         match request {
-            Request::Run { ticket, task, plan, broadcasts, page_bytes } => {
+            Request::Run { handle, task, plan, broadcasts, page_bytes } => {
                 match broadcasts.into_iter().map(|name| self.node.broadcast_cache.get(name)).collect() {
-                    Ok(broadcasts) => self.run(ticket, task, plan, broadcasts, page_bytes),
+                    Ok(broadcasts) => self.run(handle, task, plan, broadcasts, page_bytes),
                     Err(missing) => futures::future::err(missing).boxed(),
                 }
             }
@@ -99,23 +99,23 @@ impl Server {
                 self.node.broadcast_cache.insert(CachedBroadcast::new(encoded));
                 futures::future::ok(Reply::Done).boxed()
             }
-            Request::Install { ticket, task, key, task_count, plan } => {
-                self.install(ticket, task, key, task_count, plan)
+            Request::Install { handle, task, key, task_count, plan } => {
+                self.install(handle, task, key, task_count, plan)
             }
-            Request::Open { ticket, key, head, partition, pool, page_bytes } => {
+            Request::Open { handle, key, head, partition, pool, page_bytes } => {
                 let server = self.clone();
                 let batches = async move { server.stages().open(key, head, partition).await };
-                let (held, batches) = (self.registry.hold(ticket), batches.try_flatten_stream().boxed());
+                let (held, batches) = (self.registry.hold(handle), batches.try_flatten_stream().boxed());
                 self.start(held, key.stage as FragmentId, pool, page_bytes, batches)
             }
-            Request::ReadMaterialized { ticket, rows, columns, pool } => {
+            Request::ReadMaterialized { handle, rows, columns, pool } => {
                 let rows = self.registry.materialized(rows).ok_or(Failure::Lost(self.worker.id()));
                 let batches = async move { rows?.read(columns) }.try_flatten_stream().boxed();
-                self.start(self.registry.hold(ticket), NO_FRAGMENT, pool, PAGE_BYTES, batches)
+                self.start(self.registry.hold(handle), NO_FRAGMENT, pool, PAGE_BYTES, batches)
             }
-            Request::Next(ticket) => self.registry.next_page(ticket, self.worker.id()).boxed(),
-            Request::Close(ticket) => {
-                self.registry.close(ticket);
+            Request::Next(handle) => self.registry.next_page(handle, self.worker.id()).boxed(),
+            Request::Close(handle) => {
+                self.registry.close(handle);
                 futures::future::ok(Reply::Done).boxed()
             }
             Request::Sample { table, view, slices, with_columns } => {
@@ -129,21 +129,21 @@ impl Server {
 
     fn run(
         self: &Arc<Self>,
-        ticket: Ticket,
+        handle: TaskHandle,
         task: Task,
         plan: Bytes,
         broadcasts: Vec<Arc<CachedBroadcast>>,
         page_bytes: usize,
     ) -> BoxFuture<'static, Answer> {
-        let (held, fragment, pool) = (self.registry.hold(ticket), task.fragment, task.pool);
+        let (held, fragment, pool) = (self.registry.hold(handle), task.fragment, task.pool);
         if pool == PriorityPool::Quick {
             self.node.host.note_short_request();
         }
-        let (server, ticket_state) = (self.clone(), held.clone());
+        let (server, open_handle) = (self.clone(), held.clone());
         let batches = async move {
             let node = &server.node;
             let context =
-                node.context(node.config().with_extension(server.running(task, broadcasts, ticket_state)));
+                node.context(node.config().with_extension(server.running(task, broadcasts, open_handle)));
             server
                 .templates
                 .get_or_init(PlanTemplates::default)
@@ -156,25 +156,25 @@ impl Server {
     /// Starts making pages of `batches`, and answers with the first.
     fn start(
         &self,
-        held: OpenTicket,
+        held: OpenHandle,
         fragment: FragmentId,
         pool: PriorityPool,
         page_bytes: usize,
         batches: Batches,
     ) -> BoxFuture<'static, Answer> {
         let pages = paginate(batches, page_bytes, held.row_counts.clone(), (fragment, self.worker.id()));
-        let start = || held.ticket.query.user.run(|| self.node.pools.stream(pool, pages));
-        self.registry.keep_pages(held.ticket, held.budget.run(start));
-        self.registry.next_page(held.ticket, self.worker.id()).boxed()
+        let start = || held.handle.query.user.run(|| self.node.pools.stream(pool, pages));
+        self.registry.keep_pages(held.handle, held.budget.run(start));
+        self.registry.next_page(held.handle, self.worker.id()).boxed()
     }
 
     fn running(
         &self,
         task: Task,
         broadcasts: Vec<Arc<CachedBroadcast>>,
-        OpenTicket { ticket, row_counts, open, .. }: OpenTicket,
+        OpenHandle { handle, row_counts, open, .. }: OpenHandle,
     ) -> Arc<RunningTask> {
-        let caller = Caller { node: self.node.clone(), query: ticket.query, row_counts };
+        let caller = Caller { node: self.node.clone(), query: handle.query, row_counts };
         let cache = self.cache.get_or_init(|| Arc::new(PartCache::new(self.cache_bytes))).clone();
         Arc::new(RunningTask {
             caller,

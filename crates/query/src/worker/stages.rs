@@ -21,7 +21,7 @@ use crate::failure::Failure;
 use crate::node::Node;
 use crate::operators::{Codec, RunningTask};
 use crate::pools::PriorityPool;
-use crate::transport::{Answer, Head, Reply, StageTask, Task, Ticket};
+use crate::transport::{Answer, Head, Reply, StageTask, Task, TaskHandle};
 
 /// The library's cache of plans tidies itself when it is used, but no more often than this.
 const TIDYING_INTERVAL: Duration = Duration::from_millis(400);
@@ -94,13 +94,13 @@ async fn session_for_task(mut given: WorkerQueryContext) -> Result<SessionState>
 impl Server {
     pub(super) fn install(
         self: &Arc<Self>,
-        ticket: Ticket,
+        handle: TaskHandle,
         task: Task,
         key: StageTask,
         task_count: usize,
         plan: Bytes,
     ) -> BoxFuture<'static, Answer> {
-        let (held, server, pools) = (self.registry.hold(ticket), self.clone(), self.node.pools.clone());
+        let (held, server, pools) = (self.registry.hold(handle), self.clone(), self.node.pools.clone());
         let budget = held.budget.clone();
         let installing = async move {
             let running = server.running(task, Vec::new(), held);
@@ -121,7 +121,7 @@ impl Server {
             Ok(Reply::Done)
         };
         budget
-            .attach(ticket.query.user.attach(async move { pools.run(PriorityPool::Quick, installing).await }))
+            .attach(handle.query.user.attach(async move { pools.run(PriorityPool::Quick, installing).await }))
             .boxed()
     }
 }
