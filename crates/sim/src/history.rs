@@ -124,6 +124,10 @@ impl History {
         number
     }
 
+    pub fn now(&self) -> Moment {
+        self.0.lock().1
+    }
+
     pub fn set_kind(&self, number: usize, kind: Kind) {
         self.0.lock().0[number].kind = kind;
     }

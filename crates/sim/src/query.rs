@@ -103,6 +103,8 @@ pub struct Scan<'s> {
     pub table: TableId,
     pub filter: Filter,
     pub copies: Copies,
+    /// Only then may a scan take longer than a refusal would.
+    pub network_is_lossy: bool,
 }
 
 impl Scan<'_> {
@@ -117,7 +119,7 @@ impl Scan<'_> {
     fn is_worth_waiting_for(&self, slice: SliceId, waited: Duration) -> bool {
         let is_up = |copy| self.gateway.host().absence_of(copy) < DOWN_AFTER;
         let has_copy_up = || self.gateway.council().map().roles(slice).copies().any(is_up);
-        let may_outwait = matches!(self.copies, Copies::Either) && waited < MAX_WAIT;
+        let may_outwait = self.network_is_lossy && matches!(self.copies, Copies::Either) && waited < MAX_WAIT;
         // The watch on a copy counts from the first asking, so it is asked well before the timeout.
         (may_outwait && waited >= WATCH_AFTER && has_copy_up()) || waited < GIVE_UP_AFTER
     }

@@ -10,7 +10,7 @@ use understudy_placement::NodeId;
 use understudy_transaction::TransactionError;
 
 use super::Violation;
-use crate::history::{Ending, Kind, Record, Wait};
+use crate::history::{Ending, Kind, Moment, Record, Wait};
 use crate::observer;
 use crate::plan::{Plan, Regime};
 
@@ -24,17 +24,21 @@ pub struct Stalls {
     pub allowances: Vec<(Instant, Instant, Duration)>,
     /// The transactions whose snapshots waited for something other than their timestamps.
     pub delayed_snapshots: Vec<usize>,
-    /// The nodes of the machines that have lost packets.
-    pub lossy_nodes: BTreeSet<NodeId>,
+    /// For each round of packet loss, when it began and the nodes that it struck. A round lasts
+    /// until the next begins.
+    pub lossy_rounds: Vec<(Moment, Vec<NodeId>)>,
 }
 
 pub fn service(history: &[Record], plan: &Plan, stalls: &Stalls) -> Result<(), Violation> {
     let fallen = fallen_borrowers(history, plan);
-    let Stalls { waits, allowances, delayed_snapshots, lossy_nodes } = stalls;
+    let Stalls { waits, allowances, delayed_snapshots, lossy_rounds } = stalls;
     // A gateway that cannot be heard for seconds loses the transactions that hold others up. They
     // are rolled back, and may be run again.
     let was_rolled_back_for_silence = |record: &Record, error: &TransactionError| {
-        lossy_nodes.contains(&record.gateway) && error.sqlstate() == "40001"
+        let round_at = |moment| lossy_rounds.iter().rfind(|(began, _)| *began <= moment);
+        let mut rounds = [Some(record.began), record.ended].into_iter().flatten().filter_map(round_at);
+        let held_locks = record.id.is_some();
+        held_locks && error.sqlstate() == "40001" && rounds.any(|(_, nodes)| nodes.contains(&record.gateway))
     };
     for record in history {
         if let Ending::Failed(error) = &record.ending

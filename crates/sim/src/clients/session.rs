@@ -180,6 +180,7 @@ impl Session {
             table,
             filter: selection.filter(),
             copies,
+            network_is_lossy: self.system.plan.regime == crate::plan::Regime::LossyMachine,
         };
         let items = scan.run().await?;
         Ok(self.note_read(table, selection, items))

@@ -38,7 +38,7 @@ impl Faults {
             self.dice.pick(&[(percent, 0), (percent, 0), (0, percent), (percent, percent)]);
         let loss = PacketLoss { outgoing_percent, incoming_percent };
         tracing::info!(?nodes, ?loss);
-        system.stalls.lock().lossy_nodes.extend(&nodes);
+        system.stalls.lock().lossy_rounds.push((system.history.now(), nodes.clone()));
         self.world.set_packet_loss(machine, loss);
         self.watch_evictions(&nodes, self.dice.milliseconds(2_000..=20_000)).await;
 

@@ -134,12 +134,8 @@ impl<'a> Nemesis<'a> {
         self.fault = Some(Fault { kind, nodes, severity, began: now, relieved: now, ended: now });
     }
 
-    /// The first node to come back ends the demand for refusals: even one that missed writes may
-    /// serve again, from the missed-change record that a third worker stores.
     fn relieve(&mut self) {
-        if let Some(fault) = self.fault.as_mut().filter(|fault| fault.relieved == fault.began) {
-            fault.relieved = self.recorder.now();
-        }
+        self.fault.iter_mut().for_each(|fault| fault.relieved = self.recorder.now());
     }
 
     fn end(&mut self) {

@@ -148,6 +148,13 @@ impl Nemesis<'_> {
         self.begin(name, TwoDown, pair);
         if kind == Kind::StaleReturn {
             self.start(returning).await?;
+            // In a pair the rows must stay refused. Otherwise a third worker has what the returning
+            // one missed, so it must take over, and from then on only one worker is down.
+            let cluster = self.among(pair).next().and_then(|node| node.cluster);
+            if self.nodes.iter().filter(|node| node.cluster == cluster).count() > 2 {
+                self.until_serving(last).await?;
+                self.begin("taken-over", Tolerated, last);
+            }
         }
         self.wait(OUTLAST_REFUSAL_MS..=OUTLAST_REFUSAL_MS).await;
         if kind == Kind::TwoPaused { self.resume(last) } else { self.start(last).await }
