@@ -92,9 +92,12 @@ impl Inbox {
     }
 
     /// Returns only if the client goes away. Meanwhile it reads ahead, up to a bound.
-    pub async fn hung_up(&mut self) {
+    pub async fn hung_up(&mut self, descriptor: Option<RawFd>) {
         if self.fill(READ_AHEAD_BYTES).await.is_ok() {
-            std::future::pending::<()>().await;
+            // The end of the stream lies behind what is still unread, but the kernel knows of it.
+            while !descriptor.is_some_and(has_hung_up) {
+                tokio::time::sleep(HANG_UP_GRACE).await;
+            }
         }
         tokio::time::sleep(HANG_UP_GRACE).await;
     }

@@ -53,6 +53,8 @@ pub(crate) fn array(
 ) -> Result<ArrayRef> {
     let mut decoder = ColumnDecoder::new(sql_type, Format::Text, Context::default());
     for text in texts {
+        // A cell may be long, or slow to compute.
+        understudy_dialect::checkpoint()?;
         decoder.push(text?.as_deref().map(str::as_bytes))?;
     }
     Ok(decoder.finish())

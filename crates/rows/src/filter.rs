@@ -11,6 +11,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::{ColumnId, Key, TableShape, Value};
 
+/// One long value is copied into each combination that it is part of.
+const MAX_COMBINED_BYTES: usize = 16 << 20;
+
 /// Passes the rows that meet every condition. The default passes all rows.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Filter {
@@ -141,10 +144,13 @@ impl Filter {
 
     /// Every combination of values that a passing row can have in the columns at `positions`.
     /// Returns `None` unless the filter lists values for each of those columns, and they make at
-    /// most `limit` combinations.
+    /// most `limit` combinations. The limit is lower if the values are very long.
     pub fn combinations(&self, shape: &TableShape, positions: &[usize], limit: usize) -> Option<Vec<Key>> {
         let lists = positions.iter().map(|&position| self.listed_values(shape.columns[position].id));
         // Count the combinations first, so that nothing is built only to be thrown away.
+        let longest = |values: &[Value]| values.iter().map(Value::heap_bytes).max().unwrap_or(0);
+        let widest: usize = lists.clone().flatten().map(longest).sum();
+        let limit = limit.min(MAX_COMBINED_BYTES.div_ceil(widest.max(1)));
         let within_limit = |count: &usize| *count <= limit;
         lists
             .clone()

@@ -17,6 +17,14 @@ pub fn failed(error: impl Into<TransactionError>) -> SqlError {
     }
 }
 
+/// `None` if the rows are too large to be fetched by key, so that the statement must run in bulk.
+pub fn unless_too_large<T>(fetched: Result<T, TransactionError>) -> Result<Option<T>, SqlError> {
+    match fetched {
+        Err(TransactionError::FetchTooLarge) => Ok(None),
+        fetched => fetched.map(Some).map_err(failed),
+    }
+}
+
 pub fn affected_twice(command: &str) -> SqlError {
     SqlState::CARDINALITY_VIOLATION.error(format!("{command} command cannot affect row a second time"))
 }

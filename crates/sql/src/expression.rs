@@ -183,7 +183,7 @@ impl Formula {
             _ if rows.is_empty() => Ok(Vec::new()),
             Form::Constant(_) | Form::Parameter(..) => {
                 let value = self.value(arguments)?;
-                reserve(outlying_bytes(&value) * rows.len())?;
+                reserve(value.heap_bytes() * rows.len())?;
                 Ok(vec![value; rows.len()])
             }
             Form::Column(position) => rows.iter().map(|row| copy(&row[*position])).collect(),
@@ -198,7 +198,7 @@ impl Formula {
             Form::Computed(computed) => computed,
             Form::Constant(_) | Form::Parameter(..) => {
                 let value = self.value(arguments)?;
-                reserve(outlying_bytes(&value) * inputs.len())?;
+                reserve(value.heap_bytes() * inputs.len())?;
                 return Ok(array_of(
                     self.sql_type.column_type()?,
                     std::iter::repeat_n(&value, inputs.len()),
@@ -246,7 +246,7 @@ impl Inputs<'_> {
     fn column(self, position: usize, sql_type: SqlType) -> Result<ArrayRef> {
         match self {
             Inputs::Rows(rows) => {
-                reserve(rows.iter().map(|row| outlying_bytes(&row[position])).sum())?;
+                reserve(rows.iter().map(|row| row[position].heap_bytes()).sum())?;
                 Ok(array_of(sql_type.column_type()?, rows.iter().map(|row| &row[position]))?)
             }
             Inputs::Arrays(arrays, _) => Ok(arrays[position].clone()),
@@ -254,21 +254,13 @@ impl Inputs<'_> {
     }
 }
 
-/// What a copy of the value allocates.
-fn outlying_bytes(value: &Value) -> usize {
-    match value {
-        Value::Text(text) => text.len(),
-        Value::Bytes(bytes) => bytes.len(),
-        _ => 0,
-    }
-}
-
 fn copy(value: &Value) -> Result<Value> {
-    reserve(outlying_bytes(value)).map(|()| value.clone())
+    reserve(value.heap_bytes()).map(|()| value.clone())
 }
 
+/// Many elements may share one long text, of which each value is a copy.
 pub fn values_of(array: &ArrayRef) -> Result<Vec<Value>> {
-    (0..array.len()).map(|index| Ok(value_at(array, index)?)).collect()
+    (0..array.len()).map(|index| checkpoint().and_then(|()| Ok(value_at(array, index)?))).collect()
 }
 
 /// Which parameter `expr` is, from zero, if it is nothing more.

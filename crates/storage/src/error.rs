@@ -63,6 +63,9 @@ pub enum StorageError {
     /// The bytes given to [`SliceRows::restore`](crate::SliceRows::restore) are not a valid state.
     #[error("a snapshot of a slice cannot be decoded: {0}")]
     Undecodable(#[from] postcard::Error),
+    /// A limited [`Lookup`](crate::Lookup) found too many bytes.
+    #[error(transparent)]
+    FetchTooLarge(#[from] understudy_rows::FetchTooLarge),
     /// A row has the wrong number of values, or a value of the wrong type.
     #[error("rows do not fit their table: {0}")]
     Value(#[from] ValueError),

@@ -4,7 +4,7 @@ use arrow::error::ArrowError;
 use serde::{Deserialize, Serialize};
 use understudy_council::CouncilError;
 use understudy_placement::{GatewayId, SliceId, Timestamp, WorkerId};
-use understudy_rows::{Key, TableId, ValueError};
+use understudy_rows::{FetchTooLarge, Key, TableId, ValueError};
 
 /// A result whose error is a [`TransactionError`] unless another is named.
 pub type Result<T, E = TransactionError> = std::result::Result<T, E>;
@@ -101,6 +101,9 @@ pub enum TransactionError {
         /// What storage reported.
         reason: String,
     },
+    /// The call has had no effect beyond taking locks, so the statement may go on in bulk instead.
+    #[error("{FetchTooLarge}")]
+    FetchTooLarge,
     /// The request belongs to a statement that has already ended.
     #[error("the statement was cancelled")]
     Cancelled,
@@ -135,7 +138,7 @@ impl TransactionError {
                 | CouncilError::Overtaken,
             ) => "40001",
             Self::Council(CouncilError::SnapshotTooOld { .. }) => "72000",
-            Self::Council(CouncilError::EntryTooLarge { .. }) => "54000",
+            Self::FetchTooLarge | Self::Council(CouncilError::EntryTooLarge { .. }) => "54000",
             Self::Council(CouncilError::UserQuota | CouncilError::CatalogFull) => "53400",
             Self::Council(_) => "58000",
             Self::Misuse(_) => "XX000",
@@ -145,6 +148,12 @@ impl TransactionError {
     /// Whether the slice's other copy may well answer the same read.
     pub fn try_other_copy(&self) -> bool {
         matches!(self, Self::TryOtherCopy { .. } | Self::Damaged { .. })
+    }
+}
+
+impl From<FetchTooLarge> for TransactionError {
+    fn from(_: FetchTooLarge) -> Self {
+        Self::FetchTooLarge
     }
 }
 

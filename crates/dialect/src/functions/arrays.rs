@@ -96,6 +96,7 @@ pub(super) fn declare(library: &mut Library) {
         }
         "padded_to"(texts: Texts, width: i32) -> Texts {
             check_batch(texts.0.len() * width as usize)?;
+            crate::reserve(texts.0.len() * width as usize)?;
             Texts(texts.0.into_iter().map(|text| Some(padded(&text?, width as usize))).collect())
         }
         "fit_elements"(texts: Texts, type_name: &str) -> Texts {
@@ -111,6 +112,7 @@ pub(super) fn declare(library: &mut Library) {
         }
         "characters_of"(text: &str) -> Texts { Texts::of(text.split_inclusive(|_| true))? }
         "nulls_filled"(texts: Texts, filling: &str) -> Texts {
+            super::text::bounded(texts.0.iter().filter(|text| text.is_none()).count() * filling.len())?;
             Texts(texts.0.into_iter().map(|text| text.or_else(|| Some(filling.to_owned()))).collect())
         }
     }

@@ -100,8 +100,9 @@ fn named_type(call: &Call) -> Result<SqlType> {
 fn text_of(call: &Call) -> Result<ArrayRef> {
     let (values, zone) = (&call.arguments[0], call.argument::<TimeZone>(2)?(0));
     let encoder = ColumnEncoder::new(&values.array, named_type(call)?, Format::Text, zone)?;
-    let mut text = BytesMut::new();
+    let (mut text, padding) = (BytesMut::new(), named_type(call)?.max_padding());
     call.rows(|row| {
+        crate::reserve(padding)?;
         text.clear();
         encoder.write(values.index(row), &mut text);
         String::from_utf8(text.to_vec()).map(Some).map_err(SqlError::internal)
@@ -115,6 +116,8 @@ fn value_of_text(call: &Call) -> Result<ArrayRef> {
     let mut decoder = ColumnDecoder::new(named_type(call)?, Format::Text, context);
     let text = call.argument::<&str>(0)?;
     for row in 0..call.length {
+        // Even a short text can stand for a huge number.
+        crate::checkpoint()?;
         decoder.push((!call.arguments[0].is_null(row)).then(|| text(row).as_bytes()))?;
     }
     let values = decoder.finish();

@@ -205,6 +205,9 @@ fn build(call: &Call, text_of: impl Fn(&[Option<&str>]) -> Result<String>) -> Re
             .iter()
             .zip(&texts)
             .map(|(argument, text)| (!argument.is_null(row)).then(|| text(row)));
-        text_of(&present.collect::<Vec<_>>()).map(Some)
+        let present = Vec::from_iter(present);
+        // Many arguments may share one long text.
+        super::text::bounded(present.iter().flatten().map(|text| text.len()).sum())?;
+        text_of(&present).map(Some)
     })
 }

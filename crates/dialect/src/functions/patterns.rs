@@ -15,8 +15,8 @@ use crate::{Result, SqlError, SqlState, SqlType};
 
 pub(super) fn declare(library: &mut Library) {
     functions! { library;
-        "regexp_like"(text: &str, pattern: &str) -> bool { with(pattern, "", |regexp| Ok(regexp.is_match(text)))? }
-        "regexp_like"(text: &str, pattern: &str, flags: &str) -> bool { with(pattern, once(flags)?, |regexp| Ok(regexp.is_match(text)))? }
+        "regexp_like"(text: &str, pattern: &str) -> bool { with(pattern, "", |regexp| regexp.is_match(text))? }
+        "regexp_like"(text: &str, pattern: &str, flags: &str) -> bool { with(pattern, once(flags)?, |regexp| regexp.is_match(text))? }
         "substring"(text: &str, pattern: &str) -> &str { substring(text, pattern)? }
         "substring"(text: &str, pattern: &str, escape: &str) -> &str { substring(text, &similar(pattern, escape)?)? }
         "regexp_replace"(text: &str, pattern: &str, new: &str) -> String { replace(text, pattern, new, 1, None, "")? }

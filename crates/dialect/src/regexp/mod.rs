@@ -22,7 +22,7 @@ use std::collections::HashMap;
 use std::ops::Range;
 
 use regex_automata::{Input, meta};
-use regex_syntax::hir::{Hir, Repetition};
+use regex_syntax::hir::{Dot, Hir, Repetition};
 
 use crate::{Result, SqlError, SqlState};
 use automaton::{Automaton, Direction, Positions};
@@ -32,6 +32,9 @@ pub use syntax::Options;
 const MAX_PATTERN_BYTES: usize = 64 << 20;
 const MAX_STEPS_FOR_ANY_TEXT: usize = 1 << 28;
 const MAX_STEPS_PER_BYTE: usize = 256;
+/// The library's search cannot be interrupted, and at worst visits all of its automaton for each
+/// byte of the text. It is used only while the product of their sizes is below this.
+const MAX_UNINTERRUPTED_WORK: usize = 1 << 32;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Preference {
@@ -102,6 +105,10 @@ fn too_complex() -> SqlError {
 /// A compiled pattern. It builds its automata as they are needed, and so belongs to one thread.
 pub struct Regexp {
     finder: meta::Regex,
+    /// The longest text that `finder` may be given.
+    max_finder_bytes: usize,
+    /// For longer texts: read from the end, it reports every place where a match starts.
+    starts: OnceCell<Automaton>,
     root: Part,
     groups: usize,
     bytes_left: Cell<usize>,
@@ -114,7 +121,15 @@ impl Regexp {
     pub fn new(pattern: &str, options: Options) -> Result<Regexp> {
         let (root, groups) = syntax::parse(pattern, options)?;
         let finder = meta::Regex::builder().build_from_hir(&root.language()).map_err(|_| too_complex())?;
-        Ok(Regexp { finder, root, groups, bytes_left: Cell::new(MAX_PATTERN_BYTES) })
+        let max_finder_bytes = MAX_UNINTERRUPTED_WORK / finder.memory_usage().max(1);
+        Ok(Regexp {
+            finder,
+            max_finder_bytes,
+            starts: OnceCell::new(),
+            root,
+            groups,
+            bytes_left: Cell::new(MAX_PATTERN_BYTES),
+        })
     }
 
     /// The number of capturing groups.
@@ -122,14 +137,17 @@ impl Regexp {
         self.groups
     }
 
-    pub fn is_match(&self, text: &str) -> bool {
-        self.finder.is_match(text)
+    pub fn is_match(&self, text: &str) -> Result<bool> {
+        if text.len() <= self.max_finder_bytes {
+            return Ok(self.finder.is_match(text));
+        }
+        Ok(self.search(text, 0).next_start()?.is_some())
     }
 
     /// The successive matches from the byte `start` on. Constraints still see the whole text.
     pub fn search<'s>(&'s self, text: &'s str, start: usize) -> Search<'s> {
         let steps_left = MAX_STEPS_FOR_ANY_TEXT + MAX_STEPS_PER_BYTE * text.len();
-        Search { regexp: self, text, next: start, steps_left }
+        Search { regexp: self, text, next: start, steps_left, starts: None }
     }
 }
 
@@ -138,18 +156,24 @@ pub struct Search<'s> {
     text: &'s str,
     next: usize,
     steps_left: usize,
+    /// Found once, and only in a text that is too long for the library's search.
+    starts: Option<Positions>,
 }
 
 impl Search<'_> {
     /// An empty match may directly follow another match, but the search then moves on a character.
     pub fn next_match(&mut self) -> Result<Option<Range<usize>>> {
-        let Regexp { finder, root, .. } = self.regexp;
+        let Regexp { finder, max_finder_bytes, root, .. } = self.regexp;
         crate::checkpoint()?;
         if self.next > self.text.len() {
             return Ok(None);
         }
-        let Some(found) = finder.search(&Input::new(self.text).range(self.next..)) else { return Ok(None) };
-        let (start, mut end) = (found.start(), found.end());
+        let found = if self.text.len() <= *max_finder_bytes {
+            finder.search(&Input::new(self.text).range(self.next..)).map(|found| found.range())
+        } else {
+            self.next_start()?.map(|start| start..start + root.length.unwrap_or(0))
+        };
+        let Some(Range { start, mut end }) = found else { return Ok(None) };
         if root.length.is_none() && (root.prefers_shortest() || end < self.text.len()) {
             let automaton = self.built(&root.forwards, Direction::Forwards, || root.language())?;
             automaton.scan(self.text, start..self.text.len(), &mut self.steps_left, |at| {
@@ -161,6 +185,22 @@ impl Search<'_> {
             if start == end { self.text[end..].chars().next().map_or(1, char::len_utf8) } else { 0 };
         self.next = end + skipped;
         Ok(Some(start..end))
+    }
+
+    /// Where the next match starts, found by a scan that has checkpoints.
+    fn next_start(&mut self) -> Result<Option<usize>> {
+        if self.starts.is_none() {
+            let Regexp { root, starts, .. } = self.regexp;
+            let to_the_end =
+                || Hir::concat(vec![root.language(), repetition(Hir::dot(Dot::AnyChar), 0, None)]);
+            let automaton = self.built(starts, Direction::Backwards, to_the_end)?;
+            self.starts =
+                Some(automaton.ends(self.text, self.next..self.text.len(), &mut self.steps_left)?);
+        }
+        Ok(self
+            .starts
+            .as_ref()
+            .and_then(|starts| (self.next..=self.text.len()).find(|&at| starts.contains(at))))
     }
 
     /// The groups of a match that [`Search::next_match`] gave.
@@ -301,5 +341,36 @@ impl Search<'_> {
             }
         }
         Err(SqlError::internal("the rounds of a regular expression do not add up to its match"))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The library would take minutes over this, without a checkpoint.
+    #[test]
+    fn a_large_pattern_is_kept_from_the_library_on_a_long_text() {
+        let regexp = Regexp::new(&format!("^{}b$", ".*a".repeat(5000)), Options::default()).unwrap();
+        assert!(regexp.max_finder_bytes < 100_000);
+        assert!(!regexp.is_match(&"a".repeat(1_000_000)).unwrap());
+    }
+
+    #[test]
+    fn the_search_of_long_texts_finds_the_same_matches() {
+        let patterns = ["", "a", "a*", "a+?b", "é|ab", "^a", "b$", r"\y\w+\y", "(a|ab)(c|bcd)?", "x*?", "."];
+        for (pattern, text) in
+            patterns.iter().flat_map(|it| ["", "aab é abcd\nb", "ééa"].map(|text| (it, text)))
+        {
+            let mut regexp = Regexp::new(pattern, Options::default()).unwrap();
+            let matches = |regexp: &Regexp| {
+                let mut search = regexp.search(text, 0);
+                let all = Vec::from_iter(std::iter::from_fn(|| search.next_match().unwrap()));
+                (regexp.is_match(text).unwrap(), all)
+            };
+            let expected = matches(&regexp);
+            regexp.max_finder_bytes = 0;
+            assert_eq!(matches(&regexp), expected, "{pattern:?} in {text:?}");
+        }
     }
 }

@@ -110,6 +110,11 @@ const CATALOG: [(SqlType, u32, u32, &str, &str); 29] = [
 ];
 
 impl SqlType {
+    /// How many spaces may be added to a value when it is written out. They are not held before then.
+    pub fn max_padding(self) -> usize {
+        if let SqlType::Char(Some(width)) = self { width as usize } else { 0 }
+    }
+
     pub(crate) const TEXT_ARRAY: SqlType = SqlType::Array(Element(7));
 
     /// `None` for a type that is not supported, and for 0 and `unknown`, by which a client says "infer it".

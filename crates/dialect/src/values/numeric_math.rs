@@ -66,7 +66,7 @@ impl Numeric {
     }
 
     /// Takes square roots until the value is near one, then sums the series of the inverse hyperbolic tangent.
-    fn ln_to(&self, scale: u32) -> Numeric {
+    fn ln_to(&self, scale: u32) -> Result<Numeric> {
         let working = scale + self.scale() + GUARD_DIGITS;
         let one = power_of_ten(working);
         let (mut value, mut roots) = (self.fixed(working), 0u32);
@@ -78,16 +78,17 @@ impl Numeric {
         let square = &power * &power / &one;
         let (mut sum, mut odd) = (BigInt::ZERO, 1u32);
         while power.sign() != Sign::NoSign {
+            crate::checkpoint()?;
             sum += &power / odd;
             power = power * &square / &one;
             odd += 2;
         }
-        Numeric::new(sum << (roots + 1), working).round(scale as i32)
+        Ok(Numeric::new(sum << (roots + 1), working).round(scale as i32))
     }
 
     pub fn ln(&self) -> Result<Numeric> {
         let scale = scale_for(self.ln_weight()?, &[self]);
-        Ok(if self.is_finite() { self.ln_to(scale) } else { self.clone() })
+        Ok(if self.is_finite() { self.ln_to(scale)? } else { self.clone() })
     }
 
     pub fn log(&self, base: &Numeric) -> Result<Numeric> {
@@ -97,7 +98,7 @@ impl Numeric {
         }
         let scale = scale_for(weight - base_weight, &[self, base]);
         let working = scale + GUARD_DIGITS + 2 * base_weight.unsigned_abs();
-        self.ln_to(working).divide_to(&base.ln_to(working), scale, Rounding::HalfAwayFromZero)
+        self.ln_to(working)?.divide_to(&base.ln_to(working)?, scale, Rounding::HalfAwayFromZero)
     }
 
     /// Halves the exponent until it is small, sums the series, and squares back.
@@ -156,7 +157,7 @@ impl Numeric {
             };
         }
         let working = scale + GUARD_DIGITS + weight.max(0) as u32;
-        let magnitude = self.clone().abs().ln_to(working).times(exponent)?.exp_to(scale)?;
+        let magnitude = self.clone().abs().ln_to(working)?.times(exponent)?.exp_to(scale)?;
         let negative = self.signum() < 0 && exponent.remainder(&2.into())?.signum() != 0;
         Ok(if negative { magnitude.negate() } else { magnitude })
     }

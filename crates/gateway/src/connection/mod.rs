@@ -73,7 +73,7 @@ pub async fn converse(
                 let reason = "terminating connection due to administrator command";
                 Err(Interruption::Fatal(SqlState::ADMIN_SHUTDOWN.error(reason)))
             }
-            ended = budget.clone().attach(Box::pin(connection.run(&mut inbox))) => ended,
+            ended = budget.clone().attach(Box::pin(connection.run(&mut inbox, descriptor))) => ended,
             // It may be in the middle of a message, in either direction, so nothing less will do.
             reason = budget.until_overdrawn() => Err(Interruption::Fatal(reason.into())),
         }
@@ -87,7 +87,7 @@ pub async fn converse(
 }
 
 impl Connection<'_> {
-    async fn run(mut self, inbox: &mut Inbox) -> Result {
+    async fn run(mut self, inbox: &mut Inbox, descriptor: Option<RawFd>) -> Result {
         self.ready().await?;
         loop {
             let message = match self.session.patience().filter(|_| self.expecting != Expecting::CopyData) {
@@ -106,7 +106,7 @@ impl Connection<'_> {
                     // After a panic the session's state is unknown, so it ends, and with it its transaction.
                     handled.map_err(|_| Interruption::Fatal(SqlError::internal("the statement panicked")))??;
                 }
-                () = inbox.hung_up() => return Ok(()),
+                () = inbox.hung_up(descriptor) => return Ok(()),
             }
         }
     }

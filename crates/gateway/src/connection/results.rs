@@ -76,6 +76,7 @@ impl Connection<'_> {
         limit: Option<NonZeroU64>,
     ) -> Result<Option<Unsent>> {
         let (limit, time_zone) = (limit.map_or(u64::MAX, NonZeroU64::get), self.session.context().time_zone);
+        let padding = unsent.rows.columns().iter().map(|column| column.sql_type.max_padding()).sum();
         let mut sent = 0;
         while sent < limit {
             let next =
@@ -94,9 +95,10 @@ impl Connection<'_> {
                 })
                 .collect::<std::result::Result<Vec<_>, _>>()?;
             for row in 0..count {
+                reserve(padding)?;
                 if is_large {
                     let bytes: usize = batch.slice(row, 1).columns().iter().map(|it| held_bytes(it)).sum();
-                    reserve(MAX_ENCODED_GROWTH * bytes)?;
+                    reserve(padding + MAX_ENCODED_GROWTH * bytes)?;
                 }
                 self.outbox.put_row(&encoders, row);
                 self.outbox.flush_if_full().await?;

@@ -13,7 +13,7 @@ use super::projection::Projection;
 use super::rules::Rules;
 use super::source::rows_of;
 use super::update::Assignments;
-use crate::error::{UPSERT, affected_twice, failed};
+use crate::error::{UPSERT, affected_twice, unless_too_large};
 use crate::expression::{Arguments, Compiler, Formula, Inputs};
 use crate::services::run_blocking;
 use crate::syntax::{Action, Change, Effect, build};
@@ -92,12 +92,17 @@ impl Insert {
         }))
     }
 
-    pub async fn run(&self, transaction: &mut Transaction, arguments: Arguments<'_>) -> Result<Effected> {
+    /// `None` if the rows that it conflicts with are too large for the keyed path.
+    pub async fn run(
+        &self,
+        transaction: &mut Transaction,
+        arguments: Arguments<'_>,
+    ) -> Result<Option<Effected>> {
         let (table, shape) = (&self.rules.table, &self.rules.table.shape);
         let proposed = self.proposed(arguments).await?;
         let mut touched = table.is_linked().then(Vec::new);
         let keys: Vec<Key> = proposed.iter().map(|row| shape.key_of(row)).collect();
-        let present = transaction.lock(shape, &keys).await.map_err(failed)?;
+        let Some(present) = unless_too_large(transaction.lock(shape, &keys).await)? else { return Ok(None) };
         let (mut taken, mut count, mut shown, mut conflicts) =
             (HashSet::default(), 0, Vec::new(), Vec::new());
         for ((row, key), present) in proposed.into_iter().zip(&keys).zip(present) {
@@ -140,7 +145,7 @@ impl Insert {
             }
         }
         let rows = self.returning.as_ref().map(|list| list.batch(Inputs::Rows(&shown), arguments));
-        Ok(Effected { count, rows: rows.transpose()?, touched })
+        Ok(Some(Effected { count, rows: rows.transpose()?, touched }))
     }
 
     async fn proposed(&self, arguments: Arguments<'_>) -> Result<Vec<Row>> {

@@ -68,7 +68,7 @@ impl Keyed {
     ) -> Result<Option<Effected>> {
         match self {
             Keyed::Select(select) => select.run(transaction, arguments).await,
-            Keyed::Insert(insert) => insert.run(transaction, arguments).await.map(Some),
+            Keyed::Insert(insert) => insert.run(transaction, arguments).await,
             Keyed::Update(update) => update.run(transaction, arguments).await,
         }
     }

@@ -9,13 +9,13 @@ use std::sync::Arc;
 
 use foldhash::HashSet;
 use understudy_dialect::ast::{self, BinaryOperator, Expr};
-use understudy_dialect::{RelationColumn, Result, ResultColumn, SqlType, assign_value};
-use understudy_rows::{Condition, Filter, Key, Row, Test, Value};
+use understudy_dialect::{RelationColumn, Result, ResultColumn, SqlType, assign_value, reserve};
+use understudy_rows::{Condition, FetchedBytes, Filter, Key, Row, Test, Value};
 use understudy_transaction::{LockMode, Transaction};
 
 use super::source::{Source, elements};
 use crate::catalog::Table;
-use crate::error::failed;
+use crate::error::{failed, unless_too_large};
 use crate::expression::{Arguments, Compiler, Formula, Tables, parameter_index};
 use crate::syntax::build;
 
@@ -198,7 +198,8 @@ impl Search {
         self.has_whole_key && self.residue.is_empty()
     }
 
-    /// Each row that passes, once, however many rows of the source match it. `None` if they are too many.
+    /// Each row that passes, once, however many rows of the source match it. `None` if they are too many
+    /// or too large.
     pub async fn run(
         &self,
         transaction: &mut Transaction,
@@ -219,10 +220,11 @@ impl Search {
                 }
                 Access::Read => transaction.get(shape, &keys).await,
             };
+            let Some(found) = unless_too_large(found)? else { return Ok(None) };
             let joined = |(origin, row): (usize, Option<Row>)| {
                 Some(sources[origin].iter().cloned().chain(row?).collect())
             };
-            origins.into_iter().zip(found.map_err(failed)?).filter_map(joined).collect()
+            origins.into_iter().zip(found).filter_map(joined).collect()
         } else {
             let filter = self.filter(arguments)?;
             if filter.combinations(shape, &shape.distribution, MOST_BUCKETS).is_none() {
@@ -254,12 +256,17 @@ impl Search {
             if keys.len().saturating_mul(choices.len()) > MOST_KEYS {
                 return Ok(None);
             }
+            let mut bytes = FetchedBytes::default();
             let slots: Vec<_> =
                 term.positions.iter().filter_map(|at| key.iter().position(|part| part == at)).collect();
             let mut extended = Vec::with_capacity(keys.len() * choices.len());
             for (origin, start) in keys {
                 for (choice, mut key) in choices.iter().zip(std::iter::repeat_n(start, choices.len())) {
                     slots.iter().zip(choice).for_each(|(&slot, values)| key[slot] = values[origin].clone());
+                    // Each key is sent to a worker, and its row is joined to a copy of the source's.
+                    if bytes.add(&key).and_then(|()| bytes.add(&sources[origin])).is_err() {
+                        return Ok(None);
+                    }
                     if slots.iter().all(|&slot| !key[slot].is_null()) {
                         extended.push((origin, key));
                     }
@@ -313,8 +320,12 @@ impl Term {
             }
             Choices::Array(array) => {
                 let from = array.sql_type.element().unwrap_or(array.sql_type);
-                let choice = |value| vec![vec![stored(value, from, self.positions[0]); sources.len()]];
-                Ok(elements(array, arguments)?.into_iter().map(choice).collect())
+                let choice = |value| {
+                    let value = stored(value, from, self.positions[0]);
+                    reserve(sources.len() * (size_of::<Value>() + value.heap_bytes()))?;
+                    Ok(vec![vec![value; sources.len()]])
+                };
+                elements(array, arguments)?.into_iter().map(choice).collect()
             }
         }
     }

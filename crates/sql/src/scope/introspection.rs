@@ -94,17 +94,15 @@ impl Scope {
         })
     }
 
-    fn show(
-        &self,
-        Relation { oid, schema, name, body }: Relation,
-        all: &ByOid,
-        access: &shown::Access,
-    ) -> shown::Relation {
+    fn show(&self, relation: Relation, all: &ByOid, access: &shown::Access) -> shown::Relation {
+        let spelling =
+            if self.ensure_reachable(&relation).is_ok() { Spelling::Current } else { Spelling::AsStored };
+        let Relation { oid, schema, name, body } = relation;
         let column = |id: ColumnId, name: &str, sql_type| shown::Column {
             comment: catalog::comment(&self.catalog, Subject::Column(oid, id)),
             ..shown::Column::new(name, sql_type)
         };
-        let indexes = if let Body::Table(table) = &body { self.indexes(table) } else { Vec::new() };
+        let indexes = if let Body::Table(table) = &body { self.indexes(table, spelling) } else { Vec::new() };
         let rows = if let Body::Table(table) = &body {
             self.services.engine().estimated_rows(table.id)
         } else {
@@ -127,24 +125,24 @@ impl Scope {
                         .default
                         .as_ref()
                         .filter(|_| it.identity.is_none())
-                        .map(|default| self.shown(default)),
+                        .map(|default| self.shown(default, spelling)),
                     is_always_generated: it.identity.map(|generated| generated == Generated::Always),
                     precision: it.precision,
                     ..column(it.id, &it.name, it.sql_type)
                 });
                 let kind =
                     table.query.as_ref().map_or(shown::Kind::Table, |view| shown::Kind::MaterializedView {
-                        query: self.shown_query(view),
+                        query: self.shown_query(view, spelling),
                         uses: uses(view),
                         is_populated: table.is_populated,
                     });
-                (kind, columns.collect(), self.constraints(&table, all))
+                (kind, columns.collect(), self.constraints(&table, all, spelling))
             }
             Body::View(view) => {
                 let columns = (0..).zip(&view.columns).map(|(id, it)| column(ColumnId(id), &it.0, it.1));
                 (
                     shown::Kind::View {
-                        query: self.shown_query(&view),
+                        query: self.shown_query(&view, spelling),
                         uses: uses(&view),
                         options: ViewOptions::of(&self.catalog, oid).unwrap_or_default().shown(),
                     },
@@ -170,13 +168,33 @@ impl Scope {
     }
 
     /// An entry whose text can no longer be read is shown as it is, and does not hide the catalog.
-    fn shown(&self, text: &SqlText) -> String {
+    fn shown(&self, text: &SqlText, spelling: Spelling) -> String {
+        if spelling == Spelling::AsStored {
+            return text.to_string();
+        }
         self.with_relation_names(text).as_ref().unwrap_or(text).to_string()
     }
 
-    fn shown_query(&self, view: &ViewDefinition) -> String {
+    fn shown_check(&self, table: &TableDefinition, check: &catalog::Check, spelling: Spelling) -> String {
+        let current = (spelling == Spelling::Current).then(|| table.current_condition(check).ok()).flatten();
+        self.shown(current.as_ref().unwrap_or(&check.condition), spelling)
+    }
+
+    fn shown_query(&self, view: &ViewDefinition, spelling: Spelling) -> String {
+        if spelling == Spelling::AsStored {
+            return view.query.to_string();
+        }
         self.view_text(view).as_ref().unwrap_or(&view.query).to_string()
     }
+}
+
+/// How a relation's stored SQL is shown. Bringing its names up to date means parsing it, at every
+/// listing of the catalog. Anybody may make temporary relations, so that is not done for those of
+/// other sessions, which this one can neither use nor dump.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Spelling {
+    Current,
+    AsStored,
 }
 
 type ByOid<'r> = foldhash::HashMap<Oid, &'r Relation>;
@@ -199,7 +217,12 @@ fn numbers(table: &TableDefinition, ids: &[ColumnId]) -> Vec<usize> {
 }
 
 impl Scope {
-    fn constraints(&self, table: &TableDefinition, all: &ByOid) -> Vec<shown::Constraint> {
+    fn constraints(
+        &self,
+        table: &TableDefinition,
+        all: &ByOid,
+        spelling: Spelling,
+    ) -> Vec<shown::Constraint> {
         let constraint = |name: &String, rule, ids: &[ColumnId]| shown::Constraint {
             name: name.clone(),
             rule,
@@ -209,7 +232,7 @@ impl Scope {
         let checks = table.checks.iter().map(|check| {
             constraint(
                 &check.name,
-                Rule::Check(self.shown(table.current_condition(check).as_ref().unwrap_or(&check.condition))),
+                Rule::Check(self.shown_check(table, check, spelling)),
                 &Vec::from_iter(check.columns.iter().map(|(id, _)| *id)),
             )
         });
@@ -236,7 +259,7 @@ impl Scope {
         key.chain(checks).chain(unique).chain(foreign).collect()
     }
 
-    fn indexes(&self, table: &TableDefinition) -> Vec<shown::Index> {
+    fn indexes(&self, table: &TableDefinition, spelling: Spelling) -> Vec<shown::Index> {
         let key = table.key_name.iter().map(|name| shown::Index {
             name: name.clone(),
             is_primary: true,
@@ -247,8 +270,10 @@ impl Scope {
             nulls_are_distinct: true,
         });
         // As a key, any expression but a column or a call needs parentheses.
-        let key_text = |key: &SqlText| match key.expression() {
-            Ok(ast::Expr::Identifier(_) | ast::Expr::Function(_) | ast::Expr::Nested(_)) => key.to_string(),
+        let key_text = |key: &SqlText| match (spelling == Spelling::Current).then(|| key.expression()) {
+            None | Some(Ok(ast::Expr::Identifier(_) | ast::Expr::Function(_) | ast::Expr::Nested(_))) => {
+                key.to_string()
+            }
             _ => SqlText::of("(").text(key).syntax(")").to_string(),
         };
         let others = table.indexes.iter().map(|index| shown::Index {

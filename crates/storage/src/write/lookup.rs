@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use understudy_placement::{Timestamp, TransactionId};
-use understudy_rows::{Key, Row, TableShape};
+use understudy_rows::{FetchedBytes, Key, Row, TableShape};
 
 use super::Attempt;
 use super::bounds::KeyBounds;
@@ -27,6 +27,7 @@ pub struct Lookup {
     /// before the next attempt.
     fetched: BTreeMap<(FileId, u32), Row>,
     cold_rows: Vec<(Arc<Store>, Arc<Segment>, u32)>,
+    is_limited: bool,
 }
 
 /// The state of one key, as a writer finds it.
@@ -57,7 +58,18 @@ impl Lookup {
             asked,
             fetched: BTreeMap::new(),
             cold_rows: Vec::new(),
+            is_limited: false,
         }
+    }
+
+    /// Makes the lookup fail rather than copy out more than [`FetchedBytes`] allows. A lookup of
+    /// one key never fails so.
+    pub fn limited(self) -> Lookup {
+        Lookup { is_limited: self.asked.len() > 1, ..self }
+    }
+
+    fn count(&self, bytes: &mut FetchedBytes, row: Option<&Row>) -> Result<()> {
+        row.filter(|_| self.is_limited).map_or(Ok(()), |row| Ok(bytes.add(row)?))
     }
 
     /// Treats the changes of these unresolved transactions as if they had committed. This serves
@@ -77,8 +89,10 @@ impl Lookup {
                 self.search.hits_in(segment).iter().filter(|hit| !part.hidden.contains(hit.position));
             self.cold_rows.extend(current.map(|hit| (store.clone(), segment.clone(), hit.position)));
         }
-        for (store, segment, position) in self.cold_rows.drain(..) {
+        let mut bytes = FetchedBytes::default();
+        for (store, segment, position) in std::mem::take(&mut self.cold_rows) {
             let row = segment.row::<CacheOrDisk>(&store, &self.shape.columns, position)?;
+            self.count(&mut bytes, Some(&row))?;
             self.fetched.insert((segment.file, position), row);
         }
         Ok(())
@@ -114,9 +128,12 @@ impl SliceRows {
             return Ok(Attempt::Cold);
         };
         let mut found = vec![Current::default(); lookup.search.keys.len()];
+        let mut bytes = FetchedBytes::default();
         for (id, hit) in findings.current() {
             let body = &self.state.tablets[&table].parts[&id].body;
-            found[hit.key as usize].row = lookup.row_at(&self.store, body, hit.position);
+            let row = lookup.row_at(&self.store, body, hit.position);
+            lookup.count(&mut bytes, row.as_ref())?;
+            found[hit.key as usize].row = row;
         }
         if !lookup.cold_rows.is_empty() {
             return Ok(Attempt::Cold);
@@ -131,6 +148,11 @@ impl SliceRows {
         if lookup.asked.is_sorted_by(|earlier, later| earlier < later) {
             return Ok(Attempt::Ready(found));
         }
-        Ok(Attempt::Ready(lookup.asked.iter().map(|&key| found[key as usize].clone()).collect()))
+        let mut bytes = FetchedBytes::default();
+        let copy = |&key: &u32| {
+            let current = &found[key as usize];
+            lookup.count(&mut bytes, current.row.as_ref()).map(|()| current.clone())
+        };
+        lookup.asked.iter().map(copy).collect::<Result<_>>().map(Attempt::Ready)
     }
 }

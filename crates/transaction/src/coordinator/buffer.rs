@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use understudy_placement::{Layout, SliceId, Statement};
-use understudy_rows::{Key, Row, TableId, TableShape, Value};
+use understudy_rows::{FetchTooLarge, FetchedBytes, Key, Row, TableId, TableShape, Value};
 use understudy_storage::Edit;
 
 use crate::protocol::TableEdits;
@@ -37,19 +37,32 @@ impl Buffer {
     }
 
     /// Replaces what a slice said of each key by what has been buffered for it, if anything.
-    pub fn overlay(&self, table: TableId, keys: &[Key], rows: &mut [Option<Row>]) {
-        let Some(table) = self.tables.get(&table) else { return };
+    pub fn overlay(
+        &self,
+        table: TableId,
+        keys: &[Key],
+        rows: &mut [Option<Row>],
+    ) -> Result<(), FetchTooLarge> {
+        let Some(table) = self.tables.get(&table) else { return Ok(()) };
+        let mut bytes = FetchedBytes::default();
         for (key, row) in keys.iter().zip(rows) {
             if let Some((_, buffered)) = table.versions.get(key).and_then(|versions| versions.last()) {
+                buffered.iter().try_for_each(|row| bytes.add(row))?;
                 row.clone_from(buffered);
             }
         }
+        Ok(())
     }
 
-    /// What has been buffered for these keys, if something has for each.
+    /// What has been buffered for these keys, if something has for each and it is not too much.
     pub fn all_of(&self, table: TableId, keys: &[Key]) -> Option<Vec<Option<Row>>> {
         let versions = &self.tables.get(&table)?.versions;
-        keys.iter().map(|key| Some(versions.get(key)?.last()?.1.clone())).collect()
+        let mut bytes = FetchedBytes::default();
+        let copy = |key| {
+            let (_, row) = versions.get(key)?.last()?;
+            row.iter().try_for_each(|row| bytes.add(row)).ok().map(|()| row.clone())
+        };
+        keys.iter().map(copy).collect()
     }
 
     pub fn holds(&self, table: TableId) -> bool {

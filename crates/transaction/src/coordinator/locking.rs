@@ -85,7 +85,7 @@ impl Transaction {
         }
         let LockedRows { mut rows, borrowed, .. } = locked;
         borrowed.into_iter().for_each(|at| self.loans.add(table, keys[at].clone(), rows[at].clone()));
-        self.buffer.overlay(table.id, keys, &mut rows);
+        self.buffer.overlay(table.id, keys, &mut rows)?;
         Ok(rows)
     }
 
@@ -98,7 +98,12 @@ impl Transaction {
         let keys_by_slice = KeysBySlice::new(&self.coordinator.council().map().layout, table, keys);
         let mut locked = LockedRows { rows: vec![None; keys.len()], ..LockedRows::default() };
         let mut newest = None;
-        for (slice, answer) in self.queue_for(table, &keys_by_slice, may_borrow).await? {
+        let answers = self.queue_for(table, &keys_by_slice, may_borrow).await;
+        if let Err(crate::TransactionError::FetchTooLarge) = answers {
+            // The statement goes on, so it must not keep its place in the queues of these keys.
+            self.release_open_call().await?;
+        }
+        for (slice, answer) in answers? {
             let Answer::Locked { rows, changed_by, borrowed, mut earlier_versions } = answer else {
                 return Err(unexpected(answer));
             };

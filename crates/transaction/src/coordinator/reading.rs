@@ -137,12 +137,13 @@ impl Transaction {
             let Answer::Found(found) = answer else { return Err(unexpected(answer)) };
             keys_by_slice.copy_rows(slice, found, &mut rows);
         }
-        self.buffer.overlay(table.id, keys, &mut rows);
+        self.buffer.overlay(table.id, keys, &mut rows)?;
         Ok(rows)
     }
 
     /// The rows that pass `filter`, in no order, under all of this transaction's changes so far. For filters
-    /// that name a few slices: `None` means that one slice has more than `limit` such rows.
+    /// that name a few slices: `None` means that one slice has more than `limit` such rows,
+    /// or that they are too large.
     pub async fn scan(
         &mut self,
         table: &Arc<TableShape>,

@@ -31,7 +31,7 @@ struct RangeConflicts {
 impl SliceRequest<'_> {
     pub async fn lock_keys(&self, request: &KeyLock) -> Result<Answer> {
         let until = Instant::now() + request.caller.max_wait;
-        let mut lookup = Lookup::new(request.table.clone(), &request.keys);
+        let mut lookup = Lookup::new(request.table.clone(), &request.keys).limited();
         let ticket = loop {
             match self.join_queues(request, &mut lookup)? {
                 Attempt::Ready(Ok(ticket)) => break ticket,
@@ -159,7 +159,7 @@ impl SliceRequest<'_> {
 
     pub async fn await_keys(&self, request: &KeyLock) -> Result<Answer> {
         let until = Instant::now() + request.caller.max_wait;
-        let mut lookup = Lookup::new(request.table.clone(), &request.keys);
+        let mut lookup = Lookup::new(request.table.clone(), &request.keys).limited();
         loop {
             let tried = {
                 let mut state = self.primary()?;

@@ -139,6 +139,7 @@ impl Participant {
             StorageError::Unwritable { .. } | StorageError::Undecodable(_) => {
                 TransactionError::Damaged { worker, reason: error.to_string() }
             }
+            StorageError::FetchTooLarge(error) => error.into(),
             other => TransactionError::Misuse(other.to_string()),
         }
     }

@@ -15,7 +15,7 @@ use futures::future::try_join_all;
 use tokio::time::sleep;
 use understudy_host::probe;
 use understudy_placement::{Outcome, Timestamp, TransactionId};
-use understudy_rows::{Filter, Key, TableId, TableShape, rows_of};
+use understudy_rows::{FetchedBytes, Filter, Key, Row, TableId, TableShape, value_at};
 use understudy_storage::TableView;
 
 use super::slice_request::{FEW_KEYS, SliceRequest};
@@ -41,8 +41,11 @@ impl SliceRequest<'_> {
         let filters: Vec<_> = keys.iter().map(|key| Filter::for_key(&table, key)).collect();
         let view = self.view(view, &table, &filters).await?;
         let is_small = keys.len() <= FEW_KEYS;
+        let mut bytes = FetchedBytes::default();
         let find = move |(key, filter): (Key, Filter)| {
-            Ok(view.rows(&filter)?.into_iter().find(|row| table.key_of(row) == key))
+            let row = view.rows(&filter)?.into_iter().find(|row| table.key_of(row) == key);
+            row.iter().try_for_each(|row| bytes.add(row))?;
+            Ok(row)
         };
         self.read(is_small, move || keys.into_iter().zip(filters).map(find).collect())
             .await
@@ -59,13 +62,20 @@ impl SliceRequest<'_> {
         let view = self.view(view, &table, std::slice::from_ref(&filter)).await?;
         let is_small = names_few_keys(&table, &filter);
         let scan = move || {
-            let mut rows = Vec::new();
+            let (mut rows, mut bytes) = (Vec::new(), FetchedBytes::default());
             for batch in view.scan(&(0..table.columns.len()).collect::<Vec<_>>(), &filter) {
                 let batch = batch?;
                 if rows.len() + batch.num_rows() > limit {
                     return Ok(None);
                 }
-                rows.extend(rows_of(&batch)?);
+                for index in 0..batch.num_rows() {
+                    let values = batch.columns().iter().map(|column| value_at(column, index));
+                    let row = values.collect::<Result<Row, _>>()?;
+                    if bytes.add(&row).is_err() {
+                        return Ok(None);
+                    }
+                    rows.push(row);
+                }
             }
             Ok(Some(rows))
         };

@@ -69,13 +69,57 @@ async fn an_entry_of_the_catalog_is_bounded() {
     rows(&ann, "CREATE TEMP TABLE t (x text)").await;
     let long = "x".repeat(1_100_000);
     for statement in [
-        "ALTER TABLE t ADD c text DEFAULT repeat('x', 2000000)".to_owned(),
+        format!("ALTER TABLE t ADD c text DEFAULT '{long}'"),
         format!("COMMENT ON TABLE t IS '{long}'"),
         format!("CREATE TEMP VIEW v AS SELECT '{long}' x"),
     ] {
         let (state, message) = refusal(&ann, &statement).await;
         assert!(state == "54000" && message.contains("1048576"), "{state} {message}");
     }
+}
+
+/// The system tables count these in `smallint`s, so one such relation would fail everybody's listing.
+#[tokio::test]
+async fn indexes_and_views_have_no_more_columns_than_in_postgres() {
+    let (_system, [ann, _]) = with_two_users(&[]).await;
+    rows(&ann, "CREATE TEMP TABLE t (x int)").await;
+    let index = |keys| format!("CREATE INDEX ON t ({})", vec!["x"; keys].join(", "));
+    rows(&ann, &index(32)).await;
+    assert_eq!(refusal(&ann, &index(33)).await.0, "54011");
+    let columns = Vec::from_iter((0..1601).map(|n| format!("1 AS c{n}"))).join(", ");
+    assert_eq!(refusal(&ann, &format!("CREATE TEMP VIEW v AS SELECT {columns}")).await.0, "54011");
+}
+
+#[tokio::test]
+async fn another_sessions_temporary_definitions_are_listed_without_being_parsed() {
+    let (_system, [ann, bob]) = with_two_users(&[]).await;
+    rows(&ann, "CREATE TEMP TABLE t (x int CHECK (x > 0)); ALTER TABLE t RENAME x TO y").await;
+    let shown = "SELECT pg_get_constraintdef(oid) LIKE '%y > 0%' FROM pg_constraint WHERE contype = 'c'";
+    assert_eq!(rows(&ann, shown).await, ["t"]);
+    assert_eq!(rows(&bob, shown).await, ["f"]);
+}
+
+#[tokio::test]
+async fn a_long_default_is_written_out_at_once_and_counts_towards_the_quota() {
+    let (_system, [ann, _]) = with_two_users(&["--set", "temporary_quota=1MiB"]).await;
+    rows(&ann, "CREATE TEMP TABLE few AS SELECT 1 n; ALTER TABLE few ADD c text DEFAULT repeat('x', 5000)")
+        .await;
+    assert_eq!(rows(&ann, "SELECT length(c) FROM few").await, ["5000"]);
+
+    rows(&ann, "CREATE TEMP TABLE t AS SELECT generate_series(1, 2000) n").await;
+    rows(&ann, "ALTER TABLE t ADD short text DEFAULT repeat('x', 1000)").await;
+    let noise = rows(&ann, "SELECT string_agg(md5(n::text), '') FROM generate_series(1, 10000) n").await;
+    assert_eq!(
+        refusal(&ann, &format!("ALTER TABLE t ADD long text DEFAULT '{}'", noise[0])).await.0,
+        "53400"
+    );
+}
+
+#[tokio::test]
+async fn a_password_is_bounded() {
+    let (_system, [ann, _]) = with_two_users(&[]).await;
+    let change = format!("ALTER ROLE ann PASSWORD 'a{}'", "\u{301}\u{316}".repeat(1000));
+    assert_eq!(refusal(&ann, &change).await.0, "54000");
 }
 
 #[tokio::test]

@@ -2,6 +2,7 @@
 
 use std::process::Command;
 
+use futures::TryStreamExt;
 use futures::future::{join_all, select_all};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
@@ -77,6 +78,22 @@ fn greedy_statements() -> Vec<String> {
             list(3000, |_| "w".to_owned())
         ),
         format!("SELECT count(*) FROM t WHERE id = ANY('{{{}}}')", list(500_000, |n| n.to_string())),
+        "SELECT array_to_string(string_to_array(repeat(',', 20000) || id, ',', ''), '', repeat('x', 10000)) \
+         FROM t WHERE id < 2"
+            .to_owned(),
+        "SELECT set_config('a.b', repeat('x', 100000), false); \
+         SELECT max(length(current_setting('a.b' || left(n::text, 0)))) FROM generate_series(1, 9000) n"
+            .to_owned(),
+        format!(
+            "SELECT to_json(x) FROM (SELECT {} FROM t WHERE id < 2) x",
+            list(200, |n| format!("id::text::char(1000000) AS c{n}"))
+        ),
+        format!(
+            "UPDATE t SET \"when\" = 1 FROM unnest('{{{0}}}'::int[]) s(n) WHERE id = ANY ('{{{0}}}')",
+            list(20_000, |n| n.to_string())
+        ),
+        // Padding, which takes no room until the row is written out.
+        format!("SELECT {} FROM t WHERE id < 2", list(100, |_| "id::text::char(10000000)".to_owned())),
         // One text, taken apart into very many values.
         "SELECT ('{' || repeat('1,', 10000000) || id || '}')::text[] FROM t WHERE id < 2".to_owned(),
         "SELECT ('[' || repeat('1,', 10000000) || id || ']')::jsonb FROM t WHERE id < 2".to_owned(),
@@ -97,6 +114,51 @@ async fn a_greedy_statement_is_refused() {
         system.assert_within_memory(&sql);
     }
     assert_eq!(rows(&client, "SELECT count(*) FROM t").await, ["20000"]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn copy_counts_the_padding_that_it_writes() {
+    let (system, client) = start().await;
+    let sql = "COPY (SELECT id::text::char(10000000) FROM t WHERE id < 200) TO STDOUT";
+    let copy = client.copy_out(sql).await.unwrap();
+    let error = copy.try_for_each(async |_| Ok(())).await.unwrap_err();
+    assert_eq!(error.code().map(|code| code.code()), Some("53200"));
+    system.assert_within_memory(sql);
+}
+
+/// Rows that are fetched by key are copied outside any budget, so large fetches run as queries.
+#[tokio::test(flavor = "multi_thread")]
+async fn wide_rows_and_repeated_keys_leave_the_keyed_path() {
+    let (system, client) = start().await;
+    let create = "CREATE TABLE wide (d int, k int, v text, PRIMARY KEY (d, k)) DISTRIBUTED BY (d);
+        INSERT INTO wide SELECT 1, n, repeat('x', 100000) FROM generate_series(1, 100) n";
+    rows(&client, create).await;
+    let repeated = format!("d = 1 AND k = ANY ('{{{}}}')", list(8000, |_| "1".to_owned()));
+    let all = format!("d = 1 AND k IN ({})", list(101, |n| n.to_string()));
+    let again = list(101, |n| format!("(1, {n}, '')"));
+    let long_keys = format!("a = repeat('x', 500000) AND k IN ({})", list(2000, |n| n.to_string()));
+    let buffered = "BEGIN; UPDATE wide SET v = repeat('y', 100000) WHERE d = 1 AND k = 1";
+    for (before, sql, count) in [
+        ("", format!("SELECT k FROM wide WHERE {repeated}"), 1),
+        ("", format!("SELECT k FROM wide WHERE {repeated} FOR UPDATE"), 1),
+        (buffered, format!("SELECT k FROM wide WHERE {repeated}"), 1),
+        ("", format!("UPDATE wide SET v = v || 'y' WHERE {repeated}"), 1),
+        ("COMMIT", "SELECT k FROM wide WHERE d = 1".to_owned(), 100),
+        ("", format!("SELECT k FROM wide WHERE {all}"), 100),
+        ("", format!("UPDATE wide SET v = v || 'y' WHERE {all}"), 100),
+        ("", format!("INSERT INTO wide VALUES {again} ON CONFLICT DO NOTHING"), 1),
+        ("", format!("UPDATE wide SET v = v FROM (VALUES (repeat('x', 100000))) s(a) WHERE {repeated}"), 1),
+        (
+            "CREATE TABLE pairs (a text, k int, PRIMARY KEY (a, k))",
+            format!("SELECT FROM pairs WHERE {long_keys}"),
+            0,
+        ),
+        ("", format!("DELETE FROM wide WHERE {all}"), 101),
+    ] {
+        rows(&client, before).await;
+        assert_eq!(client.execute(&sql, &[]).await.unwrap(), count, "{sql:.200}");
+        system.assert_within_memory(&sql);
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]

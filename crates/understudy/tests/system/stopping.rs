@@ -170,6 +170,8 @@ async fn every_other_operator_stops() {
         format!("SELECT k FROM kv ORDER BY {SLOW}"),
         format!("SELECT count(*) FROM kv a JOIN (SELECT {SLOW} AS w FROM kv) b ON a.v = b.w"),
         "SELECT count(*) FROM r WHERE md5(repeat('x', 10000 + q)) = md5(repeat('y', 10000 + q))".to_owned(),
+        "SELECT count(('1e' || 130000 - q)::numeric) FROM r".to_owned(),
+        "SELECT max(ln(q + 2 + 1e-16000)) FROM r".to_owned(),
     ];
     all_stop(&system, &nodes, "", &statements).await;
     let setup = format!("BEGIN; DECLARE c CURSOR FOR SELECT n FROM {endless} WHERE n < 0; SAVEPOINT s");
@@ -199,6 +201,23 @@ async fn a_gateways_own_computing_stops() {
         "SELECT ltrim(repeat('a', 3000000), repeat('é', 3000000) || 'a')".to_owned(),
     ];
     all_stop(&system, &nodes, "", &statements).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_disconnect_is_seen_behind_more_requests_than_are_read_ahead() {
+    let (system, _client, nodes) = start().await;
+    let (client, connection) = tokio_postgres::connect(&system.url(), NoTls).await.unwrap();
+    let connection = tokio::spawn(connection);
+    let (endless, long) = (format!("SELECT count(*) FROM r a, r b WHERE {NEVER}"), " ".repeat(270_000));
+    let disconnect = async {
+        nodes.use_up(UNDER_WAY).await;
+        connection.abort();
+    };
+    _ = futures::join!(client.batch_execute(&endless), client.batch_execute(&long), disconnect);
+    let before = nodes.processor_time();
+    while !nodes.are_idle().await {
+        assert!(nodes.processor_time() - before < 2 * MAX_AFTERWARDS, "the nodes are still busy");
+    }
 }
 
 /// More such statements than there are threads, so that none would be left if each kept one.

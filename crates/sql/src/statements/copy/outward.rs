@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use arrow::array::RecordBatch;
 use bytes::{BufMut, Bytes, BytesMut};
-use understudy_dialect::{ColumnEncoder, Format, Result, ResultColumn, TimeZone};
+use understudy_dialect::{ColumnEncoder, Format, Result, ResultColumn, TimeZone, reserve};
 
 use super::{ESCAPES, SIGNATURE, named_by};
 use crate::results::Rows;
@@ -110,7 +110,9 @@ impl Encoder {
             .map(|(array, column)| ColumnEncoder::new(array, column.sql_type, format, self.time_zone))
             .collect::<Result<Vec<_>>>()?;
         let (mut out, mut value, mut ends) = (BytesMut::new(), BytesMut::new(), vec![0]);
+        let padding = self.columns.iter().map(|column| column.sql_type.max_padding()).sum();
         for row in 0..batch.num_rows() {
+            reserve(padding)?;
             if format == Format::Binary {
                 out.put_i16(encoders.len() as i16);
                 encoders.iter().for_each(|encoder| encoder.write_field(row, &mut out));

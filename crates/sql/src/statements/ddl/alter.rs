@@ -2,7 +2,8 @@
 //!
 //! Stored rows know their columns only by id, and a column that they lack reads as its `missing` value, so
 //! adding, dropping and renaming columns touches no row. A new constraint is proved by a scan.
-//! Only a new primary key, which changes where every row belongs, a new type or a volatile default copies the table.
+//! Only a new primary key, which changes where every row belongs, a new type, or a default that is
+//! volatile or very long copies the table.
 //! Every change locks the table first, so that writers in progress finish instead of being overtaken.
 
 use std::sync::Arc;
@@ -28,6 +29,10 @@ use crate::catalog::{self, Body, Relation, Table, TableDefinition, ViewOptions};
 use crate::context::StatementContext;
 use crate::expression::{Arguments, Compiler};
 use crate::syntax::{Alteration, ColumnSpec, Constraint, IndexKind, Kind, Name, build};
+
+/// For all of a table's `missing` values together. Workers size their merges by the bytes that are
+/// stored, and a merge writes these values out for every row, outside any budget or quota.
+const MAX_MISSING_BYTES: usize = 4 << 10;
 
 pub(super) async fn alter(
     context: &mut StatementContext<'_>,
@@ -232,15 +237,18 @@ async fn add_column(
         .map(|(_, formula)| formula);
     let (column, table) = (ColumnSpec { default, ..column.clone() }, relation.table_mut()?);
     let missing = match formula {
-        Some(formula) if formula.is_volatile() || column.sql_type.element().is_some() => {
-            table.add_column(&column, Value::Null)?;
-            table.id = new_table_id(context, &old.schema).await?;
-            return fill(context, Table::new(relation.clone())?, scan(&old, old.positions(&[])?)?)
-                .await
-                .map(drop);
-        }
-        Some(formula) => formula.value(Arguments::none(context.evaluation))?,
-        None => Value::Null,
+        Some(formula) if formula.is_volatile() || column.sql_type.element().is_some() => None,
+        Some(formula) => Some(formula.value(Arguments::none(context.evaluation))?),
+        None => Some(Value::Null),
+    };
+    let in_use: usize = table.columns.iter().map(|column| column.missing.heap_bytes()).sum();
+    let room = MAX_MISSING_BYTES.saturating_sub(in_use);
+    let Some(missing) = missing.filter(|value| value.heap_bytes() <= room) else {
+        table.add_column(&column, Value::Null)?;
+        table.id = new_table_id(context, &old.schema).await?;
+        return fill(context, Table::new(relation.clone())?, scan(&old, old.positions(&[])?)?)
+            .await
+            .map(drop);
     };
     let may_break = column.not_null && missing.is_null();
     table.add_column(

@@ -8,7 +8,9 @@ use crate::expression::{Compiler, Formula, Tables};
 use crate::scope::Scope;
 use crate::syntax::ColumnSpec;
 
-const MOST_COLUMNS: usize = 1600;
+pub(super) const MOST_COLUMNS: usize = 1600;
+/// `pg_class` counts them in a `smallint`.
+const MAX_CHECKS: usize = i16::MAX as usize;
 
 impl TableDefinition {
     pub(super) fn empty(id: TableId) -> TableDefinition {
@@ -140,6 +142,10 @@ impl TableDefinition {
             Some(name) => self.ensure_no_constraint(name, table).map(|()| name.to_owned())?,
             None => super::names::invented_name(table, column, "check", |name| self.has_constraint(name)),
         };
+        if self.checks.len() >= MAX_CHECKS {
+            let message = format!("tables can have at most {MAX_CHECKS} check constraints");
+            return Err(SqlState::PROGRAM_LIMIT_EXCEEDED.error(message));
+        }
         self.checks.push(Check { name, condition, columns });
         Ok(())
     }

@@ -6,6 +6,7 @@ use datafusion::logical_expr::LogicalPlan;
 use understudy_dialect::{PlannedQuery, Planner, Result, SqlError, SqlState, SqlText, SqlType, ast};
 use understudy_rows::Value;
 
+use super::columns::MOST_COLUMNS;
 use super::indexes::{add_foreign_key, add_index};
 use super::like::copy_comments;
 use super::sequences::default_for;
@@ -250,6 +251,8 @@ fn without_parameters(planner: &Planner) -> Result<()> {
 fn result_columns(planned: &PlannedQuery, names: &[String]) -> Result<Vec<(String, SqlType)>> {
     if names.len() > planned.columns.len() {
         return Err(SqlError::syntax("more column names were given than the query has columns"));
+    } else if planned.columns.len() > MOST_COLUMNS {
+        return Err(SqlState::new("54011").error(format!("tables can have at most {MOST_COLUMNS} columns")));
     }
     let mut columns: Vec<(String, SqlType)> = Vec::new();
     for (index, column) in planned.columns.iter().enumerate() {

@@ -19,6 +19,9 @@ use crate::scope::Scope;
 use crate::statements::integrity::{prove_reference, prove_unique};
 use crate::syntax::{ForeignKeySpec, IndexKind, IndexSpec, Kind, Name, Privileges, build};
 
+/// As in PostgreSQL, and as `max_index_keys` shows.
+const MAX_INDEX_KEYS: usize = 32;
+
 pub(super) async fn create_index(
     context: &mut StatementContext<'_>,
     table: &Name,
@@ -58,6 +61,10 @@ pub(super) async fn add_index(
     has_rows: bool,
 ) -> Result<()> {
     let table = Table::new(relation.clone())?;
+    if spec.keys.len() > MAX_INDEX_KEYS {
+        let message = format!("cannot use more than {MAX_INDEX_KEYS} columns in an index");
+        return Err(SqlState::new("54011").error(message));
+    }
     let index = bind_index(&context.scope(), &table, spec)?;
     let keys = &index.keys;
     let word = |key: &IndexKey| match key {

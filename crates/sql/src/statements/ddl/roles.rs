@@ -14,6 +14,9 @@ use crate::scope::OWN_NAMES;
 use crate::syntax::{AccessChange, Kind, Name, Password, Privileges, RoleOption, Target, VariableChange};
 use crate::variables::{join_values, validate_default};
 
+/// Normalizing a password can take time quadratic in its length, and cannot be interrupted.
+const MAX_PASSWORD_BYTES: usize = 1024;
+
 pub async fn change_access(context: &mut StatementContext<'_>, change: &AccessChange) -> Result<()> {
     match change {
         AccessChange::CreateRole { name, options } => {
@@ -260,7 +263,10 @@ fn no_database(name: &str) -> SqlError {
 
 /// A client may send a verifier in place of the password, as `\password` in psql does.
 fn verifier_of(Password(text): &Password) -> Result<String> {
-    if text.starts_with("SCRAM-SHA-256$4096:") {
+    if text.len() > MAX_PASSWORD_BYTES {
+        let message = format!("a password can have at most {MAX_PASSWORD_BYTES} bytes");
+        Err(SqlState::PROGRAM_LIMIT_EXCEEDED.error(message))
+    } else if text.starts_with("SCRAM-SHA-256$4096:") {
         Ok(text.clone())
     } else if text.starts_with("SCRAM-SHA-256$") || (text.starts_with("md5") && text.len() == 35) {
         Err(SqlError::unsupported("a password hashed by anything but 4096 rounds of SCRAM-SHA-256"))

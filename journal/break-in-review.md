@@ -1,0 +1,62 @@
+# An independent review tries to break in
+
+After the holes of `c883f58` had been closed, a reviewer who wrote none of the code attacked the
+system again, as a user with no grants or only `SELECT`. The system had two workers and one gateway
+on loopback, each set to 512 MiB, in a development build. A watchdog killed any node that passed
+3 GB. Each attack was judged by the nodes' processor time and resident memory.
+
+## What held
+
+- **The original cases.** They were repeated, and each was refused, stopped or harmless. Not repeated
+  were the salts of two gateways, and the slowing of guesses.
+- **Reading another's rows.** Nothing leaked in some 150 attempts: subqueries in every kind of stored
+  expression, `COPY`, cursors, `LIKE`, foreign keys, sequences, other sessions' temporary tables, plans
+  cached for the administrator, `EXPLAIN`, `pg_stat_activity`, and failing casts over eight kinds of view.
+- **Delaying a writer.** None of 27 open transactions of a reader delayed a keyed or a bulk update.
+- **Queues.** Another user's join and updates were answered beside 600 sleeping sessions, 60 that never
+  read their results, and 40 open cursors. Beside 40 sessions that kept leasing sequences the join
+  once took 3 s, and once no time.
+- **Before login.** The administrator and the console answered beside 10,010 silent sockets, 5,000
+  stalled logins and 3,000 stalled requests. Malformed greetings caused no panic. TLS was not tried.
+- **Stacks.** No statement overflowed one.
+
+## What broke, and is fixed
+
+| attack | effect | fix |
+| --- | --- | --- |
+| A keyed read, update or insert of many wide rows, or of one row under a repeated key | both workers past 3 GB, and rows refused | A request by key fetches at most 8 MiB. Past that the statement runs in bulk. |
+| A long key part, or a long row of `VALUES`, with a list of keys | gateway past 3 GB | The same bound on the keys, and one on a filter's combinations. |
+| `current_setting` or `obj_description` of a long value, for each row | gateway past 3 GB | A checkpoint for each cell. It also stops a loop of `setval`. |
+| `array_to_string` with a long text for nulls; `to_json` of a row of long padded values | worker past 3 GB | They ask for the memory first. |
+| `char(10000000)` written out | 7 s past the timeout | The padding is reserved for each row. |
+| `ADD COLUMN` with a default of 400 KB | a merge took a worker to 1.1 GB, outside any budget | Past 4 KiB the table is copied, under the budget and the quota. |
+| An index of 40,000 keys on a temporary table | two of ten listings of the catalog failed for everybody | 32 keys, 1,600 columns of a view, 32,767 checks. |
+| 40 temporary tables with long checks | `pg_class` cost everybody 7 s | Other sessions' temporary definitions are not parsed: 0.05 s. |
+| A disconnect behind 256 KiB of pipelined requests | the statement ran on | The gateway polls the socket. |
+| A large regular expression on a long text; a password of combining marks; casts to huge numbers; `log` | 2 s to over 15 s past the timeout | A scan with checkpoints; 1,024 bytes; checkpoints. |
+
+The first row is the one that matters most. Requests by key share the path that carries commits,
+which has no checkpoints by design, and only the number of their keys was bounded. The earlier tests
+missed it because their wide values were all computed, and none was stored.
+
+## What remains
+
+Seen:
+
+- **`LIKE`** with `_` runs on Arrow's regular expressions, which cannot be interrupted. A pattern of
+  6,000 characters on a text of 3 MB ran on for more than 4 s after its timeout, and a much longer
+  pattern gives `XX000`. Constant patterns must stay as they are for the optimizer to prune by them.
+- **A transaction that has listed the catalog** gets `40001` if anybody creates a table, even a
+  temporary one, and it then updates a row that has changed since it began.
+- **One user can take all of `max_connections`,** unless given a `CONNECTION LIMIT`, as in PostgreSQL.
+  Only superusers can then log in. Those 10,000 idle sessions took the gateway to 599 MiB.
+
+From reading, and not tried:
+
+- The bound on a fetch is for each request. Many sessions, or many slices, each get their own, and a
+  worker does not add them up. A range lock also reads, without a bound, the rows that others have locked.
+- A user who may create permanent tables has no quota on them, and can still slow everybody's listing
+  of the catalog with long definitions.
+- A client that leaves more unsent than the sockets' buffers hold is noticed only when TCP gives up.
+- Old versions of a sequence's counter are not charged, so `setval` in a loop under a held snapshot
+  grows the catalog.
