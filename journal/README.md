@@ -7,8 +7,8 @@ describe it as it is now, and the tables below say whether each decision still s
 Many figures come from a shared, busy machine, and each entry says which. "Reasoned" means that only
 the chosen option was built, so that no measurement decided it.
 
-The entries use the words of [the benchmark](../docs/benchmarks.md#the-work), which plays a grocery
-chain:
+[The glossary](../docs/glossary.md) defines the system's terms. The entries also use the words of
+[the benchmark](../docs/benchmarks.md#the-work), which plays a grocery chain:
 
 - The **feed** is the stores' stream of 50,000 row changes a second. A **basket** is one of its
   transactions, of about 20 changes, and an **upload** is one of about 400. A **till** is one of a
@@ -101,6 +101,7 @@ chain:
 | [Where are privileges checked?](privileges.md) | When a name is resolved, with the grants among the plan's dependencies | No cost above the noise: 1.40 ms checked, 1.43 unchecked | Yes |
 | [How does a view hide rows?](views-that-hide-rows.md) | By a barrier in the plan that no optimizer rule knows | 56 of 98 probing queries had met a hidden row | Yes |
 | [What can a stranger do before login?](before-login.md) | Pending connections displace each other, and guesses are slowed | Reasoned: 16 guesses a second | Yes |
+| [Can a user without grants read or harm others?](break-in-review.md) | An independent attack, and a fix for each of ten kinds of harm | No row leaked in some 150 attempts | Yes; it lists the holes that remain |
 | [What bounds the catalog?](bounded-catalog.md) | A quota for each user, checked by the council at commit | One default of 200 MB had taken the council to 3.9 GB | Yes |
 | [How is a backup made?](backup.md) | Workers write one file for each table and slice, at one snapshot | Reasoned; 20 million rows took 0.4 s | Yes |
 | [How are workers drained, restarted and replaced?](planned-maintenance.md) | A worker stops only when no slice needs it | A rolling restart took 4 s, and failed no request | Yes |
