@@ -40,7 +40,7 @@ pub enum Inputs<'i> {
 }
 
 #[derive(Debug)]
-pub struct Formula {
+pub struct CompiledExpression {
     pub sql_type: SqlType,
     form: Form,
 }
@@ -85,12 +85,12 @@ impl<'s> Compiler<'s> {
     }
 
     /// With a `target`, the value is converted as by an assignment to that column.
-    pub fn formula(
+    pub fn compile(
         &mut self,
         expr: &ast::Expr,
         tables: &Tables,
         target: Option<&ResultColumn>,
-    ) -> Result<Formula> {
+    ) -> Result<CompiledExpression> {
         let Typed { expr: bound, sql_type } = self.planner.expression(expr, tables, target)?;
         let is_storable = sql_type.column_type().is_ok();
         let form = match (&bound, parameter_index(expr)) {
@@ -101,11 +101,11 @@ impl<'s> Compiler<'s> {
             }
             _ => Form::Computed(Box::new(self.computed(bound, tables)?)),
         };
-        Ok(Formula { sql_type, form })
+        Ok(CompiledExpression { sql_type, form })
     }
 
-    pub fn condition(&mut self, expr: &ast::Expr, tables: &Tables) -> Result<Formula> {
-        self.formula(
+    pub fn condition(&mut self, expr: &ast::Expr, tables: &Tables) -> Result<CompiledExpression> {
+        self.compile(
             expr,
             tables,
             Some(&ResultColumn { name: "condition".to_owned(), sql_type: SqlType::Bool }),
@@ -143,7 +143,7 @@ impl<'s> Compiler<'s> {
     }
 }
 
-impl Formula {
+impl CompiledExpression {
     /// The positions of the columns that it reads.
     pub fn columns(&self) -> Vec<usize> {
         match &self.form {
@@ -219,8 +219,8 @@ impl Formula {
 
     /// Keeps the rows for which this condition is true.
     pub fn retain(&self, rows: &mut Vec<Row>, arguments: Arguments) -> Result<()> {
-        let mut verdicts = self.values(rows, arguments)?.into_iter();
-        rows.retain(|_| verdicts.next() == Some(Value::Boolean(true)));
+        let mut outcomes = self.values(rows, arguments)?.into_iter();
+        rows.retain(|_| outcomes.next() == Some(Value::Boolean(true)));
         Ok(())
     }
 }

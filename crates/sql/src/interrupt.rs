@@ -64,14 +64,14 @@ impl Interrupt {
     }
 
     /// For a statement that has computed for so long without waiting.
-    pub fn reason_to_stop(&self, unyielding: Duration) -> Option<Stopped> {
+    pub fn reason_to_stop(&self, time_computing: Duration) -> Option<Stopped> {
         let running = self.state.lock().running;
         match running {
             Some(Running { is_cancelled: true, .. }) => Some(Stopped::Cancelled),
             Some(Running { deadline: Some(deadline), .. }) if deadline <= Instant::now() => {
                 Some(Stopped::TimedOut)
             }
-            _ if unyielding > HANG_UP_GRACE && self.has_hung_up.get()?() => Some(Stopped::Abandoned),
+            _ if time_computing > HANG_UP_GRACE && self.has_hung_up.get()?() => Some(Stopped::Abandoned),
             _ => None,
         }
     }

@@ -35,10 +35,12 @@ mod transition;
 mod variables;
 
 pub use access::{ADMINISTRATOR, Account, Actor, RoleId};
-pub use activity::{CancelKey, Histogram, Report, SessionReport, TransactionStatus, Waits, gateway_of};
+pub use activity::{
+    CancelKey, Histogram, LatencyHistograms, Report, SessionReport, TransactionStatus, gateway_of,
+};
 pub use database::{Database, Image, Login, NamedTable, Settings, Tables};
 pub use interrupt::HANG_UP_GRACE;
-pub use monitor::{Lookout, Signal, Viewer};
+pub use monitor::{Signal, SystemMonitor, Viewer};
 pub use results::{Notice, Rows};
 pub use session::{Prepared, Session};
 pub use statements::{CopyOut, Response};

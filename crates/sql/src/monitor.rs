@@ -14,10 +14,10 @@ use crate::catalog::{self, Body};
 use crate::syntax::Privileges;
 
 /// Whoever knows the other nodes, and can ask them.
-pub trait Lookout: Send + Sync {
+pub trait SystemMonitor: Send + Sync {
     fn tables(self: Arc<Self>, viewer: Viewer) -> Vec<Arc<dyn SystemTable>>;
 
-    /// Has the session's own gateway call [`Database::obey`](crate::Database::obey). It must answer within seconds.
+    /// Has the session's own gateway call [`Database::apply_signal`](crate::Database::apply_signal). It must answer within seconds.
     fn signal(self: Arc<Self>, signal: Signal) -> BoxFuture<'static, Result<bool>>;
 
     /// Adds up [`Database::count_sessions`](crate::Database::count_sessions) over the other gateways that answer promptly.

@@ -23,11 +23,11 @@ use crate::error::failed;
 
 pub const COUNTERS: &str = "counter/";
 
-const SHORTEST_LEASE: i128 = 32;
-const LONGEST_LEASE: i128 = 1 << 20;
+const MIN_LEASE: i128 = 32;
+const MAX_LEASE: i128 = 1 << 20;
 /// A lease costs a commit, so one that is used up this soon is followed by a longer one.
-const BRISK: Duration = Duration::from_secs(2);
-const MOST_CONFLICTS: u64 = 50;
+const SHORT_LEASE_TIME: Duration = Duration::from_secs(2);
+const MAX_CONFLICTS: u64 = 50;
 
 /// One gateway's leases.
 pub struct Counters {
@@ -105,8 +105,8 @@ impl Counters {
         if lease.left == 0 && lease.is_private {
             (lease.from.next, lease.left) = sequence.run_from(lease.from.next, i128::MAX)?;
         } else if lease.left == 0 {
-            let brisk = lease.renewed.filter(|(when, _)| when.elapsed() < BRISK);
-            let wanted = brisk.map_or(SHORTEST_LEASE, |(_, last)| LONGEST_LEASE.min(4 * last));
+            let short_lived = lease.renewed.filter(|(when, _)| when.elapsed() < SHORT_LEASE_TIME);
+            let wanted = short_lived.map_or(MIN_LEASE, |(_, last)| MAX_LEASE.min(4 * last));
             (lease.from, lease.left) = self.change(sequence, move |sequence, stored| {
                 let (first, count) = sequence.run_from(stored.next, wanted)?;
                 stored.next = first + count * step;
@@ -144,7 +144,7 @@ impl Counters {
             for conflicts in 0.. {
                 match try_change(&coordinator, &sequence, &change).await {
                     Err(error)
-                        if error.state == SqlState::SERIALIZATION_FAILURE && conflicts < MOST_CONFLICTS =>
+                        if error.state == SqlState::SERIALIZATION_FAILURE && conflicts < MAX_CONFLICTS =>
                     {
                         let pause = coordinator.host().random() % (2 + conflicts);
                         tokio::time::sleep(Duration::from_millis(pause)).await;

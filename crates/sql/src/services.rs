@@ -79,7 +79,7 @@ impl Services {
 
     /// Plans away from the threads that carry commits, and on at most half the cores. The host's pool would not
     /// do: its threads yield to every query, and a dashboard is waiting for this.
-    pub async fn plan_aside<T: Send + 'static>(
+    pub async fn on_planning_thread<T: Send + 'static>(
         &self,
         work: impl FnOnce() -> Result<T> + Send + 'static,
     ) -> Result<T> {

@@ -34,7 +34,7 @@ impl Transition {
         let mut rows = Vec::new();
         for (old, new) in changes.iter().filter(|(old, _)| old.is_some()) {
             let mut values = vec![lit(new.is_none())];
-            for position in columns.iter().map(|&id| table.definition.place_of(id)) {
+            for position in columns.iter().map(|&id| table.definition.position_of(id)) {
                 let pair = [old, new].map(|row| row.as_ref().map_or(&Value::Null, |row| &row[position]));
                 let pair = array_of(table.shape.columns[position].column_type, pair)?;
                 for nth in 0..2 {
@@ -50,7 +50,7 @@ impl Transition {
     pub fn provide(&self, scope: &Scope, table: &Table) {
         let column = |name, sql_type| RelationColumn { name, sql_type, hidden: false };
         let pairs = self.columns.iter().flat_map(|&id| {
-            let sql_type = table.columns[table.definition.place_of(id)].sql_type;
+            let sql_type = table.columns[table.definition.position_of(id)].sql_type;
             ["old", "new"].map(|age| column(name_of(age, id), sql_type))
         });
         let columns = [column("deleted".to_owned(), SqlType::Bool)].into_iter().chain(pairs);

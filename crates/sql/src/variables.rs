@@ -215,12 +215,12 @@ impl Variables {
 
 /// The changes that a running statement has asked for with `set_config`. The session makes them once it has ended.
 #[derive(Clone, Default)]
-pub struct Requests(Arc<Mutex<LastValues>>);
+pub struct PendingSettings(Arc<Mutex<LastValues>>);
 
 /// By name and by whether it is local to the transaction, so that the session's change is made first.
 type LastValues = BTreeMap<(String, bool), String>;
 
-impl Requests {
+impl PendingSettings {
     /// Gives the value as `SHOW` will.
     pub fn add(&self, current: &Variables, name: &str, value: &str, local: bool) -> Result<String> {
         let (name, mut changed) = (name.to_ascii_lowercase(), current.clone());

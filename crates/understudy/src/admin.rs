@@ -149,7 +149,7 @@ pub fn serve_gateway(host: &Host, lifecycle: Arc<Lifecycle>, database: Database)
                 Request::Report(viewer) => Reply::Report(Box::new(database.report(&viewer))),
                 Request::Plan(process_id, viewer) => Reply::Plan(database.plan_of(process_id, &viewer).await),
                 Request::CountSessions(role) => Reply::SessionCount(database.count_sessions(&role)),
-                Request::Signal(signal) => Reply::Signalled(database.obey(signal)),
+                Request::Signal(signal) => Reply::Signalled(database.apply_signal(signal)),
                 _ => Reply::Nothing,
             }
         }

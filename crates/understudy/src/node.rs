@@ -151,7 +151,7 @@ async fn start_gateway(system: &System, location: &NodeLocation<'_>, host: &Host
         }
         tokio::time::sleep(std::time::Duration::from_millis(200)).await;
     };
-    database.see_through(monitor);
+    database.set_monitor(monitor);
     console.database.get_or_init(|| database.clone());
     tokio::spawn(understudy_gateway::serve(
         listen_for_clients(&sql_address).await?,

@@ -90,9 +90,10 @@ impl Connection<'_> {
     async fn run(mut self, inbox: &mut Inbox, descriptor: Option<RawFd>) -> Result {
         self.ready().await?;
         loop {
-            let message = match self.session.patience().filter(|_| self.expecting != Expecting::CopyData) {
+            let message = match self.session.idle_timeout().filter(|_| self.expecting != Expecting::CopyData)
+            {
                 None => inbox.next_request().await?,
-                Some(patience) => timeout(patience, inbox.next_request()).await.map_err(|_| {
+                Some(limit) => timeout(limit, inbox.next_request()).await.map_err(|_| {
                     let reason = "terminating connection due to idle-in-transaction timeout";
                     Interruption::Fatal(SqlState::new("25P03").error(reason))
                 })??,
@@ -195,7 +196,7 @@ impl Connection<'_> {
             TransactionStatus::InTransaction => WireStatus::Transaction,
             TransactionStatus::Failed => WireStatus::Error,
         };
-        self.session.rest();
+        self.session.become_idle();
         self.outbox.put(ReadyForQuery::new(status))?;
         self.outbox.flush().await
     }

@@ -13,7 +13,7 @@ use crate::syntax::Privileges;
 /// What `user` may do, and who owns what.
 pub fn shown_access(catalog: &Catalog, user: &RoleId, relations: &[Relation]) -> Result<Access> {
     let actor = Actor::of(catalog, user)?;
-    let standing = |object: Object, kind| {
+    let object_access = |object: Object, kind| {
         object.rights(catalog).map(|rights| shown::ObjectAccess {
             owner: rights.owner.oid.0,
             privileges: actor.holds(&rights).names(kind),
@@ -43,22 +43,24 @@ pub fn shown_access(catalog: &Catalog, user: &RoleId, relations: &[Relation]) ->
     let mut access = Access {
         roles: all_roles(catalog)?.into_iter().map(role).collect::<Result<_>>()?,
         variables,
-        database: standing(Object::Database, Privileges::OF_DATABASE)?.privileges,
+        database: object_access(Object::Database, Privileges::OF_DATABASE)?.privileges,
         ..Access::default()
     };
     let created = catalog::schemas(catalog)?.into_iter().map(|(name, _)| name);
     for schema in created.chain(BUILT_IN_SCHEMAS.map(str::to_owned)) {
-        access.schemas.insert(schema.clone(), standing(Object::Schema(&schema), Privileges::OF_SCHEMAS)?);
+        access
+            .schemas
+            .insert(schema.clone(), object_access(Object::Schema(&schema), Privileges::OF_SCHEMAS)?);
     }
     for relation in relations {
-        let standing = match relation.is_temporary() {
+        let object_access = match relation.is_temporary() {
             true => shown::ObjectAccess {
                 owner: user.oid.0,
                 privileges: Privileges::ALL.names(Privileges::OF_TABLES),
             },
-            false => standing(Object::Relation(relation.oid), Privileges::OF_TABLES)?,
+            false => object_access(Object::Relation(relation.oid), Privileges::OF_TABLES)?,
         };
-        access.relations.insert(relation.oid.0, standing);
+        access.relations.insert(relation.oid.0, object_access);
     }
     Ok(access)
 }

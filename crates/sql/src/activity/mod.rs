@@ -1,7 +1,7 @@
 //! What sessions are doing, for those who watch or stop them.
 //!
 //! Each session keeps its own [`Activity`] up to date, under a lock that only a watcher ever contends for. A
-//! gateway knows only its own sessions. The [`Lookout`] gathers the other nodes' [`Report`]s into system tables.
+//! gateway knows only its own sessions. The [`SystemMonitor`] gathers the other nodes' [`Report`]s into system tables.
 
 mod registry;
 mod report;
@@ -16,7 +16,7 @@ use understudy_query::Queueing;
 
 pub use registry::{CancelKey, SessionRegistry};
 pub use report::{Report, SessionReport, gateway_of, process_id};
-pub use waits::{Histogram, Waits};
+pub use waits::{Histogram, LatencyHistograms};
 
 use crate::interrupt::Interrupt;
 use crate::plan::Plan;
@@ -37,7 +37,7 @@ pub(crate) struct Activity {
 #[derive(Clone)]
 struct State {
     /// `None` while the client is waiting for an answer.
-    resting: Option<TransactionStatus>,
+    idle_status: Option<TransactionStatus>,
     changed: i64,
     transaction_began: Option<i64>,
     /// The last one, and when it began.
@@ -57,7 +57,7 @@ impl Activity {
     pub fn new(identity: Arc<Identity>, interrupt: Arc<Interrupt>, variables: Variables) -> Activity {
         let (connected, (termination, queueing)) = (now(), Default::default());
         let state = Mutex::new(State {
-            resting: Some(TransactionStatus::Idle),
+            idle_status: Some(TransactionStatus::Idle),
             changed: connected,
             transaction_began: None,
             statement: None,
@@ -68,26 +68,31 @@ impl Activity {
         Activity { identity, interrupt, termination, queueing, connected, state }
     }
 
-    pub fn begin_statement(&self, statement: &Parsed, transaction_began: Option<i64>, waits: &Waits) {
+    pub fn begin_statement(
+        &self,
+        statement: &Parsed,
+        transaction_began: Option<i64>,
+        waits: &LatencyHistograms,
+    ) {
         self.end_statement(waits);
         let kind = match &*statement.command {
             Command::Select { .. } | Command::CopyTo { .. } => Some(Kind::Query),
-            Command::Change(_) | Command::Chain(_) | Command::CopyFrom { .. } => Some(Kind::Change),
+            Command::Change(_) | Command::ModifyingWith(_) | Command::CopyFrom { .. } => Some(Kind::Change),
             _ => None,
         };
         let (now, state) = (now(), &mut *self.state.lock());
-        (state.resting, state.changed) = (None, now);
+        (state.idle_status, state.changed) = (None, now);
         state.transaction_began = transaction_began.or(Some(now));
         state.statement = Some((statement.text.clone(), now));
         state.timed = kind.map(|kind| (kind, Instant::now()));
     }
 
-    pub fn follow(&self, plan: &Arc<Plan>) {
+    pub fn set_plan(&self, plan: &Arc<Plan>) {
         self.state.lock().plan = Some(plan.clone());
     }
 
     /// A statement's rows are sent after it has been run, so it lasts until whatever the session does next.
-    pub fn end_statement(&self, waits: &Waits) {
+    pub fn end_statement(&self, waits: &LatencyHistograms) {
         let state = &mut *self.state.lock();
         state.plan = None;
         match state.timed.take() {
@@ -97,9 +102,9 @@ impl Activity {
         }
     }
 
-    pub fn rest(&self, status: TransactionStatus, variables: &Variables) {
+    pub fn become_idle(&self, status: TransactionStatus, variables: &Variables) {
         let state = &mut *self.state.lock();
-        if state.resting.replace(status) != Some(status) {
+        if state.idle_status.replace(status) != Some(status) {
             (state.changed, state.variables) = (now(), variables.clone());
             state.transaction_began = state.transaction_began.filter(|_| status != TransactionStatus::Idle);
         }

@@ -11,9 +11,9 @@ use understudy_introspection::SystemTable;
 
 use super::Activity;
 use super::report::gateway_of;
-use super::waits::Waits;
+use super::waits::LatencyHistograms;
 use crate::access::{Account, RoleId};
-use crate::monitor::{LiveSystem, Lookout, Signal, Viewer};
+use crate::monitor::{LiveSystem, Signal, SystemMonitor, Viewer};
 
 /// Kept for superusers beyond `max_connections`, so that they can find and end others' sessions.
 const RESERVED_CONNECTIONS: usize = 16;
@@ -30,8 +30,8 @@ pub struct SessionRegistry {
     max_connections: usize,
     /// By process id, with the secret of each one's cancel key.
     sessions: Mutex<HashMap<i32, (i32, Arc<Activity>)>>,
-    pub waits: Waits,
-    lookout: OnceLock<Arc<dyn Lookout>>,
+    pub waits: LatencyHistograms,
+    monitor: OnceLock<Arc<dyn SystemMonitor>>,
 }
 
 impl SessionRegistry {
@@ -40,8 +40,8 @@ impl SessionRegistry {
             host,
             max_connections,
             sessions: Mutex::default(),
-            waits: Waits::default(),
-            lookout: OnceLock::new(),
+            waits: LatencyHistograms::default(),
+            monitor: OnceLock::new(),
         }
     }
 
@@ -66,8 +66,8 @@ impl SessionRegistry {
             sessions.insert(key.process_id, (key.secret, activity.clone()));
             spare
         };
-        if let Some((spare, lookout)) = spare.zip(self.lookout())
-            && lookout.count_sessions_elsewhere(role.clone()).await > spare
+        if let Some((spare, monitor)) = spare.zip(self.monitor())
+            && monitor.count_sessions_elsewhere(role.clone()).await > spare
         {
             return Err(too_many());
         }
@@ -93,12 +93,12 @@ impl SessionRegistry {
     }
 
     /// Gives statements the system tables that show other nodes. Only the first call counts.
-    pub fn see_through(&self, lookout: Arc<dyn Lookout>) {
-        self.lookout.get_or_init(|| lookout);
+    pub fn set_monitor(&self, monitor: Arc<dyn SystemMonitor>) {
+        self.monitor.get_or_init(|| monitor);
     }
 
-    pub fn lookout(&self) -> Option<Arc<dyn Lookout>> {
-        self.lookout.get().cloned()
+    pub fn monitor(&self) -> Option<Arc<dyn SystemMonitor>> {
+        self.monitor.get().cloned()
     }
 
     pub fn activity(&self, process_id: i32) -> Option<Arc<Activity>> {
@@ -110,7 +110,7 @@ impl SessionRegistry {
     }
 
     /// Whether there is such a session here.
-    pub fn obey(&self, Signal { process_id, terminates, from }: Signal) -> Result<bool> {
+    pub fn apply_signal(&self, Signal { process_id, terminates, from }: Signal) -> Result<bool> {
         let Some(activity) = self.activity(process_id) else { return Ok(false) };
         if !from.acts_for(&activity.identity.role) || (activity.identity.is_superuser && !from.is_superuser) {
             return Err(
@@ -129,17 +129,17 @@ impl SessionRegistry {
 
 impl LiveSystem for SessionRegistry {
     fn tables(&self, viewer: Viewer) -> Vec<Arc<dyn SystemTable>> {
-        self.lookout().map(|lookout| lookout.tables(viewer)).unwrap_or_default()
+        self.monitor().map(|monitor| monitor.tables(viewer)).unwrap_or_default()
     }
 
     /// A function cannot await, so for another gateway's session this holds up its thread for a round trip.
     fn signal(&self, signal: Signal) -> Result<bool> {
         let is_elsewhere =
             gateway_of(signal.process_id).is_some_and(|gateway| self.host.node != gateway.into());
-        let Some(lookout) = self.lookout().filter(|_| is_elsewhere) else { return self.obey(signal) };
+        let Some(monitor) = self.monitor().filter(|_| is_elsewhere) else { return self.apply_signal(signal) };
         let (sender, receiver) = std::sync::mpsc::channel();
         let wait = || {
-            self.host.spawn(async move { drop(sender.send(lookout.signal(signal).await)) });
+            self.host.spawn(async move { drop(sender.send(monitor.signal(signal).await)) });
             receiver.recv().map_err(SqlError::internal)?
         };
         match Handle::try_current().map(|runtime| runtime.runtime_flavor()) {

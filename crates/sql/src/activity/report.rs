@@ -8,15 +8,15 @@ use understudy_placement::{GatewayId, NodeId};
 use understudy_transaction::OpenTransaction;
 
 use super::registry::SessionRegistry;
-use super::waits::Waits;
+use super::waits::LatencyHistograms;
 use super::{Activity, TransactionStatus, now};
 use crate::access::{Actor, RoleId};
 use crate::error::failed;
-use crate::plan::Route;
+use crate::plan::ExecutionPath;
 use crate::scope::{CONCEALED_PLAN, Concealment};
 use crate::services::Services;
 
-const LONGEST_TEXT: usize = 4096;
+const MAX_TEXT_BYTES: usize = 4096;
 const HIDDEN_TEXT: &str = "<insufficient privilege>";
 
 /// A process id begins with its gateway's number, so it names one session in the whole system.
@@ -35,7 +35,7 @@ pub fn gateway_of(process_id: i32) -> Option<GatewayId> {
 pub struct Report {
     pub gateway: NodeId,
     pub sessions: Vec<SessionReport>,
-    pub waits: Waits,
+    pub waits: LatencyHistograms,
 }
 
 /// Times are in microseconds since 1970, by its gateway's clock.
@@ -93,8 +93,8 @@ impl SessionRegistry {
             let text = state
                 .statement
                 .as_ref()
-                .map_or("", |(text, _)| &text[..text.floor_char_boundary(LONGEST_TEXT)]);
-            let words = match state.resting {
+                .map_or("", |(text, _)| &text[..text.floor_char_boundary(MAX_TEXT_BYTES)]);
+            let words = match state.idle_status {
                 None => "active",
                 Some(TransactionStatus::Idle) => "idle",
                 Some(TransactionStatus::InTransaction) => "idle in transaction",
@@ -105,7 +105,7 @@ impl SessionRegistry {
                 process_id: identity.process_id,
                 gateway,
                 role: identity.role.clone(),
-                application: application[..application.floor_char_boundary(LONGEST_TEXT)].to_owned(),
+                application: application[..application.floor_char_boundary(MAX_TEXT_BYTES)].to_owned(),
                 state: words.to_owned(),
                 is_queued: activity.queueing.is_waiting(),
                 text: if viewer.acts_for(&identity.role) { text } else { HIDDEN_TEXT }.to_owned(),
@@ -127,16 +127,16 @@ impl SessionRegistry {
         let Some(plan) = activity.and_then(|activity| activity.state.lock().plan.clone()) else {
             return Ok(Vec::new());
         };
-        let query = match &plan.route {
+        let query = match &plan.path {
             _ if plan.dependencies.concealment == Concealment::Everything => {
                 return Ok(vec![CONCEALED_PLAN.to_owned()]);
             }
-            Route::Keyed(keyed) => {
+            ExecutionPath::Keyed(keyed) => {
                 return Ok(vec![format!("Keyed, on {}: {}", keyed.table().name, keyed.explain())]);
             }
-            Route::Query(query) => query,
-            Route::Bulk(write) => &write.query,
-            Route::Unbound | Route::Chain(_) => return Ok(Vec::new()),
+            ExecutionPath::Query(query) => query,
+            ExecutionPath::Bulk(write) => &write.query,
+            ExecutionPath::Unbound | ExecutionPath::ModifyingWith(_) => return Ok(Vec::new()),
         };
         let mut transaction = services.coordinator().begin();
         transaction.next_statement().await.map_err(failed)?;

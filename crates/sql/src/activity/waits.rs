@@ -11,7 +11,7 @@ const BUCKETS: usize = 24;
 const FIRST_BOUND_MICROS: u64 = 125;
 
 #[derive(Default, Serialize, Deserialize)]
-pub struct Waits {
+pub struct LatencyHistograms {
     pub queries: Histogram,
     pub changes: Histogram,
     /// Of transactions that wrote.
@@ -24,18 +24,18 @@ pub struct Histogram {
     total_micros: AtomicU64,
 }
 
-impl Waits {
+impl LatencyHistograms {
     pub fn by_kind(&self) -> [(&'static str, &Histogram); 3] {
         [("query", &self.queries), ("change", &self.changes), ("commit", &self.commits)]
     }
 
-    pub(super) fn copy(&self) -> Waits {
+    pub(super) fn copy(&self) -> LatencyHistograms {
         let load = |count: &AtomicU64| AtomicU64::new(count.load(Relaxed));
         let [queries, changes, commits] = self.by_kind().map(|(_, histogram)| Histogram {
             counts: histogram.counts.each_ref().map(load),
             total_micros: load(&histogram.total_micros),
         });
-        Waits { queries, changes, commits }
+        LatencyHistograms { queries, changes, commits }
     }
 }
 

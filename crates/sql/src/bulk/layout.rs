@@ -20,7 +20,7 @@ use crate::catalog::Table;
 use crate::error::UPSERT;
 use crate::expression::Compiler;
 use crate::scope::Scope;
-use crate::syntax::Reaction;
+use crate::syntax::ReferentialAction;
 use crate::targets::RowPattern;
 use crate::transition::Transition;
 
@@ -31,7 +31,7 @@ pub struct Lowered {
     pub plan: LogicalPlan,
     /// Inserts come last.
     pub outputs: Vec<Output>,
-    pub twice: Twice,
+    pub repeated_key: RepeatedKey,
     /// Whether rows change their keys, and so are deleted and inserted again.
     pub moves_keys: bool,
     /// Whether `ON CONFLICT` leaves it to the slices to notice two rows with one primary key.
@@ -58,7 +58,7 @@ impl TransitionLayout {
 
 /// What it means when a statement gives two rows for one key.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Twice {
+pub enum RepeatedKey {
     /// A plain `INSERT`, which neither reads nor locks its table.
     Duplicate,
     /// `UPDATE` and `DELETE` of a table that is joined to no other.
@@ -100,7 +100,7 @@ impl Lowered {
             plan: checked(compiler, &table, rows, &row)?,
             table,
             outputs: vec![Output { action: BulkAction::Insert, columns: row, when: None }],
-            twice: Twice::Duplicate,
+            repeated_key: RepeatedKey::Duplicate,
             moves_keys: false,
             is_arbitrated_by_key: false,
             transition: None,
@@ -112,7 +112,7 @@ impl Lowered {
         compiler: &mut Compiler,
         table: Arc<Table>,
         selected: Selected,
-        twice: Twice,
+        repeated_key: RepeatedKey,
         returning: Option<Returning>,
     ) -> Result<Lowered> {
         let key = &table.shape.key;
@@ -146,7 +146,7 @@ impl Lowered {
             let is_delete = |arm: &SelectedArm| matches!(arm, SelectedArm::Delete);
             let is_deleted = selected.is_in(&old, is_delete).unwrap_or(lit(is_delete(&selected.arms[0])));
             let mut positions = append(&mut columns, [is_deleted]);
-            for position in referenced.iter().map(|&id| table.definition.place_of(id)) {
+            for position in referenced.iter().map(|&id| table.definition.position_of(id)) {
                 let value = packed(old[position].clone(), table.columns[position].sql_type);
                 let before = append(&mut columns, [value])[0];
                 positions.extend([before, if needs_row { position } else { before }]);
@@ -158,7 +158,9 @@ impl Lowered {
         if let Some(acts) = selected.is_in(&old, |arm| !matches!(arm, SelectedArm::Nothing)) {
             let acting = |plan| LogicalPlanBuilder::new(plan).filter(acts.clone())?.build();
             plan = match &selected.conflicts {
-                Some(conflicts) if twice == Twice::InsertOne => conflicts.keep_first(state, acting(plan)?)?,
+                Some(conflicts) if repeated_key == RepeatedKey::InsertOne => {
+                    conflicts.keep_first(state, acting(plan)?)?
+                }
                 Some(conflicts) => acting(conflicts.refuse_repeats(state, plan, acts.clone())?)?,
                 None => acting(plan)?,
             };
@@ -166,7 +168,9 @@ impl Lowered {
         let mut plan = project(plan, columns)?;
         let moves_keys = selected.arms.iter().any(moves);
         // A slice ignores a second change of a row, which is enough unless the rows are used for more.
-        if twice == Twice::ChangeOnce && (moves_keys || returning.is_some() || transition.is_some()) {
+        if repeated_key == RepeatedKey::ChangeOnce
+            && (moves_keys || returning.is_some() || transition.is_some())
+        {
             plan = one_for_each(state, plan, &old_key)?;
         }
         let assigned: Vec<_> =
@@ -174,11 +178,11 @@ impl Lowered {
         Ok(Lowered {
             plan: checked(compiler, &table, plan, &assigned)?,
             moves_keys,
-            is_arbitrated_by_key: twice == Twice::Fail(UPSERT) && selected.conflicts.is_none(),
+            is_arbitrated_by_key: repeated_key == RepeatedKey::Fail(UPSERT) && selected.conflicts.is_none(),
             transition,
             table,
             outputs,
-            twice,
+            repeated_key,
             returning,
         })
     }
@@ -199,9 +203,9 @@ impl Selected {
         let mut columns = Vec::new();
         for (_, key) in scope.references_to(table)? {
             let acts = |arm: &SelectedArm| match arm {
-                SelectedArm::Delete => key.on_delete != Reaction::NoAction,
+                SelectedArm::Delete => key.on_delete != ReferentialAction::NoAction,
                 SelectedArm::Update(set) => {
-                    key.on_update != Reaction::NoAction
+                    key.on_update != ReferentialAction::NoAction
                         && set
                             .iter()
                             .any(|&(at, _)| key.referenced.contains(&table.definition.columns[at].id))

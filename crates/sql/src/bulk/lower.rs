@@ -12,7 +12,7 @@ use understudy_dialect::ast::{self, BinaryOperator, Expr, SelectItem};
 use understudy_dialect::{RelationColumn, Result, ResultColumn, SqlError, SqlType};
 
 use super::conflicts::{Conflicts, KeyColumn, numbered};
-use super::layout::{Lowered, Selected, SelectedArm, Twice, checked, whole_rows};
+use super::layout::{Lowered, RepeatedKey, Selected, SelectedArm, checked, whole_rows};
 use super::returning::Returning;
 use crate::catalog::Table;
 use crate::error::UPSERT;
@@ -30,13 +30,13 @@ const ORDINAL: &str = "ordinal";
 pub fn lower(compiler: &mut Compiler, change: &Change) -> Result<Lowered> {
     let table = compiler.scope.writable_table(&change.table, change.privileges())?;
     let target = table.reference(&change.alias);
-    let lowering = |from, condition, arms, twice| Lowering {
+    let lowering = |from, condition, arms, repeated_key| Lowering {
         change,
         table: table.clone(),
         from,
         condition,
         arms,
-        twice,
+        repeated_key,
         arbiters: Vec::new(),
         is_source_ordered: false,
     };
@@ -89,17 +89,23 @@ pub fn lower(compiler: &mut Compiler, change: &Change) -> Result<Lowered> {
                 condition: None,
                 effect: Effect::Insert { columns: Vec::new(), values },
             };
-            let twice = if does_nothing { Twice::InsertOne } else { Twice::Fail(UPSERT) };
+            let repeated_key = if does_nothing { RepeatedKey::InsertOne } else { RepeatedKey::Fail(UPSERT) };
             Lowering {
                 arbiters: if compares_rows { arbiters } else { Vec::new() },
                 is_source_ordered,
-                ..lowering(vec![from], condition, vec![arm.clone(), insert], twice)
+                ..lowering(vec![from], condition, vec![arm.clone(), insert], repeated_key)
             }
         }
         Action::Search { effect, from, condition } => {
             let arm = Arm { matched: true, condition: None, effect: effect.clone() };
-            let twice = if from.is_empty() { Twice::Impossible } else { Twice::ChangeOnce };
-            lowering([target].into_iter().chain(from.clone()).collect(), condition.clone(), vec![arm], twice)
+            let repeated_key =
+                if from.is_empty() { RepeatedKey::Impossible } else { RepeatedKey::ChangeOnce };
+            lowering(
+                [target].into_iter().chain(from.clone()).collect(),
+                condition.clone(),
+                vec![arm],
+                repeated_key,
+            )
         }
         Action::Merge { source, on, arms } => {
             let from =
@@ -113,7 +119,7 @@ pub fn lower(compiler: &mut Compiler, change: &Change) -> Result<Lowered> {
                 }
             }
             let arms = arms.iter().map(|arm| without_target(arm.clone(), &table, source)).collect();
-            lowering(vec![from], None, arms, Twice::Fail("MERGE"))
+            lowering(vec![from], None, arms, RepeatedKey::Fail("MERGE"))
         }
     }
     .finish(compiler)
@@ -203,7 +209,7 @@ struct Lowering<'c> {
     from: Vec<ast::TableWithJoins>,
     condition: Option<Expr>,
     arms: Vec<Arm>,
-    twice: Twice,
+    repeated_key: RepeatedKey,
     /// Those under which the proposed rows must be compared with each other.
     arbiters: Vec<Arbiter>,
     is_source_ordered: bool,
@@ -260,7 +266,7 @@ impl Lowering<'_> {
             None => planned.plan,
         };
         let selected = Selected { plan, arms, arm_number, first_carried, conflicts };
-        Lowered::changing(compiler, self.table, selected, self.twice, returning)
+        Lowered::changing(compiler, self.table, selected, self.repeated_key, returning)
     }
 
     /// Selects what is needed to find the proposed rows that conflict with each other.
@@ -288,10 +294,13 @@ impl Lowering<'_> {
             return None;
         }
         let never_null = *self.table.shape.key.last().expect("a key has columns");
-        let witness = Box::new(self.table.column_at(&self.change.alias, never_null));
+        let key_column = Box::new(self.table.column_at(&self.change.alias, never_null));
         let branch = |(number, arm): (usize, &Arm)| {
-            let side =
-                if arm.matched { Expr::IsNotNull(witness.clone()) } else { Expr::IsNull(witness.clone()) };
+            let side = if arm.matched {
+                Expr::IsNotNull(key_column.clone())
+            } else {
+                Expr::IsNull(key_column.clone())
+            };
             let applies =
                 arm.condition.clone().map_or(side.clone(), |condition| build::case([(side, condition)]));
             (applies, build::number(number))

@@ -5,7 +5,7 @@ use understudy_dialect::{SqlText, SqlType};
 use understudy_rows::ColumnId;
 
 use super::objects::Oid;
-use crate::syntax::{IndexKind, Reaction};
+use crate::syntax::{IndexKind, ReferentialAction};
 
 /// No structure is stored for it. One that is unique is [upheld](crate::statements) by searching the table.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -31,8 +31,8 @@ pub struct ForeignKey {
     pub columns: Vec<ColumnId>,
     pub parent: Oid,
     pub referenced: Vec<ColumnId>,
-    pub on_delete: Reaction,
-    pub on_update: Reaction,
+    pub on_delete: ReferentialAction,
+    pub on_update: ReferentialAction,
     /// Tested at commit, and not after each statement.
     pub is_deferred: bool,
 }

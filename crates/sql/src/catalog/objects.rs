@@ -177,7 +177,7 @@ impl ColumnDefinition {
 
 impl TableDefinition {
     /// The position of a column that the table has.
-    pub fn place_of(&self, id: ColumnId) -> usize {
+    pub fn position_of(&self, id: ColumnId) -> usize {
         self.columns
             .iter()
             .position(|column| column.id == id)
@@ -185,7 +185,7 @@ impl TableDefinition {
     }
 
     pub fn name_of(&self, id: ColumnId) -> &str {
-        &self.columns[self.place_of(id)].name
+        &self.columns[self.position_of(id)].name
     }
 
     /// The columns' names, as a statement lists them.

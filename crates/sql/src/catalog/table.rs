@@ -109,7 +109,7 @@ impl Table {
     }
 
     /// Whether a change to one of its rows can break a constraint that [concerns others](crate::statements).
-    pub fn is_linked(&self) -> bool {
+    pub fn has_cross_row_constraints(&self) -> bool {
         let TableDefinition { indexes, foreign_keys, referrers, .. } = &self.definition;
         indexes.iter().any(Index::is_unique) || !foreign_keys.is_empty() || !referrers.is_empty()
     }
@@ -136,7 +136,7 @@ impl Table {
     }
 
     pub fn column_with_id(&self, alias: &str, id: ColumnId) -> ast::Expr {
-        self.column_at(alias, self.definition.place_of(id))
+        self.column_at(alias, self.definition.position_of(id))
     }
 
     /// An index's keys and its predicate, where the table is called `alias`.

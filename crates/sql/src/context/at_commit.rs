@@ -9,27 +9,27 @@ use crate::catalog::{Oid, Table};
 #[derive(Default)]
 pub struct AtCommit {
     /// The tests of deferred foreign keys.
-    pub doubts: Vec<Doubt>,
+    pub foreign_key_checks: Vec<ForeignKeyCheck>,
     /// The private counters, each after its sequence.
     pub counters: Vec<(Oid, Oid)>,
     /// Tables that are `ON COMMIT DROP`.
-    pub doomed: Vec<Oid>,
+    pub to_drop: Vec<Oid>,
 }
 
 impl AtCommit {
     pub fn is_empty(&self) -> bool {
-        self.doubts.is_empty() && self.counters.is_empty() && self.doomed.is_empty()
+        self.foreign_key_checks.is_empty() && self.counters.is_empty() && self.to_drop.is_empty()
     }
 }
 
 /// A search for rows that refer to nothing. It names what it is about, since that may change before a commit.
 #[derive(Clone, PartialEq)]
-pub struct Doubt {
+pub struct ForeignKeyCheck {
     pub child: Oid,
     pub constraint: String,
     pub bounds: Bounds,
     /// Whether it was the parent that changed.
-    pub blames_parent: bool,
+    pub parent_changed: bool,
 }
 
 /// Only the rows that meet all of these need be looked at.

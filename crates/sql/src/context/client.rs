@@ -13,13 +13,13 @@ use crate::activity::Activity;
 use crate::interrupt::Interrupt;
 use crate::results::{Batches, Notice, Rows, Tag, one_batch};
 use crate::scope::{Environment, Identity};
-use crate::variables::{Requests, Variables};
+use crate::variables::{PendingSettings, Variables};
 
-pub struct Client {
+pub struct ClientState {
     pub identity: Arc<Identity>,
     pub lock_policy: Option<LockPolicy>,
     pub variables: Variables,
-    pub requests: Requests,
+    pub pending_settings: PendingSettings,
     /// Never unset: an empty schema changes the meaning of no name.
     pub has_temporary_schema: bool,
     /// Of the running statement: see [`Environment::prepared_in`].
@@ -31,12 +31,12 @@ pub struct Client {
     pub memory: Memory,
 }
 
-impl Client {
+impl ClientState {
     pub fn new(
         identity: Identity,
         parameters: &[(String, String)],
         interrupt: Arc<Interrupt>,
-    ) -> Result<Client> {
+    ) -> Result<ClientState> {
         let mut variables = Variables::new(&identity.user, identity.is_superuser);
         for (name, value) in parameters {
             match name.as_str() {
@@ -49,13 +49,13 @@ impl Client {
         }
         let identity = Arc::new(identity);
         let activity = Arc::new(Activity::new(identity.clone(), interrupt.clone(), variables.clone()));
-        Ok(Client {
+        Ok(ClientState {
             memory: Memory::new(&activity),
             activity,
             lock_policy: lock_policy(&identity.role),
             identity,
             variables,
-            requests: Requests::default(),
+            pending_settings: PendingSettings::default(),
             has_temporary_schema: false,
             prepared_in: None,
             notices: Vec::new(),
@@ -76,24 +76,24 @@ impl Client {
     }
 
     pub fn notice(&mut self, message: String) {
-        self.tell("NOTICE", &["warning", "error"], SqlState::SUCCESSFUL_COMPLETION.error(message));
+        self.add_notice("NOTICE", &["warning", "error"], SqlState::SUCCESSFUL_COMPLETION.error(message));
     }
 
-    pub fn mention_truncation(&mut self, long_names: &[String]) {
+    pub fn report_truncation(&mut self, long_names: &[String]) {
         for name in long_names {
             let short = understudy_dialect::clip_name(name, understudy_dialect::MAX_NAME_BYTES);
             let message = format!("identifier \"{name}\" will be truncated to \"{short}\"");
-            self.tell("NOTICE", &["warning", "error"], SqlState::new("42622").error(message));
+            self.add_notice("NOTICE", &["warning", "error"], SqlState::new("42622").error(message));
         }
     }
 
     pub fn warn(&mut self, report: SqlError) {
-        self.tell("WARNING", &["error"], report);
+        self.add_notice("WARNING", &["error"], report);
     }
 
     /// For `IF EXISTS` and `IF NOT EXISTS`: with one, what would have been an error is only mentioned.
-    pub fn excuse(&mut self, error: SqlError, is_excused: bool) -> Result<()> {
-        if !is_excused {
+    pub fn fail_or_skip(&mut self, error: SqlError, may_skip: bool) -> Result<()> {
+        if !may_skip {
             return Err(error);
         }
         self.notice(format!("{}, skipping", error.message));
@@ -117,7 +117,7 @@ impl Client {
         Ok(self.rows(columns, one_batch(batch), Tag::Fixed(tag.to_owned())))
     }
 
-    fn tell(&mut self, severity: &'static str, silenced_by: &[&str], report: SqlError) {
+    fn add_notice(&mut self, severity: &'static str, silenced_by: &[&str], report: SqlError) {
         if !self.variables.get("client_min_messages").is_ok_and(|(_, least)| silenced_by.contains(&least)) {
             self.notices.push(Notice { severity, report });
         }

@@ -25,9 +25,9 @@ pub struct Memory {
 impl Memory {
     pub fn new(activity: &Activity) -> Memory {
         let (interrupt, termination) = (activity.interrupt.clone(), activity.termination.clone());
-        let budget = Budget::watched(move |unyielding| match termination.is_cancelled() {
+        let budget = Budget::watched(move |time_computing| match termination.is_cancelled() {
             true => Some(Stopped::Abandoned),
-            false => interrupt.reason_to_stop(unyielding),
+            false => interrupt.reason_to_stop(time_computing),
         });
         Memory { budget, trees: None, plan: None, queries: Vec::new(), kept: KeptBytes::default() }
     }
@@ -61,7 +61,7 @@ impl Memory {
     }
 
     /// The session is waiting for its client.
-    pub fn rest(&mut self) {
+    pub fn become_idle(&mut self) {
         (self.trees, self.plan) = (None, None);
         self.count();
     }

@@ -11,8 +11,8 @@ use understudy_query::{Engine, Reuse, Tuning, UserId};
 use understudy_rows::Filter;
 use understudy_transaction::{LockMode, Transaction};
 
-pub use at_commit::{Bound, Bounds, Doubt};
-pub use client::Client;
+pub use at_commit::{Bound, Bounds, ForeignKeyCheck};
+pub use client::ClientState;
 
 use crate::catalog::Table;
 use crate::error::failed;
@@ -26,7 +26,7 @@ pub struct StatementContext<'s> {
     pub services: &'s Services,
     pub plans: &'s PlanCache,
     pub transaction: &'s mut Transaction,
-    pub client: &'s mut Client,
+    pub client: &'s mut ClientState,
     pub evaluation: Context,
 }
 
@@ -43,7 +43,7 @@ impl StatementContext<'_> {
             identity: self.client.identity.clone(),
             environment: self.client.environment(),
             variables: self.client.variables.clone(),
-            requests: self.client.requests.clone(),
+            pending_settings: self.client.pending_settings.clone(),
             context: self.evaluation,
             notes: Default::default(),
         }
@@ -90,6 +90,6 @@ impl StatementContext<'_> {
     /// Optimizes a plan that the statement has built for itself.
     pub async fn optimize(&self, plan: LogicalPlan) -> Result<Query> {
         let services = self.services.clone();
-        self.services.plan_aside(move || Query::optimize(services.engine().state(), &plan)).await
+        self.services.on_planning_thread(move || Query::optimize(services.engine().state(), &plan)).await
     }
 }

@@ -21,7 +21,7 @@ use crate::activity::{CancelKey, Report, SessionRegistry, process_id};
 use crate::catalog::TEMPORARY_PREFIX;
 use crate::error::failed;
 use crate::interrupt::Interrupt;
-use crate::monitor::{Lookout, Signal};
+use crate::monitor::{Signal, SystemMonitor};
 use crate::plan::PlanCache;
 use crate::scope::Identity;
 use crate::services::Services;
@@ -149,7 +149,7 @@ impl Database {
             database: login.database,
             process_id,
             temporary_schema,
-            drawn: Mutex::default(),
+            last_values: Mutex::default(),
         };
         let interrupt = Arc::new(Interrupt::default());
         let parameters = [&self.0.default_variables[..], &account.variables, &login.parameters].concat();
@@ -183,13 +183,13 @@ impl Database {
     }
 
     /// Cancels or terminates a session of this gateway, and returns whether there is such a session.
-    pub fn obey(&self, signal: Signal) -> Result<bool> {
-        self.0.registry.obey(signal)
+    pub fn apply_signal(&self, signal: Signal) -> Result<bool> {
+        self.0.registry.apply_signal(signal)
     }
 
     /// Gives statements the system tables that show other nodes. Only the first call counts.
-    pub fn see_through(&self, lookout: Arc<dyn Lookout>) {
-        self.0.registry.see_through(lookout);
+    pub fn set_monitor(&self, monitor: Arc<dyn SystemMonitor>) {
+        self.0.registry.set_monitor(monitor);
     }
 
     /// This gateway's sessions. A statement's text is shown only if `viewer` acts for its user.

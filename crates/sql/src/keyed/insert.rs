@@ -8,22 +8,22 @@ use understudy_query::row_ids;
 use understudy_rows::{Key, Row, Value, value_at};
 use understudy_transaction::Transaction;
 
-use super::Effected;
+use super::KeyedResult;
 use super::projection::Projection;
-use super::rules::Rules;
+use super::row_constraints::RowConstraints;
 use super::source::rows_of;
 use super::update::Assignments;
 use crate::error::{UPSERT, affected_twice, unless_too_large};
-use crate::expression::{Arguments, Compiler, Formula, Inputs};
+use crate::expression::{Arguments, CompiledExpression, Compiler, Inputs};
 use crate::services::run_blocking;
 use crate::syntax::{Action, Change, Effect, build};
 use crate::targets;
 
 #[derive(Debug)]
 pub struct Insert {
-    pub rules: Rules,
+    pub constraints: RowConstraints,
     /// A formula for every column, but for a hidden one, which is null here.
-    pub rows: Arc<Vec<Vec<Formula>>>,
+    pub rows: Arc<Vec<Vec<CompiledExpression>>>,
     /// Whether those call a sequence, and so may have to wait for the council.
     may_wait: bool,
     on_conflict: OnConflict,
@@ -36,7 +36,7 @@ enum OnConflict {
     Skip,
     /// Evaluated over the proposed row followed by the one that is there.
     Update {
-        condition: Option<Formula>,
+        condition: Option<CompiledExpression>,
         assignments: Assignments,
     },
 }
@@ -52,14 +52,15 @@ impl Insert {
         targets::leave_generated(&table, row.overridden(&written).filter(|_| !overrides))?;
         let scope = compiler.scope;
         let assigned: Vec<_> = (0..table.columns.len()).map(|position| table.target(position)).collect();
-        let mut compile = |cells| -> Result<Vec<Formula>> {
+        let mut compile = |cells| -> Result<Vec<CompiledExpression>> {
             row.complete(cells)?
                 .zip(&assigned)
-                .map(|(cell, target)| compiler.formula(cell, &[], Some(target)))
+                .map(|(cell, target)| compiler.compile(cell, &[], Some(target)))
                 .collect()
         };
-        let rows =
-            Arc::new(scope.waiting(true, || written.into_iter().map(&mut compile).collect::<Result<_>>())?);
+        let rows = Arc::new(
+            scope.with_waiting(true, || written.into_iter().map(&mut compile).collect::<Result<_>>())?,
+        );
         let may_wait = scope.notes.lock().uses_sequences;
         let both = [("excluded", &*table.columns), (&*change.alias, &*table.columns)];
         let on_conflict =
@@ -84,7 +85,7 @@ impl Insert {
             };
         let returning = Projection::compile(compiler, &change.returning, &both[1..])?;
         Ok(Some(Insert {
-            rules: Rules::compile(compiler, table.clone())?,
+            constraints: RowConstraints::compile(compiler, table.clone())?,
             rows,
             may_wait,
             on_conflict,
@@ -97,10 +98,10 @@ impl Insert {
         &self,
         transaction: &mut Transaction,
         arguments: Arguments<'_>,
-    ) -> Result<Option<Effected>> {
-        let (table, shape) = (&self.rules.table, &self.rules.table.shape);
+    ) -> Result<Option<KeyedResult>> {
+        let (table, shape) = (&self.constraints.table, &self.constraints.table.shape);
         let proposed = self.proposed(arguments).await?;
-        let mut touched = table.is_linked().then(Vec::new);
+        let mut changed_rows = table.has_cross_row_constraints().then(Vec::new);
         let keys: Vec<Key> = proposed.iter().map(|row| shape.key_of(row)).collect();
         let Some(present) = unless_too_large(transaction.lock(shape, &keys).await)? else { return Ok(None) };
         let (mut taken, mut count, mut shown, mut conflicts) =
@@ -110,7 +111,9 @@ impl Insert {
                 (_, None, true) => {
                     count += 1;
                     shown.extend(self.returning.is_some().then(|| row.clone()));
-                    touched.iter_mut().for_each(|touched| touched.push((None, Some(row.clone()))));
+                    changed_rows
+                        .iter_mut()
+                        .for_each(|changed_rows| changed_rows.push((None, Some(row.clone()))));
                     transaction.put(shape, row);
                 }
                 (OnConflict::Fail, ..) => return Err(table.duplicate_key(key, arguments.context.time_zone)),
@@ -120,19 +123,21 @@ impl Insert {
             }
         }
         if let OnConflict::Update { condition, assignments } = &self.on_conflict {
-            let verdicts = condition.as_ref().map(|it| it.values(&conflicts, arguments)).transpose()?;
-            let (mut updated, mut verdicts) = (HashSet::default(), verdicts.into_iter().flatten());
+            let outcomes = condition.as_ref().map(|it| it.values(&conflicts, arguments)).transpose()?;
+            let (mut updated, mut outcomes) = (HashSet::default(), outcomes.into_iter().flatten());
             for pair in std::mem::take(&mut conflicts) {
                 // A row that has been updated may not be met again, even if `WHERE` would pass over it.
                 let key = shape.key_of(&pair);
                 if updated.contains(&key) {
                     return Err(affected_twice(UPSERT));
-                } else if verdicts.next().is_none_or(|verdict| verdict == Value::Boolean(true)) {
+                } else if outcomes.next().is_none_or(|outcome| outcome == Value::Boolean(true)) {
                     updated.insert(key);
                     conflicts.push(pair);
                 }
             }
-            assignments.apply(transaction, &self.rules, &mut conflicts, touched.as_mut(), arguments).await?;
+            assignments
+                .apply(transaction, &self.constraints, &mut conflicts, changed_rows.as_mut(), arguments)
+                .await?;
             count += conflicts.len() as u64;
             if self.returning.is_some() {
                 // Clients match what is returned to what they sent by its order.
@@ -145,25 +150,25 @@ impl Insert {
             }
         }
         let rows = self.returning.as_ref().map(|list| list.batch(Inputs::Rows(&shown), arguments));
-        Ok(Some(Effected { count, rows: rows.transpose()?, touched }))
+        Ok(Some(KeyedResult { count, rows: rows.transpose()?, changed_rows }))
     }
 
     async fn proposed(&self, arguments: Arguments<'_>) -> Result<Vec<Row>> {
         let mut rows = if self.may_wait {
-            let (formulas, values, context) =
+            let (expressions, values, context) =
                 (self.rows.clone(), arguments.values.to_vec(), arguments.context);
-            run_blocking(move || rows_of(&formulas, Arguments { values: &values, context })).await?
+            run_blocking(move || rows_of(&expressions, Arguments { values: &values, context })).await?
         } else {
             rows_of(&self.rows, arguments)?
         };
-        rows.iter_mut().for_each(|row| self.rules.table.round(row));
-        if let Some(position) = self.rules.table.row_id() {
+        rows.iter_mut().for_each(|row| self.constraints.table.round(row));
+        if let Some(position) = self.constraints.table.row_id() {
             let ids = row_ids(rows.len());
             for (index, row) in rows.iter_mut().enumerate() {
                 row[position] = value_at(&ids, index)?;
             }
         }
-        self.rules.enforce(&rows, arguments)?;
+        self.constraints.enforce(&rows, arguments)?;
         Ok(rows)
     }
 }

@@ -1,7 +1,7 @@
 //! The keyed path: statements that name their rows, and so need no query.
 //!
 //! An `INSERT .. VALUES`, and a `SELECT`, `UPDATE` or `DELETE` of one table whose condition fixes its key or
-//! its distribution columns, is compiled once into [`Formula`]s. Running it reads or locks those rows,
+//! its distribution columns, is compiled once into [`CompiledExpression`]s. Running it reads or locks those rows,
 //! evaluates the formulas at the gateway and buffers the changes: no plan is made, optimized or sent.
 //!
 //! This path is only ever a short cut. Whatever it cannot compile, for any reason, goes to the general
@@ -9,9 +9,9 @@
 //! running, if the rows prove too many, but only before it has changed any.
 
 mod insert;
+mod lookup;
 mod projection;
-mod rules;
-mod search;
+mod row_constraints;
 mod select;
 mod source;
 mod update;
@@ -25,7 +25,7 @@ use understudy_transaction::Transaction;
 
 use projection::Projection;
 pub use projection::named_items;
-pub use rules::Rules;
+pub use row_constraints::RowConstraints;
 
 use crate::catalog::Table;
 use crate::expression::{Arguments, Compiler};
@@ -39,11 +39,11 @@ pub enum Keyed {
 }
 
 /// How many rows a statement found or changed, and what it shows of them.
-pub struct Effected {
+pub struct KeyedResult {
     pub count: u64,
     pub rows: Option<RecordBatch>,
-    /// Only of a table that [is linked](Table::is_linked).
-    pub touched: Option<TouchedRows>,
+    /// Only of a table that [is linked](Table::has_cross_row_constraints).
+    pub changed_rows: Option<ChangedRows>,
 }
 
 impl Keyed {
@@ -65,7 +65,7 @@ impl Keyed {
         &self,
         transaction: &mut Transaction,
         arguments: Arguments<'_>,
-    ) -> Result<Option<Effected>> {
+    ) -> Result<Option<KeyedResult>> {
         match self {
             Keyed::Select(select) => select.run(transaction, arguments).await,
             Keyed::Insert(insert) => insert.run(transaction, arguments).await,
@@ -75,9 +75,9 @@ impl Keyed {
 
     pub fn table(&self) -> &Arc<Table> {
         match self {
-            Keyed::Select(select) => &select.search.table,
-            Keyed::Insert(insert) => &insert.rules.table,
-            Keyed::Update(update) => &update.search.table,
+            Keyed::Select(select) => &select.lookup.table,
+            Keyed::Insert(insert) => &insert.constraints.table,
+            Keyed::Update(update) => &update.lookup.table,
         }
     }
 
@@ -92,12 +92,12 @@ impl Keyed {
     /// How the rows are found, for `EXPLAIN`.
     pub fn explain(&self) -> String {
         match self {
-            Keyed::Select(select) => select.search.explain(),
+            Keyed::Select(select) => select.lookup.explain(),
             Keyed::Insert(insert) => format!("Rows: {}", insert.rows.len()),
-            Keyed::Update(update) => update.search.explain(),
+            Keyed::Update(update) => update.lookup.explain(),
         }
     }
 }
 
 /// Each row as it was and as it is, where it was and is.
-pub type TouchedRows = Vec<(Option<Row>, Option<Row>)>;
+pub type ChangedRows = Vec<(Option<Row>, Option<Row>)>;

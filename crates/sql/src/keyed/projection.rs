@@ -6,13 +6,13 @@ use arrow::array::RecordBatch;
 use understudy_dialect::ast::{Expr, SelectItem, SelectItemQualifiedWildcardKind};
 use understudy_dialect::{Result, ResultColumn, SqlError, SqlState, column_name, identifier, name_parts};
 
-use crate::expression::{Arguments, Compiler, Formula, Inputs, Tables};
+use crate::expression::{Arguments, CompiledExpression, Compiler, Inputs, Tables};
 use crate::syntax::build;
 
 #[derive(Debug)]
 pub struct Projection {
     pub columns: Arc<[ResultColumn]>,
-    pub formulas: Vec<Formula>,
+    pub expressions: Vec<CompiledExpression>,
 }
 
 impl Projection {
@@ -22,20 +22,20 @@ impl Projection {
         items: &[SelectItem],
         tables: &Tables,
     ) -> Result<Option<Projection>> {
-        let (mut columns, mut formulas) = (Vec::new(), Vec::new());
+        let (mut columns, mut expressions) = (Vec::new(), Vec::new());
         for (name, expr) in named_items(items, tables)? {
-            let formula = compiler.formula(&expr, tables, None)?;
-            columns.push(ResultColumn { name, sql_type: formula.sql_type });
-            formulas.push(formula);
+            let compiled = compiler.compile(&expr, tables, None)?;
+            columns.push(ResultColumn { name, sql_type: compiled.sql_type });
+            expressions.push(compiled);
         }
-        Ok((!formulas.is_empty()).then(|| Projection { columns: columns.into(), formulas }))
+        Ok((!expressions.is_empty()).then(|| Projection { columns: columns.into(), expressions }))
     }
 
     pub fn batch(&self, inputs: Inputs, arguments: Arguments) -> Result<RecordBatch> {
-        let array = |(formula, column): (&Formula, &ResultColumn)| {
-            Ok((column.name.clone(), formula.array(inputs, arguments)?))
+        let array = |(compiled, column): (&CompiledExpression, &ResultColumn)| {
+            Ok((column.name.clone(), compiled.array(inputs, arguments)?))
         };
-        let arrays: Vec<_> = self.formulas.iter().zip(&*self.columns).map(array).collect::<Result<_>>()?;
+        let arrays: Vec<_> = self.expressions.iter().zip(&*self.columns).map(array).collect::<Result<_>>()?;
         Ok(RecordBatch::try_from_iter(arrays)?)
     }
 }

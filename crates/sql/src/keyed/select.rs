@@ -6,16 +6,16 @@ use understudy_dialect::{Result, ast};
 use understudy_rows::{Row, Value};
 use understudy_transaction::{LockMode, Transaction};
 
-use super::Effected;
+use super::KeyedResult;
+use super::lookup::{Access, Lookup};
 use super::projection::Projection;
-use super::search::{Access, Search};
 use crate::catalog::Table;
 use crate::expression::{Arguments, Compiler, Inputs};
 use crate::syntax::build;
 
 #[derive(Debug)]
 pub struct Select {
-    pub search: Search,
+    pub lookup: Lookup,
     pub list: Projection,
     lock: Option<LockMode>,
     order: Vec<SortKey>,
@@ -44,37 +44,37 @@ impl Select {
         if !table.definition.is_populated {
             return Ok(None);
         }
-        let Some(search) = Search::compile(compiler, (table, &alias), None, Some(condition))? else {
+        let Some(lookup) = Lookup::compile(compiler, (table, &alias), None, Some(condition))? else {
             return Ok(None);
         };
-        let Some(list) = Projection::compile(compiler, &select.projection, &search.tables())? else {
+        let Some(list) = Projection::compile(compiler, &select.projection, &lookup.tables())? else {
             return Ok(None);
         };
         let order = match query.order_by.as_ref().map(|order_by| &order_by.kind) {
             None => Some(Vec::new()),
             Some(ast::OrderByKind::Expressions(keys)) => {
-                keys.iter().map(|key| SortKey::new(key, &search, &list)).collect()
+                keys.iter().map(|key| SortKey::new(key, &lookup, &list)).collect()
             }
             Some(ast::OrderByKind::All(_)) => None,
         };
-        Ok(order.map(|order| Select { search, list, lock, order }))
+        Ok(order.map(|order| Select { lookup, list, lock, order }))
     }
 
     pub async fn run(
         &self,
         transaction: &mut Transaction,
         arguments: Arguments<'_>,
-    ) -> Result<Option<Effected>> {
+    ) -> Result<Option<KeyedResult>> {
         let access = self.lock.map_or(Access::Read, Access::Lock);
-        let Some(mut rows) = self.search.run(transaction, access, arguments).await? else {
+        let Some(mut rows) = self.lookup.run(transaction, access, arguments).await? else {
             return Ok(None);
         };
         rows.sort_by(|left, right| {
             self.order.iter().fold(Ordering::Equal, |tie, key| tie.then_with(|| key.compare(left, right)))
         });
-        Ok(Some(Effected {
+        Ok(Some(KeyedResult {
             count: rows.len() as u64,
-            touched: None,
+            changed_rows: None,
             rows: Some(self.list.batch(Inputs::Rows(&rows), arguments)?),
         }))
     }
@@ -82,16 +82,16 @@ impl Select {
 
 impl SortKey {
     /// Only for a plain column whose stored values order as in SQL, with nulls where they go by default.
-    fn new(key: &ast::OrderByExpr, search: &Search, list: &Projection) -> Option<SortKey> {
-        let position = search.column(&key.expr)?;
-        let column = &search.table.columns[position];
+    fn new(key: &ast::OrderByExpr, lookup: &Lookup, list: &Projection) -> Option<SortKey> {
+        let position = lookup.column(&key.expr)?;
+        let column = &lookup.table.columns[position];
         let descending = key.options.asc == Some(false);
         // A bare name means a column of the result before one of the table.
-        let mut namesakes =
-            list.columns.iter().zip(&list.formulas).filter(|(result, _)| result.name == column.name);
+        let mut same_name =
+            list.columns.iter().zip(&list.expressions).filter(|(result, _)| result.name == column.name);
         let is_simple = column.sql_type.can_be_key()
             && key.options.nulls_first.is_none_or(|nulls_first| nulls_first == descending)
-            && namesakes.all(|(_, formula)| formula.as_column() == Some(position));
+            && same_name.all(|(_, compiled)| compiled.as_column() == Some(position));
         is_simple.then_some(SortKey { position, descending })
     }
 

@@ -5,7 +5,7 @@ use arrow::array::{Array, AsArray};
 use understudy_dialect::{RelationColumn, Result, ResultColumn, ast, identifier};
 use understudy_rows::{Row, Value};
 
-use crate::expression::{Arguments, Compiler, Formula, Inputs, values_of};
+use crate::expression::{Arguments, CompiledExpression, Compiler, Inputs, values_of};
 use crate::syntax::build;
 
 #[derive(Debug)]
@@ -17,9 +17,9 @@ pub struct Source {
 
 #[derive(Debug)]
 enum Form {
-    Rows(Vec<Vec<Formula>>),
+    Rows(Vec<Vec<CompiledExpression>>),
     /// One array for each column. The shorter ones are padded with nulls.
-    Arrays(Vec<Formula>),
+    Arrays(Vec<CompiledExpression>),
 }
 
 impl Source {
@@ -29,8 +29,8 @@ impl Source {
             ast::TableFactor::Derived { subquery, alias: Some(alias), sample: None, .. } => {
                 let Some(rows) = build::rows_of_values(subquery) else { return Ok(None) };
                 let columns = compiler.planner.query(subquery)?.columns;
-                let mut row = |cells: &[ast::Expr]| -> Result<Vec<Formula>> {
-                    let cell = |(cell, column): (_, &ResultColumn)| compiler.formula(cell, &[], Some(column));
+                let mut row = |cells: &[ast::Expr]| -> Result<Vec<CompiledExpression>> {
+                    let cell = |(cell, column): (_, &ResultColumn)| compiler.compile(cell, &[], Some(column));
                     cells.iter().zip(&columns).map(cell).collect()
                 };
                 let rows = rows.into_iter().map(&mut row).collect::<Result<_>>()?;
@@ -45,7 +45,7 @@ impl Source {
             } => {
                 let arrays: Vec<_> = array_exprs
                     .iter()
-                    .map(|array| compiler.formula(array, &[], None))
+                    .map(|array| compiler.compile(array, &[], None))
                     .collect::<Result<_>>()?;
                 (
                     alias,
@@ -80,12 +80,12 @@ impl Source {
     }
 }
 
-pub fn rows_of(formulas: &[Vec<Formula>], arguments: Arguments) -> Result<Vec<Row>> {
-    formulas.iter().map(|cells| cells.iter().map(|cell| cell.value(arguments)).collect()).collect()
+pub fn rows_of(expressions: &[Vec<CompiledExpression>], arguments: Arguments) -> Result<Vec<Row>> {
+    expressions.iter().map(|cells| cells.iter().map(|cell| cell.value(arguments)).collect()).collect()
 }
 
 /// The elements of an array that depends on no column. A null array has none.
-pub fn elements(array: &Formula, arguments: Arguments) -> Result<Vec<Value>> {
+pub fn elements(array: &CompiledExpression, arguments: Arguments) -> Result<Vec<Value>> {
     let lists = array.array(Inputs::Arrays(&[], 1), arguments)?;
     match lists.as_list_opt::<i32>() {
         Some(lists) if lists.is_valid(0) => values_of(&lists.value(0)),

@@ -5,28 +5,28 @@ use understudy_dialect::Result;
 use understudy_rows::{Key, Row, TableShape};
 use understudy_transaction::{LockMode, Transaction};
 
+use super::lookup::{Access, Lookup};
 use super::projection::Projection;
-use super::rules::Rules;
-use super::search::{Access, Search};
+use super::row_constraints::RowConstraints;
 use super::source::Source;
-use super::{Effected, TouchedRows};
+use super::{ChangedRows, KeyedResult};
 use crate::catalog::Table;
 use crate::error::failed;
-use crate::expression::{Arguments, Compiler, Formula, Inputs, Tables};
+use crate::expression::{Arguments, CompiledExpression, Compiler, Inputs, Tables};
 use crate::syntax::{Action, Assignment, Change, Effect};
 use crate::targets;
 
 #[derive(Debug)]
 pub struct Update {
-    pub search: Search,
+    pub lookup: Lookup,
     /// `None` deletes.
-    assignments: Option<(Assignments, Rules)>,
+    assignments: Option<(Assignments, RowConstraints)>,
     pub returning: Option<Projection>,
 }
 
 /// New values for the columns at some positions of a table.
 #[derive(Debug)]
-pub struct Assignments(Vec<(usize, Formula)>);
+pub struct Assignments(Vec<(usize, CompiledExpression)>);
 
 impl Update {
     pub fn compile(compiler: &mut Compiler, change: &Change) -> Result<Option<Update>> {
@@ -40,66 +40,71 @@ impl Update {
             },
             _ => return Ok(None),
         };
-        let Some(search) =
-            Search::compile(compiler, (table.clone(), &change.alias), source, condition.as_ref())?
+        let Some(lookup) =
+            Lookup::compile(compiler, (table.clone(), &change.alias), source, condition.as_ref())?
         else {
             return Ok(None);
         };
         let assignments = match effect {
             Effect::Update(written) => Some((
-                Assignments::compile(compiler, &table, written, &search.tables())?,
-                Rules::compile(compiler, table)?,
+                Assignments::compile(compiler, &table, written, &lookup.tables())?,
+                RowConstraints::compile(compiler, table)?,
             )),
             _ => None,
         };
-        let returning = Projection::compile(compiler, &change.returning, &search.tables())?;
-        Ok(Some(Update { search, assignments, returning }))
+        let returning = Projection::compile(compiler, &change.returning, &lookup.tables())?;
+        Ok(Some(Update { lookup, assignments, returning }))
     }
 
     pub async fn run(
         &self,
         transaction: &mut Transaction,
         arguments: Arguments<'_>,
-    ) -> Result<Option<Effected>> {
+    ) -> Result<Option<KeyedResult>> {
         let succeeds_on = |mut rows: Vec<Row>| {
             let assignments = self.assignments.as_ref();
-            assignments
-                .is_some_and(|(assignments, rules)| assignments.assign(rules, &mut rows, arguments).is_ok())
+            assignments.is_some_and(|(assignments, constraints)| {
+                assignments.assign(constraints, &mut rows, arguments).is_ok()
+            })
         };
-        let access = match self.shows_only_a_count() {
+        let access = match self.reveals_only_a_count() {
             true => Access::Borrow(&succeeds_on),
             false => Access::Lock(LockMode::Exclusive),
         };
-        let Some(mut rows) = self.search.run(transaction, access, arguments).await? else {
+        let Some(mut rows) = self.lookup.run(transaction, access, arguments).await? else {
             return Ok(None);
         };
-        let (shape, offset) = (&self.search.table.shape, self.search.offset());
-        let mut touched = self.search.table.is_linked().then(Vec::new);
+        let (shape, offset) = (&self.lookup.table.shape, self.lookup.offset());
+        let mut changed_rows = self.lookup.table.has_cross_row_constraints().then(Vec::new);
         match &self.assignments {
-            Some((assignments, rules)) => {
-                assignments.apply(transaction, rules, &mut rows, touched.as_mut(), arguments).await?
+            Some((assignments, constraints)) => {
+                assignments
+                    .apply(transaction, constraints, &mut rows, changed_rows.as_mut(), arguments)
+                    .await?
             }
             None => {
                 for row in rows.iter().map(|row| &row[offset..]) {
-                    touched.iter_mut().for_each(|touched| touched.push((Some(row.to_vec()), None)));
+                    changed_rows
+                        .iter_mut()
+                        .for_each(|changed_rows| changed_rows.push((Some(row.to_vec()), None)));
                     transaction.delete(shape, shape.key_of(row));
                 }
             }
         }
         let shown = self.returning.as_ref().map(|list| list.batch(Inputs::Rows(&rows), arguments));
-        Ok(Some(Effected { count: rows.len() as u64, rows: shown.transpose()?, touched }))
+        Ok(Some(KeyedResult { count: rows.len() as u64, rows: shown.transpose()?, changed_rows }))
     }
 
     /// A volatile function may have effects, through which a row would show. Whether a `UNIQUE` or
     /// foreign key is tested at all depends on the row's old values, so those would show too.
-    fn shows_only_a_count(&self) -> bool {
-        let Some((assignments, rules)) = &self.assignments else { return false };
-        let mut formulas = assignments.0.iter().map(|(_, formula)| formula).chain(&rules.checks);
+    fn reveals_only_a_count(&self) -> bool {
+        let Some((assignments, constraints)) = &self.assignments else { return false };
+        let mut expressions = assignments.0.iter().map(|(_, compiled)| compiled).chain(&constraints.checks);
         self.returning.is_none()
-            && self.search.goes_by_key_alone()
-            && !assignments.may_move(&self.search.table.shape)
-            && !assignments.may_break_links(&self.search.table)
-            && !formulas.any(Formula::is_volatile)
+            && self.lookup.depends_only_on_keys()
+            && !assignments.may_move(&self.lookup.table.shape)
+            && !assignments.may_break_cross_row_constraints(&self.lookup.table)
+            && !expressions.any(CompiledExpression::is_volatile)
     }
 }
 
@@ -111,7 +116,7 @@ impl Assignments {
         tables: &Tables,
     ) -> Result<Assignments> {
         let compile = |(position, value)| {
-            Ok((position, compiler.formula(&value, tables, Some(&table.target(position)))?))
+            Ok((position, compiler.compile(&value, tables, Some(&table.target(position)))?))
         };
         targets::assigned(table, written)?.into_iter().map(compile).collect::<Result<_>>().map(Assignments)
     }
@@ -122,7 +127,7 @@ impl Assignments {
 
     /// Whether it sets a column of a unique index or a foreign key. A column that other tables refer
     /// to is in a unique index, or else in the primary key.
-    fn may_break_links(&self, table: &Table) -> bool {
+    fn may_break_cross_row_constraints(&self, table: &Table) -> bool {
         let definition = &table.definition;
         let unique = definition.indexes.iter().filter(|index| index.is_unique()).map(|index| &index.columns);
         let mut linked = unique.chain(definition.foreign_keys.iter().map(|key| &key.columns)).flatten();
@@ -130,17 +135,22 @@ impl Assignments {
     }
 
     /// Computes the new values in place, tests the table's rules, and gives the table's new rows.
-    fn assign(&self, rules: &Rules, rows: &mut [Row], arguments: Arguments) -> Result<Vec<Row>> {
-        let offset = rows.first().map_or(0, |row| row.len() - rules.table.shape.columns.len());
+    fn assign(
+        &self,
+        constraints: &RowConstraints,
+        rows: &mut [Row],
+        arguments: Arguments,
+    ) -> Result<Vec<Row>> {
+        let offset = rows.first().map_or(0, |row| row.len() - constraints.table.shape.columns.len());
         // Every formula sees the old row.
         let values: Vec<_> =
-            self.0.iter().map(|(_, formula)| formula.values(rows, arguments)).collect::<Result<_>>()?;
+            self.0.iter().map(|(_, compiled)| compiled.values(rows, arguments)).collect::<Result<_>>()?;
         for ((position, _), values) in self.0.iter().zip(values) {
             rows.iter_mut().zip(values).for_each(|(row, value)| row[offset + position] = value);
         }
-        rows.iter_mut().for_each(|row| rules.table.round(&mut row[offset..]));
+        rows.iter_mut().for_each(|row| constraints.table.round(&mut row[offset..]));
         let changed: Vec<Row> = rows.iter().map(|row| row[offset..].to_vec()).collect();
-        rules.enforce(&changed, arguments)?;
+        constraints.enforce(&changed, arguments)?;
         Ok(changed)
     }
 
@@ -149,21 +159,21 @@ impl Assignments {
     pub async fn apply(
         &self,
         transaction: &mut Transaction,
-        rules: &Rules,
+        constraints: &RowConstraints,
         rows: &mut [Row],
-        touched: Option<&mut TouchedRows>,
+        changed_rows: Option<&mut ChangedRows>,
         arguments: Arguments<'_>,
     ) -> Result<()> {
-        let shape = &rules.table.shape;
+        let shape = &constraints.table.shape;
         let Some(offset) = rows.first().map(|row| row.len() - shape.columns.len()) else { return Ok(()) };
         let may_move = self.may_move(shape);
         let old_keys: Vec<Key> =
             rows.iter().filter(|_| may_move).map(|row| shape.key_of(&row[offset..])).collect();
         let old_rows: Vec<Row> =
-            rows.iter().filter(|_| touched.is_some()).map(|row| row[offset..].to_vec()).collect();
-        let changed = self.assign(rules, rows, arguments)?;
-        if let Some(touched) = touched {
-            touched
+            rows.iter().filter(|_| changed_rows.is_some()).map(|row| row[offset..].to_vec()).collect();
+        let changed = self.assign(constraints, rows, arguments)?;
+        if let Some(changed_rows) = changed_rows {
+            changed_rows
                 .extend(old_rows.into_iter().zip(&changed).map(|(old, new)| (Some(old), Some(new.clone()))));
         }
         if may_move {
@@ -174,7 +184,7 @@ impl Assignments {
             if let Some((key, _)) =
                 new_keys.iter().zip(present).find(|(key, row)| row.is_some() || !taken.insert(*key))
             {
-                return Err(rules.table.duplicate_key(key, arguments.context.time_zone));
+                return Err(constraints.table.duplicate_key(key, arguments.context.time_zone));
             }
         }
         changed.into_iter().for_each(|row| transaction.put(shape, row));

@@ -23,7 +23,7 @@ const SHARDS: usize = 16;
 /// What an entry takes besides its text and its tree or plan.
 const ENTRY_BYTES: usize = 512;
 const TYPICAL_BYTES: usize = 16 << 10;
-const LONGEST_TEXT: usize = 64 << 10;
+const MAX_TEXT_BYTES: usize = 64 << 10;
 const MAX_KEY_BYTES: usize = 1 << 20;
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -65,7 +65,7 @@ impl PlanCache {
             return Ok(statements);
         }
         let statements = measured(|| syntax::parse(sql)).0?;
-        if sql.len() <= LONGEST_TEXT {
+        if sql.len() <= MAX_TEXT_BYTES {
             uncounted(|| self.statements.insert(sql.into(), statements.clone()));
         }
         Ok(statements)
@@ -76,7 +76,10 @@ impl PlanCache {
     }
 
     pub fn insert(&self, key: &PlanKey, plan: &Arc<Plan>) {
-        if key.text.len() <= LONGEST_TEXT && key.bytes() <= MAX_KEY_BYTES && !plan.dependencies.is_momentary {
+        if key.text.len() <= MAX_TEXT_BYTES
+            && key.bytes() <= MAX_KEY_BYTES
+            && !plan.dependencies.is_single_use
+        {
             uncounted(|| self.plans.insert(key.clone(), plan.clone()));
         }
     }

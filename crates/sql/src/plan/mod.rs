@@ -2,7 +2,7 @@
 //!
 //! A keyed statement is compiled once, whatever its parameters' values. Any other is optimized only when the
 //! values are known, since they decide which workers and segments it touches; until then its plan is
-//! [`Route::Unbound`], and only describes it.
+//! [`ExecutionPath::Unbound`], and only describes it.
 
 mod cache;
 
@@ -16,7 +16,7 @@ use understudy_transaction::LockMode;
 
 pub use cache::{PlanCache, PlanKey};
 
-use crate::bulk::{self, BulkWrite, Chain};
+use crate::bulk::{self, BulkWrite, ModifyingWith};
 use crate::catalog::Table;
 use crate::expression::Compiler;
 use crate::keyed::Keyed;
@@ -32,7 +32,7 @@ pub struct Plan {
     pub parameter_types: Arc<[SqlType]>,
     /// `None` if it gives no rows.
     pub columns: Option<Arc<[ResultColumn]>>,
-    pub route: Route,
+    pub path: ExecutionPath,
     /// How long it waits before it runs, for `pg_sleep`.
     pub pause: Duration,
     /// The memory that it takes, once it has been measured.
@@ -42,12 +42,12 @@ pub struct Plan {
 }
 
 #[derive(Debug)]
-pub enum Route {
+pub enum ExecutionPath {
     Keyed(Box<Keyed>),
     Query(Query),
     Bulk(Box<BulkWrite>),
     /// Its parts are planned as it runs, since each reads what the one before has staged.
-    Chain(Chain),
+    ModifyingWith(ModifyingWith),
     Unbound,
 }
 
@@ -56,12 +56,12 @@ impl Plan {
     pub fn keyed(scope: &Scope, command: &Command, declared: &[Option<SqlType>]) -> Option<Plan> {
         scope.notes.lock().locks_rows = lock_of(command).is_some();
         let mut compiler = Compiler::new(scope, declared);
-        let keyed = scope.waiting(false, || Keyed::compile(&mut compiler, command)).ok()??;
+        let keyed = scope.with_waiting(false, || Keyed::compile(&mut compiler, command)).ok()??;
         if keyed.table().has_arrays() || !compiler.planner.pause().is_zero() {
             return None;
         }
         let columns = keyed.shown().map(|list| list.columns.clone());
-        Plan::new(&compiler, columns, Route::Keyed(Box::new(keyed))).ok()
+        Plan::new(&compiler, columns, ExecutionPath::Keyed(Box::new(keyed))).ok()
     }
 
     /// A plan for the workers. With `values`, every parameter's type must be declared.
@@ -80,26 +80,26 @@ impl Plan {
             Ok::<_, SqlError>(values.is_some() || compiler.planner.parameter_types()?.is_empty())
         };
         let state = scope.services.engine().state();
-        let (columns, route) = match command {
+        let (columns, path) = match command {
             Command::Select { query, .. } => {
                 let planned = compiler.planner.query(query)?;
                 let query =
                     is_bound(&compiler)?.then(|| Query::optimize(state, &planned.plan)).transpose()?;
-                (Some(planned.columns.into()), query.map(Route::Query))
+                (Some(planned.columns.into()), query.map(ExecutionPath::Query))
             }
             Command::Change(change) => {
                 let lowered = bulk::lower(&mut compiler, change)?;
                 let columns = lowered.returning.as_ref().map(|list| list.columns.clone());
                 let write = is_bound(&compiler)?.then(|| BulkWrite::new(state, lowered)).transpose()?;
-                (columns, write.map(|write| Route::Bulk(Box::new(write))))
+                (columns, write.map(|write| ExecutionPath::Bulk(Box::new(write))))
             }
-            Command::Chain(parts) => {
-                let (chain, columns) = Chain::describe(&mut compiler, parts)?;
-                (columns, Some(Route::Chain(chain)))
+            Command::ModifyingWith(parts) => {
+                let (with, columns) = ModifyingWith::describe(&mut compiler, parts)?;
+                (columns, Some(ExecutionPath::ModifyingWith(with)))
             }
             _ => return Err(SqlError::internal("only queries and changes have plans")),
         };
-        Plan::new(&compiler, columns, route.unwrap_or(Route::Unbound))
+        Plan::new(&compiler, columns, path.unwrap_or(ExecutionPath::Unbound))
     }
 
     /// The plan that `make` gives, with its size. It is charged to whichever sessions keep it, and not to its maker.
@@ -108,18 +108,18 @@ impl Plan {
         Ok(Plan { bytes, ..plan? })
     }
 
-    fn new(compiler: &Compiler, columns: Option<Arc<[ResultColumn]>>, route: Route) -> Result<Plan> {
+    fn new(compiler: &Compiler, columns: Option<Arc<[ResultColumn]>>, path: ExecutionPath) -> Result<Plan> {
         // Constant folding passes over errors, and may have passed over an order to stop.
         understudy_dialect::checkpoint()?;
         let mut dependencies = compiler.scope.notes.lock().dependencies.clone();
-        dependencies.is_momentary |= compiler.planner.is_momentary();
+        dependencies.is_single_use |= compiler.planner.is_momentary();
         let parameter_types = compiler.planner.parameter_types()?.into();
         Ok(Plan {
             environment: compiler.scope.environment.clone(),
             dependencies,
             parameter_types,
             columns,
-            route,
+            path,
             pause: compiler.planner.pause(),
             bytes: 0,
             has_session_literals: compiler.planner.has_session_literals(),
@@ -128,10 +128,10 @@ impl Plan {
 
     /// The table that it changes, or finds rows of by key.
     pub fn table(&self) -> Option<&Table> {
-        match &self.route {
-            Route::Keyed(keyed) => Some(keyed.table()),
-            Route::Bulk(write) => Some(write.table()),
-            Route::Query(_) | Route::Chain(_) | Route::Unbound => None,
+        match &self.path {
+            ExecutionPath::Keyed(keyed) => Some(keyed.table()),
+            ExecutionPath::Bulk(write) => Some(write.table()),
+            ExecutionPath::Query(_) | ExecutionPath::ModifyingWith(_) | ExecutionPath::Unbound => None,
         }
     }
 }

@@ -53,7 +53,7 @@ impl Scope {
     /// `current_setting` and `set_config`, whose arguments need not be constants.
     pub(super) fn settings_function(&self, name: &str) -> Option<ForeignFunction> {
         use SqlType::{Bool, Text};
-        let (variables, requests) = (self.variables.clone(), self.requests.clone());
+        let (variables, pending_settings) = (self.variables.clone(), self.pending_settings.clone());
         match name {
             "current_setting" => Some(function(name, (&[Text, Bool], 1), Text, Stable, move |it| {
                 match variables.get(it.text(0)) {
@@ -62,7 +62,7 @@ impl Scope {
                 }
             })),
             "set_config" => Some(function(name, (&[Text, Text, Bool], 0), Text, Volatile, move |it| {
-                requests.add(&variables, it.text(0), it.text(1), it.is_true(2))
+                pending_settings.add(&variables, it.text(0), it.text(1), it.is_true(2))
             })),
             _ => None,
         }

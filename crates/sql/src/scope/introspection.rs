@@ -65,7 +65,7 @@ impl Scope {
         LISTED_PREFIXES.iter().for_each(|prefix| self.catalog.note_listing(prefix));
         let inventory = SystemCatalog::new(self.contents()?, self.live_tables());
         let mut notes = self.notes.lock();
-        notes.dependencies.is_momentary = true;
+        notes.dependencies.is_single_use = true;
         Ok(notes.inventory.insert(inventory).clone())
     }
 

@@ -21,7 +21,7 @@ impl Scope {
             "pg_terminate_backend" => true,
             _ => return None,
         };
-        self.notes.lock().dependencies.is_momentary = true;
+        self.notes.lock().dependencies.is_single_use = true;
         let (services, viewer) = (self.services.clone(), self.viewer());
         Some(function(name, (&[SqlType::Int4], 0), SqlType::Bool, Volatile, move |arguments| {
             let process_id = arguments.integer(0).unwrap_or(0) as i32;

@@ -29,7 +29,7 @@ use understudy_rows::TableId;
 use understudy_transaction::{Catalog, Transaction};
 
 pub use checks::OWN_NAMES;
-use sequence_functions::Drawn;
+use sequence_functions::LastSequenceValues;
 pub use stored_sql::{next_value_of, oid_literals};
 
 use crate::access::RoleId;
@@ -39,7 +39,7 @@ use crate::catalog::{
 };
 use crate::services::Services;
 use crate::syntax::Privileges;
-use crate::variables::{Requests, Variables};
+use crate::variables::{PendingSettings, Variables};
 
 /// What stays the same throughout a session.
 #[derive(Debug)]
@@ -50,7 +50,7 @@ pub struct Identity {
     pub is_superuser: bool,
     pub database: String,
     pub process_id: i32,
-    pub drawn: Mutex<Drawn>,
+    pub last_values: Mutex<LastSequenceValues>,
     pub temporary_schema: Arc<str>,
 }
 
@@ -73,7 +73,7 @@ pub struct Dependencies {
     entries: Vec<(String, Option<Bytes>)>,
     temporary_tables: Vec<TableId>,
     /// Whether it holds the time, or a fact about the session, as a constant.
-    pub is_momentary: bool,
+    pub is_single_use: bool,
     /// The most that any view in it hides from its user.
     pub concealment: Concealment,
 }
@@ -91,9 +91,9 @@ pub enum Concealment {
 
 impl Dependencies {
     /// Whether the transaction sees the same entries, on which it then relies.
-    pub fn hold_in(&self, transaction: &Transaction) -> bool {
+    pub fn are_valid_in(&self, transaction: &Transaction) -> bool {
         let catalog = transaction.catalog();
-        !self.is_momentary
+        !self.is_single_use
             && self
                 .entries
                 .iter()
@@ -112,7 +112,7 @@ pub struct Scope {
     pub identity: Arc<Identity>,
     pub environment: Environment,
     pub variables: Variables,
-    pub requests: Requests,
+    pub pending_settings: PendingSettings,
     pub context: Context,
     pub notes: Mutex<Notes>,
 }
@@ -147,7 +147,7 @@ impl Scope {
             identity: self.identity.clone(),
             environment: self.environment.clone(),
             variables: self.variables.clone(),
-            requests: self.requests.clone(),
+            pending_settings: self.pending_settings.clone(),
             context: self.context,
             notes: Mutex::default(),
         }
@@ -165,7 +165,7 @@ impl Scope {
             is_superuser: false,
             database: self.identity.database.clone(),
             process_id: self.identity.process_id,
-            drawn: Mutex::default(),
+            last_values: Mutex::default(),
             // No session has this one.
             temporary_schema: TEMPORARY_PREFIX.into(),
         };
@@ -177,11 +177,16 @@ impl Scope {
             temporary_schema: None,
             ..self.environment.clone()
         };
-        Scope { identity: Arc::new(identity), environment, requests: Requests::default(), ..self.fork() }
+        Scope {
+            identity: Arc::new(identity),
+            environment,
+            pending_settings: PendingSettings::default(),
+            ..self.fork()
+        }
     }
 
     /// Compiles what can, or cannot, [wait](Notes::cannot_wait).
-    pub fn waiting<T>(&self, can_wait: bool, compile: impl FnOnce() -> T) -> T {
+    pub fn with_waiting<T>(&self, can_wait: bool, compile: impl FnOnce() -> T) -> T {
         let before = std::mem::replace(&mut self.notes.lock().cannot_wait, !can_wait);
         let compiled = compile();
         self.notes.lock().cannot_wait = before;
@@ -277,7 +282,7 @@ impl Scope {
     }
 
     /// The schema and name that a new relation gets.
-    pub fn place(&self, name: &[String], temporary: bool) -> Result<(String, String)> {
+    pub fn resolve_new_name(&self, name: &[String], temporary: bool) -> Result<(String, String)> {
         let own = &*self.identity.temporary_schema;
         let (schema, name) = self.split(name)?;
         let schema = match schema {
@@ -327,7 +332,7 @@ impl Scope {
             [name] => Ok((None, name)),
             [schema, name] if schema == "pg_temp" || schema == own => {
                 // Until the session has such a schema, its environment does not tell it from other sessions.
-                self.notes.lock().dependencies.is_momentary |= self.environment.temporary_schema.is_none();
+                self.notes.lock().dependencies.is_single_use |= self.environment.temporary_schema.is_none();
                 Ok((Some(own), name))
             }
             [schema, _] if schema.starts_with(TEMPORARY_PREFIX) => Err(others_temporary()),

@@ -16,7 +16,7 @@ use crate::syntax::{Kind, Privileges};
 
 /// What `nextval` last gave a session.
 #[derive(Debug, Default)]
-pub struct Drawn {
+pub struct LastSequenceValues {
     by_sequence: HashMap<Oid, i64>,
     last: Option<i64>,
 }
@@ -48,11 +48,12 @@ impl Scope {
             }),
             "currval" => function(name, (&[Text], 0), Int8, Volatile, move |it| {
                 let sequence = caller.scope.sequence_named(it.text(0))?;
-                let drawn = caller.scope.identity.drawn.lock().by_sequence.get(&sequence.oid).copied();
-                drawn.ok_or_else(|| undefined(format!("currval of sequence \"{}\"", sequence.name)))
+                let last_values =
+                    caller.scope.identity.last_values.lock().by_sequence.get(&sequence.oid).copied();
+                last_values.ok_or_else(|| undefined(format!("currval of sequence \"{}\"", sequence.name)))
             }),
             _ => function(name, (&[], 0), Int8, Volatile, move |_| {
-                caller.scope.identity.drawn.lock().last.ok_or_else(|| undefined("lastval".to_owned()))
+                caller.scope.identity.last_values.lock().last.ok_or_else(|| undefined("lastval".to_owned()))
             }),
         }))
     }
@@ -79,8 +80,8 @@ impl Caller {
         }
         let definition = relation.sequence().expect("its kind was checked").clone();
         let table = definition.owner.map(|(table, _)| scope.find_oid(table)).transpose()?.flatten();
-        let may_draw = on_table == Privileges::INSERT && scope.may_use(&relation, Privileges::USAGE).is_ok();
-        if !may_draw && table.is_none_or(|table| scope.may_use(&table, on_table).is_err()) {
+        let has_usage = on_table == Privileges::INSERT && scope.may_use(&relation, Privileges::USAGE).is_ok();
+        if !has_usage && table.is_none_or(|table| scope.may_use(&table, on_table).is_err()) {
             scope.may_use(&relation, Privileges::UPDATE)?;
         }
         let sequence = Arc::new(Sequence { oid: relation.oid, name: relation.name, definition });
@@ -91,9 +92,9 @@ impl Caller {
     fn next(&self, text: &str) -> Result<i64> {
         let sequence = self.find(text, Privileges::INSERT)?;
         let value = self.scope.services.counters().next(&sequence, &self.scope.catalog)?;
-        let mut drawn = self.scope.identity.drawn.lock();
-        drawn.by_sequence.insert(sequence.oid, value);
-        Ok(*drawn.last.insert(value))
+        let mut last_values = self.scope.identity.last_values.lock();
+        last_values.by_sequence.insert(sequence.oid, value);
+        Ok(*last_values.last.insert(value))
     }
 
     fn set(&self, text: &str, value: i64, is_used: bool) -> Result<i64> {
@@ -105,7 +106,7 @@ impl Caller {
         }
         let next = i128::from(value) + if is_used { definition.increment.into() } else { 0 };
         self.scope.services.counters().set(&sequence, next)?;
-        self.scope.identity.drawn.lock().by_sequence.extend(is_used.then_some((sequence.oid, value)));
+        self.scope.identity.last_values.lock().by_sequence.extend(is_used.then_some((sequence.oid, value)));
         Ok(value)
     }
 }

@@ -16,7 +16,7 @@ use crate::access::RoleId;
 use crate::catalog::{Binding, Body, Relation, Table, ViewDefinition, ViewOptions, as_known};
 
 /// Also what stops a view that was replaced by one that selects from itself.
-const DEEPEST_VIEW: usize = 24;
+const MAX_VIEW_DEPTH: usize = 24;
 
 impl Scope {
     /// A relation, with its columns named as in `known`. `owners` are those of the views through which
@@ -65,7 +65,7 @@ impl Scope {
         view: &ViewDefinition,
         owners: &[RoleId],
     ) -> Result<(LogicalPlan, Vec<RelationColumn>)> {
-        if owners.len() > DEEPEST_VIEW {
+        if owners.len() > MAX_VIEW_DEPTH {
             return Err(
                 SqlState::new("42P17").error(format!("view \"{name}\" is recursive, or nested too deeply"))
             );
@@ -73,7 +73,7 @@ impl Scope {
         let names = ViewScope { scope: self, bindings: &view.bindings, owners };
         let mut planner = Planner::new(&names, self.context, &[]);
         let planned = planner.query(&*view.query.query()?)?;
-        self.notes.lock().dependencies.is_momentary |= planner.is_momentary();
+        self.notes.lock().dependencies.is_single_use |= planner.is_momentary();
         if !planned
             .columns
             .iter()

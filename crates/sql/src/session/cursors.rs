@@ -15,7 +15,7 @@ use crate::results::{Batches, Rows, Tag};
 use crate::statements::Response;
 
 /// Each holds a query open on the workers.
-const MOST_CURSORS: usize = 256;
+const MAX_CURSORS: usize = 256;
 
 pub(super) struct Cursor {
     name: String,
@@ -63,15 +63,16 @@ impl Session {
     pub(super) async fn declare(&mut self, name: &str, mut rows: Rows, is_held: bool) -> Result<()> {
         if self.cursor(name).is_ok() {
             return Err(SqlState::DUPLICATE_CURSOR.error(format!("cursor \"{name}\" already exists")));
-        } else if self.open()?.cursors.len() + self.held_cursors.len() >= MOST_CURSORS {
-            let message = format!("a session can have at most {MOST_CURSORS} cursors open");
+        } else if self.open()?.cursors.len() + self.held_cursors.len() >= MAX_CURSORS {
+            let message = format!("a session can have at most {MAX_CURSORS} cursors open");
             return Err(SqlState::PROGRAM_LIMIT_EXCEEDED.error(message));
         }
         let mut spooled = None;
         if is_held {
             let mut spool = Spool::new(self.services.engine().state().runtime_env());
             while let Some(batch) = rows.batches.next().await.transpose()? {
-                spool = self.services.plan_aside(move || Ok(spool.push(batch).map(|()| spool)?)).await?;
+                spool =
+                    self.services.on_planning_thread(move || Ok(spool.push(batch).map(|()| spool)?)).await?;
             }
             spooled = Some(self.client.memory.keep(spool.bytes_in_memory())?);
             rows.batches = futures::stream::iter(spool.drain()?).map(|batch| Ok(batch?)).boxed();

@@ -24,7 +24,7 @@ impl Session {
         declared: &[Option<SqlType>],
     ) -> Result<Prepared> {
         let planned = match &*parsed.command {
-            Command::Select { .. } | Command::Change(_) | Command::Chain(_) => Some(parsed),
+            Command::Select { .. } | Command::Change(_) | Command::ModifyingWith(_) => Some(parsed),
             Command::Explain { statement: inner, .. } | Command::Declare { query: inner, .. } => Some(inner),
             _ => None,
         };
@@ -35,7 +35,7 @@ impl Session {
             None => None,
         };
         let columns = match &*parsed.command {
-            Command::Select { .. } | Command::Change(_) | Command::Chain(_) => {
+            Command::Select { .. } | Command::Change(_) | Command::ModifyingWith(_) => {
                 plan.as_ref().and_then(|plan| plan.columns.clone())
             }
             Command::Explain { .. } => Some(explain_columns()),
@@ -66,10 +66,10 @@ impl Session {
         values: &[ScalarValue],
     ) -> Result<Response> {
         match &*parsed.command {
-            Command::Select { .. } | Command::Change(_) | Command::Chain(_) => {
+            Command::Select { .. } | Command::Change(_) | Command::ModifyingWith(_) => {
                 let mut context = self.statement_context().await?;
                 let plan = current_plan(&mut context, parsed, plan).await?;
-                context.client.activity.follow(&plan);
+                context.client.activity.set_plan(&plan);
                 context.client.memory.use_plan(plan.bytes);
                 if let Command::Select { never_waits: true, .. } = *parsed.command {
                     context.transaction.set_lock_timeout(Some(Duration::ZERO));
@@ -88,7 +88,7 @@ impl Session {
         values: &[ScalarValue],
     ) -> Result<Response> {
         let tag = match command {
-            Command::Select { .. } | Command::Change(_) | Command::Chain(_) | Command::Control(_) => {
+            Command::Select { .. } | Command::Change(_) | Command::ModifyingWith(_) | Command::Control(_) => {
                 unreachable!("these are run apart")
             }
             Command::Empty => return Ok(Response::Empty),
@@ -222,10 +222,10 @@ impl Session {
         scope.notes.lock().cannot_wait = true;
         let mut compiler = Compiler::new(&scope, &[]);
         let value = |((number, expr), &sql_type): ((usize, _), _)| {
-            let formula =
-                compiler.formula(expr, &[], Some(&ResultColumn { name: format!("${number}"), sql_type }))?;
+            let compiled =
+                compiler.compile(expr, &[], Some(&ResultColumn { name: format!("${number}"), sql_type }))?;
             Ok(ScalarValue::try_from_array(
-                &formula.array(Inputs::Arrays(&[], 1), Arguments::none(scope.context))?,
+                &compiled.array(Inputs::Arrays(&[], 1), Arguments::none(scope.context))?,
                 0,
             )?)
         };

@@ -12,21 +12,21 @@ use foldhash::HashMap;
 use understudy_budget::{Budget, Charge};
 use understudy_dialect::{Context, Result, ResultColumn, SqlError, SqlState, SqlType, checkpoint};
 
-use transactions::Open;
+use transactions::SessionTransaction;
 
 use crate::activity::{Activity, CancelKey, SessionRegistry, TransactionStatus, now};
-use crate::context::Client;
+use crate::context::ClientState;
 use crate::interrupt::Interrupt;
 use crate::plan::{Plan, PlanCache};
 use crate::results::Notice;
 use crate::scope::Identity;
 use crate::services::Services;
-use crate::statements::{CopyIn, Response, Touch, sweep_schemas, uphold};
+use crate::statements::{CopyIn, Response, TableChange, enforce_constraints, sweep_schemas};
 use crate::syntax::{Command, Parsed};
 use crate::variables::Variables;
 
 /// How often a transaction's first statement is run again, as after waiting for `ALTER TABLE` or `TRUNCATE`.
-const MOST_FRESH_STARTS: usize = 3;
+const MAX_RESTARTS: usize = 3;
 
 /// Dropping a session, even in the middle of a call, rolls back its transaction.
 pub struct Session {
@@ -34,13 +34,13 @@ pub struct Session {
     plans: Arc<PlanCache>,
     registry: Arc<SessionRegistry>,
     cancel_key: CancelKey,
-    client: Client,
+    client: ClientState,
     /// What `RESET` goes back to: the defaults, under the parameters of the login.
     initial_variables: Variables,
     reported_variables: Option<Variables>,
     statements: HashMap<String, Prepared>,
     copy: Option<CopyIn>,
-    open: Option<Open>,
+    open: Option<SessionTransaction>,
     /// Those that have outlived their transactions.
     held_cursors: Vec<cursors::Cursor>,
 }
@@ -80,7 +80,7 @@ impl Session {
         cancel_key: CancelKey,
         interrupt: Arc<Interrupt>,
     ) -> Result<Session> {
-        let client = Client::new(identity, parameters, interrupt)?;
+        let client = ClientState::new(identity, parameters, interrupt)?;
         Ok(Session {
             services,
             plans,
@@ -126,14 +126,14 @@ impl Session {
     }
 
     /// The client is being told that it may send its next request.
-    pub fn rest(&mut self) {
-        self.client.memory.rest();
+    pub fn become_idle(&mut self) {
+        self.client.memory.become_idle();
         self.activity().end_statement(&self.registry.waits);
-        self.activity().rest(self.status(), &self.client.variables);
+        self.activity().become_idle(self.status(), &self.client.variables);
     }
 
     /// How long the client may now be silent before the session is ended.
-    pub fn patience(&self) -> Option<std::time::Duration> {
+    pub fn idle_timeout(&self) -> Option<std::time::Duration> {
         self.client.variables.idle_in_transaction_timeout.filter(|_| self.status() != TransactionStatus::Idle)
     }
 
@@ -169,13 +169,13 @@ impl Session {
     /// Infers the parameter types that the client left open, and the result's columns.
     pub async fn prepare(&mut self, parsed: &Parsed, declared: &[Option<SqlType>]) -> Result<Prepared> {
         let interrupt = self.start_statement(parsed)?;
-        self.client.mention_truncation(&parsed.truncated_names);
+        self.client.report_truncation(&parsed.truncated_names);
         interrupt.guard(self.describe(parsed, declared)).await
     }
 
     /// Runs a statement of a simple query: `prepare` and `execute` in one, and cheaper.
     pub async fn run(&mut self, parsed: &Parsed) -> Result<Response> {
-        self.client.mention_truncation(&parsed.truncated_names);
+        self.client.report_truncation(&parsed.truncated_names);
         self.answer(parsed, None, &[]).await
     }
 
@@ -197,7 +197,7 @@ impl Session {
         if let Command::Control(control) = &*parsed.command {
             return self.control(control).await.map(|tag| Response::Done(tag.to_owned()));
         }
-        let mut fresh_starts = 0..MOST_FRESH_STARTS;
+        let mut restarts = 0..MAX_RESTARTS;
         loop {
             let answering = async {
                 let answer = self.dispatch(parsed, plan, values).await;
@@ -207,8 +207,8 @@ impl Session {
             let conflicts =
                 answer.as_ref().is_err_and(|error| error.state == SqlState::SERIALIZATION_FAILURE);
             if !(conflicts
-                && fresh_starts.next().is_some()
-                && (self.start_afresh() || self.can_repeat(&parsed.command)))
+                && restarts.next().is_some()
+                && (self.restart_transaction() || self.can_repeat(&parsed.command)))
             {
                 self.note_answer();
                 return answer;
@@ -221,7 +221,7 @@ impl Session {
     fn resume<'p>(&mut self, prepared: &'p Prepared) -> Option<&'p Arc<Plan>> {
         let plan = prepared.plan.as_ref()?;
         let has_moved = prepared.context.time_zone != self.client.variables.time_zone;
-        if plan.has_session_literals && (has_moved || plan.dependencies.is_momentary) {
+        if plan.has_session_literals && (has_moved || plan.dependencies.is_single_use) {
             self.client.prepared_in = Some(prepared.context);
         }
         Some(plan)
@@ -229,8 +229,8 @@ impl Session {
 
     fn start_statement(&mut self, parsed: &Parsed) -> Result<Arc<Interrupt>> {
         self.client.prepared_in = None;
-        self.admit(&parsed.command)?;
-        self.grant_requests()?;
+        self.ensure_not_aborted(&parsed.command)?;
+        self.apply_pending_settings()?;
         self.start_clock();
         // A session that keeps too much must still be able to let go of it.
         if !parsed.command.may_free_memory() {
@@ -254,9 +254,12 @@ impl Session {
         let copy = self.copy.take().ok_or_else(no_copy)?;
         let (interrupt, table) = (self.client.interrupt.clone(), copy.table().clone());
         let count = interrupt.guard(copy.finish()).await?;
-        if table.is_linked() {
+        if table.has_cross_row_constraints() {
             interrupt
-                .guard(async { uphold(&mut self.statement_context().await?, [Touch::loading(table)]).await })
+                .guard(async {
+                    enforce_constraints(&mut self.statement_context().await?, [TableChange::loading(table)])
+                        .await
+                })
                 .await?;
         }
         Ok(format!("COPY {count}"))
@@ -294,7 +297,7 @@ impl Drop for Session {
     fn drop(&mut self) {
         self.registry.disconnect(self.cancel_key);
         (self.copy, self.open) = (None, None);
-        self.forget_unfinished();
+        self.discard_at_commit();
         if self.client.has_temporary_schema {
             let own = self.client.identity.temporary_schema.clone();
             sweep_schemas(&self.services, move |schema| *schema == *own);

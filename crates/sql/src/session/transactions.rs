@@ -1,6 +1,6 @@
 //! Transaction blocks, savepoints, and what an error does to them.
 //!
-//! Every statement runs in an [`Open`] transaction. One that `BEGIN` did not start is implicit, and commits at
+//! Every statement runs in an [`SessionTransaction`] transaction. One that `BEGIN` did not start is implicit, and commits at
 //! the next [`Session::sync`]. An error ends an implicit transaction and *fails* a block, which then takes only
 //! `ROLLBACK`, in whole or to a savepoint. Variables and cursors go back with the rows.
 
@@ -20,7 +20,7 @@ use crate::variables::Variables;
 
 const READ_ONLY: &str = "transaction_read_only";
 
-pub(super) struct Open {
+pub(super) struct SessionTransaction {
     pub cursors: Vec<Cursor>,
     transaction: Transaction,
     /// The value of `now()`.
@@ -30,20 +30,20 @@ pub(super) struct Open {
     has_snapshot: bool,
     /// Whether a statement has ended since the snapshot was taken, so that the client may rely on it.
     has_answered: bool,
-    savepoints: Vec<Saved>,
+    savepoints: Vec<NamedSavepoint>,
     variables_before: Variables,
     /// The session's variables, but for what `SET LOCAL` did.
     variables_to_keep: Variables,
 }
 
-struct Saved {
+struct NamedSavepoint {
     name: String,
     savepoint: Savepoint,
     variables: Variables,
     variables_to_keep: Variables,
 }
 
-impl Open {
+impl SessionTransaction {
     pub fn depth(&self) -> usize {
         self.savepoints.len()
     }
@@ -68,7 +68,7 @@ impl Session {
     /// sending the last statement's tag. An error here has already rolled back.
     pub async fn sync(&mut self) -> Result<()> {
         self.client.interrupt.go_idle();
-        if let Err(refusal) = self.grant_requests() {
+        if let Err(refusal) = self.apply_pending_settings() {
             self.fail().await;
             return Err(refusal);
         }
@@ -82,7 +82,7 @@ impl Session {
     pub async fn fail(&mut self) {
         self.client.interrupt.go_idle();
         self.copy = None;
-        self.client.requests.take();
+        self.client.pending_settings.take();
         match &mut self.open {
             Some(open) if open.is_block => {
                 open.has_failed = true;
@@ -96,20 +96,20 @@ impl Session {
         }
     }
 
-    pub(super) fn admit(&self, command: &Command) -> Result<()> {
+    pub(super) fn ensure_not_aborted(&self, command: &Command) -> Result<()> {
         use Control::{Commit, Rollback, RollbackTo};
-        let is_way_out = matches!(
+        let is_allowed = matches!(
             command,
             Command::Empty | Command::Control(Commit { .. } | Rollback { .. } | RollbackTo(_))
         );
-        if self.status() == TransactionStatus::Failed && !is_way_out {
+        if self.status() == TransactionStatus::Failed && !is_allowed {
             let message = "current transaction is aborted, commands ignored until end of transaction block";
             return Err(SqlState::IN_FAILED_SQL_TRANSACTION.error(message));
         }
         Ok(())
     }
 
-    pub(super) fn open(&mut self) -> Result<&mut Open> {
+    pub(super) fn open(&mut self) -> Result<&mut SessionTransaction> {
         let open = match self.open.take() {
             Some(open) => open,
             None => self.begin()?,
@@ -117,12 +117,12 @@ impl Session {
         Ok(self.open.insert(open))
     }
 
-    fn begin(&mut self) -> Result<Open> {
+    fn begin(&mut self) -> Result<SessionTransaction> {
         let variables = self.client.variables.clone();
         if variables.is_on("default_transaction_read_only") {
             self.client.variables.set(READ_ONLY, "on")?;
         }
-        Ok(Open {
+        Ok(SessionTransaction {
             cursors: Vec::new(),
             transaction: self.services.coordinator().begin_for(self.client.identity.process_id),
             started: now(),
@@ -137,7 +137,7 @@ impl Session {
     }
 
     /// The open transaction, for a statement that makes no sense outside `BEGIN`.
-    pub(super) fn block(&mut self, what: &str) -> Result<&mut Open> {
+    pub(super) fn block(&mut self, what: &str) -> Result<&mut SessionTransaction> {
         self.open.as_mut().filter(|open| open.is_block).ok_or_else(|| {
             SqlState::NO_ACTIVE_SQL_TRANSACTION
                 .error(format!("{what} can only be used in transaction blocks"))
@@ -160,7 +160,7 @@ impl Session {
     }
 
     /// Puts a new transaction in the place of one that has shown the client nothing, and says whether it did.
-    pub(super) fn start_afresh(&mut self) -> bool {
+    pub(super) fn restart_transaction(&mut self) -> bool {
         let unseen = self.open.as_mut().filter(|open| !open.has_answered && open.savepoints.is_empty());
         let session = self.client.identity.process_id;
         unseen.map(|open| open.transaction = self.services.coordinator().begin_for(session)).is_some()
@@ -176,7 +176,7 @@ impl Session {
     /// only came late to a table that a backdated commit has replaced, and has changed nothing.
     pub(super) fn can_repeat(&mut self, command: &Command) -> bool {
         let only_reads = matches!(command, Command::Select { .. } | Command::Declare { .. });
-        self.open.as_mut().is_some_and(|Open { transaction, .. }| {
+        self.open.as_mut().is_some_and(|SessionTransaction { transaction, .. }| {
             transaction.take_catalog_refresh() && (only_reads || !transaction.has_written())
         })
     }
@@ -213,7 +213,12 @@ impl Session {
                 let open = self.block("SAVEPOINT")?;
                 let (savepoint, variables_to_keep) =
                     (open.transaction.savepoint(), open.variables_to_keep.clone());
-                open.savepoints.push(Saved { name: name.clone(), savepoint, variables, variables_to_keep });
+                open.savepoints.push(NamedSavepoint {
+                    name: name.clone(),
+                    savepoint,
+                    variables,
+                    variables_to_keep,
+                });
                 "SAVEPOINT"
             }
             Control::Release(name) => {
@@ -255,9 +260,10 @@ impl Session {
                 self.roll_back();
                 return Err(error);
             }
-            self.forget_unfinished();
+            self.discard_at_commit();
         }
-        let Some(Open { cursors, transaction, variables_before, variables_to_keep, .. }) = self.open.take()
+        let Some(SessionTransaction { cursors, transaction, variables_before, variables_to_keep, .. }) =
+            self.open.take()
         else {
             return Ok(());
         };
@@ -273,14 +279,14 @@ impl Session {
         outcome.map(drop).map_err(failed)
     }
 
-    pub(super) fn forget_unfinished(&mut self) {
+    pub(super) fn discard_at_commit(&mut self) {
         let counters = std::mem::take(&mut self.client.at_commit).counters;
         counters.into_iter().for_each(|(_, counter)| self.services.counters().forget(counter));
     }
 
     fn roll_back(&mut self) {
-        self.forget_unfinished();
-        if let Some(Open { transaction, variables_before, .. }) = self.open.take() {
+        self.discard_at_commit();
+        if let Some(SessionTransaction { transaction, variables_before, .. }) = self.open.take() {
             self.client.variables = variables_before;
             transaction.rollback();
         }
@@ -326,8 +332,8 @@ impl Session {
         })
     }
 
-    pub(super) fn grant_requests(&mut self) -> Result<()> {
-        self.client.requests.take().into_iter().try_for_each(|((name, local), value)| {
+    pub(super) fn apply_pending_settings(&mut self) -> Result<()> {
+        self.client.pending_settings.take().into_iter().try_for_each(|((name, local), value)| {
             match name == READ_ONLY {
                 true => self.set(&name, Some(&[value]), local),
                 false => self.change_variables(local, |variables| variables.set(&name, &value)),

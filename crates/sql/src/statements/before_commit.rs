@@ -3,16 +3,16 @@
 use understudy_dialect::Result;
 
 use super::ddl::drop_relations;
-use super::integrity::settle;
+use super::integrity::check_foreign_key;
 use crate::context::StatementContext;
 
 pub async fn before_commit(context: &mut StatementContext<'_>) -> Result<()> {
-    for doubt in std::mem::take(&mut context.client.at_commit.doubts) {
-        settle(context, &doubt).await?;
+    for check in std::mem::take(&mut context.client.at_commit.foreign_key_checks) {
+        check_foreign_key(context, &check).await?;
     }
-    for table in std::mem::take(&mut context.client.at_commit.doomed) {
-        let doomed = context.scope().find_oid(table)?;
-        drop_relations(context, Vec::from_iter(doomed), true).await?;
+    for table in std::mem::take(&mut context.client.at_commit.to_drop) {
+        let to_drop = context.scope().find_oid(table)?;
+        drop_relations(context, Vec::from_iter(to_drop), true).await?;
     }
     for (sequence, counter) in context.client.at_commit.counters.clone() {
         if context

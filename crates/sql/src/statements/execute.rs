@@ -6,15 +6,15 @@ use datafusion::common::ScalarValue;
 use understudy_dialect::Result;
 use understudy_transaction::LockMode;
 
-use super::bulk::{run_bulk_write, run_chain};
-use super::integrity::{Touch, prepare_for, uphold};
+use super::bulk::{run_bulk_write, run_modifying_with};
+use super::integrity::{TableChange, enforce_constraints, lock_for_checks};
 use super::planning::bind_values;
 use super::response::Response;
 use crate::catalog::Table;
 use crate::context::StatementContext;
 use crate::error::{failed, no_parameter};
 use crate::expression::Arguments;
-use crate::plan::{Plan, Route, lock_of};
+use crate::plan::{ExecutionPath, Plan, lock_of};
 use crate::query::Query;
 use crate::results::{Batches, Tag, one_batch};
 use crate::syntax::{Change, Parsed};
@@ -36,35 +36,43 @@ pub async fn execute(
     } else if lock_of(command).is_some() {
         context.may_write("SELECT FOR UPDATE", None)?;
     }
-    if !plan.pause.is_zero() && !matches!(plan.route, Route::Unbound) {
+    if !plan.pause.is_zero() && !matches!(plan.path, ExecutionPath::Unbound) {
         Box::pin(tokio::time::sleep(plan.pause)).await;
     }
-    let touch = |table: &Arc<Table>, rows| Some(Touch::of(table.clone(), command.change()?, rows));
-    let done = match &plan.route {
-        Route::Keyed(keyed) => {
-            let mut effected =
+    let table_change =
+        |table: &Arc<Table>, rows| Some(TableChange::of(table.clone(), command.change()?, rows));
+    let done = match &plan.path {
+        ExecutionPath::Keyed(keyed) => {
+            let mut result =
                 keyed.run(context.transaction, Arguments { values, context: context.evaluation }).await?;
-            if let Some(rows) = effected.as_mut().and_then(|effected| effected.touched.take()) {
-                Box::pin(uphold(context, touch(keyed.table(), Some(rows)))).await?;
+            if let Some(rows) = result.as_mut().and_then(|result| result.changed_rows.take()) {
+                Box::pin(enforce_constraints(context, table_change(keyed.table(), Some(rows)))).await?;
             }
-            effected.map(|effected| (effected.count, effected.rows.map(one_batch)))
+            result.map(|result| (result.count, result.rows.map(one_batch)))
         }
-        Route::Query(query) => Some((0, Some(Box::pin(run_query(context, query, lock_of(command))).await?))),
-        Route::Bulk(write) => {
-            Box::pin(prepare_for(context, touch(write.table(), None))).await?;
+        ExecutionPath::Query(query) => {
+            Some((0, Some(Box::pin(run_query(context, query, lock_of(command))).await?)))
+        }
+        ExecutionPath::Bulk(write) => {
+            Box::pin(lock_for_checks(context, table_change(write.table(), None))).await?;
             let written = Box::pin(run_bulk_write(context, write)).await?;
-            let touch = touch(write.table(), None).filter(|_| written.count > 0);
-            Box::pin(uphold(context, touch.map(|touch| touch.with(written.transition)))).await?;
+            let table_change = table_change(write.table(), None).filter(|_| written.count > 0);
+            Box::pin(enforce_constraints(
+                context,
+                table_change.map(|table_change| table_change.with(written.transition)),
+            ))
+            .await?;
             Some((written.count, written.returned))
         }
-        Route::Chain(chain) => {
-            Some(Box::pin(run_chain(context, chain, command.parts(), &plan.parameter_types, values)).await?)
-        }
-        Route::Unbound => None,
+        ExecutionPath::ModifyingWith(with) => Some(
+            Box::pin(run_modifying_with(context, with, command.parts(), &plan.parameter_types, values))
+                .await?,
+        ),
+        ExecutionPath::Unbound => None,
     };
     let Some((count, batches)) = done else {
         let bound = bind_values(context, statement, plan, values).await?;
-        context.client.activity.follow(&bound);
+        context.client.activity.set_plan(&bound);
         return Box::pin(execute(context, statement, &bound, values)).await;
     };
     // The zero is where PostgreSQL once gave the new row's oid.

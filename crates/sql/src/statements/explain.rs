@@ -10,7 +10,7 @@ use super::planning::bind_values;
 use super::response::Response;
 use crate::context::StatementContext;
 use crate::error::{failed, no_parameter};
-use crate::plan::{Plan, Route};
+use crate::plan::{ExecutionPath, Plan};
 use crate::query::Query;
 use crate::results::text_columns;
 use crate::scope::{CONCEALED_PLAN, Concealment};
@@ -27,31 +27,31 @@ pub async fn explain(
     let heading = |path| plan.table().map(|table| format!("{path} {verb} on {}", table.name));
     let forbidding = if analyze { Concealment::Execution } else { Concealment::Everything };
     let is_concealed = plan.dependencies.concealment >= forbidding;
-    let mut lines = match &plan.route {
-        Route::Unbound if plan.parameter_types.len() > values.len() => {
+    let mut lines = match &plan.path {
+        ExecutionPath::Unbound if plan.parameter_types.len() > values.len() => {
             return Err(no_parameter(values.len() + 1));
         }
-        Route::Unbound => {
+        ExecutionPath::Unbound => {
             let bound = bind_values(context, statement, plan, values).await?;
             return Box::pin(explain(context, statement, &bound, values, analyze)).await;
         }
         _ if is_concealed => vec![CONCEALED_PLAN.to_owned()],
-        Route::Keyed(keyed) => {
+        ExecutionPath::Keyed(keyed) => {
             heading("Keyed").into_iter().chain([format!("  {}", keyed.explain())]).collect()
         }
-        Route::Bulk(write) => {
+        ExecutionPath::Bulk(write) => {
             let below = explain_query(context, &write.query, false)
                 .await?
                 .into_iter()
                 .map(|line| format!("  {line}"));
             heading("Bulk").into_iter().chain(below).collect()
         }
-        Route::Query(query) => explain_query(context, query, analyze).await?,
-        Route::Chain(_) => {
+        ExecutionPath::Query(query) => explain_query(context, query, analyze).await?,
+        ExecutionPath::ModifyingWith(_) => {
             return Err(SqlError::unsupported("EXPLAIN of a statement with a change in WITH"));
         }
     };
-    if analyze && (is_concealed || !matches!(plan.route, Route::Query(_))) {
+    if analyze && (is_concealed || !matches!(plan.path, ExecutionPath::Query(_))) {
         let started = tokio::time::Instant::now();
         let tag = execute(context, statement, plan, values).await?.drain().await?;
         lines.push(format!("Result: {tag}"));

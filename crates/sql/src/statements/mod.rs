@@ -16,7 +16,7 @@ pub use copy::{CopyIn, CopyOut};
 pub use ddl::{define, drop_temporary_relations, remove_within, sweep_schemas};
 pub use execute::execute;
 pub use explain::{explain, explain_columns};
-pub use integrity::{Touch, uphold};
+pub use integrity::{TableChange, enforce_constraints};
 pub use maintenance::{lock_tables, maintain};
 pub use planning::{current_plan, find_plan};
 pub use response::Response;

@@ -10,10 +10,10 @@ use crate::plan::{Plan, PlanKey};
 use crate::syntax::Parsed;
 
 /// Up to this length, trying the keyed path costs less than moving to another thread would.
-const LONGEST_INLINE_TEXT: usize = 1024;
+const MAX_INLINE_TEXT_BYTES: usize = 1024;
 
 pub fn is_plan_valid(context: &StatementContext<'_>, plan: &Plan) -> bool {
-    plan.environment == context.client.environment() && plan.dependencies.hold_in(context.transaction)
+    plan.environment == context.client.environment() && plan.dependencies.are_valid_in(context.transaction)
 }
 
 /// With `values`, a general plan that has them bound.
@@ -30,7 +30,7 @@ pub async fn find_plan(
         return Ok(plan);
     }
     let (scope, command) = (context.scope(), statement.command.clone());
-    let (may_be_keyed, is_short) = (values.is_none(), statement.text.len() <= LONGEST_INLINE_TEXT);
+    let (may_be_keyed, is_short) = (values.is_none(), statement.text.len() <= MAX_INLINE_TEXT_BYTES);
     let (plan, key) = match (may_be_keyed && is_short)
         .then(|| Plan::measured(|| Plan::keyed(&scope, &command, &key.declared).ok_or(())).ok())
         .flatten()
@@ -43,7 +43,7 @@ pub async fn find_plan(
                 let general = || Plan::general(&scope, &command, &key.declared, key.values.as_deref());
                 Ok((Plan::measured(|| keyed().flatten().map_or_else(general, Ok))?, key))
             };
-            context.services.plan_aside(planning).await?
+            context.services.on_planning_thread(planning).await?
         }
     };
     let plan = Arc::new(plan);

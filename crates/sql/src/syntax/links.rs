@@ -25,8 +25,8 @@ pub struct ForeignKeySpec {
     pub parent: Name,
     /// Empty for the parent's primary key.
     pub referenced: Vec<String>,
-    pub on_delete: Reaction,
-    pub on_update: Reaction,
+    pub on_delete: ReferentialAction,
+    pub on_update: ReferentialAction,
     pub is_deferred: bool,
 }
 
@@ -95,9 +95,9 @@ impl Reader<'_> {
         let (parent, referenced) = (self.name()?, self.optional_list(Self::identifier)?);
         self.take("MATCH SIMPLE");
         self.refuse(&["MATCH"], "a foreign key")?;
-        let (mut on_delete, mut on_update) = (Reaction::NoAction, Reaction::NoAction);
+        let (mut on_delete, mut on_update) = (ReferentialAction::NoAction, ReferentialAction::NoAction);
         while let Some(event) = self.take_any(&["ON DELETE", "ON UPDATE"]) {
-            let reaction = Reaction::ALL.into_iter().find(|reaction| self.take(reaction.words()));
+            let reaction = ReferentialAction::ALL.into_iter().find(|reaction| self.take(reaction.words()));
             *(if event == "ON DELETE" { &mut on_delete } else { &mut on_update }) =
                 reaction.ok_or_else(|| self.unexpected())?;
             if *self.token() == Token::LParen {
@@ -200,7 +200,7 @@ pub enum IndexKind {
 
 /// What becomes of the rows that refer to a key which is taken away.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Reaction {
+pub enum ReferentialAction {
     NoAction,
     Restrict,
     Cascade,
@@ -208,17 +208,22 @@ pub enum Reaction {
     SetDefault,
 }
 
-impl Reaction {
-    pub const ALL: [Reaction; 5] =
-        [Reaction::NoAction, Reaction::Restrict, Reaction::Cascade, Reaction::SetNull, Reaction::SetDefault];
+impl ReferentialAction {
+    pub const ALL: [ReferentialAction; 5] = [
+        ReferentialAction::NoAction,
+        ReferentialAction::Restrict,
+        ReferentialAction::Cascade,
+        ReferentialAction::SetNull,
+        ReferentialAction::SetDefault,
+    ];
 
     pub fn words(self) -> &'static str {
         match self {
-            Reaction::NoAction => "NO ACTION",
-            Reaction::Restrict => "RESTRICT",
-            Reaction::Cascade => "CASCADE",
-            Reaction::SetNull => "SET NULL",
-            Reaction::SetDefault => "SET DEFAULT",
+            ReferentialAction::NoAction => "NO ACTION",
+            ReferentialAction::Restrict => "RESTRICT",
+            ReferentialAction::Cascade => "CASCADE",
+            ReferentialAction::SetNull => "SET NULL",
+            ReferentialAction::SetDefault => "SET DEFAULT",
         }
     }
 }

@@ -26,7 +26,7 @@ pub use access::{AccessChange, Password, RoleOption, Target, VariableChange};
 pub use changes::{Action, Arm, Assignment, Change, Conflict, ConflictTarget, Effect};
 pub use copy::{CopyFormat, CopyOptions};
 pub use definitions::{Alteration, ColumnSpec, Constraint, Definition, Kind, Likeness, NewTable, NewView};
-pub use links::{ForeignKeySpec, Generated, IndexKind, IndexSpec, Reaction, SequenceOptions};
+pub use links::{ForeignKeySpec, Generated, IndexKind, IndexSpec, ReferentialAction, SequenceOptions};
 pub use privileges::Privileges;
 use reader::Reader;
 
@@ -61,7 +61,7 @@ pub enum Command {
     Change(Box<Change>),
     /// The items of a `WITH` that holds changes, and last the statement that it belongs to. Each part finds what
     /// an earlier one gave under the name that [`build::provided`] gives its index.
-    Chain(Vec<Arc<Command>>),
+    ModifyingWith(Vec<Arc<Command>>),
     Define(Box<Definition>),
     Control(Control),
     CopyFrom {
@@ -127,7 +127,7 @@ pub enum Command {
 impl Command {
     /// Those of a chain; any other statement has none.
     pub fn parts(&self) -> &[Arc<Command>] {
-        if let Command::Chain(parts) = self { parts } else { &[] }
+        if let Command::ModifyingWith(parts) = self { parts } else { &[] }
     }
 
     /// Whether it is one of the ways in which a session can give memory back.
@@ -143,7 +143,7 @@ impl Command {
     pub fn change(&self) -> Option<&Change> {
         match self {
             Command::Change(change) => Some(change),
-            Command::Chain(parts) => parts.last()?.change(),
+            Command::ModifyingWith(parts) => parts.last()?.change(),
             _ => None,
         }
     }

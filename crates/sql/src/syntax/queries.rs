@@ -33,13 +33,13 @@ impl Reader<'_> {
         }
         let (mut with, mut parts) = (build::with(self.take("RECURSIVE")), Vec::new());
         let tables = self.list(Self::common_table)?;
-        let is_chain = tables.iter().any(|table| matches!(table.body, Body::Change(_)));
+        let has_changes = tables.iter().any(|table| matches!(table.body, Body::Change(_)));
         for CommonTable { name, columns, materialized, body } in tables {
             // In a chain each item becomes a part, and leaves in `with` a query of what that part gives.
             let result = build::select_from(&build::provided(&parts.len().to_string()), &[]);
             let table = |query| build::common_table(&name, &columns, query, materialized);
             let query = match body {
-                Body::Query(query) if !is_chain => Some(query),
+                Body::Query(query) if !has_changes => Some(query),
                 Body::Query(query) => {
                     let mut with = with.clone();
                     with.cte_tables.push(table(query));
@@ -58,9 +58,9 @@ impl Reader<'_> {
             with.cte_tables.extend(query.map(table));
         }
         match self.body(Some(with))? {
-            last if !is_chain => Ok(last),
+            last if !has_changes => Ok(last),
             Command::Define(_) => Err(SqlError::unsupported("a change in the WITH of SELECT INTO")),
-            last => Ok(Command::Chain(parts.into_iter().chain([last]).map(Arc::new).collect())),
+            last => Ok(Command::ModifyingWith(parts.into_iter().chain([last]).map(Arc::new).collect())),
         }
     }
 

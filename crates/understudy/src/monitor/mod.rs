@@ -115,7 +115,7 @@ impl Monitor {
     }
 }
 
-impl understudy_sql::Lookout for Monitor {
+impl understudy_sql::SystemMonitor for Monitor {
     fn tables(self: Arc<Self>, viewer: Viewer) -> Vec<Arc<dyn SystemTable>> {
         [session_tables::all(&self, &viewer), worker_tables::all(&self, &viewer)].concat()
     }

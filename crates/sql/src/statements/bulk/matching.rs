@@ -46,7 +46,7 @@ pub fn matches(plan: &LogicalPlan, table: TableId) -> Result<Vec<Match<'_>>> {
 
 fn matches_of(join: &Join, table: TableId) -> impl Iterator<Item = Match<'_>> {
     use JoinType::{Inner, Left, LeftSemi, Right, RightSemi};
-    let may_narrow = match join.join_type {
+    let may_restrict = match join.join_type {
         _ if join.null_equality == NullEquality::NullEqualsNull => [false, false],
         Inner | LeftSemi | RightSemi => [true, true],
         Left => [false, true],
@@ -55,9 +55,10 @@ fn matches_of(join: &Join, table: TableId) -> impl Iterator<Item = Match<'_>> {
     };
     join.on.iter().flat_map(move |(left, right)| {
         let sides = [(&*join.left, left), (&*join.right, right)];
-        [0, 1].into_iter().filter(move |&side| may_narrow[side]).filter_map(move |side| {
+        [0, 1].into_iter().filter(move |&side| may_restrict[side]).filter_map(move |side| {
             let ((ours, key), (theirs, value)) = (sides[side], sides[1 - side]);
-            let (column, (source, value)) = (stored_column(ours, key, table)?, steady_origin(theirs, value)?);
+            let (column, (source, value)) =
+                (stored_column(ours, key, table)?, repeatable_origin(theirs, value)?);
             let value_type = value.get_type(source.schema()).ok().filter(is_equal_by_order)?;
             Some(Match { column, source, value, value_type })
         })
@@ -77,13 +78,13 @@ fn stored_column(plan: &LogicalPlan, expr: &Expr, table: TableId) -> Option<Colu
     stored_column(input, &expr, table)
 }
 
-fn steady_origin<'p>(plan: &'p LogicalPlan, expr: &Expr) -> Option<(&'p LogicalPlan, Expr)> {
+fn repeatable_origin<'p>(plan: &'p LogicalPlan, expr: &Expr) -> Option<(&'p LogicalPlan, Expr)> {
     let expr = bare(plan, expr);
-    if is_steady(plan) {
+    if is_cheap_to_repeat(plan) {
         return is_repeatable_expression(expr).then(|| (plan, expr.clone()));
     }
     let (input, expr) = one_step_down(plan, expr.try_as_col()?)?;
-    steady_origin(input, &expr)
+    repeatable_origin(input, &expr)
 }
 
 /// The input and expression from which a column takes all its values, other than null.
@@ -116,7 +117,7 @@ fn bare<'e>(plan: &LogicalPlan, expr: &'e Expr) -> &'e Expr {
     }
 }
 
-fn is_steady(plan: &LogicalPlan) -> bool {
+fn is_cheap_to_repeat(plan: &LogicalPlan) -> bool {
     use LogicalPlan::{Aggregate, Join, RecursiveQuery, Sort, Window};
     let is_costly =
         |node: &_| Ok(matches!(node, Aggregate(_) | Join(_) | RecursiveQuery(_) | Sort(_) | Window(_)));

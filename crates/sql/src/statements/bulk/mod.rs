@@ -4,9 +4,9 @@
 //! query need not give the same rows twice, so for these it is run once into a private *staging* table, which
 //! the further steps read. No step holds its rows in memory or sends them through the gateway.
 
-mod chain;
 mod matching;
-mod narrow;
+mod modifying_with;
+mod scan_conditions;
 
 use std::sync::Arc;
 
@@ -18,17 +18,17 @@ use understudy_query::{Output, StoredTable, WriteError, new_row_id};
 use understudy_rows::{Column, ColumnId, ColumnType, TableShape, Value};
 use understudy_transaction::{BulkAction, LockMode, TransactionError};
 
-pub use chain::run_chain;
-use narrow::narrow;
+pub use modifying_with::run_modifying_with;
+use scan_conditions::add_scan_conditions;
 
-use crate::bulk::{BulkWrite, Twice, name_at};
+use crate::bulk::{BulkWrite, RepeatedKey, name_at};
 use crate::context::StatementContext;
 use crate::error::{UPSERT, affected_twice, failed};
 use crate::query::Query;
 use crate::results::Batches;
 use crate::transition::Transition;
 
-const MOST_ROWS_IN_ORDER: u64 = 8192;
+const MAX_ROWS_IN_ORDER: u64 = 8192;
 
 /// A change's rows, in a staging table.
 pub struct Staged {
@@ -83,7 +83,7 @@ pub async fn returned_rows(
 ) -> Result<Option<Batches>> {
     let Some(returning) = write.returning() else { return Ok(None) };
     // The ids of one batch are consecutive, and clients match a few returned rows to what they sent by their order.
-    let id = staged.scan.schema().columns().pop().filter(|_| staged.count <= MOST_ROWS_IN_ORDER);
+    let id = staged.scan.schema().columns().pop().filter(|_| staged.count <= MAX_ROWS_IN_ORDER);
     let rows = match id {
         Some(id) => LogicalPlanBuilder::new(staged.scan.clone()).sort_by([Expr::Column(id)])?.build()?,
         None => staged.scan.clone(),
@@ -95,11 +95,11 @@ pub async fn returned_rows(
 
 /// Gives the query to run, which reads no more of the table than has been locked.
 async fn lock_target(context: &mut StatementContext<'_>, write: &BulkWrite) -> Result<Query> {
-    if write.lowered.twice == Twice::Duplicate {
+    if write.lowered.repeated_key == RepeatedKey::Duplicate {
         return Ok(write.query.clone());
     }
     let shape = &write.table().shape;
-    let query = narrow(context, &write.query, shape.id).await?;
+    let query = add_scan_conditions(context, &write.query, shape.id).await?;
     for (_, filter) in query.reads.iter().filter(|(read, _)| read.id == shape.id) {
         context.transaction.lock_where(shape, filter, LockMode::Exclusive).await.map_err(failed)?;
     }
@@ -120,7 +120,7 @@ async fn write_step(
     if into.id != grant.table.id {
         grant = context.transaction.bulk_grant(into).await.map_err(failed)?;
     }
-    grant.once_only = matches!(write.lowered.twice, Twice::Fail(_));
+    grant.once_only = matches!(write.lowered.repeated_key, RepeatedKey::Fail(_));
     let view = context.transaction.view(&query.reads).await.map_err(failed)?;
     let engine = context.engine();
     let written = engine.write(query.plan.clone(), outputs, context.transaction, grant, view).await;
@@ -130,11 +130,11 @@ async fn write_step(
 
 fn explain_failure(context: &StatementContext<'_>, write: &BulkWrite, error: WriteError) -> SqlError {
     use TransactionError::{ChangedTwice, DuplicateKey};
-    match (error, write.lowered.twice) {
+    match (error, write.lowered.repeated_key) {
         (WriteError::Query(error), _) => error,
-        (WriteError::Transaction(ChangedTwice { .. }), Twice::Fail(command)) => affected_twice(command),
+        (WriteError::Transaction(ChangedTwice { .. }), RepeatedKey::Fail(command)) => affected_twice(command),
         // The table was locked and searched for each key, so a duplicate can only be the statement's own.
-        (WriteError::Transaction(DuplicateKey { .. }), Twice::Fail(UPSERT))
+        (WriteError::Transaction(DuplicateKey { .. }), RepeatedKey::Fail(UPSERT))
             if !write.lowered.moves_keys && write.lowered.is_arbitrated_by_key =>
         {
             affected_twice(UPSERT)

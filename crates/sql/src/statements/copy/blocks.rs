@@ -9,9 +9,9 @@ use crate::syntax::{CopyFormat, CopyOptions};
 
 const BLOCK_BYTES: usize = 1 << 20;
 /// Also what stops an unclosed quote from swallowing the gateway's memory.
-const LONGEST_ROW: usize = 256 << 20;
+const MAX_ROW_BYTES: usize = 256 << 20;
 
-pub struct Cutter {
+pub struct BlockSplitter {
     options: CopyOptions,
     /// Always begins at the start of a row.
     pending: BytesMut,
@@ -20,10 +20,10 @@ pub struct Cutter {
     awaits_signature: bool,
 }
 
-impl Cutter {
-    pub fn new(options: CopyOptions) -> Cutter {
+impl BlockSplitter {
+    pub fn new(options: CopyOptions) -> BlockSplitter {
         let awaits_signature = options.format == CopyFormat::Binary;
-        Cutter { options, pending: BytesMut::new(), threshold: BLOCK_BYTES, awaits_signature }
+        BlockSplitter { options, pending: BytesMut::new(), threshold: BLOCK_BYTES, awaits_signature }
     }
 
     pub fn push(&mut self, chunk: &[u8]) -> Result<Option<Bytes>> {
@@ -37,7 +37,7 @@ impl Cutter {
             CopyFormat::Csv => end_of_csv_rows(&self.pending, self.options.quote, self.options.escape),
             CopyFormat::Binary => end_of_binary_rows(&self.pending),
         };
-        if end == 0 && self.pending.len() > LONGEST_ROW {
+        if end == 0 && self.pending.len() > MAX_ROW_BYTES {
             return Err(SqlState::PROGRAM_LIMIT_EXCEEDED.error("a row of COPY is longer than 256 MiB"));
         }
         self.threshold = if end == 0 { self.pending.len() * 2 } else { BLOCK_BYTES };

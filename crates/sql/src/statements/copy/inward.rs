@@ -10,17 +10,17 @@ use understudy_dialect::{ColumnDecoder, Context, Result, SqlError, pack_column, 
 use understudy_query::row_ids;
 use understudy_transaction::{BulkAction, BulkWriter};
 
-use super::blocks::Cutter;
+use super::blocks::BlockSplitter;
 use super::fields::Fields;
 use super::{malformed, named_by};
 use crate::catalog::{ColumnDefinition, Table};
 use crate::context::StatementContext;
 use crate::error::failed;
-use crate::expression::{Arguments, Compiler, Formula, Inputs};
-use crate::keyed::Rules;
+use crate::expression::{Arguments, CompiledExpression, Compiler, Inputs};
+use crate::keyed::RowConstraints;
 use crate::scope::Scope;
 use crate::services::Services;
-use crate::statements::integrity::{Touch, prepare_for};
+use crate::statements::integrity::{TableChange, lock_for_checks};
 use crate::statements::response::Response;
 use crate::syntax::{CopyOptions, Name, Privileges};
 
@@ -34,7 +34,7 @@ type Task<T> = AbortOnDropHandle<Result<T>>;
 pub struct CopyIn {
     services: Services,
     decoder: Arc<Decoder>,
-    cutter: Cutter,
+    splitter: BlockSplitter,
     awaits_header: bool,
     blocks: mpsc::Sender<Task<Result<Block, BadRow>>>,
     writer: Task<u64>,
@@ -42,12 +42,12 @@ pub struct CopyIn {
 
 /// Turns the rows of a block into whole, checked rows of the table.
 struct Decoder {
-    rules: Rules,
+    constraints: RowConstraints,
     options: CopyOptions,
     context: Context,
     given: Vec<Given>,
     /// The positions of the columns that the data does not give, and their defaults.
-    defaults: Vec<(usize, Formula)>,
+    defaults: Vec<(usize, CompiledExpression)>,
 }
 
 struct Given {
@@ -79,10 +79,10 @@ impl CopyIn {
     ) -> Result<CopyIn> {
         let scope = context.scope();
         let decoder = Arc::new(Decoder::new(&scope, table, columns, options)?);
-        let table = &decoder.rules.table;
+        let table = &decoder.constraints.table;
         context.may_write("COPY FROM", Some(table))?;
         scope.notes.lock().dependencies.declare_private(context.transaction);
-        prepare_for(context, Some(Touch::loading(table.clone()))).await?;
+        lock_for_checks(context, Some(TableChange::loading(table.clone()))).await?;
         let grant = context.transaction.bulk_grant(&table.shape).await.map_err(failed)?;
         let services = context.services.clone();
         // A worker holds each batch several times over while it decodes, sorts and encodes it.
@@ -93,7 +93,7 @@ impl CopyIn {
         Ok(CopyIn {
             services,
             decoder,
-            cutter: Cutter::new(options.clone()),
+            splitter: BlockSplitter::new(options.clone()),
             awaits_header: options.header,
             blocks,
             writer,
@@ -101,7 +101,7 @@ impl CopyIn {
     }
 
     pub fn table(&self) -> &Arc<Table> {
-        &self.decoder.rules.table
+        &self.decoder.constraints.table
     }
 
     pub fn response(&self) -> Response {
@@ -112,7 +112,7 @@ impl CopyIn {
     }
 
     pub async fn feed(&mut self, chunk: Bytes) -> Result<()> {
-        match self.cutter.push(&chunk)? {
+        match self.splitter.push(&chunk)? {
             Some(block) => self.decode(block).await,
             None => Ok(()),
         }
@@ -120,11 +120,11 @@ impl CopyIn {
 
     /// Gives the number of rows, once they are all durable.
     pub async fn finish(mut self) -> Result<u64> {
-        let last = self.cutter.finish()?;
+        let last = self.splitter.finish()?;
         self.decode(last).await?;
         drop(self.blocks);
         let count = self.writer.await.map_err(SqlError::internal)??;
-        self.services.engine().forget_size(self.decoder.rules.table.shape.id);
+        self.services.engine().forget_size(self.decoder.constraints.table.shape.id);
         Ok(count)
     }
 
@@ -147,7 +147,7 @@ async fn write(
     mut blocks: mpsc::Receiver<Task<Result<Block, BadRow>>>,
     mut writer: BulkWriter,
 ) -> Result<u64> {
-    let failure = |error| decoder.rules.table.failure(error, decoder.context.time_zone);
+    let failure = |error| decoder.constraints.table.failure(error, decoder.context.time_zone);
     let (mut lines, mut has_ended) = (0, false);
     while let Some(block) = blocks.recv().await {
         if !has_ended {
@@ -180,13 +180,13 @@ impl Decoder {
         let default = |position| {
             Ok((
                 position,
-                compiler.formula(&table.default_of(position)?, &[], Some(&table.target(position)))?,
+                compiler.compile(&table.default_of(position)?, &[], Some(&table.target(position)))?,
             ))
         };
         Ok(Decoder {
             given: given.collect(),
             defaults: absent.map(default).collect::<Result<_>>()?,
-            rules: Rules::compile(compiler, table)?,
+            constraints: RowConstraints::compile(compiler, table)?,
             options: options.clone(),
             context: scope.context,
         })
@@ -195,7 +195,7 @@ impl Decoder {
     fn decode(&self, block: &[u8], has_header: bool) -> Result<Block, BadRow> {
         let column = |given: &Given| {
             ColumnDecoder::new(
-                self.rules.table.columns[given.position].sql_type,
+                self.constraints.table.columns[given.position].sql_type,
                 self.options.format.of_values(),
                 self.context,
             )
@@ -220,11 +220,12 @@ impl Decoder {
         let arrays = self
             .complete(columns.iter_mut().map(ColumnDecoder::finish), count)
             .map_err(bad(first_row, None))?;
-        let violation = self.rules.violation(Inputs::Arrays(&arrays, count), Arguments::none(self.context));
+        let violation =
+            self.constraints.violation(Inputs::Arrays(&arrays, count), Arguments::none(self.context));
         if let Some((index, error)) = violation.map_err(bad(first_row, None))? {
             return Err(BadRow { line: first_row + index as u64, column: None, error });
         }
-        let table = &self.rules.table;
+        let table = &self.constraints.table;
         let packed =
             arrays.iter().zip(&table.columns).map(|(array, column)| pack_column(array, column.sql_type));
         let rows = packed
@@ -242,7 +243,7 @@ impl Decoder {
         let mut is_over = false;
         for (given, column) in self.given.iter().zip(columns) {
             if is_over {
-                let name = &self.rules.table.columns[given.position].name;
+                let name = &self.constraints.table.columns[given.position].name;
                 return Err((None, malformed(format!("missing data for column \"{name}\""))));
             }
             let field = fields.next().map_err(|error| (None, error))?;
@@ -260,7 +261,7 @@ impl Decoder {
     fn complete(&self, given: impl Iterator<Item = ArrayRef>, count: usize) -> Result<Vec<ArrayRef>> {
         let mut arrays: Vec<_> = self.given.iter().map(|given| given.position).zip(given).collect();
         for (position, default) in &self.defaults {
-            let array = match self.rules.table.row_id() == Some(*position) {
+            let array = match self.constraints.table.row_id() == Some(*position) {
                 true => row_ids(count),
                 false => default.array(Inputs::Arrays(&[], count), Arguments::none(self.context))?,
             };
@@ -271,11 +272,11 @@ impl Decoder {
             Some(precision) => round_column(&array, precision),
             None => Ok(array),
         };
-        arrays.into_iter().zip(&self.rules.table.definition.columns).map(rounded).collect()
+        arrays.into_iter().zip(&self.constraints.table.definition.columns).map(rounded).collect()
     }
 
     fn locate(&self, BadRow { line, column, error }: BadRow, lines_before: u64) -> SqlError {
-        let table = &self.rules.table;
+        let table = &self.constraints.table;
         let column =
             column.map_or(String::new(), |position| format!(", column {}", table.columns[position].name));
         let place = format!("COPY {}, line {}{column}", table.name, lines_before + line + 1);

@@ -16,11 +16,12 @@ use understudy_dialect::{Result, ResultColumn, SqlError, SqlState, SqlType, ast,
 use understudy_rows::{ColumnId, Value};
 use understudy_transaction::LockMode;
 
-use super::columns::default_formula;
+use super::columns::compile_default;
 use super::create::{fill, key_name, second_primary_key};
 use super::drop::drop_relations;
 use super::indexes::{
-    add_foreign_key, add_index, bind_index, drop_broken_references, index_spec, prove_links, rename_index,
+    add_foreign_key, add_index, bind_index, drop_broken_references, index_spec, rename_index,
+    validate_cross_row_constraints,
 };
 use super::sequences::{default_for, restart_sequence, sequence_owner, sequences_of};
 use super::{ensure_free, new_table_id, store_relation};
@@ -48,7 +49,7 @@ pub(super) async fn alter(
     }
     let mut relation = match context.scope().require(name) {
         Err(missing) if missing.state == SqlState::UNDEFINED_TABLE => {
-            return context.client.excuse(missing, if_exists);
+            return context.client.fail_or_skip(missing, if_exists);
         }
         found => found?,
     };
@@ -89,7 +90,7 @@ fn rename_relation(
     name: Option<&String>,
 ) -> Result<()> {
     let wanted = [schema.unwrap_or(&relation.schema).clone(), name.unwrap_or(&relation.name).clone()];
-    let (schema, name) = context.scope().place(&wanted, false)?;
+    let (schema, name) = context.scope().resolve_new_name(&wanted, false)?;
     if schema.starts_with(catalog::TEMPORARY_PREFIX) != relation.is_temporary() {
         return Err(SqlError::unsupported("moving a relation into or out of a temporary schema"));
     }
@@ -117,7 +118,7 @@ async fn alter_table(
     match alteration {
         Alteration::AddColumn { column, constraints, if_not_exists } => {
             if let Err(taken) = table.ensure_unused(&column.name) {
-                return context.client.excuse(taken, *if_not_exists);
+                return context.client.fail_or_skip(taken, *if_not_exists);
             }
             add_column(context, relation, column).await?;
             for constraint in constraints {
@@ -125,7 +126,7 @@ async fn alter_table(
             }
         }
         Alteration::DropColumn { name, if_exists, cascade } => match table.column_mut(name) {
-            Err(missing) => context.client.excuse(missing, *if_exists)?,
+            Err(missing) => context.client.fail_or_skip(missing, *if_exists)?,
             Ok(&mut catalog::ColumnDefinition { id, .. }) => {
                 drop_column(table, id, name)?;
                 drop_broken_references(
@@ -149,7 +150,7 @@ async fn alter_table(
             if column.identity.is_some() {
                 return Err(SqlError::syntax(format!("column \"{}\" is an identity column", column.name)));
             }
-            let fixed = |default| default_formula(&context.scope(), &column.name, column.sql_type, default);
+            let fixed = |default| compile_default(&context.scope(), &column.name, column.sql_type, default);
             column.default = default.as_ref().map(fixed).transpose()?.map(|(text, _)| text);
         }
         Alteration::SetNotNull { column, not_null } => {
@@ -159,12 +160,12 @@ async fn alter_table(
                     .error(format!("column \"{column}\" is in a primary key")));
             }
             if !std::mem::replace(&mut table.column_mut(column)?.not_null, *not_null) && *not_null {
-                prove_constraints(context, relation).await?;
+                validate_row_constraints(context, relation).await?;
             }
         }
         Alteration::SetType { column, sql_type, precision, using } => {
             set_type(context, relation, column, (*sql_type, *precision), using.as_deref()).await?;
-            prove_links(context, relation).await?;
+            validate_cross_row_constraints(context, relation).await?;
         }
         Alteration::AddIdentity { column: name, generated, options } => {
             let column = table.column_mut(name)?.clone();
@@ -201,7 +202,7 @@ async fn alter_table(
             return Err(SqlError::unsupported("dropping a primary key"));
         }
         Alteration::DropConstraint { name, if_exists, .. } if !table.has_constraint(name) => {
-            context.client.excuse(no_constraint(name, &relation.name), *if_exists)?
+            context.client.fail_or_skip(no_constraint(name, &relation.name), *if_exists)?
         }
         Alteration::DropConstraint { name, cascade, .. } => {
             table.checks.retain(|check| check.name != *name);
@@ -230,15 +231,15 @@ async fn add_column(
 ) -> Result<()> {
     let old = Table::new(relation.clone())?;
     let default = default_for(context, relation, old.definition.next_column, column).await?;
-    let formula = default
+    let compiled = default
         .as_ref()
-        .map(|text| default_formula(&context.scope(), &column.name, column.sql_type, text))
+        .map(|text| compile_default(&context.scope(), &column.name, column.sql_type, text))
         .transpose()?
-        .map(|(_, formula)| formula);
+        .map(|(_, compiled)| compiled);
     let (column, table) = (ColumnSpec { default, ..column.clone() }, relation.table_mut()?);
-    let missing = match formula {
-        Some(formula) if formula.is_volatile() || column.sql_type.element().is_some() => None,
-        Some(formula) => Some(formula.value(Arguments::none(context.evaluation))?),
+    let missing = match compiled {
+        Some(compiled) if compiled.is_volatile() || column.sql_type.element().is_some() => None,
+        Some(compiled) => Some(compiled.value(Arguments::none(context.evaluation))?),
         None => Some(Value::Null),
     };
     let in_use: usize = table.columns.iter().map(|column| column.missing.heap_bytes()).sum();
@@ -260,7 +261,7 @@ async fn add_column(
             (missing, _) => missing,
         },
     )?;
-    if may_break { prove_constraints(context, relation).await } else { Ok(()) }
+    if may_break { validate_row_constraints(context, relation).await } else { Ok(()) }
 }
 
 async fn add_constraint(
@@ -274,7 +275,7 @@ async fn add_constraint(
         Constraint::Check { name, condition } => {
             table.add_check(&context.scope(), &old.name, name.as_deref(), condition)?;
             relation.body = Body::Table(table);
-            prove_constraints(context, relation).await
+            validate_row_constraints(context, relation).await
         }
         Constraint::Unique(index) => add_index(context, relation, index, true).await,
         Constraint::ForeignKey(key) => add_foreign_key(context, relation, key, true).await,
@@ -311,7 +312,7 @@ async fn set_type(
     let column = &mut table.columns[position];
     (column.sql_type, column.precision, column.missing) = (sql_type, precision, Value::Null);
     if let Some(default) = &mut column.default {
-        *default = default_formula(&scope, name, sql_type, default)?.0;
+        *default = compile_default(&scope, name, sql_type, default)?.0;
     }
     // The literals that are compared with the column may now have another type.
     let id = column.id;
@@ -351,7 +352,7 @@ async fn set_type(
 }
 
 /// Fails unless every row meets the table's constraints. The rows are tested where they are.
-async fn prove_constraints(context: &mut StatementContext<'_>, relation: &Relation) -> Result<()> {
+async fn validate_row_constraints(context: &mut StatementContext<'_>, relation: &Relation) -> Result<()> {
     let table: Arc<Table> = Table::new(relation.clone())?;
     let (scope, all) = (context.scope(), Vec::from_iter(0..table.columns.len()));
     let tested = checked(&mut Compiler::new(&scope, &[]), &table, scan(&table, all.clone())?, &all)?;

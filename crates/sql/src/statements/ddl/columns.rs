@@ -4,11 +4,11 @@ use understudy_dialect::{RelationColumn, Result, ResultColumn, SqlError, SqlStat
 use understudy_rows::{ColumnId, TableId, Value};
 
 use crate::catalog::{Check, ColumnDefinition, TableDefinition};
-use crate::expression::{Compiler, Formula, Tables};
+use crate::expression::{CompiledExpression, Compiler, Tables};
 use crate::scope::Scope;
 use crate::syntax::ColumnSpec;
 
-pub(super) const MOST_COLUMNS: usize = 1600;
+pub(super) const MAX_COLUMNS: usize = 1600;
 /// `pg_class` counts them in a `smallint`.
 const MAX_CHECKS: usize = i16::MAX as usize;
 
@@ -46,9 +46,9 @@ impl TableDefinition {
     pub(super) fn add_column(&mut self, spec: &ColumnSpec, missing: Value) -> Result<()> {
         self.ensure_unused(&spec.name)?;
         spec.sql_type.packed().column_type()?;
-        if self.columns.len() >= MOST_COLUMNS {
+        if self.columns.len() >= MAX_COLUMNS {
             return Err(
-                SqlState::new("54011").error(format!("tables can have at most {MOST_COLUMNS} columns"))
+                SqlState::new("54011").error(format!("tables can have at most {MAX_COLUMNS} columns"))
             );
         }
         self.push(spec, missing);
@@ -130,9 +130,9 @@ impl TableDefinition {
             hidden: column.is_hidden(),
         };
         let all: Vec<_> = self.columns.iter().map(described).collect();
-        let (condition, formula) =
-            scope.waiting(false, || stored_formula(scope, condition, &[(table, &all)], Some(&boolean())))?;
-        let used = formula.columns().into_iter().map(|position| &self.columns[position]);
+        let (condition, compiled) = scope
+            .with_waiting(false, || compile_stored(scope, condition, &[(table, &all)], Some(&boolean())))?;
+        let used = compiled.columns().into_iter().map(|position| &self.columns[position]);
         let columns: Vec<_> = used.map(|column| (column.id, column.name.clone())).collect();
         let column = match &columns[..] {
             [(_, column)] => column.as_str(),
@@ -156,25 +156,25 @@ pub(super) fn boolean() -> ResultColumn {
     ResultColumn { name: "condition".to_owned(), sql_type: SqlType::Bool }
 }
 
-/// As [`stored_formula`], for a column's default.
-pub(super) fn default_formula(
+/// As [`compile_stored`], for a column's default.
+pub(super) fn compile_default(
     scope: &Scope,
     column: &str,
     sql_type: SqlType,
     default: &SqlText,
-) -> Result<(SqlText, Formula)> {
-    stored_formula(scope, default, &[], Some(&ResultColumn { name: column.to_owned(), sql_type }))
+) -> Result<(SqlText, CompiledExpression)> {
+    compile_stored(scope, default, &[], Some(&ResultColumn { name: column.to_owned(), sql_type }))
 }
 
 /// Returns an expression as the catalog is to keep it, with its meaning fixed, and compiled.
-pub(super) fn stored_formula(
+pub(super) fn compile_stored(
     scope: &Scope,
     written: &SqlText,
     tables: &Tables,
     target: Option<&ResultColumn>,
-) -> Result<(SqlText, Formula)> {
+) -> Result<(SqlText, CompiledExpression)> {
     let tree = written.expression()?;
     let text = scope.fix_literals(written, |planner| planner.expression(&tree, tables, target).map(drop))?;
-    let formula = Compiler::new(scope, &[]).formula(&text.expression()?, tables, target)?;
-    Ok((text, formula))
+    let compiled = Compiler::new(scope, &[]).compile(&text.expression()?, tables, target)?;
+    Ok((text, compiled))
 }

@@ -6,7 +6,7 @@ use datafusion::logical_expr::LogicalPlan;
 use understudy_dialect::{PlannedQuery, Planner, Result, SqlError, SqlState, SqlText, SqlType, ast};
 use understudy_rows::Value;
 
-use super::columns::MOST_COLUMNS;
+use super::columns::MAX_COLUMNS;
 use super::indexes::{add_foreign_key, add_index};
 use super::like::copy_comments;
 use super::sequences::default_for;
@@ -26,9 +26,9 @@ use crate::targets::RowPattern;
 
 /// Gives the number of rows, if a query filled the table.
 pub(super) async fn create_table(context: &mut StatementContext<'_>, new: &NewTable) -> Result<Option<u64>> {
-    let (schema, name) = context.scope().place(&new.name, new.temporary)?;
+    let (schema, name) = context.scope().resolve_new_name(&new.name, new.temporary)?;
     if let Err(taken) = ensure_free(context, &schema, &name) {
-        return context.client.excuse(taken, new.if_not_exists).map(|()| None);
+        return context.client.fail_or_skip(taken, new.if_not_exists).map(|()| None);
     }
     if new.has_fill_factor {
         context.client.notice("fillfactor has no effect, since rows are not stored in pages".to_owned());
@@ -76,7 +76,7 @@ pub(super) async fn create_table(context: &mut StatementContext<'_>, new: &NewTa
     }
     store_relation(context, &relation);
     give_to_user(context, &relation);
-    context.client.at_commit.doomed.extend(new.drops_on_commit.then_some(relation.oid));
+    context.client.at_commit.to_drop.extend(new.drops_on_commit.then_some(relation.oid));
     // A foreign key may refer to a unique column of its own table that is declared later.
     for constraint in &layout.constraints {
         if let Constraint::Unique(index) = constraint {
@@ -101,7 +101,7 @@ pub(super) async fn fill(
     rows: LogicalPlan,
 ) -> Result<u64> {
     let scope = context.scope();
-    let write = context.services.plan_aside(move || {
+    let write = context.services.on_planning_thread(move || {
         let compiler = &mut Compiler::new(&scope, &[]);
         let pattern = RowPattern::new(&table, &[], rows.schema().fields().len())?;
         let rows = whole_rows(compiler, &table, rows, &pattern)?;
@@ -116,7 +116,7 @@ async fn bind_query(
     query: Box<ast::Query>,
 ) -> Result<(PlannedQuery, Scope)> {
     let scope = context.scope();
-    let (planned, scope) = (context.services.plan_aside(move || {
+    let (planned, scope) = (context.services.on_planning_thread(move || {
         let planned = {
             let mut planner = Planner::new(&scope, scope.context, &[]);
             planner.query(&query).and_then(|planned| without_parameters(&planner).map(|()| planned))?
@@ -139,7 +139,7 @@ async fn define_view(
         let tree = written.query()?;
         scope.qualify_system_tables(&scope.fix_literals(&written, |planner| planner.query(&tree).map(drop))?)
     };
-    let mut query = context.services.plan_aside(fixing).await?;
+    let mut query = context.services.on_planning_thread(fixing).await?;
     let (planned, scope) = bind_query(context, query.query()?).await?;
     let columns = result_columns(&planned, names)?;
     if planned.columns.iter().zip(names).any(|(column, name)| column.name != *name) {
@@ -163,7 +163,7 @@ pub(super) async fn create_view(context: &mut StatementContext<'_>, new: &NewVie
     for binding in &view.bindings {
         temporary |= scope.find_oid(binding.oid)?.is_some_and(|relation| relation.is_temporary());
     }
-    let (schema, name) = scope.place(&new.name, temporary)?;
+    let (schema, name) = scope.resolve_new_name(&new.name, temporary)?;
     let old = scope.find_in(&schema, &name)?.filter(|_| new.or_replace);
     let oid = match &old {
         Some(old) => {
@@ -194,7 +194,7 @@ pub(super) async fn create_schema(
 ) -> Result<()> {
     if context.scope().has_schema(name) {
         let taken = SqlState::DUPLICATE_SCHEMA.error(format!("schema \"{name}\" already exists"));
-        return context.client.excuse(taken, if_not_exists);
+        return context.client.fail_or_skip(taken, if_not_exists);
     } else if name.starts_with("pg_") {
         return Err(SqlState::new("42939").error(format!("unacceptable schema name \"{name}\"")));
     }
@@ -251,8 +251,8 @@ fn without_parameters(planner: &Planner) -> Result<()> {
 fn result_columns(planned: &PlannedQuery, names: &[String]) -> Result<Vec<(String, SqlType)>> {
     if names.len() > planned.columns.len() {
         return Err(SqlError::syntax("more column names were given than the query has columns"));
-    } else if planned.columns.len() > MOST_COLUMNS {
-        return Err(SqlState::new("54011").error(format!("tables can have at most {MOST_COLUMNS} columns")));
+    } else if planned.columns.len() > MAX_COLUMNS {
+        return Err(SqlState::new("54011").error(format!("tables can have at most {MAX_COLUMNS} columns")));
     }
     let mut columns: Vec<(String, SqlType)> = Vec::new();
     for (index, column) in planned.columns.iter().enumerate() {

@@ -26,22 +26,22 @@ pub(super) async fn drop_objects(
     if_exists: bool,
     cascade: bool,
 ) -> Result<()> {
-    let mut doomed = Vec::new();
+    let mut to_drop = Vec::new();
     for name in names {
         if kind == Kind::Schema {
-            doomed.extend(drop_schema(context, &name.join("."), if_exists, cascade)?);
+            to_drop.extend(drop_schema(context, &name.join("."), if_exists, cascade)?);
         } else if kind == Kind::Index {
             drop_index(context, name, if_exists, cascade).await?;
         } else if let Some(relation) = context.scope().find(name)? {
             relation.expect_kind(kind)?;
-            doomed.push(relation);
+            to_drop.push(relation);
         } else {
             let missing =
                 SqlState::UNDEFINED_TABLE.error(format!("{kind} \"{}\" does not exist", name.join(".")));
-            context.client.excuse(missing, if_exists)?;
+            context.client.fail_or_skip(missing, if_exists)?;
         }
     }
-    drop_relations(context, doomed, cascade).await
+    drop_relations(context, to_drop, cascade).await
 }
 
 /// Gives the relations that were in it.
@@ -55,7 +55,7 @@ fn drop_schema(
         return Err(SqlError::unsupported(format!("dropping the schema {schema}")));
     } else if !context.scope().has_schema(schema) {
         let missing = SqlState::INVALID_SCHEMA_NAME.error(format!("schema \"{schema}\" does not exist"));
-        return context.client.excuse(missing, if_exists).map(|()| Vec::new());
+        return context.client.fail_or_skip(missing, if_exists).map(|()| Vec::new());
     }
     catalog::rely_on_members(context.transaction.catalog(), schema);
     let members = catalog::relations_in(context.transaction.catalog(), schema)?;
@@ -71,17 +71,17 @@ fn drop_schema(
 
 pub async fn drop_relations(
     context: &mut StatementContext<'_>,
-    mut doomed: Vec<Relation>,
+    mut to_drop: Vec<Relation>,
     cascade: bool,
 ) -> Result<()> {
-    let mut seen: HashSet<Oid> = doomed.iter().map(|relation| relation.oid).collect();
+    let mut seen: HashSet<Oid> = to_drop.iter().map(|relation| relation.oid).collect();
     let (catalog, own) = (context.transaction.catalog(), &context.client.identity.temporary_schema);
     // Scratch tables come and go all day, and their sequences can only be in the session's own schema.
-    let mut sequences = match doomed.iter().all(Relation::is_temporary) {
+    let mut sequences = match to_drop.iter().all(Relation::is_temporary) {
         true => catalog::relations_in(catalog, own)?,
         false => catalog::sequences(catalog)?,
     };
-    while let Some(relation) = doomed.pop() {
+    while let Some(relation) = to_drop.pop() {
         catalog::rely_on_views_of(context.transaction.catalog(), relation.oid);
         let views = catalog::views_of(context.transaction.catalog(), relation.oid)?;
         for view in views.into_iter().filter(|view| seen.insert(view.oid)) {
@@ -89,23 +89,23 @@ pub async fn drop_relations(
                 return Err(still_needed(&format!("{} {}", relation.kind(), relation.name), &view));
             }
             context.client.notice(format!("drop cascades to {} {}", view.kind(), view.name));
-            doomed.push(view);
+            to_drop.push(view);
         }
         let is_owned = |other: &mut Relation| {
             other.sequence().and_then(|it| it.owner).is_some_and(|(table, _)| table == relation.oid)
         };
-        doomed.extend(sequences.extract_if(.., is_owned).filter(|sequence| seen.insert(sequence.oid)));
+        to_drop.extend(sequences.extract_if(.., is_owned).filter(|sequence| seen.insert(sequence.oid)));
         catalog::remove(context.transaction, &relation);
         catalog::remove_comments(context.transaction, relation.oid);
         ViewOptions::default().store(context.transaction, relation.oid);
         Object::Relation(relation.oid).forget(context.transaction);
         if relation.sequence().is_some() {
-            drop_defaults_of(context, &relation, &doomed, cascade)?;
+            drop_defaults_of(context, &relation, &to_drop, cascade)?;
         } else if relation.table().is_some() {
             let table = Table::new(relation)?;
             context.lock_table(&table, LockMode::Exclusive).await?;
             for (child, key) in context.scope().references_to(&table)? {
-                if doomed.iter().all(|other| other.oid != child.oid) {
+                if to_drop.iter().all(|other| other.oid != child.oid) {
                     drop_reference(context, child.oid, &key, &format!("table {}", table.name), cascade)?;
                 }
             }
@@ -188,8 +188,8 @@ pub fn sweep_schemas(services: &Services, is_abandoned: impl Fn(&str) -> bool + 
 }
 
 /// Removes everything in those temporary schemas that are doomed.
-pub fn remove_within(transaction: &mut Transaction, is_doomed: impl Fn(&str) -> bool) -> Result<()> {
-    for relation in catalog::temporary_relations(transaction.catalog(), is_doomed)? {
+pub fn remove_within(transaction: &mut Transaction, is_abandoned: impl Fn(&str) -> bool) -> Result<()> {
+    for relation in catalog::temporary_relations(transaction.catalog(), is_abandoned)? {
         catalog::remove(transaction, &relation);
         catalog::remove_comments(transaction, relation.oid);
         ViewOptions::default().store(transaction, relation.oid);

@@ -7,7 +7,7 @@ use understudy_dialect::{
 use understudy_rows::ColumnId;
 use understudy_transaction::LockMode;
 
-use super::columns::{boolean, stored_formula};
+use super::columns::{boolean, compile_stored};
 use super::names::invented_name;
 use super::{ensure_free, store_relation};
 use crate::catalog::{
@@ -16,7 +16,7 @@ use crate::catalog::{
 use crate::context::StatementContext;
 use crate::expression::{Compiler, Tables};
 use crate::scope::Scope;
-use crate::statements::integrity::{prove_reference, prove_unique};
+use crate::statements::integrity::{validate_foreign_key, validate_unique_index};
 use crate::syntax::{ForeignKeySpec, IndexKind, IndexSpec, Kind, Name, Privileges, build};
 
 /// As in PostgreSQL, and as `max_index_keys` shows.
@@ -31,7 +31,7 @@ pub(super) async fn create_index(
     let mut relation = context.scope().require(table)?;
     if let Some(Err(taken)) = spec.name.as_ref().map(|name| ensure_no_index(context, &relation.schema, name))
     {
-        return context.client.excuse(taken, if_not_exists);
+        return context.client.fail_or_skip(taken, if_not_exists);
     }
     context.lock_table(&*Table::new(relation.clone())?, LockMode::Exclusive).await?;
 
@@ -89,7 +89,7 @@ pub(super) async fn add_index(
     let index = Index { name, ..index };
     relation.table_mut()?.indexes.push(index.clone());
     store_relation(context, relation);
-    if has_rows && index.is_unique() { prove_unique(context, &table, &index).await } else { Ok(()) }
+    if has_rows && index.is_unique() { validate_unique_index(context, &table, &index).await } else { Ok(()) }
 }
 
 /// The table that has the index which a statement names, and the index's own name.
@@ -112,7 +112,7 @@ pub(super) async fn drop_index(
 ) -> Result<()> {
     let (mut relation, name) = match find_index(context, name) {
         Err(missing) if missing.state == SqlState::UNDEFINED_OBJECT => {
-            return context.client.excuse(missing, if_exists);
+            return context.client.fail_or_skip(missing, if_exists);
         }
         found => found?,
     };
@@ -136,7 +136,7 @@ pub(super) fn rename_index(
 ) -> Result<()> {
     let (mut relation, name) = match find_index(context, name) {
         Err(missing) if missing.state == SqlState::UNDEFINED_OBJECT => {
-            return context.client.excuse(missing, if_exists);
+            return context.client.fail_or_skip(missing, if_exists);
         }
         found => found?,
     };
@@ -225,7 +225,7 @@ pub(super) async fn add_foreign_key(
     parent.table_mut()?.referrers = referrers;
     store_relation(context, parent);
     store_relation(context, relation);
-    if has_rows { prove_reference(context, child, name).await } else { Ok(()) }
+    if has_rows { validate_foreign_key(context, child, name).await } else { Ok(()) }
 }
 
 /// Stores a table that has lost `what`, and deals with the foreign keys that needed it.
@@ -264,15 +264,18 @@ pub(super) fn drop_reference(
 }
 
 /// After a table's values have been computed anew.
-pub(super) async fn prove_links(context: &mut StatementContext<'_>, relation: &Relation) -> Result<()> {
+pub(super) async fn validate_cross_row_constraints(
+    context: &mut StatementContext<'_>,
+    relation: &Relation,
+) -> Result<()> {
     store_relation(context, relation);
     let table = Table::new(relation.clone())?;
     for index in table.definition.indexes.iter().filter(|index| index.is_unique()) {
-        prove_unique(context, &table, index).await?;
+        validate_unique_index(context, &table, index).await?;
     }
     let own = table.definition.foreign_keys.iter().map(|key| (table.clone(), key.clone()));
     for (child, key) in own.chain(context.scope().references_to(&table)?).collect::<Vec<_>>() {
-        prove_reference(context, child.oid, key.name).await?;
+        validate_foreign_key(context, child.oid, key.name).await?;
     }
     Ok(())
 }
@@ -282,17 +285,17 @@ pub(super) fn bind_index(scope: &Scope, table: &Table, spec: &IndexSpec) -> Resu
     let (tables, mut columns) = ([(&*table.name, &*table.columns)], Vec::new());
     let id = |position: usize| table.definition.columns[position].id;
     let mut bind = |written: &SqlText, target: Option<&ResultColumn>| {
-        let (text, formula) = stored_formula(scope, written, &tables, target)?;
-        if formula.is_volatile() || !is_same_in_all_sessions(scope, &text, &tables, target)? {
+        let (text, compiled) = compile_stored(scope, written, &tables, target)?;
+        if compiled.is_volatile() || !is_same_in_all_sessions(scope, &text, &tables, target)? {
             return Err(SqlState::new("42P17").error("functions in an index must be marked IMMUTABLE"));
         }
-        if formula.sql_type == SqlType::Json {
+        if compiled.sql_type == SqlType::Json {
             return Err(
                 SqlState::UNDEFINED_OBJECT.error("data type json has no equality, and cannot be indexed")
             );
         }
-        columns.extend(formula.columns().into_iter().map(id));
-        Ok((rename_columns(&text, |_| None)?, formula.as_column()))
+        columns.extend(compiled.columns().into_iter().map(id));
+        Ok((rename_columns(&text, |_| None)?, compiled.as_column()))
     };
     let mut keys = Vec::new();
     for key in &spec.keys {

@@ -8,7 +8,7 @@ use understudy_dialect::Result;
 use understudy_transaction::LockMode;
 
 use super::create::fill;
-use super::indexes::prove_links;
+use super::indexes::validate_cross_row_constraints;
 use crate::catalog::{self, Table, relation_key};
 use crate::context::StatementContext;
 use crate::error::failed;
@@ -21,7 +21,7 @@ pub(super) async fn refresh(context: &mut StatementContext<'_>, name: &Name) -> 
     context.lock_table(&*Table::new(relation.clone())?, LockMode::Exclusive).await?;
     let (view, own) = (relation.view().expect("the kind was checked").clone(), relation.name.clone());
     let scope = context.scope().as_owner_of(&relation)?;
-    let binding = context.services.plan_aside(move || {
+    let binding = context.services.on_planning_thread(move || {
         let (plan, _) = scope.bind_view(&own, &view, &[])?;
         view.bindings
             .iter()
@@ -35,5 +35,5 @@ pub(super) async fn refresh(context: &mut StatementContext<'_>, name: &Name) -> 
     (table.id, table.is_populated) = (context.transaction.create_table().await.map_err(failed)?, true);
     fill(context, Table::new(relation.clone())?, rows).await?;
     catalog::store_new_rows(context.transaction, &relation);
-    prove_links(context, &relation).await
+    validate_cross_row_constraints(context, &relation).await
 }

@@ -70,9 +70,9 @@ async fn apply_definition(context: &mut StatementContext<'_>, definition: &Defin
         }
         Definition::Refresh(name) => refresh(context, name).await?,
         Definition::CreateSequence { name, temporary, if_not_exists, options } => {
-            let place = context.scope().place(name, *temporary)?;
+            let place = context.scope().resolve_new_name(name, *temporary)?;
             match ensure_free(context, &place.0, &place.1) {
-                Err(taken) => context.client.excuse(taken, *if_not_exists)?,
+                Err(taken) => context.client.fail_or_skip(taken, *if_not_exists)?,
                 Ok(()) => drop(
                     create_sequence(
                         context,

@@ -49,7 +49,7 @@ pub async fn change_access(context: &mut StatementContext<'_>, change: &AccessCh
             must_be_superuser(context, "drop roles")?;
             names.iter().try_for_each(|name| match Role::require(&context.scope(), name) {
                 Ok(role) => drop_role(context, &role.id),
-                Err(missing) => context.client.excuse(missing, *if_exists),
+                Err(missing) => context.client.fail_or_skip(missing, *if_exists),
             })
         }
         AccessChange::Membership { grant, groups, members } => {

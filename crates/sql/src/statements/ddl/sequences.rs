@@ -3,7 +3,7 @@
 use understudy_dialect::{Result, SqlError, SqlText, SqlType};
 use understudy_rows::ColumnId;
 
-use super::columns::default_formula;
+use super::columns::compile_default;
 use super::names::invented_name;
 use super::{ensure_free, give_to_user, new_oid, store_relation};
 use crate::access::Object;
@@ -103,7 +103,7 @@ pub(super) async fn default_for(
 ) -> Result<Option<SqlText>> {
     let Some(options) = &column.sequence else {
         let fixed =
-            |default| Ok(default_formula(&context.scope(), &column.name, column.sql_type, default)?.0);
+            |default| Ok(compile_default(&context.scope(), &column.name, column.sql_type, default)?.0);
         return column.default.as_ref().map(fixed).transpose();
     };
     if column.default.is_some() {
@@ -130,7 +130,7 @@ pub(super) async fn default_for(
 pub(super) fn drop_defaults_of(
     context: &mut StatementContext<'_>,
     sequence: &Relation,
-    doomed: &[Relation],
+    to_drop: &[Relation],
     cascade: bool,
 ) -> Result<()> {
     let calls = |default: &Option<SqlText>| {
@@ -143,7 +143,7 @@ pub(super) fn drop_defaults_of(
     for mut relation in users {
         let is_user =
             relation.table().is_some_and(|table| table.columns.iter().any(|column| calls(&column.default)));
-        if !is_user || doomed.iter().any(|other| other.oid == relation.oid) {
+        if !is_user || to_drop.iter().any(|other| other.oid == relation.oid) {
             continue;
         } else if !cascade {
             let user = format!("a default of table {}", relation.name);

@@ -7,7 +7,7 @@
 //! After a keyed statement the query is narrowed to the values that it wrote or removed. After a bulk one it covers the table.
 
 mod search;
-mod touch;
+mod table_change;
 
 use std::collections::VecDeque;
 
@@ -15,98 +15,105 @@ use understudy_dialect::{Result, SqlError, SqlState, SqlText};
 use understudy_transaction::LockMode;
 
 use search::{References, first_text, run_action};
-pub use touch::Touch;
+pub use table_change::TableChange;
 
 use crate::catalog::{Index, Oid, Table};
-use crate::context::{Bounds, Doubt, StatementContext};
-use crate::syntax::{Privileges, Reaction};
+use crate::context::{Bounds, ForeignKeyCheck, StatementContext};
+use crate::syntax::{Privileges, ReferentialAction};
 
 /// Past this many, a transaction's deferred searches give up their bounds, so that those of one key become one.
-const MOST_DEFERRED: usize = 256;
+const MAX_DEFERRED: usize = 256;
 
 /// Before a bulk write. The search after it locks the whole table, so two that both wrote first would deadlock.
-pub async fn prepare_for(context: &mut StatementContext<'_>, touch: Option<Touch>) -> Result<()> {
-    match touch.filter(Touch::adds_doubt) {
-        Some(touch) => context.lock_table(&touch.table, LockMode::Exclusive).await,
+pub async fn lock_for_checks(
+    context: &mut StatementContext<'_>,
+    table_change: Option<TableChange>,
+) -> Result<()> {
+    match table_change.filter(TableChange::needs_check) {
+        Some(table_change) => context.lock_table(&table_change.table, LockMode::Exclusive).await,
         None => Ok(()),
     }
 }
 
 /// Carries a statement's changes on to the rows that refer to them, and fails if any constraint is then broken.
-pub async fn uphold(
+pub async fn enforce_constraints(
     context: &mut StatementContext<'_>,
-    touches: impl IntoIterator<Item = Touch>,
+    table_changes: impl IntoIterator<Item = TableChange>,
 ) -> Result<()> {
-    let (mut touches, mut doubts) = (VecDeque::from_iter(touches), Vec::<(Doubt, bool)>::new());
-    while let Some(touch) = touches.pop_front() {
-        let table = &touch.table;
+    let (mut table_changes, mut foreign_key_checks) =
+        (VecDeque::from_iter(table_changes), Vec::<(ForeignKeyCheck, bool)>::new());
+    while let Some(table_change) = table_changes.pop_front() {
+        let table = &table_change.table;
         for index in table.definition.indexes.iter().filter(|index| index.is_unique()) {
-            if let Some(bounds) = touch.new_in_index(index) {
+            if let Some(bounds) = table_change.new_in_index(index) {
                 ensure_unique(context, table, index, &bounds).await?;
             }
         }
         for key in &table.definition.foreign_keys {
-            let doubt = |bounds| Doubt {
+            let check = |bounds| ForeignKeyCheck {
                 child: table.oid,
                 constraint: key.name.clone(),
                 bounds,
-                blames_parent: false,
+                parent_changed: false,
             };
-            doubts.extend(touch.new_references(key).map(|bounds| (doubt(bounds), key.is_deferred)));
+            foreign_key_checks
+                .extend(table_change.new_references(key).map(|bounds| (check(bounds), key.is_deferred)));
         }
         for (child, key) in context.scope().references_to(table)? {
-            let Some(bounds) = touch.lost_referents(&key) else { continue };
+            let Some(bounds) = table_change.lost_referents(&key) else { continue };
             let references = References { child: &child, key: &key, parent: table, bounds: &bounds };
-            for (event, reaction) in touch.events(&key) {
-                if reaction != Reaction::NoAction {
+            for (event, reaction) in table_change.events(&key) {
+                if reaction != ReferentialAction::NoAction {
                     // Looking first spares the usual case, of no such rows, a write and its locks.
-                    let transition = touch.transition(&key)?;
-                    let search = references.affected(&transition, event, Reaction::Restrict)?;
+                    let transition = table_change.transition(&key)?;
+                    let search = references.affected(&transition, event, ReferentialAction::Restrict)?;
                     let Some(values) = first_text(context, search).await? else { continue };
-                    if reaction == Reaction::Restrict {
+                    if reaction == ReferentialAction::Restrict {
                         return Err(still_referenced(context, &references, &values));
                     }
-                    touches.push_back(
+                    table_changes.push_back(
                         run_action(context, references.affected(&transition, event, reaction)?).await?,
                     );
                 }
                 // A default may be the very key that was taken away.
-                if matches!(reaction, Reaction::NoAction | Reaction::SetDefault) {
+                if matches!(reaction, ReferentialAction::NoAction | ReferentialAction::SetDefault) {
                     let (constraint, bounds) = (key.name.clone(), bounds.clone());
-                    let doubt = Doubt { child: child.oid, constraint, bounds, blames_parent: true };
-                    doubts.push((doubt, key.is_deferred && reaction == Reaction::NoAction));
+                    let check =
+                        ForeignKeyCheck { child: child.oid, constraint, bounds, parent_changed: true };
+                    foreign_key_checks
+                        .push((check, key.is_deferred && reaction == ReferentialAction::NoAction));
                 }
             }
         }
     }
-    for (doubt, may_wait) in doubts {
-        if may_wait { defer(context, doubt) } else { settle(context, &doubt).await? }
+    for (check, may_wait) in foreign_key_checks {
+        if may_wait { defer(context, check) } else { check_foreign_key(context, &check).await? }
     }
     Ok(())
 }
 
-fn defer(context: &mut StatementContext<'_>, doubt: Doubt) {
-    let deferred = &mut context.client.at_commit.doubts;
-    deferred.push(doubt);
-    if deferred.len() > MOST_DEFERRED {
-        deferred.iter_mut().for_each(|doubt| doubt.bounds = Bounds::default());
+fn defer(context: &mut StatementContext<'_>, check: ForeignKeyCheck) {
+    let deferred = &mut context.client.at_commit.foreign_key_checks;
+    deferred.push(check);
+    if deferred.len() > MAX_DEFERRED {
+        deferred.iter_mut().for_each(|check| check.bounds = Bounds::default());
         deferred
             .sort_by(|one, other| (one.child.0, &one.constraint).cmp(&(other.child.0, &other.constraint)));
         deferred.dedup();
     }
 }
 
-pub async fn settle(context: &mut StatementContext<'_>, doubt: &Doubt) -> Result<()> {
-    let Some(child) = context.scope().find_oid(doubt.child)?.map(Table::new).transpose()? else {
+pub async fn check_foreign_key(context: &mut StatementContext<'_>, check: &ForeignKeyCheck) -> Result<()> {
+    let Some(child) = context.scope().find_oid(check.child)?.map(Table::new).transpose()? else {
         return Ok(());
     };
-    let Some(key) = child.definition.foreign_keys.iter().find(|key| key.name == doubt.constraint) else {
+    let Some(key) = child.definition.foreign_keys.iter().find(|key| key.name == check.constraint) else {
         return Ok(());
     };
     let parent = context.scope().table_of(key.parent)?;
-    let references = References { child: &child, key, parent: &parent, bounds: &doubt.bounds };
+    let references = References { child: &child, key, parent: &parent, bounds: &check.bounds };
     let Some(values) = first_text(context, references.orphans()?).await? else { return Ok(()) };
-    if doubt.blames_parent {
+    if check.parent_changed {
         return Err(still_referenced(context, &references, &values));
     }
     let (name, ours, theirs) = (&key.name, &child.name, &parent.name);
@@ -114,7 +121,7 @@ pub async fn settle(context: &mut StatementContext<'_>, doubt: &Doubt) -> Result
     let error = SqlState::new("23503")
         .error(format!("insert or update on table \"{ours}\" violates foreign key constraint \"{name}\""))
         .with_detail(format!("Key ({columns})=({values}) is not present in table \"{theirs}\"."));
-    Err(quoting(context, &child, error))
+    Err(redact_detail(context, &child, error))
 }
 
 fn still_referenced(
@@ -129,11 +136,11 @@ fn still_referenced(
          on table \"{ours}\""
     );
     let detail = format!("Key ({columns})=({values}) is still referenced from table \"{ours}\".");
-    quoting(context, parent, SqlState::new("23503").error(message).with_detail(detail))
+    redact_detail(context, parent, SqlState::new("23503").error(message).with_detail(detail))
 }
 
 /// Removes the detail of an error that quotes a row of `table`, unless the user may read the table.
-fn quoting(context: &StatementContext<'_>, table: &Table, error: SqlError) -> SqlError {
+fn redact_detail(context: &StatementContext<'_>, table: &Table, error: SqlError) -> SqlError {
     let scope = context.scope();
     match scope.relation_of(table.oid).and_then(|table| scope.may_use(&table, Privileges::SELECT)) {
         Ok(()) => error,
@@ -142,16 +149,24 @@ fn quoting(context: &StatementContext<'_>, table: &Table, error: SqlError) -> Sq
 }
 
 /// Tests a new foreign key on every row.
-pub async fn prove_reference(
+pub async fn validate_foreign_key(
     context: &mut StatementContext<'_>,
     child: Oid,
     constraint: String,
 ) -> Result<()> {
-    settle(context, &Doubt { child, constraint, bounds: Bounds::default(), blames_parent: false }).await
+    check_foreign_key(
+        context,
+        &ForeignKeyCheck { child, constraint, bounds: Bounds::default(), parent_changed: false },
+    )
+    .await
 }
 
 /// Tests a new index on every row.
-pub async fn prove_unique(context: &mut StatementContext<'_>, table: &Table, index: &Index) -> Result<()> {
+pub async fn validate_unique_index(
+    context: &mut StatementContext<'_>,
+    table: &Table,
+    index: &Index,
+) -> Result<()> {
     ensure_unique(context, table, index, &Bounds::default()).await
 }
 
@@ -168,5 +183,5 @@ async fn ensure_unique(
     let error = SqlState::UNIQUE_VIOLATION
         .error(format!("duplicate key value violates unique constraint \"{}\"", index.name))
         .with_detail(format!("Key ({keys})=({values}) already exists."));
-    Err(quoting(context, table, error))
+    Err(redact_detail(context, table, error))
 }

@@ -13,13 +13,13 @@ use understudy_dialect::ast::{self, BinaryOperator, Expr};
 use understudy_dialect::{Result, SqlError, SqlType};
 use understudy_rows::{ColumnId, Value, array_of};
 
-use super::quoting;
-use super::touch::{Event, Touch};
+use super::redact_detail;
+use super::table_change::{Event, TableChange};
 use crate::catalog::{ForeignKey, Index, Oid, Table};
 use crate::context::{Bound, Bounds, StatementContext};
-use crate::plan::{Plan, Route};
+use crate::plan::{ExecutionPath, Plan};
 use crate::statements::bulk::run_bulk_write;
-use crate::syntax::{Action, Assignment, Change, Command, Effect, Privileges, Reaction, build};
+use crate::syntax::{Action, Assignment, Change, Command, Effect, Privileges, ReferentialAction, build};
 use crate::transition::{self, Transition};
 
 const CHILD: &str = "child";
@@ -147,7 +147,12 @@ impl References<'_> {
 
     /// Finds the references to keys that `event` took away. With `RESTRICT` the statement gives the
     /// text of one, and otherwise it carries out the action.
-    pub fn affected(&self, transition: &Transition, event: Event, reaction: Reaction) -> Result<Statement> {
+    pub fn affected(
+        &self,
+        transition: &Transition,
+        event: Event,
+        reaction: ReferentialAction,
+    ) -> Result<Statement> {
         let mut parameters = Parameters::default();
         let same = |(id, other)| build::binary(self.ours(id), BinaryOperator::Eq, transition::old(other));
         let mut tests: Vec<_> = self.pairs().map(same).collect();
@@ -172,11 +177,11 @@ impl References<'_> {
             )
         };
         let effect = match (reaction, event) {
-            (Reaction::NoAction | Reaction::Restrict, _) => None,
-            (Reaction::Cascade, Event::Delete) => Some(Effect::Delete),
-            (Reaction::Cascade, Event::Update) => Some(assign(transition::new)),
-            (Reaction::SetNull, _) => Some(assign(|_| build::null())),
-            (Reaction::SetDefault, _) => Some(assign(|_| build::default())),
+            (ReferentialAction::NoAction | ReferentialAction::Restrict, _) => None,
+            (ReferentialAction::Cascade, Event::Delete) => Some(Effect::Delete),
+            (ReferentialAction::Cascade, Event::Update) => Some(assign(transition::new)),
+            (ReferentialAction::SetNull, _) => Some(assign(|_| build::null())),
+            (ReferentialAction::SetDefault, _) => Some(assign(|_| build::default())),
         };
         let command = match effect {
             None => self.first(Some(transition::reference()), tests),
@@ -205,7 +210,10 @@ impl References<'_> {
     }
 }
 
-async fn plan_internal(context: &mut StatementContext<'_>, statement: Statement) -> Result<(Command, Route)> {
+async fn plan_internal(
+    context: &mut StatementContext<'_>,
+    statement: Statement,
+) -> Result<(Command, ExecutionPath)> {
     let Statement { command, parameters: Parameters { types, values }, table, privileges, transition } =
         statement;
     context.next_statement().await?;
@@ -215,16 +223,16 @@ async fn plan_internal(context: &mut StatementContext<'_>, statement: Statement)
         transition.provide(&scope, &changed);
     }
     let planning = move || Ok((Plan::general(&scope, &command, &types, Some(&values))?, command));
-    let (plan, command) = context.services.plan_aside(planning).await?;
+    let (plan, command) = context.services.on_planning_thread(planning).await?;
     plan.dependencies.declare_private(context.transaction);
-    Ok((command, plan.route))
+    Ok((command, plan.path))
 }
 
 pub(super) async fn first_text(
     context: &mut StatementContext<'_>,
     statement: Statement,
 ) -> Result<Option<String>> {
-    let (_, Route::Query(query)) = plan_internal(context, statement).await? else {
+    let (_, ExecutionPath::Query(query)) = plan_internal(context, statement).await? else {
         return Err(SqlError::internal("a search for violations is not a query"));
     };
     let batches: Vec<_> = context.stream(&query).await?.try_collect().await?;
@@ -232,12 +240,16 @@ pub(super) async fn first_text(
     Ok(found.map(|batch| batch.column(0).as_string_view().value(0).to_owned()))
 }
 
-pub(super) async fn run_action(context: &mut StatementContext<'_>, statement: Statement) -> Result<Touch> {
-    let (command, route) = plan_internal(context, statement).await?;
-    let (Some(change), Route::Bulk(write)) = (command.change(), route) else {
-        return Err(SqlError::internal("a foreign key's reaction is not a change"));
+pub(super) async fn run_action(
+    context: &mut StatementContext<'_>,
+    statement: Statement,
+) -> Result<TableChange> {
+    let (command, path) = plan_internal(context, statement).await?;
+    let (Some(change), ExecutionPath::Bulk(write)) = (command.change(), path) else {
+        return Err(SqlError::internal("a foreign key's action is not a change"));
     };
     let table = Arc::clone(write.table());
-    let written = run_bulk_write(context, &write).await.map_err(|error| quoting(context, &table, error))?;
-    Ok(Touch::of(table, change, None).with(written.transition))
+    let written =
+        run_bulk_write(context, &write).await.map_err(|error| redact_detail(context, &table, error))?;
+    Ok(TableChange::of(table, change, None).with(written.transition))
 }

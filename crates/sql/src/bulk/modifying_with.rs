@@ -7,39 +7,40 @@ use datafusion::logical_expr::{LogicalPlan, LogicalPlanBuilder};
 use understudy_dialect::{PlannedQuery, RelationColumn, Result, ResultColumn, SqlError};
 use understudy_rows::TableId;
 
-use super::layout::Twice;
+use super::layout::RepeatedKey;
 use crate::expression::Compiler;
 use crate::syntax::Command;
 
 /// What must be known of all the parts before the first is run.
 #[derive(Debug)]
-pub struct Chain {
+pub struct ModifyingWith {
     /// For each part that is a `WITH` query, at least as many as the places that read it.
     pub readers: Vec<usize>,
     /// The tables whose existing rows some part changes.
     pub searched: Vec<TableId>,
 }
 
-impl Chain {
+impl ModifyingWith {
     /// Binds every part, so as to learn the parameters' types, and gives the columns of the last.
     pub fn describe(
         compiler: &mut Compiler,
         parts: &[Arc<Command>],
-    ) -> Result<(Chain, Option<Arc<[ResultColumn]>>)> {
-        let (mut chain, mut columns) = (Chain { readers: vec![0; parts.len()], searched: Vec::new() }, None);
+    ) -> Result<(ModifyingWith, Option<Arc<[ResultColumn]>>)> {
+        let (mut with, mut columns) =
+            (ModifyingWith { readers: vec![0; parts.len()], searched: Vec::new() }, None);
         for (index, part) in parts.iter().enumerate() {
             match &**part {
                 Command::Change(change) => {
                     let lowered = super::lower(compiler, change)?;
-                    chain.count_readers(&lowered.plan)?;
-                    if lowered.twice != Twice::Duplicate {
+                    with.count_readers(&lowered.plan)?;
+                    if lowered.repeated_key != RepeatedKey::Duplicate {
                         // PostgreSQL does not say which of two changes to one row is made.
-                        if chain.searched.contains(&lowered.table.shape.id) {
+                        if with.searched.contains(&lowered.table.shape.id) {
                             return Err(SqlError::unsupported(
                                 "changing the rows of one table in two parts of a statement",
                             ));
                         }
-                        chain.searched.push(lowered.table.shape.id);
+                        with.searched.push(lowered.table.shape.id);
                     }
                     columns = lowered.returning.as_ref().map(|returning| returning.columns.clone());
                     if let Some(returning) = &lowered.returning {
@@ -57,13 +58,13 @@ impl Chain {
                 }
                 Command::Select { query, .. } => {
                     let planned = compiler.planner.query(query)?;
-                    chain.count_readers(&planned.plan)?;
+                    with.count_readers(&planned.plan)?;
                     columns = Some(planned.columns.into());
                 }
-                _ => return Err(SqlError::internal("a chain holds only queries and changes")),
+                _ => return Err(SqlError::internal("WITH holds only queries and changes")),
             }
         }
-        Ok((chain, columns))
+        Ok((with, columns))
     }
 
     fn count_readers(&mut self, plan: &LogicalPlan) -> Result<()> {
@@ -81,7 +82,7 @@ impl Chain {
 
 /// Marks the plan of a `WITH` query, so that its copies can be found in the plans of later parts.
 fn label(index: usize) -> String {
-    format!("part {index} of a chain")
+    format!("part {index} of WITH")
 }
 
 pub fn described(columns: Vec<ResultColumn>) -> Vec<RelationColumn> {

@@ -7,22 +7,22 @@ use understudy_dialect::{Result, SqlError, pack_column};
 use understudy_rows::{Row, value_at};
 
 use crate::catalog::Table;
-use crate::expression::{Arguments, Compiler, Formula, Inputs};
+use crate::expression::{Arguments, CompiledExpression, Compiler, Inputs};
 
 #[derive(Debug)]
-pub struct Rules {
+pub struct RowConstraints {
     pub table: Arc<Table>,
     /// One for each of the table's checks.
-    pub checks: Vec<Formula>,
+    pub checks: Vec<CompiledExpression>,
 }
 
-impl Rules {
-    pub fn compile(compiler: &mut Compiler, table: Arc<Table>) -> Result<Rules> {
+impl RowConstraints {
+    pub fn compile(compiler: &mut Compiler, table: Arc<Table>) -> Result<RowConstraints> {
         let checks = table.definition.checks.iter().map(|check| {
             let (condition, columns) = table.condition_of(check)?;
             compiler.condition(&condition, &[(&table.name, &columns)])
         });
-        Ok(Rules { checks: checks.collect::<Result<_>>()?, table })
+        Ok(RowConstraints { checks: checks.collect::<Result<_>>()?, table })
     }
 
     pub fn enforce(&self, rows: &[Row], arguments: Arguments) -> Result<()> {
@@ -36,9 +36,9 @@ impl Rules {
             first_null(inputs, position).map(|index| (index, self.table.null_violation(position)))
         });
         let mut found = null;
-        for (formula, check) in self.checks.iter().zip(&self.table.definition.checks) {
+        for (compiled, check) in self.checks.iter().zip(&self.table.definition.checks) {
             if found.is_none() {
-                let index = formula
+                let index = compiled
                     .array(inputs, arguments)?
                     .as_boolean()
                     .iter()

@@ -16,30 +16,30 @@ use understudy_transaction::{LockMode, Transaction};
 use super::source::{Source, elements};
 use crate::catalog::Table;
 use crate::error::{failed, unless_too_large};
-use crate::expression::{Arguments, Compiler, Formula, Tables, parameter_index};
+use crate::expression::{Arguments, CompiledExpression, Compiler, Tables, parameter_index};
 use crate::syntax::build;
 
 /// Beyond these a query on the workers is cheaper, and holds less at the gateway.
-const MOST_KEYS: usize = 50_000;
-const MOST_BUCKETS: usize = 32;
-const MOST_ROWS_OF_SLICE: usize = 4_000;
+const MAX_KEYS: usize = 50_000;
+const MAX_BUCKETS: usize = 32;
+const MAX_ROWS_PER_SLICE: usize = 4_000;
 
 /// Its rows hold the source's columns, if there is one, and then the table's.
 #[derive(Debug)]
-pub struct Search {
+pub struct Lookup {
     pub table: Arc<Table>,
     alias: String,
     source: Option<Source>,
     terms: Vec<Term>,
     has_whole_key: bool,
-    residue: Vec<Formula>,
+    residual_conditions: Vec<CompiledExpression>,
 }
 
 #[derive(Clone, Copy)]
 pub enum Access<'a> {
     Read,
     Lock(LockMode),
-    /// Only for a search that [goes by key alone](Search::goes_by_key_alone). The function says
+    /// Only for a search that [goes by key alone](Search::depends_only_on_keys). The function says
     /// whether the statement would succeed on these rows.
     Borrow(&'a (dyn Fn(Vec<Row>) -> bool + Sync)),
 }
@@ -56,30 +56,36 @@ struct Term {
 #[derive(Debug)]
 enum Choices {
     /// Each choice has a formula for each position.
-    Listed(Vec<Vec<Formula>>),
-    Array(Formula),
+    Listed(Vec<Vec<CompiledExpression>>),
+    Array(CompiledExpression),
 }
 
-impl Search {
+impl Lookup {
     pub fn compile(
         compiler: &mut Compiler,
         (table, alias): (Arc<Table>, &str),
         source: Option<Source>,
         condition: Option<&Expr>,
-    ) -> Result<Option<Search>> {
+    ) -> Result<Option<Lookup>> {
         let alias = alias.to_owned();
-        let mut search =
-            Search { table, alias, source, terms: Vec::new(), has_whole_key: false, residue: Vec::new() };
+        let mut lookup = Lookup {
+            table,
+            alias,
+            source,
+            terms: Vec::new(),
+            has_whole_key: false,
+            residual_conditions: Vec::new(),
+        };
         let parts = build::conjuncts(condition);
-        let mut terms = parts.iter().map(|part| search.term(compiler, part)).collect::<Result<Vec<_>>>()?;
-        let shape = search.table.shape.clone();
+        let mut terms = parts.iter().map(|part| lookup.term(compiler, part)).collect::<Result<Vec<_>>>()?;
+        let shape = lookup.table.shape.clone();
         let (mut chosen, covered) =
             choose(&terms, |term| term.positions.iter().all(|at| shape.key.contains(at)));
-        search.has_whole_key = covered.len() == shape.key.len();
-        if !search.has_whole_key {
+        lookup.has_whole_key = covered.len() == shape.key.len();
+        if !lookup.has_whole_key {
             let covered;
             (chosen, covered) = choose(&terms, |term| term.positions.len() == 1);
-            if search.source.is_some()
+            if lookup.source.is_some()
                 || !shape.distribution.iter().all(|position| covered.contains(position))
             {
                 return Ok(None);
@@ -88,12 +94,12 @@ impl Search {
         for (index, part) in parts.into_iter().enumerate() {
             let term = terms[index].take().filter(|_| chosen.contains(&index));
             if !term.as_ref().is_some_and(|term| term.is_exact) {
-                let formula = compiler.condition(part, &search.tables())?;
-                search.residue.push(formula);
+                let compiled = compiler.condition(part, &lookup.tables())?;
+                lookup.residual_conditions.push(compiled);
             }
-            search.terms.extend(term);
+            lookup.terms.extend(term);
         }
-        Ok(Some(search))
+        Ok(Some(lookup))
     }
 
     pub fn tables(&self) -> Vec<(&str, &[RelationColumn])> {
@@ -136,19 +142,19 @@ impl Search {
         let is_array = matches!(part, Expr::AnyOp { .. });
         let (tables, mut is_exact, mut listed) = (self.tables(), true, Vec::new());
         for choice in choices {
-            let mut formulas = Vec::new();
+            let mut expressions = Vec::new();
             for (value, &position) in members(choice).iter().zip(&positions) {
-                let Some((formula, exact)) = self.comparand(compiler, &tables, value, position, is_array)?
+                let Some((compiled, exact)) = self.comparand(compiler, &tables, value, position, is_array)?
                 else {
                     return Ok(None);
                 };
                 is_exact &= exact;
-                formulas.push(formula);
+                expressions.push(compiled);
             }
             if members(choice).len() != positions.len() {
                 return Ok(None);
             }
-            listed.push(formulas);
+            listed.push(expressions);
         }
         let choices =
             if is_array { Choices::Array(listed.remove(0).remove(0)) } else { Choices::Listed(listed) };
@@ -164,7 +170,7 @@ impl Search {
         value: &Expr,
         position: usize,
         is_array: bool,
-    ) -> Result<Option<(Formula, bool)>> {
+    ) -> Result<Option<(CompiledExpression, bool)>> {
         let column = self.table.columns[position].sql_type;
         let compared_as =
             if matches!(column, SqlType::Varchar(_)) { SqlType::Text } else { column.unconstrained() };
@@ -174,14 +180,15 @@ impl Search {
             compiler.planner.expression(value, &[], Some(&inferred))?;
         }
         let is_string = matches!(value, Expr::Value(literal) if matches!(literal.value, ast::Value::SingleQuotedString(_)));
-        let formula = compiler.formula(value, tables, is_string.then_some(&inferred))?;
-        let Some(from) = (if is_array { formula.sql_type.element() } else { Some(formula.sql_type) }) else {
+        let compiled = compiler.compile(value, tables, is_string.then_some(&inferred))?;
+        let Some(from) = (if is_array { compiled.sql_type.element() } else { Some(compiled.sql_type) })
+        else {
             return Ok(None);
         };
         let readable = if is_array { 0 } else { self.offset() };
         if !column.can_be_key()
-            || formula.is_volatile()
-            || formula.columns().iter().any(|&read| read >= readable)
+            || compiled.is_volatile()
+            || compiled.columns().iter().any(|&read| read >= readable)
         {
             return Ok(None);
         }
@@ -190,12 +197,12 @@ impl Search {
         let exact = from == column || (from.is_integer() && column.is_integer());
         let converts = (is_exact_number(from) && is_exact_number(column))
             || (from.is_text() && column.is_text() && (is_padded(column) || !is_padded(from)));
-        Ok((exact || converts).then_some((formula, exact)))
+        Ok((exact || converts).then_some((compiled, exact)))
     }
 
     /// Whether the rows that it finds depend only on which keys have one.
-    pub fn goes_by_key_alone(&self) -> bool {
-        self.has_whole_key && self.residue.is_empty()
+    pub fn depends_only_on_keys(&self) -> bool {
+        self.has_whole_key && self.residual_conditions.is_empty()
     }
 
     /// Each row that passes, once, however many rows of the source match it. `None` if they are too many
@@ -227,18 +234,18 @@ impl Search {
             origins.into_iter().zip(found).filter_map(joined).collect()
         } else {
             let filter = self.filter(arguments)?;
-            if filter.combinations(shape, &shape.distribution, MOST_BUCKETS).is_none() {
+            if filter.combinations(shape, &shape.distribution, MAX_BUCKETS).is_none() {
                 return Ok(None);
             }
             if let Access::Lock(mode) = access {
                 transaction.lock_where(shape, &filter, mode).await.map_err(failed)?;
             }
-            match transaction.scan(shape, &filter, MOST_ROWS_OF_SLICE).await.map_err(failed)? {
+            match transaction.scan(shape, &filter, MAX_ROWS_PER_SLICE).await.map_err(failed)? {
                 Some(rows) => rows,
                 None => return Ok(None),
             }
         };
-        self.residue.iter().try_for_each(|condition| condition.retain(&mut rows, arguments))?;
+        self.residual_conditions.iter().try_for_each(|condition| condition.retain(&mut rows, arguments))?;
         if self.has_whole_key && rows.len() > 1 {
             let mut seen = HashSet::default();
             rows.retain(|row| seen.insert(shape.key_of(&row[self.offset()..])));
@@ -253,7 +260,7 @@ impl Search {
             (0..sources.len()).map(|origin| (origin, vec![Value::Null; key.len()])).collect();
         for term in &self.terms {
             let choices = term.evaluate(&self.table, sources, arguments)?;
-            if keys.len().saturating_mul(choices.len()) > MOST_KEYS {
+            if keys.len().saturating_mul(choices.len()) > MAX_KEYS {
                 return Ok(None);
             }
             let mut bytes = FetchedBytes::default();
@@ -309,9 +316,9 @@ impl Term {
         };
         match &self.choices {
             Choices::Listed(choices) => {
-                let column = |(formula, &position): (&Formula, &usize)| {
-                    let values = formula.values(sources, arguments)?.into_iter();
-                    Ok(values.map(|value| stored(value, formula.sql_type, position)).collect())
+                let column = |(compiled, &position): (&CompiledExpression, &usize)| {
+                    let values = compiled.values(sources, arguments)?.into_iter();
+                    Ok(values.map(|value| stored(value, compiled.sql_type, position)).collect())
                 };
                 choices
                     .iter()

@@ -18,21 +18,25 @@ use crate::error::failed;
 use crate::query::Query;
 
 /// A list goes to every slice, and into its log.
-const MOST_VALUES: usize = 4096;
+const MAX_VALUES: usize = 4096;
 /// A short list beats a range even if it has no gaps, since it can rule out whole slices.
 const FEW_VALUES: usize = 16;
 /// Distinct values are sought among more rows than this only if their range shows that they must be few.
-const MOST_ROWS_LISTED: i64 = 200_000;
+const MAX_ROWS_LISTED: i64 = 200_000;
 
 const VALUE: &str = "value";
 
-pub async fn narrow(context: &mut StatementContext<'_>, query: &Query, table: TableId) -> Result<Query> {
+pub async fn add_scan_conditions(
+    context: &mut StatementContext<'_>,
+    query: &Query,
+    table: TableId,
+) -> Result<Query> {
     if context.transaction.is_guarded(table, &Filter::default(), LockMode::Exclusive) {
         return Ok(query.clone());
     }
     let mut conditions = Vec::new();
     for found in matches(&query.plan, table)? {
-        conditions.push(survey(context, found).await?);
+        conditions.push(condition_from_keys(context, found).await?);
     }
     if conditions.is_empty() {
         return Ok(query.clone());
@@ -49,7 +53,7 @@ pub async fn narrow(context: &mut StatementContext<'_>, query: &Query, table: Ta
 }
 
 /// A condition that every row with a partner meets.
-async fn survey(context: &mut StatementContext<'_>, found: Match<'_>) -> Result<Expr> {
+async fn condition_from_keys(context: &mut StatementContext<'_>, found: Match<'_>) -> Result<Expr> {
     let column = Expr::Column(found.column);
     let values = LogicalPlanBuilder::new(found.source.clone()).project([found.value.alias(VALUE)])?;
     let known = context.services.engine().state().aggregate_functions();
@@ -63,12 +67,12 @@ async fn survey(context: &mut StatementContext<'_>, found: Match<'_>) -> Result<
 
     let is_whole = found.value_type.is_integer() || matches!(least, ScalarValue::Date32(_));
     let width = is_whole.then(|| whole(&greatest)?.checked_sub(whole(&least)?)?.checked_add(1)).flatten();
-    if rows <= MOST_ROWS_LISTED || width.is_some_and(|width| width <= MOST_VALUES as i64) {
+    if rows <= MAX_ROWS_LISTED || width.is_some_and(|width| width <= MAX_VALUES as i64) {
         let distinct =
-            values.filter(ident(VALUE).is_not_null())?.distinct()?.limit(0, Some(MOST_VALUES + 1))?;
+            values.filter(ident(VALUE).is_not_null())?.distinct()?.limit(0, Some(MAX_VALUES + 1))?;
         let listed = read_locked(context, distinct.build()?).await?;
         let has_gaps = width != Some(listed.len() as i64);
-        if listed.len() <= if has_gaps { MOST_VALUES } else { FEW_VALUES } {
+        if listed.len() <= if has_gaps { MAX_VALUES } else { FEW_VALUES } {
             return Ok(column.in_list(listed.into_iter().map(lit).collect(), false));
         }
     }

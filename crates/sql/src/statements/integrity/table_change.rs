@@ -7,20 +7,20 @@ use understudy_rows::{ColumnId, Row, Value};
 
 use crate::catalog::{ForeignKey, Index, IndexKey, Table};
 use crate::context::{Bound, Bounds};
-use crate::keyed::TouchedRows;
-use crate::syntax::{Action, Change, Effect, Reaction};
+use crate::keyed::ChangedRows;
+use crate::syntax::{Action, Change, Effect, ReferentialAction};
 use crate::transition::Transition;
 
 /// More values than this are no quicker to look for than all.
-const MOST_VALUES: usize = 2000;
+const MAX_VALUES: usize = 2000;
 
-pub struct Touch {
+pub struct TableChange {
     pub table: Arc<Table>,
     inserts: bool,
     deletes: bool,
     assigned: Vec<ColumnId>,
     /// Of a keyed statement.
-    rows: Option<TouchedRows>,
+    rows: Option<ChangedRows>,
     /// Of a bulk statement, if a foreign key has an action to take.
     transition: Option<Transition>,
 }
@@ -32,43 +32,54 @@ pub(super) enum Event {
     Update,
 }
 
-impl Touch {
-    pub fn loading(table: Arc<Table>) -> Touch {
-        Touch { table, inserts: true, deletes: false, assigned: Vec::new(), rows: None, transition: None }
+impl TableChange {
+    pub fn loading(table: Arc<Table>) -> TableChange {
+        TableChange {
+            table,
+            inserts: true,
+            deletes: false,
+            assigned: Vec::new(),
+            rows: None,
+            transition: None,
+        }
     }
 
     /// Adds what a bulk statement kept of its old rows.
-    pub fn with(self, transition: Option<Transition>) -> Touch {
-        Touch { transition, ..self }
+    pub fn with(self, transition: Option<Transition>) -> TableChange {
+        TableChange { transition, ..self }
     }
 
-    pub fn of(table: Arc<Table>, change: &Change, rows: Option<TouchedRows>) -> Touch {
+    pub fn of(table: Arc<Table>, change: &Change, rows: Option<ChangedRows>) -> TableChange {
         let effects: Vec<&Effect> = match &change.action {
             Action::Insert { conflict, .. } => conflict.iter().map(|conflict| &conflict.arm.effect).collect(),
             Action::Search { effect, .. } => vec![effect],
             Action::Merge { arms, .. } => arms.iter().map(|arm| &arm.effect).collect(),
         };
-        let mut touch =
-            Touch { inserts: matches!(change.action, Action::Insert { .. }), rows, ..Touch::loading(table) };
+        let mut table_change = TableChange {
+            inserts: matches!(change.action, Action::Insert { .. }),
+            rows,
+            ..TableChange::loading(table)
+        };
         for effect in effects {
             match effect {
-                Effect::Insert { .. } => touch.inserts = true,
-                Effect::Delete => touch.deletes = true,
+                Effect::Insert { .. } => table_change.inserts = true,
+                Effect::Delete => table_change.deletes = true,
                 Effect::Update(assignments) => {
-                    let positions =
-                        assignments.iter().filter_map(|assignment| touch.table.find(&assignment.column));
-                    touch
+                    let positions = assignments
+                        .iter()
+                        .filter_map(|assignment| table_change.table.find(&assignment.column));
+                    table_change
                         .assigned
-                        .extend(positions.map(|position| touch.table.definition.columns[position].id));
+                        .extend(positions.map(|position| table_change.table.definition.columns[position].id));
                 }
                 Effect::Nothing => {}
             }
         }
-        touch
+        table_change
     }
 
     /// Whether its table must afterwards be searched for what it wrote.
-    pub(super) fn adds_doubt(&self) -> bool {
+    pub(super) fn needs_check(&self) -> bool {
         let definition = &self.table.definition;
         definition.indexes.iter().any(|index| index.is_unique() && self.new_in_index(index).is_some())
             || definition.foreign_keys.iter().any(|key| self.new_references(key).is_some())
@@ -83,7 +94,7 @@ impl Touch {
         &'t self,
         columns: &[ColumnId],
     ) -> Option<impl Iterator<Item = &'t (Option<Row>, Option<Row>)>> {
-        let positions: Vec<_> = columns.iter().map(|&id| self.table.definition.place_of(id)).collect();
+        let positions: Vec<_> = columns.iter().map(|&id| self.table.definition.position_of(id)).collect();
         Some(self.rows.as_ref()?.iter().filter(move |pair| match pair {
             (Some(old), Some(new)) => positions.iter().any(|&at| old[at] != new[at]),
             _ => true,
@@ -98,20 +109,20 @@ impl Touch {
     ) -> Option<Bounds> {
         let Some(rows) = rows.map(Vec::from_iter) else { return Some(Bounds::default()) };
         let bound = |(ours, column)| {
-            let position = self.table.definition.place_of(ours);
+            let position = self.table.definition.position_of(ours);
             let mut values: Vec<Value> = rows.iter().map(|row| row[position].clone()).collect();
             values.sort();
             values.dedup();
             let sql_type = self.table.columns[position].sql_type;
             let is_useful =
-                sql_type.can_be_key() && values.len() <= MOST_VALUES && !values.iter().any(Value::is_null);
+                sql_type.can_be_key() && values.len() <= MAX_VALUES && !values.iter().any(Value::is_null);
             is_useful.then_some(Bound { column, sql_type, values })
         };
         (!rows.is_empty()).then(|| Bounds(pairs.filter_map(bound).collect()))
     }
 
     fn has_no_null(&self, row: &Row, columns: &[ColumnId]) -> bool {
-        columns.iter().all(|&id| !row[self.table.definition.place_of(id)].is_null())
+        columns.iter().all(|&id| !row[self.table.definition.position_of(id)].is_null())
     }
 
     /// Where a duplicate may now be. `None`, here and below, is nowhere.
@@ -145,12 +156,15 @@ impl Touch {
     }
 
     /// What the statement may have done to the key's referents, each with the key's action for it.
-    pub(super) fn events(&self, key: &ForeignKey) -> impl Iterator<Item = (Event, Reaction)> + use<> {
+    pub(super) fn events(
+        &self,
+        key: &ForeignKey,
+    ) -> impl Iterator<Item = (Event, ReferentialAction)> + use<> {
         let deleted = self.deletes.then_some((Event::Delete, key.on_delete));
         deleted.into_iter().chain(self.assigns(&key.referenced).then_some((Event::Update, key.on_update)))
     }
 
-    /// Call it only if the key has [lost referents](Touch::lost_referents), and an action for that.
+    /// Call it only if the key has [lost referents](TableChange::lost_referents), and an action for that.
     pub(super) fn transition(&self, key: &ForeignKey) -> Result<Transition> {
         match &self.rows {
             Some(rows) => Transition::of_rows(&self.table, rows, &key.referenced),

@@ -17,38 +17,38 @@ use understudy_query::WriteError;
 use understudy_transaction::LockMode;
 
 use super::{Staging, apply_staged, returned_rows, stage_rows};
-use crate::bulk::{Chain, described, project};
+use crate::bulk::{ModifyingWith, described, project};
 use crate::context::StatementContext;
 use crate::error::failed;
 use crate::expression::Compiler;
-use crate::plan::{Plan, Route, lock_of};
+use crate::plan::{ExecutionPath, Plan, lock_of};
 use crate::results::Batches;
 use crate::scope::Scope;
 use crate::statements::execute::run_query;
-use crate::statements::integrity::{Touch, uphold};
+use crate::statements::integrity::{TableChange, enforce_constraints};
 use crate::syntax::Command;
 
 /// Gives the count and the rows of the last part.
-pub async fn run_chain(
+pub async fn run_modifying_with(
     context: &mut StatementContext<'_>,
-    chain: &Chain,
+    with: &ModifyingWith,
     parts: &[Arc<Command>],
     types: &[SqlType],
     values: &[ScalarValue],
 ) -> Result<(u64, Option<Batches>)> {
     let scope = Arc::new(context.scope());
-    let (mut writes, mut touches, mut count, mut rows) = (Vec::new(), Vec::new(), 0, None);
+    let (mut writes, mut table_changes, mut count, mut rows) = (Vec::new(), Vec::new(), 0, None);
     for (index, part) in parts.iter().enumerate() {
         if matches!(**part, Command::Select { .. }) && index + 1 < parts.len() {
             let mut query = bind_query(context, &scope, part, types, values).await?;
-            if chain.readers[index] > 1 && !is_repeatable(&query.plan) {
-                query.plan = stage_query(context, chain, &query).await?;
+            if with.readers[index] > 1 && !is_repeatable(&query.plan) {
+                query.plan = stage_query(context, with, &query).await?;
             }
             scope.provide(&index.to_string(), query.plan, described(query.columns));
             continue;
         }
-        match plan_part(context, &scope, part, types, values).await?.route {
-            Route::Bulk(write) => {
+        match plan_part(context, &scope, part, types, values).await?.path {
+            ExecutionPath::Bulk(write) => {
                 context
                     .may_write(part.change().map_or("WITH", |change| change.verb()), Some(write.table()))?;
                 let staged = stage_rows(context, &write).await?;
@@ -67,30 +67,31 @@ pub async fn run_chain(
                     None => {}
                 }
                 if let Some(change) = part.change().filter(|_| count > 0) {
-                    touches.push(
-                        Touch::of(write.table().clone(), change, None).with(write.transition(&staged.scan)?),
+                    table_changes.push(
+                        TableChange::of(write.table().clone(), change, None)
+                            .with(write.transition(&staged.scan)?),
                     );
                 }
                 writes.push((write, staged));
             }
-            Route::Query(query) => {
+            ExecutionPath::Query(query) => {
                 context.next_statement().await?;
                 rows = Some(run_query(context, &query, lock_of(part)).await?);
             }
-            _ => return Err(SqlError::internal("a part of a chain was left unbound")),
+            _ => return Err(SqlError::internal("a part of WITH was left unbound")),
         }
     }
     for (write, staged) in &writes {
         apply_staged(context, write, staged).await?;
     }
-    uphold(context, touches).await?;
+    enforce_constraints(context, table_changes).await?;
     Ok((count, rows))
 }
 
 /// Runs a `WITH` query into a staging table, and gives a scan of its columns there.
 async fn stage_query(
     context: &mut StatementContext<'_>,
-    chain: &Chain,
+    with: &ModifyingWith,
     query: &PlannedQuery,
 ) -> Result<LogicalPlan> {
     let columns = query.plan.schema().columns().into_iter().zip(&query.columns);
@@ -98,7 +99,7 @@ async fn stage_query(
     let rows = context.optimize(project(query.plan.clone(), stored)?).await?;
     // Two consumers of one queue would deadlock if each first took a shared lock on it.
     for (table, filter) in &rows.reads {
-        let mode = if chain.searched.contains(&table.id) { LockMode::Exclusive } else { LockMode::Shared };
+        let mode = if with.searched.contains(&table.id) { LockMode::Exclusive } else { LockMode::Shared };
         context.transaction.lock_where(table, filter, mode).await.map_err(failed)?;
     }
     let Staging { shape, scan, rows, output } = Staging::new(context, rows).await?;
@@ -127,7 +128,7 @@ async fn bind_query(
         let Command::Select { query, .. } = &*part else { unreachable!("the caller found a query") };
         Compiler::new(&scope, &declared).planner.with_values(&values).query(query)
     };
-    context.services.plan_aside(binding).await
+    context.services.on_planning_thread(binding).await
 }
 
 async fn plan_part(
@@ -139,5 +140,5 @@ async fn plan_part(
 ) -> Result<Plan> {
     let (scope, part, values) = (scope.clone(), part.clone(), values.to_vec());
     let declared: Vec<_> = types.iter().copied().map(Some).collect();
-    context.services.plan_aside(move || Plan::general(&scope, &part, &declared, Some(&values))).await
+    context.services.on_planning_thread(move || Plan::general(&scope, &part, &declared, Some(&values))).await
 }
