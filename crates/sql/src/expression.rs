@@ -1,8 +1,9 @@
-//! An expression compiled once, and evaluated at the gateway over a few rows or a batch of them.
+//! Compiled expressions, which the gateway evaluates over a few rows or one batch.
 //!
-//! The dialect gives it its meaning and DataFusion computes it, exactly as in a query. Parameters are inputs
-//! like columns, so that new values need no new compilation. Most formulas in a keyed statement are only a
-//! constant, a parameter or a column, and those never touch an array.
+//! The dialect binds an expression and DataFusion computes it, exactly as in a query. Parameters
+//! are inputs like columns, so new values need no new compilation. Most expressions in a keyed
+//! statement are only a constant, a parameter or a column, and those are evaluated without building
+//! an array.
 
 use std::sync::Arc;
 
@@ -22,7 +23,8 @@ use crate::catalog::stored_value;
 use crate::scope::Scope;
 use crate::syntax::build;
 
-/// The tables whose columns a formula can name. An input row holds all their columns, in this order.
+/// The tables whose columns an expression can name. An input row holds all their columns, in this
+/// order.
 pub type Tables<'t> = [(&'t str, &'t [RelationColumn])];
 
 /// What differs between runs of one statement.
@@ -84,7 +86,8 @@ impl<'s> Compiler<'s> {
         }
     }
 
-    /// With a `target`, the value is converted as by an assignment to that column.
+    /// Compiles an expression. With a `target`, the value is converted as by an assignment to that
+    /// column.
     pub fn compile(
         &mut self,
         expr: &ast::Expr,
@@ -165,7 +168,7 @@ impl CompiledExpression {
         matches!(&self.form, Form::Computed(computed) if computed.is_volatile)
     }
 
-    /// The value of a formula that reads no column.
+    /// The value of an expression that reads no column.
     pub fn value(&self, arguments: Arguments) -> Result<Value> {
         checkpoint()?;
         match &self.form {
@@ -213,7 +216,8 @@ impl CompiledExpression {
         let options = RecordBatchOptions::new().with_row_count(Some(inputs.len()));
         let batch = RecordBatch::try_new_with_options(computed.schema.clone(), operands, &options)?;
         let results = computed.expression.evaluate(&batch)?.into_array(inputs.len())?;
-        // Every caller copies them, and views may stand for far more than they occupy.
+        // Every caller copies the results, and string views that share a buffer take far more
+        // memory once copied.
         reserve(held_bytes(&results)).map(|()| results)
     }
 

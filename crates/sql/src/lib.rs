@@ -1,14 +1,26 @@
-//! Statements: what a gateway does between reading a client's message and answering it.
+//! The SQL layer: what a gateway does between reading a client's message and answering it.
 //!
-//! A simple query is [`Session::parse`], then [`Session::run`] for each statement, then [`Session::sync`]. The
-//! extended protocol calls [`Session::prepare`] and [`Session::execute`] instead of `run`. Whatever error the
-//! client is told of, wherever it arose, must also be reported with [`Session::fail`].
+//! A simple query is [`Session::parse`], then [`Session::run`] for each statement, then
+//! [`Session::sync`]. The extended protocol calls [`Session::prepare`] and [`Session::execute`]
+//! instead of `run`. Every error that the client is told of, wherever it arose, must also be
+//! reported with [`Session::fail`].
 //!
-//! Inside, `syntax` reads a statement, `catalog` says what its names mean, and `plan` chooses one of two paths.
-//! A statement that names its rows takes the `keyed` one, and is evaluated here. Any other becomes a query for
-//! the workers, which also write the rows of a `bulk` change. `work` follows a plan inside the transaction that
-//! the `session` keeps open. `ddl` changes the catalog, `copy` streams tables in and out, and `access` says who may.
-//! `integrity` upholds `UNIQUE` and foreign keys after a change, and `sequences` hands out numbers.
+//! The modules form layers, and none imports from a layer above its own.
+//!
+//! | layer | modules | what it does |
+//! | --- | --- | --- |
+//! | entry | `database` | starts the shared services, and makes sessions |
+//! | session | `session` | keeps a client's transaction, prepared statements and cursors |
+//! | statements | `statements` | has a function that runs each kind of statement |
+//! | context | `context`, `activity` | what a statement works with, and shows to observers |
+//! | plan | `plan`, `keyed`, `bulk`, `expression` | chooses how to run a statement, and compiles it |
+//! | names | `scope` | resolves names and checks privileges |
+//! | services | `services`, `sequences`, `monitor` | what the gateway's sessions share |
+//! | catalog | `access`, `catalog` | the stored definitions, roles and grants |
+//! | syntax | `syntax`, `variables` | parses statements and settings |
+//!
+//! To follow one statement, read `session/mod.rs`, `statements/planning.rs` and
+//! `statements/execute.rs`, in that order. Its commit is in `session/transactions.rs`.
 
 mod access;
 mod activity;

@@ -1,4 +1,4 @@
-//! How a statement sees beyond its own gateway, and how it stops another.
+//! How a statement sees beyond its own gateway, and how it stops another session.
 
 use std::sync::Arc;
 
@@ -13,7 +13,7 @@ use crate::access::{Actor, Object, RoleId};
 use crate::catalog::{self, Body};
 use crate::syntax::Privileges;
 
-/// Whoever knows the other nodes, and can ask them.
+/// The part of a gateway that knows the other nodes, and can ask them for their status.
 pub trait SystemMonitor: Send + Sync {
     fn tables(self: Arc<Self>, viewer: Viewer) -> Vec<Arc<dyn SystemTable>>;
 

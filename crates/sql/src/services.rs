@@ -19,7 +19,8 @@ use crate::sequences::Counters;
 /// The binder and the optimizer clone trees freely, and name each expression by printing it, constants and all.
 pub const PLAN_COPIES: usize = 2;
 
-/// After this long, planning is [throttled](understudy_budget::threads), and no longer keeps others waiting.
+/// Planning that lasts longer than this is [throttled](understudy_budget::threads), and gives up
+/// its permit so that other statements need not wait for it.
 const MAX_PLANNING_TURN: Duration = Duration::from_millis(20);
 
 /// Clones share everything.
@@ -77,8 +78,9 @@ impl Services {
         self.0.all_workers_bytes
     }
 
-    /// Plans away from the threads that carry commits, and on at most half the cores. The host's pool would not
-    /// do: its threads yield to every query, and a dashboard is waiting for this.
+    /// Runs `work` away from the threads that carry commits, and on at most half the cores. The
+    /// host's compute pool is not used, because it has low priority and a client is waiting for the
+    /// plan.
     pub async fn on_planning_thread<T: Send + 'static>(
         &self,
         work: impl FnOnce() -> Result<T> + Send + 'static,

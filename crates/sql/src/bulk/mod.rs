@@ -1,7 +1,11 @@
-//! The bulk path: a change is lowered to a query, whose rows the workers write where they belong.
+//! The bulk path: a set-oriented change is rewritten ("lowered") as a query, whose rows the workers
+//! write to the slices where they belong.
+//!
+//! This module only plans. `lower` builds the query, `layout` turns its result into rows that have
+//! been checked against the table's constraints, and [`BulkWrite`] is the optimized outcome.
+//! `statements::bulk` runs it.
 //!
 //! DataFusion's own `UPDATE` and `DELETE` are not used, since they lose conditions with subqueries.
-//! [`lower`] makes the query, [`layout`] turns its result into checked rows, and [`BulkWrite`] runs it.
 
 mod conflicts;
 mod layout;

@@ -1,4 +1,4 @@
-//! Binding a statement whose `WITH` holds changes. `statements/bulk/chain.rs` runs it.
+//! Binding a statement that has changes in its `WITH` clause. `statements::bulk` runs it.
 
 use std::sync::Arc;
 

@@ -7,7 +7,7 @@ use understudy_rows::ColumnId;
 use super::objects::Oid;
 use crate::syntax::{IndexKind, ReferentialAction};
 
-/// No structure is stored for it. One that is unique is [upheld](crate::statements) by searching the table.
+/// No structure is stored for it. One that is unique is enforced by searching the table.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Index {
     pub name: String,

@@ -108,7 +108,7 @@ impl Table {
         Ok(self.positions(names)?.into_iter().map(|position| self.definition.columns[position].id).collect())
     }
 
-    /// Whether a change to one of its rows can break a constraint that [concerns others](crate::statements).
+    /// Whether a change to one of its rows can violate a `UNIQUE` constraint or a foreign key.
     pub fn has_cross_row_constraints(&self) -> bool {
         let TableDefinition { indexes, foreign_keys, referrers, .. } = &self.definition;
         indexes.iter().any(Index::is_unique) || !foreign_keys.is_empty() || !referrers.is_empty()

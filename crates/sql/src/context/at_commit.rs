@@ -8,9 +8,9 @@ use crate::catalog::{Oid, Table};
 /// Rolling back to a savepoint removes nothing from here. Each step allows for what it names being gone.
 #[derive(Default)]
 pub struct AtCommit {
-    /// The tests of deferred foreign keys.
+    /// The checks of deferred foreign keys.
     pub foreign_key_checks: Vec<ForeignKeyCheck>,
-    /// The private counters, each after its sequence.
+    /// Each sequence that the transaction created or restarted, with its new counter.
     pub counters: Vec<(Oid, Oid)>,
     /// Tables that are `ON COMMIT DROP`.
     pub to_drop: Vec<Oid>,
@@ -22,7 +22,8 @@ impl AtCommit {
     }
 }
 
-/// A search for rows that refer to nothing. It names what it is about, since that may change before a commit.
+/// A search, still to be run, for rows whose foreign key refers to no row. It identifies the table
+/// and the constraint instead of holding them, since they may be altered before the commit.
 #[derive(Clone, PartialEq)]
 pub struct ForeignKeyCheck {
     pub child: Oid,
@@ -32,7 +33,7 @@ pub struct ForeignKeyCheck {
     pub parent_changed: bool,
 }
 
-/// Only the rows that meet all of these need be looked at.
+/// Lists of values that limit a search. Only rows that match all the lists need be examined.
 #[derive(Clone, Default, PartialEq)]
 pub struct Bounds(pub Vec<Bound>);
 

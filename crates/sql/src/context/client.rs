@@ -20,9 +20,10 @@ pub struct ClientState {
     pub lock_policy: Option<LockPolicy>,
     pub variables: Variables,
     pub pending_settings: PendingSettings,
-    /// Never unset: an empty schema changes the meaning of no name.
+    /// Whether the session has made a temporary relation. It is never reset, because an empty
+    /// schema changes the meaning of no name.
     pub has_temporary_schema: bool,
-    /// Of the running statement: see [`Environment::prepared_in`].
+    /// See [`Environment::prepared_in`]. It is set anew for each statement.
     pub prepared_in: Option<Context>,
     pub notices: Vec<Notice>,
     pub at_commit: AtCommit,
@@ -91,7 +92,8 @@ impl ClientState {
         self.add_notice("WARNING", &["error"], report);
     }
 
-    /// For `IF EXISTS` and `IF NOT EXISTS`: with one, what would have been an error is only mentioned.
+    /// Returns the error, or with `may_skip` (`IF EXISTS` or `IF NOT EXISTS`) turns it into a
+    /// notice.
     pub fn fail_or_skip(&mut self, error: SqlError, may_skip: bool) -> Result<()> {
         if !may_skip {
             return Err(error);

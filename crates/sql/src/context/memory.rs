@@ -1,10 +1,10 @@
 //! What a session holds of its gateway's memory.
 //!
-//! The connection's task runs under the session's [`Budget`], so whatever it allocates and keeps is counted
-//! without more ado: portals, variables, savepoints, locks and buffered writes. Two kinds of thing are
-//! allocated elsewhere, and are added here. Trees and plans are shared through the cache, and each session that
-//! keeps one is charged its whole size. A query has a budget of its own, and counts for as long as a cursor or a
-//! portal keeps it open.
+//! The connection's task runs under the session's [`Budget`], so whatever it allocates and keeps is
+//! counted automatically: portals, variables, savepoints, locks and buffered writes. Two kinds of
+//! thing are allocated elsewhere, and are added here. Trees and plans are shared through the cache,
+//! and each session that keeps one is charged its whole size. A query has a budget of its own, and
+//! counts for as long as a cursor or a portal keeps it open.
 
 use std::sync::Arc;
 
@@ -15,7 +15,8 @@ use crate::activity::Activity;
 
 pub struct Memory {
     pub budget: Budget,
-    /// Those of the running statement. They count against the statement's limit, but not as kept.
+    /// The running statement's syntax trees, and below its plan. They count against the statement's
+    /// limit, but not against what the session may keep between statements.
     trees: Option<Charge>,
     plan: Option<Charge>,
     queries: Vec<Budget>,

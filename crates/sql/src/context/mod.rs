@@ -1,4 +1,8 @@
-//! What a running statement works with.
+//! The statement context: everything that a running statement may read or change.
+//!
+//! The session builds one for each statement, and passes it to a function in `statements`. It is a
+//! plain record of references. Its few methods only combine its fields in the ways that most
+//! statements need, and it knows nothing about any one kind of statement.
 
 mod at_commit;
 mod client;
@@ -22,20 +26,24 @@ use crate::results::Batches;
 use crate::scope::Scope;
 use crate::services::Services;
 
+/// Borrows from the session for the length of one statement.
 pub struct StatementContext<'s> {
     pub services: &'s Services,
     pub plans: &'s PlanCache,
     pub transaction: &'s mut Transaction,
     pub client: &'s mut ClientState,
+    /// The time zone and the value of `now()` with which expressions are evaluated.
     pub evaluation: Context,
 }
 
 impl StatementContext<'_> {
+    /// Starts a new step of the transaction, which sees the changes of the steps before it.
     pub async fn next_statement(&mut self) -> Result<()> {
         self.transaction.next_statement().await.map_err(failed)
     }
 
-    /// It does not see later changes to the catalog, even the transaction's own.
+    /// A new scope for resolving names. It does not see later changes to the catalog, even the
+    /// transaction's own.
     pub fn scope(&self) -> Scope {
         Scope {
             services: self.services.clone(),
@@ -49,6 +57,7 @@ impl StatementContext<'_> {
         }
     }
 
+    /// The query engine, configured with this session's settings and its user's queue.
     pub fn engine(&self) -> Engine {
         let is_forbidden = self.client.variables.is_on("forbid_result_reuse");
         let reuse = if is_forbidden { Reuse::Forbidden } else { Reuse::Allowed };
@@ -61,7 +70,8 @@ impl StatementContext<'_> {
         engine.watched(&queueing.of_user(UserId(self.client.identity.role.oid.0))).with_reuse(reuse)
     }
 
-    /// A read-only transaction may still change the rows of a temporary table.
+    /// Fails in a read-only transaction, which may change only the rows of temporary tables. `what`
+    /// names the statement in the error.
     pub fn may_write(&self, what: &str, table: Option<&Table>) -> Result<()> {
         if self.client.variables.is_on("transaction_read_only")
             && !table.is_some_and(|table| table.is_temporary)
@@ -72,6 +82,7 @@ impl StatementContext<'_> {
         Ok(())
     }
 
+    /// Starts a query at the transaction's snapshot, and returns its rows as they arrive.
     pub async fn stream(&mut self, query: &Query) -> Result<Batches> {
         let view = self.transaction.view(&query.reads).await.map_err(failed)?;
         let rows = self.engine().run(query.plan.clone(), view);
@@ -79,6 +90,8 @@ impl StatementContext<'_> {
         Ok(rows.boxed())
     }
 
+    /// Locks all of a table's rows. A temporary table needs no lock, since no other session can use
+    /// it.
     pub async fn lock_table(&mut self, table: &Table, mode: LockMode) -> Result<()> {
         if table.is_temporary {
             self.transaction.mark_private(table.shape.id);

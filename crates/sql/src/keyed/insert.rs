@@ -22,9 +22,10 @@ use crate::targets;
 #[derive(Debug)]
 pub struct Insert {
     pub constraints: RowConstraints,
-    /// A formula for every column, but for a hidden one, which is null here.
+    /// For each row, an expression for every column. A hidden row id is null here, and is filled in
+    /// later.
     pub rows: Arc<Vec<Vec<CompiledExpression>>>,
-    /// Whether those call a sequence, and so may have to wait for the council.
+    /// Whether the expressions call a sequence, and so may have to wait for the council.
     may_wait: bool,
     on_conflict: OnConflict,
     pub returning: Option<Projection>,

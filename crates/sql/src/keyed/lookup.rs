@@ -1,9 +1,12 @@
-//! Finding a table's rows from a condition that names them.
+//! Key lookup: finding a table's rows from a condition that names them.
 //!
-//! Each part of the condition that equates columns with values not taken from the table is a [`Term`]. Terms
-//! that cover the primary key give a list of keys; failing that, terms that cover the distribution columns
-//! give a filter for a few slices. The rows so found always include all that the condition passes. Every
-//! part of the condition that did not go *exactly* into finding them is evaluated on them afterwards.
+//! Each conjunct of the condition that equates columns with values from outside the table is a
+//! [`Term`]. Terms that cover the primary key give a list of keys. Failing that, terms that cover
+//! the distribution columns give a filter for a few slices.
+//!
+//! The rows that are fetched always include all those that satisfy the condition. Every conjunct
+//! that the lookup does not enforce exactly is a residual condition, which is evaluated on them
+//! afterwards.
 
 use std::sync::Arc;
 
@@ -24,7 +27,8 @@ const MAX_KEYS: usize = 50_000;
 const MAX_BUCKETS: usize = 32;
 const MAX_ROWS_PER_SLICE: usize = 4_000;
 
-/// Its rows hold the source's columns, if there is one, and then the table's.
+/// A compiled lookup. Each row that it returns holds the columns of the joined `VALUES` list or
+/// `unnest` (the source), if there is one, and then the table's.
 #[derive(Debug)]
 pub struct Lookup {
     pub table: Arc<Table>,
@@ -35,12 +39,16 @@ pub struct Lookup {
     residual_conditions: Vec<CompiledExpression>,
 }
 
+/// How the rows are fetched.
 #[derive(Clone, Copy)]
 pub enum Access<'a> {
+    /// At the transaction's snapshot, without a lock.
     Read,
     Lock(LockMode),
-    /// Only for a search that [goes by key alone](Search::depends_only_on_keys). The function says
-    /// whether the statement would succeed on these rows.
+    /// With an exclusive lock, using early lock release: a row may come from a transaction that has
+    /// not finished committing. This is only for a lookup that [depends only on
+    /// keys](Lookup::depends_only_on_keys). The function says whether the statement would succeed
+    /// on the given rows, since an error could reveal an uncommitted value.
     Borrow(&'a (dyn Fn(Vec<Row>) -> bool + Sync)),
 }
 
@@ -55,7 +63,7 @@ struct Term {
 
 #[derive(Debug)]
 enum Choices {
-    /// Each choice has a formula for each position.
+    /// Each choice has an expression for each position.
     Listed(Vec<Vec<CompiledExpression>>),
     Array(CompiledExpression),
 }
@@ -161,8 +169,9 @@ impl Lookup {
         Ok(Some(Term { positions, choices, is_exact }))
     }
 
-    /// A value that the column at `position` is compared with, if a row can equal it only by holding it,
-    /// converted to the column's type; and whether holding that is enough.
+    /// Compiles a value that the column at `position` is compared with. Returns `None` unless every
+    /// row that equals the value holds exactly that value, converted to the column's type. The flag
+    /// says whether every row that holds it is also equal, so that no residual condition is needed.
     fn comparand(
         &self,
         compiler: &mut Compiler,
@@ -205,8 +214,8 @@ impl Lookup {
         self.has_whole_key && self.residual_conditions.is_empty()
     }
 
-    /// Each row that passes, once, however many rows of the source match it. `None` if they are too many
-    /// or too large.
+    /// Returns each row that satisfies the condition, once, however many rows of the source match
+    /// it. Returns `None` if there are too many.
     pub async fn run(
         &self,
         transaction: &mut Transaction,
@@ -308,7 +317,8 @@ impl Lookup {
 }
 
 impl Term {
-    /// By choice, position and row of the source. What a column cannot hold becomes null, which no row equals.
+    /// The term's values, indexed by choice, by column and by row of the source. A value that the
+    /// column cannot hold becomes null, which no row equals.
     fn evaluate(&self, table: &Table, sources: &[Row], arguments: Arguments) -> Result<Vec<Vec<Vec<Value>>>> {
         let stored = |value, from: SqlType, position: usize| match table.columns[position].sql_type {
             to if to == from => value,

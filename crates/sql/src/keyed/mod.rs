@@ -1,12 +1,18 @@
-//! The keyed path: statements that name their rows, and so need no query.
+//! The keyed path: a fast path for point reads and writes, which bypasses the query engine.
 //!
-//! An `INSERT .. VALUES`, and a `SELECT`, `UPDATE` or `DELETE` of one table whose condition fixes its key or
-//! its distribution columns, is compiled once into [`CompiledExpression`]s. Running it reads or locks those rows,
-//! evaluates the formulas at the gateway and buffers the changes: no plan is made, optimized or sent.
+//! It takes `INSERT .. VALUES`, and a `SELECT`, `UPDATE` or `DELETE` of one table whose condition
+//! fixes the primary key or the distribution columns. The statement's expressions are compiled
+//! once. Running it reads or locks the rows, evaluates the expressions at the gateway, and buffers
+//! the changes in the transaction. Nothing is optimized, and no plan is sent to a worker.
 //!
-//! This path is only ever a short cut. Whatever it cannot compile, for any reason, goes to the general
-//! planner, which either runs it or reports the error that the client sees. It may also give up while
-//! running, if the rows prove too many, but only before it has changed any.
+//! Two rules keep its answers the same as those of the general planner:
+//!
+//! - It never decides that a statement is invalid. Whatever it cannot compile, for any reason, goes
+//!   to the general planner, which either runs it or reports the error.
+//! - It may give up while running, if it finds too many rows, but only before it has changed any.
+//!
+//! It checks the primary key, `NOT NULL` and `CHECK`. It leaves `UNIQUE` and foreign keys to
+//! `statements::integrity`, and reports the changed rows for that purpose.
 
 mod insert;
 mod lookup;
@@ -42,11 +48,12 @@ pub enum Keyed {
 pub struct KeyedResult {
     pub count: u64,
     pub rows: Option<RecordBatch>,
-    /// Only of a table that [is linked](Table::has_cross_row_constraints).
+    /// Present only for a table with [cross-row constraints](Table::has_cross_row_constraints).
     pub changed_rows: Option<ChangedRows>,
 }
 
 impl Keyed {
+    /// Returns `None` if the statement does not have a form that this path takes.
     pub fn compile(compiler: &mut Compiler, command: &Command) -> Result<Option<Keyed>> {
         Ok(match command {
             Command::Select { query, lock, .. } => {
@@ -60,7 +67,7 @@ impl Keyed {
         })
     }
 
-    /// `None` if the statement is for the general planner after all.
+    /// Returns `None`, having changed nothing, if there are too many rows for this path.
     pub async fn run(
         &self,
         transaction: &mut Transaction,
@@ -81,6 +88,7 @@ impl Keyed {
         }
     }
 
+    /// The select list or the `RETURNING` list, if there is one.
     pub fn shown(&self) -> Option<&Projection> {
         match self {
             Keyed::Select(select) => Some(&select.list),
@@ -99,5 +107,5 @@ impl Keyed {
     }
 }
 
-/// Each row as it was and as it is, where it was and is.
+/// The old and the new version of each row. An insert has no old one, and a delete no new one.
 pub type ChangedRows = Vec<(Option<Row>, Option<Row>)>;

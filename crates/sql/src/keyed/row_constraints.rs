@@ -29,7 +29,7 @@ impl RowConstraints {
         self.violation(Inputs::Rows(rows), arguments)?.map_or(Ok(()), |(_, error)| Err(error))
     }
 
-    /// The index of a row that breaks a rule, and the error for it.
+    /// The index of a row that violates a constraint, and the error for it.
     pub fn violation(&self, inputs: Inputs, arguments: Arguments) -> Result<Option<(usize, SqlError)>> {
         let columns = self.table.definition.columns.iter().enumerate();
         let null = columns.filter(|(_, column)| column.not_null).find_map(|(position, _)| {

@@ -1,4 +1,7 @@
 //! An `UPDATE` or `DELETE` of rows that are found by key.
+//!
+//! One call locks the rows and returns their latest versions. The new values are computed at the
+//! gateway, and are buffered in the transaction.
 
 use foldhash::HashSet;
 use understudy_dialect::Result;
@@ -19,7 +22,7 @@ use crate::targets;
 #[derive(Debug)]
 pub struct Update {
     pub lookup: Lookup,
-    /// `None` deletes.
+    /// `None` for a `DELETE`.
     assignments: Option<(Assignments, RowConstraints)>,
     pub returning: Option<Projection>,
 }
@@ -95,8 +98,10 @@ impl Update {
         Ok(Some(KeyedResult { count: rows.len() as u64, rows: shown.transpose()?, changed_rows }))
     }
 
-    /// A volatile function may have effects, through which a row would show. Whether a `UNIQUE` or
-    /// foreign key is tested at all depends on the row's old values, so those would show too.
+    /// Whether the client learns nothing but the number of rows, which is the condition for using
+    /// early lock release. A volatile function may have side effects that reveal a value. So may a
+    /// `UNIQUE` or foreign key, because whether it is checked at all depends on the row's old
+    /// values.
     fn reveals_only_a_count(&self) -> bool {
         let Some((assignments, constraints)) = &self.assignments else { return false };
         let mut expressions = assignments.0.iter().map(|(_, compiled)| compiled).chain(&constraints.checks);
@@ -134,7 +139,8 @@ impl Assignments {
         linked.any(|id| self.0.iter().any(|(position, _)| definition.columns[*position].id == *id))
     }
 
-    /// Computes the new values in place, tests the table's rules, and gives the table's new rows.
+    /// Computes the new values in place, checks `NOT NULL` and `CHECK`, and gives the table's new
+    /// rows.
     fn assign(
         &self,
         constraints: &RowConstraints,
@@ -142,7 +148,7 @@ impl Assignments {
         arguments: Arguments,
     ) -> Result<Vec<Row>> {
         let offset = rows.first().map_or(0, |row| row.len() - constraints.table.shape.columns.len());
-        // Every formula sees the old row.
+        // All the values are computed before any is assigned, so each expression sees the old row.
         let values: Vec<_> =
             self.0.iter().map(|(_, compiled)| compiled.values(rows, arguments)).collect::<Result<_>>()?;
         for ((position, _), values) in self.0.iter().zip(values) {

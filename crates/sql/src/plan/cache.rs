@@ -1,7 +1,12 @@
-//! Parsed statements and plans, by their text, for all the sessions of a gateway.
+//! The plan cache: syntax trees and plans, keyed by their text and shared by a gateway's sessions.
 //!
-//! Nothing here is ever invalidated. Whoever takes a plan checks its dependencies against their own
-//! transaction's catalog, and puts a new one in its place if they do not hold.
+//! Entries are validated when they are used, and are never invalidated. Each plan lists the catalog
+//! entries from which it was made. A session compares those with its own transaction's catalog, and
+//! replaces the plan if any differs. So DDL need not notify any gateway, and transactions that see
+//! different versions of the catalog each get a correct plan.
+//!
+//! A plan that holds the current time, or a fact about one session, as a constant is not cached.
+//! Results are not cached here either.
 
 use std::sync::Arc;
 
@@ -15,10 +20,10 @@ use super::Plan;
 use crate::scope::Environment;
 use crate::syntax::{self, Parsed};
 
-/// Each of the two caches takes up to this fraction of the gateway's memory, within the second limit.
+/// Each of the two caches may take the gateway's memory divided by this, up to [`MAX_CACHE_BYTES`].
 const MEMORY_SHARE: usize = 16;
 const MAX_CACHE_BYTES: usize = 512 << 20;
-/// An entry has to fit in one shard.
+/// The shards are few, because an entry has to fit in one of them.
 const SHARDS: usize = 16;
 /// What an entry takes besides its text and its tree or plan.
 const ENTRY_BYTES: usize = 512;
@@ -26,10 +31,12 @@ const TYPICAL_BYTES: usize = 16 << 10;
 const MAX_TEXT_BYTES: usize = 64 << 10;
 const MAX_KEY_BYTES: usize = 1 << 20;
 
+/// Everything besides the catalog that a plan depends on.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct PlanKey {
     pub text: Arc<str>,
     pub environment: Environment,
+    /// The parameter types that the client declared.
     pub declared: Vec<Option<SqlType>>,
     /// Present to ask for a general plan with these values bound.
     pub values: Option<Vec<ScalarValue>>,

@@ -1,8 +1,13 @@
-//! Choosing how a query or a change is run, and remembering the choice.
+//! Planning: choosing how a query or a change is run.
 //!
-//! A keyed statement is compiled once, whatever its parameters' values. Any other is optimized only when the
-//! values are known, since they decide which workers and segments it touches; until then its plan is
-//! [`ExecutionPath::Unbound`], and only describes it.
+//! A keyed statement is compiled once, whatever the values of its parameters. Any other statement
+//! is optimized only when the values are known, since they decide which workers and segments it
+//! reads. Until then its plan is [`ExecutionPath::Unbound`], and gives only the types of its
+//! parameters and results. In PostgreSQL's terms, keyed plans are generic and all others are
+//! custom.
+//!
+//! A plan is immutable and may be shared by many sessions. It is logical: the `query` crate chooses
+//! the join order and divides the work among the workers when the plan is run.
 
 mod cache;
 
@@ -25,6 +30,7 @@ use crate::scope::{Dependencies, Environment, Scope};
 use crate::services::PLAN_COPIES;
 use crate::syntax::Command;
 
+/// A planned statement, with what is needed to tell whether the plan is still valid.
 #[derive(Debug)]
 pub struct Plan {
     pub environment: Environment,
@@ -41,13 +47,19 @@ pub struct Plan {
     pub has_session_literals: bool,
 }
 
+/// How a statement is run.
 #[derive(Debug)]
 pub enum ExecutionPath {
+    /// The statement names its rows by key, and is evaluated at the gateway.
     Keyed(Box<Keyed>),
+    /// A query for the workers.
     Query(Query),
+    /// A query whose rows the workers write to a table.
     Bulk(Box<BulkWrite>),
-    /// Its parts are planned as it runs, since each reads what the one before has staged.
+    /// A statement with changes in `WITH`. Its parts are planned as it runs, since each may read
+    /// the rows that earlier parts have staged.
     ModifyingWith(ModifyingWith),
+    /// The statement cannot be optimized until the values of its parameters are known.
     Unbound,
 }
 
@@ -102,14 +114,15 @@ impl Plan {
         Plan::new(&compiler, columns, path.unwrap_or(ExecutionPath::Unbound))
     }
 
-    /// The plan that `make` gives, with its size. It is charged to whichever sessions keep it, and not to its maker.
+    /// Calls `make`, and records the size of the plan. Its memory is charged to the sessions that
+    /// keep it, and not to the one that happened to make it.
     pub fn measured<E>(make: impl FnOnce() -> Result<Plan, E>) -> Result<Plan, E> {
         let (plan, bytes) = measured(|| with_room_for_copies(PLAN_COPIES, make));
         Ok(Plan { bytes, ..plan? })
     }
 
     fn new(compiler: &Compiler, columns: Option<Arc<[ResultColumn]>>, path: ExecutionPath) -> Result<Plan> {
-        // Constant folding passes over errors, and may have passed over an order to stop.
+        // Constant folding ignores errors, so it may have ignored a cancellation or a timeout.
         understudy_dialect::checkpoint()?;
         let mut dependencies = compiler.scope.notes.lock().dependencies.clone();
         dependencies.is_single_use |= compiler.planner.is_momentary();

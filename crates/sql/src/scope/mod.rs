@@ -1,8 +1,9 @@
-//! What names mean to one statement. Every name of a table or view is resolved by [`Scope::find`].
+//! Name resolution: what names mean to one statement, and whether its user may use what they name.
 //!
-//! A scope notes each catalog entry that it looks at, present or absent. A plan made in it stays right for as
-//! long as those entries and the [`Environment`] are the same, whatever else has changed: one analyst's
-//! scratch table does not throw away everybody's plans.
+//! Every name of a table or view is resolved by [`Scope::find`]. A scope records each catalog entry
+//! that it looks up, whether present or absent. A plan made in it stays valid for as long as those
+//! entries and the [`Environment`] are the same, whatever else has changed. So one analyst's
+//! scratch table does not invalidate everybody's plans.
 
 mod checks;
 mod functions;
@@ -67,12 +68,13 @@ pub struct Environment {
     pub prepared_in: Option<Context>,
 }
 
-/// What a plan was made from.
+/// The catalog entries from which a plan was made.
 #[derive(Clone, Debug, Default)]
 pub struct Dependencies {
     entries: Vec<(String, Option<Bytes>)>,
     temporary_tables: Vec<TableId>,
-    /// Whether it holds the time, or a fact about the session, as a constant.
+    /// Whether the plan holds the time, or a fact about the session, as a constant, and so must not
+    /// be used again.
     pub is_single_use: bool,
     /// The most that any view in it hides from its user.
     pub concealment: Concealment,
@@ -90,7 +92,7 @@ pub enum Concealment {
 }
 
 impl Dependencies {
-    /// Whether the transaction sees the same entries, on which it then relies.
+    /// Whether the transaction sees the same entries. Looking them up also adds them to its reads.
     pub fn are_valid_in(&self, transaction: &Transaction) -> bool {
         let catalog = transaction.catalog();
         !self.is_single_use
@@ -100,12 +102,14 @@ impl Dependencies {
                 .all(|(key, value)| catalog.get(key).map(|entry| &entry.value) == value.as_ref())
     }
 
+    /// Tells the transaction which of the plan's tables are temporary, and so need no locks.
     pub fn declare_private(&self, transaction: &mut Transaction) {
         self.temporary_tables.iter().for_each(|&table| transaction.mark_private(table));
     }
 }
 
-/// Owns all that it needs, so that planning can move to another thread.
+/// A statement's view of the catalog and the session. It owns all that it needs, so that planning
+/// can move to another thread.
 pub struct Scope {
     pub services: Services,
     pub catalog: Catalog,
@@ -117,6 +121,7 @@ pub struct Scope {
     pub notes: Mutex<Notes>,
 }
 
+/// What a scope has learned, or been told, while its statement is bound.
 #[derive(Default)]
 pub struct Notes {
     pub dependencies: Dependencies,
@@ -185,7 +190,7 @@ impl Scope {
         }
     }
 
-    /// Compiles what can, or cannot, [wait](Notes::cannot_wait).
+    /// Calls `compile`, allowing or forbidding functions that may [wait](Notes::cannot_wait).
     pub fn with_waiting<T>(&self, can_wait: bool, compile: impl FnOnce() -> T) -> T {
         let before = std::mem::replace(&mut self.notes.lock().cannot_wait, !can_wait);
         let compiled = compile();

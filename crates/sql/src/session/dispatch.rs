@@ -18,6 +18,7 @@ use crate::statements::{
 use crate::syntax::{Command, Discard, Parsed};
 
 impl Session {
+    /// Finds the types of a statement's parameters and results, which may require planning it.
     pub(super) async fn describe(
         &mut self,
         parsed: &Parsed,
@@ -58,7 +59,7 @@ impl Session {
         })
     }
 
-    /// `plan` is the one that the statement was prepared with.
+    /// Runs a statement. `plan` is the one that it was prepared with, if it was prepared.
     pub(super) async fn dispatch(
         &mut self,
         parsed: &Parsed,
@@ -81,6 +82,7 @@ impl Session {
         }
     }
 
+    /// Runs any statement other than a query, a change of rows or transaction control.
     async fn utility(
         &mut self,
         command: &Command,

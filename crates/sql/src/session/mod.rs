@@ -1,4 +1,13 @@
-//! One client's connection: its statements, its variables and the state of its transaction.
+//! One client's connection: its prepared statements, its variables and the state of its
+//! transaction.
+//!
+//! A session is driven by one task, and runs one statement at a time. For each statement it starts
+//! the clock of `statement_timeout`, opens a transaction if none is open, and calls the function in
+//! `statements` that runs it. A query's rows are a stream, which the caller reads afterwards.
+//!
+//! A statement that fails with a serialization error is retried here if the client cannot tell the
+//! difference, which is usually because it was the transaction's first. Any other retry is the
+//! client's to make. The wire protocol, including portals, belongs to the `gateway` crate.
 
 mod cursors;
 mod dispatch;
@@ -25,23 +34,25 @@ use crate::statements::{CopyIn, Response, TableChange, enforce_constraints, swee
 use crate::syntax::{Command, Parsed};
 use crate::variables::Variables;
 
-/// How often a transaction's first statement is run again, as after waiting for `ALTER TABLE` or `TRUNCATE`.
+/// How many times a statement is retried after a serialization failure, such as one that follows a
+/// wait for `ALTER TABLE` or `TRUNCATE`.
 const MAX_RESTARTS: usize = 3;
 
-/// Dropping a session, even in the middle of a call, rolls back its transaction.
+/// The state of one connection. Dropping it, even in the middle of a call, rolls back its
+/// transaction.
 pub struct Session {
     services: Services,
     plans: Arc<PlanCache>,
     registry: Arc<SessionRegistry>,
     cancel_key: CancelKey,
     client: ClientState,
-    /// What `RESET` goes back to: the defaults, under the parameters of the login.
+    /// The values that `RESET` restores: the defaults, overridden by the login's parameters.
     initial_variables: Variables,
     reported_variables: Option<Variables>,
     statements: HashMap<String, Prepared>,
     copy: Option<CopyIn>,
     open: Option<SessionTransaction>,
-    /// Those that have outlived their transactions.
+    /// The `WITH HOLD` cursors that have outlived their transactions.
     held_cursors: Vec<cursors::Cursor>,
 }
 
@@ -51,11 +62,12 @@ pub struct Prepared {
     statement: Parsed,
     parameter_types: Arc<[SqlType]>,
     columns: Option<Arc<[ResultColumn]>>,
-    /// Of the query or change that it is, or that it wraps.
+    /// The plan of the query or change, or of the one inside an `EXPLAIN` or `DECLARE`.
     plan: Option<Arc<Plan>>,
-    /// Its tree and plan, from when it is named until its last portal is closed.
+    /// Charges its syntax tree and plan to the session, from when it is named until its last portal
+    /// is closed.
     charge: Option<Arc<Charge>>,
-    /// In which it was prepared.
+    /// The time and time zone in which it was prepared, which give literals their values.
     context: Context,
 }
 
@@ -105,7 +117,8 @@ impl Session {
         self.activity().termination.clone().cancelled_owned()
     }
 
-    /// Every call on the session should be made under this, or its computing can be neither stopped nor counted.
+    /// The session's memory and cancellation budget. Make every call on the session under it, or
+    /// the call can be neither stopped nor charged for its memory.
     pub fn budget(&self) -> Budget {
         self.client.memory.budget.clone()
     }
@@ -125,7 +138,7 @@ impl Session {
         }
     }
 
-    /// The client is being told that it may send its next request.
+    /// Call this when telling the client that it may send its next request.
     pub fn become_idle(&mut self) {
         self.client.memory.become_idle();
         self.activity().end_statement(&self.registry.waits);
@@ -151,7 +164,8 @@ impl Session {
         std::mem::take(&mut self.client.notices)
     }
 
-    /// What decoding parameters and encoding results depend on.
+    /// The time zone and the transaction's start time, on which decoding parameters and encoding
+    /// results depend.
     pub fn context(&self) -> Context {
         let now = self.open.as_ref().map_or_else(now, |open| open.started);
         Context { time_zone: self.client.variables.time_zone, now }
@@ -184,6 +198,7 @@ impl Session {
         self.answer(&prepared.statement, Some(prepared), values).await
     }
 
+    /// Runs one statement, and retries it after a serialization failure where that is safe.
     async fn answer(
         &mut self,
         parsed: &Parsed,
@@ -227,12 +242,13 @@ impl Session {
         Some(plan)
     }
 
+    /// Checks that the statement may run now, and starts its timeout.
     fn start_statement(&mut self, parsed: &Parsed) -> Result<Arc<Interrupt>> {
         self.client.prepared_in = None;
         self.ensure_not_aborted(&parsed.command)?;
         self.apply_pending_settings()?;
         self.start_clock();
-        // A session that keeps too much must still be able to let go of it.
+        // A session that is over its memory limit must still be able to run what frees memory.
         if !parsed.command.may_free_memory() {
             checkpoint()?;
             self.client.memory.check()?;
@@ -249,7 +265,7 @@ impl Session {
         self.client.interrupt.guard(copy.feed(chunk)).await
     }
 
-    /// Gives the command tag.
+    /// Ends a `COPY FROM`, checks the constraints that span rows, and returns the command tag.
     pub async fn copy_done(&mut self) -> Result<String> {
         let copy = self.copy.take().ok_or_else(no_copy)?;
         let (interrupt, table) = (self.client.interrupt.clone(), copy.table().clone());

@@ -1,8 +1,12 @@
 //! Transaction blocks, savepoints, and what an error does to them.
 //!
-//! Every statement runs in an [`SessionTransaction`] transaction. One that `BEGIN` did not start is implicit, and commits at
-//! the next [`Session::sync`]. An error ends an implicit transaction and *fails* a block, which then takes only
-//! `ROLLBACK`, in whole or to a savepoint. Variables and cursors go back with the rows.
+//! Every statement runs in a [`SessionTransaction`]. One that `BEGIN` did not start is implicit,
+//! and commits at the next [`Session::sync`]. An error rolls back an implicit transaction. It
+//! leaves a block in the failed state, which accepts only a rollback, in whole or to a savepoint. A
+//! rollback restores variables and closes cursors as well as undoing changes to rows.
+//!
+//! This module keeps PostgreSQL's rules for blocks. Snapshots, locks and two-phase commit belong to
+//! [`Transaction`], in the `transaction` crate.
 
 use std::time::Instant;
 
@@ -20,6 +24,7 @@ use crate::variables::Variables;
 
 const READ_ONLY: &str = "transaction_read_only";
 
+/// A transaction, with the session state that ends or is restored with it.
 pub(super) struct SessionTransaction {
     pub cursors: Vec<Cursor>,
     transaction: Transaction,
@@ -32,7 +37,8 @@ pub(super) struct SessionTransaction {
     has_answered: bool,
     savepoints: Vec<NamedSavepoint>,
     variables_before: Variables,
-    /// The session's variables, but for what `SET LOCAL` did.
+    /// The variables that a commit leaves in force: the present ones without the effects of `SET
+    /// LOCAL`.
     variables_to_keep: Variables,
 }
 
@@ -86,7 +92,8 @@ impl Session {
         match &mut self.open {
             Some(open) if open.is_block => {
                 open.has_failed = true;
-                // Nothing can save it, so others need not wait for its client to say so.
+                // Without a savepoint it can only be rolled back, so its locks are released at
+                // once.
                 if open.savepoints.is_empty() {
                     open.cursors.clear();
                     std::mem::replace(&mut open.transaction, self.services.coordinator().begin()).rollback();
@@ -96,6 +103,7 @@ impl Session {
         }
     }
 
+    /// Fails with `25P02` in a failed block, unless the command ends the block or rolls it back.
     pub(super) fn ensure_not_aborted(&self, command: &Command) -> Result<()> {
         use Control::{Commit, Rollback, RollbackTo};
         let is_allowed = matches!(
@@ -144,7 +152,8 @@ impl Session {
         })
     }
 
-    /// Starts a statement that needs the catalog or the rows.
+    /// Starts a statement that needs the catalog or rows. The first one takes the transaction's
+    /// snapshot.
     pub(super) async fn statement_context(&mut self) -> Result<StatementContext<'_>> {
         self.open()?.has_snapshot = true;
         let evaluation = self.context();
@@ -159,21 +168,24 @@ impl Session {
         Ok(context)
     }
 
-    /// Puts a new transaction in the place of one that has shown the client nothing, and says whether it did.
+    /// Replaces the transaction with a new one if the client has seen nothing from it, and returns
+    /// whether it did.
     pub(super) fn restart_transaction(&mut self) -> bool {
         let unseen = self.open.as_mut().filter(|open| !open.has_answered && open.savepoints.is_empty());
         let session = self.client.identity.process_id;
         unseen.map(|open| open.transaction = self.services.coordinator().begin_for(session)).is_some()
     }
 
-    /// Even a statement that reads no rows, or fails, tells its client something about the catalog.
+    /// Registers the catalog entries that the statement read. Even a statement that reads no rows,
+    /// or fails, tells its client something about the catalog, and that must be serializable too.
     pub(super) async fn declare_catalog_reads(&mut self) -> Result<()> {
         let Some(open) = &mut self.open else { return Ok(()) };
         open.transaction.declare_catalog_reads().await.map_err(failed)
     }
 
     /// Whether a statement that conflicted can be run again in the same transaction. It can if it
-    /// only came late to a table that a backdated commit has replaced, and has changed nothing.
+    /// has changed nothing, and failed only because a backdated commit (one made at its own,
+    /// earlier snapshot) had replaced a table that it was about to read.
     pub(super) fn can_repeat(&mut self, command: &Command) -> bool {
         let only_reads = matches!(command, Command::Select { .. } | Command::Declare { .. });
         self.open.as_mut().is_some_and(|SessionTransaction { transaction, .. }| {
@@ -252,6 +264,8 @@ impl Session {
         Ok(if commit { "COMMIT" } else { "ROLLBACK" })
     }
 
+    /// Runs the deferred checks and then commits. A commit is never cancelled or timed out here,
+    /// since that would leave its outcome unknown.
     async fn commit(&mut self) -> Result<()> {
         if self.open.is_some() && !self.client.at_commit.is_empty() {
             if let Err(error) =
@@ -332,6 +346,7 @@ impl Session {
         })
     }
 
+    /// Applies the changes that calls of `set_config` asked for while the last statement ran.
     pub(super) fn apply_pending_settings(&mut self) -> Result<()> {
         self.client.pending_settings.take().into_iter().try_for_each(|((name, local), value)| {
             match name == READ_ONLY {

@@ -1,4 +1,13 @@
-//! Running one statement inside a transaction: finding its plan, and following it.
+//! Executing the plan of a query, or of `INSERT`, `UPDATE`, `DELETE` or `MERGE`.
+//!
+//! The plan's [`ExecutionPath`] says where the work is done. A keyed statement is evaluated here at
+//! the gateway, and its changes are buffered in the transaction. A query is handed to the engine,
+//! which runs it on the workers. A bulk change is a query whose rows the workers write. After
+//! either kind of change, the constraints that span rows are enforced.
+//!
+//! Two cases need a second plan, with the parameters' values bound: a plan that was waiting for
+//! those values, and a keyed statement that found too many rows. Neither has changed anything by
+//! then.
 
 use std::sync::Arc;
 
@@ -19,6 +28,7 @@ use crate::query::Query;
 use crate::results::{Batches, Tag, one_batch};
 use crate::syntax::{Change, Parsed};
 
+/// Runs a plan with these parameter values, and returns its rows or its command tag.
 pub async fn execute(
     context: &mut StatementContext<'_>,
     statement: &Parsed,
@@ -87,6 +97,8 @@ pub async fn execute(
     })
 }
 
+/// Starts a query. With `lock`, for `FOR UPDATE` or `FOR SHARE`, it first locks all the rows that
+/// the query can read.
 pub async fn run_query(
     context: &mut StatementContext<'_>,
     query: &Query,

@@ -9,14 +9,18 @@ use crate::context::StatementContext;
 use crate::plan::{Plan, PlanKey};
 use crate::syntax::Parsed;
 
-/// Up to this length, trying the keyed path costs less than moving to another thread would.
+/// A statement up to this long is tried on the keyed path on the session's own thread, because that
+/// costs less than moving to a planning thread.
 const MAX_INLINE_TEXT_BYTES: usize = 1024;
 
+/// Whether the plan was made with this session's settings and from the catalog entries that this
+/// transaction sees.
 pub fn is_plan_valid(context: &StatementContext<'_>, plan: &Plan) -> bool {
     plan.environment == context.client.environment() && plan.dependencies.are_valid_in(context.transaction)
 }
 
-/// With `values`, a general plan that has them bound.
+/// Returns the cached plan if it is valid, and otherwise plans the statement and caches the result.
+/// The keyed path is tried first, unless `values` asks for a plan with those parameters bound.
 pub async fn find_plan(
     context: &mut StatementContext<'_>,
     statement: &Parsed,
@@ -51,6 +55,7 @@ pub async fn find_plan(
     Ok(plan)
 }
 
+/// Plans a statement again now that the values of its parameters are known.
 pub async fn bind_values(
     context: &mut StatementContext<'_>,
     statement: &Parsed,

@@ -125,7 +125,7 @@ pub enum Command {
 }
 
 impl Command {
-    /// Those of a chain; any other statement has none.
+    /// The parts of a statement that has changes in `WITH`. Any other statement has none.
     pub fn parts(&self) -> &[Arc<Command>] {
         if let Command::ModifyingWith(parts) = self { parts } else { &[] }
     }

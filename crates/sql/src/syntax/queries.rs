@@ -35,7 +35,8 @@ impl Reader<'_> {
         let tables = self.list(Self::common_table)?;
         let has_changes = tables.iter().any(|table| matches!(table.body, Body::Change(_)));
         for CommonTable { name, columns, materialized, body } in tables {
-            // In a chain each item becomes a part, and leaves in `with` a query of what that part gives.
+            // If any item is a change, each item becomes a part, and leaves in `with` a query of
+            // what that part gives.
             let result = build::select_from(&build::provided(&parts.len().to_string()), &[]);
             let table = |query| build::common_table(&name, &columns, query, materialized);
             let query = match body {

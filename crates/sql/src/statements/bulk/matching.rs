@@ -1,9 +1,10 @@
 //! Finding, in a change's optimized plan, which values a row of its table must have in order to matter.
 //!
-//! Where the table is joined on `table.column = source.value`, and its rows without a partner go no further, only
-//! rows whose column is among the source's values matter. The source itself may be costly, or give other rows each
-//! time that it is run. So the value is followed down to a part of the plan that is *steady*: it gives the same rows
-//! at every run, in one pass. That part has all of the source's values, and perhaps more.
+//! Where the table is joined on `table.column = source.value`, and its rows without a partner go no
+//! further, only rows whose column is among the source's values matter. The source itself may be
+//! costly, or give other rows each time that it is run. So the value is followed down to a part of
+//! the plan that is cheap to repeat: it gives the same rows at every run, in one pass. That part
+//! has all of the source's values, and perhaps more.
 
 use datafusion::arrow::datatypes::DataType;
 use datafusion::common::tree_node::{TreeNode, TreeNodeRecursion};

@@ -1,8 +1,13 @@
-//! Running a lowered change: lock what it may touch, then have the workers compute and write its rows.
+//! Running a bulk change: take predicate locks, then have the workers compute and write the rows.
 //!
-//! When keys move, all deletes must precede all inserts, and `RETURNING` and foreign keys need what was really written. A
-//! query need not give the same rows twice, so for these it is run once into a private *staging* table, which
-//! the further steps read. No step holds its rows in memory or sends them through the gateway.
+//! A change that reads its target first takes exclusive range locks on all that its query can read
+//! of that table. The query never reads more of the target than has been locked.
+//!
+//! Most changes then take one step. Some need their rows more than once: when keys change, all
+//! deletes must precede all inserts, and `RETURNING` and foreign key actions need what was really
+//! written. A query need not give the same rows twice, so in those cases it is materialized in a
+//! private *staging table*, which the later steps read. No step holds all its rows in memory or
+//! sends them through the gateway.
 
 mod matching;
 mod modifying_with;
@@ -28,6 +33,7 @@ use crate::query::Query;
 use crate::results::Batches;
 use crate::transition::Transition;
 
+/// Up to this many rows of `RETURNING` are sorted into the order in which they were staged.
 const MAX_ROWS_IN_ORDER: u64 = 8192;
 
 /// A change's rows, in a staging table.
@@ -44,6 +50,7 @@ pub struct Written {
     pub transition: Option<Transition>,
 }
 
+/// Runs a change from start to finish, through a staging table if it needs one.
 pub async fn run_bulk_write(context: &mut StatementContext<'_>, write: &BulkWrite) -> Result<Written> {
     if write.lowered.moves_keys || write.returning().is_some() || write.lowered.transition.is_some() {
         let staged = stage_rows(context, write).await?;
@@ -57,13 +64,14 @@ pub async fn run_bulk_write(context: &mut StatementContext<'_>, write: &BulkWrit
     Ok(Written { count, returned: None, transition: None })
 }
 
-/// Runs the query, and changes nothing yet.
+/// Runs the query into a staging table, and does not change the target yet.
 pub async fn stage_rows(context: &mut StatementContext<'_>, write: &BulkWrite) -> Result<Staged> {
     let query = lock_target(context, write).await?;
     let Staging { shape, scan, rows, output } = Staging::new(context, query).await?;
     Ok(Staged { count: write_step(context, write, &shape, &rows, vec![output]).await?, scan })
 }
 
+/// Writes staged rows to the target, with the inserts after all the deletes.
 pub async fn apply_staged(
     context: &mut StatementContext<'_>,
     write: &BulkWrite,
@@ -93,7 +101,7 @@ pub async fn returned_rows(
     context.stream(&query).await.map(Some)
 }
 
-/// Gives the query to run, which reads no more of the table than has been locked.
+/// Locks the rows that the change may read of its target, and returns the query to run.
 async fn lock_target(context: &mut StatementContext<'_>, write: &BulkWrite) -> Result<Query> {
     if write.lowered.repeated_key == RepeatedKey::Duplicate {
         return Ok(write.query.clone());
@@ -106,7 +114,7 @@ async fn lock_target(context: &mut StatementContext<'_>, write: &BulkWrite) -> R
     Ok(query)
 }
 
-/// One step, which sees those before it.
+/// Runs a query whose rows the workers write to `into`. It sees the writes of earlier steps.
 async fn write_step(
     context: &mut StatementContext<'_>,
     write: &BulkWrite,
@@ -115,7 +123,8 @@ async fn write_step(
     outputs: Vec<Output>,
 ) -> Result<u64> {
     context.next_statement().await?;
-    // Asked for even when staging, so that the reads are locked as for writing the table itself.
+    // The target's grant is requested even when staging, so that the reads are locked as for
+    // writing the table itself.
     let mut grant = context.transaction.bulk_grant(&write.table().shape).await.map_err(failed)?;
     if into.id != grant.table.id {
         grant = context.transaction.bulk_grant(into).await.map_err(failed)?;

@@ -1,8 +1,10 @@
-//! Narrowing a bulk change to the rows of its table that its source can match, so that it locks no others.
+//! A runtime filter for a bulk change, which restricts its locks to the rows that its join can
+//! match.
 //!
-//! The source is locked first, and so cannot change. Then each of its join keys is surveyed: for the values, if they
-//! are few, and otherwise for the least and the greatest. What is found becomes a condition of the table's scan. The
-//! lock is taken from the scan as always, so the statement still reads nothing that it has not locked.
+//! The join's other input, the source, is locked first, and so cannot change. Then each of its join
+//! keys is read: as a list of values if they are few, and otherwise as a minimum and a maximum.
+//! That becomes a condition on the scan of the target. The lock is derived from the scan as usual,
+//! so the statement still reads nothing that it has not locked.
 
 use datafusion::common::ScalarValue;
 use datafusion::common::tree_node::{Transformed, TransformedResult, TreeNode};
@@ -17,7 +19,7 @@ use crate::context::StatementContext;
 use crate::error::failed;
 use crate::query::Query;
 
-/// A list goes to every slice, and into its log.
+/// The list is sent to every slice and written to its log, so it must stay small.
 const MAX_VALUES: usize = 4096;
 /// A short list beats a range even if it has no gaps, since it can rule out whole slices.
 const FEW_VALUES: usize = 16;

@@ -1,10 +1,10 @@
 //! `ALTER TABLE` and `ALTER VIEW`.
 //!
-//! Stored rows know their columns only by id, and a column that they lack reads as its `missing` value, so
-//! adding, dropping and renaming columns touches no row. A new constraint is proved by a scan.
-//! Only a new primary key, which changes where every row belongs, a new type, or a default that is
-//! volatile or very long copies the table.
-//! Every change locks the table first, so that writers in progress finish instead of being overtaken.
+//! Stored rows know their columns only by id, and a column that they lack reads as its `missing`
+//! value, so adding, dropping and renaming columns touches no row. A new constraint is validated by
+//! a scan. Only a new primary key, which changes where every row belongs, a new type, or a default
+//! that is volatile or very long copies the table. Every change locks the table first, so that
+//! writers in progress finish instead of being overtaken.
 
 use std::sync::Arc;
 

@@ -187,7 +187,7 @@ pub fn sweep_schemas(services: &Services, is_abandoned: impl Fn(&str) -> bool + 
     });
 }
 
-/// Removes everything in those temporary schemas that are doomed.
+/// Removes everything in those temporary schemas that `is_abandoned` accepts.
 pub fn remove_within(transaction: &mut Transaction, is_abandoned: impl Fn(&str) -> bool) -> Result<()> {
     for relation in catalog::temporary_relations(transaction.catalog(), is_abandoned)? {
         catalog::remove(transaction, &relation);

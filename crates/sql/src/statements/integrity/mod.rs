@@ -1,10 +1,12 @@
-//! The constraints that concern more than one row: `UNIQUE` and foreign keys.
+//! Enforcing the constraints that span rows: `UNIQUE` and foreign keys.
 //!
-//! Rows that could clash lie on different workers, and no index brings them together. So a statement first writes, and
-//! then a query in the same transaction looks for a violation. That query is a read like any other, which is all that
-//! concurrency needs: of two transactions that would break a constraint only together, one gets `40001`.
+//! Rows that could conflict lie on different workers, and no index brings them together. So a
+//! statement first writes, and then a query in the same transaction looks for a violation. That
+//! query is a serializable read like any other, so nothing more is needed for concurrency: of two
+//! transactions that would break a constraint only together, one gets `40001`.
 //!
-//! After a keyed statement the query is narrowed to the values that it wrote or removed. After a bulk one it covers the table.
+//! After a keyed statement the query is limited to the values that were written or removed. After a
+//! bulk statement it covers the whole table.
 
 mod search;
 mod table_change;
@@ -21,10 +23,12 @@ use crate::catalog::{Index, Oid, Table};
 use crate::context::{Bounds, ForeignKeyCheck, StatementContext};
 use crate::syntax::{Privileges, ReferentialAction};
 
-/// Past this many, a transaction's deferred searches give up their bounds, so that those of one key become one.
+/// Beyond this many deferred checks, each is widened to its whole table, so that duplicates can be
+/// merged.
 const MAX_DEFERRED: usize = 256;
 
-/// Before a bulk write. The search after it locks the whole table, so two that both wrote first would deadlock.
+/// Locks the table before a bulk write that will need a check. The check locks the whole table, so
+/// two statements that both wrote first would deadlock.
 pub async fn lock_for_checks(
     context: &mut StatementContext<'_>,
     table_change: Option<TableChange>,
@@ -35,7 +39,8 @@ pub async fn lock_for_checks(
     }
 }
 
-/// Carries a statement's changes on to the rows that refer to them, and fails if any constraint is then broken.
+/// Runs the foreign key actions that a statement's changes call for, and fails if any constraint is
+/// then violated. The checks of deferred constraints are left for the commit.
 pub async fn enforce_constraints(
     context: &mut StatementContext<'_>,
     table_changes: impl IntoIterator<Item = TableChange>,

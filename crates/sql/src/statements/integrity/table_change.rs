@@ -19,9 +19,9 @@ pub struct TableChange {
     inserts: bool,
     deletes: bool,
     assigned: Vec<ColumnId>,
-    /// Of a keyed statement.
+    /// The changed rows, which are known only for a keyed statement.
     rows: Option<ChangedRows>,
-    /// Of a bulk statement, if a foreign key has an action to take.
+    /// Kept by a bulk statement if a foreign key has an action to take.
     transition: Option<Transition>,
 }
 
