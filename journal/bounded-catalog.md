@@ -43,5 +43,9 @@ a `serial` key and one row.
 | A snapshot older than the newest DDL replayed every commit since the horizon. | It undoes from the newest commit. |
 | Each slice cloned and examined every tablet for compaction ten times a second: 18% of a core, when idle, on the worker that held all 10,000. | Only tablets that have changed are examined: 3%. |
 
-The last three were not suspected beforehand. They showed only in the processor time of the council
+The first version of the quota added up all of a user's tablets for every batch, under the slices'
+locks. With 1,500 sessions of one user making 300 scratch tables a second, that was 36% of a worker's
+processor time. Each copy now keeps running totals.
+
+The last three in the table were not suspected beforehand. They showed only in the processor time of the council
 and of an idle worker.

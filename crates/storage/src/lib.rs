@@ -80,6 +80,7 @@ mod slice;
 mod snapshot;
 mod store;
 mod tablet;
+mod temporary_usage;
 mod write;
 mod zone_map;
 

@@ -18,6 +18,7 @@ use crate::part_id::PartId;
 use crate::recent::RunIndex;
 use crate::segment::Segment;
 use crate::tablet::{Removed, Tablet};
+use crate::temporary_usage::TemporaryUsage;
 use crate::{Change, Result, StorageError, Store};
 
 /// Writers should wait once this many full runs are waiting to be flushed.
@@ -46,6 +47,7 @@ pub struct SliceRows {
     written: BTreeMap<TransactionId, BTreeSet<TableId>>,
     /// The tables that have changed since maintenance last looked. This is not replicated state.
     pub(crate) changed_tables: Mutex<BTreeSet<TableId>>,
+    temporary_usage: TemporaryUsage,
 }
 
 /// The size of one table in one copy of a slice.
@@ -107,7 +109,9 @@ impl SliceRows {
             }
         }
         let changed_tables = Mutex::new(state.tablets.keys().copied().collect());
-        SliceRows { store, slice, state, run_indexes, written, changed_tables }
+        let mut temporary_usage = TemporaryUsage::default();
+        state.tablets.iter().for_each(|(&table, tablet)| temporary_usage.recount(table, Some(tablet)));
+        SliceRows { store, slice, state, run_indexes, written, changed_tables, temporary_usage }
     }
 
     /// Applies one log record. Copies that apply the same changes in the same order reach the same
@@ -163,6 +167,7 @@ impl SliceRows {
         }
         let table = written.shape.id;
         self.state.tablets.entry(table).or_insert_with(|| Tablet::new(written.shape.clone())).write(written);
+        self.temporary_usage.recount(table, self.state.tablets.get(&table));
         self.changed_tables.get_mut().insert(table);
         self.written.entry(written.transaction).or_default().insert(table);
         if let Some((run, rows)) = &written.recent {
@@ -178,6 +183,10 @@ impl SliceRows {
 
     /// Releases what this process holds for parts that have left the state.
     fn retire(&mut self, table: TableId, removed: Removed) {
+        let tablet = self.state.tablets.get(&table);
+        if !removed.is_empty() || tablet.is_none() {
+            self.temporary_usage.recount(table, tablet);
+        }
         for (id, part) in removed {
             self.run_indexes.remove(&(table, id));
             self.store.note_dropped(part.segment().map(|segment| segment.file).into_iter());
@@ -213,10 +222,9 @@ impl SliceRows {
         size
     }
 
-    /// The bytes that the tables with these ids take, before-images included.
-    pub fn stored_bytes_of(&self, tables: std::ops::RangeInclusive<TableId>) -> u64 {
-        let parts = self.state.tablets.range(tables).flat_map(|(_, tablet)| tablet.parts.values());
-        parts.map(|part| part.stored_bytes()).sum()
+    /// The bytes that one user's temporary tables take, before-images included.
+    pub fn temporary_bytes_of(&self, owner: u64) -> u64 {
+        self.temporary_usage.of_owner(owner)
     }
 
     /// Whether flushes have fallen so far behind that writers to the table should wait.

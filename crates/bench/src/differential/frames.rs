@@ -15,10 +15,7 @@ const AGGREGATES: &[&str] = &[
     "avg(finite)",
     "stddev(finite)",
     "var_pop(finite)",
-    "corr(finite, id)",
     "covar_samp(finite, id)",
-    "regr_slope(finite, id)",
-    "regr_r2(id, finite)",
     "max(share)",
     "sum(amount)",
     "avg(amount)",
@@ -38,9 +35,18 @@ const AGGREGATES: &[&str] = &[
     "avg(span)",
 ];
 
-/// These show the order of the rows within the frame, so they need a total one.
-const POSITIONAL: &[&str] =
-    &["first_value(label)", "last_value(wild)", "nth_value(id, 2)", "array_agg(id)", "string_agg(label, '')"];
+/// These show the order of the rows within the frame, so they need a total one. The first three
+/// divide by a variance, which over equal values is nothing but rounding error.
+const POSITIONAL: &[&str] = &[
+    "corr(finite, id)",
+    "regr_slope(finite, id)",
+    "regr_r2(id, finite)",
+    "first_value(label)",
+    "last_value(wild)",
+    "nth_value(id, 2)",
+    "array_agg(id)",
+    "string_agg(label, '')",
+];
 
 /// Sort keys for a `RANGE` frame, each with offsets of its type. Only `id` is without ties.
 const RANGES: &[(&str, [&str; 3])] = &[

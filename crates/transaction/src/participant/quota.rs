@@ -16,9 +16,8 @@ impl Participant {
     /// It locks each of the worker's copies in turn, so the caller must hold none.
     pub(super) fn check_temporary_quota(&self, table: TableId) -> Result<()> {
         let Some(owner) = table.temporary_owner() else { return Ok(()) };
-        let tables = TableId::temporary(0, owner)..=TableId::temporary(u64::MAX, owner);
         let copies = self.0.fallback.copies();
-        let used: u64 = copies.map(|copy| copy.inspect().rows.stored_bytes_of(tables.clone())).sum();
+        let used: u64 = copies.map(|copy| copy.inspect().rows.temporary_bytes_of(owner)).sum();
         match used < self.0.budgets.temporary_bytes {
             true => Ok(()),
             false => Err(TransactionError::TemporaryQuota(self.0.member.worker)),
